@@ -1,12 +1,20 @@
-# A variable of a dataset that a Dask task opened loses its pin
+# A variable of a dataset that a Dask task opened lost its pin
 
-Status: open. Found by the model tester `libraries`.
+Found by the model tester `libraries`.
 
-**Symptom.** A task returns `open_dataset(container, chunks={})["t"]`. After later commits, reading it raises `SnapshotReleasedError`.
+**Symptom.** A task returned `open_dataset(container, chunks={})["t"]`. After later commits, reading it raised `SnapshotReleasedError`.
 
-**Cause.** The worker keeps the pin only if the dataset's close function is pickled, and xarray drops that from derived objects.
+**Cause.** The worker kept the pin only if the dataset's close function was pickled, and xarray drops that from derived objects.
 
-**Rejected.** Keeping the pin whenever the snapshot is pickled: such an object cannot be closed, so each would retain an epoch until
-the worker exits. Pinning again at unpickling: that blocks Dask's event loop, which [has shut workers down](bug-dask-workers.md).
+**Fix.** Pickling such a snapshot makes the worker keep it under a lease of five rounds of a minute. A background thread of each
+process with a copy renews the lease through Dask. Closing the dataset still ends the pin at once.
 
-**Test.** `test_variable_that_a_task_returns_keeps_its_pin` in `bindings/tests/test_dask_workers.py`, expected to fail.
+**Rejected.** Keeping the pin without a lease: each such object would retain an epoch until the worker exits. Pinning again at
+unpickling: that blocks Dask's event loop, which [has shut workers down](bug-dask-workers.md).
+
+**Cost.** An unclosed pin lasts about 6 minutes longer than its last copy. The message log of a scheduler in the client's process
+can hold a copy from a graph that a task has submitted. If the worker exits, or the client alone is paused for 5 minutes, reads
+still raise `SnapshotReleasedError`.
+
+**Test.** `test_variable_that_a_task_returns_keeps_its_pin` in `bindings/tests/test_dask_workers.py`. As an expected failure it
+waited for the pin to end before it read, which no fix could pass. It now runs more rounds than a lease has, and waits afterwards.

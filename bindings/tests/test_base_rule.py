@@ -2,6 +2,7 @@
 
 import pickle
 from copy import deepcopy
+from functools import partial
 
 import pytest
 import xarray
@@ -102,6 +103,48 @@ def test_failed_open_dataset_keeps_the_base(container):
         write_total(container, 1)
     with xarray.open_dataset(container, decode_times=False) as dataset:
         write_total(container, dataset.attrs["total"] + 1)
+
+
+@pytest.mark.parametrize(
+    ("open_source", "message"),
+    [
+        (partial(xarray.open_dataset, chunks="auto"), "object dtype"),
+        (partial(xarray.open_dataset, chunks="all"), "chunks must be"),
+        (xarray.open_dataarray, "more than one data variable"),
+        (xarray.load_dataset, "cell_id"),
+        (lambda source: xarray.open_mfdataset([source] * 2, engine="epochstore"), "coordinates"),
+    ],
+)
+def test_failure_in_xarray_after_the_engine_keeps_the_base(container, open_source, message):
+    write_total(container, 0)
+    other = epochstore.connect().open_container(container.name)
+    with other.open_epoch(2) as epoch:
+        epoch.attrs["total"] = 100
+        epoch.require_array("station", 2, "S4").attrs["_Encoding"] = "utf-8"
+        epoch.require_array("cell_id", 2, "i8", fill_value=-1)[0] = 2**60 + 1
+    with pytest.raises((NotImplementedError, ValueError), match=message):
+        open_source(container)
+    with pytest.raises(epochstore.EpochAbortedError):
+        write_total(container, 1)
+
+
+@pytest.mark.parametrize("chunks", [None, {}])
+@pytest.mark.parametrize(
+    "open_source",
+    [xarray.open_dataset, xarray.load_dataset, xarray.open_dataarray, xarray.load_dataarray],
+)
+def test_successful_xarray_call_moves_the_base(container, open_source, chunks):
+    write_total(container, 0)
+    with epochstore.connect().open_container(container.name).open_epoch(2) as epoch:
+        epoch.attrs["total"] = 100
+        epoch.require_array("sst", 2)
+    try:
+        write_total(container, 1)
+    except epochstore.EpochAbortedError:  # This exception is not a failure of xarray's call.
+        with open_source(container, chunks=chunks) as result:
+            assert type(result) in (xarray.Dataset, xarray.DataArray)
+        write_total(container, 101)
+    assert read_total(container) == 101
 
 
 @pytest.mark.parametrize(

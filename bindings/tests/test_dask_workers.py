@@ -16,6 +16,7 @@ from test_released_formats import run_without_logs
 from test_xarray import start_dask_cluster
 
 import epochstore
+from epochstore import _pin_lease
 from epochstore.dataset import write_dataset
 
 TIMEOUT_SECONDS = 120
@@ -136,17 +137,33 @@ def test_task_does_not_release_the_pin_of_its_caller(container, dask_client):
         assert count_pins(container) == 1
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=epochstore.SnapshotReleasedError,
-    reason="journal/bug-dask-task-variable-loses-pin.md",
-)
-def test_variable_that_a_task_returns_keeps_its_pin(container, dask_client):
+@pytest.mark.parametrize("is_copy_on_worker", [False, True])
+def test_variable_that_a_task_returns_keeps_its_pin(container, dask_client, is_copy_on_worker):
     def open_variable(source):
-        return pickle.dumps(xarray.open_dataset(source, engine="epochstore")["sst"])
+        chunks = {} if is_copy_on_worker else None  # Dask loads an unchunked result to measure it.
+        return pickle.dumps(xarray.open_dataset(source, engine="epochstore", chunks=chunks)["sst"])
+
+    def run_lease_round():
+        """Returns whether the pin has ended."""
+        _pin_lease._renew_leases()
+        dask_client.submit(_pin_lease._renew_leases, pure=False).result(TIMEOUT_SECONDS)
+        dask_client.run(_pin_lease._expire_leases)
+        dask_client.run(gc.collect)
+        gc.collect()
+        return count_pins(container) == 0
 
     commit_values(container, [1])
-    variable = pickle.loads(dask_client.submit(open_variable, container).result(TIMEOUT_SECONDS))
-    wait_until(lambda: dask_client.run(gc.collect) and count_pins(container) == 0)
+    pickled = dask_client.submit(open_variable, container).result(TIMEOUT_SECONDS)
+    if is_copy_on_worker:
+        variable = dask_client.submit(pickle.loads, pickled)
+        assert variable.exception(TIMEOUT_SECONDS) is None
+    else:
+        variable = pickle.loads(pickled)
+    for _ in range(_pin_lease._LEASE_ROUND_COUNT + 2):
+        assert not run_lease_round()
     commit_values(container, [2, 3, 4])
-    assert variable.values.tolist() == [1] * 4
+    future = dask_client.submit(xarray.DataArray.compute, variable, scheduler="sync", pure=False)
+    assert future.result(TIMEOUT_SECONDS).values.tolist() == [1] * 4
+    assert is_copy_on_worker or variable.values.tolist() == [1] * 4
+    del variable, future
+    wait_until(run_lease_round)

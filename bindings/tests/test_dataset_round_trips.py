@@ -267,3 +267,24 @@ def test_reordered_coordinate_does_not_relabel_other_variables(container, is_sam
     epoch.commit()
     xarray.testing.assert_equal(xarray.load_dataset(container), reordered)
     write_dataset(container, expected[["lat"]])  # The caller only corrects the labels.
+
+
+@pytest.mark.parametrize(
+    "coordinate",
+    [
+        ("time", np.array(["2000-01-01", "2000-02-01"], "M8[ns]")),
+        ("time", cftime.num2date([0, 31], "days since 2000-01-01", "noleap")),
+        ("time", np.array([1, 2], "m8[D]").astype("m8[s]"), {}, {"units": "hours"}),
+        ("time", [0.5, 1.5], {}, {"dtype": "i2", "scale_factor": 0.5, "_FillValue": -1}),
+    ],
+    ids=["datetime64", "cftime", "duration", "packed"],
+)
+def test_reordered_coordinate_is_found_in_another_encoding(container, coordinate):
+    variables = {"sst": ("time", [28.0, 2.0]), "salinity": ("time", [35.0, 33.0])}
+    expected = xarray.Dataset(variables, {"time": coordinate})
+    write_dataset(container, expected)
+    update = expected[["salinity"]].drop_encoding()
+    with pytest.raises(epochstore.InvalidArgumentError, match="'time'.*'sst'"):
+        write_dataset(container, update.isel(time=[1, 0]))
+    write_dataset(container, update)
+    xarray.testing.assert_equal(xarray.load_dataset(container), expected)

@@ -4,6 +4,7 @@
 #include <array>
 #include <map>
 #include <set>
+#include <tuple>
 
 #include "archive/elements.h"
 #include "protocol/data/data_types.h"
@@ -63,7 +64,71 @@ bool is_same_number(DataType type, std::string_view left_element, std::string_vi
   return left == right || (is_nan(left) && is_nan(right));
 }
 
+// Returns "ocean/" for "ocean/time" and for "ocean/surface/", and "" in the root group.
+std::string_view get_parent_prefix(std::string_view path) {
+  if (path.ends_with('/')) path.remove_suffix(1);
+  const size_t separator = path.rfind('/');
+  return path.substr(0, separator == std::string_view::npos ? 0 : separator + 1);
+}
+
+// As in the CF conventions, the search starts in the variable's group and ends in the root group.
+std::optional<std::string> find_bounds(const std::map<std::string, VariableMetadata>& arrays,
+                                       const std::string& time_name) {
+  const VariableMetadata& time = arrays.at(time_name);
+  std::string_view reference = get_text(time.attributes, "bounds");
+  if (reference.empty()) return std::nullopt;
+  const bool is_path = reference.find('/') != std::string_view::npos;
+  std::string_view prefix = get_parent_prefix(time_name);
+  if (!arrays.contains(std::string(reference))) {
+    for (; reference.starts_with("../"); reference.remove_prefix(3)) {
+      prefix = get_parent_prefix(prefix);
+    }
+    for (; reference.starts_with('/'); reference.remove_prefix(1)) prefix = {};
+  }
+  for (bool is_explicit = true;; is_explicit = is_path, prefix = get_parent_prefix(prefix)) {
+    const auto bounds = arrays.find(std::string(prefix).append(reference));
+    // An enclosing group's array without these dimensions is the bounds of another variable.
+    const auto is_shared = [&](const std::string& dimension) {
+      return std::ranges::count(bounds->second.dimension_names, dimension) > 0;
+    };
+    if (bounds != arrays.end() &&
+        (is_explicit || std::ranges::all_of(time.dimension_names, is_shared))) {
+      return bounds->first;
+    }
+    if (prefix.empty()) return std::nullopt;
+  }
+}
+
 }  // namespace
+
+bool has_date_units(const Attributes& attributes) {
+  return get_text(attributes, "units").find("since") != std::string_view::npos;
+}
+
+std::vector<BoundsLink> link_time_bounds(const std::map<std::string, VariableMetadata>& arrays) {
+  std::vector<BoundsLink> candidates;
+  for (const auto& [name, array] : arrays) {
+    if (!has_date_units(array.attributes)) continue;
+    const std::optional<std::string> bounds_name = find_bounds(arrays, name);
+    if (bounds_name && *bounds_name != name) candidates.push_back({name, *bounds_name});
+  }
+  // The group of the bounds has precedence, and then a coordinate variable.
+  std::ranges::sort(candidates, {}, [&](const BoundsLink& link) {
+    return std::tuple(get_parent_prefix(link.time_name) != get_parent_prefix(link.bounds_name),
+                      arrays.at(link.time_name).dimension_names != DimensionNames{link.time_name},
+                      link.time_name);
+  });
+  std::vector<BoundsLink> links;
+  std::map<std::string, std::pair<std::string_view, std::string_view>> inherited_units;
+  for (const BoundsLink& link : candidates) {
+    const Attributes& attributes = arrays.at(link.time_name).attributes;
+    const std::pair units(get_text(attributes, "units"), get_text(attributes, "calendar"));
+    if (inherited_units.try_emplace(link.bounds_name, units).first->second == units) {
+      links.push_back(link);
+    }
+  }
+  return links;
+}
 
 std::vector<DimensionNames> assign_dimension_names(std::span<const ObjectInfo> arrays,
                                                    bool avoids_scalar_names) {

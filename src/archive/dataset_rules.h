@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -7,9 +8,9 @@
 
 #include "epochstore/types.h"
 
-// The rules of docs/reference/datasets.md for dimension names and missing values. The Zarr export
-// uses them, and the Python extension compiles this file for xarray and NetCDF, so it depends on no
-// library.
+// The rules of docs/reference/datasets.md for dimension names, time bounds and missing values. The
+// Zarr export uses them, and the Python extension compiles this file for xarray and NetCDF, so it
+// depends on no library.
 namespace epochstore::archive {
 
 using DimensionNames = std::vector<std::string>;
@@ -19,6 +20,23 @@ using DimensionNames = std::vector<std::string>;
 // refuses a dimension that has the name of a scalar, which `avoids_scalar_names` prevents.
 std::vector<DimensionNames> assign_dimension_names(std::span<const ObjectInfo> arrays,
                                                    bool avoids_scalar_names);
+
+struct VariableMetadata {
+  DimensionNames dimension_names;  // As declared.
+  Attributes attributes;
+};
+
+struct BoundsLink {
+  std::string time_name;
+  std::string bounds_name;  // Inherits the `units` and the `calendar` that it lacks.
+};
+
+bool has_date_units(const Attributes& attributes);
+
+// Resolves the `bounds` attribute of each array with date units, relative to its NetCDF group.
+// Several arrays can name the same bounds, since xarray copies attributes. The first link then has
+// precedence, and those with other units or another calendar are omitted.
+std::vector<BoundsLink> link_time_bounds(const std::map<std::string, VariableMetadata>& arrays);
 
 inline constexpr const char* kFillValueAttribute = "_FillValue";
 inline constexpr const char* kMissingValueAttribute = "missing_value";

@@ -244,6 +244,27 @@ bool is_global_coordinate(const PlannedObject& array) {
   return layout.is_object() && layout["is_global_coordinate"] == Json(true);
 }
 
+// Returns the name of each time variable's bounds.
+std::map<std::string, std::string> find_bounds_names(const client::CopyPlan& plan) {
+  std::map<std::string, VariableMetadata> arrays;
+  for (const PlannedObject& object : plan.objects) {
+    if (object.array) arrays[object.name] = {object.array->dimension_names, object.attributes};
+  }
+  std::map<std::string, std::string> bounds_names;
+  // xarray would give the units to any array that the attribute names, so "" removes it.
+  for (const auto& [name, array] : arrays) {
+    const auto reference = array.attributes.find("bounds");
+    if (has_date_units(array.attributes) && reference != array.attributes.end() &&
+        reference->second.bytes != name && arrays.contains(reference->second.bytes)) {
+      bounds_names[name] = "";
+    }
+  }
+  for (const BoundsLink& link : link_time_bounds(arrays)) {
+    bounds_names[link.time_name] = link.bounds_name;
+  }
+  return bounds_names;
+}
+
 std::string format_document(const Json& document) {
   return document.dump(1, ' ', false, Json::error_handler_t::replace) + '\n';
 }
@@ -277,6 +298,7 @@ ZarrMetadata make_zarr_metadata(const client::CopyPlan& plan) {
   }
   auto dimensions = assign_dimension_names(arrays, /*avoids_scalar_names=*/true);
   node_names.convert_dimension_names(dimensions);
+  const auto bounds_names = find_bounds_names(plan);
   ZarrMetadata metadata;
   Json root = {{"zarr_format", 3},
                {"node_type", "group"},
@@ -287,6 +309,10 @@ ZarrMetadata make_zarr_metadata(const client::CopyPlan& plan) {
     if (!object.array) continue;
     const std::string& node_name = node_names.convert_name(object.name);
     Json document = describe_array(object, dimensions[metadata.arrays.size()], node_names);
+    if (const auto bounds = bounds_names.find(object.name); bounds != bounds_names.end()) {
+      document["attributes"]["bounds"] = node_names.convert_name(bounds->second);
+      if (bounds->second.empty()) document["attributes"].erase("bounds");
+    }
     metadata.arrays.push_back({node_name, format_document(document)});
     root["consolidated_metadata"]["metadata"][node_name] = std::move(document);
     if (is_global_coordinate(object)) {

@@ -2,26 +2,31 @@
 
 import contextlib
 import functools
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import numpy as np
 import xarray
 from numpy.typing import NDArray
 from xarray import conventions
-from xarray.coding.times import cftime_to_nptime
 from xarray.core.common import contains_cftime_datetimes
 
 from ._casting import cast_scalar
 from ._conversion import check_name, describe_attribute, encode_text
 from ._dimensions import make_unique_name
 from ._schema import MASK_AND_SCALE_ATTRIBUTES, Schema, Variable, VariableLayout, list_slabs
-from ._time_decoding import TIME_KEYS, ExactDatetimeCoder
+from ._time_bounds import are_units_equal, find_bounds_parents, select_time_attributes
+from ._time_decoding import (
+    TIME_KEYS,
+    UNIT_NAMES,
+    decode_like_engine,
+    decode_values,
+    unify_date_types,
+)
 from .errors import Error, InvalidArgumentError
 
 # The keys of a variable's `encoding` that change its stored values.
 _VALUE_ENCODING_KEYS = (*MASK_AND_SCALE_ATTRIBUTES, "dtype", "units", "_Encoding")
-_UNIT_NAMES = {"s": "seconds", "ms": "milliseconds", "us": "microseconds", "ns": "nanoseconds"}
 _NANOSECOND_RANGE = np.array(["1677-09-22", "2262-04-11"], "datetime64[s]")
 
 
@@ -40,16 +45,18 @@ def encode_dataset(dataset: xarray.Dataset, slab_bytes: int) -> Schema:
         name: item.compute() if item.dtype.kind == "O" else item for name, item in variables.items()
     }
     schema = Schema(attributes=dict(dataset.attrs))
-    bounds_parents = {
-        bounds_name: name
-        for name, variable in variables.items()
-        if isinstance(bounds_name := (variable.encoding | variable.attrs).get("bounds"), str)
-    }
+    bounds_parents = _find_decoded_parents(variables)
     for name in sorted(variables, key=lambda name: name in bounds_parents):
         variable = variables[name].to_base_variable()
-        parent = schema.variables.get(bounds_parents.get(name, ""))
-        if parent is not None and _is_time(variable) and _is_time(variables[bounds_parents[name]]):
+        parent_name = bounds_parents.get(name, "")
+        parent = schema.variables.get(parent_name)
+        if parent is not None and _is_date(variable):
             schema.variables[name] = _encode_time_bounds(name, variable, parent, slab_bytes)
+        elif parent is not None and variable.dtype.kind in "iuf" and "units" not in variable.attrs:
+            units = _get_undecoded_units(name, parent_name, variables[parent_name].encoding)
+            if not are_units_equal(units, select_time_attributes(parent.attributes)):
+                variable.attrs = units | variable.attrs
+            schema.variables[name] = _encode_variable(name, variable, slab_bytes)
         else:
             schema.variables[name] = _encode_variable(name, variable, slab_bytes)
 
@@ -64,6 +71,35 @@ def encode_dataset(dataset: xarray.Dataset, slab_bytes: int) -> Schema:
         ):
             schema.dimensions[str(dimension)] = {"index": index, "is_unlimited": True}
     return schema
+
+
+def _find_decoded_parents(variables: Mapping[str, xarray.Variable]) -> dict[str, str]:
+    """Returns, by the name of the bounds, the variable of decoded dates that they belong to."""
+    arrays, date_names = {}, set()
+    for name, variable in variables.items():
+        attributes = variable.encoding | variable.attrs
+        if "bounds" in attributes and _is_date(variable):
+            date_names.add(name)
+            attributes["units"] = "days since 1970-01-01"  # The actual units are chosen later.
+        arrays[name] = [repr(dimension) for dimension in variable.dims], attributes
+    parents = find_bounds_parents(arrays)
+    return {name: parent for name, parent in parents.items() if parent in date_names}
+
+
+def _get_undecoded_units(
+    name: str, parent_name: str, parent_encoding: Mapping[str, Any]
+) -> dict[str, Any]:
+    """Bounds that are numbers have the units from which their time variable was decoded."""
+    if "units" not in parent_encoding:
+        raise InvalidArgumentError(
+            f"variable {name!r} holds the bounds of {parent_name!r} as numbers without units; "
+            f"decode it, or set 'units' in its attrs or in the encoding of {parent_name!r}"
+        )
+    return select_time_attributes(parent_encoding)
+
+
+def _is_date(variable: xarray.Variable) -> bool:
+    return variable.dtype.kind != "m" and _is_time(variable)
 
 
 def _is_time(variable: xarray.Variable) -> bool:
@@ -119,7 +155,7 @@ def _encode_variable(name: str, variable: xarray.Variable, slab_bytes: int) -> V
             with contextlib.suppress(InvalidArgumentError):
                 return _encode_numbers(name, variable, slab_bytes)
             # Readers compute offsets in nanoseconds. Only from this date do all of them fit.
-            unit_name = _UNIT_NAMES[np.datetime_data(variable.dtype)[0]]
+            unit_name = UNIT_NAMES[np.datetime_data(variable.dtype)[0]]
             variable.encoding.update(units=f"{unit_name} since 1970-01-01", dtype="int64")
     return _encode_numbers(name, variable, slab_bytes)
 
@@ -157,14 +193,9 @@ def _encode_time_bounds(
     inherited = {key: parent.attributes[key] for key in parent.attributes.keys() & TIME_KEYS}
     variable.encoding = inherited | variable.encoding
     result = _encode_variable(name, variable, slab_bytes)
-    # xarray changes the spelling of the units that it is given.
-    own = {key: result.attributes[key] for key in result.attributes.keys() & TIME_KEYS}
-    samples = [
-        _decode_block(name, item, np.arange(2), ExactDatetimeCoder(use_cftime=True))
-        for item in (own, inherited)
-    ]
-    if variable.dtype.kind != "m" and repr(samples[0]) == repr(samples[1]):
-        result.attributes.update(inherited)
+    own = select_time_attributes(result.attributes)
+    if are_units_equal(own, own | {"units": inherited["units"]}):
+        result.attributes["units"] = inherited["units"]
     return result
 
 
@@ -284,13 +315,14 @@ def _verify_block(
     own = {key: own_attributes[key] for key in own_attributes.keys() & MASK_AND_SCALE_ATTRIBUTES}
     if expected.dtype.kind in "mMO":
         # The exports are read with xarray's own coder.
-        for coder in [True] if expected.dtype.kind == "m" else [True, ExactDatetimeCoder()]:
-            _check_decoded_values(name, own | added_attributes, encoded, expected, coder)
+        for decode in decode_values, decode_like_engine:
+            _check_decoded_values(name, own | added_attributes, encoded, expected, decode)
         return encoded
-    _check_decoded_values(name, added_attributes, encoded, expected, decode_times=False)
+    decode_numbers = functools.partial(decode_values, decode_times=False)
+    _check_decoded_values(name, added_attributes, encoded, expected, decode_numbers)
     if own:
-        expected = _decode_block(name, own, expected, decode_times=False)
-        _check_decoded_values(name, own | added_attributes, encoded, expected, decode_times=False)
+        expected = decode_numbers(name, own, expected)
+        _check_decoded_values(name, own | added_attributes, encoded, expected, decode_numbers)
     return encoded
 
 
@@ -299,13 +331,11 @@ def _check_decoded_values(
     attributes: Mapping[str, Any],
     encoded: NDArray[Any],
     expected: NDArray[Any],
-    decode_times: Any,
+    decode: Callable[..., NDArray[Any]],
 ) -> None:
     subject = f"variable {name!r} is encoded as {encoded.dtype} with {dict(attributes)}"
     try:
-        actual = _decode_block(name, attributes, np.ravel(encoded), decode_times)
-        if {actual.dtype.kind, expected.dtype.kind} == {"M", "O"}:
-            actual, expected = _convert_to_datetime64(actual), _convert_to_datetime64(expected)
+        actual, expected = unify_date_types(decode(name, attributes, np.ravel(encoded)), expected)
         is_kept = actual == expected
         if expected.dtype.kind in "mM":  # The comparison can overflow in the finer resolution.
             is_kept &= actual.astype(expected.dtype) == expected
@@ -325,18 +355,6 @@ def _check_decoded_values(
             f"{subject}, which changes the value {expected[index]} to {actual[index]}; "
             "correct the variable's encoding, or remove it with drop_encoding()"
         )
-
-
-def _convert_to_datetime64(times: NDArray[Any]) -> NDArray[Any]:
-    return times if times.dtype.kind == "M" else cftime_to_nptime(times, time_unit="us")
-
-
-def _decode_block(
-    name: str, attributes: Mapping[str, Any], encoded: NDArray[Any], decode_times: Any
-) -> NDArray[Any]:
-    markers = Variable(("index",), encoded, dict(attributes), {}).convert_markers()
-    variable = xarray.Variable("index", encoded, {**attributes, **markers})
-    return conventions.decode_cf_variable(name, variable, decode_times=decode_times).values
 
 
 def _get_tolerance(

@@ -1,7 +1,8 @@
 """Finds the stored arrays whose elements a reordered coordinate variable would relabel."""
 
+import contextlib
 import functools
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,7 +10,13 @@ from numpy.typing import NDArray
 from ._array import ArrayDescription
 from ._schema import Schema
 from ._time_bounds import read_stored_array
+from ._time_decoding import decode_like_engine, unify_date_types
 from .writer import Epoch
+
+
+class _Coordinate(NamedTuple):
+    attributes: dict[str, Any]
+    encoded: NDArray[Any]
 
 
 def read_coordinates(schema: Schema) -> dict[str, NDArray[Any]]:
@@ -37,12 +44,9 @@ def find_misordered_arrays(
 
     @functools.cache
     def is_reordered(name: str) -> bool:
-        previous = epoch._dataset_coordinates.get(name)
-        if previous is None:
-            previous = read_stored_array(
-                epoch, name, lambda array: array[...] if array.ndim == 1 else None
-            )
-        return previous is not None and _is_permutation(previous, coordinates[name])
+        previous = _read_previous_coordinate(epoch, name)
+        current = _Coordinate(schema.variables[name].attributes, coordinates[name])
+        return previous is not None and _has_reordered_labels(name, previous, current)
 
     arrays = [ArrayDescription(*entry) for entry in epoch._handle.list_arrays()]
     names &= {array.name for array in arrays}
@@ -52,6 +56,30 @@ def find_misordered_arrays(
         for dimension in array.dimension_names
         if array.name not in schema.variables and dimension in names and is_reordered(dimension)
     }
+
+
+def _read_previous_coordinate(epoch: Epoch, name: str) -> _Coordinate | None:
+    if name in epoch._dataset_coordinates:
+        return _Coordinate(epoch._dataset_attributes[name], epoch._dataset_coordinates[name])
+    return read_stored_array(
+        epoch,
+        name,
+        lambda array: _Coordinate(dict(array.attrs), array[...]) if array.ndim == 1 else None,
+    )
+
+
+def _has_reordered_labels(name: str, first: _Coordinate, second: _Coordinate) -> bool:
+    """Equal labels can be stored as different numbers, such as times since another date."""
+    if first.encoded.shape != second.encoded.shape:
+        return False
+    # Labels that cannot be decoded or compared are still found if their encoding is unchanged.
+    with contextlib.suppress(ArithmeticError, LookupError, TypeError, ValueError):
+        labels = unify_date_types(*(decode_like_engine(name, *item) for item in (first, second)))
+        if np.array_equal(labels[0], labels[1]):
+            return False
+        if _is_permutation(*labels):
+            return True
+    return _is_permutation(first.encoded, second.encoded)
 
 
 def _is_permutation(first: NDArray[Any], second: NDArray[Any]) -> bool:

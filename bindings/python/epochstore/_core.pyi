@@ -31,6 +31,11 @@ def assign_dimension_names(
     arrays: Sequence[tuple[str, Sequence[int], Sequence[str]]], avoids_scalar_names: bool, /
 ) -> list[list[str]]: ...
 
+# Returns pairs of the names of a time variable and of its bounds.
+def link_time_bounds(
+    arrays: Sequence[tuple[str, Sequence[str], dict[str, tuple[int, bool, bytes]]]], /
+) -> list[tuple[str, str]]: ...
+
 # Returns (fill_values, missing_values, is_fill_value_implied, marker), with concatenated elements.
 def find_missing_values(
     data_type: int,

@@ -1,11 +1,14 @@
 """Keeps the values of stored time bounds, which inherit the units of their time coordinate."""
 
-from collections.abc import Callable, Mapping
-from typing import Any, TypeVar
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, TypeAlias, TypeVar
 
 import numpy as np
 from xarray.coding.times import decode_cf_datetime
 
+from . import _core
+from ._array import ArrayDescription
+from ._conversion import encode_attribute
 from ._schema import Schema
 from ._time_decoding import TIME_KEYS, is_date_unit
 from .errors import (
@@ -19,36 +22,79 @@ from .reader import ArrayReader, Snapshot
 from .writer import Epoch
 
 _Result = TypeVar("_Result")
+# The dimension names and the attributes, by array name.
+_Arrays: TypeAlias = Mapping[str, tuple[Sequence[str], Mapping[str, Any]]]
+
+
+def link_time_bounds(arrays: _Arrays) -> dict[str, str]:
+    """Returns the name of each time variable's bounds; see src/archive/dataset_rules.h."""
+    entries = []
+    for name, (dimensions, attributes) in arrays.items():
+        keys = [key for key in (*TIME_KEYS, "bounds") if isinstance(attributes.get(key), str)]
+        texts = {key: encode_attribute(name, key, attributes[key]) for key in keys}
+        entries.append((name, dimensions, texts))
+    return dict(_core.link_time_bounds(entries))
+
+
+def find_bounds_parents(arrays: _Arrays) -> dict[str, str]:
+    """Returns, by the name of the bounds, the time variable that they inherit from."""
+    return {bounds: parent for parent, bounds in reversed(link_time_bounds(arrays).items())}
 
 
 def find_inherited_attributes(epoch: Epoch, schema: Schema) -> dict[str, dict[str, Any]]:
     """Returns, by array name, the attributes that stored bounds need once `schema` is written."""
+    stored = _read_related_arrays(epoch, schema)
+    if not stored:
+        return {}
+    written = {name: (item.dimensions, item.attributes) for name, item in schema.variables.items()}
+    updated = {**stored, **written}
+    updated_parents = find_bounds_parents(updated)
     result = {}
-    for name, variable in schema.variables.items():
-        if not is_date_unit(variable.attributes.get("units")):
+    for name, parent in find_bounds_parents(stored).items():
+        if name in written:
             continue
-        stored = _read_attributes(epoch, name) or {}
-        bounds_name = stored.get("bounds")
-        if not isinstance(bounds_name, str) or bounds_name in schema.variables:
-            continue
-        own = _read_attributes(epoch, bounds_name)
-        if own is None or not is_date_unit(stored.get("units")):
-            continue
-        is_parent = str(variable.attributes.get("bounds")) == bounds_name
-        previous = _select_time_attributes(stored | own)
-        current = _select_time_attributes(variable.attributes | own if is_parent else own)
-        if _are_units_equal(previous, current) or bounds_name not in dict(
-            epoch._handle.list_arrays()
-        ):
+        own = stored[name][1]
+        inherited = updated[updated_parents[name]][1] if name in updated_parents else {}
+        previous = select_time_attributes({**stored[parent][1], **own})
+        if are_units_equal(previous, select_time_attributes({**inherited, **own})):
             continue
         if not epoch._declares_all_arrays:  # Another rank may be replacing the bounds.
             raise InvalidArgumentError(
-                f"variable {name!r} would change the stored variable {bounds_name!r}, which "
-                f"inherits {previous} from it; write both, or keep that encoding and the "
-                "attribute 'bounds'"
+                f"variable {updated_parents.get(name, parent)!r} would change the stored variable "
+                f"{name!r}, which inherits {previous} from {parent!r}; write both, or keep that "
+                "encoding and the attribute 'bounds'"
             )
-        result[bounds_name] = previous
+        result[name] = previous
     return result
+
+
+def _read_related_arrays(epoch: Epoch, schema: Schema) -> _Arrays:
+    """Returns the stored bounds that `schema` can affect, and all their possible time variables."""
+    references, replaced = [], {}
+    for name, variable in schema.variables.items():
+        if is_date_unit(variable.attributes.get("units")) or variable.dimensions == (name,):
+            attributes = _read_attributes(epoch, name) or {}
+            replaced[name] = variable.dimensions, attributes
+            references += [
+                str(item["bounds"])
+                for item in (attributes, variable.attributes)
+                if "bounds" in item and is_date_unit(item.get("units"))
+            ]
+    if not references:
+        return {}
+    base_names = {reference.rpartition("/")[2] for reference in references}
+    arrays = [ArrayDescription(*entry) for entry in epoch._handle.list_arrays()]
+    bounds = [array for array in arrays if array.name.rpartition("/")[2] in base_names]
+    shapes = {array.shape for array in bounds if array.name not in schema.variables}
+    if not shapes:
+        return {}
+    parent_shapes = {
+        shape[:axis] + shape[axis + 1 :] for shape in shapes for axis in range(len(shape))
+    }
+    return replaced | {
+        array.name: (array.dimension_names, _read_attributes(epoch, array.name) or {})
+        for array in bounds + [array for array in arrays if array.shape in parent_shapes]
+    }
 
 
 def _read_attributes(epoch: Epoch, name: str) -> dict[str, Any] | None:
@@ -76,13 +122,13 @@ def read_stored_array(
                 raise
 
 
-def _select_time_attributes(attributes: Mapping[str, Any]) -> dict[str, Any]:
+def select_time_attributes(attributes: Mapping[str, Any]) -> dict[str, Any]:
     return {"calendar": "standard"} | {
         key: attributes[key] for key in attributes.keys() & TIME_KEYS
     }
 
 
-def _are_units_equal(first: Mapping[str, Any], second: Mapping[str, Any]) -> bool:
+def are_units_equal(first: Mapping[str, Any], second: Mapping[str, Any]) -> bool:
     """xarray changes the spelling of the units and of the calendar that it is given."""
     if first == second or "units" not in second:
         return first == second

@@ -1,85 +1,265 @@
-"""Decodes CF times whatever their missing elements and Dask chunks are.
+"""Decodes CF times and durations whatever their missing elements and Dask chunks are.
 
-xarray's coder returns the reference date for a missing cftime element, skips its range check if one
-is missing, and chooses between datetime64 and cftime separately for each block.
+xarray's coders return the reference date for a missing cftime element, and skip their range check
+if one is missing. They choose the type, the resolution and the arithmetic separately for each
+block, and Dask casts all blocks to one dtype.
 """
 
+import contextlib
 import functools
-from collections.abc import Hashable
-from typing import Any
+from collections.abc import Callable, Hashable, Mapping
+from typing import Any, TypeAlias
 
 import numpy as np
 import xarray
 from numpy.typing import NDArray
-from xarray.coders import CFDatetimeCoder
-from xarray.coding.times import decode_cf_datetime
+from xarray.coders import CFDatetimeCoder, CFTimedeltaCoder
+from xarray.coding.times import cftime_to_nptime, decode_cf_datetime, decode_cf_timedelta
 from xarray.coding.variables import lazy_elemwise_func  # type: ignore[attr-defined]
+from xarray.conventions import decode_cf_variable
 
+from ._schema import Variable
 from .errors import InvalidArgumentError
 
 TIME_KEYS = ("units", "calendar")
+UNIT_NAMES = {"s": "seconds", "ms": "milliseconds", "us": "microseconds", "ns": "nanoseconds"}
 _STANDARD_CALENDARS = ("standard", "gregorian", "proleptic_gregorian")
 # The dtype of a larger variable is inferred from its first and last elements.
 _MAX_SCANNED_ELEMENT_COUNT = 1 << 22
+# The unwritten elements of a NetCDF variable without a _FillValue.
+_NETCDF_FLOAT_FILL_VALUE = np.float64(9.969209968386869e36)
+_NETCDF_INTEGER_FILL_VALUES = {
+    "int16": 1 - 2**15,
+    "int32": 1 - 2**31,
+    "int64": 2 - 2**63,
+    "uint16": 2**16 - 1,
+    "uint32": 2**32 - 1,
+    "uint64": 2**64 - 2,
+}
+
+# Converts a one-dimensional array without missing elements.
+_Decoder: TypeAlias = Callable[[NDArray[Any]], NDArray[Any]]
 
 
 def is_date_unit(units: object) -> bool:
     return isinstance(units, str) and "since" in units
 
 
-class ExactDatetimeCoder(CFDatetimeCoder):
-    """A missing element is NaT, or NaN among cftime objects."""
-
-    def decode(self, variable: xarray.Variable, name: Hashable = None) -> xarray.Variable:
-        if not is_date_unit(variable.attrs.get("units")):
-            return variable
-        sample = xarray.Variable(
-            "index", self._read_range(variable), variable.attrs, variable.encoding
+def choose_time_coders(name: str, variable: Variable, **options: Any) -> dict[str, Any]:
+    """Returns xarray's `options` for times, with exact coders instead of its own."""
+    options = {"decode_times": True, "use_cftime": None, "decode_timedelta": None} | options
+    attributes, dtype = variable.attributes, variable.data.dtype
+    has_default_fill_value = "index" in variable.layout and "_FillValue" not in attributes
+    marker = _NETCDF_INTEGER_FILL_VALUES.get(dtype.name) if has_default_fill_value else None
+    units, coder = attributes.get("units"), options["decode_times"]
+    if isinstance(units, str) and not is_date_unit(units):
+        sample_attributes = {key: attributes[key] for key in attributes.keys() & {"units", "dtype"}}
+        sample = xarray.Variable("index", [0], sample_attributes)
+        decoded_dtype = decode_cf_variable(name, sample, **options).dtype
+        if decoded_dtype.kind == "m":
+            if type(options["decode_timedelta"]) in (type(None), bool, CFTimedeltaCoder):
+                time_unit = np.datetime_data(decoded_dtype)[0]
+                options["decode_timedelta"] = ExactTimedeltaCoder(time_unit, marker=marker)
+        elif dtype.kind in "iu":
+            # xarray masks integers with the bits of NaT, even if it then decodes no durations.
+            options["decode_timedelta"] = False
+    elif type(coder) is CFDatetimeCoder:
+        options["decode_times"] = ExactDatetimeCoder(
+            coder.use_cftime, coder.time_unit, marker=marker
         )
-        sample = super().decode(sample, name)
-        units, calendar = map(sample.encoding.get, TIME_KEYS)
-        decode_block = functools.partial(self._decode_block, name, units, calendar, sample.dtype)
-        data = lazy_elemwise_func(variable._data, decode_block, sample.dtype)
-        return xarray.Variable(variable.dims, data, sample.attrs, sample.encoding, fastpath=True)
+    elif coder and not isinstance(coder, CFDatetimeCoder):
+        options["decode_times"] = ExactDatetimeCoder(options["use_cftime"], marker=marker)
+        options["use_cftime"] = None
+    return options
 
-    def _read_range(self, variable: xarray.Variable) -> NDArray[Any]:
-        calendar = str(variable.attrs.get("calendar", "standard")).lower()
-        depends_on_values = self.use_cftime is None and calendar in _STANDARD_CALENDARS
-        if variable.size <= (_MAX_SCANNED_ELEMENT_COUNT if depends_on_values else 2):
+
+def decode_values(
+    name: str, attributes: Mapping[str, Any], encoded: NDArray[Any], **options: Any
+) -> NDArray[Any]:
+    """Decodes a one-dimensional array with xarray's `options`."""
+    markers = Variable(("index",), encoded, dict(attributes), {}).convert_markers()
+    # xarray scales floating-point durations in place.
+    data = encoded.copy() if "units" in attributes else encoded
+    variable = xarray.Variable("index", data, {**attributes, **markers})
+    return decode_cf_variable(name, variable, stack_char_dim=False, **options).values
+
+
+def decode_like_engine(
+    name: str, attributes: Mapping[str, Any], encoded: NDArray[Any]
+) -> NDArray[Any]:
+    options = choose_time_coders(name, Variable(("index",), encoded, dict(attributes), {}))
+    return decode_values(name, attributes, encoded, **options)
+
+
+def unify_date_types(*arrays: NDArray[Any]) -> list[NDArray[Any]]:
+    """Converts cftime objects to datetime64 if another of `arrays` has that type."""
+    if {array.dtype.kind for array in arrays} != {"M", "O"}:
+        return list(arrays)
+    return [array if array.dtype.kind == "M" else _convert_cftimes(array) for array in arrays]
+
+
+def _convert_cftimes(dates: NDArray[Any]) -> NDArray[Any]:
+    return cftime_to_nptime(dates, time_unit="us")
+
+
+class _ExactCoder:
+    """A missing element is NaT, or NaN among cftime objects. The integer `marker` is missing."""
+
+    def __init__(self, *arguments: Any, marker: int | None = None) -> None:
+        super().__init__(*arguments)
+        self._marker = marker
+
+    def _find_valid_elements(self, numbers: NDArray[Any]) -> NDArray[np.bool_]:
+        if numbers.dtype.kind == "f":
+            return np.asarray(np.isfinite(numbers) & (numbers != _NETCDF_FLOAT_FILL_VALUE))
+        # xarray masks integer times with the minimum of int64.
+        is_valid = numbers != np.int64(np.iinfo("i8").min)
+        return np.asarray(
+            is_valid if self._marker is None else is_valid & (numbers != self._marker)
+        )
+
+    def _read_samples(self, variable: xarray.Variable, needs_scan: bool) -> NDArray[Any]:
+        if variable.size <= (_MAX_SCANNED_ELEMENT_COUNT if needs_scan else 2):
             numbers = variable.values
         else:
             numbers = np.array([variable[(index,) * variable.ndim].values for index in (0, -1)])
-        numbers = numbers[_find_valid_elements(numbers)]
-        return np.array([numbers.min(), numbers.max()] if numbers.size else [0], numbers.dtype)
+        numbers = numbers[self._find_valid_elements(numbers)]
+        return numbers if numbers.size else np.zeros(1, numbers.dtype)
+
+    def _decode_lazily(
+        self, name: Hashable, variable: xarray.Variable, decode: _Decoder, dtype: np.dtype[Any]
+    ) -> Any:
+        subject = f"variable {name!r} with the units {variable.attrs['units']!r}"
+        decode_block = functools.partial(self._decode_block, subject, decode, dtype)
+        return lazy_elemwise_func(variable._data, decode_block, dtype)
 
     def _decode_block(
-        self, name: Hashable, units: Any, calendar: Any, dtype: np.dtype[Any], block: Any
+        self, subject: str, decode: _Decoder, dtype: np.dtype[Any], block: Any
     ) -> NDArray[Any]:
         numbers = np.asarray(block)
-        is_valid = _find_valid_elements(numbers)
+        is_valid = self._find_valid_elements(numbers)
         result = np.full(numbers.shape, np.nan if dtype.kind == "O" else "NaT", dtype)
         if not is_valid.any():
             return result
-        use_cftime = dtype.kind == "O" or self.use_cftime
         try:
-            dates = decode_cf_datetime(
-                numbers[is_valid], units, calendar, use_cftime, self.time_unit
-            )
+            times = decode(numbers[is_valid])
         except (OverflowError, ValueError) as error:
+            raise InvalidArgumentError(f"{subject} cannot be decoded: {error}") from error
+        if (exact_dtype := _find_exact_dtype(times, dtype)) != dtype:
             raise InvalidArgumentError(
-                f"variable {name!r} cannot be decoded with the units {units!r}: {error}"
-            ) from error
-        if dates.dtype.kind != dtype.kind:
-            raise InvalidArgumentError(
-                f"variable {name!r} has a time outside the range of {dtype}; open it with "
-                "decode_times=xarray.coders.CFDatetimeCoder(use_cftime=True)"
+                f"{subject} has a value that {dtype} cannot represent; open it with a coder "
+                f"that has time_unit={np.datetime_data(exact_dtype)[0]!r}"
             )
-        result = result.astype(dates.dtype, copy=False)  # Fractions can need a finer resolution.
-        result[is_valid] = dates
+        result[is_valid] = times
         return result
 
 
-def _find_valid_elements(numbers: NDArray[Any]) -> NDArray[np.bool_]:
-    """xarray masks integer times with the minimum of int64."""
-    is_float = numbers.dtype.kind == "f"
-    return np.asarray(np.isfinite(numbers) if is_float else numbers != np.int64(np.iinfo("i8").min))
+class ExactDatetimeCoder(_ExactCoder, CFDatetimeCoder):
+    def decode(self, variable: xarray.Variable, name: Hashable = None) -> xarray.Variable:
+        if not is_date_unit(variable.attrs.get("units")):
+            return variable
+        units, calendar = variable.attrs["units"], variable.attrs.get("calendar", "standard")
+        needs_scan = not self.use_cftime and str(calendar).lower() in _STANDARD_CALENDARS
+        numbers = self._read_samples(variable, needs_scan)
+        extremes = xarray.Variable(
+            "index", _get_extremes(numbers), variable.attrs, variable.encoding
+        )
+        try:
+            sample = super().decode(extremes, name)
+        except ValueError:  # An undecodable element fails only the reads that select it.
+            extremes = extremes.copy(data=np.zeros_like(extremes.values))
+            sample = super().decode(extremes, name)
+
+        decode: _Decoder = functools.partial(self._decode_with_cftime, units, calendar)
+        if sample.dtype.kind == "M":
+            prefers_pandas = self._decode_with_pandas(units, calendar, extremes.values) is not None
+            decode = functools.partial(self._decode_datetime64, units, calendar, prefers_pandas)
+        dtype = _refine_dtype(sample.dtype, decode, numbers)
+        data = self._decode_lazily(name, variable, decode, dtype)
+        return xarray.Variable(variable.dims, data, sample.attrs, sample.encoding, fastpath=True)
+
+    def _decode_with_cftime(self, units: str, calendar: str, numbers: NDArray[Any]) -> NDArray[Any]:
+        return decode_cf_datetime(numbers, units, calendar, use_cftime=True)
+
+    def _decode_with_pandas(
+        self, units: str, calendar: str, numbers: NDArray[Any]
+    ) -> NDArray[Any] | None:
+        try:
+            return decode_cf_datetime(numbers, units, calendar, False, self.time_unit)
+        except (KeyError, OverflowError, ValueError):
+            return None
+
+    def _decode_datetime64(
+        self, units: str, calendar: str, prefers_pandas: bool, numbers: NDArray[Any]
+    ) -> NDArray[Any]:
+        """pandas and cftime round differently, so the variable's range selects the library."""
+        dates = self._decode_with_pandas(units, calendar, numbers) if prefers_pandas else None
+        if dates is not None:
+            return dates
+        extremes = decode_cf_datetime(
+            _get_extremes(numbers), units, calendar, self.use_cftime, self.time_unit
+        )
+        if extremes.dtype.kind != "M":
+            raise OverflowError(
+                f"a time is outside the range of datetime64[{self.time_unit}]; open it with "
+                "decode_times=xarray.coders.CFDatetimeCoder(use_cftime=True)"
+            )
+        return _convert_cftimes(self._decode_with_cftime(units, calendar, numbers))
+
+
+class ExactTimedeltaCoder(_ExactCoder, CFTimedeltaCoder):
+    """Only for a variable that xarray's coder would decode."""
+
+    def decode(self, variable: xarray.Variable, name: Hashable = None) -> xarray.Variable:
+        attributes = dict(variable.attrs)
+        encoding = variable.encoding | {"units": attributes.pop("units")}
+        if str(attributes.get("dtype")).startswith("timedelta64"):
+            del attributes["dtype"]
+        decode = functools.partial(self._decode_durations, encoding["units"])
+        dtype = np.dtype(f"timedelta64[{self.time_unit}]")
+        if self.time_unit != "ns":
+            dtype = _refine_dtype(dtype, decode, self._read_samples(variable, needs_scan=True))
+        data = self._decode_lazily(name, variable, decode, dtype)
+        return xarray.Variable(variable.dims, data, attributes, encoding, fastpath=True)
+
+    def _decode_durations(self, units: str, numbers: NDArray[Any]) -> NDArray[Any]:
+        """xarray scales all elements while any has a fraction, which would round the others."""
+        time_unit: Any = self.time_unit
+        scaling_counts = np.zeros(numbers.shape, "u1")
+        if numbers.dtype.kind == "f" and units in UNIT_NAMES.values():
+            scaled = numbers.copy()
+            for _ in range(len(UNIT_NAMES) - 1):
+                has_fraction = scaled % 1 != 0
+                scaling_counts += has_fraction
+                scaled[has_fraction] *= 1000
+        masks = [scaling_counts == count for count in np.unique(scaling_counts)]
+        parts = [decode_cf_timedelta(numbers[mask], units, time_unit) for mask in masks]
+        result = np.empty(numbers.shape, np.result_type(*parts))
+        for mask, part in zip(masks, parts, strict=True):
+            if _find_exact_dtype(part, result.dtype) != result.dtype:
+                raise OverflowError(f"a duration is outside the range of {result.dtype}")
+            result[mask] = part
+        return result
+
+
+def _get_extremes(numbers: NDArray[Any]) -> NDArray[Any]:
+    return np.array([numbers.min(), numbers.max()], numbers.dtype)
+
+
+def _refine_dtype(dtype: np.dtype[Any], decode: _Decoder, numbers: NDArray[Any]) -> np.dtype[Any]:
+    """Returns `dtype` in the resolution that `numbers` need."""
+    if dtype.kind != "O" and np.datetime_data(dtype)[0] != "ns":
+        with contextlib.suppress(OverflowError, ValueError):  # A read reports it.
+            return _find_exact_dtype(decode(numbers), dtype)
+    return dtype
+
+
+def _find_exact_dtype(times: NDArray[Any], dtype: np.dtype[Any]) -> np.dtype[Any]:
+    """Returns `dtype`, or else the next finer one that represents `times`, or else their own."""
+    if times.dtype != dtype:
+        time_units = list(UNIT_NAMES)
+        for time_unit in time_units[time_units.index(np.datetime_data(dtype)[0]) :]:
+            converted = times.astype(f"{dtype.kind}8[{time_unit}]")
+            if np.array_equal(converted.astype(times.dtype), times):
+                return converted.dtype
+    return times.dtype

@@ -197,6 +197,7 @@ class Snapshot(HandleOwner[_core.Snapshot]):
 
     def __init__(self, container: "Container", source: _core.Snapshot | int) -> None:
         self._container = container
+        self._lease: object = None  # See _pin_lease.py.
         if isinstance(source, int):
             super().__init__(partial(_reopen_snapshot, container, source))
             self.epoch = source
@@ -257,7 +258,7 @@ class Snapshot(HandleOwner[_core.Snapshot]):
             self._close_at_exit()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Snapshot, (self._container, self.epoch)
+        return Snapshot, (self._container, self.epoch), {"_lease": self._lease}
 
     def __deepcopy__(self, memo: object) -> Self:
         # A copy through __reduce__ would not keep the pin alive.

@@ -16,14 +16,13 @@ from xarray.backends import (
     BackendEntrypoint,
     StoreBackendEntrypoint,
 )
-from xarray.coders import CFDatetimeCoder
-from xarray.conventions import decode_cf_variable
 from xarray.core import indexing
 
 from ._casting import cast_values
-from ._dask_worker import HeldPinReleaser, hold_snapshot, is_in_dask_task
+from ._dataset_lifetime import PinReleaser, attach_snapshot
 from ._schema import Schema, Variable, read_snapshot_schema
-from ._time_decoding import ExactDatetimeCoder, is_date_unit
+from ._time_bounds import link_time_bounds
+from ._time_decoding import choose_time_coders, is_date_unit
 from ._vectorized_read import read_vectorized
 from .client import Container, connect
 from .errors import InvalidArgumentError
@@ -92,26 +91,6 @@ class _SnapshotVariable(xarray.Variable):
 
     def __reduce__(self) -> tuple[Any, ...]:
         return xarray.Variable, (self.dims, self._data, self.attrs, self.encoding, True)
-
-
-class _PinReleaser:
-    """A dataset's close function. An unpickled copy neither releases nor needs the snapshot.
-
-    The exception is a dataset that a Dask task opened, since Dask discards that original.
-    """
-
-    def __init__(self, snapshot: Snapshot | None = None) -> None:
-        self._snapshot = snapshot
-        self._is_from_task = is_in_dask_task()
-
-    def __call__(self) -> None:
-        if self._snapshot is not None:
-            self._snapshot.release()
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        if self._snapshot is not None and self._is_from_task:
-            return HeldPinReleaser, (hold_snapshot(self._snapshot),)
-        return _PinReleaser, ()
 
 
 class _SchemaStore(AbstractDataStore):
@@ -222,9 +201,9 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
                 for variable in dataset.variables.values():
                     if type(variable) is xarray.Variable:
                         variable.__class__ = _SnapshotVariable
-            dataset.set_close(_PinReleaser(None if snapshot is source else snapshot))
-            if isinstance(source, Container):
-                source._record_snapshot(snapshot)
+                attach_snapshot(dataset, snapshot)
+            else:
+                dataset.set_close(PinReleaser())
             release_on_failure.pop_all()
         return dataset
 
@@ -237,36 +216,34 @@ def _refuse_options(source: Container | Snapshot, **options: object) -> None:
 
 def _choose_time_decoders(schema: Schema, decoders: Mapping[str, Any]) -> dict[str, Any]:
     """Returns the options of open_dataset() for times, each by variable name."""
-    defaults = {"decode_times": True, "use_cftime": None, "decode_timedelta": None}
-    result: dict[str, Any] = {key: {} for key in defaults}
+    result: dict[str, Any] = {key: {} for key in ("decode_times", "use_cftime", "decode_timedelta")}
     for name, variable in schema.variables.items():
         options = {
-            key: decoders[key].get(name, default)
-            if isinstance(decoders[key], Mapping)
-            else decoders[key]
-            for key, default in defaults.items()
+            key: decoders[key][name] if isinstance(decoders[key], Mapping) else decoders[key]
+            for key in result
+            if not isinstance(decoders[key], Mapping) or name in decoders[key]
         }
-        units, coder = variable.attributes.get("units"), options["decode_times"]
-        if isinstance(units, str) and not is_date_unit(units):
-            # xarray masks integers with the bits of NaT, even if it then decodes no durations.
-            if variable.data.dtype.kind in "iu" and not _is_duration(name, variable, options):
-                options["decode_timedelta"] = False
-        elif type(coder) is CFDatetimeCoder:
-            options["decode_times"] = ExactDatetimeCoder(coder.use_cftime, coder.time_unit)
-        elif coder and not isinstance(coder, CFDatetimeCoder):
-            options["decode_times"] = ExactDatetimeCoder(options["use_cftime"])
-            options["use_cftime"] = None
-        for key, value in options.items():
+        for key, value in choose_time_coders(name, variable, **options).items():
             result[key][name] = value
+    if not any(result["decode_times"].values()):
+        result["decode_times"] = False  # Given a mapping, xarray copies units to the bounds.
     return result
 
 
-def _is_duration(name: str, variable: Variable, options: Mapping[str, Any]) -> bool:
-    attributes = {
-        key: variable.attributes[key] for key in variable.attributes.keys() & {"units", "dtype"}
-    }
-    sample = xarray.Variable("index", [0], attributes)
-    return bool(decode_cf_variable(name, sample, **options).dtype.kind == "m")
+def _resolve_bounds_references(schema: Schema) -> dict[str, str]:
+    """Replaces the `bounds` attributes that xarray would misread, and returns the stored ones."""
+    variables = schema.variables
+    links = link_time_bounds(
+        {name: (item.data.dimension_names, item.attributes) for name, item in variables.items()}
+    )
+    stored_references = {}
+    for name, variable in variables.items():
+        reference, bounds_name = variable.attributes.get("bounds"), links.get(name, "")
+        is_time = is_date_unit(variable.attributes.get("units"))
+        if is_time and isinstance(reference, str) and (bounds_name or reference in variables):
+            stored_references[name] = reference
+            variable.attributes["bounds"] = bounds_name
+    return stored_references
 
 
 def _decode_snapshot(
@@ -282,12 +259,16 @@ def _decode_snapshot(
     }
     if isinstance(concat_characters, Mapping):
         should_concatenate.update(concat_characters)
+    stored_references = _resolve_bounds_references(schema)
     store = _SchemaStore(schema)
     dataset = StoreBackendEntrypoint().open_dataset(
         store,
         concat_characters=should_concatenate,
         **decoders | _choose_time_decoders(schema, decoders),
     )
+    for name, reference in stored_references.items():
+        decoded = dataset.variables[name]
+        (decoded.attrs if "bounds" in decoded.attrs else decoded.encoding)["bounds"] = reference
     for name, array in store.arrays.items():
         if array.dtype in ("int64", "uint64") and dataset.variables[name].dtype.kind == "f":
             missing_values = schema.variables[name].find_missing_values()

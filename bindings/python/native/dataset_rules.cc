@@ -12,7 +12,7 @@ namespace {
 
 namespace nb = nanobind;
 using ArrayTuple = std::tuple<std::string, Shape, archive::DimensionNames>;
-using AttributeTuple = std::tuple<uint8_t, bool, nb::bytes>;
+using AttributeTuples = std::map<std::string, std::tuple<uint8_t, bool, nb::bytes>>;
 
 std::string to_string(const nb::bytes& bytes) { return {bytes.c_str(), bytes.size()}; }
 
@@ -32,15 +32,32 @@ std::vector<archive::DimensionNames> assign_dimension_names(const std::vector<Ar
   return archive::assign_dimension_names(arrays, avoids_scalar_names);
 }
 
-nb::tuple find_missing_values(uint8_t data_type, uint32_t element_bytes,
-                              const nb::bytes& fill_value,
-                              const std::map<std::string, AttributeTuple>& tuples) {
+Attributes convert_attributes(const AttributeTuples& tuples) {
   Attributes attributes;
   for (const auto& [name, fields] : tuples) {
     const auto& [attribute_type, is_scalar, bytes] = fields;
     attributes[name] = {.is_scalar = is_scalar, .bytes = to_string(bytes)};
     if (attribute_type != 0) attributes[name].data_type = static_cast<DataType>(attribute_type);
   }
+  return attributes;
+}
+
+std::vector<std::tuple<std::string, std::string>> link_time_bounds(
+    const std::vector<std::tuple<std::string, archive::DimensionNames, AttributeTuples>>& tuples) {
+  std::map<std::string, archive::VariableMetadata> arrays;
+  for (const auto& [name, dimension_names, attributes] : tuples) {
+    arrays[name] = {dimension_names, convert_attributes(attributes)};
+  }
+  std::vector<std::tuple<std::string, std::string>> links;
+  for (const archive::BoundsLink& link : archive::link_time_bounds(arrays)) {
+    links.emplace_back(link.time_name, link.bounds_name);
+  }
+  return links;
+}
+
+nb::tuple find_missing_values(uint8_t data_type, uint32_t element_bytes,
+                              const nb::bytes& fill_value, const AttributeTuples& tuples) {
+  const Attributes attributes = convert_attributes(tuples);
   const ArraySpec spec{.data_type = static_cast<DataType>(data_type),
                        .fill_value = to_string(fill_value),
                        .element_bytes = element_bytes};
@@ -54,6 +71,7 @@ nb::tuple find_missing_values(uint8_t data_type, uint32_t element_bytes,
 
 void bind_dataset_rules(nb::module_& module) {
   module.def("assign_dimension_names", assign_dimension_names);
+  module.def("link_time_bounds", link_time_bounds);
   module.def("find_missing_values", find_missing_values);
 }
 

@@ -1,0 +1,17 @@
+# Times depended on the Dask chunks of a read
+
+Found by the model tester `datasets`, whose script is lost; reproduced from its description.
+
+xarray chooses how to decode each block from that block's values.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With `time_unit="s"`, or durations of that resolution, 7.5 s read as 7 s. | A block got a finer dtype than the variable, and Dask cast it. | The dtype comes from all elements, and a block that does not fit raises an error. Durations have an exact coder too. |
+| Beside the year 2200, a time in `days since 1850` was off by 512 ns in a chunk of its own. | cftime decoded the whole variable, and pandas the chunk. | The variable's range selects the library. |
+| Integer microseconds were rounded far from the reference date. | The fallback to cftime converts to `float64`. | The engine passes integers. |
+| A fraction in one `float32` duration rounded the others. | All are scaled in `float32` while any has a fraction. | Elements are decoded in groups that need the same scaling. |
+
+**Cost.** Opening reads durations coarser than nanoseconds, of up to 4,194,304 elements. With another `time_unit` than the
+default, floating-point times keep xarray's rounding, which differed from the default's by up to 512 ns in a random test.
+
+**Tests.** `test_chunks_keep_the_resolution` and the two after it, in `bindings/tests/test_time_decoding.py`.
