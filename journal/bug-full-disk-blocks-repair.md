@@ -9,15 +9,19 @@
 | A lagging replica preserved the view at `installed_through`, with all objects deleted since. | After a transfer without space, it rewinds to the last retained epoch that it holds, if peers in two failure domains have installed a later commit and their copy then fits. | `ObsoleteViewTest` |
 | A segment could be larger than the reserve, and compaction copies only whole segments. | A segment ends at half of the reserve. | `FullDiskTest.FreesADeletedObject*` |
 | The deletion marker of an upgraded container counted as data. | It counts as an object deletion. | `SpaceReserveTest.DeletionMarker*` |
+| So did its `delete_attribute`, and the copy of its attributes in the first epoch. | These puts have a marker as their region, and count as key deletions. So do those of `loss discard`. | `SpaceReserveTest.MaintenancePut*`, `check_full_servers_admit_the_migration_and_deletions` |
+| Every declaration counted as an object deletion, so creating objects could use up the reserve. | A declaration with `is_creation` counts as data. | `SpaceReserveTest.OnlyADeclaration*` |
 
 The rewind removes no copy that a promise needs: no retained epoch has that view, and if both peers were lost, the missed commit
 would make all of the group's keys lost in every later epoch.
 
 - **Rejected:** only letting a full copy use the reserve. That is at most 512 MiB, and a group of a large cluster has gigabytes.
 - **Cost:** a rewound replica is copied again. A repair on a disk that is more than half full also copies damaged replicas' data
-  during compactions. Servers below 4 GiB write smaller segments.
-- **Remaining:**
-  - Segments that were written before this fix, or before another program took the disk's space, can still exceed the reserve.
-  - A replica does not rewind if a segment has versions on both sides of the retained epoch. Deleting that snapshot ends this.
-  - In an upgraded container, `delete_attribute` and the first epoch's copy of the attributes still count as data, since a server
-    cannot tell them from values.
+  during compactions. Servers below 4 GiB write smaller segments. A marked put takes one more byte, and a creation two.
+
+## Still open
+
+| Symptom | Remedy | Why | Test |
+|---|---|---|---|
+| A deletion frees nothing if its small values are interleaved with live ones in a segment whose live part exceeds the free space. That takes a segment of release 0.4.0 on a disk below 4 GiB, or another program that fills the disk. | Free one segment's size, or delete the other data too. | A compaction of some groups at a time frees space only through holes. Where those fail, it would use up the reserve for nothing, so it was not built. | `FullDiskTest.KnownIssueSegmentAboveTheFreeSpaceIsNeverCompacted` |
+| A full replica does not rewind, and so does not catch up, if a segment has versions on both sides of the retained epoch. | Delete that snapshot, or free space. | A further rewind would remove a copy of the snapshot. Keeping the segment needs an epoch limit per replica and segment in the manifest, which was not built. | `ObsoleteViewTest.KnownIssueSnapshotInASharedSegmentBlocksTheCatchUp` |

@@ -65,7 +65,7 @@ definitions made that listing fail. And a client that does see the loss marks th
 | the coordinator records losses and replacements | it does not know losses accepted by 0.3.0, and a snapshot needs the values of its own epoch |
 | the copy stores its epoch as a record, and a listing can ask for later losses | chosen; a name that only earlier losses hide is absent, and is erased when it is declared |
 
-The data of the unknown names takes space until such a name is declared or the container is deleted. A listing that a
+The data of the unknown names took space until [a later fix](bug-unnamed-records-remain.md). A listing that a
 loss may have shortened no longer proves that a name is absent.
 
 **Wrong guess:** that erasing an absent name is harmless. Two overlapping epochs that create the same name both erase

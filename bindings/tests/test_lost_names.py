@@ -1,10 +1,11 @@
 """Reads and writes after the loss of a whole epoch, which may have created unknown names."""
 
+import os
 import subprocess
 
 import numpy as np
 import pytest
-from harness import EXECUTABLE, make_python_command, run_command
+from harness import EXECUTABLE, make_python_command, run_command, wait_until
 from test_losses import accept_loss, damage_blocks, lose_blocks, lose_epoch, make_block
 
 import epochstore
@@ -223,3 +224,101 @@ def test_discard_that_deletes_nothing_does_not_hide_later_epochs(ocean, output_d
     run_command(EXECUTABLE, "put", "ocean", "state", "block", "repaired", "--replace")
     with epochstore.connect().open_container("ocean").take_over().snapshot as snapshot:
         assert snapshot.open_key_value("state")["block"] == b"repaired"
+
+
+REPLACEMENTS = {
+    "discard": ("loss", "discard", "ocean"),
+    "rollback": ("container", "rollback", "ocean", "--snapshot", "before-loss-2", "--force"),
+}
+TABLE_NAMES = [f"table-{index}" for index in range(16)]
+OPEN_BUG = pytest.mark.xfail(
+    strict=True, raises=epochstore.DataLostError, reason="journal/bug-unnamed-records-remain.md"
+)
+
+
+def fill_tables(epoch):
+    for name in TABLE_NAMES:
+        epoch.require_key_value(name).update((str(key), os.urandom(2000)) for key in range(100))
+
+
+def fill_log(epoch):
+    epoch.require_key_value("log").update((str(key), b"") for key in range(200))
+
+
+def lose_some_groups(container, directory, write_epoch):
+    """Loses epoch 3 in the groups that server 3 lacks. `verify` waits for every installation."""
+    run_command(EXECUTABLE, "verify", "ocean")
+    with lose_epoch(directory, 3, "[012]"):
+        with container.open_epoch(3) as epoch:
+            write_epoch(epoch)
+        run_command(EXECUTABLE, "verify", "ocean")
+
+
+def run_replacement(name):
+    # Ends the run of this process, which would refuse a discard.
+    run_command(EXECUTABLE, "put", "ocean", "log", "step", "20", "--replace", "--epoch", 20)
+    run_command(EXECUTABLE, *REPLACEMENTS[name])
+
+
+def release_old_epochs(container):
+    for _ in range(8):
+        container.open_epoch(container.get_next_epoch(), independent=True).commit()
+
+
+@pytest.mark.parametrize("replacement", [*REPLACEMENTS, pytest.param(None, marks=OPEN_BUG)])
+def test_name_that_was_deleted_before_a_loss_is_created_empty(ocean, output_directory, replacement):
+    with ocean.open_epoch(1) as epoch:
+        fill_tables(epoch)
+    with ocean.open_epoch(2) as epoch:
+        for name in TABLE_NAMES:
+            epoch.delete_object(name)
+    lose_some_groups(ocean, output_directory, fill_log)
+    release_old_epochs(epochstore.connect().open_container("ocean"))
+    if replacement:
+        run_replacement(replacement)
+    ocean = epochstore.connect().open_container("ocean")
+    absent_names = []
+    with ocean.acquire_snapshot() as snapshot:
+        for name in TABLE_NAMES:
+            with pytest.raises((epochstore.NotFoundError, epochstore.DataLostError)) as error:
+                snapshot.open_key_value(name)
+            if error.errisinstance(epochstore.NotFoundError):
+                absent_names.append(name)
+    assert absent_names == TABLE_NAMES if replacement else absent_names
+    with ocean.open_epoch(ocean.get_next_epoch(), independent=True) as epoch:
+        for name in absent_names:
+            epoch.require_key_value(name)
+    with ocean.acquire_snapshot() as snapshot:
+        assert not any(list(snapshot.open_key_value(name)) for name in absent_names)
+
+
+@pytest.mark.parametrize("replacement", REPLACEMENTS)
+def test_replacement_frees_the_data_of_lost_names(ocean, output_directory, replacement):
+    with ocean.open_epoch(2) as epoch:
+        fill_log(epoch)
+    lose_some_groups(ocean, output_directory, fill_tables)
+    run_replacement(replacement)
+    ocean = epochstore.connect().open_container("ocean")
+    with ocean.acquire_snapshot() as snapshot:
+        names = {entry.name for entry in snapshot.list_objects()}
+    assert not names.issuperset(TABLE_NAMES)
+    with ocean.open_epoch(ocean.get_next_epoch(), independent=True) as epoch:
+        for name in names:
+            epoch.delete_object(name)
+    for name in ocean.list_named_snapshots():
+        ocean.delete_named_snapshot(name)
+    release_old_epochs(ocean)
+    wait_until(lambda: ocean.get_quota().used_bytes < 100_000)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=epochstore.EpochAbortedError, reason="journal/bug-unnamed-records-remain.md"
+)
+def test_concurrent_epochs_create_a_discarded_name(ocean, output_directory):
+    ocean = lose_creation(ocean, output_directory)
+    run_replacement("discard")
+    epochs = [ocean.open_epoch(number, independent=True) for number in (22, 23)]
+    for epoch in epochs:
+        epoch.require_key_value("results")[str(epoch.number)] = b""
+    for epoch in epochs:
+        epoch.commit()

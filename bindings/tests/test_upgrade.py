@@ -4,6 +4,7 @@ import copy
 import json
 import random
 import shutil
+import subprocess
 import tarfile
 from importlib.metadata import version
 from pathlib import Path
@@ -152,6 +153,69 @@ def check_lost_attributes_do_not_prevent_the_migration(directory):
         assert dict(snapshot.open_key_value("table").attrs) == {}
 
 
+def check_verify_succeeds_after_the_migration_is_lost(original_directory):
+    directory = shutil.copytree(original_directory, original_directory.with_name("lost"))
+    options = ("--config", directory / "cluster.toml")
+    with run_cluster(directory) as client:
+        client.open_container("damaged").open_epoch(2).commit()
+    for path in list(directory.glob("data/server-*")):
+        shutil.rmtree(path)
+        shutil.copytree(original_directory / "data" / path.name, path)
+
+    def run_step(*arguments):
+        return subprocess.run([EXECUTABLE, *arguments, *options], capture_output=True, text=True)
+
+    def is_loss_accepted():
+        run_step("loss", "accept", "damaged")
+        counts = json.loads(run_step("verify", "damaged", "--json").stdout or "{}")
+        return counts.get("data_lost_group_count") and counts["verified_replica_count"] == 12
+
+    try:
+        run_command(EXECUTABLE, "cluster", "up", "--no-wait", "--directory", directory)
+        wait_until(is_loss_accepted)
+        run_command(
+            EXECUTABLE, "container", "rollback", "damaged", "--epoch=1", "--force", *options
+        )
+        run_command(EXECUTABLE, "verify", "damaged", *options)
+    finally:
+        run_command(EXECUTABLE, "cluster", "down", "--directory", directory)
+
+
+def check_full_servers_admit_the_migration_and_deletions(original_directory):
+    directory = shutil.copytree(original_directory, original_directory.with_name("full"))
+    with run_cluster(directory) as client:
+        with client.create_container("filler").open_epoch(1) as epoch:
+            table = epoch.require_key_value("table")
+            table.update((str(key), random.randbytes(100_000)) for key in range(200))
+        run_command(EXECUTABLE, "verify", "filler", "--config", directory / "cluster.toml")
+    # Leaves three quarters of the reserve, which is an eighth of the capacity.
+    used_bytes = min(
+        sum(path.stat().st_size for path in server_directory.glob("*.segment"))
+        for server_directory in directory.glob("data/server-*")
+    )
+    config_path = directory / "cluster.toml"
+    settings = f"[settings]\nserver_capacity_bytes = {used_bytes * 32 // 29}"
+    config_path.write_text(config_path.read_text().replace("[settings]", settings))
+    with run_cluster(directory) as client:
+        container = client.open_container("damaged")
+        with container.open_epoch(2) as epoch:
+            del epoch.attrs["history"], epoch.require_key_value("table").attrs["units"]
+        updates = [
+            lambda epoch: epoch.attrs.update({"history": "new"}),
+            lambda epoch: epoch.require_key_value("table").update({"key": b"\0"}),
+            lambda epoch: epoch.require_key_value("new"),
+        ]
+        for number, update in enumerate(updates, 3):
+            with (
+                pytest.raises(epochstore.EpochAbortedError, match="no.space"),
+                container.open_epoch(number) as epoch,
+            ):
+                update(epoch)
+        with container.acquire_snapshot() as snapshot:
+            assert dict(snapshot.attrs) == {"units": "m"}
+            assert dict(snapshot.open_key_value("table").attrs) == {"history": DAMAGED_TEXT}
+
+
 def test_interrupted_upgrade(output_directory):
     # One test for all checks, since the archive's cluster has fixed addresses.
     directory = output_directory / "cluster"
@@ -168,6 +232,8 @@ def test_interrupted_upgrade(output_directory):
         check_another_rank_deletes_objects_in_the_migrating_epoch(directory)
         check_migrations_of_concurrent_runs_do_not_conflict(directory)
 
+    check_verify_succeeds_after_the_migration_is_lost(directory)
+    check_full_servers_admit_the_migration_and_deletions(directory)
     for path in directory.glob("data/*/*.segment"):
         path.write_bytes(path.read_bytes().replace(DAMAGED_TEXT.encode(), bytes(len(DAMAGED_TEXT))))
     copy_directory = shutil.copytree(directory, output_directory / "copy")

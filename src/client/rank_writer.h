@@ -62,10 +62,10 @@ class RankWriter {
   Task<Result<std::vector<ObjectInfo>>> list_objects();
   // Returns the contents of the highest committed epoch. Lost data is no error.
   Task<Result<ContainerContents>> list_committed_contents();
-  // Declares that this epoch deletes or replaces all of those contents; see read/lost_names.h.
-  // After such a loss, returns the names of all retained epochs, whose data the loss has marked as
-  // lost even if they were deleted before it.
-  Task<Result<std::set<std::string>>> record_replacement();
+  // Declares that this epoch deletes or replaces all of those `contents`; see read/lost_names.h.
+  // After a loss, it erases the records of all other object ids, so no other epoch may commit
+  // first.
+  Task<Status> record_replacement(const ContainerContents& contents);
   // Deletes the objects and container attributes whose names, definitions or values are lost, and
   // keeps the others. The epoch's base_epoch must be the highest committed epoch. Returns whether
   // it may have deleted any.
@@ -145,6 +145,7 @@ class RankWriter {
   void declare_object(WritableObject& object);
   std::vector<Declaration> list_declarations();
   Task<Status> add_tombstones(const WritableObject& object, Record tombstone);
+  Task<Status> erase_unnamed_records(const ContainerContents& contents);
   Task<Status> update_attribute(std::string_view object_name, Record record);
   Task<Status> migrate_objects(LegacyView& view, std::span<const KeyValuePair> objects);
   Task<Status> update_chunks(WritableObject& array, const Selection& selection,

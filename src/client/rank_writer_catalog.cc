@@ -277,6 +277,7 @@ std::vector<Declaration> RankWriter::list_declarations() {
     if (!entry.object || !entry.object->is_declared) continue;
     if (entry.is_created) writes_.add_creation(name, get_epoch());
     value.set_expects_object(!entry.is_required);
+    value.set_is_creation(entry.is_created);
     *value.mutable_spec() = encode_object_spec(entry.object->array);
     if (entry.object->array == entry.base) value.clear_base();
     add_declaration(RecordKind::kPut, value);
@@ -319,8 +320,7 @@ Task<Status> RankWriter::set_attribute(std::string_view object_name, std::string
 
 Task<Status> RankWriter::delete_attribute(std::string_view object_name, std::string_view name) {
   if (session_->epoch->container->is_upgraded()) {
-    return update_attribute(
-        object_name, {.kind = RecordKind::kPut, .key = name, .payload = kDeletedAttributeValue});
+    return update_attribute(object_name, make_maintenance_put({}, name, kDeletedAttributeValue));
   }
   return update_attribute(object_name, {.kind = RecordKind::kDeleteKey, .key = name});
 }

@@ -12,9 +12,12 @@
 #include "common/coding.h"
 #include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"
+#include "protocol/data/stored_object.h"
 
 namespace epochstore::client {
 namespace {
+
+constexpr uint32_t kStoredObjectsPerPage = 1 << 16;
 
 // Returns the entries of `object` at a committed epoch that is at least `min_epoch`.
 Task<Result<std::vector<KeyValuePair>>> list_committed_keys(Context& context, EpochSession& session,
@@ -75,29 +78,6 @@ Task<Result<ObjectStates>> list_committed_objects(Context& context, EpochSession
     states[name] = {true, *std::move(spec)};
   }
   co_return states;
-}
-
-// Returns the known object names of all retained epochs. Runs on the loop.
-Task<Result<std::set<std::string>>> list_retained_names(Context& context, EpochSession& session) {
-  ++session.server_wait_count;
-  const absl::Cleanup end_listing = [&] { --session.server_wait_count; };
-  wire::Message request;
-  request.mutable_get_container()->set_container(session.container->id.value);
-  const Response response = co_await context.monitor.call(request, wire::Message::kContainerInfo);
-  CO_RETURN_IF_ERROR(response);
-  std::set<std::string> names;
-  for (const EpochNumber epoch : response->message.container_info().retained_epochs()) {
-    if (epoch == 0) continue;
-    const ReadTarget target{.container = session.container->id,
-                            .epoch = epoch,
-                            .object = kCatalogObject,
-                            .may_omit_lost_keys = true};
-    auto entries = co_await list_all_keys(context, target, list_all_groups(context));
-    if (entries.status().code() == ErrorCode::kSnapshotReleased) continue;
-    CO_RETURN_IF_ERROR(entries);
-    for (KeyValuePair& entry : *entries) names.insert(std::move(entry.key));
-  }
-  co_return names;
 }
 
 // Fails with kDataLost if any epoch has lost names, even before a replacement. Runs on the loop.
@@ -172,18 +152,57 @@ Task<Result<ContainerContents>> RankWriter::list_committed_contents() {
   co_return contents;
 }
 
-Task<Result<std::set<std::string>>> RankWriter::record_replacement() {
+Task<Status> RankWriter::record_replacement(const ContainerContents& contents) {
   const ContainerState& container = *session_->epoch->container;
-  if (container.observed_epoch == 0) co_return std::set<std::string>();
+  if (container.observed_epoch == 0) co_return Status();
   const Status status =
       co_await context_.dispatcher.call(check_for_lost_names(context_, container));
-  if (status.is_ok()) co_return std::set<std::string>();
-  if (status.code() != ErrorCode::kDataLost) co_return status;
-  WritableObject object{.id = get_replacement_object_id()};
-  std::string value;
-  append_varint(value, get_epoch());
-  CO_RETURN_IF_ERROR(co_await put(object, kReplacementKey, value));
-  co_return co_await context_.dispatcher.call(list_retained_names(context_, *session_->epoch));
+  if (status.code() == ErrorCode::kDataLost) {
+    const ObjectId object = get_replacement_object_id();
+    std::string value;
+    append_varint(value, get_epoch());
+    buffer_->add_record(get_group(object, kReplacementKey, group_count_),
+                        make_maintenance_put(object, kReplacementKey, value));
+  } else if (!status.is_ok() || !container.has_accepted_loss) {
+    co_return status;
+  }
+  co_return co_await erase_unnamed_records(contents);
+}
+
+// A loss leaves the data of lost names in the intact groups, and loss markers under deleted names.
+Task<Status> RankWriter::erase_unnamed_records(const ContainerContents& contents) {
+  EpochSession& session = *session_->epoch;
+  ++session.server_wait_count;
+  const absl::Cleanup end_listing = [&] { --session.server_wait_count; };
+  std::set kept_ids{kGroupLossObject, get_replacement_object_id()};
+  const auto keep_name = [&](std::string_view name) {
+    kept_ids.insert({session.container->get_data_id(name), get_attribute_object_id(name)});
+  };
+  std::ranges::for_each(contents.objects, keep_name, &ObjectInfo::name);
+  std::ranges::for_each(contents.lost_object_names, keep_name);
+  const ReadTarget target{.container = session.container->id,
+                          .epoch = session.container->observed_epoch,
+                          .is_lower_bound = true,
+                          .lists_stored_objects = true};
+  for (std::optional<std::string> start_key = ""; start_key;) {
+    const ListOptions options{
+        .start_key = *start_key, .limit = kStoredObjectsPerPage, .include_values = true};
+    auto page = co_await context_.dispatcher.call(
+        list_key_page(context_, target, list_all_groups(context_), options));
+    CO_RETURN_IF_ERROR(page);
+    for (const KeyValuePair& entry : page->entries) {
+      const std::optional<StoredObject> object = decode_stored_object(entry.value);
+      if (!object || object->group.value >= group_count_) {
+        co_return make_error(ErrorCode::kCorruption, "the listed object id {} is malformed",
+                             quote_text(entry.value));
+      }
+      if (is_permanent_object(object->id) || kept_ids.contains(object->id)) continue;
+      if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
+      buffer_->add_record(object->group, {.kind = RecordKind::kEraseObject, .object = object->id});
+    }
+    start_key = std::move(page->next_start_key);
+  }
+  co_return Status();
 }
 
 // The replacement also ends a loss of an earlier epoch that is found later. So that such a loss
@@ -191,14 +210,13 @@ Task<Result<std::set<std::string>>> RankWriter::record_replacement() {
 Task<Result<bool>> RankWriter::discard_lost_names() {
   const Result<ContainerContents> contents = co_await list_committed_contents();
   CO_RETURN_IF_ERROR(contents);
-  auto deleted_names = co_await record_replacement();
-  CO_RETURN_IF_ERROR(deleted_names);
-  deleted_names->insert(contents->lost_object_names.begin(), contents->lost_object_names.end());
+  CO_RETURN_IF_ERROR(co_await record_replacement(*contents));
   for (const ObjectInfo& object : contents->objects) {
-    deleted_names->erase(object.name);
     CO_RETURN_IF_ERROR(co_await require_object(object.name, object.array));
   }
-  for (const std::string& name : *deleted_names) CO_RETURN_IF_ERROR(co_await delete_object(name));
+  for (const std::string& name : contents->lost_object_names) {
+    CO_RETURN_IF_ERROR(co_await delete_object(name));
+  }
   const Result<bool> had_lost_attributes = co_await rewrite_container_attributes();
   CO_RETURN_IF_ERROR(had_lost_attributes);
   co_return *had_lost_attributes || !contents->lost_object_names.empty();
@@ -226,7 +244,7 @@ Task<Result<bool>> RankWriter::rewrite_container_attributes() {
     Status status = co_await check_value(context_, target, group, listed.key);
     if (status.is_ok() && was_lost_before_migration) status = {ErrorCode::kDataLost, {}};
     has_lost_value |= !status.is_ok();
-    Record record{.kind = RecordKind::kPut, .object = target.object, .key = listed.key};
+    Record record = make_maintenance_put(target.object, listed.key, {});
     if (status.is_ok()) {
       record.payload = listed.value;
     } else if (status.code() != ErrorCode::kDataLost) {
@@ -234,7 +252,7 @@ Task<Result<bool>> RankWriter::rewrite_container_attributes() {
     } else if (session.container->is_upgraded() && !listed.key.starts_with(kMigratedKeyPrefix)) {
       record.payload = kDeletedAttributeValue;
     } else {
-      record.kind = RecordKind::kDeleteKey;
+      record = {.kind = RecordKind::kDeleteKey, .object = target.object, .key = listed.key};
     }
     if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
     buffer_->add_record(group, record);

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "storage/test_workload.h"
@@ -92,6 +93,18 @@ TEST_F(FullDiskTest, FreesADeletedObjectWhoseValuesAreInterleavedWithOthers) {
   commit_values(kCapacityBytes / 5 * 4);
   commit_records({{RecordKind::kEraseObject, kOtherObject}});
   EXPECT_LT(store_->get_usage().used_bytes, kCapacityBytes / 10 * 7);
+}
+
+// Release 0.4.0 wrote such segments on every disk; see journal/bug-full-disk-blocks-repair.md.
+TEST_F(FullDiskTest, KnownIssueSegmentAboveTheFreeSpaceIsNeverCompacted) {
+  commit_values(kCapacityBytes / 20);
+  simulation::SimulatedDisk& disk = store_.get_disk();
+  const uint64_t used_bytes = disk.get_used_bytes();
+  disk.get_options().capacity_bytes = used_bytes + used_bytes / 7;
+  simulation_.run_for(3s);
+  commit_records({{RecordKind::kEraseObject, kOtherObject}});
+  const bool is_freed = disk.get_used_bytes() < used_bytes / 10 * 9;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_freed), "is_freed");
 }
 
 TEST_F(FullDiskTest, RewindKeepsTheViewOfTheGivenEpochAcrossARestart) {

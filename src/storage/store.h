@@ -66,7 +66,8 @@ struct ListQuery {
   size_t max_bytes = 0;                     // Ends the page early, after at least one entry.
   size_t max_value_bytes = kMaxValueBytes;  // Larger values are omitted.
   bool may_omit_lost_keys = false;      // Instead of failing with kDataLost; a lost value is empty.
-  EpochNumber min_lost_name_epoch = 0;  // See wire::ListRequest.
+  EpochNumber min_lost_name_epoch = 0;  // See wire::ListRequest for these two.
+  bool lists_stored_objects = false;
 };
 
 struct KeyPage : Page<KeyValuePair> {
@@ -78,7 +79,9 @@ struct ViewSummary {
   uint64_t byte_count = 0;
   // Lost regions and values, and the key ranges that were lost at exactly the view's epoch.
   uint64_t lost_extent_count = 0;
-  bool has_lost_keys = false;  // Any object has a kLostKeys record, also from before 0.5.0.
+  // Any object has a kLostKeys record, also from before 0.5.0, or a legacy attribute of the
+  // container is lost. Only a client can tell whether a read needs that data.
+  bool has_lost_keys = false;
 };
 
 // One replica's data at one epoch. It keeps its segments alive, so aggregation, imports and drops

@@ -62,7 +62,7 @@ MUTATIONS: dict[str, list[Edit]] = {
     "rollback_deletes_other_objects": [
         Edit(
             "src/client/copy/copy.cc",
-            "for (const ObjectInfo& object : previous_.objects) names->insert(object.name);",
+            "for (const ObjectInfo& object : previous_.objects) names.push_back(object.name);",
             "",
         )
     ],

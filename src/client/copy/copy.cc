@@ -96,12 +96,10 @@ Task<Status> RankCopier::prepare_container() {
     CO_RETURN_IF_ERROR(co_await rank_.delete_attribute("", name));
   }
   // The names that are lost in the source must not become absent.
-  Result<std::set<std::string>> names = std::set<std::string>();
-  if (!plan_.may_omit_lost_names) names = co_await rank_.record_replacement();
-  CO_RETURN_IF_ERROR(names);
-  names->insert(previous_.lost_object_names.begin(), previous_.lost_object_names.end());
-  for (const ObjectInfo& object : previous_.objects) names->insert(object.name);
-  for (const std::string& name : *names) {
+  if (!plan_.may_omit_lost_names) CO_RETURN_IF_ERROR(co_await rank_.record_replacement(previous_));
+  std::vector<std::string> names = previous_.lost_object_names;
+  for (const ObjectInfo& object : previous_.objects) names.push_back(object.name);
+  for (const std::string& name : names) {
     if (find_object(plan_.objects, name) != nullptr) continue;
     CO_RETURN_IF_ERROR(co_await rank_.delete_object(name));
   }

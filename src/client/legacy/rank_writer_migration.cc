@@ -80,10 +80,9 @@ Task<Status> RankWriter::migrate_objects(LegacyView& view, std::span<const KeyVa
     const GroupId group = get_catalog_group(object_name, group_count_);
     for (const LegacyAttribute& attribute : (*lists)[index]) {
       if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
-      buffer_->add_record(group, {.kind = RecordKind::kPut,
-                                  .object = get_attribute_object_id(object_name),
-                                  .key = std::string(kMigratedKeyPrefix) + attribute.name,
-                                  .payload = attribute.value});
+      const std::string key = std::string(kMigratedKeyPrefix) + attribute.name;
+      buffer_->add_record(
+          group, make_maintenance_put(get_attribute_object_id(object_name), key, attribute.value));
       if (attribute.may_be_key) continue;
       buffer_->add_record(group, {.kind = RecordKind::kEraseKey,
                                   .object = get_legacy_attribute_object_id(object_name),

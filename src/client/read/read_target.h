@@ -20,9 +20,10 @@ struct ReadTarget {
   ObjectId object;
   std::string fill_value;
   ReplicaPolicy policy = ReplicaPolicy::kAffinity;
-  // See wire::ListRequest for these two.
+  // See wire::ListRequest for these three.
   bool may_omit_lost_keys = false;
   EpochNumber min_lost_name_epoch = 0;
+  bool lists_stored_objects = false;
   bool has_unchecked_names = false;
 
   bool has_same_view(const ReadTarget& other) const {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "coordinator/test_cluster.h"
 
 namespace epochstore::coordinator {
@@ -105,6 +107,16 @@ TEST_F(QuotaMonitorTest, CopiesOfMovingGroupsDoNotCount) {
   simulation_.run_for(2s);
   ASSERT_GT(get_cluster_status().moving_group_count(), 0);
   EXPECT_TRUE(try_commit(2, 400));
+}
+
+// See journal/bug-used-bytes-errs-low.md.
+TEST_F(QuotaMonitorTest, KnownIssueEpochAboveTheQuotaCommitsWhileGroupsMove) {
+  ASSERT_TRUE(try_commit(1, 400));
+  for (const auto& server : servers_) server->can_transfer = false;
+  expect_success(parse_text("set_server_state <server: 0 state: DRAINING>"));
+  simulation_.run_for(2s);
+  const bool is_committed = try_commit(2, 401);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_committed), "is_committed");
 }
 
 TEST_F(QuotaMonitorTest, AbortsAnEpochWhileItsRanksStillWrite) {

@@ -92,7 +92,8 @@ bool is_valid_record(const Record& record) {
              data_bytes == (record.kind == RecordKind::kWrite ? bounds->byte_count : 0);
     }
     case RecordKind::kPut:
-      return record.region.empty();
+      return record.region.empty() ||
+             (record.region == kMaintenanceRegion && record.block_table.empty());
     case RecordKind::kEraseKey:
       return record.region.empty() || record.region.size() == sizeof(EpochNumber);
     case RecordKind::kDeleteKey:

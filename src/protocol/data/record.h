@@ -53,6 +53,19 @@ struct Record {
   std::string_view block_table;  // Not empty if the payload of a kWrite or kPut is compressed.
 };
 
+// The region of a kPut that adds no user data: it stands for a deletion, or moves a stored value.
+// A full server admits it like a kDeleteKey, and nothing else interprets the region.
+inline constexpr std::string_view kMaintenanceRegion = "m";
+
+inline Record make_maintenance_put(const ObjectId& object, std::string_view key,
+                                   std::string_view value) {
+  return {.kind = RecordKind::kPut,
+          .object = object,
+          .key = key,
+          .region = kMaintenanceRegion,
+          .payload = value};
+}
+
 // Combined with a RecordKind in the encodings of a record: a block table follows the region.
 inline constexpr uint8_t kCompressedFlag = 0x40;
 

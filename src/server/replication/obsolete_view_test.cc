@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "server_fixture/server_fixture.h"
 
 namespace epochstore::server {
@@ -18,7 +20,8 @@ class ObsoleteViewTest : public ServerFixture {
     set_members(kMembers);
   }
 
-  void commit_deletion(const std::vector<EpochNumber>& retained_epochs) {
+  void commit_deletion(const std::vector<EpochNumber>& retained_epochs,
+                       bool has_shared_segment = false) {
     const std::string value(10'000, 'v');
     commit_put(1, "key", "value");
     for (size_t index = 0; index < kKeyCount; ++index) {
@@ -28,6 +31,14 @@ class ObsoleteViewTest : public ServerFixture {
     ASSERT_TRUE(wait_for_install(2, 2));
     crash_server(2);
     auto& disk = get_node(2).get_disk();
+    if (has_shared_segment) {  // A full copy has both epochs in one segment.
+      disk.restore_image({});
+      drop_digests();
+      start_server(2);
+      ASSERT_TRUE(wait_for_install(2, 2));
+      simulation.run_for(2s);
+      crash_server(2);
+    }
     disk.get_options().capacity_bytes = disk.get_used_bytes();
     for (size_t index = 0; index < kKeyCount; ++index) {
       const auto new_value = index % 4 == 0 ? std::optional<std::string_view>(value) : std::nullopt;
@@ -53,6 +64,16 @@ TEST_F(ObsoleteViewTest, KeepsAnEarlierSnapshotThroughout) {
   start_server(2);
   ASSERT_TRUE(wait_for_metric(2, "rewound_replicas_total"));
   EXPECT_EQ(read_value(2, 1, "key"), "value");
+  EXPECT_TRUE(wait_for_install(2, 3));
+}
+
+// See journal/bug-full-disk-blocks-repair.md.
+TEST_F(ObsoleteViewTest, KnownIssueSnapshotInASharedSegmentBlocksTheCatchUp) {
+  commit_deletion({1}, /*has_shared_segment=*/true);
+  start_server(2);
+  const bool has_caught_up = wait_for_install(2, 3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_caught_up), "has_caught_up");
+  commit_epoch(4);  // Releases the snapshot.
   EXPECT_TRUE(wait_for_install(2, 3));
 }
 

@@ -11,6 +11,7 @@
 #include "storage/read/compressed_records.h"
 #include "storage/read/key_lookup.h"
 #include "storage/read/overlay_memory.h"
+#include "storage/read/stored_objects.h"
 #include "storage/read/visibility.h"
 
 namespace epochstore::storage {
@@ -84,6 +85,9 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     return source_.watch_for_damage(read_value_size(object, std::move(key)));
   }
   Task<Result<KeyPage>> list_keys(ListQuery query) override {
+    if (query.lists_stored_objects) {
+      return source_.watch_for_damage(read_stored_objects(std::move(query)));
+    }
     return source_.watch_for_damage(read_page(std::move(query)));
   }
   Task<Result<bool>> has_lost_key_range() override {
@@ -486,6 +490,11 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     co_return page;
   }
 
+  Task<Result<KeyPage>> read_stored_objects(ListQuery query) {
+    return list_stored_objects(source_.reader, make_slicer(), source_.replica.segments,
+                               source_.id.group, epoch_, std::move(query));
+  }
+
   // Values are read many at a time, since one disk round trip per key would be slow.
   Task<Status> add_values(std::vector<KeyVersions>& values, ViewSummary& summary) {
     std::vector<Entry> puts;
@@ -521,7 +530,14 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
                !loss.region.empty();
       });
       const Entry* const entry = find_visible_update(versions, object_versions, epoch_);
-      summary.lost_extent_count += entry != nullptr && entry->kind == RecordKind::kLostValue;
+      if (entry != nullptr && entry->kind == RecordKind::kLostValue) {
+        // Only a client knows whether the view's epoch still uses the legacy attributes.
+        if (get_sort_key_object(versions.sort_key) == get_legacy_attribute_object_id({})) {
+          summary.has_lost_keys = true;
+        } else {
+          ++summary.lost_extent_count;
+        }
+      }
       summary.has_lost_keys |=
           std::ranges::count(versions.entries, RecordKind::kLostKeys, &Entry::kind) != 0;
       if (entry != nullptr && entry->kind == RecordKind::kPut) {

@@ -4,8 +4,20 @@
 
 #include "protocol/data/deleted_object_key.h"
 #include "protocol/data/placement.h"
+#include "protocol/schema/catalog.pb.h"
 
 namespace epochstore::storage {
+namespace {
+
+// A rank also declares each object that it shrinks or deletes from.
+SpaceUse classify_declaration(const Record& record) {
+  wire::CatalogValue value;
+  const bool is_valid =
+      value.ParseFromArray(record.payload.data(), static_cast<int>(record.payload.size()));
+  return is_valid && !value.is_creation() ? SpaceUse::kObjectDeletion : SpaceUse::kData;
+}
+
+}  // namespace
 
 SpaceUse classify_record(const Record& record) {
   switch (record.kind) {
@@ -21,8 +33,10 @@ SpaceUse classify_record(const Record& record) {
       if (record.key == kDeletedObjectKey && record.payload.empty()) {
         return SpaceUse::kObjectDeletion;
       }
-      // A rank declares each object that it shrinks or deletes from.
-      return record.object == kCatalogObject ? SpaceUse::kObjectDeletion : SpaceUse::kData;
+      if (record.kind == RecordKind::kPut && record.region == kMaintenanceRegion) {
+        return SpaceUse::kKeyDeletion;
+      }
+      return record.object == kCatalogObject ? classify_declaration(record) : SpaceUse::kData;
   }
 }
 

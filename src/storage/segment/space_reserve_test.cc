@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/data/deleted_object_key.h"
+#include "protocol/schema/catalog.pb.h"
 #include "storage/aggregation/test_aggregation.h"
 #include "storage/write/checkpoint_estimator.h"
 
@@ -74,6 +75,33 @@ TEST_F(SpaceReserveTest, DeletionMarkerOfAnUpgradedContainerNeedsNoFreeBlock) {
   EXPECT_EQ(commit_record(store_, {RecordKind::kPut, kObject, key, {}, "value"}).code(),
             ErrorCode::kNoSpace);
   EXPECT_EQ(commit_record(store_, {RecordKind::kPut, kObject, key}).to_string(), "ok");
+}
+
+TEST_F(SpaceReserveTest, MaintenancePutUsesTheReserveAndReadsAsAValueAfterCompaction) {
+  fill_disk(store_, kMebibyte / 2);
+  const std::string region(kMaintenanceRegion);
+  const std::string value(100, 'v');
+  for (int index = 0; index < 16; ++index) {
+    const OwnedRecord put{RecordKind::kPut, kObject, fmt::format("key{}", index), region, value};
+    ASSERT_EQ(commit_record(store_, put).to_string(), "ok");
+  }
+  ASSERT_GT(store_.get_metric("storage_compactions_total"), 0);
+  TestStore peer(simulation_, "peer", options_);
+  ASSERT_TRUE(peer.import_replica(store_, kReplica, 0).is_ok());
+  const std::shared_ptr<View> view = peer->open_view(kReplica, 17);
+  const auto stored = simulation_.run_task(view->get_value(kObject, "key0", value.size()));
+  EXPECT_EQ(stored->value_or(Buffer()).view(), value);
+}
+
+TEST_F(SpaceReserveTest, OnlyADeclarationThatCreatesNothingUsesTheReserve) {
+  fill_disk(store_, kMebibyte / 2);
+  for (const bool is_creation : {true, false}) {
+    wire::CatalogValue value;
+    value.mutable_spec();
+    value.set_is_creation(is_creation);
+    const OwnedRecord put{RecordKind::kPut, kCatalogObject, "name", {}, value.SerializeAsString()};
+    EXPECT_EQ(commit_record(store_, put).code() == ErrorCode::kNoSpace, is_creation);
+  }
 }
 
 TEST_F(SpaceReserveTest, FullReplicaCatchesUpOnADeletion) {

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "storage/read/windowed_cursor.h"
+#include "storage/store.h"
+
+namespace epochstore::storage {
+
+// Answers a `query` with `lists_stored_objects` at `epoch`. The caller keeps `segments` alive.
+Task<Result<KeyPage>> list_stored_objects(SegmentReader& reader, WorkSlicer slicer,
+                                          const SegmentList& segments, GroupId group,
+                                          EpochNumber epoch, ListQuery query);
+
+}  // namespace epochstore::storage
