@@ -153,6 +153,7 @@ class ServerCore {
     report.set_capacity_bytes(std::max<uint64_t>(usage.capacity_bytes, 1));  // 0 means unknown.
     report.set_transferred_bytes(context_.fetched_bytes);
     report.set_remaining_transfer_bytes(reconciler_.get_catch_up().estimate_remaining_bytes());
+    report.set_has_failing_learner(reconciler_.get_catch_up().has_failing_learner());
     report.set_progress_counter(context_.progress_counter);
     *report.mutable_inbound_load() =
         router_.get_write_service().describe_load(report.transferred_bytes());

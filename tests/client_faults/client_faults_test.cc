@@ -165,17 +165,6 @@ TEST_F(ClientFaultsTest, WaitForBufferSpaceOfAnotherEpochIsNotAStall) {
 
 class MembershipFaultsTest : public ClientFaultsTest {
  protected:
-  wire::Message call_leader(const std::string& text) {
-    wire::Message request;
-    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &request));
-    LeaderChannel channel(coordinator_node_, cluster_);
-    Completion<Response> completion;
-    channel.call(std::move(request), {}, completion.make_callback());
-    return simulation_.run_task(std::move(completion))->message;
-  }
-
-  wire::GroupEntry get_group() { return call_leader("get_cluster_map <>").cluster_map().groups(0); }
-
   void restart_server_on_empty_disk(uint32_t index) {
     SimulatedNode& node = *server_nodes_[index];
     node.crash(simulation::CrashKind::kPowerLoss);

@@ -94,6 +94,17 @@ class ClientFaultsTest : public testing::Test {
     return run(snapshot->list_objects({})).status();
   }
 
+  wire::Message call_leader(const std::string& text) {
+    wire::Message request;
+    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &request));
+    LeaderChannel channel(coordinator_node_, cluster_);
+    Completion<Response> completion;
+    channel.call(std::move(request), {}, completion.make_callback());
+    return simulation_.run_task(std::move(completion))->message;
+  }
+
+  wire::GroupEntry get_group() { return call_leader("get_cluster_map <>").cluster_map().groups(0); }
+
   // Unlike a pause, this leaves the server unsuspected by the coordinator.
   void disconnect_from_client(const SimulatedNode& node) {
     simulation_.get_network().block_link(node.get_host(), client_node_.get_host());

@@ -14,7 +14,7 @@ constexpr auto kTransferRateWindow = std::chrono::seconds(1);
 
 wire::Problem describe_stuck_learners(ServerId server) {
   wire::Problem problem = make_problem(
-      "move_stuck", fmt::format("server-{} copies nothing of the groups that move to it", server),
+      "move_stuck", fmt::format("server-{} fails to copy the groups that move to it", server),
       "check its log and its links to the other servers, or retire it with `epochstore node "
       "remove`");
   problem.set_allows_restart(true);
@@ -88,8 +88,9 @@ void ServerMonitor::record_learner_waits(Duration elapsed) {
   for (const ServerId id : servers_.get_ids()) {
     std::optional<Session>& session = servers_[id].session;
     if (!session) continue;
+    session->has_waiting_learner = has_waiting_learner[id] != 0;
     session->learner_wait =
-        has_waiting_learner[id] != 0 ? session->learner_wait + elapsed : Duration();
+        session->has_waiting_learner ? session->learner_wait + elapsed : Duration();
   }
 }
 
@@ -156,6 +157,7 @@ void ServerMonitor::record_report(ServerId id, const wire::ServerReport& report,
   session.used_bytes = report.used_bytes();
   session.available_bytes = report.available_bytes();
   session.transferred_bytes = report.transferred_bytes();
+  session.has_failing_learner = report.has_failing_learner();
   session.remaining_transfer_bytes = report.remaining_transfer_bytes();
   for (const auto& container : report.containers()) {
     if (!context_.state.get_containers().contains(container.container())) continue;

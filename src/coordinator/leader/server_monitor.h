@@ -70,11 +70,13 @@ class ServerMonitor {
     return std::max(context_.get_time() - servers_[server].due_time, Duration::zero());
   }
   Duration get_progress_time(ServerId server) const { return servers_[server].progress_time; }
-  // The server is up and has a learner with two complete sources, but has copied nothing for
-  // Timeouts::stuck_learner.
+  // The server is up and has a learner with two complete sources, but for Timeouts::stuck_learner
+  // it has copied nothing, or the transfers of one of its learners have failed.
   bool has_stuck_learners(ServerId server) const {
     const std::optional<Session>& session = servers_[server].session;
-    return session && session->learner_wait > context_.timeouts.stuck_learner && is_up(server);
+    return session && session->has_waiting_learner && is_up(server) &&
+           (session->has_failing_learner ||
+            session->learner_wait > context_.timeouts.stuck_learner);
   }
   bool has_reported_incarnation(ServerId server) const;
   // The map version in its last report; 0 without a session.
@@ -129,7 +131,9 @@ class ServerMonitor {
     uint64_t available_bytes = 0;
     uint64_t transferred_bytes = 0;
     uint64_t remaining_transfer_bytes = 0;
-    Duration learner_wait{};  // For how long it has had a learner and copied nothing.
+    Duration learner_wait{};           // For how long it has had a learner and copied nothing.
+    bool has_waiting_learner = false;  // One with two complete sources.
+    bool has_failing_learner = false;
   };
   struct Server {
     AdaptiveTimeout max_report_delay;

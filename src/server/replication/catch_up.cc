@@ -23,6 +23,8 @@ constexpr uint32_t kTransferCountBeforeUrgency = 2;
 constexpr uint32_t kFetchCountBeforeTransfer = 3;
 // A failed salvage has read every copy, and is followed by this multiple of its duration.
 constexpr int kSalvagePauseFactor = 4;
+// Restarts of both sources explain two failed transfers.
+constexpr uint32_t kFailingLearnerTransferCount = 3;
 
 Status make_removed_error(ReplicaId replica) {
   return make_error(ErrorCode::kConflict, "group {} of container {} is no longer assigned",
@@ -59,6 +61,21 @@ void CatchUp::handle_tick() {
   observe_seals();
   needs_ranking_ = true;
   start_transfers();
+  has_failing_learner_ = std::ranges::any_of(
+      jobs_, [this](const auto& entry) { return is_failing_learner(entry.first, entry.second); });
+}
+
+bool CatchUp::is_failing_learner(ReplicaId replica, const Job& job) const {
+  if (job.partial_transfer_count < kFailingLearnerTransferCount ||
+      job.last_partial_transfer_time - job.first_partial_transfer_time <
+          context_.timeouts.stuck_learner) {
+    return false;
+  }
+  const auto& members =
+      context_.cluster.get_map().groups(static_cast<int>(replica.group.value)).members();
+  return std::ranges::any_of(members, [this](const wire::Member& member) {
+    return ServerId(member.server()) == context_.id && member.is_learner();
+  });
 }
 
 uint64_t CatchUp::estimate_job_bytes() const {
@@ -289,6 +306,11 @@ Task<> CatchUp::run_transfer(ReplicaId replica) {
   Job& job = jobs_.at(replica);
   running_jobs_[replica];
   Status status = co_await copy_from_any_source(replica);
+  if (std::exchange(job.has_received_part, false) && !status.is_ok()) {
+    job.last_partial_transfer_time = context_.runtime.get_time();
+    if (job.partial_transfer_count++ == 0)
+      job.first_partial_transfer_time = job.last_partial_transfer_time;
+  }
   job.has_damaged_source = status.code() == ErrorCode::kCorruption;
   if (job.has_damaged_source || status.code() == ErrorCode::kUnavailable) {
     // A source that only lags or restarts is usually ready soon.
@@ -414,6 +436,7 @@ Task<Result<size_t>> CatchUp::add_part(ReplicaId replica, Response response,
   if (response->message.read_transfer_response().is_last()) co_return size_t{0};
   const size_t part_bytes = response->payload.size();
   if (part_bytes == 0) co_return Status(ErrorCode::kCorruption, "a transfer part is empty");
+  jobs_.at(replica).has_received_part = true;
   CO_RETURN_IF_ERROR(co_await target.add_part(std::move(response->payload)));
 
   std::optional<uint64_t>& remaining_bytes = running_jobs_.at(replica);

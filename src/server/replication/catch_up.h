@@ -40,6 +40,8 @@ class CatchUp {
 
   // The disk error that ended the replica's last attempt, after all sources were tried.
   Status get_repair_error(ReplicaId replica) const;
+  // Whether several transfers of a learner, over Timeouts::stuck_learner, have begun and failed.
+  bool has_failing_learner() const { return has_failing_learner_; }
   size_t get_job_count() const { return jobs_.size(); }
   // Transfers that have not started count with the mean size of those that have.
   uint64_t estimate_remaining_bytes() const;
@@ -53,6 +55,11 @@ class CatchUp {
     std::optional<Time> salvage_time;  // The earliest next one; set once all sources have failed.
     bool has_damaged_source = false;
     Status repair_error;
+    bool has_received_part = false;  // In the running transfer.
+    // Of the transfers that failed after their first part, which a busy source does not explain.
+    uint32_t partial_transfer_count = 0;
+    Time first_partial_transfer_time;
+    Time last_partial_transfer_time;
     bool may_fetch = false;
     uint32_t remaining_fetch_count = 0;  // Attempts to fetch batches before the next transfer.
     storage::CommitDigests own_commits;  // Those that the running transfer may omit.
@@ -73,6 +80,7 @@ class CatchUp {
   void observe_seals();
   // An urgent transfer goes first and has a larger share of the link.
   bool is_urgent(ReplicaId replica) const;
+  bool is_failing_learner(ReplicaId replica, const Job& job) const;
   bool is_blocking_commit(ReplicaId replica) const;
   size_t count_healthy_peers(GroupId group) const;
   std::vector<ServerId> list_sources(GroupId group);
@@ -104,6 +112,7 @@ class CatchUp {
   std::map<ReplicaId, std::optional<uint64_t>> running_jobs_;
   std::vector<ReplicaId> ranked_jobs_;  // The most urgent one last. May name finished jobs.
   bool needs_ranking_ = false;
+  bool has_failing_learner_ = false;  // As of the last tick.
   std::map<ContainerId, ObservedSeal> lowest_seals_;
   ActiveClock clock_{context_.runtime, context_.settings.heartbeat_interval};
   uint64_t opened_count_ = 0;  // Since `jobs_` was last empty, like `opened_bytes_`.
