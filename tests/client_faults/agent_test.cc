@@ -1,6 +1,4 @@
 // Coordinator sessions through a production agent.
-#include <gtest/gtest-spi.h>
-
 #include <ranges>
 
 #include "client/session/sessions.h"
@@ -164,8 +162,7 @@ TEST_F(AgentSessionTest, AReadDoesNotWaitForTheQueuedReadsOfAnotherProcess) {
   EXPECT_TRUE(small_bytes == std::string(small_bytes.size(), 1));
 }
 
-// See journal/bug-new-process-waits-for-paused-agent.md.
-TEST_F(AgentSessionTest, KnownIssueSuccessorOfARankOutwaitsItsLeaseAtAPausedAgent) {
+TEST_F(AgentSessionTest, SuccessorOfARankJoinsWithinItsLeaseDespiteAPausedAgent) {
   start_processes(2);
   join_epoch(1, 3s);
   ASSERT_EQ(commit_epoch().to_string(), "ok");
@@ -174,9 +171,24 @@ TEST_F(AgentSessionTest, KnownIssueSuccessorOfARankOutwaitsItsLeaseAtAPausedAgen
   processes_[0]->writer = *run(processes_[0]->container->open_epoch(2, options));
   get_agent().pause();
   start_process(2);
+  ASSERT_TRUE(run(processes_[1]->container->acquire_snapshot({})).is_ok());
   options.rank = 1;
-  const Status status = run(processes_[1]->container->open_epoch(2, options)).status();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status.to_string(), "ok"), "writer_timeout");
+  auto writer = run(processes_[1]->container->open_epoch(2, options));
+  ASSERT_EQ(writer.status().to_string(), "ok");
+  processes_[1]->writer = *std::move(writer);
+  EXPECT_EQ(commit_epoch().to_string(), "ok");
+}
+
+TEST_F(AgentSessionTest, ANewProcessReturnsToAnAgentThatWasOnlySlow) {
+  start_processes(1);
+  get_agent().pause();
+  start_process(1);
+  simulation_.run_for(2s);
+  get_agent().resume();
+  observe_requests();
+  join_epoch(1);
+  EXPECT_EQ(count_requests(wire::Message::kJoinEpoch), 2);
+  EXPECT_EQ(sum_counter("client_agent_failures_total"), 0);
 }
 
 TEST_F(AgentSessionTest, ALiveAgentDoesNotHideAPausedRank) {

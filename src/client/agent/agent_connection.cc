@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// An agent is abandoned after this many intervals of silence.
+// An agent is suspected or abandoned after this many intervals of silence.
 constexpr uint32_t kPingCount = 5;
 constexpr uint32_t kGenerationCount = 8;
 constexpr Duration kPollInterval = 1s;
@@ -79,6 +79,14 @@ void AgentConnection::limit_silence(Duration timeout) {
   if (std::exchange(ping_timer_, nullptr)) start_ping_timer();
 }
 
+void AgentConnection::set_suspicion_handler(Callback<> on_suspicion) {
+  on_suspicion_ = std::move(on_suspicion);
+  silent_interval_count_ = 0;  // The interval changes.
+  if (std::exchange(ping_timer_, nullptr)) start_ping_timer();
+}
+
+bool AgentConnection::is_suspected() const { return silent_interval_count_ > kPingCount; }
+
 void AgentConnection::handle_message(wire::AgentMessage& message, BufferList buffers) {
   silent_interval_count_ = 0;
   if (const auto& addresses = message.call_result().coordinator_addresses(); !addresses.empty()) {
@@ -100,13 +108,17 @@ void AgentConnection::handle_message(wire::AgentMessage& message, BufferList buf
   }
 }
 
+Duration AgentConnection::get_ping_interval() const {
+  return (on_suspicion_ ? std::min(min_silence_, max_silence_) : max_silence_) / kPingCount;
+}
+
 // Silence is counted in timer expirations, so a pause of this process adds one interval at most.
 void AgentConnection::start_ping_timer() {
   if (ping_timer_) return;
-  ping_timer_ = runtime_.start_timer(max_silence_ / kPingCount, [this] {
+  ping_timer_ = runtime_.start_timer(get_ping_interval(), [this] {
     ping_timer_.reset();
     if (calls_.empty() && !handlers_.is_waiting()) return;
-    if (++silent_interval_count_ > kPingCount) {
+    if (++silent_interval_count_ * get_ping_interval() > max_silence_) {
       // A silent agent keeps its socket's name, so its successor gets the next one.
       generation_ = (generation_ + 1) % kGenerationCount;
       return handle_failure(make_error(ErrorCode::kUnavailable, "the agent was silent for {} ms",
@@ -118,6 +130,7 @@ void AgentConnection::start_ping_timer() {
       send_message(std::move(message));
     }
     start_ping_timer();
+    if (is_suspected()) on_suspicion_();
   });
 }
 

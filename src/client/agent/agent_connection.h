@@ -48,9 +48,14 @@ class AgentConnection {
   }
   // Abandons any agent that is silent for `timeout`, or for suspect_timeout if that is longer.
   void limit_silence(Duration timeout);
+  // While `on_suspicion` is set, the agent is pinged more often, and counts as suspected from a
+  // silence of suspect_timeout until it answers.
+  void set_suspicion_handler(Callback<> on_suspicion);
+  bool is_suspected() const;
 
  private:
   void handle_message(wire::AgentMessage& message, BufferList buffers);
+  Duration get_ping_interval() const;
   void start_ping_timer();
   void handle_failure(const Status& reason);
   // `is_permanent`: another attempt would fail in the same way.
@@ -59,6 +64,7 @@ class AgentConnection {
   Runtime& runtime_;
   const std::shared_ptr<AgentConnector> connector_;
   Handlers handlers_;
+  Callback<> on_suspicion_;
   const Duration min_silence_;
   Duration max_silence_;
 

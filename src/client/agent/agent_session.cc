@@ -19,6 +19,15 @@ bool is_ordered(const wire::Message& request) {
 
 }  // namespace
 
+// A new process can succeed a rank whose lease is running. Until it has opened a container, it does
+// not know that lease, and bypasses a suspected agent. Its requests so far are queries or carry a
+// CallIdentity, so the copies that the agent still holds have no effect.
+AgentSession::AgentSession(Runtime& runtime, ClusterDefinition cluster, AgentConnection& agent,
+                           uint64_t client_id)
+    : runtime_(runtime), cluster_(std::move(cluster)), agent_(agent), client_id_(client_id) {
+  agent_.set_suspicion_handler([this] { repeat_calls_directly(/*only_heartbeats=*/false); });
+}
+
 AgentSession::CallId AgentSession::call(wire::Message request,
                                         std::optional<Duration> unreachable_timeout,
                                         Callback<Response> on_response) {
@@ -54,7 +63,7 @@ bool AgentSession::is_lease_too_short() const {
 // The first agent is trusted before it has answered, or every process of a launch would connect
 // directly.
 bool AgentSession::should_use_agent() {
-  if (is_lease_too_short() || !agent_.try_attach()) return false;
+  if (is_lease_too_short() || !agent_.try_attach() || agent_.is_suspected()) return false;
   if (!agent_.is_confirmed() && agent_.get_attachment_number() != 0) return false;
   return !direct_ || std::ranges::none_of(calls_, [](const auto& entry) {
     return !entry.second.is_relayed && is_ordered(entry.second.request);
@@ -104,10 +113,9 @@ void AgentSession::send_directly(CallId id, Call& call) {
                     std::bind_front(&AgentSession::complete_call, this, id));
 }
 
-// The process sends no further heartbeat while the agent holds one.
-void AgentSession::repeat_heartbeats_directly() {
+void AgentSession::repeat_calls_directly(bool only_heartbeats) {
   for (auto& [id, call] : calls_) {
-    if (!call.is_relayed || !call.request.has_heartbeat()) continue;
+    if (!call.is_relayed || (only_heartbeats && !call.request.has_heartbeat())) continue;
     agent_.cancel_call(call.transport_id);
     send_directly(id, call);
   }
@@ -125,10 +133,16 @@ void AgentSession::record_writer_timeout(const wire::Message& message) {
         message.join_epoch().writer_timeout_ms(), message.join_epoch_response().writer_timeout_ms(),
         message.take_over_response().writer_timeout_ms()}) {
     if (timeout_ms == 0 || std::cmp_greater_equal(timeout_ms, min_writer_timeout_ / 1ms)) continue;
+    if (min_writer_timeout_ == Duration::max()) agent_.set_suspicion_handler({});
     min_writer_timeout_ = std::chrono::milliseconds(timeout_ms);
     agent_.limit_silence(min_writer_timeout_ / kSilencesPerLease);
-    if (is_lease_too_short()) repeat_heartbeats_directly();
+    // The process sends no further heartbeat while the agent holds one.
+    if (is_lease_too_short()) repeat_calls_directly(/*only_heartbeats=*/true);
   }
+  // The run that this process may join can have a shorter timeout than its container.
+  const std::chrono::milliseconds run_timeout(
+      message.container_info().active_run().writer_timeout_ms());
+  if (run_timeout != 0ms) agent_.limit_silence(run_timeout / kSilencesPerLease);
 }
 
 }  // namespace epochstore::client

@@ -15,8 +15,7 @@ namespace epochstore::client {
 class AgentSession final : public CoordinatorTransport {
  public:
   AgentSession(Runtime& runtime, ClusterDefinition cluster, AgentConnection& agent,
-               uint64_t client_id)
-      : runtime_(runtime), cluster_(std::move(cluster)), agent_(agent), client_id_(client_id) {}
+               uint64_t client_id);
 
   CallId call(wire::Message request, std::optional<Duration> unreachable_timeout,
               Callback<Response> on_response) override;
@@ -36,7 +35,7 @@ class AgentSession final : public CoordinatorTransport {
   wire::Message add_route(wire::Message request, bool is_relayed) const;
   void send_to_agent(CallId id, Call& call);
   void send_directly(CallId id, Call& call);
-  void repeat_heartbeats_directly();
+  void repeat_calls_directly(bool only_heartbeats);
   void complete_call(CallId id, Response response);
   void record_writer_timeout(const wire::Message& message);
 
