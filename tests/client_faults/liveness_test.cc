@@ -1,4 +1,5 @@
 // Live processes and misconfigured servers must not cause a failure. All durations are simulated.
+#include "client/copy/copy.h"
 #include "tests/client_faults/client_fixture.h"
 
 namespace epochstore::client {
@@ -22,6 +23,29 @@ TEST_F(ClientFaultsTest, IdleRankKeepsItsLeaseBetweenEpochs) {
     EXPECT_TRUE(run((*second_writer)->commit()).is_ok());
     simulation_.run_for(1s);
   }
+}
+
+TEST_F(ClientFaultsTest, SlowReadsOfACopyAreNotAStall) {
+  cluster_.settings.server_memory_bytes = 1 << 20;
+  start_cluster(3);
+  ASSERT_TRUE(commit_array(1).is_ok());
+  const auto snapshot = *run(container_->acquire_snapshot({}));
+  const CopyPlan plan = *run(plan_copy(*snapshot));
+  const ContainerClient target = *run(core_->create_container("clone", {.stall_timeout = 4s}));
+  const auto copying_rank = *run(target.open_epoch(1, {.run_id = "run", .writer_count = 2}));
+  const auto idle_rank =
+      *run(target.open_epoch(1, {.run_id = "run", .rank = 1, .writer_count = 2}));
+  TaskScope tasks;
+  tasks.spawn(idle_rank->commit(), [](const Result<CommitResult>&) {});
+
+  for (SimulatedNode* node : server_nodes_) node->get_disk().get_options().max_latency = 1s;
+  const SnapshotSource source(*snapshot);
+  const ContainerContents previous;
+  RankCopier copier(*copying_rank, plan, source, previous);
+  for (uint64_t index = 0; index < plan.task_count; ++index) {
+    ASSERT_EQ(run(copier.run_task(index)).to_string(), "ok");
+  }
+  EXPECT_EQ(run(copying_rank->commit()).status().to_string(), "ok");
 }
 
 TEST_F(ClientFaultsTest, WriterWaitsForAQuorumBesideAServerWithAWrongKey) {

@@ -1,8 +1,11 @@
 #include "client/copy/copy.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "client/api/library_thread.h"
+#include "client/session/sessions.h"
 #include "common/error.h"
 
 namespace epochstore::client {
@@ -108,6 +111,11 @@ Task<Status> RankCopier::prepare_container() {
 
 Task<Status> RankCopier::run_task(uint64_t task_index) {
   const CopyTask task = plan_.get_task(task_index);
+  // A rank that waits for slow servers has not stalled.
+  EpochSession& session = *rank_.get_session()->epoch;
+  const size_t wait_count = source_.reads_from_servers() ? 1 : 0;
+  session.server_wait_count += wait_count;
+  const absl::Cleanup end_wait = [&] { session.server_wait_count -= wait_count; };
   co_return add_object_name(co_await copy_part(task), task.object.name);
 }
 

@@ -24,6 +24,8 @@ class CopySource {
   virtual Task<Status> read_block(const CopyTask& task, Block& block) const = 0;
   // Visits the task's key range in pages of bounded size.
   virtual Task<Status> read_pairs(const CopyTask& task, PairVisitor visit) const = 0;
+  // Such reads end by unreachable_timeout, whereas one of a file can hang forever.
+  virtual bool reads_from_servers() const { return false; }
 };
 
 // The snapshot must outlive it.
@@ -35,6 +37,7 @@ class SnapshotSource : public CopySource {
   Task<Status> read_block(const CopyTask& task, Block& block) const override;
   Task<Status> read_block(const CopyTask& task, Block& block, std::string_view placeholder) const;
   Task<Status> read_pairs(const CopyTask& task, PairVisitor visit) const override;
+  bool reads_from_servers() const override { return true; }
   // Reads the task's data only to check that it is readable. `block` is the buffer.
   Task<Status> read_part(const CopyTask& task, Block& block) const;
 
