@@ -1,6 +1,9 @@
 // Coordinators that start on empty, restored or foreign data directories.
+#include <gtest/gtest-spi.h>
+
 #include "coordinator/test_messages.h"
 #include "log_loss/test_cluster.h"
+#include "storage/store.h"
 
 namespace epochstore::log_loss {
 namespace {
@@ -52,6 +55,33 @@ TEST_F(RefusalTest, EmptyCoordinatorsCreateNoLog) {
   replace_logs(logs);
   start_nodes();
   EXPECT_EQ(check_snapshot(), "epoch 3");
+}
+
+// See journal/bug-upgrade-accepts-log-with-released-snapshot.md.
+TEST_F(RefusalTest, KnownIssueServersWithoutARecordRefuseABackupWithAReleasedSnapshot) {
+  ASSERT_TRUE(name_snapshot("third").is_ok());
+  commit_epochs(4, 6);
+  const Images backup = copy_logs();
+  {
+    const auto client = make_client();
+    const auto container = *simulation.run_task(client->open_container("ocean"));
+    ASSERT_TRUE(simulation.run_task(container.delete_named_snapshot("third")).is_ok());
+  }
+  simulation.run_for(20s);
+  stop_servers();
+  for (simulation::SimulatedNode* node : server_nodes) {  // Version 0.2.0 stored no metadata.
+    node->restart();
+    const auto store = *simulation.run_task(storage::Store::open(*node, node->get_disk(), {}));
+    for (const auto& [key, value] : storage::Metadata(store->get_metadata())) {
+      store->set_metadata(key, {});
+    }
+    ASSERT_TRUE(simulation.run_task(store->flush_all()).is_ok());
+    node->crash(simulation::CrashKind::kProcess);
+  }
+  replace_logs(backup);
+  start_nodes();
+  const std::string outcome = check_snapshot({.name = "third"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome, StartsWith("unavailable")), "not_found");
 }
 
 TEST_F(RefusalTest, OneIntactLogRestoresTwoEmptyCoordinators) {
