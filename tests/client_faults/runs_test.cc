@@ -84,6 +84,31 @@ TEST_F(RunsTest, CommitOfAnotherArrayDoesNotMoveTheBase) {
   }
 }
 
+TEST_F(RunsTest, UpdateOfASeparateHandleOfTheConnectionIsAConflict) {
+  read_snapshot();
+  ASSERT_EQ(commit_element(container_->create_separate_handle(), "temperature", {"other"}), "ok");
+  ASSERT_EQ(commit_element(*container_, "salinity", {"own"}), "ok");
+  EXPECT_THAT(commit_element(*container_, "temperature", {"own"}), HasSubstr("conflict"));
+}
+
+TEST_F(RunsTest, UpdateOfARunThatSharesOnlyRankZeroIsAConflict) {
+  const ContainerClient driver = other_container_->create_separate_handle();
+  const auto commit_with_driver = [&](const ContainerClient& worker, size_t key,
+                                      const std::string& run_id) {
+    const auto writer = put_keys(worker, key, 1, {.run_id = run_id, .rank = 1, .writer_count = 2});
+    const auto first_rank =
+        *run(driver.open_epoch(last_epoch_, {.run_id = run_id, .writer_count = 2}));
+    writer->finish();
+    std::ignore = run(first_rank->commit());
+    return run(writer->commit()).status().to_string();
+  };
+  read_snapshot();
+  ASSERT_EQ(commit_with_driver(*other_container_, 0, "other"), "ok");
+  ASSERT_EQ(commit_with_driver(*container_, 1, "step-1"), "ok");
+  EXPECT_EQ(commit_with_driver(*container_, 1, "step-2"), "ok");
+  EXPECT_THAT(commit_with_driver(*container_, 0, "step-2"), HasSubstr("conflict"));
+}
+
 TEST_F(RunsTest, IndependentEpochIsTheBaseOfItsArrays) {
   read_snapshot();
   ASSERT_EQ(commit_element(*other_container_, "temperature", {"old"}), "ok");

@@ -204,6 +204,8 @@ wire::Message EpochTracker::prepare_join(Join& join, std::span<const EpochOption
   *body.mutable_process() = options_.process;
   const Base caller_base = join.caller->get_base();
   *body.mutable_run() = encode_run(caller_base, options);
+  if (join.caller->number == 0) join.caller->number = ++caller_count_;
+  body.mutable_run()->set_caller_number(join.caller->number);
   join.is_base_explicit = body.run().is_base_explicit();
 
   for (const EpochOptions& rank_options : options) {

@@ -75,6 +75,7 @@ class EpochTracker {
   std::map<EpochKey, OpenEpoch> open_epochs_;
   // The writer_timeout of each container whose active run depends on this client's heartbeats.
   std::map<ContainerId, Duration> active_run_timeouts_;
+  uint64_t caller_count_ = 0;
   TaskScope tasks_;
 };
 

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "common/coding.h"
 #include "common/error.h"
+#include "common/hash.h"
 #include "common/lookup.h"
 #include "protocol/data/catalog.h"
 
@@ -45,7 +47,7 @@ OpenEpoch::OpenEpoch(const stored::OpenEpoch& saved)
     if (timeline_) entry.host_index = timeline_->add_host(process.identity().host());
   }
   for (const auto& rank : saved.ranks()) {
-    ranks_[rank.rank()] = {rank.session(), rank.client_id(), rank.is_finished(), rank.join_ms()};
+    ranks_[rank.rank()] = {rank.session(), rank.client_id(), rank.is_finished(), rank.join_ms(), rank.caller_number()};
     ++(rank.is_finished() ? finished_count_ : processes_[rank.client_id()].unfinished_count);
   }
 }
@@ -72,6 +74,7 @@ stored::OpenEpoch OpenEpoch::save_state() const {
     saved_rank.set_client_id(rank.client_id);
     saved_rank.set_is_finished(rank.is_finished);
     saved_rank.set_join_ms(rank.join_ms);
+    saved_rank.set_caller_number(rank.caller_number);
   }
   return saved;
 }
@@ -97,8 +100,8 @@ uint64_t OpenEpoch::join_ranks(const wire::JoinEpochRequest& request, uint64_t w
   const uint64_t join_ms = timeline_ ? get_age_ms(unix_ms) : 0;
   const uint64_t client_id = request.process().client_id();
   for (const auto& claim : request.ranks()) {
-    if (!ranks_.try_emplace(claim.rank(), Rank{claim.session(), client_id, false, join_ms}).second)
-      continue;
+    const Rank rank{claim.session(), client_id, false, join_ms, request.run().caller_number()};
+    if (!ranks_.try_emplace(claim.rank(), rank).second) continue;
     const auto [entry, is_new] = processes_.try_emplace(client_id);
     auto& record = entry->second.record;
     if (is_new) {
@@ -116,6 +119,20 @@ uint64_t OpenEpoch::join_ranks(const wire::JoinEpochRequest& request, uint64_t w
   }
   const Process* process = find_or_null(processes_, client_id);
   return process ? process->record.writer_timeout_ms() : writer_timeout_ms;
+}
+
+Author OpenEpoch::get_author() const {
+  const Rank& first_rank = ranks_.at(0);
+  // Entries of an earlier format apply as they did in their release.
+  if (first_rank.caller_number == 0) return {hash_run_id(run_id_), first_rank.client_id};
+  std::set<std::pair<uint64_t, uint64_t>> callers;
+  for (const auto& [number, rank] : ranks_) callers.emplace(rank.client_id, rank.caller_number);
+  std::string encoded;
+  for (const auto& [client_id, caller_number] : callers) {
+    append_fixed(encoded, client_id);
+    append_fixed(encoded, caller_number);
+  }
+  return {hash_run_id(run_id_), compute_hash64(encoded) | 1};
 }
 
 Status OpenEpoch::check_session(uint32_t rank, uint64_t session) const {

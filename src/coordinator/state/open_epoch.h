@@ -69,7 +69,7 @@ class OpenEpoch {
   const std::set<EpochNumber>& get_dependencies() const { return dependencies_; }
   const std::string& get_run_id() const { return run_id_; }
   // Requires is_sealed().
-  Author get_author() const { return {hash_run_id(run_id_), ranks_.at(0).client_id}; }
+  Author get_author() const;
   // Empty if an entry of format version 1 or 2 opened the epoch.
   const std::optional<EpochWrites>& get_writes() const { return writes_; }
   std::optional<EpochWrites>& get_writes() { return writes_; }
@@ -82,6 +82,7 @@ class OpenEpoch {
     uint64_t client_id = 0;
     bool is_finished = false;
     uint64_t join_ms = 0;
+    uint64_t caller_number = 0;
   };
 
   uint64_t get_age_ms(uint64_t unix_ms) const { return unix_ms - std::min(open_unix_ms_, unix_ms); }

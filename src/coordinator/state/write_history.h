@@ -22,11 +22,11 @@ namespace epochstore::coordinator {
 // Never 0, which stands for an unknown run.
 uint64_t hash_run_id(std::string_view run_id);
 
-// An update counts as the author's own if either field matches, since a client can change its
-// run_id with each epoch.
+// An update counts as the author's own if either field matches, since a job can change its run_id
+// with each epoch.
 struct Author {
   uint64_t run = 0;
-  uint64_t client = 0;  // Of rank 0; 0 if unknown.
+  uint64_t client = 0;  // Identifies the set of all ranks' callers; 0 if unknown.
 };
 
 // The base and the write set of an undecided epoch.
