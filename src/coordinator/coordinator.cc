@@ -212,7 +212,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     std::vector<Reply> replies;
     replies.reserve(entry.commands_size());
     for (const stored::Command& next : entry.commands()) {
-      replies.push_back(state_.apply_command(next, entry.unix_ms(), changes));
+      replies.push_back(state_.apply_command(next, entry.unix_ms(), changes, entry.leadership()));
     }
     state_.end_entry(entry.leadership(), changes);
     applied_index_ = index;

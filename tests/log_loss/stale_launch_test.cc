@@ -33,6 +33,13 @@ class StaleLaunchTest : public testing::Test, public TestCluster {
     replace_logs(backup);
     start_coordinators();
   }
+  void evict_outcome_details(EpochNumber first_epoch) {
+    const auto client = make_client();
+    const auto container = *simulation.run_task(client->open_container("ocean"));
+    for (EpochNumber epoch = first_epoch; epoch <= 3 + kMaxOpenEpochCount; ++epoch) {
+      ASSERT_EQ(commit(**simulation.run_task(container.open_epoch(epoch, {"new"}))), "ok");
+    }
+  }
 
   simulation::SimulatedNode& node_ = simulation.add_node("stale-launch");
   client::ClientCore core_{node_, definition, {}};
@@ -120,13 +127,26 @@ TEST_F(StaleLaunchTest, CommitWithAForgottenOriginIsNotItsOwn) {
   const auto writer = *open_epoch(2);
   node_.pause();
   restore_backup(backup);
-  const auto client = make_client();
-  const auto container = *simulation.run_task(client->open_container("ocean"));
-  for (EpochNumber epoch = 2; epoch <= 3 + kMaxOpenEpochCount; ++epoch) {
-    ASSERT_EQ(commit(**simulation.run_task(container.open_epoch(epoch, {"new"}))), "ok");
-  }
+  evict_outcome_details(/*first_epoch=*/2);
   node_.resume();
   EXPECT_THAT(commit(*writer), HasSubstr("no longer recorded"));
+}
+
+TEST_F(StaleLaunchTest, LearnsOfAnOldCommitFromALogThatHasItsJoin) {
+  const auto writer = *open_epoch(2);
+  for (const auto* coordinator : coordinator_nodes) {
+    simulation.get_network().block_link(coordinator->get_host(), node_.get_host());
+  }
+  writer->finish();
+  simulation.run_for(2s);
+  node_.pause();
+  restore_backup(replace_logs({}));  // Only a restart, which drops the unsent decision.
+  evict_outcome_details(/*first_epoch=*/3);
+  restore_backup(replace_logs({}));
+  simulation.reconnect_node(node_);
+  node_.resume();
+  EXPECT_EQ(commit(*writer), "ok");
+  EXPECT_EQ(open_epoch(5000).status().to_string(), "ok");
 }
 
 // A client takes the answer to its abort as the decision, if that arrives first.

@@ -240,6 +240,7 @@ Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request)
   if (response.is_ok() && !join->is_abandoned) {
     const wire::JoinEpochResponse& body = response->message.join_epoch_response();
     join->origin.set_open_unix_ms(body.open_unix_ms());
+    *join->origin.mutable_opening_position() = body.opening_position();
     join->container->observe_epoch(body.highest_committed_epoch());
     if (body.has_accepted_loss()) join->container->has_accepted_loss = true;
     if (body.has_catalog_epoch()) {

@@ -103,7 +103,7 @@ Container::Container(const stored::Container& saved)
       profiles_(saved.profiles()),
       retention_(saved.retention()),
       write_history_(saved),
-      ownership_(saved.ownership()) {
+      ownership_(saved.ownership()), opening_positions_(saved.opening_positions().begin(), saved.opening_positions().end()) {
   for (const auto& epoch : saved.open_epochs()) open_epochs_.try_emplace(epoch.epoch(), epoch);
   for (const auto& history : saved.histories()) histories_.emplace(history.group(), history);
   total_digest_ = decode_digest(saved.total());
@@ -118,6 +118,7 @@ stored::Container Container::save_state() const {
   *saved.mutable_retention() = retention_.save_state();
   *saved.mutable_write_history() = write_history_.save_state();
   *saved.mutable_ownership() = ownership_.get_state();
+  saved.mutable_opening_positions()->Add(opening_positions_.begin(), opening_positions_.end());
   for (const auto& [group, history] : histories_) *saved.add_histories() = history;
   *saved.mutable_total() = encode_digest(total_digest_);
   return saved;
@@ -176,7 +177,10 @@ Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochReque
                                       context.membership.get_map().version())
                          .first->second;
   if (is_new_epoch && context.format_version >= 4) epoch.start_timeline();
-  if (is_new_epoch && context.format_version >= 5) epoch.set_open_uptime(context.uptime_ms);
+  if (is_new_epoch && context.format_version >= 5) {
+    epoch.set_open_uptime(context.uptime_ms);
+    record_opening(context.leadership);
+  }
   if (context.format_version < 5 || !exhausts_numbers(request.epoch(), info_.next_epoch())) {
     advance_next_epoch(request.epoch(), context);
   }
@@ -189,6 +193,7 @@ Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochReque
   response.set_has_accepted_loss(info_.has_accepted_loss());
   response.set_map_version(epoch.get_open_map_version());
   response.set_open_unix_ms(epoch.describe_epoch().open_unix_ms());
+  if (!opening_positions_.empty()) *response.mutable_opening_position() = opening_positions_.back();
   response.set_writer_timeout_ms(
       epoch.join_ranks(request, timeout_ms, context.principal.credential_id, context.unix_ms));
   RETURN_IF_ERROR(add_dependencies(request, context));

@@ -39,6 +39,7 @@ struct ApplyContext {
   uint32_t format_version = 0;  // Of the log entry, which must apply as it did in its release.
   uint64_t unix_ms = 0;
   uint64_t uptime_ms = 0;  // See stored::LogEntry.
+  uint64_t leadership = 0;  // Likewise.
   Principal principal;
   bool is_log_unconfirmed = false;  // See stored::Request.
   const stored::Observation* observation = nullptr;
@@ -128,6 +129,7 @@ class Container {
 
  private:
   bool has_forgotten_origin(EpochNumber epoch, const wire::EpochOrigin& origin) const;
+  void record_opening(uint64_t leadership);
   Status check_epoch_is_joinable(const wire::JoinEpochRequest& request) const;
   void advance_next_epoch(EpochNumber used_epoch, const ApplyContext& context);
   Status add_dependencies(const wire::JoinEpochRequest& request, ApplyContext& context);
@@ -166,6 +168,7 @@ class Container {
   Retention retention_;
   WriteHistory write_history_;
   Ownership ownership_;
+  std::vector<wire::OpeningPosition> opening_positions_;  // See stored::Container.
   std::map<GroupId, wire::GroupHistory> histories_;
   Digest total_digest_;
 };

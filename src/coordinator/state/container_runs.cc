@@ -47,7 +47,22 @@ bool Container::has_forgotten_origin(EpochNumber epoch, const wire::EpochOrigin&
   // A rebuild forgets all opening times, and LogRebuild tells which commits it has kept.
   return origin.open_unix_ms() != 0 && origin.rebuild_id() == get_rebuild_id(info_) &&
          outcomes_.get_state(epoch) == wire::EpochInfo::COMMITTED &&
-         outcomes_.describe_epoch(epoch).open_unix_ms() == 0;
+         outcomes_.describe_epoch(epoch).open_unix_ms() == 0 &&
+         std::ranges::none_of(opening_positions_, [&](const wire::OpeningPosition& position) {
+           return position.leadership() == origin.opening_position().leadership() &&
+                  position.epoch_count() >= origin.opening_position().epoch_count();
+         });
+}
+
+void Container::record_opening(uint64_t leadership) {
+  constexpr size_t kMaxLeadershipCount = 64;
+  if (opening_positions_.empty() || opening_positions_.back().leadership() != leadership) {
+    opening_positions_.emplace_back().set_leadership(leadership);
+  }
+  opening_positions_.back().set_epoch_count(opening_positions_.back().epoch_count() + 1);
+  if (opening_positions_.size() > kMaxLeadershipCount) {
+    opening_positions_.erase(opening_positions_.begin());
+  }
 }
 
 Status Container::check_join(const wire::JoinEpochRequest& request) const {
