@@ -289,9 +289,13 @@ Task<> FaultInjector::disturb_client(FaultKind kind) {
   const bool is_writer = random_.generate_bool(0.6);
   ClientProcess& client =
       *random_.pick_element(is_writer ? environment_.writers : environment_.readers);
-  // Isolating a host cuts off its writers too.
+  // Isolating a host cuts off its writers too, if it has any.
+  const bool isolates_host = kind == FaultKind::kIsolateClient && client.get_agent_host();
   const bool may_abort =
-      is_writer || (kind == FaultKind::kIsolateClient && client.get_agent_host());
+      is_writer ||
+      (isolates_host && std::ranges::any_of(environment_.writers, [](const auto& writer) {
+         return writer->get_agent_host() != nullptr;
+       }));
   const AbortingFault fault(environment_.history, may_abort);
   if (kind == FaultKind::kKillClient) {
     log_fault("killed", client.get_node());
@@ -302,7 +306,7 @@ Task<> FaultInjector::disturb_client(FaultKind kind) {
     co_await isolate_client(client);
   }
   // The lease may still expire until the next heartbeat arrives.
-  if (may_abort) co_await environment_.controller.sleep_for(1s);
+  if (is_writer || isolates_host) co_await environment_.controller.sleep_for(1s);
 }
 
 Task<> FaultInjector::isolate_client(const ClientProcess& client) {

@@ -41,6 +41,7 @@ Task<> FaultInjector::drain_server(ClusterNode& server) {
 
 Task<> FaultInjector::remove_server(ClusterNode& server) {
   if (std::exchange(is_changing_membership_, true)) co_return;
+  environment_.history.begin_server_removal();
   const Status status =
       co_await administrator_.set_server_state(server.get_index(), wire::ServerEntry::REMOVED);
   log_fault("is removed: " + status.to_string(), server.get_node());
@@ -49,6 +50,7 @@ Task<> FaultInjector::remove_server(ClusterNode& server) {
     server.retire();
     if (corrupted_server_ == &server) corrupted_server_ = nullptr;
   }
+  environment_.history.end_server_removal();
   is_changing_membership_ = false;
 }
 

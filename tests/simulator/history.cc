@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "simulator/scenario.h"
+
 namespace epochstore::simulation {
 namespace {
 
@@ -20,7 +22,8 @@ const EpochPlan& History::record_plan(ContainerId container, EpochPlan plan,
       .concurrent_predecessors = std::move(concurrent_predecessors),
       .initial_aborting_fault_count = aborting_fault_count_ - active_aborting_fault_count_,
       .initial_unflushed_data_loss_count = unflushed_data_loss_count_,
-      .initial_server_outage_count = server_outage_count_};
+      .initial_server_outage_count = server_outage_times_.size(),
+      .plan_time = runtime_.get_time()};
   const EpochNumber epoch = record.plan.epoch;
   return history.epochs.emplace(epoch, std::move(record)).first->second.plan;
 }
@@ -45,6 +48,13 @@ void History::record_commit(EpochId id, uint32_t min_copy_count) {
   record_outcome(id, true);
 }
 
+bool History::may_abandon_servers(const EpochRecord& record) const {
+  if (server_outage_times_.size() < record.initial_server_outage_count + 2) return false;
+  const Time first_outage_time = server_outage_times_[record.initial_server_outage_count];
+  return runtime_.get_time() - first_outage_time >= kStallTimeout ||
+         last_removal_time_ >= record.plan_time;
+}
+
 void History::record_abort(EpochId id, std::string_view reason) {
   EpochRecord& record = get_record(id);
   if (!record.is_committed) {
@@ -52,7 +62,7 @@ void History::record_abort(EpochId id, std::string_view reason) {
     record.may_abort_by_fault =
         was_disturbed(id) ||
         unflushed_data_loss_count_ >= record.initial_unflushed_data_loss_count + 2 ||
-        (server_outage_count_ >= record.initial_server_outage_count + 2 &&
+        (may_abandon_servers(record) &&
          reason.find("without unreachable servers") != std::string_view::npos);
   }
   record_outcome(id, false);

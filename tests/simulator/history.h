@@ -58,7 +58,10 @@ class History {
   }
   // Two of these can make both copies unreachable, which aborts the epoch after stall_timeout,
   // or once an operator removes the server.
-  void record_server_outage() { ++server_outage_count_; }
+  void record_server_outage() { server_outage_times_.push_back(runtime_.get_time()); }
+  // From the request until the server has stopped.
+  void begin_server_removal() { last_removal_time_ = Time::max(); }
+  void end_server_removal() { last_removal_time_ = runtime_.get_time(); }
   // Whether an aborting fault overlapped the epoch so far.
   bool was_disturbed(EpochId id) const;
 
@@ -81,6 +84,7 @@ class History {
     uint64_t initial_aborting_fault_count = 0;
     uint64_t initial_unflushed_data_loss_count = 0;
     uint64_t initial_server_outage_count = 0;
+    Time plan_time;
     std::optional<bool> is_committed;
     std::string abort_reason;
     bool may_abort_by_fault = false;
@@ -100,6 +104,7 @@ class History {
 
   const EpochRecord& get_record(EpochId id) const;
   EpochRecord& get_record(EpochId id) { return containers_.at(id.container).epochs.at(id.epoch); }
+  bool may_abandon_servers(const EpochRecord& record) const;
   void record_outcome(EpochId id, bool is_committed);
   void apply_outcomes(ContainerId container);
   void apply_commit(EpochId id, const EpochRecord& record);
@@ -112,7 +117,8 @@ class History {
   uint64_t aborting_fault_count_ = 0;
   uint64_t active_aborting_fault_count_ = 0;
   uint64_t unflushed_data_loss_count_ = 0;
-  uint64_t server_outage_count_ = 0;
+  std::vector<Time> server_outage_times_;
+  Time last_removal_time_ = Time::min();
 };
 
 // Marks the interval in which a fault may abort epochs.

@@ -98,7 +98,7 @@ WorkloadOptions generate_workload(Random& random) {
   // epochs.
   if (random.generate_bool(0.3)) workload.container.retain_by_age = {{{1h, 3h}, {700ms, 2s}}};
   workload.container.writer_timeout = 3s;
-  workload.container.stall_timeout = 4s;
+  workload.container.stall_timeout = kStallTimeout;
   return workload;
 }
 

@@ -46,6 +46,8 @@ enum class FaultKind : uint8_t {
 };
 inline constexpr size_t kFaultKindCount = static_cast<size_t>(FaultKind::kIsolateClient) + 1;
 
+inline constexpr std::chrono::seconds kStallTimeout{4};
+
 struct WorkloadOptions {
   uint32_t container_count = 1;
   uint32_t epoch_count = 1;  // Per container.
