@@ -1,4 +1,5 @@
 // The base rule and the restart epoch, as clients see them.
+#include "client/session/caller_state.h"
 #include "tests/client_faults/client_fixture.h"
 
 namespace epochstore::client {

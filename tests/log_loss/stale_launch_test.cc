@@ -143,7 +143,9 @@ TEST_F(StaleLaunchTest, LearnsOfAnOldCommitFromALogThatHasItsJoin) {
   restore_backup(replace_logs({}));  // Only a restart, which drops the unsent decision.
   evict_outcome_details(/*first_epoch=*/3);
   restore_backup(replace_logs({}));
-  simulation.reconnect_node(node_);
+  for (const auto* coordinator : coordinator_nodes) {
+    simulation.get_network().unblock_link(coordinator->get_host(), node_.get_host());
+  }
   node_.resume();
   EXPECT_EQ(commit(*writer), "ok");
   EXPECT_EQ(open_epoch(5000).status().to_string(), "ok");
