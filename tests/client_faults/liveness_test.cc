@@ -26,7 +26,6 @@ TEST_F(ClientFaultsTest, IdleRankKeepsItsLeaseBetweenEpochs) {
 }
 
 TEST_F(ClientFaultsTest, SlowReadsOfACopyAreNotAStall) {
-  cluster_.settings.server_memory_bytes = 1 << 20;
   start_cluster(3);
   ASSERT_TRUE(commit_array(1).is_ok());
   const auto snapshot = *run(container_->acquire_snapshot({}));
@@ -38,7 +37,8 @@ TEST_F(ClientFaultsTest, SlowReadsOfACopyAreNotAStall) {
   TaskScope tasks;
   tasks.spawn(idle_rank->commit(), [](const Result<CommitResult>&) {});
 
-  for (SimulatedNode* node : server_nodes_) node->get_disk().get_options().max_latency = 1s;
+  for (const SimulatedNode* node : server_nodes_) disconnect_from_client(*node);
+  simulation_.schedule(10s, [this] { simulation_.get_network().unblock_all_links(); });
   const SnapshotSource source(*snapshot);
   const ContainerContents previous;
   RankCopier copier(*copying_rank, plan, source, previous);

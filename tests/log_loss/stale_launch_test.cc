@@ -140,12 +140,10 @@ TEST_F(StaleLaunchTest, LearnsOfAnOldCommitFromALogThatHasItsJoin) {
   writer->finish();
   simulation.run_for(2s);
   node_.pause();
-  restore_backup(replace_logs({}));  // Only a restart, which drops the unsent decision.
+  simulation.get_network().reset_connections(node_.get_host());  // Drops the queued decision.
   evict_outcome_details(/*first_epoch=*/3);
-  restore_backup(replace_logs({}));
-  for (const auto* coordinator : coordinator_nodes) {
-    simulation.get_network().unblock_link(coordinator->get_host(), node_.get_host());
-  }
+  restore_backup(replace_logs({}));  // A restart on the current logs.
+  simulation.get_network().unblock_all_links();
   node_.resume();
   EXPECT_EQ(commit(*writer), "ok");
   EXPECT_EQ(open_epoch(5000).status().to_string(), "ok");

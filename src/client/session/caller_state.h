@@ -55,7 +55,7 @@ class CallerState {
   // The epochs that a rank's next one may depend on, ascending. Belongs to the loop.
   std::map<uint32_t, std::vector<std::shared_ptr<RankSession>>> rank_histories;
   uint64_t takeover_count = 0;  // Belongs to the loop.
-  uint64_t number = 0;  // See JoinEpochRequest.Run. The loop sets it at the first join.
+  uint64_t number = 0;          // See JoinEpochRequest.Run. The loop sets it at the first join.
 
  private:
   mutable std::mutex mutex_;

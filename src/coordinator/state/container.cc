@@ -103,7 +103,8 @@ Container::Container(const stored::Container& saved)
       profiles_(saved.profiles()),
       retention_(saved.retention()),
       write_history_(saved),
-      ownership_(saved.ownership()), opening_positions_(saved.opening_positions().begin(), saved.opening_positions().end()) {
+      ownership_(saved.ownership()),
+      opening_positions_(saved.opening_positions().begin(), saved.opening_positions().end()) {
   for (const auto& epoch : saved.open_epochs()) open_epochs_.try_emplace(epoch.epoch(), epoch);
   for (const auto& history : saved.histories()) histories_.emplace(history.group(), history);
   total_digest_ = decode_digest(saved.total());

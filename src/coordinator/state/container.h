@@ -38,7 +38,7 @@ struct Changes {
 struct ApplyContext {
   uint32_t format_version = 0;  // Of the log entry, which must apply as it did in its release.
   uint64_t unix_ms = 0;
-  uint64_t uptime_ms = 0;  // See stored::LogEntry.
+  uint64_t uptime_ms = 0;   // See stored::LogEntry.
   uint64_t leadership = 0;  // Likewise.
   Principal principal;
   bool is_log_unconfirmed = false;  // See stored::Request.

@@ -47,7 +47,8 @@ OpenEpoch::OpenEpoch(const stored::OpenEpoch& saved)
     if (timeline_) entry.host_index = timeline_->add_host(process.identity().host());
   }
   for (const auto& rank : saved.ranks()) {
-    ranks_[rank.rank()] = {rank.session(), rank.client_id(), rank.is_finished(), rank.join_ms(), rank.caller_number()};
+    ranks_[rank.rank()] = {rank.session(), rank.client_id(), rank.is_finished(), rank.join_ms(),
+                           rank.caller_number()};
     ++(rank.is_finished() ? finished_count_ : processes_[rank.client_id()].unfinished_count);
   }
 }

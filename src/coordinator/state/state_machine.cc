@@ -157,10 +157,11 @@ void StateMachine::end_entry(uint64_t leadership, const Changes& changes) {
 }
 
 Reply StateMachine::apply_command(const stored::Command& command, uint64_t unix_ms,
-Changes& changes, uint64_t leadership) {
+                                  Changes& changes, uint64_t leadership) {
   ApplyContext context{.format_version = format_version_,
                        .unix_ms = unix_ms,
-                       .uptime_ms = uptime_ms_, .leadership = leadership,
+                       .uptime_ms = uptime_ms_,
+                       .leadership = leadership,
                        .membership = membership_,
                        .changes = changes};
   if (command.has_observation()) context.observation = &command.observation();

@@ -39,7 +39,8 @@ class StateMachine {
   // Call with each entry's uptime_ms, before its commands.
   void advance_uptime(uint64_t uptime_ms) { uptime_ms_ = std::max(uptime_ms_, uptime_ms); }
   uint64_t get_uptime_ms() const { return uptime_ms_; }
-  Reply apply_command(const stored::Command& command, uint64_t unix_ms, Changes& changes, uint64_t leadership = 0);
+  Reply apply_command(const stored::Command& command, uint64_t unix_ms, Changes& changes,
+                      uint64_t leadership = 0);
   // Follows the commands of each log entry. Adds a revision if servers must record the entry.
   void end_entry(uint64_t leadership, const Changes& changes);
 
