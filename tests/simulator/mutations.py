@@ -538,7 +538,7 @@ MUTATIONS: dict[str, list[Edit]] = {
     "heartbeat_held_by_agent": [
         Edit(
             "src/client/agent/agent_session.cc",
-            "if (is_lease_too_short()) repeat_heartbeats_directly();",
+            "if (is_lease_too_short()) repeat_calls_directly(/*only_heartbeats=*/true);",
             "",
         )
     ],
