@@ -4,7 +4,14 @@ import signal
 import threading
 
 import pytest
-from harness import TIMEOUT_SECONDS, list_pins, make_python_command, run_command, start_process
+from harness import (
+    TIMEOUT_SECONDS,
+    list_pins,
+    make_python_command,
+    pause_nodes,
+    run_command,
+    start_process,
+)
 
 import epochstore
 
@@ -147,3 +154,25 @@ def test_pending_future_fails_in_a_forked_child(container):
         assert os.wait()[1] == 0
     """
     run_command(*make_python_command(container, source))
+
+
+def test_exit_waits_only_once_for_an_unreachable_cluster(container):
+    # The handles' separate timeouts would add up to more than that of this test.
+    source = """
+        epochstore.reader.CLEANUP_TIMEOUT_SECONDS = epochstore.writer.CLEANUP_TIMEOUT_SECONDS = 2
+        count = 40
+        snapshots = [container.acquire_snapshot() for _ in range(count)]
+        ranks = [
+            container.open_epoch(1, run_id="model", rank=rank, writer_count=count)
+            for rank in range(count)
+        ]
+        input("ready\\n")
+        epochstore._lifetime._close_handles()
+        import os
+        os._exit(0)  # The client's destructor has a timeout of its own.
+    """
+    with start_process(*make_python_command(container, source)) as process:
+        assert process.stdout.readline() == "ready\n"
+        with pause_nodes("coordinator"):
+            process.communicate("\n", timeout=120)
+        assert process.returncode == 0

@@ -2,8 +2,12 @@
 
 import atexit
 import os
+import time
 import weakref
+from collections.abc import Callable
 from typing import Protocol
+
+from .errors import Error
 
 # Bounds implicit cleanup, so that an unreachable cluster does not delay an exception or an exit.
 CLEANUP_TIMEOUT_SECONDS = 10.0
@@ -17,6 +21,19 @@ class Handle(Protocol):
 
 # Unlike a WeakSet, this can be listed atomically while daemon threads add to it.
 _handles: weakref.WeakKeyDictionary[Handle, None] = weakref.WeakKeyDictionary()
+# None until the interpreter exits, and then the clusters for which a cleanup has timed out.
+_unreachable_clusters: set[str] | None = None
+
+
+def run_cleanup(cluster_identity: str, call: Callable[[float], None], timeout: float) -> None:
+    """Calls `call(timeout)` and ignores its Error. An exit waits for one timeout per cluster."""
+    deadline = time.monotonic() + timeout
+    try:
+        call(0 if cluster_identity in (_unreachable_clusters or ()) else timeout)
+    except Error as error:
+        has_timed_out = isinstance(error, TimeoutError) or time.monotonic() >= deadline
+        if has_timed_out and _unreachable_clusters is not None:
+            _unreachable_clusters.add(cluster_identity)
 
 
 def register_handle(handle: Handle) -> None:
@@ -28,6 +45,8 @@ def _list_handles() -> list[Handle]:
 
 
 def _close_handles() -> None:
+    global _unreachable_clusters
+    _unreachable_clusters = set()
     for handle in _list_handles():
         handle._close_at_exit()
 

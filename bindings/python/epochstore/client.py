@@ -46,6 +46,7 @@ class Container(HandleOwner[_core.Container]):
         self.name = name
         self._client = client
         self._identity = identity
+        self._cluster_identity = client._key.cluster_identity
 
     def start_checkpointer(
         self,

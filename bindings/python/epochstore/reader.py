@@ -1,6 +1,5 @@
 """Reads at a committed epoch. Threads may share every object here."""
 
-import contextlib
 import uuid
 from collections.abc import Callable, ItemsView, Iterable, Iterator, Mapping, ValuesView
 from functools import cached_property, partial
@@ -15,8 +14,8 @@ from ._array import ArrayDescription
 from ._conversion import RESERVED_PREFIX, decode_attribute, decode_key, encode_key, encode_keys
 from ._indexing import AdvancedIndex, list_parts, parse_index
 from ._lazy_handle import HandleOwner
-from ._lifetime import CLEANUP_TIMEOUT_SECONDS, register_handle
-from .errors import Error, InvalidArgumentError, NotFoundError, SnapshotReleasedError
+from ._lifetime import CLEANUP_TIMEOUT_SECONDS, register_handle, run_cleanup
+from .errors import InvalidArgumentError, NotFoundError, SnapshotReleasedError
 
 if TYPE_CHECKING:
     from .client import Container
@@ -297,8 +296,7 @@ class Snapshot(HandleOwner[_core.Snapshot]):
             self._handle.release(timeout)
 
     def _close_at_exit(self) -> None:
-        with contextlib.suppress(Error):
-            self._release_pin(CLEANUP_TIMEOUT_SECONDS)
+        run_cleanup(self._container._cluster_identity, self._release_pin, CLEANUP_TIMEOUT_SECONDS)
 
     def _reset_after_fork(self) -> None:
         """A snapshot has no Python-level lock."""

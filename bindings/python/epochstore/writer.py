@@ -30,8 +30,8 @@ from ._conversion import (
 )
 from ._dimensions import check_dimension_lengths
 from ._indexing import list_parts, parse_index
-from ._lifetime import CLEANUP_TIMEOUT_SECONDS, register_handle
-from .errors import Error, InvalidArgumentError
+from ._lifetime import CLEANUP_TIMEOUT_SECONDS, register_handle, run_cleanup
+from .errors import InvalidArgumentError
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -446,8 +446,8 @@ class Epoch:
         # If the abort is not delivered, the epoch still aborts after writer_timeout.
         if self._lock.acquire(timeout=CLEANUP_TIMEOUT_SECONDS):
             try:
-                with contextlib.suppress(Error):
-                    self._handle.abort(reason, CLEANUP_TIMEOUT_SECONDS)
+                abort = partial(self._handle.abort, reason)
+                run_cleanup(self._container._cluster_identity, abort, CLEANUP_TIMEOUT_SECONDS)
             finally:
                 self._lock.release()
 
