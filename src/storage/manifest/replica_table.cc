@@ -324,6 +324,7 @@ Task<> ReplicaTable::run_persistence() {
       context_.count_event("storage_failed_manifest_writes_total");
       context_.runtime.log(LogLevel::kWarning, "{}", status.to_string());
       is_dirty_ = true;
+      if (status.code() == ErrorCode::kNoSpace) free_space_for_manifest(files);
       // A full disk needs the space of the files that no restart can use.
       const auto kept =
           std::ranges::partition(files, std::logical_not(), &ReleasedFile::may_be_needed);
@@ -335,6 +336,18 @@ Task<> ReplicaTable::run_persistence() {
     if (!status.is_ok()) co_await context_.runtime.sleep_for(kRetryDelay);
   }
   is_persisting_ = false;
+}
+
+// The manifest has outgrown its files, while the deletion of `files` waits for it. A dropped
+// container need not wait: a restart finds its replicas damaged, and drops them again.
+void ReplicaTable::free_space_for_manifest(std::vector<ReleasedFile>& files) {
+  for (ReleasedFile& file : files) {
+    const bool has_replicas = replica_index_.contains(file.container.value);
+    if (file.may_be_needed && has_replicas) context_.reserve.release_file();
+    if (has_replicas) continue;
+    file.may_be_needed = false;
+    file.position.reset();
+  }
 }
 
 disk::Manifest ReplicaTable::take_edit() {

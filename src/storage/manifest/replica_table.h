@@ -95,6 +95,7 @@ class ReplicaTable {
   void remove_reference(const Segment& segment);
   void start_persisting();
   Task<> run_persistence();
+  void free_space_for_manifest(std::vector<ReleasedFile>& files);
   Task<Status> write_manifest(const std::vector<ReleasedFile>& released_files);
   disk::Manifest take_edit();
   disk::Manifest make_snapshot() const;

@@ -28,6 +28,7 @@ struct ReleasedFile {
   std::shared_ptr<Segment> punched_segment;
   // Set if SparePool may reuse the file.
   std::optional<SegmentPosition> position;
+  ContainerId container;  // Set if `may_be_needed` is.
 };
 
 }  // namespace epochstore::storage

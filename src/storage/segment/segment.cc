@@ -21,7 +21,8 @@ Segment::~Segment() {
     context_.on_release({.name = name_,
                          .size = new_hole_bytes_,
                          .may_be_needed = true,
-                         .punched_segment = std::move(successor_)});
+                         .punched_segment = std::move(successor_),
+                         .container = ContainerId(info.container())});
     return;
   }
   context_.on_release(
@@ -29,7 +30,8 @@ Segment::~Segment() {
        .name = name_,
        .size = size_ - hole_bytes_,
        .may_be_needed = was_installed() || (is_durable() && info.batch_epoch() != 0),
-       .position = reusable_position});
+       .position = reusable_position,
+       .container = ContainerId(info.container())});
 }
 
 uint64_t Segment::get_end_offset() const {
@@ -53,7 +55,8 @@ void Segment::release_holes() {
   context_.on_release({.name = name_,
                        .size = hole_bytes_,
                        .may_be_needed = true,
-                       .punched_segment = shared_from_this()});
+                       .punched_segment = shared_from_this(),
+                       .container = ContainerId(info.container())});
 }
 
 void Segment::restore_hole_bytes(uint64_t byte_count) {

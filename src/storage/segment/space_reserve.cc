@@ -58,12 +58,13 @@ bool SpaceReserve::admit_write(uint64_t byte_count, SpaceUse use) {
   // For a segment's index, trailer and padding.
   constexpr uint64_t kOverheadBytes = 4 * kDiskBlockBytes;
   const uint64_t required_bytes = space_.get_used_bytes() + byte_count + kOverheadBytes;
-  if (required_bytes + file_bytes_ > space_.get_file_system_bytes() &&
-      file_state_ == FileState::kPresent) {
-    tasks_.spawn(remove_file());
-  }
+  if (required_bytes + file_bytes_ > space_.get_file_system_bytes()) release_file();
   const uint64_t released_bytes = file_state_ == FileState::kRemoving ? file_bytes_ : 0;
   return required_bytes <= space_.get_file_system_bytes() + released_bytes;
+}
+
+void SpaceReserve::release_file() {
+  if (file_state_ == FileState::kPresent) tasks_.spawn(remove_file());
 }
 
 Task<> SpaceReserve::remove_file() {

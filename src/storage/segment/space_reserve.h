@@ -30,6 +30,8 @@ class SpaceReserve {
       : runtime_(runtime), disk_(disk), file_bytes_(options.reserve_file_bytes), space_(space) {}
 
   bool admit_write(uint64_t byte_count, SpaceUse use);
+  // Starts to remove the file, if it exists.
+  void release_file();
   // Waits until the blocks that admit_write() counted on are free.
   Task<> wait_for_release();
   // Creates the file if it is missing and the store is not full. One call at a time.

@@ -32,6 +32,14 @@ class SpaceReserveTest : public ::testing::Test {
     EXPECT_EQ(commit_record(store, make_put(1, "value")).code(), ErrorCode::kNoSpace);
   }
 
+  void fill_disk_and_grow_manifest(size_t byte_count) {
+    simulation_.run_for(3s);
+    store_.get_disk().get_options().capacity_bytes = store_.get_disk().get_used_bytes();
+    store_->set_metadata("key", std::string(byte_count, 'm'));
+    simulation_.run_for(3s);
+    ASSERT_GT(store_.get_metric("storage_failed_manifest_writes_total"), 0);
+  }
+
   const TestOptions options_{.reserve_file_bytes = 64 << 10};
   simulation::Simulation simulation_{1};
   TestStore store_{simulation_, "server", options_};
@@ -102,6 +110,27 @@ TEST_F(SpaceReserveTest, OnlyADeclarationThatCreatesNothingUsesTheReserve) {
     const OwnedRecord put{RecordKind::kPut, kCatalogObject, "name", {}, value.SerializeAsString()};
     EXPECT_EQ(commit_record(store_, put).code() == ErrorCode::kNoSpace, is_creation);
   }
+}
+
+TEST_F(SpaceReserveTest, ContainerDeletionFreesSpaceIfTheManifestExceedsTheReserveFile) {
+  ASSERT_TRUE(commit_record(store_, make_put(0, std::string(4 * kMebibyte, 'v'))).is_ok());
+  fill_disk_and_grow_manifest(200'000);
+  store_->drop_replica(kReplica);
+  simulation_.run_for(10s);
+  EXPECT_LT(store_.get_disk().get_used_bytes(), 2 * kMebibyte);
+  EXPECT_TRUE(simulation_.run_task(store_->flush_all()).is_ok());
+}
+
+TEST_F(SpaceReserveTest, ReleasedEpochGivesTheReserveFileToTheManifest) {
+  for (const EpochNumber epoch : {1, 2}) {
+    std::vector records{make_put(0, std::string(2 * kMebibyte, 'v'))};
+    const Batch batch = make_batch({kContainer, epoch, kReplica.group, {0, 1, 0}}, records);
+    ASSERT_TRUE(store_.commit_batches(kReplica, epoch, {batch}).is_ok());
+  }
+  fill_disk_and_grow_manifest(12'000);
+  store_->set_retained_epochs(kContainer, 2, {2});
+  simulation_.run_for(10s);
+  EXPECT_LT(store_.get_disk().get_used_bytes(), 3 * kMebibyte);
 }
 
 TEST_F(SpaceReserveTest, FullReplicaCatchesUpOnADeletion) {
