@@ -12,6 +12,9 @@ namespace {
 
 using FailurePolicy = PeerClient::FailurePolicy;
 
+// A merge that has read this much for one part is collecting the copies of a large value.
+constexpr size_t kLargeInputBytes = size_t{16} << 20;
+
 // The group looks the same at its last written epoch and at every later one.
 std::vector<EpochNumber> list_distinct_views(const ContainerState& container, GroupId group) {
   const wire::GroupHistory& history = container.get_history(group);
@@ -147,13 +150,23 @@ Task<Result<Buffer>> Salvager::read_part(Stream& stream) {
   co_return std::move(response->payload);
 }
 
+Task<Result<Buffer>> Salvager::admit_part(Attempt& attempt, Task<Result<Buffer>> read) {
+  if (attempt.input_bytes > kLargeInputBytes && !attempt.large_input_permit) {
+    attempt.large_input_permit.emplace(co_await large_inputs_.acquire_permit());
+  }
+  Result<Buffer> part = co_await read;
+  if (part.is_ok()) attempt.input_bytes += part->size();
+  co_return part;
+}
+
 Task<Result<Salvager::Copy>> Salvager::merge_streams(Attempt& attempt) {
   const ReplicaId replica = attempt.replica;
   const size_t part_bytes = context_.limits.part_bytes;
   std::vector<storage::SalvageMerger::PartReader> readers;
-  readers.emplace_back([&] { return attempt.local_stream->read_part(part_bytes); });
+  readers.emplace_back(
+      [&] { return admit_part(attempt, attempt.local_stream->read_part(part_bytes)); });
   for (Stream& stream : attempt.streams)
-    readers.emplace_back([this, &stream] { return read_part(stream); });
+    readers.emplace_back([&] { return admit_part(attempt, read_part(stream)); });
 
   std::optional<wire::AcceptLossRequest> acceptance;
   std::set<std::string> objects;
@@ -174,6 +187,8 @@ Task<Result<Salvager::Copy>> Salvager::merge_streams(Attempt& attempt) {
     if (part->empty()) break;
     if (!loss.extents.empty() && !acceptance) copy.import.reset();
     if (copy.import) CO_RETURN_IF_ERROR(co_await copy.import->add_part(*part));
+    attempt.input_bytes = 0;
+    attempt.large_input_permit.reset();
   }
   if (loss.extents.empty()) co_return copy;
   if (!acceptance || acceptance->fingerprint() != loss.fingerprint)

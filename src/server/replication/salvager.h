@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "runtime/semaphore.h"
 #include "server/peer_client.h"
 #include "storage/salvage/salvage_merger.h"
 
@@ -33,15 +34,20 @@ class Salvager {
     std::unique_ptr<storage::Export> local_stream;
     std::vector<Stream> streams;
     std::vector<uint32_t> awaited_servers;
+    size_t input_bytes = 0;  // Read since the last part was imported.
+    std::optional<Semaphore::Permit> large_input_permit;
   };
 
   Task<> open_streams(Attempt& attempt, const wire::Message& request);
   Task<Result<Buffer>> read_part(Stream& stream);
+  // Runs `read`. Only one attempt at a time may hold the copies of a large value.
+  Task<Result<Buffer>> admit_part(Attempt& attempt, Task<Result<Buffer>> read);
   Task<Result<Copy>> merge_streams(Attempt& attempt);
   Status report_loss(const Attempt& attempt, const storage::SalvageLoss& loss);
 
   ServerContext& context_;
   PeerClient& peers_;
+  Semaphore large_inputs_{context_.runtime, 1};
   // Servers whose last stream ended early, as with a hung disk. They are skipped while suspected.
   std::set<ServerId> failed_sources_;
 };

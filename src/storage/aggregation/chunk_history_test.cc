@@ -161,6 +161,25 @@ TEST_F(ChunkHistoryTest, TransferSendsAllOfManyRecords) {
             kChunkBytes);
 }
 
+TEST_F(ChunkHistoryTest, ConcurrentSummariesHoldOneLargeRecordAtATime) {
+  const std::string data(size_t{12} << 20, 'a');
+  commit_records({make_write(0, 0, data), {RecordKind::kPut, ObjectId{9, 9}, "key", {}, data}});
+  const auto view = store_->open_view(kReplica, epoch_);
+  const int64_t initial_heap_bytes = get_heap_bytes();
+  TaskScope tasks;
+  for (int index = 0; index < 8; ++index) {
+    tasks.spawn(view->compute_summary(), [&](const Result<ViewSummary>& summary) {
+      EXPECT_EQ(summary->byte_count, 2 * data.size());
+    });
+  }
+  int64_t max_heap_bytes = 0;
+  ASSERT_TRUE(simulation_.run_until([&] {
+    max_heap_bytes = std::max(max_heap_bytes, get_heap_bytes());
+    return tasks.get_task_count() == 0;
+  }));
+  EXPECT_LE(max_heap_bytes, initial_heap_bytes + 4 * std::ssize(data));
+}
+
 TEST_F(ChunkHistoryTest, PunchedBoxStaysAboveALoss) {
   commit_records({{RecordKind::kLostKeys, kObject}});
   commit_records({{RecordKind::kPunchBox, kObject, {}, encode_punched_box({0}, {8}, {8}, 1)}});

@@ -42,13 +42,18 @@ void add_to_summary(std::string_view identity, std::string_view data, ViewSummar
   summary.byte_count += data.size();
 }
 
-Task<Status> add_chunk_to_summary(SegmentReader& reader, WorkSlicer& slicer, WindowedCursor& cursor,
+Task<Status> add_chunk_to_summary(SegmentReader& reader, WorkSlicer& slicer,
+                                  Semaphore& large_summaries, WindowedCursor& cursor,
                                   KeyVersions& versions,
                                   const ObjectRangeTombstones& object_versions, EpochNumber epoch,
                                   ViewSummary& summary) {
   const RunList enclosing_runs = cursor.is_divided() ? RunList{cursor.get_enclosing_run()}
                                                      : get_enclosing_runs(versions.entries);
   if (enclosing_runs.empty()) co_return Status();
+  std::optional<Semaphore::Permit> permit;
+  if (enclosing_runs.front().length > kScanReadBytes) {
+    permit.emplace(co_await large_summaries.acquire_permit());
+  }
   const Buffer data = Buffer::allocate(enclosing_runs.front().length);
   ByteSet written_bytes(enclosing_runs.front());
   ChunkAssembler assembler;

@@ -500,6 +500,11 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     std::vector<Entry> puts;
     puts.reserve(values.size());
     for (const KeyVersions& value : values) puts.push_back(value.entries.front());
+    std::optional<Semaphore::Permit> permit;
+    // A large value ends its batch.
+    if (!puts.empty() && puts.back().get_decoded_bytes() > kScanReadBytes) {
+      permit.emplace(co_await context_.large_summaries.acquire_permit());
+    }
     const Result<BufferList> payloads =
         co_await read_whole_payloads(source_.reader, puts, AccessPattern::kScan);
     CO_RETURN_IF_ERROR(payloads);
@@ -544,7 +549,8 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
         values.push_back({versions.sort_key, {*entry}, versions.blocks});
         value_bytes += get_read_cost(*entry) + entry->get_decoded_bytes() - entry->payload_bytes;
       }
-      CO_RETURN_IF_ERROR(co_await add_chunk_to_summary(source_.reader, slicer, cursor, versions,
+      CO_RETURN_IF_ERROR(co_await add_chunk_to_summary(source_.reader, slicer,
+                                                       context_.large_summaries, cursor, versions,
                                                        object_versions, epoch_, summary));
       if (value_bytes < kScanReadBytes) continue;
       CO_RETURN_IF_ERROR(co_await add_values(values, summary));

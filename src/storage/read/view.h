@@ -10,8 +10,9 @@ namespace epochstore::storage {
 struct ViewContext {
   Runtime& runtime;
   SegmentLocator& locator;
-  Semaphore slice_queue{runtime, 1};     // For the WorkSlicer of each read.
-  Semaphore windowed_reads{runtime, 1};  // Each takes SegmentReader::get_max_version_count().
+  Semaphore slice_queue{runtime, 1};      // For the WorkSlicer of each read.
+  Semaphore windowed_reads{runtime, 1};   // Each takes SegmentReader::get_max_version_count().
+  Semaphore large_summaries{runtime, 1};  // Each holds a value or chunk above kScanReadBytes.
   ListPositionCache list_positions;
 };
 

@@ -154,6 +154,10 @@ class SalvageExport final : public Export {
   Task<Status> run_step() {
     if (checked_segment_count_ < segments_.size()) {
       co_await check_index(*segments_[checked_segment_count_]);
+    } else if (unsent_value_.begin != unsent_value_.end) {
+      PayloadRange window = unsent_value_;
+      window.end = unsent_value_.begin = std::min(window.end, window.begin + kSalvageWindowBytes);
+      co_await add_value_parts(window, chunk_epochs_);
     } else if (unsent_range_.length != 0) {
       co_await add_chunk_window();
     } else if (!changed_epoch_indexes_.empty()) {
@@ -276,17 +280,19 @@ class SalvageExport final : public Export {
         (order.epoch <= find_last_unknown_epoch(epochs) && is_incomplete_epoch(order.epoch))) {
       co_return;
     }
-    const Result<BufferList> payloads = co_await source_.watch_for_damage(
-        read_whole_payloads(source_.reader, {entry, 1}, AccessPattern::kLookup));
-    if (payloads.is_ok()) {
-      const BlockTable blocks = entry->get_blocks();
-      add_record({.kind = entry->kind, .order = order, .payload = payloads->front().view()}, epochs,
-                 SalvageTag::kChange,
-                 blocks.is_compressed() ? std::optional(blocks.get_layout()) : std::nullopt);
-    } else {
-      add_record({.kind = RecordKind::kLostValue, .order = order}, epochs, SalvageTag::kUnreadable);
-      co_await add_value_parts({entry, 0, entry->get_decoded_bytes()}, epochs);
+    if (entry->get_decoded_bytes() <= kSalvageWindowBytes) {
+      const Result<BufferList> payloads = co_await source_.watch_for_damage(
+          read_whole_payloads(source_.reader, {entry, 1}, AccessPattern::kLookup));
+      if (payloads.is_ok()) {
+        const BlockTable blocks = entry->get_blocks();
+        co_return add_record(
+            {.kind = entry->kind, .order = order, .payload = payloads->front().view()}, epochs,
+            SalvageTag::kChange,
+            blocks.is_compressed() ? std::optional(blocks.get_layout()) : std::nullopt);
+      }
     }
+    add_record({.kind = RecordKind::kLostValue, .order = order}, epochs, SalvageTag::kUnreadable);
+    unsent_value_ = {entry, 0, entry->get_decoded_bytes()};
   }
 
   // Finds the unreadable pieces of a value by bisection. `range` starts at a piece.
@@ -300,9 +306,9 @@ class SalvageExport final : public Export {
                   .payload = data},
                  epochs, SalvageTag::kValuePart);
     };
-    if ((co_await source_.reader.visit_payloads({&range, 1}, AccessPattern::kScan, add_data))
-            .is_ok())
-      co_return;
+    const Status status = co_await source_.watch_for_damage(
+        source_.reader.visit_payloads({&range, 1}, AccessPattern::kScan, add_data));
+    if (status.is_ok()) co_return;
     if (size <= kPieceBytes) {
       co_return add_record(
           {.kind = RecordKind::kLostRegion, .order = range.entry->order, .region = region}, epochs,
@@ -426,8 +432,9 @@ class SalvageExport final : public Export {
   KeyVersions versions_;
   ObjectRangeTombstones object_versions_;
   std::set<size_t> changed_epoch_indexes_;  // Those of `versions_` that are not yet in the stream.
-  // What remains of the chunk's change in `chunk_epochs_`.
+  // What remains of the value's and the chunk's change in `chunk_epochs_`.
   EpochRange chunk_epochs_;
+  PayloadRange unsent_value_;
   Run unsent_range_;
   ListPositionCache list_positions_;
   TransferPartBuilder part_;

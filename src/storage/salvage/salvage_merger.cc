@@ -206,9 +206,6 @@ Task<Result<bool>> SalvageMerger::read_change() {
   sort_key_ = sort_key;
   epoch_ = epoch;
   for (Source& source : sources_) {
-    source.change.clear();
-    source.tentative_change.clear();
-    if (source.parts.size() > 1) source.parts.erase(source.parts.begin(), source.parts.end() - 1);
     while (!source.is_finished &&
            get_position(source) == std::tuple(std::string_view(sort_key_), epoch_, window_index)) {
       Record record = source.records.back().record;
@@ -233,6 +230,11 @@ Task<Result<Buffer>> SalvageMerger::read_part(size_t max_bytes) {
     resolve_tentative_values();
     merge_value();
     merge_chunk();
+    for (Source& source : sources_) {
+      source.change.clear();
+      source.tentative_change.clear();
+      if (source.parts.size() > 1) source.parts.erase(source.parts.begin(), source.parts.end() - 1);
+    }
   }
   while (!objects_.empty() && part_.get_size() < max_bytes) {
     add_lost_keys(objects_.extract(objects_.begin()).value());
@@ -240,12 +242,15 @@ Task<Result<Buffer>> SalvageMerger::read_part(size_t max_bytes) {
   co_return part_.get_size() == 0 ? Buffer() : part_.take_part();
 }
 
-void SalvageMerger::add_record(const Record& record, EpochNumber epoch, uint64_t sequence) {
-  part_.add_record(sort_key_, {.kind = record.kind,
-                               .order = {epoch, 0, sequence},
-                               .region = record.region,
-                               .payload = record.payload,
-                               .block_table = record.block_table});
+void SalvageMerger::add_record(const Record& record, EpochNumber epoch, uint64_t sequence,
+                               const std::optional<ElementLayout>& layout) {
+  part_.add_record(sort_key_,
+                   {.kind = record.kind,
+                    .order = {epoch, 0, sequence},
+                    .region = record.region,
+                    .payload = record.payload,
+                    .block_table = record.block_table},
+                   layout);
 }
 
 // Adds the `runs` of a chunk update that has `record_runs`. What was compressed stays so, or the
@@ -508,7 +513,8 @@ void SalvageMerger::merge_value() {
     }
   }
   const std::optional<std::string> value =
-      !update && unreadable_update ? assemble_value() : std::nullopt;
+      unreadable_update && (!update || update->kind == RecordKind::kLostValue) ? assemble_value()
+                                                                               : std::nullopt;
   if (value && unreadable_update) {
     update = {.kind = RecordKind::kPut, .order = unreadable_update->order, .payload = *value};
   }
@@ -524,7 +530,8 @@ void SalvageMerger::merge_value() {
   if (!update ||
       (is_in_common_gap() && get_written_epoch(*update) < common_gaps_.at(epoch_).last_epoch))
     return;
-  add_record(*update, get_written_epoch(*update), kUpdateSequence);
+  add_record(*update, get_written_epoch(*update), kUpdateSequence,
+             value ? std::optional(ElementLayout()) : std::nullopt);
   const ObjectId object = get_sort_key_object(sort_key_);
   name_epoch_ = is_permanent_object(object) && update->kind != RecordKind::kDeleteKey ? epoch_ : 0;
   if (object == kCatalogObject) loss_.object_names.insert(sort_key_.substr(kObjectPrefixBytes));

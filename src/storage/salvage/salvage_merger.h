@@ -80,7 +80,8 @@ class SalvageMerger {
                                              bool should_extend);
   // Moves to the lowest sort key, epoch and window of any source. Returns false at the end.
   Task<Result<bool>> read_change();
-  void add_record(const Record& record, EpochNumber epoch, uint64_t sequence);
+  void add_record(const Record& record, EpochNumber epoch, uint64_t sequence,
+                  const std::optional<ElementLayout>& layout = std::nullopt);
   void add_chunk_part(const Record& record, const RunList& record_runs, const RunList& runs,
                       uint64_t sequence);
   void add_lost_keys(const std::string& object);

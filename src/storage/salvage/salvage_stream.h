@@ -23,7 +23,8 @@ namespace epochstore::storage {
 enum class SalvageTag : uint8_t {
   // Visible data, or a tombstone. Outside gaps, what no record mentions is unchanged.
   kChange = 0,
-  // A kLostRegion or kLostValue for a change that this copy cannot read.
+  // A kLostRegion or kLostValue for a change that this copy cannot read. A value above
+  // kSalvageWindowBytes is always sent like an unreadable one.
   kUnreadable = 1,
   // This copy does not know all changes from the record's sort key through the one in its payload.
   // Its region has the first and the last incomplete epoch, and the copy's tombstone horizon,

@@ -200,6 +200,24 @@ TEST(SalvageTest, DividesALargeChunkWithStridedWrites) {
   EXPECT_TRUE(group.read_array(2, {0, kLargeChunkBytes}) == expected);
 }
 
+TEST(SalvageTest, DividesALargeValue) {
+  Group group(1, /*segment_bytes=*/8 << 20);
+  const std::string data = generate_bytes(group.random, 3 * kSalvageWindowBytes + 100);
+  group.commit_records({{RecordKind::kPut, kPutObject, "key", {}, data}});
+  const auto stream = group.stores[0]->open_salvage_export(kReplica, {{1}});
+  for (Buffer part; !(part = *group.simulation.run_task(stream->read_part(1))).empty();) {
+    EXPECT_LT(part.size(), data.size() / 2);
+  }
+
+  for (size_t index = 0; index < 3; ++index) {
+    group.stores[index].flip_bit_in(data.substr((index + 1) * kSalvageWindowBytes, 16));
+  }
+  ASSERT_TRUE(group.salvage_stores().extents.empty());
+  const auto view = group.stores[2]->open_view(kReplica, 1);
+  const auto value = *group.simulation.run_task(view->get_value(kPutObject, "key"));
+  EXPECT_TRUE(value.value_or(Buffer()).view() == data);
+}
+
 TEST(SalvageTest, CombinesTheIntactPiecesOfOneValue) {
   Group group(1);
   const std::string data = generate_bytes(group.random, 2 * kPieceBytes + 100);
