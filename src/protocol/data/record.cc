@@ -43,6 +43,10 @@ std::optional<ElementBox> decode_punched_box(std::string_view encoded) {
   return reader.has_failed() || !reader.is_at_end() ? std::nullopt : box;
 }
 
+bool has_same_grid(const ElementBox& left, const ElementBox& right) {
+  return left.element_bytes == right.element_bytes && left.chunk_shape == right.chunk_shape;
+}
+
 std::string intersect_chunk(const ElementBox& box, std::string_view chunk_key) {
   ByteReader key_reader(chunk_key);
   absl::InlinedVector<Stride, 4> strides(box.stop.size());
@@ -166,9 +170,18 @@ std::string get_kept_region(std::string_view truncation, std::string_view chunk_
 bool is_truncation_within(std::string_view inner, std::string_view outer) {
   const std::optional<ElementBox> inner_box = decode_truncation(inner);
   const std::optional<ElementBox> outer_box = decode_truncation(outer);
-  return inner_box && outer_box && inner_box->element_bytes == outer_box->element_bytes &&
-         inner_box->chunk_shape == outer_box->chunk_shape &&
+  return inner_box && outer_box && has_same_grid(*inner_box, *outer_box) &&
          std::ranges::equal(inner_box->stop, outer_box->stop, std::less_equal());
+}
+
+std::optional<std::string> intersect_truncations(std::string_view left, std::string_view right) {
+  std::optional<ElementBox> box = decode_truncation(left);
+  const std::optional<ElementBox> other_box = decode_truncation(right);
+  if (!box || !other_box || !has_same_grid(*box, *other_box)) return std::nullopt;
+  std::ranges::transform(box->stop, other_box->stop, box->stop.begin(), std::ranges::min);
+  return encode_truncation(Shape(box->stop.begin(), box->stop.end()),
+                           Shape(box->chunk_shape.begin(), box->chunk_shape.end()),
+                           box->element_bytes);
 }
 
 std::string encode_punched_box(const Shape& start, const Shape& stop, const Shape& chunk_shape,

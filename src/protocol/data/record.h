@@ -103,6 +103,8 @@ bool is_valid_truncation(std::string_view truncation);
 std::string get_kept_region(std::string_view truncation, std::string_view chunk_key);
 // Whether both have one chunk grid, and `outer` keeps every element that `inner` keeps.
 bool is_truncation_within(std::string_view inner, std::string_view outer);
+// Returns the truncation that keeps what both keep, or nothing unless they have one chunk grid.
+std::optional<std::string> intersect_truncations(std::string_view left, std::string_view right);
 
 // The elements from `start` up to, but excluding, `stop`.
 std::string encode_punched_box(const Shape& start, const Shape& stop, const Shape& chunk_shape,

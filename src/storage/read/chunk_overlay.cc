@@ -19,12 +19,9 @@ bool is_box_outside(std::string_view region, Run range) {
   return !bounds.is_ok() || bounds->begin >= range.get_end() || bounds->end <= range.offset;
 }
 
-bool applies_to_key(const Entry& erasure, std::string_view key) {
-  return erasure.kind != RecordKind::kLostKeys || is_in_key_range(erasure.region, key);
-}
-
-std::string get_region_kept_by(const Entry& erasure, std::string_view key) {
-  return erasure.kind == RecordKind::kTruncate ? get_kept_region(erasure.region, key) : "";
+// An empty truncation keeps nothing.
+std::string_view get_truncation(const Entry& erasure) {
+  return erasure.kind == RecordKind::kTruncate ? erasure.region : std::string_view();
 }
 
 template <typename T>
@@ -73,6 +70,11 @@ std::span<const Entry* const> ChunkOverlay::get_applied_sender_erasures() const 
   return std::span(sender_erasures_).first(has_erased_bytes_ ? sender_erasures_.size() : 0);
 }
 
+bool ChunkOverlay::is_applicable(const Entry& erasure) const {
+  return erasure.kind != RecordKind::kLostKeys ||
+         (!ignores_losses_ && is_in_key_range(erasure.region, get_key()));
+}
+
 // A box competes by order key like a kPunch. An erasure claims its bytes after all records of its
 // own epoch, since it spares those of other ranks.
 bool ChunkOverlay::begin_next_record() {
@@ -96,9 +98,9 @@ bool ChunkOverlay::begin_next_record() {
 
 void ChunkOverlay::begin_erasure(const Entry& erasure) {
   part_.entry = &erasure;
-  if (!applies_to_key(erasure, get_key()) || !append_erasure(claimed_erasures_, erasure)) return;
+  if (!is_applicable(erasure) || !append_erasure(claimed_erasures_, erasure)) return;
   is_erasure_ = true;
-  tombstone_region_ = get_region_kept_by(erasure, get_key());
+  tombstone_region_ = get_kept_region(get_truncation(erasure), get_key());
   cursor_.emplace(tombstone_region_, unclaimed_.get_range());
   offset_ = slice_end_ = unclaimed_.get_range().offset;
 }
@@ -145,14 +147,20 @@ void ChunkOverlay::update_sender_erasures(const OrderKey& order) {
     earlier_sender_tombstones_ = object_versions_.get_sender_range_tombstones(order);
     sender_erasures_.clear();
     sender_kept_regions_.clear();
+    last_sender_truncation_.clear();
   }
   while (!earlier_sender_tombstones_.empty() && earlier_sender_tombstones_.front().order > order) {
     const Entry& erasure = take_front(earlier_sender_tombstones_);
     step_cost_ += kSeekCost;
-    if (erasure.kind == RecordKind::kPunchBox || !applies_to_key(erasure, get_key())) continue;
-    const bool is_appended = append_erasure(sender_erasures_, erasure);
-    sender_kept_regions_.resize(sender_erasures_.size());
-    if (is_appended) sender_kept_regions_.back() = get_region_kept_by(erasure, get_key());
+    if (erasure.kind == RecordKind::kPunchBox || !is_applicable(erasure) ||
+        !append_erasure(sender_erasures_, erasure)) {
+      continue;
+    }
+    const std::string_view truncation = get_truncation(erasure);
+    const auto intersection = intersect_truncations(last_sender_truncation_, truncation);
+    if (intersection) sender_kept_regions_.pop_back();
+    last_sender_truncation_ = intersection ? *intersection : truncation;
+    sender_kept_regions_.push_back(get_kept_region(last_sender_truncation_, get_key()));
   }
 }
 
@@ -216,9 +224,13 @@ Task<bool> has_lost_bytes(std::string_view sort_key, const ObjectRangeTombstones
         !is_loss_visible(loss, object_versions, epoch)) {
       continue;
     }
-    const Entry lost_region{
-        .kind = RecordKind::kLostRegion, .order = loss.order, .region = whole_chunk};
+    // A rank's kLostKeys stands for data of earlier epochs, so all records of its epoch apply to
+    // it.
+    const OrderKey order =
+        loss.region.empty() ? OrderKey{loss.order.epoch - 1, UINT32_MAX, UINT64_MAX} : loss.order;
+    const Entry lost_region{.kind = RecordKind::kLostRegion, .order = order, .region = whole_chunk};
     ChunkOverlay overlay(sort_key, object_versions, epoch, {unsupplied_bytes.get_range()});
+    overlay.ignore_losses();
     overlay.add_versions({&lost_region, 1});
     while (const VisiblePart* const part = overlay.run_step()) {
       if (part->entry == &lost_region && unsupplied_bytes.overlaps_runs(part->runs)) co_return true;

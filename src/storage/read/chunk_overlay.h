@@ -38,6 +38,8 @@ class ChunkOverlay {
   // last of them, or else with the range tombstones of `first_epoch`.
   void add_versions(std::span<const Entry> versions,
                     std::optional<EpochNumber> first_epoch = std::nullopt);
+  // Lets kLostKeys records claim and erase nothing. It precedes the first step.
+  void ignore_losses() { ignores_losses_ = true; }
   // Returns the next part, which can be empty and is valid until the next call, or null at the end.
   // The parts are disjoint, and those of one record are consecutive and ascend.
   const VisiblePart* run_step();
@@ -53,6 +55,7 @@ class ChunkOverlay {
 
   std::string_view get_key() const { return sort_key_.substr(kObjectPrefixBytes); }
   uint32_t get_end() const { return unclaimed_.get_range().get_end(); }
+  bool is_applicable(const Entry& erasure) const;
   // Returns false at the end.
   bool begin_next_record();
   void begin_erasure(const Entry& erasure);
@@ -68,6 +71,7 @@ class ChunkOverlay {
   const EpochNumber epoch_;
   ListPositionCache* const positions_;
   ByteSet unclaimed_;
+  bool ignores_losses_ = false;
 
   // The records that have not begun.
   std::span<const Entry> versions_;
@@ -81,11 +85,13 @@ class ChunkOverlay {
   EntryPointers claimed_erasures_;
 
   // The range tombstones of the last update's epoch and rank: those that precede the update, and
-  // those that erase it in part, with the regions that they keep.
+  // those that erase it in part, with the regions that they keep. Consecutive truncations of one
+  // chunk grid share a region.
   std::optional<OrderKey> sender_order_;
   std::span<const Entry> earlier_sender_tombstones_;
   EntryPointers sender_erasures_;
   std::vector<std::string> sender_kept_regions_;
+  std::string last_sender_truncation_;  // That of the last region, or empty.
 
   // The current record.
   std::string tombstone_region_;

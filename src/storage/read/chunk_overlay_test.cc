@@ -2,10 +2,44 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "storage/test_store.h"
 
 namespace epochstore::storage::testing {
 namespace {
+
+// Each step removes a row, appends a column, and writes that column.
+TEST(ChunkOverlayTest, CostOfARunDoesNotGrowWithUnnestedTruncations) {
+  constexpr uint32_t kColumnCount = 300;
+  constexpr uint32_t kRowCount = 2 * kColumnCount;
+  std::deque<std::string> regions;
+  std::vector<Entry> writes;
+  KeyVersions truncations;
+  for (uint32_t column = kColumnCount; column-- != 0;) {
+    const Stride stride{kRowCount - column, kColumnCount};
+    writes.push_back({.kind = RecordKind::kWrite,
+                      .order = {1, 0, 2 * column + 1},
+                      .region = regions.emplace_back(encode_box_region({column, 1}, {&stride, 1})),
+                      .payload_bytes = stride.count});
+    regions.push_back(encode_truncation({stride.count, column}, {kRowCount, kColumnCount}, 1));
+    truncations.entries.push_back({.kind = RecordKind::kTruncate,
+                                   .order = {1, 0, uint64_t{2} * column},
+                                   .region = regions.back()});
+  }
+  const std::string sort_key = make_sort_key(GroupId(0), {}, encode_chunk_key(Shape(2)));
+  const ObjectRangeTombstones range_tombstones(std::move(truncations));
+  ChunkOverlay overlay(sort_key, range_tombstones, 1, {{0, kRowCount * kColumnCount}});
+  overlay.add_versions(writes);
+  uint64_t cost = 0;
+  uint64_t byte_count = 0;
+  while (const VisiblePart* const part = overlay.run_step()) {
+    cost += overlay.get_step_cost();
+    byte_count += count_bytes(part->runs);
+  }
+  EXPECT_EQ(byte_count, (kRowCount - kColumnCount + 1) * kColumnCount);
+  EXPECT_LT(cost, 64 * kRunWorkCost * kRowCount * kColumnCount);
+}
 
 TEST(ChunkOverlayTest, SlicesOfAMaskedReadDecodeAStoredListAboutOnce) {
   constexpr uint32_t kChunkBytes = 4 << 20;

@@ -200,6 +200,23 @@ TEST(SalvageTest, DividesALargeChunkWithStridedWrites) {
   EXPECT_TRUE(group.read_array(2, {0, kLargeChunkBytes}) == expected);
 }
 
+TEST(SalvageTest, KeepsAPunchOrShrinkInTheEpochThatDeclaredALostArrayAgain) {
+  for (const OwnedRecord& tombstone :
+       {OwnedRecord{RecordKind::kPunchBox, kArray, {}, encode_punched_box({4}, {8}, {8}, 1)},
+        OwnedRecord{RecordKind::kTruncate, kArray, {}, encode_truncation({4}, {8}, 1)}}) {
+    Group group(1);
+    group.commit_records({{RecordKind::kLostKeys, kArray}, tombstone});
+    EXPECT_TRUE(group.salvage_stores().extents.empty());
+    const auto view = group.stores[2]->open_view(kReplica, 1);
+    const auto read_byte = [&](uint32_t offset) {
+      auto read = view->read_chunk(kArray, encode_chunk_key(Shape{0}), {{offset, 1}}, "f");
+      return group.simulation.run_task(std::move(read)).status().code();
+    };
+    EXPECT_EQ(read_byte(3), ErrorCode::kDataLost);
+    EXPECT_EQ(read_byte(4), ErrorCode::kOk);
+  }
+}
+
 TEST(SalvageTest, DividesALargeValue) {
   Group group(1, /*segment_bytes=*/8 << 20);
   const std::string data = generate_bytes(group.random, 3 * kSalvageWindowBytes + 100);
