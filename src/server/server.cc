@@ -215,8 +215,9 @@ class ServerCore {
   ServerContext context_;
   std::set<ContainerId> outdated_containers_;
   std::set<ContainerId> unreported_containers_;
-  std::map<ContainerId, EpochNumber> recorded_epochs_;  // See wire::ContainerReport.
-  std::map<ContainerId, std::string> sent_reports_;     // Encoded, of the current session.
+  // See wire::ContainerReport. The record that the store has just loaded is durable.
+  std::map<ContainerId, EpochNumber> recorded_epochs_ = context_.recorder.list_committed_epochs();
+  std::map<ContainerId, std::string> sent_reports_;  // Encoded, of the current session.
   std::unique_ptr<Timer> update_timer_;
   std::unique_ptr<Timer> tick_timer_;
   PeerClient peers_;

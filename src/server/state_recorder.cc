@@ -218,6 +218,15 @@ std::vector<uint64_t> StateRecorder::list_containers() const {
   return containers;
 }
 
+std::map<ContainerId, EpochNumber> StateRecorder::list_committed_epochs() const {
+  std::map<ContainerId, EpochNumber> epochs;
+  for (const uint64_t id : list_containers()) {
+    if (const auto stored = load_container(id))
+      epochs.emplace(id, stored->highest_committed_epoch());
+  }
+  return epochs;
+}
+
 std::optional<wire::ContainerDirective> StateRecorder::load_container(uint64_t container) const {
   wire::ContainerDirective stored;
   if (!load_message(store_, make_key(kContainerPrefix, container), stored)) return std::nullopt;

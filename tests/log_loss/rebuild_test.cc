@@ -234,6 +234,8 @@ TEST_F(RebuildTest, NoClientLearnsOfACommitThatNoServerHasRecorded) {
     ASSERT_TRUE(simulation.run_until([&] { return count_commits() == 2; }));
     stop_servers();
     EXPECT_THAT(check_snapshot(), StartsWith("timeout"));
+    EXPECT_EQ(simulation.run_task(make_client()->list_containers()).status().code(),
+              ErrorCode::kTimeout);
     simulation.run_for(10s);
     ASSERT_TRUE(outcome);
     EXPECT_EQ(outcome->code(), ErrorCode::kTimeout);
@@ -259,6 +261,34 @@ TEST_F(RebuildTest, EmptyCommitIsRecordedWhenItReturns) {
   stop_servers();
   start_nodes();
   EXPECT_EQ(rebuild_log()->snapshot.containers(0).info().highest_committed_epoch(), 2);
+}
+
+TEST_F(RebuildTest, EmptyEpochBlocksNoReaderWhileOneDomainIsUp) {
+  const auto client = make_client();
+  const auto container = *simulation.run_task(client->open_container("ocean"));
+  const auto writer = *simulation.run_task(container.open_epoch(2, {"run"}));
+  for (uint32_t server = 1; server < server_nodes.size(); ++server) stop_server(server);
+  writer->finish();
+  simulation.run_for(5s);
+  EXPECT_EQ(check_snapshot(), "epoch 1");
+  start_nodes();
+  EXPECT_EQ(simulation.run_task(writer->commit()).status().to_string(), "ok");
+}
+
+TEST_F(RebuildTest, ReadOnlyServersConfirmARecordedEmptyCommit) {
+  const auto client = make_client();
+  const auto container = *simulation.run_task(client->open_container("ocean"));
+  const auto writer = *simulation.run_task(container.open_epoch(2, {"run"}));
+  ASSERT_TRUE(simulation.run_task(writer->commit()).is_ok());
+  expected_contents[2] = expected_contents[1];
+  simulation.run_for(5s);
+  stop_servers();
+  replace_logs(replace_logs({}));
+  for (simulation::SimulatedNode* node : server_nodes) {
+    node->get_disk().get_options().failure = simulation::DiskFailure::kMountedReadOnly;
+  }
+  start_nodes();
+  EXPECT_EQ(check_snapshot(), "epoch 2");
 }
 
 TEST_F(RebuildTest, ServersWithALaterCommitRefuseALogRebuiltWithoutThem) {

@@ -185,7 +185,20 @@ std::optional<stored::Command> Certifier::decide_epoch(bool may_commit) {
   if (tally_->get_sum() != expected_ || tally_->get_under_replicated_group_count() != 0)
     return std::nullopt;
   if ((!is_deferred_ && is_third_copy_awaited()) || !may_commit) return std::nullopt;
+  if (expected_.batch_count == 0 && !can_record_commit()) return std::nullopt;
   return make_commit();
+}
+
+// An empty epoch needs no certificate, but a commit that the servers cannot record would block the
+// container's readers; see CommitPublisher.
+bool Certifier::can_record_commit() const {
+  DomainSet domains;
+  for (const ServerId server : incarnations_.get_ids()) {
+    if (incarnations_[server] == 0 || monitor_.is_suspected(server)) continue;
+    domains.add_domain(context_.get_membership().get_domain(server));
+    if (domains.get_count() >= kMinCopyCount) return true;
+  }
+  return false;
 }
 
 bool Certifier::is_third_copy_awaited() {

@@ -49,6 +49,7 @@ class Certifier {
                    wire::RepairOrder& order) const;
   bool is_repair_current(const Repair& repair, const SealTally::Replica& target) const;
   bool is_usable_source(const SealTally::Replica& replica) const;
+  bool can_record_commit() const;
   bool is_third_copy_awaited();
   bool can_deliver_in_time(ServerId server);
   std::optional<std::string> describe_batch_loss() const;

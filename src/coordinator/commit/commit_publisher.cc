@@ -18,17 +18,34 @@ bool is_newest_epoch_empty(const Container& container) {
 
 void CommitPublisher::send_responses(uint64_t container, std::vector<Requester> requesters,
                                      Reply reply) {
-  const Container* state = find_or_null(context_.state.get_containers(), container);
-  if (!state || (reply.is_ok() && reply->has_empty()) ||
-      state->get_committed_epoch() <= progress_[container].recorded_epoch) {
-    context_.connections.send_responses(requesters, reply);
-    return;
+  std::vector<const Container*> awaited_containers;
+  const auto add_if_unrecorded = [&](uint64_t id) {
+    const Container* state = find_or_null(context_.state.get_containers(), id);
+    if (state && state->get_committed_epoch() > progress_[id].recorded_epoch) {
+      awaited_containers.push_back(state);
+    }
+  };
+  if (!reply.is_ok() || !reply->has_empty()) add_if_unrecorded(container);
+  if (reply.is_ok()) {
+    for (const auto& info : reply->container_list().containers()) add_if_unrecorded(info.id());
   }
-  const EpochNumber epoch = state->get_committed_epoch();
-  std::deque<HeldResponse>& responses = held_responses_[container];
+  if (awaited_containers.empty()) return context_.connections.send_responses(requesters, reply);
+  const auto pending = std::make_shared<PendingResponse>(std::move(requesters), std::move(reply),
+                                                         awaited_containers.size());
+  for (const Container* state : awaited_containers) hold_response(*state, pending);
+}
+
+void CommitPublisher::hold_response(const Container& container,
+                                    std::shared_ptr<PendingResponse> pending) {
+  const EpochNumber epoch = container.get_committed_epoch();
+  std::deque<HeldResponse>& responses = held_responses_[container.get_id()];
   const bool is_first = responses.empty() || responses.back().committed_epoch != epoch;
-  responses.push_back({epoch, context_.get_time(), std::move(requesters), std::move(reply)});
-  if (is_first && is_newest_epoch_empty(*state)) request_record(*state);
+  responses.push_back({epoch, context_.get_time(), std::move(pending)});
+  if (is_first && is_newest_epoch_empty(container)) request_record(container);
+}
+
+void CommitPublisher::complete_response(PendingResponse& pending, const Reply& reply) {
+  context_.connections.send_responses(std::exchange(pending.requesters, {}), reply);
 }
 
 void CommitPublisher::request_record(const Container& container) {
@@ -67,7 +84,8 @@ void CommitPublisher::release_responses(uint64_t container, EpochNumber recorded
   std::deque<HeldResponse>* responses = find_or_null(held_responses_, container);
   if (!responses) return;
   while (!responses->empty() && responses->front().committed_epoch <= recorded_epoch) {
-    context_.connections.send_responses(responses->front().requesters, responses->front().reply);
+    PendingResponse& pending = *responses->front().pending;
+    if (--pending.awaited_container_count == 0) complete_response(pending, pending.reply);
     responses->pop_front();
   }
   if (responses->empty()) held_responses_.erase(container);
@@ -90,8 +108,8 @@ void CommitPublisher::handle_tick() {
     }
     // The clients repeat these requests until their unreachable_timeout.
     while (!responses.empty() && now - responses.front().time >= context_.settings.lag_timeout) {
-      context_.connections.send_responses(
-          responses.front().requesters,
+      complete_response(
+          *responses.front().pending,
           make_error(
               ErrorCode::kTimeout,
               "servers of fewer than {} failure domains have recorded the container's newest "
@@ -105,9 +123,7 @@ void CommitPublisher::handle_tick() {
 
 void CommitPublisher::fail_held_responses(const Status& error) {
   for (const auto& [id, responses] : std::exchange(held_responses_, {})) {
-    for (const HeldResponse& held : responses) {
-      context_.connections.send_responses(held.requesters, error);
-    }
+    for (const HeldResponse& held : responses) complete_response(*held.pending, error);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "coordinator/leader/server_sessions.h"
@@ -16,7 +17,7 @@ class CommitPublisher {
   CommitPublisher(LeaderContext& context, ServerSessions& sessions)
       : context_(context), sessions_(sessions) {}
 
-  // `reply` describes the current state of `container`, which need not exist.
+  // `reply` describes the current state of `container`, which need not exist, or lists containers.
   void send_responses(uint64_t container, std::vector<Requester> requesters, Reply reply);
   void record_report(ServerId server, const wire::ServerReport& report);
   // See wire::ContainerDirective::requests_record.
@@ -26,11 +27,15 @@ class CommitPublisher {
   void fail_held_responses(const Status& error);
 
  private:
+  struct PendingResponse {
+    std::vector<Requester> requesters;  // Empty once they are answered.
+    Reply reply;
+    size_t awaited_container_count = 0;
+  };
   struct HeldResponse {
     EpochNumber committed_epoch = 0;
     Duration time{};
-    std::vector<Requester> requesters;
-    Reply reply;
+    std::shared_ptr<PendingResponse> pending;
   };
   struct Progress {
     EpochNumber highest_epoch = 0;   // That any server has recorded.
@@ -40,6 +45,8 @@ class CommitPublisher {
     Duration request_time{};
   };
 
+  void hold_response(const Container& container, std::shared_ptr<PendingResponse> pending);
+  void complete_response(PendingResponse& pending, const Reply& reply);
   void request_record(const Container& container);
   // Sends the responses whose epoch is at most `recorded_epoch`.
   void release_responses(uint64_t container, EpochNumber recorded_epoch);
