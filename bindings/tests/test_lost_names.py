@@ -322,3 +322,16 @@ def test_concurrent_epochs_create_a_discarded_name(ocean, output_directory):
         epoch.require_key_value("results")[str(epoch.number)] = b""
     for epoch in epochs:
         epoch.commit()
+
+
+def test_discard_that_deletes_nothing_keeps_the_restart_before_the_loss(ocean, output_directory):
+    for step in 1, 2:
+        with ocean.open_epoch(step) as epoch:
+            epoch.require_array("state", (40_000,), np.uint8)[...] = make_block(step)
+    takeover = ocean.take_over()
+    takeover.snapshot.release()
+    ocean.release_ownership(takeover)
+    lose_blocks(output_directory, {2: 2})
+    run_command(EXECUTABLE, "loss", "discard", "ocean")
+    with ocean.take_over().snapshot as snapshot:
+        assert snapshot.epoch == 1

@@ -48,7 +48,7 @@ def test_replaced_coordinator_exits_with_the_newest_config(output_directory):
         epochstore cluster up --directory site --group-count 16
         epochstore coordinator replace 2 --address 192.0.2.1:7400 --listen-address 0.0.0.0:7400
         flock site/data/coordinator-2 true  # Waits until the replaced coordinator has exited.
-        timeout 30 epochstore coordinator --id 2 2>&1 || true
+        timeout 30 epochstore coordinator --id 2 2>&1 || test $? -ne 124
     """
     assert "no address of this host" in run_isolated_script(output_directory, source)
 
@@ -137,6 +137,6 @@ def test_node_refuses_the_empty_mount_point_of_its_default_data_directory(output
         epochstore cluster up --directory site --coordinators 1 --group-count 16
         epochstore cluster down
         umount --lazy site/data/server-0
-        timeout 30 epochstore server --id 0 2>&1 || true
+        timeout 30 epochstore server --id 0 2>&1 || test $? -ne 124
     """
     assert "mount its drive" in run_isolated_script(output_directory, source)

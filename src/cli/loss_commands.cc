@@ -170,13 +170,16 @@ Result<std::string> keep_epoch_before_discard(Session& session, const std::strin
   RETURN_IF_ERROR(container);
   const auto pins = session.list_pins(container->id());
   RETURN_IF_ERROR(pins);
-  const auto is_affected = [&](const wire::PinInfo& pin) {
-    return is_loss_current(pin, container->last_full_epoch(), base_epoch) &&
-           (has_deleted_known_names || pin.has_lost_names());
-  };
-  if (std::ranges::none_of(pins->pins(), is_affected)) return std::string();
+  bool has_lost_names = false;
+  bool ends_current_loss = false;  // Any commit does, in a container without a full checkpoint.
+  for (const wire::PinInfo& pin : pins->pins()) {
+    if (!is_loss_current(pin, container->last_full_epoch(), base_epoch)) continue;
+    has_lost_names |= has_deleted_known_names || pin.has_lost_names();
+    ends_current_loss |= !is_loss_current(pin, container->last_full_epoch(), discard_epoch);
+  }
+  if (!has_lost_names && !ends_current_loss) return std::string();
   return keep_epoch(session, *container, base_epoch,
-                    {.last_epoch = discard_epoch, .has_lost_names = true});
+                    {.last_epoch = discard_epoch, .has_lost_names = has_lost_names});
 }
 
 Status run_discard(Session& session, const LossArguments& arguments) {
@@ -205,8 +208,7 @@ Status run_discard(Session& session, const LossArguments& arguments) {
   if (!snapshot->empty()) {
     record["snapshot"] = *snapshot;
     text += fmt::format(
-        "; while the snapshot {} exists, a restart skips this epoch, and later ones until a full "
-        "checkpoint",
+        "; while the snapshot {} exists, a restart can return to an epoch before the loss",
         *snapshot);
   }
   print_result(record, session.use_json(), text);

@@ -1,5 +1,6 @@
 """Debian's Slurm on the hosts login, compute1 and compute2."""
 
+import contextlib
 import re
 import shlex
 from pathlib import Path
@@ -74,9 +75,10 @@ class Job:
         return self.get_field("JobState") not in FINAL_STATES
 
     def wait_for_output(self, pattern: str) -> re.Match[str]:
-        wait_until(lambda: not self.is_active() or re.search(pattern, self.read_output()))
+        with contextlib.suppress(AssertionError):  # The assertion below shows the job's output.
+            wait_until(lambda: not self.is_active() or re.search(pattern, self.read_output()))
         match = re.search(pattern, self.read_output())
-        assert match, (self.get_field("JobState"), self.read_output())
+        assert match, (self.get_field("JobState"), self.get_field("Reason"), self.read_output())
         return match
 
     def wait_for_success(self) -> str:
