@@ -25,10 +25,11 @@ Task<Status> end_run(Context& context, ContainerId container, std::string run_id
 
 // No caller can repeat this request, so it has no timeout.
 Task<> end_abandoned_run(Context& context, ContainerId container, std::string run_id,
-                         uint64_t owner_generation) {
-  static_cast<void>(co_await context.monitor.call(
-      make_end_run_request(container, std::move(run_id), owner_generation), wire::Message::kEmpty,
-      std::nullopt));
+                         uint64_t owner_generation, uint64_t takeover_pin = 0) {
+  wire::Message request = make_end_run_request(container, std::move(run_id), owner_generation);
+  request.mutable_end_run()->set_takeover_pin(takeover_pin);
+  static_cast<void>(
+      co_await context.monitor.call(std::move(request), wire::Message::kEmpty, std::nullopt));
 }
 
 // Outlives a caller that stops waiting, and then releases the pin and the ownership.
@@ -41,8 +42,8 @@ Task<> run_takeover(Context& context, std::shared_ptr<TakeoverCall> call, wire::
   if (!response.is_ok() && response.status().code() != ErrorCode::kTimeout) co_return;
   auto snapshot = std::make_shared<SnapshotReader>(context, call->container, body.pin());
   if (!response.is_ok() || call->is_abandoned) {
-    co_await end_abandoned_run(context, container.id, body.run_id(),
-                               body.expected_generation() + 1);
+    co_await end_abandoned_run(context, container.id, body.run_id(), body.expected_generation() + 1,
+                               body.pin());
     co_return;
   }
   const wire::TakeOverResponse& takeover = response->message.take_over_response();

@@ -183,6 +183,7 @@ void Ownership::add_fenced_pin(uint64_t pin, absl::FunctionRef<bool(uint64_t)> i
 
 void Ownership::end_run(const wire::EndRunRequest& request) {
   if (request.owner_generation() != get_generation()) return;
+  if (request.takeover_pin() != 0 && request.takeover_pin() != state_.takeover_pin()) return;
   if (request.has_exited_process()) return record_process_exit(request.exited_process());
   if (request.run_id() == state_.active_run().run_id()) state_.clear_active_run();
   if (request.run_id() == state_.owner_run_id() && !request.is_process_exit()) {

@@ -200,6 +200,17 @@ TEST_F(OwnershipTest, ReplacedRunYieldsToItsSuccessorWithoutATakeover) {
   EXPECT_THAT(join_epoch(1, 4, verdict + "queried_epoch: 3"), is_ok());
 }
 
+TEST_F(OwnershipTest, EndOfAnUnappliedTakeoverKeepsALaterOwnerWithTheSameRunId) {
+  ASSERT_THAT(take_over(1, 0), is_ok());
+  for (const int pin : {99, 10}) {
+    ASSERT_THAT(
+        apply_request(parse_text(
+            "end_run <container: 1 run_id: '1' owner_generation: 1 takeover_pin: {}>", pin)),
+        is_ok());
+    EXPECT_THAT(join_epoch(2, 1, make_verdict(1, true)), has_code(pin == 99 ? kFenced : kOk));
+  }
+}
+
 TEST_F(OwnershipTest, ReadOnlyCredentialCannotTakeOverOrEndARun) {
   const Principal reader{Access::kReadOnly, ContainerId(1), 1};
   EXPECT_THAT(apply_request(parse_text("take_over <container: 1 run_id: '1' pin: 1>"), reader),
