@@ -22,3 +22,8 @@ epochstore_add_test(fault_harness_five_coordinators COST 15
                     COMMAND ${run_faults} --seed 1 --coordinators 5 --episodes 1)
 epochstore_add_test(fault_harness_deferred_replication COST 80
                     COMMAND ${run_faults} --seed 2 --replication deferred --episodes 12)
+foreach(scenario late_requests move_within_rack damaged_manifests)
+  epochstore_add_test(fault_scenario_${scenario} COST 15
+                      COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/run_scenarios.py ${scenario}
+                              --bin-directory $<TARGET_FILE_DIR:epochstore>)
+endforeach()

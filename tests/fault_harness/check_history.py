@@ -17,6 +17,8 @@ Each *.jsonl file below a DIRECTORY holds one process's events, in order:
     read         a read through a held snapshot, with its result; `is_borrowed`: without a pin
     audit        the end of a pass over all retained epochs, after the writers have stopped
     disks_full   from the driver: until disks_freed, two or more servers may be full
+    fault        from the driver, before it injects one; `may_abort`: even without another fault
+    recovered    from the driver: `epoch` was opened and committed after all earlier faults
 """
 
 import gc
@@ -29,6 +31,7 @@ from itertools import accumulate
 from pathlib import Path
 from typing import NamedTuple
 
+from check_aborts import UNEXPLAINED, AbortClassifier
 from model import Event, Model, Operation
 
 DURABILITY = "1 durability"
@@ -36,6 +39,7 @@ ATOMICITY = "2 atomic reads"
 MONOTONICITY = "3 monotonic committed epoch"
 CLOSED_EPOCHS = "4 closed epochs and lost writers"
 SNAPSHOTS = "5 snapshots"
+AVAILABILITY = "availability"
 INTERFACE = "interface"
 COVERAGE = "coverage"
 
@@ -78,6 +82,7 @@ class HistoryChecker:
     def __init__(self, events: Iterable[Event]) -> None:
         self.successes: dict[str, list[Event]] = defaultdict(list)  # By type.
         self.failures: list[Event] = []
+        events = list(events)
         for event in events:
             is_success = event.get("status", "ok") == "ok"
             (self.successes[event["type"]] if is_success else self.failures).append(event)
@@ -88,6 +93,7 @@ class HistoryChecker:
         self.committed = self.find_committed_epochs()
         abort_reports = [event for event in self.failures if event["status"] == "epoch_aborted"]
         self.aborted = {event["epoch"]: event for event in abort_reports + self.successes["abort"]}
+        self.abort_causes = AbortClassifier(events, self.committed).classify_aborts()
 
     def group_by_epoch(self, event_type: str) -> dict[int, list[Event]]:
         groups = defaultdict(list)
@@ -110,6 +116,7 @@ class HistoryChecker:
         return [
             *self.check_errors(),
             *self.check_outcomes(),
+            *self.check_aborts(),
             *self.check_reads(),
             *self.check_monotonicity(),
             *self.check_audits(),
@@ -163,6 +170,13 @@ class HistoryChecker:
                 if finish["dependency"] and finish["dependency"] not in self.committed:
                     problem = f"committed without its dependency {finish['dependency']}"
                     yield make_violation(INTERFACE, finish, problem)
+
+    def check_aborts(self) -> Iterator[Violation]:
+        for report, cause in self.abort_causes:
+            if cause == UNEXPLAINED:
+                yield make_violation(
+                    AVAILABILITY, report, f"no fault explains: {report['message']}"
+                )
 
     def list_operations(self, epoch: int) -> list[Operation]:
         writes = sorted(self.writes[epoch], key=lambda write: write["first_rank"])
@@ -224,6 +238,7 @@ class HistoryChecker:
             counts[event_type] = len(self.successes[event_type])
         counts["committed_epoch"] = len(self.committed)
         counts["aborted_epoch"] = len(self.aborted)
+        counts.update(f"abort_{cause}" for _, cause in self.abort_causes)
         counts["two_copy_epoch"] = len(
             {event["epoch"] for event in self.successes["commit"] if event["copy_count"] == 2}
         )

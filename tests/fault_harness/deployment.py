@@ -134,9 +134,10 @@ class Deployment:
         temporary_path.write_text(self.config_path.read_text().replace("[settings]\n", setting))
         return temporary_path.replace(path)
 
-    def record_event(self, event_type: str) -> None:
+    def record_event(self, event_type: str, **fields: object) -> None:
+        event = {"type": event_type, "time": time.monotonic_ns(), **fields}
         with (self.directory / "history/driver.jsonl").open("a") as history:
-            print(json.dumps({"type": event_type, "time": time.monotonic_ns()}), file=history)
+            print(json.dumps(event), file=history)
 
     def move_coordinators(self) -> None:
         text = self.config_path.read_text()
@@ -278,17 +279,20 @@ class Deployment:
 
         self.wait_until(f"problem {kind}", has_problem)
 
-    def wait_for_progress(self) -> None:
-        """Waits until an epoch commits that had not been opened before this call."""
+    def wait_for_progress(self) -> int:
+        """Returns a committed epoch that had not been opened before this call."""
         first_epoch = None
+        committed_epoch = 0
 
         def has_committed() -> bool:
-            nonlocal first_epoch
+            nonlocal first_epoch, committed_epoch
             container = self.query_cluster("container", "show", CONTAINER)
             first_epoch = first_epoch or container.get("next_epoch")
+            committed_epoch = container.get("committed_epoch", 0)
             return bool(container) and container["committed_epoch"] >= first_epoch
 
         self.wait_until("commit", has_committed)
+        return committed_epoch
 
     def wait_until_replicas_agree(self) -> None:
         """A failed attempt marks a corrupted replica, which its server then repairs."""

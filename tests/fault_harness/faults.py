@@ -33,6 +33,10 @@ class Fault(NamedTuple):
             return True
         return self.target in (*NODE_ROLES, "host", "reader") and self.action != "cut_some_links"
 
+    def may_abort_epochs(self) -> bool:
+        """Whether this fault alone explains an abort. An agent holds its writers' batches."""
+        return not self.permits_commits() or self in AGENT_FAULTS
+
 
 PROCESS_FAULTS = [
     *(
@@ -128,13 +132,16 @@ class FaultInjector:
             repair()
             time.sleep(self.random.uniform(0, 0.2))
         log_message("  repaired")
-        deployment.wait_for_progress()
+        self.wait_for_recovery()
         if may_refuse_pins:
             deployment.wait_until("free space", self.has_free_space)
             deployment.record_event("disks_freed")
         self.remove_retiring_servers()
         while self.final_checks:
             self.final_checks.pop()()
+
+    def wait_for_recovery(self) -> None:
+        self.deployment.record_event("recovered", epoch=self.deployment.wait_for_progress())
 
     def has_free_space(self) -> bool:
         status = self.deployment.query_cluster("cluster", "status")
@@ -292,6 +299,9 @@ class FaultInjector:
     def record_fault(self, fault: Fault, detail: str) -> None:
         self.counts[f"{fault.action}_{fault.target}"] += 1
         log_message(f"  {fault.action} {fault.target}: {detail}")
+        self.deployment.record_event(
+            "fault", action=fault.action, may_abort=fault.may_abort_epochs()
+        )
 
     def change_disk(self, process: Process, fault: Fault) -> None:
         if not process.data_directory:
@@ -346,7 +356,7 @@ class FaultInjector:
         for step in (Process.kill, self.save_image, Process.start):
             for node in nodes:
                 step(node)
-        self.deployment.wait_for_progress()
+        self.wait_for_recovery()
 
     def cycle_power_without_coordinator(self) -> None:
         """Four of five coordinators must commit by themselves; two of three need a replacement."""
@@ -367,7 +377,7 @@ class FaultInjector:
             deployment.replace_coordinator(missing)
         else:
             missing.start()
-        deployment.wait_for_progress()
+        self.wait_for_recovery()
 
     def cut_links(self, fault: Fault) -> Callable[[], None]:
         hosts = range(self.deployment.driver_host)

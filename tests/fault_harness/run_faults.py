@@ -97,6 +97,7 @@ def run_job(deployment: Deployment, injector: FaultInjector) -> None:
     print(json.dumps({"node_counters": sum_counters(deployment)}))
 
     log_message("stopping the job")
+    deployment.record_event("fault", action="stop_job", may_abort=True)
     for clients in (readers, writers):
         for client in clients:
             client.send_signal(signal.SIGTERM)

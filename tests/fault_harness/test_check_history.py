@@ -66,6 +66,10 @@ def make_history():
     }
 
 
+def make_fault(action, may_abort, time=1000):
+    return {"type": "fault", "action": action, "may_abort": may_abort, "time": time}
+
+
 def find_broken_promises(changes):
     """`changes` maps labels to new fields, or to None for an event that is removed."""
     events = [
@@ -75,6 +79,8 @@ def find_broken_promises(changes):
     ]
     return {violation.promise for violation in HistoryChecker(events).find_violations()}
 
+
+DRIVER = {"process": "driver"}
 
 VIOLATIONS = {
     check_history.DURABILITY: {
@@ -161,6 +167,49 @@ class FullDiskTest(unittest.TestCase):
             refusal = history[label] | {"status": "no_space", "time": time}
             checker = HistoryChecker([*history.values(), *markers, refusal])
             self.assertEqual(len(checker.find_violations()), expected_count)
+
+
+class AbortTest(unittest.TestCase):
+    def find_abort_cause(self, reason, driver_events, open_ms=0):
+        """Epoch 4 opens at time 1,000, after an episode that ended with epoch 2."""
+        history = make_history()
+        history["commit 4"] |= {
+            "message": f"epoch 4 was aborted: {reason}",
+            "time": 1001 + open_ms * 10**6,
+        }
+        events = [make_fault("kill", True, 0), {"type": "recovered", "epoch": 2, "time": 1000}]
+        events += [{"type": "join", "epoch": 4, "time": 1000}, *driver_events]
+        checker = HistoryChecker([*history.values(), *(DRIVER | event for event in events)])
+        [(_, cause)] = checker.abort_causes
+        promises = [violation.promise for violation in checker.find_violations()]
+        self.assertEqual(promises, [check_history.AVAILABILITY] * (cause == "unexplained"))
+        return cause
+
+    def test_attributes_each_abort_or_reports_it(self):
+        loss = "the digests differ"
+        timeout = "writer_timeout of 2000 ms passed without a heartbeat"
+        recovery = {"type": "recovered", "epoch": 6, "time": 1000}
+        for expected, *arguments in [
+            ("unexplained", loss, []),
+            ("unexplained", loss, [], 5000),
+            ("unexplained", loss, [make_fault("kill", False)]),
+            ("unexplained", loss, [make_fault("kill", True, 2000)]),
+            ("fault", loss, [make_fault("kill", False)] * 2),
+            ("fault", loss, [make_fault("kill", True), recovery], 5000),
+            ("unexplained", "no_space: full", [make_fault("kill", True)]),
+            ("full_disk", "no_space: full", [make_fault("full_disk", False)]),
+            ("unexplained", timeout, [], 500),
+            ("overload", f"{loss}, without unreachable servers [1]", [make_fault("kill", False)]),
+            ("overload", timeout, [], 2000),
+            ("unexplained", "abort() was called", []),
+            ("deliberate", "abort() was called", [{"type": "abort", "epoch": 4, "time": 1000}]),
+            ("unexplained", "it depends on epoch 2, which was aborted", []),
+            ("dependency", "it depends on epoch 3, which was aborted", []),
+            ("unexplained", 'conflict: rank 0 used object "table"', []),
+            ("resize_conflict", 'conflict: rank 0 used object "series"', []),
+        ]:
+            with self.subTest(arguments):
+                self.assertEqual(self.find_abort_cause(*arguments), expected)
 
 
 if __name__ == "__main__":
