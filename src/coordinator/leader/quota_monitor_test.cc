@@ -137,5 +137,15 @@ TEST_F(QuotaMonitorTest, AbortsAnEpochWhileItsRanksStillWrite) {
   EXPECT_EQ(get_epoch(1).state(), wire::EpochInfo::ABORTED);
 }
 
+TEST_F(QuotaMonitorTest, ScansTheGroupsOnlyWhenAServerOrTheMapChanges) {
+  expect_success(make_join(1));
+  expect_success(make_heartbeat(0, 100));
+  simulation_.run_for(1s);
+  const double scan_count = sum_metric("copy_count_scans_total");
+  servers_[0]->stop_process();
+  simulation_.run_for(2s);
+  EXPECT_EQ(sum_metric("copy_count_scans_total"), scan_count + 1);
+}
+
 }  // namespace
 }  // namespace epochstore::coordinator

@@ -97,17 +97,39 @@ uint64_t SpaceMonitor::count_charged_bytes(const ContainerSpace& space, uint64_t
   return byte_count;
 }
 
+// Each tick estimates every container that has a quota and an open epoch.
+const SpaceMonitor::CopyCounts& SpaceMonitor::get_copy_counts() const {
+  const Membership& membership = context_.get_membership();
+  CopyCounts counts{membership.get_map().version()};
+  for (const ServerId server : membership.get_server_ids()) {
+    if (!is_up_(server)) counts.down_servers.push_back(server);
+  }
+  if (counts.map_version == copy_counts_.map_version &&
+      counts.down_servers == copy_counts_.down_servers) {
+    return copy_counts_;
+  }
+  context_.increment_metric("copy_count_scans_total");
+  for (const ServerId server : counts.down_servers) {
+    counts.missing_replica_counts.push_back(
+        std::ranges::count_if(membership.get_groups_of(server), [&](GroupId group) {
+          return count_up_members(membership.get_group(group)) < kReplicaCount;
+        }));
+  }
+  for (const wire::GroupEntry& group : membership.get_map().groups()) {
+    if (group.members_size() <= counts.max_copy_count) continue;
+    counts.max_copy_count = std::max(counts.max_copy_count, count_up_members(group));
+  }
+  return copy_counts_ = std::move(counts);
+}
+
 // The copies that only servers which are down have. Each counts as `replica_bytes`, unless its
 // server's last report was lower.
 double SpaceMonitor::estimate_missing_bytes(uint64_t container, double replica_bytes) const {
-  const Membership& membership = context_.get_membership();
+  const CopyCounts& counts = get_copy_counts();
   double missing_bytes = 0;
-  for (const ServerId server : membership.get_server_ids()) {
-    if (is_up_(server)) continue;
-    const auto replica_count =
-        std::ranges::count_if(membership.get_groups_of(server), [&](GroupId group) {
-          return count_up_members(membership.get_group(group)) < kReplicaCount;
-        });
+  for (size_t index = 0; index < counts.down_servers.size(); ++index) {
+    const ServerId server = counts.down_servers[index];
+    const int64_t replica_count = counts.missing_replica_counts[index];
     const ContainerSpace* space =
         spaces_.contains(server) ? find_or_null(spaces_[server].containers, container) : nullptr;
     missing_bytes +=
@@ -130,11 +152,7 @@ uint64_t SpaceMonitor::estimate_used_bytes(uint64_t container) const {
     replica_count += static_cast<double>(membership.get_groups_of(server).size());
   }
   live_bytes += estimate_missing_bytes(container, live_bytes / std::max(replica_count, 1.0));
-  int max_copy_count = kReplicaCount;
-  for (const wire::GroupEntry& group : membership.get_map().groups()) {
-    if (group.members_size() <= max_copy_count) continue;
-    max_copy_count = std::max(max_copy_count, count_up_members(group));
-  }
+  const int max_copy_count = get_copy_counts().max_copy_count;
   return static_cast<uint64_t>(
       std::min(live_bytes / max_copy_count, static_cast<double>(kMaxQuotaBytes)));
 }

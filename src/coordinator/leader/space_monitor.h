@@ -66,7 +66,16 @@ class SpaceMonitor {
     uint64_t map_version = 0;
     std::unordered_map<uint64_t, ContainerSpace> containers;  // Never iterated.
   };
+  // What the estimates of all containers need from a scan of the groups.
+  struct CopyCounts {
+    uint64_t map_version = 0;
+    std::vector<ServerId> down_servers;
+    // Parallel to `down_servers`: its groups that have fewer than three members up.
+    std::vector<int64_t> missing_replica_counts;
+    int max_copy_count = kReplicaCount;  // The most members that one group has up.
+  };
 
+  const CopyCounts& get_copy_counts() const;
   void update_holders(uint64_t container, ServerId server, const ContainerSpace& space);
   static double estimate_stored_bytes(const ContainerSpace& space,
                                       const std::vector<EpochNumber>& retained_epochs);
@@ -85,6 +94,7 @@ class SpaceMonitor {
   // By container, the servers that report bytes of it, in ascending order. A forecast visits only
   // these, since one visit per container and server would stall the leader for seconds.
   std::map<uint64_t, std::vector<ServerId>> holders_;
+  mutable CopyCounts copy_counts_;
   // Requests that arrive together share one computation.
   mutable IdVector<ServerId, Forecast> forecasts_;
   mutable std::optional<uint64_t> forecast_log_index_;
