@@ -72,4 +72,4 @@ gap are now sent with the previous epoch, so only their bytes from earlier epoch
 
 ## Known imprecision
 
-[bug-aggregated-epochs-declared-lost.md](bug-aggregated-epochs-declared-lost.md) narrows the first two rules, and lists what remains.
+[bug-aggregated-epochs-declared-lost.md](bug-aggregated-epochs-declared-lost.md) narrows the rule for merged records, and lists what remains.

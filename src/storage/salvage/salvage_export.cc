@@ -116,16 +116,17 @@ class SalvageExport final : public Export {
     for (auto epoch = std::ranges::lower_bound(epochs_, epochs.first); epoch != epochs_.end();
          ++epoch) {
       const EpochRange interval = get_interval(epoch - epochs_.begin());
-      const EpochRange incomplete_epochs{std::max(min_source_epoch, interval.first),
-                                         std::min(epochs.last, interval.last)};
+      // A dropped tombstone may hide a record that another copy supplies for the gap.
+      const EpochRange incomplete_epochs{
+          std::max(min_source_epoch, interval.first),
+          std::min(std::max(epochs.last, source_.replica.tombstone_horizon), interval.last)};
       incomplete_ranges_.push_back({keys, incomplete_epochs});
       std::string region;
       append_fixed(region, incomplete_epochs.first);
       append_fixed(region, incomplete_epochs.last);
-      append_fixed(region, std::min(source_.replica.tombstone_horizon, interval.last));
       part_.add_record(keys.first, {.kind = RecordKind::kLostKeys,
                                     .order = make_salvage_order(*epoch, SalvageTag::kGap,
-                                                                incomplete_epochs.last),
+                                                                std::min(*epoch, epochs.last)),
                                     .region = region,
                                     .payload = keys.last});
       if (*epoch >= epochs.last) break;

@@ -17,8 +17,6 @@ constexpr uint64_t kRangeTombstoneSequence = 0;
 constexpr uint64_t kLostKeysSequence = 1;
 constexpr uint64_t kUpdateSequence = 2;
 
-constexpr size_t kMinMajoritySourceCount = 3;
-
 static_assert(kMaxValueBytes <= kMaxChunkBytes, "regions also describe the parts of values");
 
 using Ranges = std::vector<SortKeyRange>;
@@ -57,7 +55,7 @@ std::string get_object(std::string_view sort_key) {
 
 bool is_valid_salvage_record(const TransferRecord& entry) {
   if (!has_tag(entry.record, SalvageTag::kGap)) return is_valid_record(entry.record);
-  return entry.record.region.size() == 3 * sizeof(EpochNumber) &&
+  return entry.record.region.size() == 2 * sizeof(EpochNumber) &&
          entry.record.payload.size() >= kObjectPrefixBytes &&
          entry.sort_key <= entry.record.payload;
 }
@@ -119,7 +117,7 @@ Task<Status> SalvageMerger::read_gaps() {
           ranges.back().epochs.last + 1 == epochs.first) {
         ranges.back().epochs.last = epochs.last;
       } else {
-        ranges.push_back({gaps.ranges.back(), epochs, reader.read_fixed<EpochNumber>()});
+        ranges.push_back({gaps.ranges.back(), epochs});
       }
       source.records.pop_back();
       CO_RETURN_IF_ERROR(co_await load_records(source));
@@ -127,13 +125,7 @@ Task<Status> SalvageMerger::read_gaps() {
     for (auto& [epoch, gaps] : source.gaps) gaps.ranges = unite_ranges(std::move(gaps.ranges));
   }
   for (const auto& [epoch, first_gaps] : sources_.front().gaps) {
-    // A majority decides the other keys; see needs_majority().
-    Ranges ranges = undecided_ranges_[epoch] =
-        find_shared_gaps(epoch, sources_.size(), /*should_extend=*/true);
-    if (sources_.size() >= kMinMajoritySourceCount && !ranges.empty()) {
-      ranges = intersect_ranges(ranges, find_shared_gaps(epoch, 2, /*should_extend=*/false));
-    }
-    GapSet common{std::move(ranges), first_gaps.last_epoch};
+    GapSet common{find_lost_ranges(epoch), first_gaps.last_epoch};
     for (Source& source : sources_) {
       common.last_epoch = std::min(common.last_epoch, source.gaps[epoch].last_epoch);
     }
@@ -146,35 +138,28 @@ Task<Status> SalvageMerger::read_gaps() {
   co_return Status();
 }
 
-// Returns the keys for which one epoch is incomplete in at least `source_count` sources. If there
-// is such an epoch, the first epoch of some incomplete range is one.
-Ranges SalvageMerger::find_shared_gaps(EpochNumber requested_epoch, size_t source_count,
-                                       bool should_extend) {
+// Returns the keys for which one epoch is incomplete in all sources. If there is such an epoch, the
+// first epoch of some incomplete range is one.
+Ranges SalvageMerger::find_lost_ranges(EpochNumber requested_epoch) {
   std::set<EpochNumber> first_epochs;
   for (Source& source : sources_) {
     for (const IncompleteRange& range : source.incomplete_ranges[requested_epoch])
       first_epochs.insert(range.epochs.first);
   }
-  Ranges shared_ranges;
+  Ranges lost_ranges;
   for (const EpochNumber epoch : first_epochs) {
-    std::vector<Ranges> levels(source_count);  // Element i: in more than i of the sources so far.
+    Ranges common;
     for (Source& source : sources_) {
       Ranges ranges;
       for (const IncompleteRange& range : source.incomplete_ranges[requested_epoch]) {
-        if ((should_extend ? range.get_extended_epochs() : range.epochs).contains(epoch)) {
-          ranges.push_back(range.keys);
-        }
+        if (range.epochs.contains(epoch)) ranges.push_back(range.keys);
       }
       ranges = unite_ranges(std::move(ranges));
-      for (size_t index = source_count; index-- != 0;) {
-        Ranges added = index == 0 ? ranges : intersect_ranges(levels[index - 1], ranges);
-        added.insert(added.end(), levels[index].begin(), levels[index].end());
-        levels[index] = unite_ranges(std::move(added));
-      }
+      common = &source == &sources_.front() ? ranges : intersect_ranges(common, ranges);
     }
-    shared_ranges.insert(shared_ranges.end(), levels.back().begin(), levels.back().end());
+    lost_ranges.insert(lost_ranges.end(), common.begin(), common.end());
   }
-  return unite_ranges(std::move(shared_ranges));
+  return unite_ranges(std::move(lost_ranges));
 }
 
 Task<Result<bool>> SalvageMerger::read_change() {
@@ -347,37 +332,6 @@ bool SalvageMerger::needs_tentative_records() const {
   return !is_in_common_gap() && list_sources_without_gap().empty();
 }
 
-// Whether a tentative record may be hidden by a tombstone that its own source cannot read, and that
-// the others have dropped. Each epoch is then incomplete in at most one source. So only that source
-// shows such a record, whereas at least two show every visible one.
-bool SalvageMerger::needs_majority() const {
-  const auto ranges = undecided_ranges_.find(epoch_);
-  return ranges != undecided_ranges_.end() && contains_key(ranges->second, sort_key_);
-}
-
-bool SalvageMerger::has_majority_value() const {
-  return std::ranges::count_if(sources_, [](const Source& source) {
-           return std::ranges::any_of(source.tentative_change, updates_key, &Record::kind);
-         }) >= 2;
-}
-
-// Returns the bytes of which at most one source has a tentative update.
-RunList SalvageMerger::find_minority_runs() const {
-  RunList minority_runs{{0, kMaxChunkBytes}};
-  RunList unchanged_runs = minority_runs;  // In all sources so far.
-  for (const Source& source : sources_) {
-    std::vector<Run> pieces;
-    for (const Record& record : source.tentative_change) {
-      if (!updates_chunk(record.kind) || has_tag(record, SalvageTag::kValuePart)) continue;
-      std::ranges::copy(*decode_region(record.region), std::back_inserter(pieces));
-    }
-    const RunList runs = unite_runs(std::move(pieces));
-    minority_runs = subtract_runs(minority_runs, subtract_runs(runs, unchanged_runs));
-    unchanged_runs = subtract_runs(unchanged_runs, runs);
-  }
-  return minority_runs;
-}
-
 // Returns the tentative records that are visible unless an earlier element, a record that is not
 // tentative, or an erasing record hides them.
 //
@@ -444,7 +398,6 @@ void SalvageMerger::resolve_tentative_values() {
     if (is_removed_by(name, range_tombstone, versions.get_key())) name_epoch_ = 0;
   }
   for (Source& source : sources_) std::erase_if(source.change, is_unknown_erasure);
-  if (needs_majority() && !has_majority_value()) return;
   for (const Record& record : list_deciding_records()) {
     if (updates_key(record.kind)) versions.entries.push_back(make_entry(record, kUpdateSequence));
   }
@@ -564,7 +517,6 @@ void SalvageMerger::merge_chunk() {
       undecided_runs = subtract_runs(undecided_runs, unreadable_parts.back().second);
     }
   }
-  if (needs_majority()) undecided_runs = subtract_runs(undecided_runs, find_minority_runs());
   for (const Record& record : list_deciding_records()) {
     if (undecided_runs.empty()) break;
     const Entry entry = make_entry(record, kUpdateSequence);

@@ -56,12 +56,6 @@ class SalvageMerger {
   struct IncompleteRange {
     SortKeyRange keys;
     EpochRange epochs;
-    EpochNumber tombstone_horizon = 0;
-
-    // A dropped tombstone may hide a record that another source supplies for `epochs`.
-    EpochRange get_extended_epochs() const {
-      return {epochs.first, std::max(epochs.last, tombstone_horizon)};
-    }
   };
   struct Source {
     PartReader read_part;
@@ -76,8 +70,7 @@ class SalvageMerger {
 
   Task<Status> load_records(Source& source);
   Task<Status> read_gaps();
-  std::vector<SortKeyRange> find_shared_gaps(EpochNumber requested_epoch, size_t source_count,
-                                             bool should_extend);
+  std::vector<SortKeyRange> find_lost_ranges(EpochNumber requested_epoch);
   // Moves to the lowest sort key, epoch and window of any source. Returns false at the end.
   Task<Result<bool>> read_change();
   void add_record(const Record& record, EpochNumber epoch, uint64_t sequence,
@@ -90,9 +83,6 @@ class SalvageMerger {
   std::vector<const Source*> list_sources_without_gap() const;
   bool is_in_common_gap() const;
   bool needs_tentative_records() const;
-  bool needs_majority() const;
-  bool has_majority_value() const;
-  RunList find_minority_runs() const;
   std::vector<Record> list_deciding_records() const;
   void confirm_tentative_value(EpochNumber written_epoch);
   void resolve_tentative_values();
@@ -108,8 +98,6 @@ class SalvageMerger {
   bool has_read_gaps_ = false;
   bool has_read_changes_ = false;
   Gaps common_gaps_;
-  // By requested epoch, the keys for which one epoch is in the extended epochs of all sources.
-  std::map<EpochNumber, std::vector<SortKeyRange>> undecided_ranges_;
   std::string sort_key_;
   EpochNumber epoch_ = 0;
   // These two span the windows of `sort_key_` and `epoch_`.

@@ -27,8 +27,7 @@ enum class SalvageTag : uint8_t {
   // kSalvageWindowBytes is always sent like an unreadable one.
   kUnreadable = 1,
   // This copy does not know all changes from the record's sort key through the one in its payload.
-  // Its region has the first and the last incomplete epoch, and the copy's tombstone horizon,
-  // as fixed 64-bit numbers.
+  // Its region has the first and the last incomplete epoch, as fixed 64-bit numbers.
   kGap = 2,
   // The kWrite and kLostRegion records that describe the bytes of an unreadable value.
   kValuePart = 3,
