@@ -9,7 +9,9 @@
 - **Cost:** none.
 - **Siblings:** an unreadable or corrupt `IDENTITY` is restored from `IDENTITY.copy`; a checksum tells damage from another node's
   directory. On a read-only mount, files are opened for reading, and an unfinished segment is kept without an index.
+  The model tester `salvage` found that a missing manifest file still prevented that start; it is now created later.
 - **Remaining:** a server does not start while syncs fail, since it could then report a copy that is only in the page cache.
+  A missing `IDENTITY` needs a writable disk, since the process locks that file. A coordinator needs one too.
 - **Tests:** the bad sector and read-only tests of `DiskDamageTest`, and the identity tests of `SystemDiskTest`.
 - **The tester's script** moves a block with `debugfs` and leaves the free block counts wrong, so ext4 then has 0 bytes available and
   the cluster rightly is not healthy. It passes with `e2fsck` after that step.

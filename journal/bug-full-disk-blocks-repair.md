@@ -6,6 +6,7 @@
 | Cause | Fix | Test |
 |---|---|---|
 | Aggregation skipped every segment of a damaged replica, so the old copies of repaired groups stayed until the last repair. | If the container does not fit twice, it rewrites the readable ones, and keeps all versions of the damaged replica. A transfer without space lowers the space limit to 1.02, and a repair may use the catch-up's share of the reserve. | `FullDiskTest.Repair*` |
+| A compaction that found no space was tried again only after a minute, which stalled a repair in 3 of 16 runs. | Failing transfers request it every 5 s. | `FullDiskTest.RepeatedTransfer*` |
 | A lagging replica preserved the view at `installed_through`, with all objects deleted since. | After a transfer without space, it rewinds to the last retained epoch that it holds, if peers in two failure domains have installed a later commit and their copy then fits. | `ObsoleteViewTest` |
 | A segment could be larger than the reserve, and compaction copies only whole segments. | A segment ends at half of the reserve. | `FullDiskTest.FreesADeletedObject*` |
 | The deletion marker of an upgraded container counted as data. | It counts as an object deletion. | `SpaceReserveTest.DeletionMarker*` |

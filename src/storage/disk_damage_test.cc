@@ -125,6 +125,21 @@ TEST_F(DiskDamageTest, StartsOnAReadOnlyMountWithAnUnfinishedSegment) {
   EXPECT_TRUE(disk_.capture_image().contains("2-7-2.segment"));
 }
 
+TEST_F(DiskDamageTest, StartsOnAReadOnlyMountWithOneManifestFile) {
+  install_epoch();
+  store_.crash_node();
+  simulation::DiskImage image = disk_.capture_image();
+  image.erase("MANIFEST-0");
+  disk_.restore_image(image);
+  disk_.get_options().failure = simulation::DiskFailure::kMountedReadOnly;
+  ASSERT_EQ(store_.try_restart_node().to_string(), "ok");
+  EXPECT_EQ(list_salvaged_keys(), "abc");
+
+  disk_.get_options().failure = simulation::DiskFailure::kNone;
+  simulation_.run_for(10s);
+  EXPECT_TRUE(disk_.capture_image().contains("MANIFEST-0"));
+}
+
 TEST_F(DiskDamageTest, StartFailsIfNoManifestIsReadable) {
   install_epoch();
   store_.crash_node();

@@ -89,6 +89,30 @@ TEST_F(FullDiskTest, RepairNeedsRoomForOnlyOneReplica) {
   }
 }
 
+// Concurrent transfers can take the compaction's space for a moment, as the lower capacity does.
+TEST_F(FullDiskTest, RepeatedTransferRetriesACompactionThatHadNoSpace) {
+  commit_values(kCapacityBytes / 20);
+  simulation::SimulatedDisk& disk = store_.get_disk();
+  const uint64_t used_bytes = disk.get_used_bytes();
+  disk.get_options().capacity_bytes = used_bytes + used_bytes / 7;
+  simulation_.run_for(3s);
+  commit_records({{RecordKind::kEraseObject, kOtherObject}});
+  std::vector<OwnedRecord> records{{RecordKind::kPut,
+                                    kPutObject,
+                                    "large",
+                                    {},
+                                    generate_bytes(simulation_.get_random(), 2 << 20)}};
+  const Batch batch = make_batch({kContainer, epoch_ + 1, GroupId(0), {0, 1, 0}}, records);
+  ASSERT_TRUE(peer_.commit_batches(get_replica(0), epoch_ + 1, {batch}).is_ok());
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_EQ(store_.import_replica(peer_, get_replica(0), epoch_).code(), ErrorCode::kNoSpace);
+    simulation_.run_for(5s);
+    disk.get_options().capacity_bytes = 3 * used_bytes;
+    simulation_.run_for(5s);
+  }
+  EXPECT_LT(disk.get_used_bytes(), used_bytes / 10 * 9);
+}
+
 TEST_F(FullDiskTest, FreesADeletedObjectWhoseValuesAreInterleavedWithOthers) {
   commit_values(kCapacityBytes / 5 * 4);
   commit_records({{RecordKind::kEraseObject, kOtherObject}});

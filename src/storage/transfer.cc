@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kKeysPerYield = 4096;
 constexpr size_t kMaxVersionCount = size_t{1} << 16;  // Of one key in memory.
 constexpr auto kShortageDuration = std::chrono::minutes(1);
+// A compaction finds no space while concurrent imports, which then fail, still hold it.
+constexpr auto kAggregationRetryInterval = std::chrono::seconds(5);
 
 TransferRange choose_range(const Replica& replica, EpochNumber after_epoch,
                            EpochNumber omittable_after_epoch) {
@@ -174,8 +176,9 @@ class ReplicaImport final : public Import {
     const bool is_new_replica = table_.get_replica(id_).state.installed_through == 0;
     const SpaceUse min_use = is_new_replica ? SpaceUse::kData : SpaceUse::kCatchUp;
     if (!context_.reserve.admit_write(byte_count, std::max(min_use, classify_record(record)))) {
-      if (!context_.has_space_shortage()) {
-        context_.shortage_end_time = context_.runtime.get_time() + kShortageDuration;
+      const Time end_time = context_.runtime.get_time() + kShortageDuration;
+      if (context_.shortage_end_time <= end_time - kAggregationRetryInterval) {
+        context_.shortage_end_time = end_time;
         schedule_aggregation_();
       }
       co_return make_error(ErrorCode::kNoSpace, "no space for a transferred record of {} bytes",

@@ -80,7 +80,12 @@ Task<Status> ManifestFile::prepare_files(const std::vector<FileInfo>& files) {
     const std::string name = get_file_name(index);
     const auto file = std::ranges::find(files, name, &FileInfo::name);
     if (file == files.end()) {
-      CO_RETURN_IF_ERROR(co_await context_.disk.create_file(name));
+      const Status status = co_await context_.disk.create_file(name);
+      // The other file suffices for a start on a read-only or full disk.
+      if (std::ranges::count(files, get_file_name(1 - index), &FileInfo::name) == 0) {
+        CO_RETURN_IF_ERROR(status);
+      }
+      logs_[index].needs_new_file = !status.is_ok();
     } else {
       context_.space.record_resize(std::exchange(logs_[index].file_bytes, file->size), file->size);
       CO_RETURN_IF_ERROR(co_await context_.disk.sync_file(name));
