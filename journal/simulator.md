@@ -72,8 +72,9 @@ took 1.1 s. The check was wrong, because that time grows with the data.
 | also at most 2,000 s per phase | the first seed needs 2,900 s for a later check |
 | 200 s; only seeds with 64 KiB get more, from files x objects x latency, and must advance in every 30 s | chosen |
 
-That seed takes 30 CPU seconds, so the CPU limit is now higher under a sanitizer. The final comparison of the replicas waits 30 s
-for an answer with 64 KiB, and 3 s otherwise.
+That seed takes 30 CPU seconds, so the CPU limit is now higher under a sanitizer. The final comparison of the replicas waited 30 s
+for an answer with 64 KiB, and now has its 3 s again. With that and a fixed 200 s per phase, 2 of 16,000 seeds failed. Their phases
+needed 201 and 227 s, and 1 and 8 s with 1 MiB of memory, so the longer phase limit stays.
 
 Fresh seeds during the work on 0.4.0 found two faults of the product, each fixed since: a deferred container was granted one pin too
 many (seed 1012146 at `c06a81b`), and a listing of one group waited for a hung disk (membership seed 946 at `b36f552`).
@@ -92,7 +93,8 @@ At `22dd595`, seeds 1,020,001 to 1,025,000 passed, as did 1,500 of the membershi
 
 In seed 67811 one holder of a batch lost power, and the operator removed the other while it was isolated. That abort is
 documented, but the history counted a removed server as lost only once it stopped. It now accepts an abort that names
-unreachable servers if two outages began during the epoch.
+unreachable servers if two outages began during the epoch, and either the first began `stall_timeout` earlier or a server was being
+removed. The isolation of a reader excuses an abort only if it shares its agent with a writer.
 
 Seeds 1 to 200,000 ran at `db6e5aa`, on 320 cores in two minutes. Four failed, each with an abort for a
 missing batch in a run with membership changes. None had a wrong read, a

@@ -9,9 +9,6 @@
 namespace epochstore::simulation {
 namespace {
 
-// With the smallest cache and the slowest disk, a replica needs seconds to read its whole view.
-constexpr Duration kUncachedComparisonTimeout = std::chrono::seconds(30);
-
 // Fails if a replica does not answer, as while it repairs damage that this check has revealed.
 Task<Status> compare_replicas(TestEnvironment& environment, EpochId id) {
   wire::Message request;
@@ -33,10 +30,8 @@ Task<Status> compare_replicas(TestEnvironment& environment, EpochId id) {
     }
   }
   environment.count_event("replica_comparisons");
-  const Duration timeout = environment.scenario.lacks_server_cache()
-                               ? kUncachedComparisonTimeout
-                               : Administrator::kNodeCallTimeout;
-  co_return co_await environment.prober.probe_replicas(id, std::move(replicas), timeout);
+  co_return co_await environment.prober.probe_replicas(id, std::move(replicas),
+                                                       Administrator::kNodeCallTimeout);
 }
 
 }  // namespace
