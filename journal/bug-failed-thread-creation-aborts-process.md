@@ -7,5 +7,6 @@
   without any runs the job on the caller's. A client that cannot launch an agent connects directly. The event loop retries a
   subscription that failed with `ENOSPC` or `ENOMEM`.
 - **Cost:** none.
-- **Not changed:** `cluster up` still ends with an exception if it gets no thread. A Raft snapshot above 2 GiB was not tried.
+- **Second fix:** the model tester `visibility` found that `container rollback` still aborted, in `std::async`. It and `cluster up` now
+  start their threads in the same way.
 - **Tests:** `bindings/tests/test_thread_limits.py`.

@@ -34,6 +34,19 @@ def test_rollback_needs_only_the_library_thread(container, make_fault_environmen
         assert [snapshot.open_array(name)[0] for name in "abcd"] == [1] * 4
 
 
+def test_rollback_command_without_a_thread_names_the_cause(container, make_fault_environment):
+    run_command(EXECUTABLE, "put", container.name, "table", "key", "value")
+    environment = make_fault_environment(ONLY_THREAD_INDEX="0", EPOCHSTORE_AGENT="off")
+    command = [EXECUTABLE, "container", "rollback", container.name, "--epoch", 1]
+    assert "start a thread" in run_command(*command, should_succeed=False, env=environment)
+
+
+def test_cluster_up_without_a_thread_names_the_cause(output_directory, make_fault_environment):
+    command = [EXECUTABLE, "cluster", "up", "--directory", output_directory / "cluster"]
+    environment = make_fault_environment(ONLY_THREAD_INDEX="-1")
+    assert "start a thread" in run_command(*command, should_succeed=False, env=environment)
+
+
 def test_refused_epoll_subscription_is_retried(container, make_fault_environment):
     environment = make_fault_environment(FAILING_EPOLL_PATH="socket:", EPOCHSTORE_AGENT="off")
     run_command(EXECUTABLE, "put", container.name, "table", "key", "value", env=environment)

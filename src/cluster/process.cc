@@ -9,6 +9,7 @@
 #include <cerrno>
 #include <csignal>
 #include <sstream>
+#include <thread>
 
 #include "common/error.h"
 #include "common/system_calls.h"
@@ -173,8 +174,7 @@ bool ProcessHandle::wait_for_exit(std::chrono::steady_clock::time_point deadline
   return true;
 }
 
-ProcessSpawner::ProcessSpawner(bool kill_with_parent)
-    : kill_with_parent_(kill_with_parent), thread_([this] { run_jobs(); }) {}
+ProcessSpawner::ProcessSpawner(bool kill_with_parent) : kill_with_parent_(kill_with_parent) {}
 
 ProcessSpawner::~ProcessSpawner() {
   {
@@ -182,7 +182,7 @@ ProcessSpawner::~ProcessSpawner() {
     is_stopping_ = true;
   }
   changed_.notify_all();
-  thread_.join();
+  thread_.reset();
   if (!kill_with_parent_) return;
   for (const pid_t child : children_) {
     while (::waitpid(child, nullptr, 0) < 0 && errno == EINTR) {
@@ -190,11 +190,9 @@ ProcessSpawner::~ProcessSpawner() {
   }
 }
 
+// A Thread blocks all signals, so the parent's handlers cannot run in a child that shares its
+// memory.
 void ProcessSpawner::run_jobs() {
-  // The parent's signal handlers must not run in a child that shares its memory.
-  sigset_t all_signals;
-  ::sigfillset(&all_signals);
-  ::pthread_sigmask(SIG_SETMASK, &all_signals, nullptr);
   std::unique_lock lock(mutex_);
   while (true) {
     changed_.wait(lock, [this] { return is_stopping_ || job_; });
@@ -205,6 +203,7 @@ void ProcessSpawner::run_jobs() {
 }
 
 Status ProcessSpawner::spawn_process(const SpawnRequest& request) {
+  if (!thread_->is_started()) RETURN_IF_ERROR(thread_->start([this] { run_jobs(); }));
   const auto input = open_for_child("/dev/null", O_RDONLY);
   RETURN_IF_ERROR(input);
   const auto log = open_for_child(request.log_file, O_WRONLY | O_CREAT | O_APPEND);

@@ -6,13 +6,14 @@
 #include <condition_variable>
 #include <filesystem>
 #include <functional>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
-#include <thread>
 #include <vector>
 
 #include "common/file.h"
+#include "runtime/thread.h"
 
 // A spawned process holds a POSIX record lock on its lock file from before exec until it exits.
 // The kernel names the holder, so no stored pid can become stale.
@@ -81,7 +82,7 @@ class ProcessSpawner {
   std::condition_variable changed_;
   std::function<void()> job_;  // Guarded by mutex_.
   bool is_stopping_ = false;   // Guarded by mutex_.
-  std::thread thread_;
+  std::unique_ptr<Thread> thread_ = std::make_unique<Thread>();
 };
 
 }  // namespace epochstore::cluster

@@ -9,6 +9,7 @@
 #include "cli/archive/parallel_command.h"
 #include "common/hash.h"
 #include "protocol/container_record.h"
+#include "runtime/thread_pool.h"
 
 namespace epochstore::cli {
 namespace {
@@ -62,8 +63,10 @@ Status run_rollback(Session& session, const RollbackArguments& arguments) {
   const auto start = record_process_start(session, target);
   RETURN_IF_ERROR(start);
   return read_snapshot(session, arguments.source, [&](const Snapshot& snapshot) -> Status {
-    const auto plan =
-        std::async(std::launch::async, [&] { return client::plan_copy(snapshot); }).share();
+    std::packaged_task make_plan([&] { return client::plan_copy(snapshot); });
+    const auto plan = make_plan.get_future().share();
+    ThreadPool planner(1);
+    planner.submit_job(std::move(make_plan));
     // A refusal should precede the takeover. Faster processes wait only for the stall_timeout,
     // though, so a long listing continues after the join, where it counts as progress.
     if (arguments.write.share.rank_count == 1 ||
