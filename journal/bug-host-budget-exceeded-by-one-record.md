@@ -5,13 +5,15 @@
 - **Cause:** a process with no outstanding batch never waited, so that a paused one could not starve it. That is safe only while the
   budget has one record free per process, which ends when a process joins a full budget or a larger record appears.
 - **Sibling,** from reading: the largest record so far was every process's reserve, even above its share after others had joined.
-- **Fix:** a process with outstanding batches writes a heartbeat into the table. While such processes occupy the others' reserves,
+- **Fix:** a process that holds any of the budget writes a heartbeat into the table. While such processes occupy the others' reserves,
   everybody waits. A reserve is at most the share.
+- **Second fix:** the model tester `visibility` found that a process with only staged records or free pages had no heartbeat. It
+  now has one, and sends the staged records once its share has shrunk.
 - **Cost:** the first record of a late process waits until as much has drained. The table is 128 KiB larger.
 - **Remaining:**
   - A process that has been paused for 5 s no longer counts, and each other one can then exceed the budget by one record. Its
     memory cannot be taken, so the alternative is that one paused writer stops the others.
   - Records are not reserved atomically, so one that is being copied at the instant of the join is missed.
   - Ranks that share nothing and see no rank count cannot know of each other.
-- **Tests:** `test_first_large_records_wait_for_space_in_a_full_budget` in `bindings/tests/test_agent_jobs.py`. The test after it
-  guards against starvation.
+- **Tests:** `test_first_large_records_wait_for_space_in_a_full_budget` in `bindings/tests/test_agent_jobs.py`. The next two
+  cover a paused holder and an idle one.

@@ -249,6 +249,28 @@ def test_paused_rank_with_the_whole_budget_blocks_no_other(job: Job) -> None:
     finish_ranks(large)
 
 
+def test_idle_rank_sends_its_staged_records_when_its_share_shrinks(job: Job) -> None:
+    source = """if True:
+        import os, time
+        import epochstore
+        client = epochstore.connect()
+        epoch = client.create_container("idle").open_epoch(1)
+        epoch.require_key_value("table").update({str(key): os.urandom(4000) for key in range(1500)})
+        print(flush=True)
+        deadline = time.monotonic() + 120
+        while client.get_metrics()["network_sent_bytes_total"] + client.get_metrics().get(
+            "agent_network_sent_bytes_total", 0
+        ) < 6_000_000:
+            assert time.monotonic() < deadline, "the staged records were not sent"
+            time.sleep(0.05)
+    """
+    budget = {"EPOCHSTORE_HOST_BUFFER_BYTES": str(16 * MEBIBYTE)}
+    with start_process(sys.executable, "-c", source, env=job.environment | budget) as idle_rank:
+        assert idle_rank.stdout.readline()
+        other_rank = job.start_rank(**budget)[0]
+        finish_ranks([idle_rank, other_rank])
+
+
 def test_budget_below_one_record_per_process_is_refused(job: Job) -> None:
     budget = {"EPOCHSTORE_HOST_BUFFER_BYTES": 2 * MEBIBYTE}
     ranks = [job.start_rank(value_bytes=size, **budget)[0] for size in (MEBIBYTE, 1000, 1000)]

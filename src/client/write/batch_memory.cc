@@ -93,6 +93,7 @@ void BatchMemory::start_trim_timer(int interval_count) {
     const bool is_writing = std::exchange(is_writing_, false);
     if (budget_->poll_waiters() && !is_writing) pool_->release_free_memory();
     if (report_usage() != 0 || used_bytes_ != 0) {
+      budget_->record_heartbeat();
       start_trim_timer(used_bytes_ != 0 ? kDrainingTrimIntervals : kIdleTrimIntervals);
     }
   });

@@ -32,7 +32,7 @@ class BudgetTable {
   void set_used_bytes(size_t byte_count);
   // Sums the slots. A separate total would stay wrong if a process exited between two updates.
   Usage get_usage() const;
-  // Records that this process is running, and has batches whose acknowledgements will free space.
+  // Records that this process is running, so that it will free what exceeds its share.
   void record_heartbeat();
   // Sums the bytes above `reserve_bytes` of the processes that have a recent heartbeat.
   size_t sum_draining_bytes(size_t reserve_bytes) const;

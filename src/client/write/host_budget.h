@@ -34,7 +34,7 @@ class HostBudget {
   size_t get_share_bytes() const;
 
   // These five run on the loop.
-  // Called periodically while this process has unacknowledged batches.
+  // Called periodically while this process holds any of the budget.
   void record_heartbeat();
   // Called when a writer starts to wait for space, and periodically while it does.
   void handle_wait();

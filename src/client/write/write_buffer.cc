@@ -100,7 +100,7 @@ void WriteBuffer::forward_batches() {
   on_batches_(std::move(batches));
 }
 
-// Other processes may be waiting for this one's batches to drain.
+// Other processes may be waiting for this one's records to drain.
 void WriteBuffer::report_to_budget() {
   host_budget_->record_heartbeat();
   static_cast<void>(is_full());  // A writer's own check precedes its last record.
@@ -108,7 +108,7 @@ void WriteBuffer::report_to_budget() {
   heartbeat_timer_ = runtime_.start_timer(kBudgetHeartbeatInterval, [this] {
     heartbeat_timer_.reset();
     limit_staged_bytes();  // The share shrinks when a process joins.
-    if (batch_bytes_ != 0) report_to_budget();
+    if (staged_bytes_ + batch_bytes_ != 0) report_to_budget();
   });
 }
 
@@ -154,6 +154,7 @@ Task<> WriteBuffer::wait_for_space(const EpochSession& epoch) {
 }
 
 uint64_t WriteBuffer::add_rank(std::weak_ptr<RankBuffer> rank) {
+  if (host_budget_ != nullptr) dispatcher_.post([this] { report_to_budget(); });
   const std::scoped_lock lock(mutex_);
   staging_ranks_.emplace(next_ticket_, std::move(rank));
   return next_ticket_++;
