@@ -27,8 +27,7 @@ Task<Result<bool>> WindowedCursor::read_next(KeyVersions& versions) {
   } else {
     windows_.clear();
     window_index_ = 0;
-    const Result<bool> has_key =
-        co_await cursor_.read_next(versions, reader_.get_max_version_count());
+    const Result<bool> has_key = co_await cursor_.read_next(versions, max_version_count_);
     if (!has_key.is_ok() || !versions.is_incomplete) co_return has_key;
     CO_RETURN_IF_ERROR(co_await plan_windows(versions));
   }
@@ -61,7 +60,7 @@ Task<Status> WindowedCursor::plan_windows(KeyVersions& versions) {
   uint32_t window_offset = chunk_range_.offset;
   size_t window_count = 0;
   for (uint32_t offset = 0; const size_t count : counts) {
-    if (count != 0 && window_count != 0 && window_count + count > reader_.get_max_version_count()) {
+    if (count != 0 && window_count != 0 && window_count + count > max_version_count_) {
       windows_.push_back({window_offset, offset - window_offset});
       window_offset = offset;
       window_count = 0;
@@ -78,7 +77,8 @@ Task<Status> WindowedCursor::read_window(KeyVersions& versions) {
   versions.entries.clear();
   versions.blocks.clear();
   versions.is_incomplete = false;
-  VersionCursor cursor(reader_, segments_, {sort_key_, sort_key_, pattern_}, epochs_);
+  VersionCursor cursor(reader_, segments_, {sort_key_, sort_key_, pattern_, skipped_blocks_},
+                       epochs_);
   KeyVersions step;
   do {
     CO_RETURN_IF_ERROR(co_await cursor.read_next(step, kStepVersionCount));

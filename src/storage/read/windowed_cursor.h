@@ -12,11 +12,14 @@ class WindowedCursor {
  public:
   // Windows cover only `chunk_range`. The other references outlive the cursor.
   WindowedCursor(SegmentReader& reader, WorkSlicer& slicer, const SegmentList& segments,
-                 KeyRange range, EpochRange epochs = {}, Run chunk_range = {0, kMaxChunkBytes})
+                 KeyRange range, EpochRange epochs = {}, Run chunk_range = {0, kMaxChunkBytes},
+                 std::optional<size_t> max_version_count = std::nullopt)
       : reader_(reader),
         slicer_(slicer),
         segments_(segments),
         pattern_(range.pattern),
+        skipped_blocks_(range.skipped_blocks),
+        max_version_count_(max_version_count.value_or(reader.get_max_version_count())),
         epochs_(epochs),
         chunk_range_(chunk_range),
         cursor_(reader, segments, std::move(range), epochs) {}
@@ -41,6 +44,8 @@ class WindowedCursor {
   WorkSlicer& slicer_;
   const SegmentList& segments_;
   const AccessPattern pattern_;
+  const BlockSet* const skipped_blocks_;
+  const size_t max_version_count_;
   const EpochRange epochs_;
   const Run chunk_range_;
   VersionCursor cursor_;

@@ -1,10 +1,11 @@
 #include "storage/salvage/salvage_export.h"
 
 #include <algorithm>
-#include <set>
+#include <map>
 
 #include "storage/read/chunk_assembler.h"
 #include "storage/read/visibility.h"
+#include "storage/read/windowed_cursor.h"
 #include "storage/salvage/salvage_stream.h"
 #include "storage/transfer.h"
 
@@ -160,16 +161,15 @@ class SalvageExport final : public Export {
       window.end = unsent_value_.begin = std::min(window.end, window.begin + kSalvageWindowBytes);
       co_await add_value_parts(window, chunk_epochs_);
     } else if (unsent_range_.length != 0) {
-      co_await add_chunk_window();
-    } else if (!changed_epoch_indexes_.empty()) {
-      const size_t index = changed_epoch_indexes_.extract(changed_epoch_indexes_.begin()).value();
-      const EpochRange epochs = get_interval(index);
+      co_return co_await add_chunk_window();
+    } else if (!changed_ranges_.empty()) {
+      const auto change = changed_ranges_.extract(changed_ranges_.begin());
+      const EpochRange epochs = get_interval(change.key());
       add_range_tombstones(epochs);
       co_await add_value_change(epochs);
       chunk_epochs_ = epochs;
-      for (const Run& run : get_enclosing_runs(select_epochs(versions_.entries, epochs))) {
-        unsent_range_ = run;
-      }
+      unsent_range_ = change.mapped();
+      window_cursor_.reset();
     } else {
       co_return co_await read_next_key();
     }
@@ -214,16 +214,48 @@ class SalvageExport final : public Export {
       cursor_.emplace(source_.reader, segments_,
                       KeyRange{prefix, prefix, AccessPattern::kLookup, &skipped_blocks_});
     }
-    const Result<bool> has_key = co_await cursor_->read_next(versions_);
+    const Result<bool> has_key = co_await cursor_->read_next(versions_, max_version_count_);
     CO_RETURN_IF_ERROR(has_key);
     is_finished_ = !*has_key;
     if (is_finished_) co_return Status();
-    track_object(versions_, object_versions_);
-    for (const Entry& entry : versions_.entries) {
-      const auto epoch = std::ranges::lower_bound(epochs_, entry.order.epoch);
-      if (epoch != epochs_.end()) changed_epoch_indexes_.insert(epoch - epochs_.begin());
+    is_divided_ = versions_.is_incomplete;
+    if (is_divided_) {
+      CO_RETURN_IF_ERROR(co_await read_divided_key());
+    } else {
+      record_changes(versions_.entries);
     }
+    track_object(versions_, object_versions_);
     co_return Status();
+  }
+
+  // Reads the rest of the current key, and keeps only the versions that are not chunk updates.
+  Task<Status> read_divided_key() {
+    KeyVersions step = std::exchange(versions_, {versions_.sort_key});
+    while (true) {
+      record_changes(step.entries);
+      std::erase_if(step.entries, [](const Entry& entry) { return is_chunk_update(entry); });
+      if (!step.entries.empty()) {
+        std::ranges::copy(step.entries, std::back_inserter(versions_.entries));
+        std::ranges::copy(step.blocks, std::back_inserter(versions_.blocks));
+      }
+      if (!step.is_incomplete) break;
+      co_await runtime_.sleep_for({});
+      CO_RETURN_IF_ERROR(co_await cursor_->read_next(step, kStepsPerYield));
+    }
+    sort_versions(versions_.entries);
+    co_return Status();
+  }
+
+  void record_changes(std::span<const Entry> entries) {
+    for (const Entry& entry : entries) {
+      const auto epoch = std::ranges::lower_bound(epochs_, entry.order.epoch);
+      if (epoch == epochs_.end()) continue;
+      Run& range = changed_ranges_[epoch - epochs_.begin()];
+      for (const Run& run : get_enclosing_runs({&entry, 1})) {
+        const uint32_t offset = range.length == 0 ? run.offset : std::min(range.offset, run.offset);
+        range = {offset, std::max(range.get_end(), run.get_end()) - offset};
+      }
+    }
   }
 
   // `record.order.epoch` is the written epoch, or 0 for a chunk update that is not tentative.
@@ -386,17 +418,23 @@ class SalvageExport final : public Export {
   }
 
   // The receiver's work grows with the square of a chunk's records, so those of a kind are united.
-  Task<> add_chunk_window() {
+  Task<Status> add_chunk_window() {
     const EpochRange epochs = chunk_epochs_;
-    const Run window{unsent_range_.offset,
-                     std::min(unsent_range_.length,
-                              kSalvageWindowBytes - unsent_range_.offset % kSalvageWindowBytes)};
+    Run window{unsent_range_.offset,
+               std::min(unsent_range_.length,
+                        kSalvageWindowBytes - unsent_range_.offset % kSalvageWindowBytes)};
+    if (is_divided_) {
+      CO_RETURN_IF_ERROR(co_await load_window_versions());
+      window.length =
+          std::min(window.length, window_cursor_.value().get_window().get_end() - window.offset);
+    }
     unsent_range_ = {window.get_end(), unsent_range_.length - window.length};
     std::map<EpochNumber, std::vector<VisiblePart>> writes;  // Both by tentative epoch.
     std::map<std::pair<EpochNumber, RecordKind>, std::vector<Run>> other_runs;
     ChunkOverlay overlay(versions_.sort_key, object_versions_, epochs.last, {window},
                          &list_positions_);
-    overlay.add_versions(select_epochs(versions_.entries, epochs));
+    overlay.add_versions(
+        select_epochs((is_divided_ ? window_versions_ : versions_).entries, epochs));
     while (const VisiblePart* const part = overlay.run_step()) {
       if (slicer_.add_cost(overlay.get_step_cost())) co_await slicer_.start_next_slice();
       const Entry& entry = *part->entry;
@@ -416,6 +454,20 @@ class SalvageExport final : public Export {
                  epochs);
     }
     for (const auto& [epoch, parts] : writes) co_await add_writes(parts, epochs);
+    co_return Status();
+  }
+
+  // Makes `window_versions_` those at the start of `unsent_range_`.
+  Task<Status> load_window_versions() {
+    if (!window_cursor_) {
+      const std::string& key = versions_.sort_key;
+      window_cursor_.emplace(source_.reader, slicer_, segments_,
+                             KeyRange{key, key, AccessPattern::kLookup, &skipped_blocks_},
+                             chunk_epochs_, unsent_range_, max_version_count_);
+    } else if (unsent_range_.offset < window_cursor_->get_window().get_end()) {
+      co_return Status();
+    }
+    co_return get_status(co_await window_cursor_->read_next(window_versions_));
   }
 
   Runtime& runtime_;
@@ -432,7 +484,15 @@ class SalvageExport final : public Export {
   std::optional<VersionCursor> cursor_;
   KeyVersions versions_;
   ObjectRangeTombstones object_versions_;
-  std::set<size_t> changed_epoch_indexes_;  // Those of `versions_` that are not yet in the stream.
+  // The current key's changes that are not yet in the stream, by their index in `epochs_`. Each run
+  // contains the chunk updates.
+  std::map<size_t, Run> changed_ranges_;
+  // A server can have a stream open for each member of the group.
+  const size_t max_version_count_ = source_.reader.get_max_version_count() / 4;
+  // Whether the key has more versions. Its chunk updates then come from `window_cursor_`.
+  bool is_divided_ = false;
+  std::optional<WindowedCursor> window_cursor_;
+  KeyVersions window_versions_;
   // What remains of the value's and the chunk's change in `chunk_epochs_`.
   EpochRange chunk_epochs_;
   PayloadRange unsent_value_;

@@ -23,10 +23,13 @@ constexpr uint32_t kChunkBytes = 4 * kPieceBytes;
 // Three replicas of one group, and the coordinator's knowledge of it.
 class Group {
  public:
-  explicit Group(uint64_t seed, std::optional<uint64_t> segment_bytes = {}) : simulation(seed) {
+  explicit Group(uint64_t seed, std::optional<uint64_t> segment_bytes = {},
+                 uint64_t memory_bytes = TestOptions().memory_bytes)
+      : simulation(seed) {
     for (const char* name : {"first", "second", "third"}) {
       stores.emplace_back(simulation, name,
-                          TestOptions{.segment_bytes = segment_bytes.value_or(
+                          TestOptions{.memory_bytes = memory_bytes,
+                                      .segment_bytes = segment_bytes.value_or(
                                           random.pick_value<uint64_t>({16 << 10, 8 << 20}))});
     }
   }
@@ -215,6 +218,34 @@ TEST(SalvageTest, KeepsAPunchOrShrinkInTheEpochThatDeclaredALostArrayAgain) {
     EXPECT_EQ(read_byte(3), ErrorCode::kDataLost);
     EXPECT_EQ(read_byte(4), ErrorCode::kOk);
   }
+}
+
+TEST(SalvageTest, DividesAChunkWithMoreRecordsThanFitIntoMemory) {
+  constexpr uint32_t kRecordBytes = 64;
+  constexpr uint32_t kLargeChunkBytes = 4096 * kRecordBytes;
+  Group group(1, /*segment_bytes=*/8 << 20, /*memory_bytes=*/512 << 10);
+  std::vector<std::string> views;
+  for (const uint32_t step : {kRecordBytes, 2 * kRecordBytes}) {
+    std::string data = views.empty() ? std::string(kLargeChunkBytes, 'f') : views.back();
+    std::vector<OwnedRecord> records;
+    for (uint32_t offset = 0; offset < kLargeChunkBytes; offset += step) {
+      records.push_back(make_write(offset, generate_bytes(group.random, kRecordBytes)));
+      data.replace(offset, kRecordBytes, records.back().payload);
+    }
+    group.commit_records(std::move(records));
+    views.push_back(std::move(data));
+  }
+  const auto stream = group.stores[0]->open_salvage_export(kReplica, {{1, 2}});
+  for (Buffer part; !(part = *group.simulation.run_task(stream->read_part(1))).empty();) {
+    EXPECT_LT(part.size(), kLargeChunkBytes / 4);
+  }
+
+  for (size_t index = 0; index < 3; ++index) {
+    group.stores[index].flip_bit_in(views[0].substr(index << 16, 16));
+  }
+  EXPECT_TRUE(group.salvage_stores().extents.empty());
+  EXPECT_TRUE(group.read_array(1, {0, kLargeChunkBytes}) == views[0]);
+  EXPECT_TRUE(group.read_array(2, {0, kLargeChunkBytes}) == views[1]);
 }
 
 TEST(SalvageTest, DividesALargeValue) {
