@@ -127,6 +127,8 @@ entry, or a part of it. Each `bug-*.md` file records one bug, and is not listed 
 | [promise-check](promise-check.md) | the fault harness, its findings, and its runs of 0.2.0 and 0.3.0 | |
 | [launch-checker](launch-checker.md) | checking relaunches and recovery commands | |
 | [rollback-and-retention-checks](rollback-and-retention-checks.md) | rollbacks and age rules in the simulator and the launch checker | |
+| [manual-review](manual-review.md) | what became of the manual's exceptions and contradictions | |
+| [testers-leads](testers-leads.md) | suspected bugs without a script, and which of them repeated | |
 | [dependency-review](dependency-review.md) | the code's assumptions against the kernel and libraft | |
 
 ## Measurements

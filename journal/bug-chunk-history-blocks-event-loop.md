@@ -11,7 +11,7 @@
   compaction every 48 MiB, also within a key. No format changed, so a server that stores such a chunk recovers at its next start.
 - **Second fix:** a chunk of 4 million single-byte writes still took 1.6 GiB, because a read and an analysis each held all its
   index entries. `WindowedCursor` now divides such a chunk by offset, and a transfer reads its entries in parts.
-- **Remaining:** a salvage holds all entries of one key. So does any scan if the records are wider than 4 KiB, or overlap in one spot.
+- **Remaining:** a scan holds all entries of one key if the records are wider than 4 KiB, or overlap in one spot.
 - **Cost:** the time for a divided chunk grows with the square of its records until they are merged.
   A write whose visible part has over 2^20 runs is not trimmed. A compressed record of over 32,768 runs is decoded on
   the server. The bytes that a snapshot holds in a partly overwritten chunk assume one compression ratio per chunk.

@@ -10,3 +10,13 @@
   No server exceeded 238 MiB, no commit of another container took over 0.93 s, and the array read back exactly.
 - **Cost:** a salvaged chunk has one record per MiB.
 - **Test:** `SalvageTest.DividesALargeChunkWithStridedWrites`.
+
+## A chunk of four million single-byte writes
+
+Its salvage took 1,583 MiB, because each stream held all index entries of the chunk. A stream now reads such a chunk through
+`WindowedCursor`, once per retained epoch. The repair took 298 MiB and 77 s (one run). The test is
+`SalvageTest.DividesAChunkWithMoreRecordsThanFitIntoMemory`.
+
+**Open:** if each replica has another damaged index block of that one chunk, the blocks have the same key range. The salvage then does
+not repair the chunk, although every record has two intact copies. Replicas merge records independently, so nothing tells which
+bytes a missing block covered. The test is `SalvageTest.KnownIssueDifferentIndexBlocksOfOneChunkCountAsLost`.

@@ -248,6 +248,23 @@ TEST(SalvageTest, DividesAChunkWithMoreRecordsThanFitIntoMemory) {
   EXPECT_TRUE(group.read_array(2, {0, kLargeChunkBytes}) == views[1]);
 }
 
+// See journal/bug-salvage-of-strided-chunk-blocks-servers.md.
+TEST(SalvageTest, KnownIssueDifferentIndexBlocksOfOneChunkCountAsLost) {
+  constexpr uint32_t kInlineBytes = 32;
+  Group group(1, /*segment_bytes=*/8 << 20);
+  const std::string data = generate_bytes(group.random, size_t{2} * kChunkBytes);
+  std::vector<OwnedRecord> records;
+  for (uint32_t offset = 0; offset < data.size(); offset += kInlineBytes) {
+    records.push_back(make_write(offset, data.substr(offset, kInlineBytes)));
+  }
+  group.commit_records(std::move(records));
+  for (size_t index = 0; index < 3; ++index) {
+    group.stores[index].flip_bit_in(data.substr(index * 3 * kPieceBytes, kInlineBytes));
+  }
+  const size_t lost_extent_count = group.salvage_stores().extents.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_extent_count, 0), "lost_extent_count");
+}
+
 TEST(SalvageTest, DividesALargeValue) {
   Group group(1, /*segment_bytes=*/8 << 20);
   const std::string data = generate_bytes(group.random, 3 * kSalvageWindowBytes + 100);

@@ -1,0 +1,21 @@
+# Leads without a script
+
+The model testers of 0.4.0 saw these once, or only read them. Each was tried on real processes of 0.5.0, in one run on a loaded
+machine, unless the row says otherwise. Leads that already had a `bug-*.md` file are omitted.
+
+| Lead | Result |
+|---|---|
+| a cached seal result after `loss accept` | a wrong answer; [fixed](bug-seal-verdict-outlives-loss.md) |
+| `rebuild-log` counts a rolled-back server | omits a commit; [open](bug-rebuild-trusts-rolled-back-server.md) |
+| a restored log, with an empty server instead of an old one | did not repeat: clients get `unavailable` |
+| two copies in one domain, with deferred replication and a writer's partition | not tried; [that fix](bug-copies-in-one-failure-domain.md) includes deferral |
+| the memory of a salvage of 64 MiB values | [fixed](bug-large-values-exceed-memory-in-salvage.md) |
+| paused senders of large records hold a server's memory | did not repeat: a commit of 16 MiB took 0.9 s beside 16 of them, and 0.6 s alone, at 1 Gbit/s |
+| slow senders wait for each other | not tried; [a limit on throughput](piece-memory.md) |
+| `export` waits for other writers of its file system | `strace` shows only `fsync` of single files |
+| a Raft snapshot above 2 GiB | not tried; it takes about 2 million snapshot names of 1 KiB |
+| a commit on nearly full drives waits for 150 s | not tried, since its conditions were not recorded; see [full disks](bug-full-disk-blocks-repair.md) |
+| batches of an epoch that never opens | not tried; they need a [modified client](bug-modified-client-bypasses-quota.md) or a lost log |
+| a killed caller of `write_dataset` leaks descriptors on Dask workers | no descriptor leaked in five kills. Each worker keeps one epoch handle per kill; not fixed |
+| a client keeps the state of a deleted container | 2 kB for each of 3,000; not fixed |
+| `node add` tells the operator to format a formatted server | not changed: that step [sets the directory's owner](bug-node-add-formats-for-root.md) |
