@@ -115,6 +115,7 @@ wire::SpaceShortage LogFile::get_space_shortage() const {
 Task<Status> LogFile::find_files() {
   const Result<std::vector<FileInfo>> files = co_await disk_.list_files();
   CO_RETURN_IF_ERROR(files);
+  current_ = spare_ = std::nullopt;  // A failed exchange may have renamed either file.
   if (const auto size = find_file_size(*files, kFileName)) current_ = {*size, *size};
   if (const auto size = find_file_size(*files, kSpareFileName)) spare_ = {*size, *size};
   // The spare file may be overwritten only once no crash can give it the log's name again.

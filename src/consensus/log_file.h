@@ -38,7 +38,7 @@ class LogFile {
     uint64_t nonzero_bytes = 0;  // All later bytes are zeros.
   };
 
-  // Also completes an exchange that a crash has interrupted.
+  // Also completes an exchange that a crash or an error has interrupted.
   Task<Status> find_files();
   Task<Status> replace_file(wire::LogRecord record);
   Task<Status> exchange_files();

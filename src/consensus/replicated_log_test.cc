@@ -320,6 +320,23 @@ TEST(ReplicatedLogTest, VotersResumeAfterAnEntryHasExceededTheReserve) {
   }
 }
 
+TEST(ReplicatedLogTest, SoleVoterKeepsItsLogIfARenameFindsNoSpace) {
+  for (const char* source : {"raft.log", "raft.log.new", "raft.log.old"}) {
+    SCOPED_TRACE(source);
+    VoterGroup group(1, {.voter_count = 1});
+    Voter& voter = group.get_voter(0);
+    ASSERT_TRUE(group.commit_command());
+    voter.get_node().get_disk().get_options().failing_rename_source = source;
+    for (int round = 0; round < 2; ++round) {
+      voter.crash(CrashKind::kPowerLoss);
+      voter.start();
+      ASSERT_TRUE(group.wait_for_convergence());
+      ASSERT_TRUE(group.commit_command());
+    }
+    EXPECT_EQ(voter.get_node().get_disk().get_options().failing_rename_source, "");
+  }
+}
+
 TEST(ReplicatedLogTest, IgnoresMalformedMessages) {
   VoterGroup group(1, {});
   ASSERT_TRUE(group.wait_for_convergence());

@@ -166,7 +166,11 @@ Completion<Status> SimulatedDisk::punch_holes(const std::string& name,
 
 Completion<Status> SimulatedDisk::rename_file(const std::string& source,
                                               const std::string& target) {
-  return start_operation<Status>([this, source, target] { return move_file(source, target); });
+  return start_operation<Status>([this, source, target] {
+    if (source != options_.failing_rename_source) return move_file(source, target);
+    options_.failing_rename_source.clear();
+    return make_error(ErrorCode::kNoSpace, "no space to rename '{}'", source);
+  });
 }
 
 Completion<Status> SimulatedDisk::remove_file(const std::string& name) {

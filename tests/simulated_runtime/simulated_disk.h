@@ -33,6 +33,7 @@ struct DiskOptions {
   double sync_failure_probability = 0;
   double read_failure_probability = 0;
   bool can_punch_holes = true;
+  std::string failing_rename_source;  // The next rename of this file fails with kNoSpace.
   DiskFailure failure = DiskFailure::kNone;
 };
 
