@@ -21,8 +21,10 @@ Three real servers received one epoch in each of 4,000 containers, with keys in 
 A snapshot was written each time the manifest had doubled. The run had one leader change and three suspicions of a server, and all
 4,000 epochs committed. At that rate, 16,384 such containers would pause a server for 2 s, which costs time like any other pause.
 
-## Catch-up with three failure domains: not reproduced
+## Catch-up with three failure domains: unchanged
 
 Harness seed 20204 with `--hosts 3 --servers-per-host 1` once waited 81 s for an erased server. Its longest wait was now 16 s.
 Under the same workload, with pauses of 50 ms and of 0 between epochs, an erased server that had held 140 to 350 MB was healthy again after 6 to
-12 s, in six trials. Only 18 to 31 epochs passed meanwhile, so these trials did not test a transfer that outlasts the digest history of 32 commits.
+12 s, in six trials. With its link limited to 80 Mbit/s and no pause, 93, 239 and 462 MB took 17, 124 and 106 s. The last two
+lasted 193 and 178 epochs, far beyond the digest history of 32 commits, and ended without any slowing of the job by the test. So a slow
+link still means minutes of commits with two copies, but no trial stayed behind.

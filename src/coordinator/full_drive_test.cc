@@ -101,6 +101,23 @@ TEST_F(FullDriveTest, RefusesGrowthAndThenPinsButNeverADeletion) {
   EXPECT_EQ(commit_epoch(3), 3);
 }
 
+TEST_F(FullDriveTest, DeletedSnapshotsLeaveNoResponsesInTheState) {
+  for (uint32_t index = 0; index < kCoordinatorCount; ++index) set_drive_full(index, true);
+  // Clients send a call identity beside the token.
+  const auto [snapshot_count, error] = call_until_failure(5000, [](int number) {
+    wire::Message request = make_snapshot_creation(number);
+    *request.mutable_call() = parse_text<wire::CallIdentity>(
+        "caller: 1 sequence: {} first_pending_sequence: {} position <>", number,
+        std::max(number - 50, 1));
+    return request;
+  });
+  ASSERT_THAT(error, has_code(ErrorCode::kNoSpace));
+  ASSERT_THAT(call_until_failure(snapshot_count, make_snapshot_deletion).second, is_ok());
+  simulation_.run_for(2s);
+  // These pins take two thirds of the reserve.
+  EXPECT_THAT(call_until_failure(4500, make_pin_acquisition).second, is_ok());
+}
+
 TEST_F(FullDriveTest, CoordinatorWhoseLogOutgrowsItsDriveWaitsForSpace) {
   const uint32_t full_index = find_leader();
   set_drive_full(full_index, true);

@@ -8,9 +8,10 @@ std::optional<RequestTraits> get_request_traits(const wire::Message& request) {
   const auto describe_read = [](Access access, std::optional<uint64_t> container = {}) {
     return RequestTraits{access, false, container};
   };
-  const auto describe_write = [](Access access, std::optional<uint64_t> container = {},
-                                 uint64_t token = 0) {
-    return RequestTraits{access, true, container, token};
+  const auto describe_write = [&](Access access, std::optional<uint64_t> container = {},
+                                  uint64_t token = 0) {
+    // The call table frees a response when its call ends, whereas a token would keep it.
+    return RequestTraits{access, true, container, request.call().has_position() ? 0 : token};
   };
   switch (request.body_case()) {
     case Message::kConsensus:
