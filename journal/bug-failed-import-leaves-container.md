@@ -1,18 +1,12 @@
-# A failed `import` or clone left an empty container
+# A failed `import` or clone leaves an empty container (open)
 
-Known from the archive guide, which stated it.
+Known from the archive guide, which states it.
 
-**Cause.** The command creates the container before it reads the data files, and nothing undid that.
+**Cause.** The command creates the container before it reads the data files, and nothing undoes that.
 
-**Fix.** The process that created the container deletes it after a failure. The request has a new field, `failed_run_id`, with
-which the log refuses the deletion after any commit, or if the container has a credential or another active run. Pins, named
-snapshots and open epochs refuse it as before.
+**Reverted.** In commit 3999b52 the creating process deleted the container after a failure, unless the log showed a commit, a
+credential or another run. That [failed other jobs](bug-failed-import-fails-waiting-import.md), which is worse.
 
-**Rejected.** A check by the command before an ordinary deletion: another job, or its own epoch with an unknown outcome, could
-commit in between. Verifying the archive first: that reads it twice, and covers no other failure.
+**Rejected.** Verifying the archive first: that reads it twice, and covers no other failure.
 
-**Cost.** One field in the log. A process that is killed, or cannot reach the leader, still leaves the container. The launch's other
-processes can report `not_found` instead of the abort.
-
-**Tests.** `test_failed_import_deletes_only_a_container_that_it_created` in `bindings/tests/test_archives.py`, and
-`StateMachineTest.FailedRun*`.
+**Test.** `test_failed_import_leaves_no_container` in `bindings/tests/test_archives.py` is expected to fail.

@@ -21,7 +21,7 @@ from copy_support import (
     write_epoch,
     write_random_epoch,
 )
-from harness import EXECUTABLE, list_pins, run_command
+from harness import EXECUTABLE, TIMEOUT_SECONDS, list_pins, run_command, start_process, wait_until
 from test_guides import read_examples
 
 from epochstore.dataset import write_dataset
@@ -210,20 +210,31 @@ def test_damaged_archive_is_not_imported(container, output_directory):
     run_cli("import", container.name, output_directory)
 
 
-@pytest.mark.parametrize("rank_count", [1, 3])
-def test_failed_import_deletes_only_a_container_that_it_created(
-    client, container, output_directory, rank_count
-):
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-failed-import-leaves-container.md"
+)
+def test_failed_import_leaves_no_container(client, container, output_directory):
     write_field(container)
     run_cli("export", container.name, output_directory)
     flip_bit(next(output_directory.glob("_epochstore/masks/*/*")))
     name = uuid.uuid4().hex
-    commands = [["import", name, output_directory, *make_run_option()]] * rank_count
-    assert "differs from what the export wrote" in "".join(run_ranks(commands, False))
+    run_ranks([["import", name, output_directory, *make_run_option()]], should_succeed=False)
     assert name not in client.list_containers()
-    client.create_container(name)
-    run_ranks(commands, should_succeed=False)
-    assert name in client.list_containers()
+
+
+def test_cancelled_import_keeps_the_container_of_another_job(client, container, output_directory):
+    write_field(container)
+    run_cli("export", container.name, output_directory)
+    name = uuid.uuid4().hex
+    options = [*make_run_option(), "--rank=0", "--rank-count=2"]
+    with start_process(EXECUTABLE, "import", name, output_directory, *options) as process:
+        wait_until(lambda: name in client.list_containers())
+        target = client.open_container(name)
+        wait_until(lambda: target.get_next_epoch() > 1)
+        process.terminate()
+        process.wait(TIMEOUT_SECONDS)
+    takeover = target.take_over(force=True)
+    assert target.open_epoch(takeover.next_epoch).commit().epoch == takeover.next_epoch
 
 
 def test_deeply_nested_manifest_is_refused(container, output_directory):

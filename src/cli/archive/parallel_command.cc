@@ -7,52 +7,14 @@
 namespace epochstore::cli {
 namespace {
 
-// Returns the container's id if this call has created it, and otherwise 0.
-Result<uint64_t> ensure_container(Session& session, const std::string& name) {
-  const Status status = session.get_container(name).status();
-  if (status.is_ok()) return uint64_t{0};
+Status ensure_container(Session& session, const std::string& name) {
+  Status status = session.get_container(name).status();
   if (status.code() != ErrorCode::kNotFound) return status;
   wire::Message request;
   request.mutable_create_container()->set_name(name);
   request.mutable_create_container()->set_token(session.generate_token());
-  const auto response = session.call_leader(std::move(request));
-  if (response.status().code() == ErrorCode::kAlreadyExists) return uint64_t{0};
-  RETURN_IF_ERROR(response);
-  return response->container_info().id();
-}
-
-// The log refuses this if the epoch has committed after all, or another job uses the container.
-Status delete_unused_container(Session& session, uint64_t id, const std::string& failed_run_id) {
-  wire::Message request;
-  request.mutable_delete_container()->set_container(id);
-  request.mutable_delete_container()->set_failed_run_id(failed_run_id);
-  return session.call_leader(std::move(request)).status();
-}
-
-// Sets `run_id` once this process has joined a launch.
-Result<CommitResult> run_launch(Session& session, const WriteArguments& arguments,
-                                const SharedWrite& write, const client::WorkShare& share,
-                                std::string& run_id) {
-  const auto container = open_container(session, write.container, write.prunes_pins);
-  RETURN_IF_ERROR(container);
-  const std::string job_id = arguments.run_id.empty()
-                                 ? fmt::format("{:016x}", session.generate_token())
-                                 : arguments.run_id;
-  auto launch = join_launch(session, *container,
-                            {.job_name = fmt::format("{}/{}", write.command, job_id),
-                             .restart_count = arguments.restart_count,
-                             .input_fingerprint = write.input_fingerprint,
-                             .takes_over = write.takes_over,
-                             .force = arguments.force,
-                             .start = write.start},
-                            share);
-  RETURN_IF_ERROR(launch);
-  run_id = launch->run_id;
-  const Status status =
-      launch->agreement.is_ok()
-          ? write.write_share(std::span(launch->ranks).first(share.thread_count), share)
-          : launch->agreement;
-  return finish_launch(*container, *launch, share, status);
+  status = session.call_leader(std::move(request)).status();
+  return status.code() == ErrorCode::kAlreadyExists ? Status() : status;
 }
 
 }  // namespace
@@ -125,15 +87,26 @@ Result<CommitResult> commit_shared_epoch(Session& session, const WriteArguments&
     return make_error(ErrorCode::kInvalidArgument, "--run-id is required if --rank-count is {}",
                       share->rank_count);
   }
-  const Result<uint64_t> created_id =
-      write.creates_container ? ensure_container(session, write.container) : uint64_t{0};
-  RETURN_IF_ERROR(created_id);
-  std::string run_id;
-  Result<CommitResult> commit = run_launch(session, arguments, write, *share, run_id);
-  if (!commit.is_ok() && *created_id != 0) {
-    std::ignore = delete_unused_container(session, *created_id, run_id);
-  }
-  return commit;
+  if (write.creates_container) RETURN_IF_ERROR(ensure_container(session, write.container));
+  const auto container = open_container(session, write.container, write.prunes_pins);
+  RETURN_IF_ERROR(container);
+  const std::string job_id = arguments.run_id.empty()
+                                 ? fmt::format("{:016x}", session.generate_token())
+                                 : arguments.run_id;
+  auto launch = join_launch(session, *container,
+                            {.job_name = fmt::format("{}/{}", write.command, job_id),
+                             .restart_count = arguments.restart_count,
+                             .input_fingerprint = write.input_fingerprint,
+                             .takes_over = write.takes_over,
+                             .force = arguments.force,
+                             .start = write.start},
+                            *share);
+  RETURN_IF_ERROR(launch);
+  const Status status =
+      launch->agreement.is_ok()
+          ? write.write_share(std::span(launch->ranks).first(share->thread_count), *share)
+          : launch->agreement;
+  return finish_launch(*container, *launch, *share, status);
 }
 
 }  // namespace epochstore::cli

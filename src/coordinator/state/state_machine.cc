@@ -405,9 +405,6 @@ Reply StateMachine::apply_container_request(const Message& request, ApplyContext
       return make_reply(Result(container.describe_container()), &Message::mutable_container_info);
     case Message::kDeleteContainer:
       RETURN_IF_ERROR(container.check_deletion(request.delete_container().force()));
-      if (request.delete_container().has_failed_run_id()) {
-        RETURN_IF_ERROR(check_unused(container, request.delete_container().failed_run_id()));
-      }
       return make_reply(delete_container(container, context));
     case Message::kIssueCredential:
       return make_reply(issue_credential(request.issue_credential()),
@@ -433,21 +430,6 @@ Result<wire::ContainerInfo> StateMachine::create_container(
   container_ids_.emplace(request.name(), next_container_);
   return containers_.emplace(next_container_++, std::move(container))
       .first->second.describe_container();
-}
-
-Status StateMachine::check_unused(const Container& container,
-                                  std::string_view failed_run_id) const {
-  const std::string& run_id = container.get_ownership().get_state().active_run().run_id();
-  const bool has_credential = std::ranges::any_of(credentials_, [&](const auto& entry) {
-    return entry.second.container() == container.get_id();
-  });
-  if (container.get_committed_epoch() == 0 && !has_credential &&
-      (run_id.empty() || run_id == failed_run_id)) {
-    return {};
-  }
-  return make_error(ErrorCode::kConflict,
-                    "container {} has a committed epoch, a credential or a run other than {}",
-                    quote_text(container.get_name()), quote_text(failed_run_id));
 }
 
 Status StateMachine::delete_container(const Container& container, ApplyContext& context) {

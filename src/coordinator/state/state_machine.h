@@ -79,7 +79,6 @@ class StateMachine {
   Result<Container*> get_mutable_container(uint64_t id);
   Result<wire::ContainerInfo> create_container(const wire::CreateContainerRequest& request,
                                                ApplyContext& context);
-  Status check_unused(const Container& container, std::string_view failed_run_id) const;
   Status delete_container(const Container& container, ApplyContext& context);
   Result<wire::CredentialInfo> issue_credential(const wire::IssueCredentialRequest& request);
   Result<wire::CredentialInfo> renew_credential(const wire::RenewCredentialRequest& request);

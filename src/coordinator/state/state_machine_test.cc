@@ -350,27 +350,6 @@ TEST_F(StateMachineTest, DeletingNamedSnapshotsOrOpenEpochsNeedsForce) {
   expect_success(forced_deletion);
 }
 
-TEST_F(StateMachineTest, FailedRunDoesNotDeleteTheContainerOfAnotherRun) {
-  expect_success(parse_text("take_over <container: 1 run_id: 'relaunch' pin: 11>"));
-  expect_success(make_release(11));
-  expect_refusal(parse_text("delete_container <container: 1 failed_run_id: ''>"), kConflict);
-  expect_refusal(parse_text("delete_container <container: 1 failed_run_id: 'first'>"), kConflict);
-  expect_success(parse_text("delete_container <container: 1 failed_run_id: 'relaunch'>"));
-}
-
-TEST_F(StateMachineTest, FailedRunDoesNotDeleteACommittedEpoch) {
-  commit_epoch(1);
-  expect_success(parse_text("take_over <container: 1 run_id: 'import' pin: 11 force: true>"));
-  expect_success(make_release(11));
-  expect_refusal(parse_text("delete_container <container: 1 failed_run_id: 'import'>"), kConflict);
-  expect_success(parse_text("delete_container <container: 1>"));
-}
-
-TEST_F(StateMachineTest, FailedRunDoesNotDeleteACredential) {
-  expect_success(parse_text("issue_credential <container: 1>"));
-  expect_refusal(parse_text("delete_container <container: 1 failed_run_id: ''>"), kConflict);
-}
-
 TEST_F(StateMachineTest, DeletionInLogFormat2IsForced) {
   expect_success(make_join(1));
   stored::LogEntry entry;
