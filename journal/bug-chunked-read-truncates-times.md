@@ -15,3 +15,4 @@ xarray chooses how to decode each block from that block's values.
 default, floating-point times keep xarray's rounding, which differed from the default's by up to 512 ns in a random test.
 
 **Tests.** `test_chunks_keep_the_resolution` and the two after it, in `bindings/tests/test_time_decoding.py`.
+`test_time_unit_does_not_change_the_rounding` is expected to fail.

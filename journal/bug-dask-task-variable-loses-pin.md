@@ -18,3 +18,4 @@ still raise `SnapshotReleasedError`.
 
 **Test.** `test_variable_that_a_task_returns_keeps_its_pin` in `bindings/tests/test_dask_workers.py`. As an expected failure it
 waited for the pin to end before it read, which no fix could pass. It now runs more rounds than a lease has, and waits afterwards.
+The three tests marked `LEASE_BUG` show the remaining cases, and are expected to fail.

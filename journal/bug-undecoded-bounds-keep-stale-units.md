@@ -13,3 +13,4 @@ followed whatever units the write chose. They now keep those of the time's `enco
 **Cost.** None. Bounds that `write_dataset` has encoded have units of their own, which the user sees and must correct too.
 
 **Tests.** The two `test_undecoded_bounds_*` in `bindings/tests/test_time_bounds.py`.
+`test_bounds_that_write_dataset_encoded_follow_corrected_time_units` is expected to fail.

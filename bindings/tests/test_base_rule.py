@@ -1,6 +1,7 @@
 """A client's base moves only by the snapshots that its caller receives."""
 
 import pickle
+import sys
 from copy import deepcopy
 from functools import partial
 
@@ -18,6 +19,10 @@ def copy_by_pickle(value):
 def write_total(container, total):
     with container.open_epoch(container.get_next_epoch()) as epoch:
         epoch.attrs["total"] = total
+
+
+def open_multiple(source, **options):
+    return xarray.open_mfdataset([source], engine="epochstore", **options)
 
 
 def read_total(container):
@@ -113,6 +118,18 @@ def test_failed_open_dataset_keeps_the_base(container):
         (xarray.open_dataarray, "more than one data variable"),
         (xarray.load_dataset, "cell_id"),
         (lambda source: xarray.open_mfdataset([source] * 2, engine="epochstore"), "coordinates"),
+        (partial(open_multiple, preprocess=lambda dataset: dataset.isel(absent=0)), "absent"),
+        (partial(open_multiple, attrs_file="absent"), "not in list"),
+        (lambda source: xarray.open_mfdataset([source, 7], engine="epochstore"), "received 7"),
+        pytest.param(
+            partial(open_multiple, attrs_file="absent", parallel=True),
+            "not in list",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="journal/bug-failed-mfdataset-moves-base.md",
+            ),
+        ),
     ],
 )
 def test_failure_in_xarray_after_the_engine_keeps_the_base(container, open_source, message):
@@ -131,7 +148,14 @@ def test_failure_in_xarray_after_the_engine_keeps_the_base(container, open_sourc
 @pytest.mark.parametrize("chunks", [None, {}])
 @pytest.mark.parametrize(
     "open_source",
-    [xarray.open_dataset, xarray.load_dataset, xarray.open_dataarray, xarray.load_dataarray],
+    [
+        xarray.open_dataset,
+        xarray.load_dataset,
+        xarray.open_dataarray,
+        xarray.load_dataarray,
+        open_multiple,
+        partial(open_multiple, parallel=True),
+    ],
 )
 def test_successful_xarray_call_moves_the_base(container, open_source, chunks):
     write_total(container, 0)
@@ -210,3 +234,22 @@ def test_interrupted_takeover_keeps_the_dependency_on_an_unobserved_abort(contai
     container.take_over(force=True).snapshot.release()
     write_total(container, 1)
     assert future.exception() is not None
+
+
+def test_open_mfdataset_keeps_the_profile_function(container):
+    events = []
+
+    def record_event(frame, event, _argument):
+        if frame.f_code.co_name == "open_mfdataset" and event in ("call", "return"):
+            events.append(event)
+
+    write_total(container, 0)
+    write_total(epochstore.connect().open_container(container.name), 100)
+    sys.setprofile(record_event)
+    try:
+        open_multiple(container).close()
+        assert sys.getprofile() is record_event
+    finally:
+        sys.setprofile(None)
+    assert events == ["call", "return"]
+    write_total(container, 101)

@@ -63,7 +63,7 @@ def test_update_streams_the_values_of_a_lazy_mapping(container):
     sizes = {f"tile{index}": index % 7 for index in range(20)}
     with container.open_epoch(1) as epoch:
         epoch.require_key_value("table").update(LazyMapping(sizes))
-    assert max(live_counts) <= 3  # The largest, the previous and the current value.
+    assert max(live_counts) <= 2  # The previous and the current value.
     table = container.acquire_snapshot().open_key_value("table")
     assert {key: len(value) for key, value in table.items()} == sizes
 
@@ -73,3 +73,29 @@ def test_update_keeps_the_last_value_of_a_repeated_key(container, values):
     with container.open_epoch(1) as epoch:
         epoch.require_key_value("table").update([("key", value) for value in values])
     assert container.acquire_snapshot().open_key_value("table")["key"] == values[-1]
+
+
+def test_update_iterates_a_collection_once(container):
+    expected = {"first": b"1", "largest": b"22", "last": b"3"}
+    iterator = iter(expected.items())
+
+    class IteratorWrapper(list):  # Like tqdm, it has a length and cannot be iterated again.
+        def __iter__(self):
+            yield from iterator
+
+    with container.open_epoch(1) as epoch:
+        epoch.require_key_value("table").update(IteratorWrapper())
+    assert dict(container.acquire_snapshot().open_key_value("table")) == expected
+
+
+def test_update_copies_a_reused_buffer_before_the_next_read(container):
+    expected, buffer = {"first": b"11", "second": b"22", "third": b"33"}, bytearray(2)
+
+    class BufferedMapping(UserDict):
+        def __getitem__(self, key):
+            buffer[:] = self.data[key]
+            return buffer
+
+    with container.open_epoch(1) as epoch:
+        epoch.require_key_value("table").update(BufferedMapping(expected))
+    assert dict(container.acquire_snapshot().open_key_value("table")) == expected

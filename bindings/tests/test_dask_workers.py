@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 import xarray
 from harness import EXECUTABLE, list_pins, run_command, start_process, wait_until
+from test_base_rule import open_multiple
 from test_released_formats import run_without_logs
 from test_xarray import start_dask_cluster
 
@@ -137,20 +138,21 @@ def test_task_does_not_release_the_pin_of_its_caller(container, dask_client):
         assert count_pins(container) == 1
 
 
+def run_lease_round(container, dask_client):
+    """Returns whether the pin has ended."""
+    _pin_lease._renew_leases()
+    dask_client.submit(_pin_lease._renew_leases, pure=False).result(TIMEOUT_SECONDS)
+    dask_client.run(_pin_lease._expire_leases)
+    dask_client.run(gc.collect)
+    gc.collect()
+    return count_pins(container) == 0
+
+
 @pytest.mark.parametrize("is_copy_on_worker", [False, True])
 def test_variable_that_a_task_returns_keeps_its_pin(container, dask_client, is_copy_on_worker):
     def open_variable(source):
         chunks = {} if is_copy_on_worker else None  # Dask loads an unchunked result to measure it.
         return pickle.dumps(xarray.open_dataset(source, engine="epochstore", chunks=chunks)["sst"])
-
-    def run_lease_round():
-        """Returns whether the pin has ended."""
-        _pin_lease._renew_leases()
-        dask_client.submit(_pin_lease._renew_leases, pure=False).result(TIMEOUT_SECONDS)
-        dask_client.run(_pin_lease._expire_leases)
-        dask_client.run(gc.collect)
-        gc.collect()
-        return count_pins(container) == 0
 
     commit_values(container, [1])
     pickled = dask_client.submit(open_variable, container).result(TIMEOUT_SECONDS)
@@ -160,10 +162,101 @@ def test_variable_that_a_task_returns_keeps_its_pin(container, dask_client, is_c
     else:
         variable = pickle.loads(pickled)
     for _ in range(_pin_lease._LEASE_ROUND_COUNT + 2):
-        assert not run_lease_round()
+        assert not run_lease_round(container, dask_client)
     commit_values(container, [2, 3, 4])
     future = dask_client.submit(xarray.DataArray.compute, variable, scheduler="sync", pure=False)
     assert future.result(TIMEOUT_SECONDS).values.tolist() == [1] * 4
     assert is_copy_on_worker or variable.values.tolist() == [1] * 4
     del variable, future
-    wait_until(run_lease_round)
+    wait_until(lambda: run_lease_round(container, dask_client))
+
+
+def open_variable_in_task(container, dask_client):
+    def open_variable(source):
+        return xarray.open_dataset(source, engine="epochstore", chunks={})["sst"]
+
+    return dask_client.submit(open_variable, container).result(TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("location", ["client", "future", "scattered"])
+def test_variable_that_the_client_passes_on_keeps_its_pin(container, dask_client, location):
+    commit_values(container, [1])
+    variable = open_variable_in_task(container, dask_client)
+    if location == "scattered":
+        variable = dask_client.scatter(variable, hash=False)
+    else:
+        variable = dask_client.submit(lambda item: item[:2], variable, pure=False)
+        assert variable.exception(TIMEOUT_SECONDS) is None
+    if location == "client":
+        variable = variable.result(TIMEOUT_SECONDS)
+        assert variable.values.tolist() == [1, 1]
+    for _ in range(2 * _pin_lease._LEASE_ROUND_COUNT):
+        assert not run_lease_round(container, dask_client)
+    del variable
+    wait_until(lambda: run_lease_round(container, dask_client))
+
+
+def test_parallel_open_moves_the_base_of_the_caller(container, dask_client):
+    other = epochstore.connect().open_container(container.name)
+    commit_values(other, [0])
+    with open_multiple(container, parallel=True) as dataset:
+        commit_values(other, [100])
+        with pytest.raises(ValueError, match="not in list"):
+            open_multiple(container, parallel=True, attrs_file="absent")
+        with pytest.raises(epochstore.EpochAbortedError, match="conflict"):
+            write_dataset(container, dataset + 1)
+    with open_multiple(container, parallel=True) as dataset:
+        write_dataset(container, dataset + 1)
+    assert xarray.load_dataset(other)["sst"].values.tolist() == [101] * 4
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-parallel-open-hides-conflict.md"
+)
+def test_variable_that_a_task_returns_moves_the_base_of_the_caller(container, dask_client):
+    other = epochstore.connect().open_container(container.name)
+    commit_values(other, [0])
+    variable = open_variable_in_task(container, dask_client)
+    commit_values(other, [100])
+    with pytest.raises(epochstore.EpochAbortedError, match="conflict"):
+        write_dataset(container, (variable + 1).to_dataset())
+
+
+LEASE_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-dask-task-variable-loses-pin.md"
+)
+
+
+@LEASE_BUG
+def test_variable_keeps_its_pin_while_the_client_is_paused(container, dask_client, monkeypatch):
+    monkeypatch.setattr(_pin_lease, "_renew_leases", lambda: None)
+    commit_values(container, [1])
+    variable = open_variable_in_task(container, dask_client)
+    wait_until(lambda: not any(dask_client.run(lambda dask_worker: len(dask_worker.data)).values()))
+    for _ in range(2 * _pin_lease._LEASE_ROUND_COUNT):
+        dask_client.run(_pin_lease._expire_leases)
+        dask_client.run(gc.collect)
+    lease_counts = dask_client.run(lambda: len(_pin_lease._leased_snapshots))
+    assert sum(lease_counts.values()) == 1, f"no worker holds the pin of {variable.name}"
+
+
+@LEASE_BUG
+def test_variable_keeps_its_pin_after_its_worker_exits(container, dask_client):
+    commit_values(container, [1])
+    variable = open_variable_in_task(container, dask_client)
+    dask_client.restart(timeout=TIMEOUT_SECONDS)
+    run_lease_round(container, dask_client)
+    lease_counts = dask_client.run(lambda: len(_pin_lease._leased_snapshots))
+    assert sum(lease_counts.values()) == 1, f"no worker holds the pin of {variable.name}"
+
+
+@LEASE_BUG
+def test_graph_that_a_task_has_submitted_holds_no_lease(container, dask_client):
+    def compute_sum(source):
+        variable = xarray.open_dataset(source, engine="epochstore", chunks={})["sst"]
+        return int(variable.sum().compute())
+
+    commit_values(container, [1])
+    dask_client.submit(compute_sum, container).result(TIMEOUT_SECONDS)
+    round_count = 2 * _pin_lease._LEASE_ROUND_COUNT
+    assert any(run_lease_round(container, dask_client) for _ in range(round_count))

@@ -88,6 +88,10 @@ def test_time_without_units_keeps_the_stored_bounds(container, import_groups):
 
 def test_undecoded_bounds_follow_corrected_time_units(container, import_groups):
     import_groups("/")
+    check_bounds_follow_corrected_units(container)
+
+
+def check_bounds_follow_corrected_units(container):
     dataset = xarray.load_dataset(container, decode_times=False)
     dataset["time"].attrs["units"] = "days since 1900-01-01"
     write_dataset(container, dataset)
@@ -115,3 +119,25 @@ def test_nanosecond_bounds_are_exact(container, output_directory):
     write_dataset(container, expected)
     for actual in load_all_ways(container, output_directory):
         xarray.testing.assert_equal(actual, expected)
+
+
+def test_bounds_inherit_from_a_dropped_time(container, import_groups):
+    root, ocean = import_groups("/", "ocean")
+    with container.open_epoch(2) as epoch:
+        epoch.require_key_value("table")
+    names = ["time", "ocean/time", "table", "absent"]
+    actual = xarray.load_dataset(container, drop_variables=iter(names))
+    assert set(actual.variables) == {"time_bnds", "ocean/time_bnds"}
+    assert actual["time_bnds"].values.tolist() == root["time_bnds"].values.tolist()
+    assert_array_equal(actual["ocean/time_bnds"], ocean["time_bnds"])
+    undecoded = xarray.load_dataset(container, drop_variables="time", decode_times=False)
+    assert "units" not in undecoded["time_bnds"].attrs
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-undecoded-bounds-keep-stale-units.md"
+)
+def test_bounds_that_write_dataset_encoded_follow_corrected_time_units(container, import_groups):
+    import_groups("/")
+    write_dataset(container, xarray.load_dataset(container))
+    check_bounds_follow_corrected_units(container)

@@ -89,3 +89,12 @@ def test_undecodable_time_fails_only_its_own_read(container, attributes):
         assert np.diff(actual["onset"][::2].values) == np.timedelta64(60, "s")
         with pytest.raises(epochstore.InvalidArgumentError, match="'onset'"):
             actual.load()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-chunked-read-truncates-times.md"
+)
+def test_time_unit_does_not_change_the_rounding(container):
+    write_numbers(container, 54_786 + np.arange(20) / 86_400, {"units": "days since 1850-01-01"})
+    actual = xarray.load_dataset(container, decode_times=CFDatetimeCoder(time_unit="s"))
+    assert_array_equal(actual["onset"], xarray.load_dataset(container)["onset"])

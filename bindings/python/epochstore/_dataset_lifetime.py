@@ -3,15 +3,20 @@
 xarray has no hook for the end of its calls, which can fail after the engine has returned.
 """
 
-import inspect
 import sys
 from collections.abc import Callable
-from types import FrameType
 from typing import Any
 
 import xarray
 
 from ._dask_worker import HeldPinReleaser, hold_snapshot, is_in_dask_task
+from ._xarray_calls import (
+    DatasetSource,
+    find_xarray_call,
+    get_container_key,
+    is_xarray_call,
+    move_base_on_return,
+)
 from .reader import Snapshot
 
 
@@ -21,7 +26,10 @@ class PinReleaser:
     The exception is a dataset that a Dask task opened, since Dask discards that original.
     """
 
-    def __init__(self, snapshot: Snapshot | None = None) -> None:
+    def __init__(
+        self, snapshot: Snapshot | None = None, source: DatasetSource | None = None
+    ) -> None:
+        self.source = source
         self._snapshot = snapshot
         self._is_from_task = is_in_dask_task()
         self._restore_base: Callable[[], None] | None = None
@@ -35,15 +43,15 @@ class PinReleaser:
     def __call__(self) -> None:
         # load_dataset() and open_mfdataset() close the dataset while they handle their failure.
         traceback = sys.exc_info()[2]
-        if self._restore_base and traceback and _is_xarray_call(traceback.tb_frame):
+        if self._restore_base and traceback and is_xarray_call(traceback.tb_frame):
             self._restore_base()
         if self._snapshot is not None:
             self._snapshot.release()
 
     def __reduce__(self) -> tuple[Any, ...]:
         if self._snapshot is not None and self._is_from_task:
-            return HeldPinReleaser, (hold_snapshot(self._snapshot),)
-        return PinReleaser, ()
+            return HeldPinReleaser, (hold_snapshot(self._snapshot), self.source)
+        return PinReleaser, (None, self.source)
 
 
 class _PendingDataset(xarray.Dataset):
@@ -64,23 +72,13 @@ def attach_snapshot(dataset: xarray.Dataset, snapshot: Snapshot) -> None:
         from ._pin_lease import LeaseSource  # The engine works without the distributed package.
 
         snapshot._lease = LeaseSource(snapshot)
-    releaser = PinReleaser(snapshot)
+    source = DatasetSource(get_container_key(snapshot._container), snapshot.epoch)
+    releaser = PinReleaser(snapshot, source)
     dataset.set_close(releaser)
-    function_names = _list_xarray_calls()
-    if "open_dataset" not in function_names:
+    open_frame = find_xarray_call("open_dataset")
+    if open_frame is None:
         releaser.move_base()
-    elif "open_dataarray" not in function_names or len(dataset.data_vars) == 1:
+    elif (caller := open_frame.f_back) and caller is find_xarray_call("open_mfdataset"):
+        move_base_on_return(caller, snapshot._container)
+    elif not find_xarray_call("open_dataarray") or len(dataset.data_vars) == 1:
         dataset.__class__ = _PendingDataset  # open_dataarray() refuses any other dataset.
-
-
-def _list_xarray_calls() -> list[str]:
-    function_names, frame = [], inspect.currentframe()
-    while frame is not None:
-        if _is_xarray_call(frame):
-            function_names.append(frame.f_code.co_name)
-        frame = frame.f_back
-    return function_names
-
-
-def _is_xarray_call(frame: FrameType) -> bool:
-    return frame.f_globals.get("__name__") == "xarray.backends.api"

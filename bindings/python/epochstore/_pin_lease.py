@@ -9,7 +9,6 @@ import os
 import threading
 import time
 import weakref
-from types import NoneType
 from typing import Any
 
 import distributed
@@ -45,17 +44,20 @@ class LeaseSource:
 
 
 class _Lease:
-    """The `_lease` of a copy. Its process renews it until it is garbage-collected."""
+    """The `_lease` of a copy. Its process renews it until it is garbage-collected.
 
-    def __init__(self, token: str, address: str) -> None:
+    A scheduler only forwards a client's lease, since its logs keep tasks that have ended.
+    """
+
+    def __init__(self, token: str, address: str, is_from_worker: bool = True) -> None:
         self.token = token
         self.address = address
-        _leases[self] = None
-        _start_thread()
+        if is_from_worker or _find_local_worker():
+            _leases[self] = None
+            _start_thread()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        # Workers pass a lease on with a result. A task relies on that of the client's process.
-        return (_Lease, (self.token, self.address)) if _find_local_worker() else (NoneType, ())
+        return _Lease, (self.token, self.address, _find_local_worker() is not None)
 
 
 def _find_local_worker() -> Any:

@@ -147,6 +147,7 @@ class Schema:
     attributes: dict[str, Any] = dataclasses.field(default_factory=dict)  # Of all groups.
     dimensions: dict[str, DimensionLayout] = dataclasses.field(default_factory=dict)
     groups: dict[str, GroupLayout] = dataclasses.field(default_factory=dict)
+    excluded_array_names: list[str] = dataclasses.field(default_factory=list)
 
     def encode_attributes(self) -> dict[str, Any]:
         """Returns the container attributes to store, including the layouts.
@@ -184,6 +185,8 @@ def read_snapshot_schema(
     arrays = []
     for name, is_array in snapshot.list_objects():
         if name in excluded:
+            if is_array:
+                schema.excluded_array_names.append(name)
             continue
         if is_array:
             arrays.append(snapshot.open_array(name))

@@ -12,6 +12,7 @@ from typing import Any, Literal, NamedTuple, Self
 from . import _core
 from ._conversion import check_optional_unsigned, check_unsigned
 from ._lazy_handle import HandleOwner
+from ._xarray_calls import find_xarray_call, move_base_on_return
 from .checkpointer import Checkpointer
 from .errors import InvalidArgumentError, NotFoundError
 from .mpi import Communicator, reduce_max
@@ -220,6 +221,8 @@ class Container(HandleOwner[_core.Container]):
         return self._handle.wait_for_epoch(check_unsigned("epoch", epoch), timeout)
 
     def __reduce__(self) -> tuple[Any, ...]:
+        if frame := find_xarray_call("open_mfdataset"):  # A Dask worker will open the copy.
+            move_base_on_return(frame, self)
         return Container, (self._client, self.name, self._identity)
 
     def __deepcopy__(self, memo: object) -> Self:

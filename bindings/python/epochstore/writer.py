@@ -4,7 +4,7 @@ import contextlib
 import itertools
 import threading
 from collections import deque
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import Future
 from functools import partial
 from types import TracebackType
@@ -171,26 +171,27 @@ def _broadcast_values(values: np.ndarray, shape: tuple[int, ...]) -> np.ndarray:
         ) from None
 
 
-def _check_and_order_pairs(
-    object_name: str, pairs: "Collection[tuple[str, ReadableBuffer]]"
-) -> "Iterable[tuple[str, ReadableBuffer]]":
-    """Puts the largest value first, so that the host budget refuses the first pair or none.
+def _is_in_memory(pairs: object) -> bool:
+    """Any other iterable, even a Collection, may read on demand, reuse a buffer or block."""
+    return type(pairs) in (list, tuple, set, frozenset) or isinstance(pairs, type({}.items()))
 
-    Keeps no other value in memory, since `pairs` may read them on demand.
-    """
-    largest_pairs, largest_index, largest_size = [], -1, -1
-    for index, (key, value) in enumerate(pairs):
+
+def _check_and_order_pairs(
+    object_name: str, pairs: "Iterable[tuple[str, ReadableBuffer]]"
+) -> "list[tuple[str, ReadableBuffer]]":
+    """Puts the largest value first, so that the host budget refuses the first pair or none."""
+    values = {}  # Of equal keys, the last remains.
+    for key, value in pairs:
         check_pair(object_name, key, value)
-        size = value.nbytes if isinstance(value, np.ndarray) else memoryview(value).nbytes
-        if size > largest_size:
-            largest_pairs, largest_index, largest_size = [(key, value)], index, size
-    # Of equal keys, the last remains.
-    other_pairs = (
-        (key, value)
-        for index, (key, value) in enumerate(pairs)
-        if index > largest_index or key != largest_pairs[0][0]
-    )
-    return itertools.chain(largest_pairs, other_pairs)
+        values[key] = value
+    items = list(values.items())
+    sizes = [
+        value.nbytes if isinstance(value, np.ndarray) else memoryview(value).nbytes
+        for _, value in items
+    ]
+    if items:
+        items.insert(0, items.pop(sizes.index(max(sizes))))
+    return items
 
 
 class KeyValueWriter:
@@ -213,12 +214,13 @@ class KeyValueWriter:
     ) -> None:
         """Puts all of `pairs`, or none if one is refused.
 
-        An iterator cannot be checked in advance: a failure after its first pair aborts the epoch.
+        A dict, list, tuple or set is checked in advance. Any other mapping or iterable is streamed:
+        a failure after its first pair aborts the epoch.
         """
         items = pairs.items() if isinstance(pairs, Mapping) else pairs
         # An iterator may wait for threads that write to the epoch, so it runs without the lock.
         lock: contextlib.AbstractContextManager[Any] = contextlib.nullcontext()
-        if isinstance(items, Collection):
+        if _is_in_memory(items):
             lock = self._epoch._lock
             items = _check_and_order_pairs(self.name, items)
         with lock:

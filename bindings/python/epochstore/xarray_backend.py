@@ -21,11 +21,11 @@ from xarray.core import indexing
 from ._casting import cast_values
 from ._dataset_lifetime import PinReleaser, attach_snapshot
 from ._schema import Schema, Variable, read_snapshot_schema
-from ._time_bounds import link_time_bounds
+from ._time_bounds import _Arrays, find_bounds_parents, link_time_bounds, select_time_attributes
 from ._time_decoding import choose_time_coders, is_date_unit
 from ._vectorized_read import read_vectorized
 from .client import Container, connect
-from .errors import InvalidArgumentError
+from .errors import DataLostError, InvalidArgumentError
 from .reader import ArrayReader, Snapshot
 
 # The largest default Dask chunk. A task per stored chunk (at most 4 MiB) costs more than its read.
@@ -230,12 +230,32 @@ def _choose_time_decoders(schema: Schema, decoders: Mapping[str, Any]) -> dict[s
     return result
 
 
-def _resolve_bounds_references(schema: Schema) -> dict[str, str]:
+def _describe_arrays(snapshot: Snapshot, schema: Schema) -> _Arrays:
+    """Includes the dropped arrays, so that dropping one does not change the units of bounds."""
+    arrays = {
+        name: (item.data.dimension_names, item.attributes)
+        for name, item in schema.variables.items()
+    }
+    for name in schema.excluded_array_names:
+        with contextlib.suppress(DataLostError):  # Dropping a lost array makes the rest readable.
+            array = snapshot.open_array(name)
+            arrays[name] = array.dimension_names, dict(array.attrs)
+    return arrays
+
+
+def _inherit_from_dropped_times(schema: Schema, arrays: _Arrays) -> None:
+    for name, parent_name in find_bounds_parents(arrays).items():
+        if name in schema.variables and parent_name not in schema.variables:
+            bounds = schema.variables[name]
+            bounds.attributes = select_time_attributes(arrays[parent_name][1]) | bounds.attributes
+
+
+def _resolve_bounds_references(schema: Schema, arrays: _Arrays) -> dict[str, str]:
     """Replaces the `bounds` attributes that xarray would misread, and returns the stored ones."""
     variables = schema.variables
-    links = link_time_bounds(
-        {name: (item.data.dimension_names, item.attributes) for name, item in variables.items()}
-    )
+    links = {
+        name: bounds for name, bounds in link_time_bounds(arrays).items() if bounds in variables
+    }
     stored_references = {}
     for name, variable in variables.items():
         reference, bounds_name = variable.attributes.get("bounds"), links.get(name, "")
@@ -253,13 +273,16 @@ def _decode_snapshot(
     **decoders: Any,
 ) -> xarray.Dataset:
     schema = read_snapshot_schema(snapshot, drop_variables, is_for_xarray=True)
+    arrays = _describe_arrays(snapshot, schema)
+    if decoders["decode_times"]:
+        _inherit_from_dropped_times(schema, arrays)
     should_concatenate = {
         name: concat_characters is not False and not variable.layout.get("is_single_bytes")
         for name, variable in schema.variables.items()
     }
     if isinstance(concat_characters, Mapping):
         should_concatenate.update(concat_characters)
-    stored_references = _resolve_bounds_references(schema)
+    stored_references = _resolve_bounds_references(schema, arrays)
     store = _SchemaStore(schema)
     dataset = StoreBackendEntrypoint().open_dataset(
         store,
