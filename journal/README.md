@@ -140,3 +140,4 @@ entry, or a part of it. Each `bug-*.md` file records one bug, and is not listed 
 | [ceph-comparison](ceph-comparison.md) | how the benchmark uses RADOS | |
 | [disk-roofline](disk-roofline.md) | what limits the virtual disk | |
 | [benchmark-cost](benchmark-cost.md) | the cost of generating and verifying the payload | |
+| [fix-costs](fix-costs.md) | version 0.5.0 against 0.4.0 | |

@@ -11,6 +11,3 @@
   to one reserve.
 - **Test.** `ReplicatedLogTest.VotersCommitAndRestartOnFullDrives`. `VotersAgreeAndRecoverUnderRandomFaults` covers crashes during
   the exchange.
-- **Changed test.** The new disk operations shifted the simulated timing, and seed 8 of
-  `RebuildPropertyTest.RestoresEveryCommitThatReturned` then committed before a server with an erased disk had registered. The
-  leader rightly refuses clients until then, so the test now lets that server register. Its assertions are unchanged.

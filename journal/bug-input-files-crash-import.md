@@ -11,5 +11,3 @@ Found by the model testers `connectors` and `guards`.
 **Cost.** A file with a `bool` or `float16` attribute, which was imported without it, is now refused.
 
 **Tests.** `bindings/tests/test_netcdf_failures.py`, and `test_deeply_nested_manifest_is_refused` in `bindings/tests/test_archives.py`.
-
-**Still open.** A float16 variable still crashes the importing process, now in `nc_close`.

@@ -11,6 +11,6 @@
   fail in the first history, and list no object in the second.
 - **Rejected:** refusing a retained epoch of which no version is left refuses the second history, and misses every epoch that was
   overwritten only in part. Ending all older snapshots at the upgrade would lose confirmed data in every correct upgrade.
-- **Scope:** only all coordinators restored from a backup of 0.2.0 or earlier, before the servers have run a later version. Newest
-  epochs are not affected.
+- **Scope:** only all coordinators restored from a backup of 0.2.0 or earlier, before the servers have run a later version. The highest
+  epoch is not affected; one that a lower `retain_count` released after the backup is.
 - **Test:** `RefusalTest.KnownIssueServersWithoutARecordRefuseABackupWithAReleasedSnapshot`.
