@@ -13,6 +13,8 @@
 - **Remaining:**
   - A process that has been paused for 5 s no longer counts, and each other one can then exceed the budget by one record. Its
     memory cannot be taken, so the alternative is that one paused writer stops the others.
+  - The same holds after 20 s for a running process whose buffer does not drain; see
+    [the hang](bug-aborted-epoch-blocks-host-budget.md) that this fix caused.
   - Records are not reserved atomically, so one that is being copied at the instant of the join is missed.
   - Ranks that share nothing and see no rank count cannot know of each other.
 - **Tests:** `test_first_large_records_wait_for_space_in_a_full_budget` in `bindings/tests/test_agent_jobs.py`. The next two

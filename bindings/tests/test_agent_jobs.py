@@ -16,6 +16,7 @@ from harness import EXECUTABLE, run_command, start_cluster, start_process, wait_
 
 MEBIBYTE = 1 << 20
 BUDGET_BYTES = 64 * MEBIBYTE
+BUDGET_TIMEOUT_WARNING = "exceeds it by one record"
 # Answers each line with its state. The first line starts a writer of incompressible values.
 RANK_SOURCE = """
 import json, os, re, sys, threading, uuid
@@ -269,6 +270,34 @@ def test_idle_rank_sends_its_staged_records_when_its_share_shrinks(job: Job) -> 
         assert idle_rank.stdout.readline()
         other_rank = job.start_rank(**budget)[0]
         finish_ranks([idle_rank, other_rank])
+
+
+def test_aborted_staged_records_leave_the_budget(job: Job) -> None:
+    source = """if True:
+        import os, sys, time
+        import epochstore
+        client = epochstore.connect()
+        epoch = client.create_container("idle").open_epoch(1)
+        epoch.require_key_value("table").update({str(key): os.urandom(4000) for key in range(3800)})
+        time.sleep(0.5)  # A later acknowledgement would report the usage.
+        epoch.abort()
+        del epoch
+        print(flush=True)
+        sys.stdin.read()
+    """
+    budget = {"EPOCHSTORE_HOST_BUFFER_BYTES": str(16 * MEBIBYTE)}
+    with start_process(sys.executable, "-c", source, env=job.environment | budget) as idle_rank:
+        assert idle_rank.stdout.readline()
+        ranks = [job.start_rank(value_bytes=7 * MEBIBYTE // 2, **budget)[0] for _ in range(3)]
+        assert BUDGET_TIMEOUT_WARNING not in finish_ranks([*ranks, idle_rank])
+
+
+def test_rank_whose_buffer_never_drains_blocks_others_until_a_timeout(job: Job) -> None:
+    small, *large = start_small_and_large_ranks(job)
+    with job.pause_servers():
+        wait_until_blocked([small])
+        wait_until(lambda: poll_state(large[0])["shared_bytes"] >= 8 * MEBIBYTE)
+    assert BUDGET_TIMEOUT_WARNING in finish_ranks([small, *large])
 
 
 def test_budget_below_one_record_per_process_is_refused(job: Job) -> None:

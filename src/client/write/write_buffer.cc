@@ -15,6 +15,7 @@ constexpr size_t kBatchOverheadBytes = 256;
 constexpr size_t kForwardBytes = size_t{2} << 20;
 constexpr Duration kForwardDelay = std::chrono::milliseconds(2);
 constexpr Duration kBudgetHeartbeatInterval = std::chrono::milliseconds(100);
+constexpr std::chrono::seconds kOvercommitTimeout{20};
 
 size_t compute_charged_bytes(size_t allocation_bytes, size_t batch_count) {
   return BufferPool::get_padded_bytes(allocation_bytes) + batch_count * kBatchOverheadBytes;
@@ -108,7 +109,8 @@ void WriteBuffer::report_to_budget() {
   heartbeat_timer_ = runtime_.start_timer(kBudgetHeartbeatInterval, [this] {
     heartbeat_timer_.reset();
     limit_staged_bytes();  // The share shrinks when a process joins.
-    if (staged_bytes_ + batch_bytes_ != 0) report_to_budget();
+    if (staged_bytes_ + batch_bytes_ != 0) return report_to_budget();
+    static_cast<void>(is_full());  // Staged records are discarded without a report.
   });
 }
 
@@ -129,6 +131,7 @@ void WriteBuffer::handle_released_space() {
   if (memory_ != nullptr) memory_->handle_freed_batches();
   // The margin lets a woken writer add many records before it waits again.
   const bool has_space = !is_full() && staged_bytes_ + batch_bytes_ <= get_capacity_bytes() / 8 * 7;
+  if (has_space) overcommit_deadline_.reset();
   if (has_space || batch_bytes_ == 0) wake_waiters();
 }
 
@@ -142,15 +145,32 @@ Task<> WriteBuffer::wait_for_space(const EpochSession& epoch) {
   forward_batches();
   while (true) {
     if (memory_ != nullptr) memory_->handle_wait();
-    if (!is_full() || epoch.is_closed) co_return;
-    if (batch_bytes_ == 0 && (host_budget_ == nullptr || !host_budget_->is_overcommitted()))
-      co_return;
+    if (!is_full() || epoch.is_closed) break;
+    if (batch_bytes_ == 0) {
+      if (host_budget_ == nullptr || !host_budget_->is_overcommitted()) break;
+      if (check_overcommit_timeout()) co_return;
+    }
     if (!std::exchange(has_waiters_, true) && host_budget_ != nullptr) {
       budget_timer_ =
           runtime_.start_timer(BatchMemory::kBudgetPollInterval, [this] { wake_waiters(); });
     }
     co_await on_space_.wait();
   }
+  overcommit_deadline_.reset();
+}
+
+// Another process's buffer may never drain. The deadline stays expired until there is space, so
+// that the timeout does not apply to each record.
+bool WriteBuffer::check_overcommit_timeout() {
+  if (!overcommit_deadline_) overcommit_deadline_ = runtime_.get_time() + kOvercommitTimeout;
+  if (runtime_.get_time() < *overcommit_deadline_) return false;
+  if (!std::exchange(has_logged_overcommit_, true)) {
+    runtime_.log(LogLevel::kWarning,
+                 "other processes have filled EPOCHSTORE_HOST_BUFFER_BYTES for {} s, so this "
+                 "process exceeds it by one record",
+                 kOvercommitTimeout.count());
+  }
+  return true;
 }
 
 uint64_t WriteBuffer::add_rank(std::weak_ptr<RankBuffer> rank) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -39,7 +40,7 @@ class WriteBuffer {
   // Passes the submitted batches to `on_batches` without further delay.
   void forward_batches();
   void release_batch(const OutgoingBatch& batch);
-  // Returns once there is space, or `epoch` is closed.
+  // Returns once there is space, `epoch` is closed, or a wait for other processes has timed out.
   Task<> wait_for_space(const EpochSession& epoch);
   void wake_waiters();
 
@@ -48,6 +49,7 @@ class WriteBuffer {
 
   size_t get_capacity_bytes() const;
   void report_to_budget();
+  bool check_overcommit_timeout();
   void handle_released_space();
   Buffer allocate_batches(size_t size);
   // `batches` are slices of `memory`, which allocate_batches() has returned.
@@ -77,6 +79,8 @@ class WriteBuffer {
   uint64_t next_ticket_ = 1;
 
   bool has_waiters_ = false;
+  bool has_logged_overcommit_ = false;
+  std::optional<Time> overcommit_deadline_;
   Notifier on_space_;
   std::unique_ptr<Timer> forward_timer_;
   std::unique_ptr<Timer> wake_timer_;
