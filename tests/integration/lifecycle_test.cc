@@ -8,6 +8,7 @@
 #include <random>
 #include <thread>
 
+#include "client/copy/work_share.h"
 #include "integration/cluster_fixture.h"
 
 namespace epochstore::integration {
@@ -159,6 +160,25 @@ TEST_F(LifecycleTest, InterruptedWriteAbortsItsEpoch) {
   is_interrupted = false;
   signal_nodes(Role::kServer, SIGCONT);
   EXPECT_ERROR(epoch.commit(), kEpochAborted, "interrupted");
+}
+
+TEST_F(LifecycleTest, OneInterruptEndsAllThreadsOfParallelWork) {
+  constexpr uint32_t kThreadCount = 4;
+  std::atomic<bool> is_interrupt_pending = false;
+  const Container container = *connect({.should_interrupt = [&] {
+                                 return is_interrupt_pending.exchange(false);
+                               }}).open_container("test");
+  std::atomic<uint32_t> started_count = 0;
+  const auto run_task = [&](uint32_t /*thread_index*/, uint64_t /*task_index*/) {
+    if (++started_count == kThreadCount) is_interrupt_pending = true;
+    const auto result = container.wait_for_epoch(1, std::chrono::seconds(30));
+    EXPECT_ERROR(result, kInterrupted, "");
+    return result.status();
+  };
+  EXPECT_ERROR(client::run_tasks({.thread_count = kThreadCount}, kThreadCount, run_task),
+               kInterrupted, "");
+  // Later calls, such as those that clean up, are not interrupted.
+  EXPECT_ERROR(container.wait_for_epoch(1, std::chrono::milliseconds(200)), kTimeout, "");
 }
 
 TEST_F(LifecycleTest, WaitsForEpoch) {

@@ -19,6 +19,8 @@ namespace {
 constexpr Duration kInterruptPollInterval = std::chrono::milliseconds(50);
 constexpr size_t kMinWriteBufferBytes = size_t{64} << 10;
 
+thread_local const std::atomic<bool>* interrupt_flag = nullptr;
+
 // Cheaper than getpid() on every call.
 uint64_t get_fork_count() {
   static std::atomic<uint64_t> fork_count = 0;
@@ -82,6 +84,10 @@ class BlockingCall : public std::enable_shared_from_this<BlockingCall> {
 
 }  // namespace
 
+const std::atomic<bool>* client::exchange_interrupt_flag(const std::atomic<bool>* flag) {
+  return std::exchange(interrupt_flag, flag);
+}
+
 class Client::State::Loop : public client::Dispatcher {
  public:
   Loop(std::unique_ptr<SystemRuntime> runtime, const Config& config, const ClientOptions& options,
@@ -93,7 +99,10 @@ class Client::State::Loop : public client::Dispatcher {
 
   client::ClientCore& get_core() { return core_; }
   bool is_current_thread() const { return std::this_thread::get_id() == thread_id_; }
-  bool should_interrupt() const { return options_.should_interrupt && options_.should_interrupt(); }
+  bool should_interrupt() const {
+    if (interrupt_flag != nullptr && *interrupt_flag) return true;
+    return options_.should_interrupt && options_.should_interrupt();
+  }
 
   void run_until_shutdown() {
     thread_id_ = std::this_thread::get_id();
@@ -129,7 +138,7 @@ class Client::State::Loop : public client::Dispatcher {
     while (options_.should_interrupt) {
       if (const Time now = std::chrono::steady_clock::now(); now >= poll_time) {
         poll_time = now + kInterruptPollInterval;
-        if (options_.should_interrupt()) {
+        if (should_interrupt()) {
           post([call] { call->cancel(); });
           break;
         }

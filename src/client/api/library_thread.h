@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <atomic>
 #include <filesystem>
 #include <memory>
 #include <mutex>
@@ -19,7 +20,11 @@ namespace epochstore {
 
 namespace client {
 class CommitWatch;
-}
+
+// While `*flag` is true, the calling thread behaves as if ClientOptions::should_interrupt returned
+// true. `flag` may be null. Returns the previous one.
+const std::atomic<bool>* exchange_interrupt_flag(const std::atomic<bool>* flag);
+}  // namespace client
 
 // Takes `object` without ever running its destructor.
 template <typename T>

@@ -19,8 +19,13 @@ Status run_tasks(const WorkShare& share, uint64_t task_count,
   std::atomic<uint64_t> started_count = 0;
   std::atomic<uint64_t> completed_count = 0;
   std::atomic<bool> has_failed = false;
+  // A signal interrupts one call, but the other threads may be blocked too.
+  std::atomic<bool> is_interrupted = false;
   Status first_error;
   const auto run_thread = [&](uint32_t thread_index) {
+    const absl::Cleanup restore_flag = [previous = exchange_interrupt_flag(&is_interrupted)] {
+      exchange_interrupt_flag(previous);
+    };
     while (!has_failed) {
       const uint64_t position = started_count++;
       if (position >= own_count) return;
@@ -29,7 +34,8 @@ Status run_tasks(const WorkShare& share, uint64_t task_count,
       if (status.is_ok() && thread_index == 0 && share.report_progress) {
         status = share.report_progress(completed_count, own_count);
       }
-      if (!status.is_ok() && !has_failed.exchange(true)) first_error = std::move(status);
+      if (!status.is_ok() && !has_failed.exchange(true)) first_error = status;
+      if (status.code() == ErrorCode::kInterrupted) is_interrupted = true;
     }
   };
   std::list<Thread> threads;
