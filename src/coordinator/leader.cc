@@ -417,6 +417,7 @@ void Leader::handle_tick() {
     quotas_.handle_tick();
     pins_.handle_tick();
     pruner_.propose_drops();
+    publisher_.propose_publications();
   }
   propose_registrations();
   release_held_requests();

@@ -200,6 +200,11 @@ void Sealer::request_report(const SealPointer& seal) {
 Task<> Sealer::run_reports(SealPointer seal) {
   while (std::exchange(seal->needs_report, false) && find_order(*seal) != nullptr) {
     if (std::exchange(seal->needs_flush, false)) {
+      if (!co_await can_record_commit(*seal)) {
+        seal->needs_flush = seal->needs_retry = true;
+        break;
+      }
+      if (find_order(*seal) == nullptr) break;
       co_await flush_seal(*seal);
       if (find_order(*seal) == nullptr) break;
       start_repairs(seal);
@@ -211,6 +216,14 @@ Task<> Sealer::run_reports(SealPointer seal) {
     on_report_();
   }
   seal->is_reporting = false;
+}
+
+// The leader decides an empty epoch once two domains report it, and expects them to record the
+// commit. Its flush writes nothing, and would also succeed on a failed drive.
+Task<bool> Sealer::can_record_commit(const Seal& seal) {
+  const wire::SealOrder& order = *find_order(seal);
+  if (!order.has_digest() || order.digest().batch_count() != 0) co_return true;
+  co_return (co_await context_.store.force_manifest_write()).is_ok();
 }
 
 Task<> Sealer::flush_seal(Seal& seal) {

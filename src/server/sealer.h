@@ -85,6 +85,7 @@ class Sealer {
 
   void request_report(const SealPointer& seal);
   Task<> run_reports(SealPointer seal);
+  Task<bool> can_record_commit(const Seal& seal);
   Task<> flush_seal(Seal& seal);
   Task<wire::SealReport> build_report(Seal& seal);
   Task<wire::SealReport::Group> build_group_report(Seal& seal, GroupId group);

@@ -226,6 +226,7 @@ class SegmentStore final : public Store {
   }
   const Metadata& get_metadata() const override { return table_.get_metadata(); }
   Task<Status> flush_metadata() override { return table_.persist_changes(); }
+  Task<Status> force_manifest_write() override { return table_.force_write(); }
 
   Task<Status> flush_all() override {
     const Status batch_status = co_await pending_.flush_all();

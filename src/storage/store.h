@@ -262,6 +262,8 @@ class Store {
   virtual const Metadata& get_metadata() const = 0;
   // Makes the metadata durable without that delay.
   virtual Task<Status> flush_metadata() = 0;
+  // Writes the manifest even if it is unchanged, which shows whether the drive accepts writes.
+  virtual Task<Status> force_manifest_write() = 0;
 
   // For a graceful shutdown: makes all pending batches and replica states durable.
   virtual Task<Status> flush_all() = 0;

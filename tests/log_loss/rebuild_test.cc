@@ -41,6 +41,13 @@ class RebuildTest : public testing::Test, public TestCluster {
     return servers;
   }
 
+  void restart_server_read_only(uint32_t index) {
+    stop_server(index);
+    server_nodes[index]->get_disk().get_options().failure =
+        simulation::DiskFailure::kMountedReadOnly;
+    start_nodes();
+  }
+
   // Returns the undecided items.
   std::vector<std::string> lose_and_rebuild_log() {
     replace_logs({});
@@ -273,6 +280,53 @@ TEST_F(RebuildTest, EmptyEpochBlocksNoReaderWhileOneDomainIsUp) {
   EXPECT_EQ(check_snapshot(), "epoch 1");
   start_nodes();
   EXPECT_EQ(simulation.run_task(writer->commit()).status().to_string(), "ok");
+}
+
+TEST_F(RebuildTest, EmptyEpochBlocksNoReaderWhileOneDomainCanWrite) {
+  using simulation::DiskFailure;
+  const auto set_disk_failure = [&](DiskFailure failure) {
+    for (const uint32_t server : {1, 2})
+      server_nodes[server]->get_disk().get_options().failure = failure;
+  };
+  const auto client = make_client();
+  const auto container = *simulation.run_task(client->open_container("ocean"));
+  EpochNumber epoch = 1;
+  for (const DiskFailure failure : {DiskFailure::kReadOnly, DiskFailure::kHung}) {
+    const auto writer = *simulation.run_task(container.open_epoch(epoch + 1, {"run"}));
+    expected_contents[epoch + 1] = expected_contents[1];
+    simulation.run_for(20s);
+    set_disk_failure(failure);
+    writer->finish();
+    simulation.run_for(5s);
+    EXPECT_EQ(check_snapshot(), fmt::format("epoch {}", epoch));
+    set_disk_failure(DiskFailure::kNone);
+    EXPECT_EQ(simulation.run_task(writer->commit()).status().to_string(), "ok");
+    ++epoch;
+  }
+}
+
+TEST_F(RebuildTest, PublishedCommitStaysReadableAfterALeaderChange) {
+  restart_server_read_only(2);
+  ASSERT_TRUE(commit_epoch(2).is_ok());
+  stop_server(1);
+  simulation.run_for(1s);
+  // The reads add log entries, so the later leaders start from a log snapshot.
+  for (int restart_count = 0; restart_count < 5; ++restart_count) {
+    replace_logs(replace_logs({}));
+    start_coordinators();
+    ASSERT_EQ(check_snapshot(), "epoch 2");
+    EXPECT_TRUE(simulation.run_task(make_client()->list_containers()).is_ok());
+  }
+}
+
+// See journal/bug-new-leader-forgets-published-commit.md.
+TEST_F(RebuildTest, KnownIssueCommitStaysReadableIfTheLeaderFailsAsItReturns) {
+  restart_server_read_only(2);
+  ASSERT_TRUE(commit_epoch(2).is_ok());
+  stop_server(1);
+  replace_logs(replace_logs({}));
+  start_coordinators();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(check_snapshot(), "epoch 2"), "fewer than 2 failure domains");
 }
 
 TEST_F(RebuildTest, ReadOnlyServersConfirmARecordedEmptyCommit) {

@@ -21,7 +21,8 @@ void CommitPublisher::send_responses(uint64_t container, std::vector<Requester> 
   std::vector<const Container*> awaited_containers;
   const auto add_if_unrecorded = [&](uint64_t id) {
     const Container* state = find_or_null(context_.state.get_containers(), id);
-    if (state && state->get_committed_epoch() > progress_[id].recorded_epoch) {
+    if (state && state->get_committed_epoch() >
+                     std::max(progress_[id].recorded_epoch, state->get_published_epoch())) {
       awaited_containers.push_back(state);
     }
   };
@@ -77,6 +78,21 @@ void CommitPublisher::record_report(ServerId server, const wire::ServerReport& r
       progress.domain = domain;
     }
     release_responses(container.container(), progress.recorded_epoch);
+    unlogged_containers_.insert(container.container());
+  }
+}
+
+void CommitPublisher::propose_publications() {
+  for (const uint64_t id : std::exchange(unlogged_containers_, {})) {
+    const Container* container = find_or_null(context_.state.get_containers(), id);
+    if (!container) continue;
+    const EpochNumber epoch =
+        std::min(progress_[id].recorded_epoch, container->get_committed_epoch());
+    if (epoch <= container->get_published_epoch()) continue;
+    stored::Command command;
+    command.mutable_record_publication()->set_container(id);
+    command.mutable_record_publication()->set_epoch(epoch);
+    context_.proposer.propose_command(std::move(command));
   }
 }
 

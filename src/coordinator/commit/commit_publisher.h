@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "coordinator/leader/server_sessions.h"
@@ -24,6 +25,8 @@ class CommitPublisher {
   bool is_awaiting_record(const Container& container) const;
   void handle_changes(const Changes& changes);
   void handle_tick();
+  // Logs the recorded commits, since their servers may be unable to report to a later leader.
+  void propose_publications();
   void fail_held_responses(const Status& error);
 
  private:
@@ -55,6 +58,7 @@ class CommitPublisher {
   ServerSessions& sessions_;
   std::map<uint64_t, Progress> progress_;                        // By container.
   std::map<uint64_t, std::deque<HeldResponse>> held_responses_;  // The same; none is empty.
+  std::set<uint64_t> unlogged_containers_;  // Their recorded_epoch may exceed the published epoch.
 };
 
 }  // namespace epochstore::coordinator

@@ -108,6 +108,7 @@ Container::Container(const stored::Container& saved)
   for (const auto& epoch : saved.open_epochs()) open_epochs_.try_emplace(epoch.epoch(), epoch);
   for (const auto& history : saved.histories()) histories_.emplace(history.group(), history);
   total_digest_ = decode_digest(saved.total());
+  published_epoch_ = saved.published_epoch();
 }
 
 stored::Container Container::save_state() const {
@@ -122,6 +123,7 @@ stored::Container Container::save_state() const {
   saved.mutable_opening_positions()->Add(opening_positions_.begin(), opening_positions_.end());
   for (const auto& [group, history] : histories_) *saved.add_histories() = history;
   *saved.mutable_total() = encode_digest(total_digest_);
+  saved.set_published_epoch(published_epoch_);
   return saved;
 }
 

@@ -87,6 +87,7 @@ class Container {
   Status commit_epoch(const stored::CommitEpoch& command, ApplyContext& context);
   Status drop_digests(const stored::DropDigests& command);
   Status record_replication(const stored::RecordReplication& command, ApplyContext& context);
+  Status record_publication(const stored::RecordPublication& command);
 
   Result<wire::PinInfo> acquire_pin(const wire::AcquirePinRequest& request, ApplyContext& context,
                                     bool may_refuse_for_space = false);
@@ -126,6 +127,8 @@ class Container {
   const wire::ContainerInfo& get_info() const { return info_; }
   // See wire::ContainerDirective::total.
   const Digest& get_total_digest() const { return total_digest_; }
+  // See stored::RecordPublication.
+  EpochNumber get_published_epoch() const { return published_epoch_; }
 
  private:
   bool has_forgotten_origin(EpochNumber epoch, const wire::EpochOrigin& origin) const;
@@ -171,6 +174,7 @@ class Container {
   std::vector<wire::OpeningPosition> opening_positions_;  // See stored::Container.
   std::map<GroupId, wire::GroupHistory> histories_;
   Digest total_digest_;
+  EpochNumber published_epoch_ = 0;
 };
 
 }  // namespace epochstore::coordinator

@@ -285,6 +285,11 @@ Task<Status> ReplicaTable::persist_changes() {
   co_return co_await completion;
 }
 
+Task<Status> ReplicaTable::force_write() {
+  is_dirty_ = true;
+  co_return co_await persist_changes();
+}
+
 void ReplicaTable::request_verification() {
   if (verification_timer_) return;
   verification_timer_ = context_.runtime.start_timer(kVerificationDelay, [this] {

@@ -82,6 +82,8 @@ class ReplicaTable {
   }
   // Waits for the next attempt to make the changes so far durable.
   Task<Status> persist_changes();
+  // The same, but it writes even if nothing has changed.
+  Task<Status> force_write();
   // Schedules a check of the manifest files, which rewrites a damaged or missing one.
   void request_verification();
 
