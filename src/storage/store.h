@@ -113,7 +113,8 @@ class View {
   // Whether the group has lost a key range, which can have held data of unknown objects.
   virtual Task<Result<bool>> has_lost_key_range() = 0;
   // Reads everything visible. Replicas with equal views return equal summaries.
-  virtual Task<Result<ViewSummary>> compute_summary() = 0;
+  // Fails with kUnavailable at the next key once `is_cancelled` returns true.
+  virtual Task<Result<ViewSummary>> compute_summary(std::function<bool()> is_cancelled = {}) = 0;
 };
 
 using CommitDigests = std::map<EpochNumber, Digest>;

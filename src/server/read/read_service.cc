@@ -433,7 +433,8 @@ Task<Result<Reply>> ReadService::handle_verify(InboundConnection& connection,
   CO_RETURN_IF_ERROR(view);
   context_.store.prepare_verification(
       {ContainerId(request.view().container()), GroupId(request.group())});
-  const Result<storage::ViewSummary> summary = co_await (*view)->compute_summary();
+  const Result<storage::ViewSummary> summary =
+      co_await (*view)->compute_summary([&connection] { return connection.is_closed(); });
   if (!summary.is_ok()) co_return convert_store_error(summary.status());
   Reply reply;
   wire::VerifyResponse& response = *reply.message.mutable_verify_response();

@@ -1,6 +1,8 @@
 #include <rapidcheck.h>
 
 #include "epochstore/limits.h"
+#include "protocol/data/record.h"
+#include "protocol/data/region.h"
 #include "server_fixture/server_fixture.h"
 
 namespace epochstore::server {
@@ -217,6 +219,39 @@ TEST_F(ReadServiceTest, VerifyDistinguishesViewsAndNotReplicas) {
   ASSERT_TRUE(wait_for_install(2, 2));
   EXPECT_NE(verify_group(0, 2), first_digest);
   EXPECT_EQ(verify_group(0, 2), verify_group(2, 2));
+}
+
+TEST_F(ReadServiceTest, VerifyStopsWhenItsConnectionCloses) {
+  constexpr uint32_t kChunkCount = 200;
+  const std::string region = encode_region({{0, 1000}});
+  const std::string data(1000, 'a');
+  for (uint32_t index = 0; index < kChunkCount; ++index) {
+    const std::string key = encode_chunk_key(Shape{index});
+    write_to_servers(kMembers, make_batch({.kind = RecordKind::kWrite,
+                                           .object = kObject,
+                                           .key = key,
+                                           .region = region,
+                                           .payload = data},
+                                          {kContainer, 1, GroupId(0)}));
+  }
+  seal_epoch(1);
+  ASSERT_TRUE(wait_for_certificate(0, 1));
+  commit_epoch(1);
+  ASSERT_TRUE(wait_for_install(0, 1));
+  simulation::SimulatedDisk& disk = get_node(0).get_disk();
+  disk.get_options().min_latency = disk.get_options().max_latency = 10ms;
+  wire::Message request;
+  *request.mutable_verify()->mutable_view() = make_get(1, "").read().view();
+  auto channel = connect_client(0);
+  std::ignore = start_call(*channel, request);
+  simulation.run_for(200ms);
+  channel.reset();
+  const uint64_t read_count = disk.get_read_count();
+  simulation.run_for(3s);
+  EXPECT_LT(disk.get_read_count() - read_count, kChunkCount / 10);
+  EXPECT_EQ(call_server(0, request)->message.verify_response().byte_count(),
+            kChunkCount * data.size());
+  EXPECT_EQ(get_metric(0, "storage_damaged_replicas_total"), 0);
 }
 
 TEST(ListingTest, PagesConcatenateToTheSortedKeysOfAllGroups) {

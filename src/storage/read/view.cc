@@ -99,8 +99,8 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     }
     co_return has_lost_key_range_ == true;
   }
-  Task<Result<ViewSummary>> compute_summary() override {
-    return source_.watch_for_damage(compute_view_summary());
+  Task<Result<ViewSummary>> compute_summary(std::function<bool()> is_cancelled) override {
+    return source_.watch_for_damage(compute_view_summary(std::move(is_cancelled)));
   }
 
  private:
@@ -515,7 +515,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     co_return Status();
   }
 
-  Task<Result<ViewSummary>> compute_view_summary() {
+  Task<Result<ViewSummary>> compute_view_summary(std::function<bool()> is_cancelled) {
     WorkSlicer slicer = make_slicer();
     WindowedCursor cursor(source_.reader, slicer, source_.replica.segments,
                           make_group_scan(source_.id.group, AccessPattern::kScan), {0, epoch_});
@@ -529,6 +529,9 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       CO_RETURN_IF_ERROR(has_key);
       if (!*has_key) break;
       if (key_count % kKeysPerYield == 0) co_await runtime_.sleep_for({});
+      if (is_cancelled && is_cancelled()) {
+        co_return Status(ErrorCode::kUnavailable, "the verification was cancelled");
+      }
       track_object(versions, object_versions);
       summary.lost_extent_count += std::ranges::count_if(versions.entries, [&](const Entry& loss) {
         return loss.kind == RecordKind::kLostKeys && loss.order.epoch == epoch_ &&
