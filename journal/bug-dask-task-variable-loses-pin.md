@@ -19,3 +19,9 @@ still raise `SnapshotReleasedError`.
 **Test.** `test_variable_that_a_task_returns_keeps_its_pin` in `bindings/tests/test_dask_workers.py`. As an expected failure it
 waited for the pin to end before it read, which no fix could pass. It now runs more rounds than a lease has, and waits afterwards.
 The three tests marked `LEASE_BUG` show the remaining cases, and are expected to fail.
+
+**Also open,** found by the model tester `iterators`, with expected failures in `bindings/tests/test_dask_workers.py`. No fix was tried.
+
+- A client's copy from `get_dataset` or from its own pickle never renews the lease, because `_Lease` takes that process for a
+  scheduler. Testing the thread may tell them apart.
+- With `scheduler="processes"`, the pool process that holds the pin of `open_mfdataset(parallel=True)` exits before the call returns.

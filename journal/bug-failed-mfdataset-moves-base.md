@@ -1,4 +1,4 @@
-# A failed `open_mfdataset` moved the base
+# A failed `open_mfdataset` moves the base
 
 Found by the model tester `encodings`.
 
@@ -7,15 +7,13 @@ Found by the model tester `encodings`.
 **Cause.** The base was [restored](bug-failed-open-dataset-moves-base.md) only if xarray closed the datasets, which it does for one
 kind of failure.
 
-**Fix.** The base moves only when `open_mfdataset` returns a dataset. xarray has no hook there, so the engine observes the return
-with `sys.setprofile`. An existing profile function still receives its events, and is restored.
+**Open.** The base moves when each source is opened, or is sent to a Dask worker. xarray has no hook for the end of the call.
 
-**Rejected.** Moving the base early and restoring it from that function: Ctrl-C inside a profile function removes the function.
+**Failed attempt.** The engine observed the call's return with `sys.setprofile`. The model tester `iterators` showed that a debugger,
+a profiler or a handled signal removes or disables that function. A successful call then set no base, which also lost an update, and
+the function ended other profilers. It was removed.
 
-**Cost.** A Python callback for each function call in the rest of `open_mfdataset`. On Python 3.11, `cProfile` omits that part.
+**Not tried.** Keeping the call's frame, and checking at the next `open_epoch` whether its last instruction was a return.
 
-**Open.** With `parallel=True` and Dask's threaded or synchronous scheduler, the base still moves when each source is opened.
-A pool thread has no frame of the caller, and nothing is pickled.
-
-**Tests.** `test_failure_in_xarray_after_the_engine_keeps_the_base` in `bindings/tests/test_base_rule.py`, whose last case is
-expected to fail, and `test_open_mfdataset_keeps_the_profile_function`.
+**Tests.** The expected failures of `test_failure_in_xarray_after_the_engine_keeps_the_base` in `bindings/tests/test_base_rule.py`.
+`test_open_mfdataset_moves_the_base_after_a_profiler_has_stopped` fails with the attempt.

@@ -11,6 +11,10 @@ from harness import TIMEOUT_SECONDS, make_python_command, pause_nodes, start_pro
 
 import epochstore
 
+FAILED_OPEN_BUG = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-failed-mfdataset-moves-base.md"
+)
+
 
 def copy_by_pickle(value):
     return pickle.loads(pickle.dumps(value))
@@ -118,17 +122,23 @@ def test_failed_open_dataset_keeps_the_base(container):
         (xarray.open_dataarray, "more than one data variable"),
         (xarray.load_dataset, "cell_id"),
         (lambda source: xarray.open_mfdataset([source] * 2, engine="epochstore"), "coordinates"),
-        (partial(open_multiple, preprocess=lambda dataset: dataset.isel(absent=0)), "absent"),
-        (partial(open_multiple, attrs_file="absent"), "not in list"),
-        (lambda source: xarray.open_mfdataset([source, 7], engine="epochstore"), "received 7"),
+        pytest.param(
+            partial(open_multiple, preprocess=lambda dataset: dataset.isel(absent=0)),
+            "absent",
+            marks=FAILED_OPEN_BUG,
+        ),
+        pytest.param(
+            partial(open_multiple, attrs_file="absent"), "not in list", marks=FAILED_OPEN_BUG
+        ),
+        pytest.param(
+            lambda source: xarray.open_mfdataset([source, 7], engine="epochstore"),
+            "received 7",
+            marks=FAILED_OPEN_BUG,
+        ),
         pytest.param(
             partial(open_multiple, attrs_file="absent", parallel=True),
             "not in list",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="journal/bug-failed-mfdataset-moves-base.md",
-            ),
+            marks=FAILED_OPEN_BUG,
         ),
     ],
 )
@@ -253,3 +263,16 @@ def test_open_mfdataset_keeps_the_profile_function(container):
         sys.setprofile(None)
     assert events == ["call", "return"]
     write_total(container, 101)
+
+
+def test_open_mfdataset_moves_the_base_after_a_profiler_has_stopped(container):
+    def stop_profiler(dataset):
+        sys.setprofile(None)
+        return dataset
+
+    other = epochstore.connect().open_container(container.name)
+    write_total(other, 0)
+    open_multiple(container, preprocess=stop_profiler).close()
+    write_total(other, 100)
+    with pytest.raises(epochstore.EpochAbortedError, match="conflict"):
+        write_total(container, 1)

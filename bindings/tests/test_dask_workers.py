@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 import xarray
 from harness import EXECUTABLE, list_pins, run_command, start_process, wait_until
-from test_base_rule import open_multiple
+from test_base_rule import FAILED_OPEN_BUG, open_multiple
 from test_released_formats import run_without_logs
 from test_xarray import start_dask_cluster
 
@@ -196,18 +196,32 @@ def test_variable_that_the_client_passes_on_keeps_its_pin(container, dask_client
     wait_until(lambda: run_lease_round(container, dask_client))
 
 
-def test_parallel_open_moves_the_base_of_the_caller(container, dask_client):
+@pytest.mark.parametrize("has_failed_call", [False, pytest.param(True, marks=FAILED_OPEN_BUG)])
+def test_parallel_open_moves_the_base_of_the_caller(container, dask_client, has_failed_call):
     other = epochstore.connect().open_container(container.name)
     commit_values(other, [0])
     with open_multiple(container, parallel=True) as dataset:
         commit_values(other, [100])
-        with pytest.raises(ValueError, match="not in list"):
-            open_multiple(container, parallel=True, attrs_file="absent")
+        if has_failed_call:
+            with pytest.raises(ValueError, match="not in list"):
+                open_multiple(container, parallel=True, attrs_file="absent")
         with pytest.raises(epochstore.EpochAbortedError, match="conflict"):
             write_dataset(container, dataset + 1)
     with open_multiple(container, parallel=True) as dataset:
         write_dataset(container, dataset + 1)
     assert xarray.load_dataset(other)["sst"].values.tolist() == [101] * 4
+
+
+def test_parallel_open_keeps_the_base_of_a_container_that_is_no_source(container, dask_client):
+    other = epochstore.connect().open_container(container.name)
+    commit_values(container, [0])
+    commit_values(other, [100])
+    open_multiple(other, parallel=True, preprocess=lambda dataset, _=container: dataset).close()
+    with (
+        pytest.raises(epochstore.EpochAbortedError, match="conflict"),
+        container.open_epoch(3) as epoch,
+    ):
+        epoch.open_array("sst")[0] = 1
 
 
 @pytest.mark.xfail(
@@ -225,6 +239,27 @@ def test_variable_that_a_task_returns_moves_the_base_of_the_caller(container, da
 LEASE_BUG = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-dask-task-variable-loses-pin.md"
 )
+
+
+@LEASE_BUG
+def test_published_variable_keeps_its_pin(container, dask_client):
+    commit_values(container, [1])
+    dask_client.publish_dataset(sst=open_variable_in_task(container, dask_client))
+    variable = dask_client.get_dataset("sst")
+    for _ in range(2 * _pin_lease._LEASE_ROUND_COUNT):
+        assert not run_lease_round(container, dask_client)
+    assert variable.values.tolist() == [1] * 4
+
+
+@LEASE_BUG
+def test_dataset_that_a_process_pool_opened_keeps_its_pin(container):
+    commit_values(container, [1])
+    with dask.config.set(scheduler="processes", num_workers=1):
+        dataset = open_multiple(container, parallel=True)
+    with dataset:
+        assert count_pins(container) == 1
+        commit_values(container, [2, 3, 4])
+        assert dataset["sst"].values.tolist() == [1] * 4
 
 
 @LEASE_BUG

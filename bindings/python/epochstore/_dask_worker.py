@@ -4,7 +4,6 @@ import asyncio
 import sys
 from typing import Any
 
-from ._xarray_calls import DatasetSource
 from .reader import Snapshot
 
 _held_snapshots: dict[str, Snapshot] = {}
@@ -27,8 +26,7 @@ def hold_snapshot(snapshot: Snapshot) -> str:
 class HeldPinReleaser:
     """The close function of a dataset that a task has opened, in any other process."""
 
-    def __init__(self, token: str | None, source: DatasetSource | None) -> None:
-        self.source = source
+    def __init__(self, token: str | None) -> None:
         self._token = token
 
     def __call__(self) -> None:
@@ -43,7 +41,7 @@ class HeldPinReleaser:
     def __reduce__(self) -> tuple[Any, ...]:
         # Workers pass the pin on with a result. A task only borrows that of a client's process.
         is_worker = "distributed" in sys.modules and sys.modules["distributed"].Worker._instances
-        return HeldPinReleaser, (self._token if is_worker else None, self.source)
+        return HeldPinReleaser, (self._token if is_worker else None,)
 
 
 async def _release_held_snapshot(token: str) -> None:

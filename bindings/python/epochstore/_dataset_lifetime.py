@@ -10,13 +10,7 @@ from typing import Any
 import xarray
 
 from ._dask_worker import HeldPinReleaser, hold_snapshot, is_in_dask_task
-from ._xarray_calls import (
-    DatasetSource,
-    find_xarray_call,
-    get_container_key,
-    is_xarray_call,
-    move_base_on_return,
-)
+from ._xarray_calls import find_xarray_call, is_xarray_call
 from .reader import Snapshot
 
 
@@ -26,10 +20,7 @@ class PinReleaser:
     The exception is a dataset that a Dask task opened, since Dask discards that original.
     """
 
-    def __init__(
-        self, snapshot: Snapshot | None = None, source: DatasetSource | None = None
-    ) -> None:
-        self.source = source
+    def __init__(self, snapshot: Snapshot | None = None) -> None:
         self._snapshot = snapshot
         self._is_from_task = is_in_dask_task()
         self._restore_base: Callable[[], None] | None = None
@@ -50,8 +41,8 @@ class PinReleaser:
 
     def __reduce__(self) -> tuple[Any, ...]:
         if self._snapshot is not None and self._is_from_task:
-            return HeldPinReleaser, (hold_snapshot(self._snapshot), self.source)
-        return PinReleaser, (None, self.source)
+            return HeldPinReleaser, (hold_snapshot(self._snapshot),)
+        return PinReleaser, ()
 
 
 class _PendingDataset(xarray.Dataset):
@@ -72,13 +63,9 @@ def attach_snapshot(dataset: xarray.Dataset, snapshot: Snapshot) -> None:
         from ._pin_lease import LeaseSource  # The engine works without the distributed package.
 
         snapshot._lease = LeaseSource(snapshot)
-    source = DatasetSource(get_container_key(snapshot._container), snapshot.epoch)
-    releaser = PinReleaser(snapshot, source)
+    releaser = PinReleaser(snapshot)
     dataset.set_close(releaser)
-    open_frame = find_xarray_call("open_dataset")
-    if open_frame is None:
+    if not find_xarray_call("open_dataset"):
         releaser.move_base()
-    elif (caller := open_frame.f_back) and caller is find_xarray_call("open_mfdataset"):
-        move_base_on_return(caller, snapshot._container)
     elif not find_xarray_call("open_dataarray") or len(dataset.data_vars) == 1:
         dataset.__class__ = _PendingDataset  # open_dataarray() refuses any other dataset.

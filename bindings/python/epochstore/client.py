@@ -12,9 +12,9 @@ from typing import Any, Literal, NamedTuple, Self
 from . import _core
 from ._conversion import check_optional_unsigned, check_unsigned
 from ._lazy_handle import HandleOwner
-from ._xarray_calls import find_xarray_call, move_base_on_return
+from ._xarray_calls import find_parallel_open_options
 from .checkpointer import Checkpointer
-from .errors import InvalidArgumentError, NotFoundError
+from .errors import InvalidArgumentError, NotFoundError, SnapshotReleasedError
 from .mpi import Communicator, reduce_max
 from .reader import Snapshot
 from .retention import AgeRule, Quota, RetainedEpoch, RetentionPolicy
@@ -221,8 +221,12 @@ class Container(HandleOwner[_core.Container]):
         return self._handle.wait_for_epoch(check_unsigned("epoch", epoch), timeout)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        if frame := find_xarray_call("open_mfdataset"):  # A Dask worker will open the copy.
-            move_base_on_return(frame, self)
+        if (options := find_parallel_open_options(self)) is not None:
+            # A Dask worker opens the copy at this epoch or a later one, so no conflict is missed.
+            epoch, name = options.get("epoch"), options.get("snapshot_name")
+            # Dask would report an error as one of pickling. The worker raises it again.
+            with contextlib.suppress(InvalidArgumentError, NotFoundError, SnapshotReleasedError):
+                self._record_snapshot(self._pin_snapshot(epoch, name, None)).release()
         return Container, (self._client, self.name, self._identity)
 
     def __deepcopy__(self, memo: object) -> Self:
