@@ -15,3 +15,4 @@
 - **Tests:** the bad sector and read-only tests of `DiskDamageTest`, and the identity tests of `SystemDiskTest`.
 - **The tester's script** moves a block with `debugfs` and leaves the free block counts wrong, so ext4 then has 0 bytes available and
   the cluster rightly is not healthy. It passes with `e2fsck` after that step.
+- **Expected to fail:** `DiskDamageTest.KnownIssueStartsWhileSyncsFail`.

@@ -23,3 +23,5 @@
   to once per second.
 - **Tests.** `FullDriveTest`, `AddressTableTest.PeersStoreAReplacementAndRestartOnFullDrives` and
   `ReplicatedLogTest.VotersResumeAfterAnEntryHasExceededTheReserve`.
+- **Expected to fail:** `FullDriveTest.KnownIssueRefusedCallersDoNotPauseTheCoordinators` and
+  `FullDriveTest.KnownIssueBurstAboveTheReserveDoesNotPauseTheCoordinators`.

@@ -5,6 +5,4 @@
 - **Cause:** the client counted them as 0 bytes.
 - **Fix:** a rank that creates an object counts as adding data.
 - **Cost:** above its quota, a container cannot create an empty object.
-- **Limit:** a server cannot tell a creation from the declaration that accompanies a deletion, so both may use its reserve. That takes a
-  container without a quota on a server that is already full.
 - **Test:** `test_created_objects_count` in `bindings/tests/test_quotas.py`.

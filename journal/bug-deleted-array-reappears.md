@@ -16,4 +16,6 @@ lookup and the rank writes nothing, a third run whose `base_epoch` is exactly th
 
 **Cost.** One optional field in catalog values. The simulator's model had the same mistake, and now rejects such a commit.
 
-**Test.** `bindings/tests/test_declarations.py`; 9 of its 11 cases fail on 0.4.0, and the other two guard against needless aborts.
+**Test.** `bindings/tests/test_declarations.py`; 9 of its 11 passing cases fail on 0.4.0, and the other two guard against needless aborts.
+
+**Expected to fail.** `test_creation_after_an_overlapping_deletion_counts_as_an_update` in `bindings/tests/test_declarations.py`.

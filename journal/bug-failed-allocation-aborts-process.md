@@ -14,3 +14,4 @@
   ends the process.
 - **Cost:** none measured separately; the path without a failure has one more comparison per item.
 - **Tests:** `bindings/tests/test_memory_limits.py`.
+- **Expected to fail:** `test_listing_page_that_exceeds_the_limit_raises_an_error` in `bindings/tests/test_memory_limits.py`.

@@ -19,3 +19,4 @@
   - Ranks that share nothing and see no rank count cannot know of each other.
 - **Tests:** `test_first_large_records_wait_for_space_in_a_full_budget` in `bindings/tests/test_agent_jobs.py`. The next two
   cover a paused holder and an idle one.
+- **Expected to fail:** `test_budget_counts_the_records_of_a_paused_rank` in `bindings/tests/test_paused_budget_holder.py`.

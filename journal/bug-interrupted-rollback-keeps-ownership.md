@@ -6,3 +6,4 @@
 - **Fix:** every path that has not released the ownership does so in the background. That request has no timeout, also for an abandoned takeover or checkpointer.
 - **Limit:** if Python raises a signal's exception after the native `take_over()` has succeeded, its run stays the owner until it calls that again or exits.
 - **Test:** `test_interrupted_rollback_ends_its_ownership` in `bindings/tests/test_rollback.py`.
+- **Expected to fail:** `test_takeover_that_is_interrupted_after_the_native_call_ends_its_ownership` in `bindings/tests/test_rollback.py`.

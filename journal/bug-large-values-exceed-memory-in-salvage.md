@@ -12,3 +12,5 @@
 - **Remaining:** the merger holds five copies of one value. Transfers do not divide values, and four can run at once.
 - **Tests:** `SalvageTest.DividesALargeValue`, `ChunkHistoryTest.ConcurrentSummariesHoldOneLargeRecordAtATime`. Only the run above
   checked the limit on concurrent salvages.
+- **Expected to fail:** `SalvageTest.KnownIssueMergerHoldsAtMostTwoCopiesOfALargeValue` and
+  `SalvageTest.KnownIssueTransferDividesALargeValue`.

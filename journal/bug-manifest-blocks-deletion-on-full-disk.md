@@ -10,3 +10,4 @@
 - **Cost:** after a crash in between, the server logs the dropped replicas as damaged before it drops them again.
 - **Limit:** if the manifest's growth exceeds `RESERVE` too, only deleting a container or a foreign file frees space.
 - **Tests:** `SpaceReserveTest.ContainerDeletionFreesSpace*` and `SpaceReserveTest.ReleasedEpochGives*`.
+- **Expected to fail:** `SpaceReserveTest.KnownIssueReleasedEpochFreesSpaceIfTheManifestExceedsTheReserveFile`.

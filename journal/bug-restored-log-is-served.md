@@ -15,3 +15,5 @@
 - **Changed test:** `RefusalTest.CurrentBackupIsAccepted` took its backup before a pin, so that backup was not current.
 - **Tests:** `SingleRefusalTest`, `RefusalTest.BackupThatLacksOnlyAPin` and `BackupThatLacksOnlyATakeover`,
   `StaleLaunchTest.CommitWithAForgottenOriginIsNotItsOwn`.
+- **Expected to fail:** `RefusalTest.KnownIssueBackupThatLacksOnlyAPinOfTheLastSecondIsRefused` and
+  `RefusalTest.KnownIssueBackupIsRefusedWhileTheOnlyServerWithALaterRevisionIsDown`.

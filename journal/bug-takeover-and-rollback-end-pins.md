@@ -12,3 +12,5 @@
 - **Changed tests:** `OwnershipTest.TakeoverEndsOnlyTheRestartPinOfTheRunThatItFences` and the launch checker required the bug. The checker now requires that the pin stays.
 - **Tests:** `TakeoverTest.FencedOwnerKeepsItsRestartSnapshotUntilItIsSilentForEpochTimeout`, `OwnershipTest.TakeoverEndsOnlyTheRestartPinOfAnOwnerThatHasExited`,
   and the two `test_rollback_to_*` tests.
+- **Expected to fail:** `TakeoverTest.KnownIssueFencedOwnerKeepsItsRestartSnapshotDuringALongPause`, and
+  `test_borrowed_snapshot_is_readable_after_its_holder_is_killed` in `bindings/tests/test_rollback.py`.

@@ -11,13 +11,20 @@ import dask.array
 import numpy as np
 import pytest
 import xarray
-from harness import EXECUTABLE, list_pins, run_command, start_process, wait_until
+from harness import (
+    EXECUTABLE,
+    list_pins,
+    make_python_command,
+    run_command,
+    start_process,
+    wait_until,
+)
 from test_base_rule import FAILED_OPEN_BUG, open_multiple
 from test_released_formats import run_without_logs
 from test_xarray import start_dask_cluster
 
 import epochstore
-from epochstore import _pin_lease
+from epochstore import _distributed_writer, _pin_lease
 from epochstore.dataset import write_dataset
 
 TIMEOUT_SECONDS = 120
@@ -295,3 +302,23 @@ def test_graph_that_a_task_has_submitted_holds_no_lease(container, dask_client):
     dask_client.submit(compute_sum, container).result(TIMEOUT_SECONDS)
     round_count = 2 * _pin_lease._LEASE_ROUND_COUNT
     assert any(run_lease_round(container, dask_client) for _ in range(round_count))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/testers-leads.md")
+def test_killed_caller_leaves_no_epoch_handle_on_a_worker(container, dask_client):
+    source = f"""
+        import dask.array, distributed, xarray
+        from epochstore import _distributed_writer
+        from epochstore.dataset import write_dataset
+
+        _distributed_writer._Attempt._compute_blocks = lambda *_: input("joined\\n")
+        with distributed.Client({dask_client.scheduler.address!r}):
+            write_dataset(container, xarray.Dataset(dict(sst=("x", dask.array.arange(10)))))
+    """
+    with start_process(*make_python_command(container, source)) as caller:
+        assert caller.stdout.readline() == "joined\n"
+    container.take_over(force=True).snapshot.release()  # Aborts the epoch of `caller`.
+    write_lazy_dataset(container)
+    rank_counts = dask_client.run(lambda: len(_distributed_writer._worker_ranks))
+    if any(rank_counts.values()):
+        pytest.fail(f"rank_counts is {rank_counts}; expected 0 for each worker")

@@ -90,3 +90,21 @@ def test_two_runs_can_create_the_same_object(container, other_container):
     for epoch in epochs:
         epoch.commit()
     assert list_names(container) == ["field", "new"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-deleted-array-reappears.md"
+)
+def test_creation_after_an_overlapping_deletion_counts_as_an_update(container, other_container):
+    with container.open_epoch(2) as deleting_epoch:
+        deleting_epoch.delete_object("field")
+        later_epoch = other_container.open_epoch(3, independent=True)
+        later_epoch.require_array("field", (4,))
+    later_epoch.commit()
+    assert list_names(container) == ["field"]
+    third_container = epochstore.connect().open_container(container.name)
+    with (
+        pytest.raises(epochstore.EpochAbortedError),
+        third_container.open_epoch(4, base_epoch=2) as epoch,
+    ):
+        epoch.delete_object("field")

@@ -1,7 +1,10 @@
 """A call whose data exceeds the process's address space limit fails, and the process continues."""
 
+import signal
+
 import numpy as np
-from harness import make_python_command, run_command
+import pytest
+from harness import TIMEOUT_SECONDS, make_python_command, run_command, start_process
 
 PREAMBLE = """
 import resource
@@ -67,3 +70,33 @@ with container.open_epoch(2) as epoch:
 np.testing.assert_array_equal(container.acquire_snapshot().open_array("field")[:], data)
 """
     run_script(container, source)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bug-failed-allocation-aborts-process.md",
+)
+def test_listing_page_that_exceeds_the_limit_raises_an_error(container, monkeypatch):
+    with container.open_epoch(1) as epoch:
+        epoch.require_key_value("table").update((str(key), b"") for key in range(10_000))
+    monkeypatch.setenv("EPOCHSTORE_AGENT", "off")
+    monkeypatch.setenv("MALLOC_ARENA_MAX", "1")  # Other arenas have reserved address space.
+    source = """
+import ctypes
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+malloc = ctypes.CDLL(None).malloc
+malloc.restype = ctypes.c_void_p
+table = container.acquire_snapshot().open_key_value("table")
+limit_address_space(1 << 20)
+with pytest.raises((epochstore.IoError, MemoryError)):
+    while malloc(16 << 10):
+        pass
+    next(iter(table))
+remove_limit()
+"""
+    with start_process(*make_python_command(container, PREAMBLE + source)) as process:
+        errors = process.communicate(timeout=TIMEOUT_SECONDS)[1]
+    if process.returncode == -signal.SIGABRT:
+        pytest.fail(f"the process received SIGABRT: {errors}")
+    assert process.returncode == 0, errors

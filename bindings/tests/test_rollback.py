@@ -255,3 +255,50 @@ def test_interrupted_rollback_ends_its_ownership(container):
     with start_process(*make_python_command(container, source)) as process:
         assert process.stdout.readline() == "interrupted\n"
         wait_until(try_takeover)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=epochstore.ConflictError,
+    reason="journal/bug-interrupted-rollback-keeps-ownership.md",
+)
+def test_takeover_that_is_interrupted_after_the_native_call_ends_its_ownership(container):
+    source = """
+        def raise_interrupt(*arguments):
+            raise KeyboardInterrupt
+
+        epochstore.client.Takeover = raise_interrupt
+        try:
+            container.take_over()
+        except KeyboardInterrupt:
+            print("interrupted")
+        input()
+    """
+    with start_process(*make_python_command(container, source)) as process:
+        assert process.stdout.readline() == "interrupted\n"
+        container.take_over()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=epochstore.SnapshotReleasedError,
+    reason="journal/bug-takeover-and-rollback-end-pins.md",
+)
+def test_borrowed_snapshot_is_readable_after_its_holder_is_killed(container):
+    with container.open_epoch(1) as epoch:
+        epoch.require_key_value("table")["key"] = b"value"
+    source = "snapshot = container.acquire_snapshot(); print(snapshot.epoch); input()"
+    with start_process(*make_python_command(container, source)) as holder:
+        table = container.borrow_snapshot(int(holder.stdout.readline())).open_key_value("table")
+        for number in range(2, 6):
+            container.open_epoch(number).commit()
+        assert table["key"] == b"value"
+
+    def prune_pins():
+        epochstore.connect().open_container(container.name)
+        return not list_pins(container)
+
+    wait_until(prune_pins)
+    container.open_epoch(6).commit()
+    run_cli("verify", container.name)  # Waits until every server has the new retained epochs.
+    assert table["key"] == b"value"

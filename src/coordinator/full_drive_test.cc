@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "coordinator/test_cluster.h"
 
 namespace epochstore::coordinator {
@@ -64,6 +66,15 @@ class FullDriveTest : public ClusterTest {
       }
     }
     return {success_count, Status()};
+  }
+
+  void expect_pause_until_space_is_freed() {
+    const Status status = call_with_timeout(make_snapshot_deletion(1));
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status.to_string(), "ok"), "timeout");
+
+    for (uint32_t index = 0; index < kCoordinatorCount; ++index) set_drive_full(index, false);
+    simulation_.run_for(10s);
+    EXPECT_EQ(commit_epoch(2), 3);
   }
 
   wire::NodeStatus get_node_status(uint32_t index) {
@@ -134,6 +145,37 @@ TEST_F(FullDriveTest, CoordinatorWhoseLogOutgrowsItsDriveWaitsForSpace) {
   stop_coordinator((full_index + 1) % kCoordinatorCount);
   simulation_.run_for(5s);
   EXPECT_EQ(commit_epoch(3), 3);
+}
+
+// See journal/bug-coordinator-reserve-is-exhausted.md.
+TEST_F(FullDriveTest, KnownIssueRefusedCallersDoNotPauseTheCoordinators) {
+  for (uint32_t index = 0; index < kCoordinatorCount; ++index) set_drive_full(index, true);
+  ASSERT_THAT(call_until_failure(5000, make_snapshot_creation).second,
+              has_code(ErrorCode::kNoSpace));
+  ASSERT_THAT(call_until_failure(5000, make_pin_acquisition).second, has_code(ErrorCode::kNoSpace));
+  ErrorCode last_code = ErrorCode::kNoSpace;
+  for (int caller = 0; caller < 20'000 && last_code == ErrorCode::kNoSpace;) {
+    std::vector<Completion<Response>> calls;
+    while (calls.size() < 200) {
+      wire::Message request = make_pin_acquisition(10'000 + ++caller);
+      *request.mutable_call() = parse_text<wire::CallIdentity>(
+          "caller: {} sequence: 1 first_pending_sequence: 1 position <>", caller);
+      calls.push_back(start_call_with_timeout(std::move(request)));
+    }
+    for (auto& call : calls) last_code = simulation_.run_task(std::move(call)).status().code();
+  }
+  expect_pause_until_space_is_freed();
+}
+
+// See journal/bug-coordinator-reserve-is-exhausted.md.
+TEST_F(FullDriveTest, KnownIssueBurstAboveTheReserveDoesNotPauseTheCoordinators) {
+  for (uint32_t index = 0; index < kCoordinatorCount; ++index) set_drive_full(index, true);
+  ASSERT_THAT(call_with_timeout(make_snapshot_creation(1)), is_ok());
+  std::vector<Completion<Response>> calls;
+  for (int number = 2; number <= 3000; ++number)
+    calls.push_back(start_call_with_timeout(make_snapshot_creation(number)));
+  simulation_.run_for(15s);
+  expect_pause_until_space_is_freed();
 }
 
 }  // namespace

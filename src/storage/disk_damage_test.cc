@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "storage/salvage/salvage_stream.h"
@@ -138,6 +139,15 @@ TEST_F(DiskDamageTest, StartsOnAReadOnlyMountWithOneManifestFile) {
   disk_.get_options().failure = simulation::DiskFailure::kNone;
   simulation_.run_for(10s);
   EXPECT_TRUE(disk_.capture_image().contains("MANIFEST-0"));
+}
+
+// See journal/bug-bad-sector-prevents-start.md.
+TEST_F(DiskDamageTest, KnownIssueStartsWhileSyncsFail) {
+  install_epoch();
+  store_.crash_node();
+  disk_.get_options().failure = simulation::DiskFailure::kReadOnly;
+  const Status status = store_.try_restart_node();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status.to_string(), "ok"), "io_error");
 }
 
 TEST_F(DiskDamageTest, StartFailsIfNoManifestIsReadable) {

@@ -1,5 +1,8 @@
 // What a client completes before it shuts down.
+#include <gtest/gtest-spi.h>
+
 #include "client/session/cleanup_tasks.h"
+#include "client/session/sessions.h"
 #include "tests/client_faults/client_fixture.h"
 
 namespace epochstore::client {
@@ -30,6 +33,19 @@ TEST_F(ClientFaultsTest, ShutdownWaitsForCleanupThatIsOnlyPosted) {
   dispatcher.post([&] { cleanup.spawn(set_flag(has_run)); });
   EXPECT_TRUE(run(cleanup.wait_until_idle(10s)));
   EXPECT_TRUE(has_run);
+}
+
+// See journal/testers-leads.md.
+TEST_F(ClientFaultsTest, KnownIssueClientFreesTheStateOfADeletedContainer) {
+  start_cluster(3);
+  auto writer = open_epoch(1);
+  const std::weak_ptr<ContainerState> state = writer->get_session()->epoch->container;
+  ASSERT_TRUE(run(writer->commit()).is_ok());
+  writer.reset();
+  container_.reset();
+  ASSERT_TRUE(run(core_->delete_container("test", /*force=*/true)).is_ok());
+  simulation_.run_for(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(state.expired()), "expired");
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // When a run counts as alive, and what a takeover does to the run that it fences.
+#include <gtest/gtest-spi.h>
+
 #include <list>
 
 #include "tests/client_faults/client_fixture.h"
@@ -111,6 +113,20 @@ TEST_F(TakeoverTest, FencedOwnerKeepsItsRestartSnapshotUntilItIsSilentForEpochTi
   EXPECT_EQ(count_pins(), 1);
   simulation_.run_for(6min);
   EXPECT_EQ(count_pins(), 0);
+}
+
+// See journal/bug-takeover-and-rollback-end-pins.md.
+TEST_F(TakeoverTest, KnownIssueFencedOwnerKeepsItsRestartSnapshotDuringALongPause) {
+  ASSERT_TRUE(commit_array(1).is_ok());
+  Process& owner = start_process();
+  const auto takeover = run(owner.container->take_over({"first"}));
+  ASSERT_TRUE(run(container_->take_over({"run", /*force=*/true})).is_ok());
+  for (const EpochNumber epoch : {2, 3, 4}) ASSERT_TRUE(run(open_epoch(epoch)->commit()).is_ok());
+  owner.node.pause();
+  simulation_.run_for(12min);
+  owner.node.resume();
+  const Status status = run(takeover->snapshot->open_array("array")).status();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status.to_string(), "ok"), "snapshot_released");
 }
 
 }  // namespace

@@ -195,6 +195,18 @@ TEST_F(RefusalTest, BackupThatLacksOnlyAPin) {
   expect_refusal(backup, "log is stale");
 }
 
+// See journal/bug-restored-log-is-served.md.
+TEST_F(RefusalTest, KnownIssueBackupThatLacksOnlyAPinOfTheLastSecondIsRefused) {
+  ASSERT_TRUE(call_leader(coordinator::make_acquire(7)).is_ok());  // It is published at once.
+  simulation.run_for(100ms);
+  const Images backup = copy_logs();
+  ASSERT_TRUE(call_leader(coordinator::make_acquire(8)).is_ok());
+  replace_logs(backup);
+  start_nodes();
+  const std::string outcome = check_snapshot();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome, StartsWith("unavailable")), "epoch 3");
+}
+
 TEST_F(RefusalTest, BackupThatLacksOnlyATakeover) {
   const Images backup = copy_logs();
   wire::Message request;
@@ -204,6 +216,23 @@ TEST_F(RefusalTest, BackupThatLacksOnlyATakeover) {
   ASSERT_TRUE(call_leader(request).is_ok());
   simulation.run_for(2s);
   expect_refusal(backup, "log is stale");
+}
+
+// See journal/bug-restored-log-is-served.md.
+TEST_F(RefusalTest, KnownIssueBackupIsRefusedWhileTheOnlyServerWithALaterRevisionIsDown) {
+  const Images backup = copy_logs();
+  for (const uint32_t server : {1, 2, 3}) stop_server(server);
+  ASSERT_TRUE(name_snapshot("third").is_ok());
+  simulation.run_for(2s);
+  stop_server(0);
+  replace_logs(backup);
+  start_coordinators();
+  for (const uint32_t server : {1, 2, 3}) start_server(server);
+  const std::string outcome = check_snapshot({.name = "third"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome, StartsWith("unavailable")), "not_found");
+  start_server(0);
+  simulation.run_for(5s);
+  EXPECT_THAT(check_snapshot({.name = "third"}), StartsWith("unavailable"));
 }
 
 // Its map would make the servers drop the replicas that have moved to them.

@@ -283,6 +283,44 @@ TEST(SalvageTest, DividesALargeValue) {
   EXPECT_TRUE(value.value_or(Buffer()).view() == data);
 }
 
+Task<Result<Buffer>> copy_part(std::string_view part) { co_return Buffer::copy_from(part); }
+
+// See journal/bug-large-values-exceed-memory-in-salvage.md.
+TEST(SalvageTest, KnownIssueMergerHoldsAtMostTwoCopiesOfALargeValue) {
+  if (get_heap_bytes() == 0) GTEST_SKIP() << "a sanitizer replaces the allocator";
+  Group group(1, /*segment_bytes=*/8 << 20);
+  const std::string data = generate_bytes(group.random, 16 * kSalvageWindowBytes);
+  group.commit_records({{RecordKind::kPut, kPutObject, "key", {}, data}});
+  std::vector<std::string> parts;
+  const auto stream = group.stores[0]->open_salvage_export(kReplica, {{1}});
+  while (parts.empty() || !parts.back().empty())
+    parts.emplace_back(group.simulation.run_task(stream->read_part(1))->view());
+
+  // The sources replay `parts`, so that only the merger's allocations count.
+  const int64_t initial_heap_bytes = get_heap_bytes();
+  int64_t merger_bytes = 0;
+  const auto read_part = [&](size_t index) {
+    merger_bytes = std::max(merger_bytes, get_heap_bytes() - initial_heap_bytes);
+    return copy_part(parts.at(index));
+  };
+  std::vector<SalvageMerger::PartReader> readers;
+  while (readers.size() < 3)
+    readers.emplace_back([&, index = size_t{0}]() mutable { return read_part(index++); });
+  SalvageMerger merger(kReplica.group, std::move(readers), {});
+  ASSERT_GT(group.simulation.run_task(merger.read_part(1))->size(), data.size() / 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(merger_bytes, 2 * std::ssize(data)), "merger_bytes");
+}
+
+// See journal/bug-large-values-exceed-memory-in-salvage.md.
+TEST(SalvageTest, KnownIssueTransferDividesALargeValue) {
+  Group group(1, /*segment_bytes=*/8 << 20);
+  const std::string data = generate_bytes(group.random, 3 * kSalvageWindowBytes + 100);
+  group.commit_records({{RecordKind::kPut, kPutObject, "key", {}, data}});
+  const auto stream = group.stores[0]->open_export(kReplica, 0);
+  const size_t part_bytes = group.simulation.run_task(stream->read_part(1))->size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(part_bytes, data.size() / 2), "part_bytes");
+}
+
 TEST(SalvageTest, CombinesTheIntactPiecesOfOneValue) {
   Group group(1);
   const std::string data = generate_bytes(group.random, 2 * kPieceBytes + 100);

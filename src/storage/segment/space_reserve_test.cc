@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "protocol/data/deleted_object_key.h"
@@ -38,6 +39,18 @@ class SpaceReserveTest : public ::testing::Test {
     store_->set_metadata("key", std::string(byte_count, 'm'));
     simulation_.run_for(3s);
     ASSERT_GT(store_.get_metric("storage_failed_manifest_writes_total"), 0);
+  }
+
+  // Commits two epochs of 2 MiB, and releases the first on a full disk.
+  void release_epoch_after_manifest_growth(size_t byte_count) {
+    for (const EpochNumber epoch : {1, 2}) {
+      std::vector records{make_put(0, std::string(2 * kMebibyte, 'v'))};
+      const Batch batch = make_batch({kContainer, epoch, kReplica.group, {0, 1, 0}}, records);
+      ASSERT_TRUE(store_.commit_batches(kReplica, epoch, {batch}).is_ok());
+    }
+    fill_disk_and_grow_manifest(byte_count);
+    store_->set_retained_epochs(kContainer, 2, {2});
+    simulation_.run_for(10s);
   }
 
   const TestOptions options_{.reserve_file_bytes = 64 << 10};
@@ -122,15 +135,15 @@ TEST_F(SpaceReserveTest, ContainerDeletionFreesSpaceIfTheManifestExceedsTheReser
 }
 
 TEST_F(SpaceReserveTest, ReleasedEpochGivesTheReserveFileToTheManifest) {
-  for (const EpochNumber epoch : {1, 2}) {
-    std::vector records{make_put(0, std::string(2 * kMebibyte, 'v'))};
-    const Batch batch = make_batch({kContainer, epoch, kReplica.group, {0, 1, 0}}, records);
-    ASSERT_TRUE(store_.commit_batches(kReplica, epoch, {batch}).is_ok());
-  }
-  fill_disk_and_grow_manifest(12'000);
-  store_->set_retained_epochs(kContainer, 2, {2});
-  simulation_.run_for(10s);
+  release_epoch_after_manifest_growth(12'000);
   EXPECT_LT(store_.get_disk().get_used_bytes(), 3 * kMebibyte);
+}
+
+// See journal/bug-manifest-blocks-deletion-on-full-disk.md.
+TEST_F(SpaceReserveTest, KnownIssueReleasedEpochFreesSpaceIfTheManifestExceedsTheReserveFile) {
+  release_epoch_after_manifest_growth(200'000);
+  const uint64_t used_bytes = store_.get_disk().get_used_bytes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(used_bytes, 3 * kMebibyte), "used_bytes");
 }
 
 TEST_F(SpaceReserveTest, FullReplicaCatchesUpOnADeletion) {
