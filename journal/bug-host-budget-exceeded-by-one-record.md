@@ -15,6 +15,9 @@
     memory cannot be taken, so the alternative is that one paused writer stops the others.
   - The same holds after 20 s for a running process whose buffer does not drain; see
     [the hang](bug-aborted-epoch-blocks-host-budget.md) that this fix caused.
+  - The model tester `budgets` found that after the 20 s timeout, a late process stages about 1,000 small records instead of one:
+    89 MB against a budget of 64 MiB. `wait_for_space` admits records until a batch exists. No fix was tried; see
+    `test_small_records_exceed_the_budget_by_one_record_after_the_timeout`.
   - Records are not reserved atomically, so one that is being copied at the instant of the join is missed.
   - Ranks that share nothing and see no rank count cannot know of each other.
 - **Tests:** `test_first_large_records_wait_for_space_in_a_full_budget` in `bindings/tests/test_agent_jobs.py`. The next two

@@ -1,12 +1,15 @@
-"""The host budget while the process that has filled it is paused."""
+"""The host budget while the process that has filled it, or its servers, are paused."""
 
 import signal
+import time
 
 import pytest
 import test_agent_jobs
 from harness import wait_until
 from test_agent_jobs import (
     BUDGET_BYTES,
+    MEBIBYTE,
+    finish_ranks,
     poll_state,
     start_small_and_large_ranks,
     wait_until_blocked,
@@ -30,3 +33,22 @@ def test_budget_counts_the_records_of_a_paused_rank(job):
         written_bytes += sum(poll_state(rank)["written_bytes"] for rank in large)
     if written_bytes > BUDGET_BYTES:
         pytest.fail(f"written_bytes is {written_bytes}; expected at most {BUDGET_BYTES}")
+
+
+@pytest.mark.xfail(
+    strict=False,  # On a loaded machine, the ranks may not have written enough by the measurement.
+    raises=AssertionError,
+    reason="journal/bug-host-budget-exceeded-by-one-record.md",
+)
+def test_small_records_exceed_the_budget_by_one_record_after_the_timeout(job):
+    budget = {"EPOCHSTORE_HOST_BUFFER_BYTES": BUDGET_BYTES}
+    max_record_bytes = MEBIBYTE // 8
+    ranks = [job.start_rank(value_bytes=max_record_bytes, value_count=600, **budget)[0]]
+    with job.pause_servers():
+        wait_until_blocked(ranks)
+        ranks += [job.start_rank(value_bytes=4000, value_count=2000, **budget)[0] for _ in range(4)]
+        wait_until_blocked(ranks)
+        time.sleep(21)  # Above kOvercommitTimeout.
+        written_bytes = sum(poll_state(rank)["written_bytes"] for rank in ranks)
+    finish_ranks(ranks)
+    assert written_bytes <= BUDGET_BYTES + len(ranks) * max_record_bytes

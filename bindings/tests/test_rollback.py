@@ -1,7 +1,12 @@
 """Rollback and clone, and the declaration that an epoch replaces an array."""
 
 import contextlib
+import os
+import select
+import signal
+import subprocess
 import sys
+import time
 import uuid
 from pathlib import Path
 
@@ -17,10 +22,12 @@ from copy_support import (
     write_random_epoch,
 )
 from harness import (
+    EXECUTABLE,
     compile_program,
     kill_server,
     list_pins,
     make_python_command,
+    pause_nodes,
     run_command,
     start_process,
     wait_until,
@@ -302,3 +309,57 @@ def test_borrowed_snapshot_is_readable_after_its_holder_is_killed(container):
     container.open_epoch(6).commit()
     run_cli("verify", container.name)  # Waits until every server has the new retained epochs.
     assert table["key"] == b"value"
+
+
+# Not strict, because the bug depends on which thread runs first.
+SIGNAL_BUG = pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="journal/bug-signal-reaches-one-thread.md"
+)
+
+
+@SIGNAL_BUG
+def test_sigint_interrupts_rollback_that_waits_for_a_worker_thread(container):
+    with container.open_epoch(1) as epoch:
+        epoch.require_key_value("a").update({str(key): b"value" for key in range(2000)})
+        # One task, the last, copies all 16 values.
+        epoch.require_key_value("z").update({str(key): os.urandom(4 << 20) for key in range(16)})
+    source = """
+        import os, signal, threading, time
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        client = epochstore.connect(write_buffer_bytes=1 << 20)
+
+        def stop_during_last_task():
+            while client.get_metrics()["network_sent_bytes_total"] < 4 << 20:
+                time.sleep(0.001)
+            os.kill(os.getpid(), signal.SIGSTOP)
+
+        threading.Thread(target=stop_during_last_task, daemon=True).start()
+        try:
+            client.open_container(container.name).rollback(1, force=True, thread_count=64)
+        except KeyboardInterrupt:
+            input("interrupted\\n")
+    """
+    environment = os.environ | {"EPOCHSTORE_AGENT": "off"}
+    with start_process(*make_python_command(container, source), env=environment) as process:
+        assert os.WIFSTOPPED(os.waitpid(process.pid, os.WUNTRACED)[1])
+        with pause_nodes("server"):
+            process.send_signal(signal.SIGCONT)
+            time.sleep(0.5)
+            process.send_signal(signal.SIGINT)
+            assert select.select([process.stdout], [], [], 5)[0], "SIGINT was ignored for 5 s"
+
+
+@SIGNAL_BUG
+def test_signal_interrupts_the_planner_of_a_parallel_rollback(client, container):
+    with container.open_epoch(1) as epoch:
+        epoch.require_key_value("table")["key"] = b"value"
+    clone = client.create_container(uuid.uuid4().hex, stall_timeout=4)
+    command = [EXECUTABLE, "container", "rollback", container.name, "--epoch", 1]
+    options = ["--target", clone.name, "--run-id", "job", "--rank", 0, "--rank-count", 2]
+    with pause_nodes("server"), start_process(*command, *options) as process:
+        wait_until(lambda: clone.get_next_epoch() > 1, interval_seconds=0.001)
+        time.sleep(0.02)
+        process.terminate()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(3)
+        assert process.returncode == 130
