@@ -9,5 +9,6 @@
 - **Cost:** one check per key.
 - **Open:** similar seeds can still fail. With 64 KiB of memory, a sixteenth of what a config allows, `DiskQueue` runs one or two
   reads at a time, so one scan alone can exceed 3 s. The phase takes 434 s, against 28 s with the queue depth of 1 MiB. The `verify`
-  command has no such timeout.
+  command has no such timeout. At `947d21f`, 2 of the 50,000 seeds from 30200001 fail, both with 64 KiB. In 30202561 the comparison
+  times out. In 30200784 the servers answer about two listings per second, so a writer's epoch outlasts its phase.
 - **Test:** `ReadServiceTest.VerifyStopsWhenItsConnectionCloses`.

@@ -70,17 +70,19 @@ const NodeConfig& find_domain_source(const std::vector<NodeConfig>& servers, siz
   const auto deadline = std::chrono::steady_clock::now() + kLookupTimeout;
   std::map<std::string, bool> verdicts{{get_host(own_server), true}};
   const NodeConfig* first_server = nullptr;
+  bool has_other_machine = false;
   for (const NodeConfig& server : servers) {
     // A removed server's default domain stays in use, since its aliases have adopted it.
     if (server.is_removed && !has_default_domain(server)) continue;
     const auto [verdict, is_new] = verdicts.try_emplace(get_host(server));
     if (is_new && std::chrono::steady_clock::now() < deadline)
       verdict->second = is_own(verdict->first);
+    has_other_machine |= !verdict->second;
     if (!verdict->second) continue;
     if (!has_default_domain(server)) return server;
     if (first_server == nullptr) first_server = &server;
   }
-  return *first_server;
+  return has_other_machine ? *first_server : own_server;
 }
 
 }  // namespace epochstore::cluster

@@ -16,7 +16,8 @@ bool is_own_host(const std::string& host);
 
 // Returns the server whose failure domain `servers[index]`, which runs here, has to use. That is
 // itself if its domain is explicit. Otherwise it is the first server of this machine with an
-// explicit domain, or else the first server of this machine.
+// explicit domain, or else the first server of this machine. A cluster on a single machine keeps
+// its default domains, since it could not run with one.
 const NodeConfig& find_domain_source(
     const std::vector<NodeConfig>& servers, size_t index,
     const std::function<bool(const std::string&)>& is_own = is_own_host);

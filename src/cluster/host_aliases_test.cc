@@ -31,6 +31,14 @@ TEST(HostAliasesTest, NamesOfOneMachineShareAFailureDomain) {
   EXPECT_EQ(find_domain(2), "rack1");
 }
 
+TEST(HostAliasesTest, ClusterOnOneMachineKeepsItsFailureDomains) {
+  std::vector<NodeConfig> servers;
+  for (const std::string host : {"10.0.0.1", "10.0.0.2", "10.0.0.3"})
+    servers.push_back({.address = host + ":7401", .failure_domain = host});
+  const auto is_own = [](const std::string& /*host*/) { return true; };
+  EXPECT_EQ(find_domain_source(servers, 2, is_own).failure_domain, "10.0.0.3");
+}
+
 TEST(HostAliasesTest, EqualShortNameAloneIsNoProof) {
   std::array<char, HOST_NAME_MAX + 1> name{};
   ASSERT_EQ(::gethostname(name.data(), name.size() - 1), 0);
