@@ -4,10 +4,15 @@
 - **Symptom:** one of three servers had a read-only drive. An epoch committed and was read, a second server stopped, and the leader
   changed. New pins and the list of containers then timed out.
 - **Cause:** only the leader's memory said that two domains had recorded the commit. The hold came with
-  [an earlier fix](bug-rebuild-aborts-returned-commit.md), so no release has this bug.
-- **Fix:** the leader logs `RecordPublication` at its next tick, and log snapshots keep the epoch.
-- **Cost:** at most one small command per tick (50 ms by default) and container that has committed. No client waits for it.
-- **Open:** the same faults still block readers if the leader fails before that command is replicated. They continue once a second
-  domain records the commit. Holding the answers until then would add a log write to every commit; that was not tried.
-- **Tests:** in `RebuildTest`, `PublishedCommitStaysReadableAfterALeaderChange` and
-  `KnownIssueCommitStaysReadableIfTheLeaderFailsAsItReturns`.
+  [an earlier fix](bug-rebuild-aborts-returned-commit.md).
+- **First fix, in 0.5.0:** the leader logged `RecordPublication` at its next tick. A successor still could not tell whether a client knew
+  of a commit without that command, so it could answer neither with that commit nor without it.
+- **Fix (log format 6):** a commit returns only after `RecordPublication` has applied. Until then its predecessor stays retained, and new
+  pins get it. Queries wait for one `suspect_timeout`, and then describe the commit as undecided.
+- **Rejected:** answering queries at once, since the retained set has already lost its oldest epoch, and every commit would show that
+  for a moment. Applying the policy only at the publication avoids it, but adds a directive to every server for every commit.
+- **Cost:** one more log write before a commit returns. With `retain_count = 1`, one more directive per server and commit.
+- **Changed tests:** `RebuildTest.NoClientLearnsOfACommitThatNoServerHasRecorded` expected the list of containers to time out. It now
+  requires the earlier epoch from that list and from a pin. `StateMachineTest::commit_epoch` also publishes.
+- **Tests:** `PublicationTest`, and in `RebuildTest`, `PublishedCommitStaysReadableAfterALeaderChange` and
+  `CommitStaysReadableIfTheLeaderFailsAsItReturns`.

@@ -174,13 +174,16 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
   }
   const uint64_t pin =
       request.has_take_over() ? request.take_over().pin() : request.acquire_pin().pin();
+  const auto fallback = request.has_acquire_pin() || request.has_renew_pin()
+                            ? CommitPublisher::Fallback::kPublishedState
+                            : CommitPublisher::Fallback::kNone;
   const auto space_limit = monitor_.get_space().find_request_limit(request);
   stored::Command command = make_request_command(requester.principal, std::move(request));
   if (deferral) *command.mutable_request()->mutable_deferral() = *std::move(deferral);
   command.mutable_request()->set_is_log_unconfirmed(!verifier_.is_log_current());
   if (space_limit) *command.mutable_request()->mutable_space_limit() = *space_limit;
   context_.proposer.propose_command(
-      std::move(command), [this, requester, id, writing_client, pin](Reply reply) {
+      std::move(command), [this, requester, id, writing_client, pin, fallback](Reply reply) {
         if (reply.is_ok() && !reply->has_call_forgotten()) {
           if (writing_client) contacts_.record_contact(requester.principal, *writing_client);
           std::optional<Duration> lease_timeout;
@@ -196,7 +199,7 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
         } else if (reply.status().code() == ErrorCode::kNoSpace) {
           context_.increment_metric("no_space_refusals_total");
         }
-        publisher_.send_responses(id.container, {requester}, std::move(reply));
+        publisher_.send_responses(id.container, {requester}, std::move(reply), fallback);
       });
 }
 
@@ -305,6 +308,7 @@ void Leader::handle_report(ConnectionId connection, wire::ServerReport& report) 
   }
   if (report.is_heartbeat()) sessions_.request_directive(*server);
   verifier_.record_report(*server);
+  if (verifier_.is_log_current()) publisher_.propose_publications();
   release_held_requests();
 }
 
@@ -417,6 +421,7 @@ void Leader::handle_tick() {
     quotas_.handle_tick();
     pins_.handle_tick();
     pruner_.propose_drops();
+    publisher_.request_overdue_records();
     publisher_.propose_publications();
   }
   propose_registrations();

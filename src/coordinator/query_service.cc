@@ -21,6 +21,16 @@ std::optional<wire::EpochInfo> describe_lost_epoch(const Container& container,
   return container.describe_lost_epoch(query.epoch(), query.origin());
 }
 
+// A request that waits for an unpublished commit has no answer in the published state.
+CommitPublisher::Fallback select_fallback(const Container& container, const Message& request) {
+  const bool awaits_commit = request.wait_for_epoch().epoch() > container.get_visible_epoch() ||
+                             (request.get_epoch().wait_for_decision() &&
+                              container.get_outcomes().get_state(request.get_epoch().epoch()) ==
+                                  wire::EpochInfo::COMMITTED);
+  return awaits_commit ? CommitPublisher::Fallback::kNone
+                       : CommitPublisher::Fallback::kPublishedState;
+}
+
 }  // namespace
 
 bool QueryService::HeldRequests::add_request(EpochId id, const Requester& requester) {
@@ -80,17 +90,21 @@ void QueryService::handle_request(const Requester& requester, Message request) {
 void QueryService::answer_request(const Requester& requester, const Message& request) {
   std::optional<Reply> reply;
   uint64_t container_id = 0;
+  auto fallback = CommitPublisher::Fallback::kPublishedState;
   if (const auto id = get_request_traits(request)->container; id || request.has_get_container()) {
     const Result<const Container*> container =
         id ? context_.state.get_container(*id)
            : context_.state.get_container_by_name(request.get_container().name());
-    if (container.is_ok()) container_id = (*container)->get_id();
+    if (container.is_ok()) {
+      container_id = (*container)->get_id();
+      fallback = select_fallback(**container, request);
+    }
     reply = container.is_ok() ? query_container(requester, **container, request)
                               : Reply(container.status());
   } else {
     reply = query_cluster(requester.principal, request);
   }
-  if (reply) publisher_.send_responses(container_id, {requester}, *std::move(reply));
+  if (reply) publisher_.send_responses(container_id, {requester}, *std::move(reply), fallback);
 }
 
 std::optional<Reply> QueryService::query_container(const Requester& requester,

@@ -226,12 +226,6 @@ TEST_F(RebuildTest, ReportsAndSkipsAnUndecidedEpoch) {
 }
 
 TEST_F(RebuildTest, NoClientLearnsOfACommitThatNoServerHasRecorded) {
-  const auto count_commits = [&] {
-    double count = 0;
-    for (auto* node : coordinator_nodes)
-      count += node->get_metrics().get_series("committed_epochs_total");
-    return count;
-  };
   {
     const auto client = make_client();
     std::optional<Status> outcome;
@@ -241,8 +235,9 @@ TEST_F(RebuildTest, NoClientLearnsOfACommitThatNoServerHasRecorded) {
     ASSERT_TRUE(simulation.run_until([&] { return count_commits() == 2; }));
     stop_servers();
     EXPECT_THAT(check_snapshot(), StartsWith("timeout"));
-    EXPECT_EQ(simulation.run_task(make_client()->list_containers()).status().code(),
-              ErrorCode::kTimeout);
+    const Response list = call_leader(coordinator::parse_text("list_containers <>"));
+    EXPECT_EQ(list->message.container_list().containers(0).highest_committed_epoch(), 1);
+    EXPECT_EQ(call_leader(coordinator::make_acquire(7))->message.pin_info().epoch(), 1);
     simulation.run_for(10s);
     ASSERT_TRUE(outcome);
     EXPECT_EQ(outcome->code(), ErrorCode::kTimeout);
@@ -319,14 +314,13 @@ TEST_F(RebuildTest, PublishedCommitStaysReadableAfterALeaderChange) {
   }
 }
 
-// See journal/bug-new-leader-forgets-published-commit.md.
-TEST_F(RebuildTest, KnownIssueCommitStaysReadableIfTheLeaderFailsAsItReturns) {
+TEST_F(RebuildTest, CommitStaysReadableIfTheLeaderFailsAsItReturns) {
   restart_server_read_only(2);
   ASSERT_TRUE(commit_epoch(2).is_ok());
   stop_server(1);
   replace_logs(replace_logs({}));
   start_coordinators();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(check_snapshot(), "epoch 2"), "fewer than 2 failure domains");
+  EXPECT_EQ(check_snapshot(), "epoch 2");
 }
 
 TEST_F(RebuildTest, ReadOnlyServersConfirmARecordedEmptyCommit) {

@@ -126,6 +126,14 @@ class TestCluster {
     return text;
   }
 
+  // Counts the decisions, whether or not they are published.
+  double count_commits() const {
+    double count = 0;
+    for (auto* node : coordinator_nodes)
+      count += node->get_metrics().get_series("committed_epochs_total");
+    return count;
+  }
+
   Status create_container(const std::string& name) {
     return simulation.run_task(make_client()->create_container(name)).status();
   }

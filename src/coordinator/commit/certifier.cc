@@ -185,12 +185,12 @@ std::optional<stored::Command> Certifier::decide_epoch(bool may_commit) {
   if (tally_->get_sum() != expected_ || tally_->get_under_replicated_group_count() != 0)
     return std::nullopt;
   if ((!is_deferred_ && is_third_copy_awaited()) || !may_commit) return std::nullopt;
-  if (expected_.batch_count == 0 && !can_record_commit()) return std::nullopt;
+  if (!can_record_commit()) return std::nullopt;
   return make_commit();
 }
 
-// An empty epoch needs no certificate, but a commit that the servers cannot record would block the
-// container's readers; see CommitPublisher.
+// A commit that the servers cannot record would block joins and takeovers; see CommitPublisher. A
+// report can be much older than the decision, if the epoch has waited for an earlier one.
 bool Certifier::can_record_commit() const {
   DomainSet domains;
   for (const ServerId server : incarnations_.get_ids()) {
@@ -268,7 +268,9 @@ std::optional<std::string> Certifier::find_abort_reason() {
                             return group.is_copy(replica) && !replica.catalog_conflict.empty();
                           })->catalog_conflict;
   }
-  if (is_whole && tally_->get_under_replicated_group_count() == 0) return std::nullopt;
+  if (is_whole && tally_->get_under_replicated_group_count() == 0 && can_record_commit()) {
+    return std::nullopt;
+  }
   if (!tally_->get_full_groups().empty()) {
     context_.increment_metric("no_space_aborts_total");
     return fmt::format("no_space: fewer than {} replicas of group {} have space; {}", kMinCopyCount,
@@ -307,7 +309,8 @@ std::string Certifier::describe_wait() const {
   std::vector<ServerId> servers;
   for (const ServerId server : incarnations_.get_ids()) {
     const bool has_groups = !context_.get_membership().get_groups_of(server).empty();
-    if (tally_->is_awaited(server) || (has_groups && incarnations_[server] == 0)) {
+    if (tally_->is_awaited(server) ||
+        (has_groups && (incarnations_[server] == 0 || monitor_.is_suspected(server)))) {
       servers.push_back(server);
     }
   }

@@ -14,47 +14,119 @@ bool is_newest_epoch_empty(const Container& container) {
   });
 }
 
-}  // namespace
-
-void CommitPublisher::send_responses(uint64_t container, std::vector<Requester> requesters,
-                                     Reply reply) {
-  std::vector<const Container*> awaited_containers;
-  const auto add_if_unrecorded = [&](uint64_t id) {
-    const Container* state = find_or_null(context_.state.get_containers(), id);
-    if (state && state->get_committed_epoch() >
-                     std::max(progress_[id].recorded_epoch, state->get_published_epoch())) {
-      awaited_containers.push_back(state);
-    }
-  };
-  if (!reply.is_ok() || !reply->has_empty()) add_if_unrecorded(container);
-  if (reply.is_ok()) {
-    for (const auto& info : reply->container_list().containers()) add_if_unrecorded(info.id());
+// An upper bound of the commits that a client can learn of from `reply`.
+EpochNumber get_max_revealed_epoch(const Reply& reply) {
+  if (!reply.is_ok()) return kMaxEpoch;
+  if (reply->has_empty()) return 0;
+  if (reply->has_pin_info()) return reply->pin_info().epoch();
+  if (reply->has_pin_list()) {
+    EpochNumber epoch = 0;
+    for (const wire::PinInfo& pin : reply->pin_list().pins()) epoch = std::max(epoch, pin.epoch());
+    return epoch;
   }
-  if (awaited_containers.empty()) return context_.connections.send_responses(requesters, reply);
-  const auto pending = std::make_shared<PendingResponse>(std::move(requesters), std::move(reply),
-                                                         awaited_containers.size());
-  for (const Container* state : awaited_containers) hold_response(*state, pending);
+  const wire::EpochInfo& info = reply->epoch_info();
+  return info.state() == wire::EpochInfo::COMMITTED ? info.epoch() : kMaxEpoch;
 }
 
-void CommitPublisher::hold_response(const Container& container,
-                                    std::shared_ptr<PendingResponse> pending) {
-  const EpochNumber epoch = container.get_committed_epoch();
-  std::deque<HeldResponse>& responses = held_responses_[container.get_id()];
-  const bool is_first = responses.empty() || responses.back().committed_epoch != epoch;
-  responses.push_back({epoch, context_.get_time(), std::move(pending)});
-  if (is_first && is_newest_epoch_empty(container)) request_record(container);
+}  // namespace
+
+CommitPublisher::CommitPublisher(LeaderContext& context, ServerSessions& sessions)
+    : context_(context), sessions_(sessions) {
+  for (const auto& [id, container] : context.state.get_containers()) {
+    if (container.has_unpublished_commit()) request_times_[id] = context.get_time();
+  }
+}
+
+std::vector<const Container*> CommitPublisher::list_awaited_containers(uint64_t container,
+                                                                       const Reply& reply) const {
+  std::vector<const Container*> containers;
+  const auto add_if_unpublished = [&](uint64_t id) {
+    const Container* state = find_or_null(context_.state.get_containers(), id);
+    if (state && state->has_unpublished_commit() &&
+        get_max_revealed_epoch(reply) > state->get_published_epoch()) {
+      containers.push_back(state);
+    }
+  };
+  add_if_unpublished(container);
+  if (reply.is_ok()) {
+    for (const auto& info : reply->container_list().containers()) add_if_unpublished(info.id());
+  }
+  return containers;
+}
+
+Reply CommitPublisher::hide_unpublished_commits(uint64_t container, Reply reply) const {
+  if (!reply.is_ok()) return reply;
+  const auto& containers = context_.state.get_containers();
+  if (reply->has_container_list()) {
+    for (wire::ContainerInfo& info : *reply->mutable_container_list()->mutable_containers()) {
+      containers.at(info.id()).hide_unpublished_commits(info);
+    }
+    return reply;
+  }
+  const Container& state = containers.at(container);
+  if (reply->has_container_info()) state.hide_unpublished_commits(*reply->mutable_container_info());
+  if (reply->has_epoch_info()) state.hide_unpublished_commits(*reply->mutable_epoch_info());
+  if (reply->has_epoch_list()) {
+    for (wire::EpochInfo& info : *reply->mutable_epoch_list()->mutable_epochs()) {
+      state.hide_unpublished_commits(info);
+    }
+  }
+  if (reply->has_pin_list()) {
+    auto& pins = *reply->mutable_pin_list()->mutable_pins();
+    const auto is_hidden = [&](const auto& pin) { return pin.epoch() > state.get_visible_epoch(); };
+    pins.erase(std::remove_if(pins.begin(), pins.end(), is_hidden), pins.end());
+  }
+  return reply;
+}
+
+void CommitPublisher::send_responses(uint64_t container, std::vector<Requester> requesters,
+                                     Reply reply, Fallback fallback) {
+  const std::vector<const Container*> awaited = list_awaited_containers(container, reply);
+  if (awaited.empty()) return context_.connections.send_responses(requesters, reply);
+  const auto has_published_state = [](const Container* state) {
+    return state->get_visible_epoch() <= state->get_published_epoch();
+  };
+  const auto is_overdue = [this](const Container* state) {
+    return progress_[state->get_id()].overdue_epoch > state->get_published_epoch();
+  };
+  std::optional<Reply> published_reply;
+  if (fallback == Fallback::kPublishedState && std::ranges::all_of(awaited, has_published_state)) {
+    published_reply = hide_unpublished_commits(container, reply);
+    if (std::ranges::any_of(awaited, is_overdue)) {
+      return context_.connections.send_responses(requesters, *published_reply);
+    }
+  }
+  const auto pending = std::make_shared<PendingResponse>(
+      std::move(requesters), std::move(reply), std::move(published_reply), awaited.size());
+  for (const Container* state : awaited) {
+    held_responses_[state->get_id()].push_back(
+        {state->get_committed_epoch(), context_.get_time(), pending});
+  }
 }
 
 void CommitPublisher::complete_response(PendingResponse& pending, const Reply& reply) {
+  if (pending.requesters.empty()) return;
   context_.connections.send_responses(std::exchange(pending.requesters, {}), reply);
 }
 
 void CommitPublisher::request_record(const Container& container) {
-  Progress& progress = progress_[container.get_id()];
-  progress.requested_epoch = container.get_committed_epoch();
-  progress.request_time = context_.get_time();
+  progress_[container.get_id()].requested_epoch = container.get_committed_epoch();
+  request_times_[container.get_id()] = context_.get_time();
   context_.increment_metric("record_requests_total");
   sessions_.publish_container(container.get_id());
+}
+
+void CommitPublisher::request_overdue_records() {
+  for (const auto& [id, time] : request_times_) {
+    const Container& container = context_.state.get_containers().at(id);
+    const Duration interval = held_responses_.contains(id)
+                                  ? Duration(context_.settings.heartbeat_interval)
+                                  : context_.timeouts.idle_report_interval;
+    if (context_.get_time() - time >= interval &&
+        progress_[id].recorded_epoch < container.get_committed_epoch()) {
+      request_record(container);
+    }
+  }
 }
 
 bool CommitPublisher::is_awaiting_record(const Container& container) const {
@@ -77,7 +149,6 @@ void CommitPublisher::record_report(ServerId server, const wire::ServerReport& r
       progress.highest_epoch = epoch;
       progress.domain = domain;
     }
-    release_responses(container.container(), progress.recorded_epoch);
     unlogged_containers_.insert(container.container());
   }
 }
@@ -86,9 +157,10 @@ void CommitPublisher::propose_publications() {
   for (const uint64_t id : std::exchange(unlogged_containers_, {})) {
     const Container* container = find_or_null(context_.state.get_containers(), id);
     if (!container) continue;
-    const EpochNumber epoch =
-        std::min(progress_[id].recorded_epoch, container->get_committed_epoch());
-    if (epoch <= container->get_published_epoch()) continue;
+    Progress& progress = progress_[id];
+    const EpochNumber epoch = std::min(progress.recorded_epoch, container->get_committed_epoch());
+    if (epoch <= std::max(progress.proposed_epoch, container->get_published_epoch())) continue;
+    progress.proposed_epoch = epoch;
     stored::Command command;
     command.mutable_record_publication()->set_container(id);
     command.mutable_record_publication()->set_epoch(epoch);
@@ -96,10 +168,10 @@ void CommitPublisher::propose_publications() {
   }
 }
 
-void CommitPublisher::release_responses(uint64_t container, EpochNumber recorded_epoch) {
+void CommitPublisher::release_responses(uint64_t container, EpochNumber published_epoch) {
   std::deque<HeldResponse>* responses = find_or_null(held_responses_, container);
   if (!responses) return;
-  while (!responses->empty() && responses->front().committed_epoch <= recorded_epoch) {
+  while (!responses->empty() && responses->front().committed_epoch <= published_epoch) {
     PendingResponse& pending = *responses->front().pending;
     if (--pending.awaited_container_count == 0) complete_response(pending, pending.reply);
     responses->pop_front();
@@ -108,19 +180,42 @@ void CommitPublisher::release_responses(uint64_t container, EpochNumber recorded
 }
 
 void CommitPublisher::handle_changes(const Changes& changes) {
+  for (const uint64_t id : changes.published_containers) {
+    const Container* container = find_or_null(context_.state.get_containers(), id);
+    if (!container) continue;
+    release_responses(id, container->get_published_epoch());
+    if (container->has_unpublished_commit()) {
+      request_times_[id] = context_.get_time();
+    } else {
+      request_times_.erase(id);
+    }
+  }
   for (const uint64_t id : changes.containers) {
-    if (context_.state.get_containers().contains(id)) continue;
-    release_responses(id, kMaxEpoch);
-    progress_.erase(id);
+    const Container* container = find_or_null(context_.state.get_containers(), id);
+    if (!container) {
+      release_responses(id, kMaxEpoch);
+      progress_.erase(id);
+      request_times_.erase(id);
+    } else if (container->has_unpublished_commit()) {
+      request_times_.try_emplace(id, context_.get_time());
+      if (progress_[id].requested_epoch < container->get_committed_epoch() &&
+          is_newest_epoch_empty(*container)) {
+        request_record(*container);
+      }
+    }
   }
 }
 
 void CommitPublisher::handle_tick() {
   const Duration now = context_.get_time();
+  const Duration fallback_delay =
+      std::min(context_.settings.suspect_timeout, context_.settings.lag_timeout);
   for (auto& [id, responses] : held_responses_) {
-    if (now - std::max(responses.front().time, progress_[id].request_time) >=
-        context_.settings.heartbeat_interval) {
-      request_record(context_.state.get_containers().at(id));
+    for (const HeldResponse& held : responses) {
+      if (now - held.time < fallback_delay) break;
+      progress_[id].overdue_epoch = held.committed_epoch;
+      if (const auto& reply = held.pending->published_reply)
+        complete_response(*held.pending, *reply);
     }
     // The clients repeat these requests until their unreachable_timeout.
     while (!responses.empty() && now - responses.front().time >= context_.settings.lag_timeout) {

@@ -109,6 +109,10 @@ Container::Container(const stored::Container& saved)
   for (const auto& history : saved.histories()) histories_.emplace(history.group(), history);
   total_digest_ = decode_digest(saved.total());
   published_epoch_ = saved.published_epoch();
+  for (const auto& commit : saved.superseded_commits()) {
+    superseded_commits_.push_back(commit);
+    retention_.add_reference(commit.epoch());
+  }
 }
 
 stored::Container Container::save_state() const {
@@ -124,6 +128,7 @@ stored::Container Container::save_state() const {
   for (const auto& [group, history] : histories_) *saved.add_histories() = history;
   *saved.mutable_total() = encode_digest(total_digest_);
   saved.set_published_epoch(published_epoch_);
+  for (const auto& commit : superseded_commits_) *saved.add_superseded_commits() = commit;
   return saved;
 }
 
@@ -407,6 +412,7 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
     total_digest_ += decode_digest(certificate.digest());
   }
   retain_replicated_epoch(epoch, command);
+  retain_visible_commit(context);
   info_.set_highest_committed_epoch(command.epoch());
   advance_next_epoch(command.epoch(), context);
   info_.set_commit_unix_ms(context.unix_ms);

@@ -28,6 +28,7 @@ struct Changes {
   std::set<uint64_t> containers;  // Deleted, or their directives differ other than by a seal.
   std::set<ServerId> servers;     // They joined or left a group.
   std::set<uint64_t> snapshot_containers;  // Those of `containers` whose named snapshots changed.
+  std::set<uint64_t> published_containers;
   std::vector<EpochId> sealed_epochs;
   std::vector<EpochId> decided_epochs;
   std::vector<OpenEpoch> closed_epochs;  // Their state, so that the caller chooses when to free it.
@@ -87,7 +88,7 @@ class Container {
   Status commit_epoch(const stored::CommitEpoch& command, ApplyContext& context);
   Status drop_digests(const stored::DropDigests& command);
   Status record_replication(const stored::RecordReplication& command, ApplyContext& context);
-  Status record_publication(const stored::RecordPublication& command);
+  Status record_publication(const stored::RecordPublication& command, ApplyContext& context);
 
   Result<wire::PinInfo> acquire_pin(const wire::AcquirePinRequest& request, ApplyContext& context,
                                     bool may_refuse_for_space = false);
@@ -103,6 +104,9 @@ class Container {
   Status check_deletion(bool force) const;
   wire::ContainerInfo describe_container() const;
   wire::EpochInfo describe_epoch(EpochNumber epoch) const;
+  // These rewrite a current description as if the commits above get_visible_epoch() were undecided.
+  void hide_unpublished_commits(wire::ContainerInfo& info) const;
+  void hide_unpublished_commits(wire::EpochInfo& info) const;
   // An undecided epoch's profile extends to `unix_ms`, and has no servers.
   std::optional<wire::EpochProfile> describe_profile(EpochNumber epoch, uint64_t unix_ms) const;
   // Returns an abort if this log has lost the epoch that a client joined, UNKNOWN if the commit of
@@ -129,6 +133,13 @@ class Container {
   const Digest& get_total_digest() const { return total_digest_; }
   // See stored::RecordPublication.
   EpochNumber get_published_epoch() const { return published_epoch_; }
+  bool has_unpublished_commit() const { return published_epoch_ < get_committed_epoch(); }
+  // The newest epoch that a reader can pin or name. It is retained, and no client knows of a later
+  // commit. It is unpublished only after an upgrade or a rebuild of the log.
+  EpochNumber get_visible_epoch() const {
+    return superseded_commits_.empty() ? get_committed_epoch()
+                                       : superseded_commits_.front().epoch();
+  }
 
  private:
   bool has_forgotten_origin(EpochNumber epoch, const wire::EpochOrigin& origin) const;
@@ -151,6 +162,10 @@ class Container {
   void defer_replication(OpenEpoch& epoch, const ApplyContext& context) const;
   // Precedes the commit of `epoch`.
   void retain_replicated_epoch(const OpenEpoch& epoch, const stored::CommitEpoch& command);
+  // Precedes a commit.
+  void retain_visible_commit(const ApplyContext& context);
+  // The commits above get_visible_epoch(), ascending.
+  std::vector<EpochNumber> list_hidden_epochs() const;
   Status make_aborted_error(EpochNumber epoch) const;
   Status abort_for_dependency(EpochNumber epoch, EpochNumber dependency, ApplyContext& context);
   // Aborts the epoch of `info`, whose detail and ranks give the cause, and its dependents.
@@ -175,6 +190,7 @@ class Container {
   std::map<GroupId, wire::GroupHistory> histories_;
   Digest total_digest_;
   EpochNumber published_epoch_ = 0;
+  std::vector<stored::SupersededCommit> superseded_commits_;  // See stored::Container.
 };
 
 }  // namespace epochstore::coordinator

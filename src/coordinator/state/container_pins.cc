@@ -38,19 +38,19 @@ bool can_prune_pin(const Principal& principal, const stored::Pin& pin) {
 }
 
 Status Container::check_epoch_is_retained(EpochNumber epoch) const {
-  if (retention_.is_retained(epoch)) return {};
-  if (epoch > get_committed_epoch()) {
+  if (epoch > get_visible_epoch()) {
     return make_error(ErrorCode::kNotFound,
                       "epoch {} is not committed: highest_committed_epoch is {}", epoch,
-                      get_committed_epoch());
+                      get_visible_epoch());
   }
+  if (retention_.is_retained(epoch)) return {};
   if (outcomes_.get_state(epoch) == wire::EpochInfo::ABORTED) {
     return make_error(ErrorCode::kNotFound, "epoch {} is not committed: it was aborted", epoch);
   }
   return make_error(
       ErrorCode::kSnapshotReleased,
       "epoch {} is not retained: highest_committed_epoch is {} and retain_count is {}", epoch,
-      get_committed_epoch(), get_settings().retain_count());
+      get_visible_epoch(), get_settings().retain_count());
 }
 
 Result<wire::PinInfo> Container::acquire_pin(const wire::AcquirePinRequest& request,
@@ -66,12 +66,12 @@ Result<wire::PinInfo> Container::acquire_pin(const wire::AcquirePinRequest& requ
   if (retention_.is_released(request.pin())) {
     return make_error(ErrorCode::kSnapshotReleased, "pin {:016x} was released", request.pin());
   }
-  if (retention_.get_pins().size() >=
-      get_pin_limit(retention_, /*is_takeover=*/!may_refuse_for_space, context)) {
+  const bool is_takeover = !may_refuse_for_space;
+  if (retention_.get_pins().size() >= get_pin_limit(retention_, is_takeover, context)) {
     return make_error(ErrorCode::kLimitExceeded, "container {} has {} pins, the limit",
                       quote_text(get_name()), retention_.get_pins().size());
   }
-  EpochNumber epoch = request.has_epoch() ? request.epoch() : get_committed_epoch();
+  EpochNumber epoch = request.has_epoch() ? request.epoch() : get_visible_epoch();
   if (request.has_name()) {
     const wire::PinInfo* snapshot = find_or_null(retention_.get_named_snapshots(), request.name());
     if (!snapshot) {
@@ -80,7 +80,9 @@ Result<wire::PinInfo> Container::acquire_pin(const wire::AcquirePinRequest& requ
     }
     epoch = snapshot->epoch();
   }
-  RETURN_IF_ERROR(check_epoch_is_retained(epoch));
+  // A takeover restarts from the newest decision, and its response waits for the publication.
+  if (!is_takeover || !retention_.is_retained(epoch))
+    RETURN_IF_ERROR(check_epoch_is_retained(epoch));
   if (may_refuse_for_space) RETURN_IF_ERROR(admit_held_epoch(epoch, /*is_pin=*/true, context));
   stored::Pin pin;
   pin.set_credential(context.principal.credential_id);
@@ -125,7 +127,7 @@ Result<wire::PinInfo> Container::create_named_snapshot(
   }
   wire::PinInfo snapshot;
   snapshot.set_name(request.name());
-  snapshot.set_epoch(request.has_epoch() ? request.epoch() : get_committed_epoch());
+  snapshot.set_epoch(request.has_epoch() ? request.epoch() : get_visible_epoch());
   snapshot.set_acquire_unix_ms(context.unix_ms);
   RETURN_IF_ERROR(check_epoch_is_retained(snapshot.epoch()));
   RETURN_IF_ERROR(admit_held_epoch(snapshot.epoch(), /*is_pin=*/false, context));

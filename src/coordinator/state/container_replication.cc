@@ -33,9 +33,4 @@ Status Container::record_replication(const stored::RecordReplication& command,
   return {};
 }
 
-Status Container::record_publication(const stored::RecordPublication& command) {
-  published_epoch_ = std::max(published_epoch_, std::min(command.epoch(), get_committed_epoch()));
-  return {};
-}
-
 }  // namespace epochstore::coordinator

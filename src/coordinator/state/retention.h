@@ -37,6 +37,10 @@ class Retention {
   void set_replicated_epoch(std::optional<EpochNumber> epoch);
   std::optional<EpochNumber> get_replicated_epoch() const { return replicated_epoch_; }
 
+  // Keeps a retained epoch until drop_reference().
+  void add_reference(EpochNumber epoch) { ++reference_counts_[epoch]; }
+  void drop_reference(EpochNumber epoch);
+
   // The epoch must be retained, and the pin id unused. A snapshot replaces one of its name.
   void add_pin(stored::Pin pin);
   void add_named_snapshot(wire::PinInfo snapshot);
@@ -86,7 +90,6 @@ class Retention {
   void trim_newest_epochs(uint32_t retain_count);
   // Replaces aged_epochs_ with what `rules` select from them and from the retained `additions`.
   void update_aged_epochs(const wire::AgeRules& rules, const std::deque<EpochNumber>& additions);
-  void drop_reference(EpochNumber epoch);
   void add_holder(EpochNumber epoch);
   void drop_holder(EpochNumber epoch);
 

@@ -209,9 +209,10 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
                                   return target.record_replication(body, context);
                                 });
     case stored::Command::kRecordPublication:
-      return apply_to_container(
-          command.record_publication(),
-          [](Container& target, const auto& body) { return target.record_publication(body); });
+      return apply_to_container(command.record_publication(),
+                                [&](Container& target, const auto& body) {
+                                  return target.record_publication(body, context);
+                                });
     case stored::Command::kExpirePin:
       return apply_to_container(command.expire_pin(), [&](Container& target, const auto& body) {
         return target.expire_pin(body, context);

@@ -80,6 +80,13 @@ class StateMachineTest : public ::testing::Test {
   void commit_epoch(EpochNumber epoch) {
     seal_epoch(epoch);
     EXPECT_THAT(apply_command(make_commit(epoch)), is_ok());
+    publish_epoch(epoch);
+  }
+
+  void publish_epoch(EpochNumber epoch) {
+    EXPECT_THAT(apply_command(parse_text<stored::Command>(
+                    "record_publication <container: 1 epoch: {}>", epoch)),
+                is_ok());
   }
 
   stored::Command make_change(std::string_view fields) {
@@ -310,6 +317,33 @@ TEST_F(StateMachineTest, AbortOfAVeryHighEpochLeavesTheLowerNumbers) {
   }
   commit_epoch(kMaxEpoch - 1001);
   EXPECT_EQ(get_next_epoch(), kMaxEpoch - 999);
+}
+
+TEST_F(StateMachineTest, PinsFollowThePublicationOfEachQueuedCommit) {
+  expect_success(parse_text("update_container <container: 1 settings <retain_count: 1>>"));
+  for (const EpochNumber epoch : {2, 4, 6}) {
+    seal_epoch(epoch);
+    ASSERT_THAT(apply_command(make_commit(epoch)), is_ok());
+  }
+  for (const EpochNumber epoch : {0, 2, 3, 6}) {
+    publish_epoch(epoch);
+    state_ = *StateMachine::restore_snapshot(state_.save_snapshot());
+    EXPECT_EQ(apply_request(make_acquire(epoch + 1))->pin_info().epoch(), epoch / 2 * 2);
+  }
+  EXPECT_THAT(list_retained_epochs(), ElementsAre(0, 2, 6));
+}
+
+// A leader of that format answered clients before it logged the publication.
+TEST_F(StateMachineTest, CommitOfFormat5IsNeverHidden) {
+  Changes changes;
+  state_.begin_entry(5, 1000, changes);
+  commit_epoch(1);
+  for (const EpochNumber epoch : {2, 3}) {
+    seal_epoch(epoch);
+    ASSERT_THAT(apply_command(make_commit(epoch)), is_ok());
+    state_.begin_entry(kFormatVersion, 1000, changes);
+    EXPECT_EQ(apply_request(make_acquire(epoch))->pin_info().epoch(), epoch);
+  }
 }
 
 TEST_F(StateMachineTest, PinsAreIdempotent) {

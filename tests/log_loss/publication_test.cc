@@ -1,0 +1,153 @@
+// Readers of a container while the servers cannot record its next commit.
+#include "coordinator/test_messages.h"
+#include "log_loss/test_cluster.h"
+
+namespace epochstore::log_loss {
+namespace {
+
+using coordinator::parse_text;
+using simulation::DiskFailure;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+// The container retains one epoch, so the commit of epoch 2 releases epoch 1.
+class PublicationTest : public testing::Test, public TestCluster {
+ protected:
+  PublicationTest() {
+    EXPECT_EQ(commit_epoch(1).to_string(), "ok");
+    simulation.run_for(2s);
+  }
+
+  void set_disk_failure(DiskFailure failure) {
+    for (const uint32_t server : {1, 2})
+      server_nodes[server]->get_disk().get_options().failure = failure;
+  }
+
+  void start_epoch(EpochNumber epoch) {
+    expected_contents[epoch] = std::string(kChunkCount * kChunkBytes, static_cast<char>(epoch));
+    tasks_.spawn(write_epoch(writer_, epoch, 0, kChunkCount),
+                 [this](const Status& status) { outcome_ = status.to_string(); });
+  }
+
+  // Two drives fail between the decision of epoch 2 and its installation.
+  void decide_unrecorded_commit() {
+    start_epoch(2);
+    ASSERT_TRUE(simulation.run_until([&] { return count_commits() == 2; }));
+    set_disk_failure(DiskFailure::kReadOnly);
+  }
+
+  // Two drives fail after epoch 3 is sealed, and before its turn.
+  void queue_epoch_across_disk_failure() {
+    const auto earlier = *simulation.run_task(container_.open_epoch(2, {"other"}));
+    start_epoch(3);
+    simulation.run_for(2s);
+    set_disk_failure(DiskFailure::kReadOnly);
+    ASSERT_TRUE(name_snapshot("first").is_ok());  // Its record fails on those drives.
+    ASSERT_TRUE(simulation.run_task(container_.delete_named_snapshot("first")).is_ok());
+    simulation.run_for(10s);
+    ASSERT_THAT(describe_problems(*server_nodes[1]), StartsWith("disk_failed"));
+    ASSERT_TRUE(call_leader(parse_text("abort_epoch <container: 1 epoch: 2>")).is_ok());
+    simulation.run_for(2s);
+  }
+
+  void expect_commit_after_disk_recovery(EpochNumber epoch) {
+    EXPECT_EQ(outcome_, "");
+    set_disk_failure(DiskFailure::kNone);
+    simulation.run_for(60s);
+    EXPECT_EQ(outcome_, "ok");
+    EXPECT_EQ(check_snapshot(), fmt::format("epoch {}", epoch));
+    EXPECT_THAT(check_snapshot({.epoch = 1}), StartsWith("snapshot_released"));
+  }
+
+  client::ClientCore writer_{simulation.add_node("job"), definition, {.unreachable_timeout = 1h}};
+  const std::unique_ptr<client::ClientCore> client_ = make_client();
+  const client::ContainerClient container_ =
+      *simulation.run_task(client_->create_container("ocean", {.retain_count = 1}));
+  std::string outcome_;
+  TaskScope tasks_;
+};
+
+TEST_F(PublicationTest, ReadersGetThePublishedEpoch) {
+  decide_unrecorded_commit();
+  EXPECT_EQ(check_snapshot(), "epoch 1");
+  simulation.run_for(30s);  // Aggregation would have removed epoch 1.
+  const Time start_time = server_nodes[0]->get_time();
+  EXPECT_EQ(check_snapshot(), "epoch 1");
+  EXPECT_LT(server_nodes[0]->get_time() - start_time, definition.settings.suspect_timeout);
+  EXPECT_THAT(check_snapshot({.epoch = 2}), StartsWith("not_found"));
+  expect_commit_after_disk_recovery(2);
+}
+
+TEST_F(PublicationTest, QueriesDescribeTheCommitAsUndecided) {
+  decide_unrecorded_commit();
+  const auto query = [this](const wire::Message& request) {
+    const Response response = call_leader(request);
+    return response.is_ok() ? response->message : wire::Message();
+  };
+  const wire::ContainerList list = query(parse_text("list_containers <>")).container_list();
+  ASSERT_EQ(list.containers_size(), 1);
+  for (const wire::ContainerInfo& info :
+       {list.containers(0), query(parse_text("get_container <container: 1>")).container_info(),
+        query(parse_text("wait_for_epoch <container: 1 epoch: 1>")).container_info()}) {
+    EXPECT_EQ(info.highest_committed_epoch(), 1);
+    EXPECT_THAT(info.retained_epochs(), ElementsAre(1));
+    EXPECT_THAT(info.open_epochs(), ElementsAre(2));
+  }
+  EXPECT_EQ(query(parse_text("get_epoch <container: 1 epoch: 2>")).epoch_info().state(),
+            wire::EpochInfo::SEALING);
+  EXPECT_EQ(query(parse_text("list_epochs <container: 1>")).epoch_list().epochs(1).state(),
+            wire::EpochInfo::SEALING);
+  EXPECT_EQ(simulation.run_task(container_.wait_for_epoch(2, 3s)).status().code(),
+            ErrorCode::kTimeout);
+  expect_commit_after_disk_recovery(2);
+}
+
+TEST_F(PublicationTest, LaterLeadersServeThePublishedEpoch) {
+  decide_unrecorded_commit();
+  // The reads add log entries, so the later leaders start from a log snapshot.
+  for (int restart_count = 0; restart_count < 5; ++restart_count) {
+    replace_logs(replace_logs({}));
+    start_coordinators();
+    ASSERT_EQ(check_snapshot(), "epoch 1");
+  }
+  expect_commit_after_disk_recovery(2);
+}
+
+TEST_F(PublicationTest, TakeoverWaitsForTheCommitAndRestartsFromIt) {
+  decide_unrecorded_commit();
+  LeaderChannel channel(simulation.add_node("relaunch"), definition);
+  Completion<Response> completion;
+  channel.call(parse_text("take_over <container: 1 run_id: 'relaunch' pin: 7>"), 2min,
+               completion.make_callback());
+  simulation.run_for(2s);
+  EXPECT_EQ(call_leader(parse_text("list_pins <container: 1>"))->message.pin_list().pins_size(), 0);
+  expect_commit_after_disk_recovery(2);
+  const Response response = simulation.run_task(std::move(completion));
+  ASSERT_EQ(response.status().to_string(), "ok");
+  EXPECT_EQ(response->message.take_over_response().restart_epoch(), 2);
+}
+
+TEST_F(PublicationTest, EmptyCommitIsPublishedWithoutAWaitingClient) {
+  ASSERT_TRUE(call_leader(coordinator::make_join(2)).is_ok());
+  ASSERT_TRUE(call_leader(coordinator::make_finish(2, 0, {})).is_ok());
+  simulation.run_for(100ms);
+  EXPECT_EQ(call_leader(coordinator::make_acquire(7))->message.pin_info().epoch(), 2);
+}
+
+TEST_F(PublicationTest, QueuedEpochIsNotDecidedOnTheReportsOfFailedDrives) {
+  queue_epoch_across_disk_failure();
+  EXPECT_EQ(count_commits(), 1);
+  EXPECT_EQ(check_snapshot(), "epoch 1");
+  expect_commit_after_disk_recovery(3);
+}
+
+TEST_F(PublicationTest, EpochThatServersCannotRecordEndsAtEpochTimeout) {
+  queue_epoch_across_disk_failure();
+  simulation.run_for(11min);
+  EXPECT_THAT(outcome_,
+              HasSubstr("epoch_timeout of 600000 ms passed while it waits for 2 servers"));
+}
+
+}  // namespace
+}  // namespace epochstore::log_loss
