@@ -11,9 +11,15 @@
   [the log has its join](bug-old-commit-reads-as-unknown.md).
 - **Cost:** one such server stops the cluster until an operator acts. 1.2 s more after a restart of all coordinators while a server is
   down. While readers pin, up to one more directive and one manifest edit per server and second.
-- **Limits:** a restore that loses only the pins of the last second, or whose only witness is down, cannot be detected.
+- **Second fix:** a restore that lost only the last second's pins went unnoticed, and a power loss could take the only record of a new
+  name or container. Those calls now return once servers of two failure domains have synced their revision. Each costs one more round
+  trip and a manifest write on three servers, which concurrent calls share.
+- **Open:** a pin or name that was confirmed while fewer than two domains could record it within `suspect_timeout` has at most one witness.
+  A restore of all coordinators loses it unnoticed until that server returns. A build that always waited for two domains refused every
+  new reader while one domain was up, and so failed `RebuildTest.EmptyEpochBlocksNoReaderWhileOneDomainIsUp`. That breaks a promise within
+  the fault model for a fault outside it. The running servers' records equal those of a correct restart with one server down.
 - **Changed test:** `RefusalTest.CurrentBackupIsAccepted` took its backup before a pin, so that backup was not current.
-- **Tests:** `SingleRefusalTest`, `RefusalTest.BackupThatLacksOnlyAPin` and `BackupThatLacksOnlyATakeover`,
+- **Tests:** `SingleRefusalTest`; `RefusalTest.BackupThatLacksOnlyAPin`, `BackupThatLacksOnlyAPinOfTheLastSecondIsRefused` and
+  `BackupThatLacksOnlyATakeover`; `RebuildTest.ContainerAndNameAreRecordedWhenTheirCallsReturn`;
   `StaleLaunchTest.CommitWithAForgottenOriginIsNotItsOwn`.
-- **Expected to fail:** `RefusalTest.KnownIssueBackupThatLacksOnlyAPinOfTheLastSecondIsRefused` and
-  `RefusalTest.KnownIssueBackupIsRefusedWhileTheOnlyServerWithALaterRevisionIsDown`.
+- **Expected to fail:** `RefusalTest.KnownIssueBackupIsRefusedWhileTheOnlyServerWithALaterRevisionIsDown`.

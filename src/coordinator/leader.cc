@@ -21,6 +21,15 @@ bool may_use_unconfirmed_log(const wire::Message& request) {
          request.has_add_server() || request.has_set_server_state() || request.has_renew_pin();
 }
 
+// The client relies on the effect of these, and no commit follows that would record it.
+bool awaits_revision_record(const wire::Message& request) {
+  return request.has_acquire_pin() || request.has_renew_pin() || request.has_take_over() ||
+         request.has_create_named_snapshot() || request.has_delete_named_snapshot() ||
+         request.has_create_container() || request.has_update_container() ||
+         request.has_delete_container() || request.has_issue_credential() ||
+         request.has_revoke_credential();
+}
+
 wire::Message make_empty_response() {
   wire::Message response;
   response.mutable_empty();
@@ -177,30 +186,37 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
   const auto fallback = request.has_acquire_pin() || request.has_renew_pin()
                             ? CommitPublisher::Fallback::kPublishedState
                             : CommitPublisher::Fallback::kNone;
+  const bool awaits_record = awaits_revision_record(request) && verifier_.is_log_current();
   const auto space_limit = monitor_.get_space().find_request_limit(request);
   stored::Command command = make_request_command(requester.principal, std::move(request));
   if (deferral) *command.mutable_request()->mutable_deferral() = *std::move(deferral);
   command.mutable_request()->set_is_log_unconfirmed(!verifier_.is_log_current());
   if (space_limit) *command.mutable_request()->mutable_space_limit() = *space_limit;
-  context_.proposer.propose_command(
-      std::move(command), [this, requester, id, writing_client, pin, fallback](Reply reply) {
-        if (reply.is_ok() && !reply->has_call_forgotten()) {
-          if (writing_client) contacts_.record_contact(requester.principal, *writing_client);
-          std::optional<Duration> lease_timeout;
-          if (reply->has_join_epoch_response()) {
-            profiler_.record_join(id);
-            wire::JoinEpochResponse& join = *reply->mutable_join_epoch_response();
-            lease_timeout = std::chrono::milliseconds(join.writer_timeout_ms());
-            join.set_catalog_epoch(
-                catalogs_.get_catalog_epoch(id.container, join.highest_committed_epoch()));
-          }
-          if (id.epoch != 0) leases_.record_progress(id, lease_timeout);
-          if (pin != 0) pins_.record_pin(id.container, pin);
-        } else if (reply.status().code() == ErrorCode::kNoSpace) {
-          context_.increment_metric("no_space_refusals_total");
-        }
-        publisher_.send_responses(id.container, {requester}, std::move(reply), fallback);
-      });
+  context_.proposer.propose_command(std::move(command), [this, requester, id, writing_client, pin,
+                                                         fallback, awaits_record](Reply reply) {
+    if (reply.is_ok() && !reply->has_call_forgotten()) {
+      if (writing_client) contacts_.record_contact(requester.principal, *writing_client);
+      std::optional<Duration> lease_timeout;
+      if (reply->has_join_epoch_response()) {
+        profiler_.record_join(id);
+        wire::JoinEpochResponse& join = *reply->mutable_join_epoch_response();
+        lease_timeout = std::chrono::milliseconds(join.writer_timeout_ms());
+        join.set_catalog_epoch(
+            catalogs_.get_catalog_epoch(id.container, join.highest_committed_epoch()));
+      }
+      if (id.epoch != 0) leases_.record_progress(id, lease_timeout);
+      if (pin != 0) pins_.record_pin(id.container, pin);
+    } else if (reply.status().code() == ErrorCode::kNoSpace) {
+      context_.increment_metric("no_space_refusals_total");
+    }
+    if (!awaits_record || !reply.is_ok()) {
+      return publisher_.send_responses(id.container, {requester}, std::move(reply), fallback);
+    }
+    revisions_.wait_for_record([this, requester, id,
+                                reply = std::move(reply)](const Status& status) {
+      publisher_.send_responses(id.container, {requester}, status.is_ok() ? reply : Reply(status));
+    });
+  });
 }
 
 void Leader::answer_heartbeat(const Requester& requester, const wire::HeartbeatRequest& heartbeat) {
@@ -298,6 +314,7 @@ void Leader::handle_report(ConnectionId connection, wire::ServerReport& report) 
     return;
   }
   publisher_.record_report(*server, report);
+  revisions_.record_report(*server, report);
   profiler_.record_report(*server, report);
   monitor_.record_report(*server, report, [this](uint64_t container, GroupId group) {
     pruner_.note_progress(container, group);
@@ -346,7 +363,8 @@ void Leader::handle_entry(std::vector<Reply> replies, const Changes& changes) {
   for (const EpochId& id : changes.decided_epochs) record_decision(id);
 }
 
-// Readers pin all the time, so further revisions wait for the servers' heartbeats.
+// Readers pin all the time, so only RevisionPublisher's witnesses get further revisions before
+// their next heartbeats.
 void Leader::publish_pin_revision() {
   if (context_.get_time() < next_pin_revision_time_) return;
   next_pin_revision_time_ = context_.get_time() + context_.timeouts.idle_report_interval;
@@ -379,6 +397,7 @@ void Leader::step_down(const Status& error) {
   context_.connections.close_relay_links();
   context_.proposer.fail_all(error);
   queries_.fail_held_requests(error);
+  revisions_.fail_waits(error);
   publisher_.fail_held_responses(error);
   for (const HeldRequest& held : held_requests_) {
     context_.connections.send_response(held.requester, error);
@@ -414,6 +433,7 @@ void Leader::handle_tick() {
                         monitor_.get_silence_of_all_servers() > context_.timeouts.isolation ||
                         is_waiting_for_gateway);
   verifier_.handle_tick();
+  revisions_.handle_tick();
   publisher_.handle_tick();
   if (verifier_.is_log_current()) {
     leases_.handle_tick();

@@ -11,6 +11,7 @@
 #include "coordinator/leader/lease_monitor.h"
 #include "coordinator/leader/log_verifier.h"
 #include "coordinator/leader/pin_monitor.h"
+#include "coordinator/leader/revision_publisher.h"
 #include "coordinator/leader/server_prober.h"
 #include "coordinator/leader/timer_recorder.h"
 #include "coordinator/placement/membership_planner.h"
@@ -75,6 +76,7 @@ class Leader {
   QuotaMonitor quotas_{context_, monitor_.get_space(), sessions_};
   CommitDriver commits_;
   CommitPublisher publisher_{context_, sessions_};
+  RevisionPublisher revisions_{context_, monitor_, sessions_};
   DigestPruner pruner_;
   ContactTable contacts_{context_};
   LeaseMonitor leases_{context_, contacts_};

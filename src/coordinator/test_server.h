@@ -82,8 +82,11 @@ class TestServer {
     if (directive.has_map()) map = unpack_map(directive.map());
     if (directive.has_map_delta()) apply_map_delta(directive.map_delta(), map);
     if (!directive.containers().empty()) container = directive.containers(0);
-    if (directive.has_map() || directive.has_map_delta() || !directive.containers().empty())
+    revision_ = directive.revision().number();
+    if (directive.has_map() || directive.has_map_delta() || !directive.containers().empty() ||
+        directive.requests_revision_record()) {
       send_report(false);
+    }
   }
 
   void send_heartbeat() {
@@ -147,6 +150,7 @@ class TestServer {
     wire::Message message;
     wire::ServerReport& report = *message.mutable_server_report();
     report.set_is_heartbeat(is_heartbeat);
+    report.set_recorded_revision(revision_);
     report.set_map_version(std::min(map.version(), max_reported_map_version));
     report.set_progress_counter(progress_counter_ += reports_progress);
     wire::ContainerReport& progress = *report.add_containers();
@@ -194,6 +198,7 @@ class TestServer {
   const uint32_t id_;
   const Servers& peers_;
   uint64_t nonce_ = 0;
+  uint64_t revision_ = 0;
   bool is_registered_ = false;
   uint64_t progress_counter_ = 0;
   std::map<uint32_t, EpochNumber> previously_installed_;

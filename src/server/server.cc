@@ -97,6 +97,9 @@ class ServerCore {
       tasks_.spawn(
           flush_record(ContainerId(container.container()), container.highest_committed_epoch()));
     }
+    if (directive.requests_revision_record()) {
+      tasks_.spawn(flush_revision(directive.revision().number()));
+    }
     context_.state_changed.notify_all();
   }
 
@@ -106,6 +109,13 @@ class ServerCore {
     if (!status.is_ok() || context_.cluster.is_deleted(id)) co_return;
     recorded_epochs_[id] = committed_epoch;
     unreported_containers_.insert(id);
+    schedule_report();
+  }
+
+  Task<> flush_revision(uint64_t number) {
+    const Status status = co_await context_.store.flush_metadata();
+    if (!status.is_ok()) co_return;
+    unreported_revision_ = std::max(unreported_revision_, number);
     schedule_report();
   }
 
@@ -157,6 +167,7 @@ class ServerCore {
     report.set_progress_counter(context_.progress_counter);
     *report.mutable_inbound_load() =
         router_.get_write_service().describe_load(report.transferred_bytes());
+    report.set_recorded_revision(std::exchange(unreported_revision_, 0));
     report.set_disk_error(disk_.get_failure());
   }
 
@@ -217,6 +228,7 @@ class ServerCore {
   std::set<ContainerId> unreported_containers_;
   // See wire::ContainerReport. The record that the store has just loaded is durable.
   std::map<ContainerId, EpochNumber> recorded_epochs_ = context_.recorder.list_committed_epochs();
+  uint64_t unreported_revision_ = 0;                 // See wire::ServerReport::recorded_revision.
   std::map<ContainerId, std::string> sent_reports_;  // Encoded, of the current session.
   std::unique_ptr<Timer> update_timer_;
   std::unique_ptr<Timer> tick_timer_;

@@ -1,6 +1,4 @@
 // Rebuilding the coordinators' log from the servers.
-#include <gtest/gtest-spi.h>
-
 #include "coordinator/state/lineage.h"
 #include "coordinator/test_messages.h"
 #include "log_loss/test_cluster.h"
@@ -19,6 +17,11 @@ wire::ClusterStatus get_cluster_status(TestCluster& cluster) {
   wire::Message request;
   request.mutable_get_cluster_status();
   return cluster.call_leader(request)->message.cluster_status();
+}
+
+// Matches RebuiltLog::undecided.
+auto lists_only_absent_server(uint32_t server) {
+  return ElementsAre(StartsWith(fmt::format("servers {} do not answer;", server)));
 }
 
 class RebuildTest : public testing::Test, public TestCluster {
@@ -265,6 +268,21 @@ TEST_F(RebuildTest, EmptyCommitIsRecordedWhenItReturns) {
   EXPECT_EQ(rebuild_log()->snapshot.containers(0).info().highest_committed_epoch(), 2);
 }
 
+TEST_F(RebuildTest, ContainerAndNameAreRecordedWhenTheirCallsReturn) {
+  const auto cut_power_and_rebuild_log = [this] {
+    replace_logs({});
+    stop_servers();
+    start_nodes();
+    EXPECT_THAT(lose_and_rebuild_log(), IsEmpty());
+  };
+  ASSERT_TRUE(name_snapshot("last").is_ok());
+  cut_power_and_rebuild_log();
+  EXPECT_EQ(check_snapshot({.name = "last"}), "epoch 1");
+  ASSERT_TRUE(create_container("last").is_ok());
+  cut_power_and_rebuild_log();
+  EXPECT_EQ(create_container("last").code(), ErrorCode::kAlreadyExists);
+}
+
 TEST_F(RebuildTest, EmptyEpochBlocksNoReaderWhileOneDomainIsUp) {
   const auto client = make_client();
   const auto container = *simulation.run_task(client->open_container("ocean"));
@@ -352,12 +370,11 @@ TEST_F(RebuildTest, ServersWithALaterCommitRefuseALogRebuiltWithoutThem) {
 
   EXPECT_THAT(rebuild_log().status().message(), HasSubstr("lacks the commit of epoch 2"));
   stop_server(0);
-  EXPECT_THAT(lose_and_rebuild_log(), IsEmpty());
+  EXPECT_THAT(lose_and_rebuild_log(), lists_only_absent_server(0));
   EXPECT_EQ(check_snapshot(), "epoch 2");
 }
 
-// See journal/bug-rebuild-trusts-rolled-back-server.md.
-TEST_F(RebuildTest, KnownIssueRolledBackServerDoesNotProveThatNoCommitIsMissing) {
+TEST_F(RebuildTest, RolledBackServerDoesNotProveThatNoCommitIsMissing) {
   stop_server(0);
   const auto image = server_nodes[0]->get_disk().capture_image();
   start_server(0);
@@ -369,10 +386,9 @@ TEST_F(RebuildTest, KnownIssueRolledBackServerDoesNotProveThatNoCommitIsMissing)
   stop_servers();
   server_nodes[0]->get_disk().restore_image(image);
   for (const uint32_t server : {0, 2}) start_server(server);
-  const std::vector<std::string> undecided = lose_and_rebuild_log();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(undecided, Not(IsEmpty())), "undecided");
+  EXPECT_THAT(lose_and_rebuild_log(), lists_only_absent_server(1));
 
-  // Server 1 keeps the commit, and a rebuild from it alone restores that.
+  // After --force, server 1 keeps the commit, and a rebuild from it alone restores that.
   start_nodes();
   EXPECT_THAT(describe_problems(*server_nodes[1]), StartsWith("log_mismatch"));
   for (const uint32_t server : {0, 2}) {
@@ -396,7 +412,7 @@ TEST_F(RebuildTest, AdmitsAServerWhoseLaterRevisionsOnlyAddedPins) {
   stop_server(2);
   start_server(0);
   start_server(1);
-  EXPECT_THAT(lose_and_rebuild_log(), IsEmpty());
+  EXPECT_THAT(lose_and_rebuild_log(), lists_only_absent_server(2));
   start_nodes();
   EXPECT_EQ(check_snapshot(), "epoch 1");
 }
@@ -548,7 +564,7 @@ TEST(RebuildPropertyTest, RestoresEveryCommitThatReturned) {
     cluster.start_coordinators();
 
     const coordinator::RebuiltLog log = *cluster.rebuild_log();
-    ASSERT_THAT(log.undecided, IsEmpty());
+    ASSERT_THAT(log.undecided, lists_only_absent_server(absent_server));
     ASSERT_EQ(cluster.install_log(log).to_string(), "ok");
     EXPECT_EQ(cluster.check_snapshot(), fmt::format("epoch {}", epoch));
     cluster.start_nodes();

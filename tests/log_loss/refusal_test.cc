@@ -195,16 +195,15 @@ TEST_F(RefusalTest, BackupThatLacksOnlyAPin) {
   expect_refusal(backup, "log is stale");
 }
 
-// See journal/bug-restored-log-is-served.md.
-TEST_F(RefusalTest, KnownIssueBackupThatLacksOnlyAPinOfTheLastSecondIsRefused) {
+TEST_F(RefusalTest, BackupThatLacksOnlyAPinOfTheLastSecondIsRefused) {
   ASSERT_TRUE(call_leader(coordinator::make_acquire(7)).is_ok());  // It is published at once.
   simulation.run_for(100ms);
   const Images backup = copy_logs();
   ASSERT_TRUE(call_leader(coordinator::make_acquire(8)).is_ok());
   replace_logs(backup);
+  stop_servers();
   start_nodes();
-  const std::string outcome = check_snapshot();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome, StartsWith("unavailable")), "epoch 3");
+  EXPECT_THAT(check_snapshot(), StartsWith("unavailable"));
 }
 
 TEST_F(RefusalTest, BackupThatLacksOnlyATakeover) {

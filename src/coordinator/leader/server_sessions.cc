@@ -144,6 +144,11 @@ void ServerSessions::request_report(ServerId server) {
   request_directive(server);
 }
 
+void ServerSessions::request_revision_record(ServerId server) {
+  sessions_.at(server).needs_revision_record = true;
+  request_directive(server);
+}
+
 void ServerSessions::handle_tick() {
   const bool has_suspicion_changed =
       published_suspected_servers_ != monitor_.get_suspected_servers();
@@ -191,7 +196,7 @@ void ServerSessions::send_directive(ServerId server) {
   session->map_version = context_.get_membership().get_map().version();
   session->changed_containers.clear();
   session->revoked_credentials.clear();
-  session->needs_report = false;
+  session->needs_report = session->needs_revision_record = false;
 }
 
 wire::Message ServerSessions::make_directive(ServerId server, const Session& session,
@@ -201,6 +206,7 @@ wire::Message ServerSessions::make_directive(ServerId server, const Session& ses
   directive.set_log_index(context_.applied_index);
   directive.set_is_complete(is_complete);
   directive.set_requests_report(session.needs_report);
+  directive.set_requests_revision_record(session.needs_revision_record);
   directive.set_incarnation(session.incarnation);
   directive.set_next_container(context_.state.get_next_container());
   *directive.mutable_revision() = context_.state.get_revision();

@@ -42,6 +42,7 @@ class ServerSessions {
   void publish_container(uint64_t container, ServerId server);
   void request_directive(ServerId server);
   void request_report(ServerId server);
+  void request_revision_record(ServerId server);
   // Sends changes of the suspected servers, deferred directives, and further snapshot pages.
   void handle_tick();
 
@@ -55,6 +56,7 @@ class ServerSessions {
     std::map<uint64_t, std::string> snapshot_cursors;
     std::vector<uint64_t> revoked_credentials;
     bool needs_report = false;
+    bool needs_revision_record = false;
     bool is_deferred = false;  // The last directive was not sent.
   };
 

@@ -1,5 +1,7 @@
 #include "coordinator/log_restore/log_rebuild.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "common/error.h"
@@ -75,6 +77,23 @@ Status rebuild_servers(const Inventories& inventories,
     *map.mutable_servers(static_cast<int>(inventory->server())) = inventory->cluster().server();
   }
   return {};
+}
+
+// A server on an older copy of its disk has the record of one that was down. So no set of servers
+// proves that an absent one has no later commit.
+void report_absent_servers(const std::vector<wire::Inventory>& inventories, RebuiltLog& log) {
+  const wire::ClusterMap& map = log.snapshot.map();
+  std::set<uint32_t> servers;
+  for (int index = 0; index < map.servers_size(); ++index) {
+    if (map.servers(index).state() != wire::ServerEntry::REMOVED) servers.insert(index);
+  }
+  for (const wire::Inventory& inventory : inventories) servers.erase(inventory.server());
+  if (servers.empty()) return;
+  log.undecided.push_back(
+      fmt::format("servers {} do not answer; if another server runs on an older copy of its disk "
+                  "or on an empty "
+                  "one, a commit that only they hold is lost",
+                  fmt::join(servers, ", ")));
 }
 
 // Keeps the launches of earlier logs apart from those of the rebuilt one.
@@ -175,6 +194,7 @@ Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
   RETURN_IF_ERROR(rebuild_servers(*sorted, configured_servers, map));
   const Result<GroupSources> sources = rebuild_groups(*sorted, snapshot, log.undecided);
   RETURN_IF_ERROR(sources);
+  if (log.undecided.empty()) report_absent_servers(inventories, log);
   RETURN_IF_ERROR(rebuild_containers(*sorted, *sources, commits, log));
 
   // A server that still runs can replace an incarnation that has never reported, but not the

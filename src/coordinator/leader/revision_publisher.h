@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "coordinator/leader/server_sessions.h"
+
+namespace epochstore::coordinator {
+
+// Delays the confirmation of a pin, a name or a setting until servers of two failure domains have
+// durably recorded its revision. They then refuse a backup of the log that lacks it. Readers must
+// not depend on a second domain, so the wait covers only servers that are up, and ends after
+// suspect_timeout.
+class RevisionPublisher {
+ public:
+  RevisionPublisher(LeaderContext& context, const ServerMonitor& monitor, ServerSessions& sessions)
+      : context_(context), monitor_(monitor), sessions_(sessions) {}
+
+  // Waits for the current revision. `on_done` gets an error only from fail_waits().
+  void wait_for_record(Callback<Status> on_done);
+  void record_report(ServerId server, const wire::ServerReport& report);
+  void handle_tick();
+  void fail_waits(const Status& error);
+
+ private:
+  struct Wait {
+    uint64_t revision = 0;
+    Duration start_time{};
+    Callback<Status> on_done;
+  };
+
+  // One server that is up in each of at most kReplicaCount failure domains.
+  std::vector<ServerId> select_witnesses() const;
+  void request_records();
+  void complete_waits();
+
+  LeaderContext& context_;
+  const ServerMonitor& monitor_;
+  ServerSessions& sessions_;
+  std::deque<Wait> waits_;
+  uint64_t requested_revision_ = 0;
+  std::vector<ServerId> witnesses_;  // Of the last request.
+  std::map<ServerId, uint64_t> recorded_revisions_;
+};
+
+}  // namespace epochstore::coordinator
