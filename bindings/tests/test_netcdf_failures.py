@@ -191,3 +191,90 @@ def test_fill_value_that_is_no_element_beside_a_missing_value(
     assert_array_equal(
         container.acquire_snapshot().open_array("sst").attrs["_FillValue"], fill_value
     )
+
+
+@pytest.mark.parametrize("scale_lengths", [(2, 4), (2,)])
+def test_dataset_that_exceeds_its_dimension_scales_is_refused(
+    container, output_directory, scale_lengths
+):
+    path = output_directory / "ocean.h5"
+    with h5py.File(path, "w") as file:
+        file["velocity"] = np.ones((2, 5))
+        for axis, length in enumerate(scale_lengths):
+            scale = file.create_dataset(f"scale{axis}", data=np.arange(length))
+            scale.make_scale()
+            file["velocity"].dims[axis].attach_scale(scale)
+    check_import_is_refused(container, path, "velocity")
+
+
+def test_scalar_dimension_scale_is_refused(container, output_directory):
+    path = output_directory / "ocean.h5"
+    with h5py.File(path, "w") as file:
+        file.create_dataset("grid/depth", data=1.0).make_scale()
+    check_import_is_refused(container, path, "grid/depth")
+
+
+@pytest.mark.parametrize(("is_attribute", "shape"), [(False, ()), (False, (2, 3)), (True, (2,))])
+def test_fixed_length_string_with_nul_is_refused(container, output_directory, is_attribute, shape):
+    path, strings = output_directory / "ocean.h5", np.full(shape, b"ab", "S4")
+    with h5py.File(path, "w") as file:
+        (file.attrs if is_attribute else file)["names"] = strings
+    with container.open_epoch(1) as epoch:
+        import_netcdf(epoch, path)
+    strings.flat[-1] = b"a\0cd"
+    with h5py.File(path, "w") as file:
+        (file.attrs if is_attribute else file)["names"] = strings
+    with pytest.raises(epochstore.InvalidArgumentError, match="names.*NUL"):
+        commit_file(container, path)
+
+
+def test_attributes_with_the_names_of_a_dimension_scale_are_imported(container, output_directory):
+    path = output_directory / "ocean.h5"
+    with h5py.File(path, "w") as file:
+        file.create_dataset("x", data=[0]).make_scale("x")
+        file["sst"] = [1.0]
+        file["sst"].attrs.update(NAME="température", CLASS=np.bytes_("prognostic"))
+        file.attrs["NAME"] = "ocean"
+    commit_file(container, path)
+    with container.acquire_snapshot() as snapshot:
+        assert dict(snapshot.open_array("sst").attrs) == {
+            "NAME": "température",
+            "CLASS": "prognostic",
+        }
+        assert dict(snapshot.attrs) == {"NAME": "ocean"}
+        assert not snapshot.open_array("x").attrs
+
+
+def test_attributes_with_one_path_are_refused(container, output_directory):
+    path = output_directory / "ocean.h5"
+    with h5py.File(path, "w") as file:
+        file.attrs["grid/step"] = 1
+        file.create_group("grid").attrs["step"] = 2
+    check_import_is_refused(container, path, "grid/step")
+
+
+@pytest.mark.filterwarnings("ignore:.*multiple fill values")
+@pytest.mark.parametrize("attribute_name", ["missing_value", "_FillValue"])
+def test_rounded_marker_is_converted_once_its_variable_changes(
+    container, output_directory, attribute_name
+):
+    path = output_directory / "ocean.nc"
+    with scipy.io.netcdf_file(path, "w") as file:
+        file.createDimension("x", 2)
+        for name in "unchanged", "punched":
+            variable = file.createVariable(name, "f4", ("x",))
+            variable[:] = [4, 1e20]
+            setattr(variable, attribute_name, np.float64(1e20))
+        variable = file.createVariable("marked", "f4", ("x",))
+        variable[:] = [4, 1e20]
+        variable.missing_value = np.float64(-9)
+    commit_file(container, path)
+    with container.open_epoch(2) as epoch:
+        epoch.open_array("punched").punch(0)
+        epoch.open_array("marked").attrs["missing_value"] = 1e20
+    with container.acquire_snapshot() as snapshot:
+        export_netcdf(snapshot, path)
+    dataset = xarray.load_dataset(path)
+    assert_array_equal(dataset["punched"], [np.nan, np.nan])
+    assert_array_equal(dataset["marked"], [4, np.nan])
+    assert dataset["unchanged"].encoding[attribute_name].dtype == "f8"

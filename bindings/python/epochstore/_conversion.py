@@ -79,6 +79,14 @@ def encode_keys(keys: Iterable[str]) -> list[bytes]:
     return [encode_key(key) for key in keys]
 
 
+def decode_text(text: bytes) -> str | bytes:
+    """The store's text attributes are UTF-8; any other text is kept as a bytes attribute."""
+    try:
+        return text.decode()
+    except UnicodeDecodeError:
+        return text
+
+
 def decode_key(key: bytes) -> str:
     return key.decode(errors="surrogateescape")
 

@@ -15,9 +15,10 @@ from numpy.typing import NDArray
 
 from . import _hdf5
 from . import _libnetcdf as nc
-from ._conversion import decode_key, describe_attribute
+from ._conversion import decode_key, decode_text, describe_attribute
 from ._netcdf_classic import check_classic_file_size
 from ._schema import (
+    MISSING_VALUE_ATTRIBUTES,
     AttributeLayout,
     KeyValueObject,
     Schema,
@@ -48,6 +49,7 @@ def open_netcdf(path: str, slab_bytes: int) -> Iterator[Schema]:
                 tempfile.NamedTemporaryFile(prefix="epochstore-")
             ).name
             shutil.copyfile(path, source_path)
+        _hdf5.check_dimension_scales(os.fsencode(source_path))
         file_id = nc.query_int("nc_open", os.fsencode(source_path), 0)
         stack.callback(nc.call, "nc_close", file_id)
         hdf5_file = None
@@ -187,7 +189,8 @@ class _SchemaReader:
     def _read_group(self, group: str, group_id: int) -> None:
         attributes, layouts = self._read_attributes(group, (group_id, nc.NC_GLOBAL))
         if self._hdf5_file is not None:
-            _hdf5.check_group(self._hdf5_file, group, _list_member_names(group_id), attributes)
+            _hdf5.check_group(self._hdf5_file, group, _list_member_names(group_id))
+            attributes |= _hdf5.read_hidden_group_attributes(self._hdf5_file, group, attributes)
         if group not in self._schema.groups:
             del attributes[nc.KEY_VALUE_ATTRIBUTE]
             pairs = _list_pairs(_open_key_value_columns(group, group_id), self._slab_bytes)
@@ -195,13 +198,21 @@ class _SchemaReader:
             return
         self._schema.groups[group]["attributes"] = layouts
         for name, value in attributes.items():
-            self._schema.attributes[join_path(group, name)] = value
+            path = join_path(group, name)
+            if path in self._schema.attributes:  # HDF5 allows "/" in an attribute's name.
+                raise InvalidArgumentError(f"two attributes have the path {path!r}")
+            self._schema.attributes[path] = value
         for variable_id in nc.query_ids("nc_inq_varids", group_id):
             name = join_path(group, nc.query_name("nc_inq_varname", group_id, variable_id))
             self._schema.variables[name] = self._read_variable(name, (group_id, variable_id))
 
     def _read_variable(self, name: str, ids: tuple[int, int]) -> Variable:
-        dimensions = [self._dimensions[item] for item in _query_dimension_ids(ids)]
+        dimension_ids = _query_dimension_ids(ids)
+        if not self._dimensions.keys() >= set(dimension_ids):
+            raise InvalidArgumentError(
+                f"variable {name!r} has an axis without a dimension scale in its group or a parent"
+            )
+        dimensions = [self._dimensions[item] for item in dimension_ids]
         for dimension, _ in dimensions:
             self._schema.dimensions[dimension].pop("unused_length", None)
         shape = tuple(length for _, length in dimensions)
@@ -223,10 +234,20 @@ class _SchemaReader:
         data = _VariableData(name, ids, shape, dtype, is_string)
         if self._hdf5_file is not None:
             with nc.translate_errors(f"cannot read variable {name!r}"):
-                _hdf5.check_variable(self._hdf5_file, name, attributes)
+                attributes |= _hdf5.read_hidden_variable_attributes(
+                    self._hdf5_file, name, attributes
+                )
                 data.fill_value = _read_fill_value(data, attributes.get("_FillValue"))
+                stored_shape = _hdf5.query_stored_shape(self._hdf5_file, name)
+                if np.greater(stored_shape, shape).any():
+                    raise InvalidArgumentError(
+                        f"variable {name!r} has the shape {stored_shape}, "
+                        f"but its dimension scales have the lengths {shape}"
+                    )
                 if any(self._schema.dimensions[item]["is_unlimited"] for item, _ in dimensions[1:]):
-                    data.stored_shape = _hdf5.query_stored_shape(self._hdf5_file, name)
+                    data.stored_shape = stored_shape
+                if is_string:
+                    _hdf5.check_variable_strings(self._hdf5_file, name, self._slab_bytes)
         if is_string:
             layout["is_string"] = True
             attributes.setdefault("_Encoding", "utf-8")
@@ -236,7 +257,11 @@ class _SchemaReader:
             for slab in list_slabs(shape, _STRING_BYTES, self._slab_bytes):
                 width = max(width, data[slab].itemsize)
             data.dtype = np.dtype(f"S{width}")
-        return Variable(tuple(dimension for dimension, _ in dimensions), data, attributes, layout)
+        variable = Variable(tuple(item for item, _ in dimensions), data, attributes, layout)
+        for key in attributes.keys() & MISSING_VALUE_ATTRIBUTES:
+            digest = variable.compute_rounding_digest(key, self._slab_bytes)
+            attribute_layouts[key]["rounding_digest"] = digest
+        return variable
 
     def _read_attributes(
         self, owner_name: str, ids: tuple[int, int]
@@ -254,7 +279,7 @@ class _SchemaReader:
         if type_id == nc.NC_STRING:
             strings = nc.query_strings("nc_get_att", length, *ids, name)
             if length == 1:
-                return _decode_text(strings[0]), {"is_string": True}
+                return decode_text(strings[0]), {"is_string": True}
             return [decode_key(string) for string in strings], {"is_string": True}
         values = np.empty(length, self._get_dtype(describe_attribute(owner_name, name), type_id))
         nc.call("nc_get_att", *ids, name, values)
@@ -263,18 +288,10 @@ class _SchemaReader:
             text = values.tobytes().rstrip(b"\0")
             if len(text) < length:
                 layout["trailing_nul_count"] = length - len(text)
-            return text if name == "_FillValue" else _decode_text(text), layout
+            return text if name == "_FillValue" else decode_text(text), layout
         if type_id in self._user_types:
             layout["user_type"] = self._user_types[type_id]
         return values[0] if length == 1 else values, layout
-
-
-def _decode_text(text: bytes) -> str | bytes:
-    """The store's text attributes are UTF-8; any other text is kept as a bytes attribute."""
-    try:
-        return text.decode()
-    except UnicodeDecodeError:
-        return text
 
 
 def _list_groups(group: str, group_id: int) -> Iterator[tuple[str, int]]:

@@ -47,11 +47,11 @@ def write_netcdf(path: str, schema: Schema, slab_bytes: int) -> None:
     file_format = schema.groups.get("", {}).get("file_format", nc.NC_FORMAT_NETCDF4)
     with nc.translate_errors("cannot write the NetCDF file"):
         try:
-            writer = _FileWriter(path, schema, file_format)
+            writer = _FileWriter(path, schema, file_format, slab_bytes)
         except InvalidArgumentError:
             if file_format == nc.NC_FORMAT_NETCDF4:
                 raise
-            writer = _FileWriter(path, schema, nc.NC_FORMAT_NETCDF4)
+            writer = _FileWriter(path, schema, nc.NC_FORMAT_NETCDF4, slab_bytes)
         writer.write_values_and_close(slab_bytes)
 
 
@@ -62,9 +62,10 @@ class _FileVariable(NamedTuple):
 
 
 class _FileWriter:
-    def __init__(self, path: str, schema: Schema, file_format: int) -> None:
+    def __init__(self, path: str, schema: Schema, file_format: int, slab_bytes: int) -> None:
         """Creates the file and defines all of its metadata."""
         self._schema = schema
+        self._slab_bytes = slab_bytes
         self._is_hdf5 = file_format in nc.HDF5_FORMATS
         self._file_id = nc.create_file(path, file_format)
         self._group_ids = {"": self._file_id}
@@ -242,8 +243,14 @@ class _FileWriter:
         if _is_text(variable) and "_Encoding" not in imported_names:
             attributes.pop("_Encoding", None)
         markers = variable.convert_markers()
-        # An imported attribute keeps its type, so that the export reproduces the file.
-        markers = {key: value for key, value in markers.items() if key not in imported_names}
+        # An imported attribute keeps its type, so that the export reproduces the file. Readers do
+        # not round it, so it is converted once its variable has changed.
+        for key in markers.keys() & imported_names.keys():
+            imported_digest = imported_names[key].get("rounding_digest")
+            if imported_digest is None or variable.compute_rounding_digest(
+                key, self._slab_bytes
+            ) in ("", imported_digest):
+                del markers[key]
         attributes.update(markers)
         if "units" not in imported_names and variable.find_missing_values().needs_unit_scale_factor:
             attributes["scale_factor"] = np.promote_types(dtype, "f4").type(1)

@@ -7,6 +7,7 @@ API and the other languages do not maintain it.
 """
 
 import dataclasses
+import hashlib
 import json
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, NamedTuple, NotRequired, TypeAlias, TypedDict
@@ -40,6 +41,7 @@ class AttributeLayout(TypedDict, total=False):
     is_string: bool  # NC_STRING instead of NC_CHAR.
     trailing_nul_count: int
     has_other_type: bool  # A _FillValue whose type differed from that of its variable.
+    rounding_digest: str  # Variable.compute_rounding_digest() at the import.
     user_type: UserType
 
 
@@ -132,6 +134,20 @@ class Variable:
                 for name, value in markers.items()
             }
         return {name: value.tolist() for name, value in markers.items()}
+
+    def compute_rounding_digest(self, attribute_name: str, slab_bytes: int) -> str:
+        """Hashes a marker and all values. The result is empty unless the dtype rounds it."""
+        if self.data.dtype.kind != "f":
+            return ""
+        marker = self.find_missing_values().attributes.get(attribute_name)
+        if marker is None or np.array_equal(
+            marker, self.attributes[attribute_name], equal_nan=True
+        ):
+            return ""
+        digest = hashlib.sha256(np.asarray(marker).tobytes())
+        for slab in list_slabs(self.data.shape, self.data.dtype.itemsize, slab_bytes):
+            digest.update(np.asarray(self.data[slab], self.data.dtype).tobytes())
+        return digest.hexdigest()
 
 
 @dataclasses.dataclass
