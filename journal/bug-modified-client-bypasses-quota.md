@@ -9,6 +9,7 @@
   - The sizes in the seal reports include tombstones, so they would abort the deletions that must commit above the quota.
   - A count of data records on arrival misses repaired batches and those from before a restart, and counts a batch twice after a
     failed write, which would abort a correct epoch. An exact count has to be in the segments' batch tables.
+  - Any count of data records trusts the client's `kMaintenanceRegion`, with which a put of any value counts as a deletion.
   - Even that leaves the disks unprotected. Servers accept any amount of tombstones, declarations and batches of epochs that they
     do not know, since they are not told of joins. A fix needs a space grant from the leader for each open epoch.
 - **Remedy:** `credential revoke`.

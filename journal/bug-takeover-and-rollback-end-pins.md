@@ -4,13 +4,20 @@
 - **Symptoms:** a fenced run's restart snapshot failed with `snapshot_released`, as did `rollback(snapshot=takeover.snapshot, force=True)`.
   `container rollback --epoch N` failed, and released epoch N, if only an exited process's pin retained it.
 - **Causes:** the takeover ended that pin because its holder might have been killed. The command pruned pins when it opened the container.
-- **Fix:** the takeover ends the pin only if its holder is known to have exited. Otherwise the leader ends it once the holder has been
-  silent for `epoch_timeout`. Restart pins are now also listed for pruning at once. A command with `--epoch` prunes nothing when it opens a container.
-- **Cost:** a launch that is killed during its restart, on another host, holds its restart epoch for 10 more minutes by default.
-- **Limits:** nothing tells a killed process on another host from a paused one, so a fenced run that is paused for `epoch_timeout` loses that pin.
-  Keeping it would leak a checkpoint per killed restart. A borrower has no pin, so it depends on the holder's process.
-- **Changed tests:** `OwnershipTest.TakeoverEndsOnlyTheRestartPinOfTheRunThatItFences` and the launch checker required the bug. The checker now requires that the pin stays.
-- **Tests:** `TakeoverTest.FencedOwnerKeepsItsRestartSnapshotUntilItIsSilentForEpochTimeout`, `OwnershipTest.TakeoverEndsOnlyTheRestartPinOfAnOwnerThatHasExited`,
-  and the two `test_rollback_to_*` tests.
-- **Expected to fail:** `TakeoverTest.KnownIssueFencedOwnerKeepsItsRestartSnapshotDuringALongPause`, and
-  `test_borrowed_snapshot_is_readable_after_its_holder_is_killed` in `bindings/tests/test_rollback.py`.
+- **Fix:** the takeover ends the pin only if its holder is known to have exited. Restart pins are now also listed for pruning at once. A
+  command with `--epoch` prunes nothing when it opens a container.
+- **Second fix:** 0.5.0 ended the pin of a holder that had been silent for `epoch_timeout`, also a paused one. The leader now ends it only
+  once it is in the way: an epoch exceeds the quota, no further epoch could be pinned, a server has no room for the next checkpoint, or
+  two later fenced holders are silent too.
+- **Cost:** launches that are killed during their restart, on another host, hold up to two epochs per container while there is room. Like
+  any leaked pin, these prevent the container's deletion until `snapshot release`.
+- **Limit:** nothing tells a killed process on another host from a paused one, so any bound on the leak ends some paused run's pin.
+- **Open:** a borrower has no pin, so it depends on the holder's process. That is the documented contract of `borrow_snapshot`: its reads
+  must fail once the holder has released the epoch, and a killed worker must leak nothing. A process that has to outlive the holder calls
+  `acquire_snapshot` with the epoch.
+- **Changed tests:** `OwnershipTest.TakeoverEndsOnlyTheRestartPinOfTheRunThatItFences` and the launch checker required the bug. The checker
+  now requires that the pin stays. `FencedOwnerKeepsItsRestartSnapshotUntilItIsSilentForEpochTimeout` required the end of a paused holder's
+  pin. `OldestOfThreeFencedPinsEndsOnceAllAreSilentForEpochTimeout` has its schedule, with two more fenced holders.
+- **Tests:** that one, `FencedOwnerKeepsItsRestartSnapshotDuringALongPause` and the two `PinOfASilentFencedOwner*` tests of `TakeoverTest`;
+  `OwnershipTest.TakeoverEndsOnlyTheRestartPinOfAnOwnerThatHasExited`; the two `test_rollback_to_*` tests.
+- **Expected to fail:** `test_borrowed_snapshot_is_readable_after_its_holder_is_killed` in `bindings/tests/test_rollback.py`.

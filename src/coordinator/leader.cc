@@ -438,7 +438,8 @@ void Leader::handle_tick() {
   if (verifier_.is_log_current()) {
     leases_.handle_tick();
     active_runs_.handle_tick();
-    quotas_.handle_tick();
+    // The end of a fenced pin can make an epoch fit its quota.
+    if (!active_runs_.has_proposed_expiry()) quotas_.handle_tick();
     pins_.handle_tick();
     pruner_.propose_drops();
     publisher_.request_overdue_records();

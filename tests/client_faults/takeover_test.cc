@@ -1,6 +1,4 @@
 // When a run counts as alive, and what a takeover does to the run that it fences.
-#include <gtest/gtest-spi.h>
-
 #include <list>
 
 #include "tests/client_faults/client_fixture.h"
@@ -15,6 +13,7 @@ class TakeoverTest : public ClientFaultsTest {
     SimulatedNode& node;
     ClientCore core;
     std::optional<ContainerClient> container;
+    std::shared_ptr<SnapshotReader> restart_snapshot;
 
     Process(SimulatedNode& host, const ClusterDefinition& cluster)
         : node(host), core(host, cluster, CoreOptions()) {}
@@ -27,6 +26,13 @@ class TakeoverTest : public ClientFaultsTest {
         simulation_.add_node(fmt::format("process-{}", processes_.size())), cluster_);
     process.container = *run(process.core.open_container("test"));
     return process;
+  }
+
+  void fence_paused_owner() {
+    Process& owner = start_process();
+    owner.restart_snapshot = run(owner.container->take_over({"paused", /*force=*/true}))->snapshot;
+    owner.node.pause();
+    ASSERT_TRUE(run(container_->take_over({"run", /*force=*/true})).is_ok());
   }
 
   static Task<Status> run_takeover(ContainerClient container) {
@@ -95,38 +101,67 @@ TEST_F(TakeoverTest, NewLeaderWaitsForAnOwnerThatWasSilentOnlyToItsPredecessor) 
   EXPECT_EQ(run(run_takeover(*container_)).code(), ErrorCode::kConflict);
 }
 
-TEST_F(TakeoverTest, FencedOwnerKeepsItsRestartSnapshotUntilItIsSilentForEpochTimeout) {
+TEST_F(TakeoverTest, FencedOwnerKeepsItsRestartSnapshotDuringALongPause) {
   ASSERT_TRUE(commit_array(1).is_ok());
   Process& owner = start_process();
   const auto takeover = run(owner.container->take_over({"first"}));
   ASSERT_TRUE(run(container_->take_over({"run", /*force=*/true})).is_ok());
   for (const EpochNumber epoch : {2, 3, 4}) ASSERT_TRUE(commit_array(epoch).is_ok());
+  owner.node.pause();
+  simulation_.run_for(12min);
+  owner.node.resume();
+  EXPECT_EQ(run(takeover->snapshot->open_array("array")).status().to_string(), "ok");
+}
+
+TEST_F(TakeoverTest, OldestOfThreeFencedPinsEndsOnceAllAreSilentForEpochTimeout) {
+  ASSERT_TRUE(commit_array(1).is_ok());
+  Process& owner = start_process();
+  const auto takeover = run(owner.container->take_over({"first"}));
+  for (int count = 0; count < 2; ++count) fence_paused_owner();
+  for (const EpochNumber epoch : {2, 3, 4}) ASSERT_TRUE(commit_array(epoch).is_ok());
   simulation_.run_for(11min);
   owner.node.pause();
   simulation_.run_for(9min);
   owner.node.resume();
+  EXPECT_EQ(count_pins(), 3);
   EXPECT_EQ(run(takeover->snapshot->open_array("array")).status().to_string(), "ok");
   simulation_.run_for(10s);
   owner.node.pause();
   simulation_.run_for(6min);
   restart_coordinator();
-  EXPECT_EQ(count_pins(), 1);
+  EXPECT_EQ(count_pins(), 3);
   simulation_.run_for(6min);
+  EXPECT_EQ(count_pins(), 2);
+}
+
+TEST_F(TakeoverTest, PinOfASilentFencedOwnerAbortsNoEpochThroughTheQuota) {
+  call_leader(fmt::format("update_container <container: 1 settings <quota_bytes: {}>>",
+                          kArrayBytes * 7 / 2));
+  ASSERT_TRUE(commit_array(1).is_ok());
+  fence_paused_owner();
+  simulation_.run_for(11min);
+  for (const EpochNumber epoch : {2, 3, 4}) {
+    EXPECT_EQ(count_pins(), 1);
+    ASSERT_EQ(commit_array(epoch).status().to_string(), "ok");
+    simulation_.run_for(10s);
+  }
   EXPECT_EQ(count_pins(), 0);
 }
 
-// See journal/bug-takeover-and-rollback-end-pins.md.
-TEST_F(TakeoverTest, KnownIssueFencedOwnerKeepsItsRestartSnapshotDuringALongPause) {
+TEST_F(TakeoverTest, PinOfASilentFencedOwnerEndsBeforeTheServersAreFull) {
+  for (SimulatedNode* node : server_nodes_)
+    node->get_disk().get_options().capacity_bytes = 32 * kArrayBytes;
   ASSERT_TRUE(commit_array(1).is_ok());
-  Process& owner = start_process();
-  const auto takeover = run(owner.container->take_over({"first"}));
-  ASSERT_TRUE(run(container_->take_over({"run", /*force=*/true})).is_ok());
-  for (const EpochNumber epoch : {2, 3, 4}) ASSERT_TRUE(run(open_epoch(epoch)->commit()).is_ok());
-  owner.node.pause();
-  simulation_.run_for(12min);
-  owner.node.resume();
-  const Status status = run(takeover->snapshot->open_array("array")).status();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status.to_string(), "ok"), "snapshot_released");
+  fence_paused_owner();
+  simulation_.run_for(11min);
+  EXPECT_EQ(count_pins(), 1);
+  for (SimulatedNode* node : server_nodes_)
+    node->get_disk().get_options().capacity_bytes = 5 * kArrayBytes;
+  for (const EpochNumber epoch : {2, 3, 4}) {
+    ASSERT_EQ(commit_array(epoch).status().to_string(), "ok");
+    simulation_.run_for(10s);
+    EXPECT_EQ(count_pins(), 0);
+  }
 }
 
 }  // namespace

@@ -1,11 +1,15 @@
 #include "coordinator/leader/active_run_monitor.h"
 
+#include <algorithm>
+
 #include "common/lookup.h"
 
 namespace epochstore::coordinator {
 namespace {
 
 using std::chrono::milliseconds;
+
+constexpr size_t kMaxSilentPinCount = 2;  // Per container. Each may hold a whole checkpoint.
 
 ContactTable::ClientKey get_client(const stored::Ownership::Process& process) {
   return {process.credential(), process.identity().client_id()};
@@ -50,22 +54,43 @@ void ActiveRunMonitor::set_verdict(const Ownership& ownership,
   liveness.set_client_id(is_dead || liveness.is_alive() ? ownership.get_active_client() : 0);
 }
 
-void ActiveRunMonitor::handle_tick() {
-  if (proposed_expiry_count_ != 0) return;
-  for (const auto& entry : context_.state.get_containers()) {
-    visit_fenced_pins(entry.second, [&](uint64_t pin, const auto& holder, Duration timeout) {
-      if (!has_timed_out(holder, timeout)) return;
-      stored::Command command;
-      command.mutable_expire_pin()->set_container(entry.first);
-      command.mutable_expire_pin()->set_pin(pin);
-      command.mutable_expire_pin()->set_is_fenced(true);
-      ++proposed_expiry_count_;
-      context_.proposer.propose_command(std::move(command), [this](const Reply& reply) {
-        --proposed_expiry_count_;
-        if (reply.is_ok()) context_.increment_metric("expired_pins_total");
-      });
+bool ActiveRunMonitor::needs_space(const Container& container) const {
+  const auto& epochs = container.get_open_epochs();
+  if (!epochs.empty() && quotas_.describe_excess({container.get_id(), epochs.begin()->first})) {
+    return true;
+  }
+  const std::optional<stored::SpaceLimit> limit = space_.find_held_epoch_limit(container);
+  if (limit && container.get_retention().get_held_count() >= limit->max_epoch_count()) return true;
+  // An idle container has no limit, but its epochs can take another container's space.
+  return std::ranges::any_of(space_.get_forecasts(), [](const SpaceMonitor::Forecast& forecast) {
+    return forecast.unheld_bytes <= forecast.capacity_bytes &&
+           forecast.capacity_bytes < forecast.required_bytes && forecast.capacity_bytes != 0;
+  });
+}
+
+void ActiveRunMonitor::expire_fenced_pins(const Container& container) {
+  std::vector<uint64_t> pins;  // Oldest first.
+  visit_fenced_pins(container, [&](uint64_t pin, const auto& holder, Duration timeout) {
+    if (has_timed_out(holder, timeout)) pins.push_back(pin);
+  });
+  if (pins.empty()) return;
+  if (!needs_space(container)) pins.resize(pins.size() - std::min(pins.size(), kMaxSilentPinCount));
+  for (const uint64_t pin : pins) {
+    stored::Command command;
+    command.mutable_expire_pin()->set_container(container.get_id());
+    command.mutable_expire_pin()->set_pin(pin);
+    command.mutable_expire_pin()->set_is_fenced(true);
+    ++proposed_expiry_count_;
+    context_.proposer.propose_command(std::move(command), [this](const Reply& reply) {
+      --proposed_expiry_count_;
+      if (reply.is_ok()) context_.increment_metric("expired_pins_total");
     });
   }
+}
+
+void ActiveRunMonitor::handle_tick() {
+  if (has_proposed_expiry()) return;
+  for (const auto& [id, container] : context_.state.get_containers()) expire_fenced_pins(container);
 }
 
 void ActiveRunMonitor::collect_timers(TimerSet& timers) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/leader/contact_table.h"
+#include "coordinator/leader/quota_monitor.h"
 
 namespace epochstore::coordinator {
 
@@ -8,24 +9,31 @@ namespace epochstore::coordinator {
 // its processes has sent a heartbeat since the requester began to wait, so a job that was just
 // killed never counts as alive. It is dead once they have been silent for their writer_timeout.
 //
-// Also ends the restart pin of a fenced owner that has been silent for epoch_timeout.
+// A fenced owner that has been silent for epoch_timeout may be killed or paused. Its restart pin
+// ends only if the container needs the space, or has too many such pins.
 class ActiveRunMonitor {
  public:
-  ActiveRunMonitor(LeaderContext& context, const ContactTable& contacts)
-      : context_(context), contacts_(contacts) {}
+  ActiveRunMonitor(LeaderContext& context, const ContactTable& contacts, const SpaceMonitor& space,
+                   const QuotaMonitor& quotas)
+      : context_(context), contacts_(contacts), space_(space), quotas_(quotas) {}
 
   // Sets the verdict in a join or a takeover. Fails with kUnavailable if the request needs one that
   // does not exist yet, so that its retries stay out of the log.
   Status add_verdict(wire::Message& request) const;
   void handle_tick();
+  bool has_proposed_expiry() const { return proposed_expiry_count_ != 0; }
   void collect_timers(TimerSet& timers) const;
 
  private:
   bool has_timed_out(const ContactTable::ClientKey& client, Duration timeout) const;
   void set_verdict(const Ownership& ownership, wire::LivenessCheck& liveness) const;
+  bool needs_space(const Container& container) const;
+  void expire_fenced_pins(const Container& container);
 
   LeaderContext& context_;
   const ContactTable& contacts_;
+  const SpaceMonitor& space_;
+  const QuotaMonitor& quotas_;
   size_t proposed_expiry_count_ = 0;
 };
 
