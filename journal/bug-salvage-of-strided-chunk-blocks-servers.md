@@ -17,6 +17,5 @@ Its salvage took 1,583 MiB, because each stream held all index entries of the ch
 `WindowedCursor`, once per retained epoch. The repair took 298 MiB and 77 s (one run). The test is
 `SalvageTest.DividesAChunkWithMoreRecordsThanFitIntoMemory`.
 
-**Open:** if each replica has another damaged index block of that one chunk, the blocks have the same key range. The salvage then does
-not repair the chunk, although every record has two intact copies. Replicas merge records independently, so nothing tells which
-bytes a missing block covered. The test is `SalvageTest.KnownIssueDifferentIndexBlocksOfOneChunkCountAsLost`.
+Different damaged index blocks of that chunk have the same key range, so their repair needs a [proof by digests](bug-aggregated-epochs-declared-lost.md).
+The test is `SalvageTest.CombinesDifferentIndexBlocksOfOneChunk`.

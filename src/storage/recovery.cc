@@ -219,6 +219,7 @@ Result<std::map<uint64_t, std::shared_ptr<Segment>>> restore_replicas(
     const Replica& replica = table.create_replica(id);
     table.set_state(id,
                     {stored.installed_through(), stored.installed_through(), stored.is_damaged()});
+    table.restore_digests(id, stored);
     table.raise_tombstone_horizon(id, stored.tombstone_horizon());
     for (const uint64_t segment_id : stored.segments()) {
       if (!segments.contains(segment_id)) {

@@ -4,6 +4,7 @@
 #include "storage/aggregation/aggregator.h"
 #include "storage/read/view_cache.h"
 #include "storage/recovery.h"
+#include "storage/salvage/record_export.h"
 #include "storage/salvage/salvage_export.h"
 #include "storage/store.h"
 #include "storage/transfer.h"
@@ -100,10 +101,12 @@ class SegmentStore final : public Store {
       }
     }
     installed_.add_epoch(id, epoch, expected.batch_count, pending_.list_sources(id, epoch));
+    const std::optional<uint64_t> record_digest = sum_record_digests(*segments, id.group);
+    table_.set_installed_through(id, epoch, record_digest);
     table_.add_segments(id, *std::move(segments));
-    table_.set_installed_through(id, epoch);
     pending_.discard_epochs(id, 0, epoch);
     aggregator_.schedule_container(id.container);
+    if (!record_digest) aggregator_.request_analysis(id.container);
     return true;
   }
 
@@ -185,12 +188,12 @@ class SegmentStore final : public Store {
                        AccessPattern::kRepairScan, omittable_after_epoch);
   }
   std::unique_ptr<Export> open_salvage_export(ReplicaId replica, SalvageRequest request) override {
-    return make_salvage_export(context_.runtime, {table_, reader_, replica}, pending_,
-                               std::move(request));
+    const auto make_stream = request.is_record_stream ? make_record_export : make_salvage_export;
+    return make_stream(context_.runtime, {table_, reader_, replica}, pending_, request);
   }
   std::unique_ptr<Import> open_import(ReplicaId replica, TransferRange range,
                                       CommitDigests own_commits) override {
-    return make_import(context_, table_, pending_, replica, range, std::move(own_commits),
+    return make_import(context_, table_, reader_, pending_, replica, range, std::move(own_commits),
                        [this, replica] { aggregator_.schedule_container(replica.container); });
   }
 

@@ -84,6 +84,17 @@ struct ViewSummary {
   bool has_lost_keys = false;
 };
 
+// Describes a replica's views at several epochs, and needs only its indexes.
+struct ViewDigest {
+  // Of the visible values, and the chunk bytes that each view writes and hides. It does not depend
+  // on how the replica has aggregated.
+  uint64_t visibility = 0;
+  // Of the order key of each visible chunk byte, which a merge of records changes.
+  uint64_t provenance = 0;
+
+  bool operator==(const ViewDigest&) const = default;
+};
+
 // One replica's data at one epoch. It keeps its segments alive, so aggregation, imports and drops
 // that follow its creation do not change its answers. It outlives the tasks that it returns.
 class View {
@@ -134,6 +145,7 @@ struct SalvageRequest {
   CommitDigests commit_digests;
   // Of a replica below `digest_floor`: the first commit that it lacks, or 0 if that is unknown.
   EpochNumber first_missed_epoch = 0;
+  bool is_record_stream = false;  // Asks for the stream of record_export.h instead.
 };
 
 // The source of a transfer; it keeps its segments alive.
@@ -155,6 +167,8 @@ class Import {
   virtual ~Import() = default;
 
   virtual Task<Status> add_part(Buffer part) = 0;
+  // Of the views at the ascending `epochs` that a full copy would have. It follows the last part.
+  virtual Task<Result<ViewDigest>> compute_view_digest(std::vector<EpochNumber> epochs) = 0;
   // Makes the parts durable, then atomically replaces the replica's versions and pending batches
   // in the range. Fails with kConflict if the replica was dropped meanwhile, if its
   // `installed_through` no longer fits the range, or if it has lost batches of an omitted epoch.

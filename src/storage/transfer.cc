@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/aggregation/liveness.h"
 #include "storage/format/transfer_part.h"
 #include "storage/read/visibility.h"
 
@@ -110,10 +111,12 @@ class ReplicaExport final : public Export {
 
 class ReplicaImport final : public Import {
  public:
-  ReplicaImport(StoreContext& context, ReplicaTable& table, PendingBatches& pending, ReplicaId id,
-                TransferRange range, CommitDigests own_commits, Callback<> schedule_aggregation)
+  ReplicaImport(StoreContext& context, ReplicaTable& table, SegmentReader& reader,
+                PendingBatches& pending, ReplicaId id, TransferRange range,
+                CommitDigests own_commits, Callback<> schedule_aggregation)
       : context_(context),
         table_(table),
+        reader_(reader),
         pending_(pending),
         id_(id),
         range_(range),
@@ -125,6 +128,22 @@ class ReplicaImport final : public Import {
   Task<Status> add_part(Buffer part) override {
     if (status_.is_ok()) status_ = co_await store_part(std::move(part));
     co_return status_;
+  }
+
+  Task<Result<ViewDigest>> compute_view_digest(std::vector<EpochNumber> epochs) override {
+    if (status_.is_ok()) status_ = co_await sink_.finish();
+    CO_RETURN_IF_ERROR(status_);
+    WorkSlicer slicer(context_.runtime);
+    LivenessScan scan(reader_, slicer, sink_.get_segments()[id_.group], id_.group,
+                      std::move(epochs));
+    for (LiveKey key;;) {
+      const Result<bool> has_key = co_await scan.read_next(key);
+      CO_RETURN_IF_ERROR(has_key);
+      if (!*has_key) co_return scan.get_view_digest();
+      if (slicer.add_cost((1 + key.versions.size()) * WorkSlicer::kEntryCost)) {
+        co_await slicer.start_next_slice();
+      }
+    }
   }
 
   Task<Status> install() override {
@@ -208,6 +227,7 @@ class ReplicaImport final : public Import {
 
   StoreContext& context_;
   ReplicaTable& table_;
+  SegmentReader& reader_;
   PendingBatches& pending_;
   const ReplicaId id_;
   const TransferRange range_;
@@ -235,10 +255,11 @@ std::unique_ptr<Export> make_export(Runtime& runtime, ReplicaReader source, Epoc
 }
 
 std::unique_ptr<Import> make_import(StoreContext& context, ReplicaTable& table,
-                                    PendingBatches& pending, ReplicaId id, TransferRange range,
-                                    CommitDigests own_commits, Callback<> schedule_aggregation) {
-  return std::make_unique<ReplicaImport>(context, table, pending, id, range, std::move(own_commits),
-                                         std::move(schedule_aggregation));
+                                    SegmentReader& reader, PendingBatches& pending, ReplicaId id,
+                                    TransferRange range, CommitDigests own_commits,
+                                    Callback<> schedule_aggregation) {
+  return std::make_unique<ReplicaImport>(context, table, reader, pending, id, range,
+                                         std::move(own_commits), std::move(schedule_aggregation));
 }
 
 }  // namespace epochstore::storage

@@ -246,6 +246,8 @@ bool CatchUp::is_salvage_due(ReplicaId replica) const {
 }
 
 Task<Status> CatchUp::salvage_replica(ReplicaId replica) {
+  // A salvage uses pending batches only if one member has all of their epoch's.
+  co_await commit_fetcher_.fetch_partial_commits(replica);
   const Duration start_time = clock_.get_time();
   const Result<Salvager::Copy> copy = co_await salvager_.salvage_replica(replica);
   // Active time, so that a pause of this process is not multiplied.

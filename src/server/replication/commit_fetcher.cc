@@ -55,7 +55,10 @@ Task<bool> CommitFetcher::find_sources(ReplicaId replica, std::vector<MissingEpo
     if (!answers[peer_index].is_ok()) continue;
     for (size_t index = 0; const storage::BatchTotals& totals : *answers[peer_index]) {
       MissingEpoch& missing = epochs[index++];
-      if (totals.batch_count != missing.batch_count) continue;
+      if (totals.batch_count != missing.batch_count) {
+        if (totals.batch_count != 0) missing.partial_sources.push_back(peers[peer_index]);
+        continue;
+      }
       missing.sources.push_back(peers[peer_index]);
       missing.estimated_bytes = totals.estimated_bytes / totals.batch_count * missing.missing_count;
     }
@@ -75,6 +78,18 @@ Task<Status> CommitFetcher::fetch_commits(ReplicaId replica) {
   if (!fetches.empty()) co_return co_await wait_for_success(std::move(fetches));
   co_return make_error(has_all_answers ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
                        "no peer that answered has all batches of epoch {}", epochs.front().epoch);
+}
+
+Task<> CommitFetcher::fetch_partial_commits(ReplicaId replica) {
+  std::vector<MissingEpoch> epochs = list_missing_epochs(replica);
+  if (!epochs.empty()) std::ignore = co_await find_sources(replica, epochs);
+  for (MissingEpoch& missing : epochs) {
+    if (!missing.sources.empty()) continue;
+    for (const ServerId source : missing.partial_sources) {
+      missing.sources = {source};
+      std::ignore = co_await fetch_epoch(replica, missing);
+    }
+  }
 }
 
 // Every source sends an equal share. One source per group would load the peers unevenly.

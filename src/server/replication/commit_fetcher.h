@@ -15,6 +15,8 @@ class CommitFetcher {
   // Succeeds once fetched batches are durable. Fails with kUnavailable if a peer failed, so that
   // another attempt can succeed, and with another code if only a transfer can help.
   Task<Status> fetch_commits(ReplicaId replica);
+  // Fetches what the peers have of the commits that none of them has whole. Failures are ignored.
+  Task<> fetch_partial_commits(ReplicaId replica);
   uint64_t estimate_remaining_bytes() const { return fetcher_.estimate_remaining_bytes(); }
 
  private:
@@ -23,7 +25,8 @@ class CommitFetcher {
     uint64_t batch_count = 0;  // Of the commit.
     uint64_t missing_count = 0;
     std::vector<ServerId> sources;  // Those that have all batches.
-    uint64_t estimated_bytes = 0;   // Of the missing batches.
+    std::vector<ServerId> partial_sources;
+    uint64_t estimated_bytes = 0;  // Of the missing batches.
   };
 
   bool is_commit_listed(ReplicaId replica, EpochNumber epoch) const;

@@ -12,13 +12,30 @@ class DamagedCommitTest : public ServerFixture, public testing::WithParamInterfa
     return std::string(GetParam(), static_cast<char>('a' + index));
   }
 
-  // Epoch 1 has one key per member.
-  void certify_epoch(const ServerList& servers) {
+  // Epoch 1 has one key per member. With `divides_segments`, each is in a segment of its own.
+  void certify_epoch(const ServerList& servers, bool divides_segments = false) {
     for (const uint32_t index : kMembers) {
       write_to_servers(servers, make_put(1, std::to_string(index), make_value(index)));
+      if (!divides_segments) continue;
+      for (const uint32_t server : servers) {
+        ASSERT_TRUE(shut_down_server(server).is_ok());
+        start_server(server);
+      }
+      simulation.run_for(1s);
     }
     seal_epoch(1);
     for (const uint32_t server : servers) ASSERT_TRUE(wait_for_certificate(server, 1));
+  }
+
+  void remove_different_segments() {
+    for (const uint32_t server : kMembers) {
+      simulation::DiskImage image = get_node(server).get_disk().capture_image();
+      const auto has_value = [&](const auto& file) {
+        return file.second.find(make_value(server)) != std::string::npos;
+      };
+      ASSERT_EQ(std::erase_if(image, has_value), 1);
+      get_node(server).get_disk().restore_image(image);
+    }
   }
 
   void expect_intact_replicas() {
@@ -39,6 +56,28 @@ TEST_P(DamagedCommitTest, SurvivesDifferentBitFlipsOnAllMembersBeforeTheInstalla
   for (const uint32_t server : kMembers) corrupt_value(server, make_value(server));
   for (const uint32_t server : kMembers) start_server(server);
   expect_intact_replicas();
+}
+
+TEST_P(DamagedCommitTest, SurvivesDifferentMissingSegmentsBeforeTheInstallation) {
+  certify_epoch(kMembers, /*divides_segments=*/true);
+  for (const uint32_t server : kMembers) crash_server(server);
+  commit_epoch(1);
+  remove_different_segments();
+  for (const uint32_t server : kMembers) start_server(server);
+  expect_intact_replicas();
+}
+
+TEST_P(DamagedCommitTest, SurvivesDifferentMissingSegmentsAfterTheInstallation) {
+  certify_epoch(kMembers, /*divides_segments=*/true);
+  commit_epoch(1);
+  for (const uint32_t server : kMembers) ASSERT_TRUE(wait_for_install(server, 1));
+  simulation.run_for(1s);  // An analysis digests the recovered segments.
+  for (const uint32_t server : kMembers) crash_server(server);
+  drop_digests();
+  remove_different_segments();
+  for (const uint32_t server : kMembers) start_server(server);
+  expect_intact_replicas();
+  for (const uint32_t server : kMembers) EXPECT_EQ(get_metric(server, "detected_losses_total"), 0);
 }
 
 TEST_P(DamagedCommitTest, SurvivesDamageToEitherManifestAfterItsDigestWasDropped) {

@@ -6,6 +6,7 @@
 
 #include "server/replication/part_stream.h"
 #include "server/replication/transfer_requests.h"
+#include "storage/salvage/record_merger.h"
 
 namespace epochstore::server {
 namespace {
@@ -47,7 +48,8 @@ wire::LossReport encode_loss(GroupId group, const storage::SalvageLoss& loss) {
 
 Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& context,
                                                              ReplicaId replica,
-                                                             std::vector<EpochNumber> epochs) {
+                                                             std::vector<EpochNumber> epochs,
+                                                             bool is_record_stream) {
   if (epochs.empty() || epochs.front() == 0 ||
       std::ranges::adjacent_find(epochs, std::greater_equal()) != epochs.end()) {
     return Status(ErrorCode::kInvalidArgument, "salvage_epochs must be positive and ascending");
@@ -65,6 +67,7 @@ Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& cont
   }
   const wire::GroupHistory& history = container->get_history(replica.group);
   storage::SalvageRequest request{std::move(epochs), history.digest_floor()};
+  request.is_record_stream = is_record_stream;
   for (const auto& commit : history.digests()) {
     request.commit_digests[commit.epoch()] = decode_digest(commit.digest());
   }
@@ -76,18 +79,40 @@ Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& cont
 }
 
 Task<Result<Salvager::Copy>> Salvager::salvage_replica(ReplicaId replica) {
+  Attempt attempt{replica};
+  Result<Copy> copy = co_await run_attempt(attempt);
+  if (!copy.is_ok() || attempt.loss.extents.empty()) co_return copy;
+  if (copy->import) {
+    context_.increment_metric("accepted_losses_total");
+    co_return copy;
+  }
+  // Gaps can overlap although each record has an intact copy. Any member's digests may prove that.
+  for (size_t index = 0; attempt.loss.has_gaps && index <= attempt.streams.size(); ++index) {
+    Attempt proof{replica, index};
+    Result<Copy> proven_copy = co_await run_attempt(proof);
+    if (!proven_copy.is_ok() || proven_copy->import) co_return proven_copy;
+    if (attempt.awaited_servers.empty()) attempt.awaited_servers = proof.awaited_servers;
+  }
+  co_return report_loss(attempt, attempt.loss);
+}
+
+Task<Result<Salvager::Copy>> Salvager::run_attempt(Attempt& attempt) {
+  const ReplicaId replica = attempt.replica;
   const ContainerState* container = context_.cluster.find_container(replica.container);
   if (container == nullptr) {
     co_return make_error(ErrorCode::kNotFound, "container {} does not exist", replica.container);
   }
-  const std::vector<EpochNumber> epochs = list_distinct_views(*container, replica.group);
-  auto local_stream = open_salvage_stream(context_, replica, epochs);
+  attempt.epochs = list_distinct_views(*container, replica.group);
+  const std::vector<EpochNumber>& epochs = attempt.epochs;
+  const bool is_record_stream = attempt.reference_index.has_value();
+  auto local_stream = open_salvage_stream(context_, replica, epochs, is_record_stream);
   CO_RETURN_IF_ERROR(local_stream);
-  Attempt attempt{replica, *std::move(local_stream)};
+  attempt.local_stream = *std::move(local_stream);
   wire::Message request;
   request.mutable_open_transfer()->set_container(replica.container.value);
   request.mutable_open_transfer()->set_group(replica.group.value);
   request.mutable_open_transfer()->mutable_salvage_epochs()->Add(epochs.begin(), epochs.end());
+  request.mutable_open_transfer()->set_is_record_stream(is_record_stream);
   co_await open_streams(attempt, request);
 
   TaskScope tasks;
@@ -95,7 +120,12 @@ Task<Result<Salvager::Copy>> Salvager::salvage_replica(ReplicaId replica) {
   for (const Stream& stream : attempt.streams) {
     tasks.spawn(keep_stream_open(context_, peers_, stream.server, stream.transfer_id));
   }
-  Result<Copy> copy = co_await merge_streams(attempt);
+  Task<Result<Copy>> merge = attempt.reference_index
+                                 ? merge_record_streams(attempt, *attempt.reference_index)
+                                 : merge_streams(attempt);
+  Result<Copy> copy = co_await merge;
+  attempt.local_stream.reset();
+  attempt.large_input_permit.reset();
   for (const Stream& stream : attempt.streams) {
     std::ignore = peers_.call_peer(stream.server, make_transfer_cancellation(stream.transfer_id),
                                    FailurePolicy::kFailFast);
@@ -159,15 +189,35 @@ Task<Result<Buffer>> Salvager::admit_part(Attempt& attempt, Task<Result<Buffer>>
   co_return part;
 }
 
+std::vector<storage::SalvageMerger::PartReader> Salvager::make_readers(Attempt& attempt) {
+  std::vector<storage::SalvageMerger::PartReader> readers;
+  readers.emplace_back([&] {
+    return admit_part(attempt, attempt.local_stream->read_part(context_.limits.part_bytes));
+  });
+  for (Stream& stream : attempt.streams)
+    readers.emplace_back([&] { return admit_part(attempt, read_part(stream)); });
+  return readers;
+}
+
+Task<Result<Salvager::Copy>> Salvager::merge_record_streams(Attempt& attempt,
+                                                            size_t reference_index) {
+  std::vector<storage::SalvageMerger::PartReader> readers = make_readers(attempt);
+  if (reference_index >= readers.size()) co_return Copy();
+  std::swap(readers.front(), readers[reference_index]);
+  storage::RecordMerger merger(attempt.replica.group, attempt.epochs, std::move(readers));
+  const storage::TransferRange range = attempt.local_stream->get_range();
+  Copy copy{context_.store.open_import(attempt.replica, range), range.through_epoch};
+  const Result<bool> is_complete =
+      co_await merger.import_records(*copy.import, context_.limits.part_bytes);
+  CO_RETURN_IF_ERROR(is_complete);
+  if (!*is_complete) co_return Copy();
+  context_.increment_metric("salvages_by_digest_total");
+  co_return copy;
+}
+
 Task<Result<Salvager::Copy>> Salvager::merge_streams(Attempt& attempt) {
   const ReplicaId replica = attempt.replica;
   const size_t part_bytes = context_.limits.part_bytes;
-  std::vector<storage::SalvageMerger::PartReader> readers;
-  readers.emplace_back(
-      [&] { return admit_part(attempt, attempt.local_stream->read_part(part_bytes)); });
-  for (Stream& stream : attempt.streams)
-    readers.emplace_back([&] { return admit_part(attempt, read_part(stream)); });
-
   std::optional<wire::AcceptLossRequest> acceptance;
   std::set<std::string> objects;
   if (const auto missing = context_.missing_data.find(replica);
@@ -176,7 +226,7 @@ Task<Result<Salvager::Copy>> Salvager::merge_streams(Attempt& attempt) {
   }
   if (acceptance) objects.insert(acceptance->objects().begin(), acceptance->objects().end());
 
-  storage::SalvageMerger merger(replica.group, std::move(readers), std::move(objects));
+  storage::SalvageMerger merger(replica.group, make_readers(attempt), std::move(objects));
   const storage::SalvageLoss& loss = merger.get_loss();
   const storage::TransferRange range = attempt.local_stream->get_range();
   Copy copy{context_.store.open_import(replica, range), range.through_epoch};
@@ -190,10 +240,10 @@ Task<Result<Salvager::Copy>> Salvager::merge_streams(Attempt& attempt) {
     attempt.input_bytes = 0;
     attempt.large_input_permit.reset();
   }
-  if (loss.extents.empty()) co_return copy;
-  if (!acceptance || acceptance->fingerprint() != loss.fingerprint)
-    co_return report_loss(attempt, loss);
-  context_.increment_metric("accepted_losses_total");
+  attempt.loss = loss;
+  if (!loss.extents.empty() && (!acceptance || acceptance->fingerprint() != loss.fingerprint)) {
+    copy.import.reset();
+  }
   co_return copy;
 }
 

@@ -31,18 +31,26 @@ class Salvager {
   };
   struct Attempt {
     ReplicaId replica;
+    // Set for a merge of record streams: the index of the reference among the sources.
+    std::optional<size_t> reference_index;
+    std::vector<EpochNumber> epochs;
     std::unique_ptr<storage::Export> local_stream;
     std::vector<Stream> streams;
     std::vector<uint32_t> awaited_servers;
     size_t input_bytes = 0;  // Read since the last part was imported.
     std::optional<Semaphore::Permit> large_input_permit;
+    storage::SalvageLoss loss;
   };
 
+  // The copy has no import if it would be incomplete, unless the operator has accepted that.
+  Task<Result<Copy>> run_attempt(Attempt& attempt);
   Task<> open_streams(Attempt& attempt, const wire::Message& request);
   Task<Result<Buffer>> read_part(Stream& stream);
   // Runs `read`. Only one attempt at a time may hold the copies of a large value.
   Task<Result<Buffer>> admit_part(Attempt& attempt, Task<Result<Buffer>> read);
+  std::vector<storage::SalvageMerger::PartReader> make_readers(Attempt& attempt);
   Task<Result<Copy>> merge_streams(Attempt& attempt);
+  Task<Result<Copy>> merge_record_streams(Attempt& attempt, size_t reference_index);
   Status report_loss(const Attempt& attempt, const storage::SalvageLoss& loss);
 
   ServerContext& context_;
@@ -55,6 +63,7 @@ class Salvager {
 // Opens this server's salvage stream, if its replica still has the views at `epochs`.
 Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& context,
                                                              ReplicaId replica,
-                                                             std::vector<EpochNumber> epochs);
+                                                             std::vector<EpochNumber> epochs,
+                                                             bool is_record_stream);
 
 }  // namespace epochstore::server

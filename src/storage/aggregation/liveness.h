@@ -65,11 +65,14 @@ class LivenessScan {
   const std::map<uint64_t, EpochNumber>& get_tombstone_epochs() const { return tombstone_epochs_; }
   // Per view, the payload bytes visible in it and in no later one.
   const std::vector<uint64_t>& get_held_bytes() const { return held_bytes_; }
+  const ViewDigest& get_view_digest() const { return digest_.get_digest(); }
+  const std::vector<EpochNumber>& get_views() const { return views_; }
 
  private:
   int get_view_index(EpochNumber epoch) const;
   size_t count_entries_per_replacement() const;
   void evaluate_replacements(size_t entry_count, LiveKey& key);
+  Task<> digest_chunk_replacements(size_t entry_count, const LiveKey& key);
   Task<> evaluate_history(LiveKey& key);
   const Entry* evaluate_value(int view_index, std::span<const Entry> new_entries,
                               const Entry* previous_value, LiveKey& key);
@@ -97,6 +100,7 @@ class LivenessScan {
   uint64_t entry_count_ = 0;
   std::map<uint64_t, EpochNumber> tombstone_epochs_;
   std::vector<uint64_t> held_bytes_;
+  ViewDigestBuilder digest_;
 };
 
 }  // namespace epochstore::storage

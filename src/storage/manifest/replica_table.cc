@@ -18,6 +18,8 @@ constexpr auto kMetadataDelay = std::chrono::seconds(1);
 constexpr auto kVerificationDelay = std::chrono::seconds(1);
 // Beyond this many failed deletions, the next restart deletes the files.
 constexpr size_t kMaxUndeletedFileCount = size_t{1} << 17;
+// Bounds ReplicaDigests::last_view_epochs, which each replica repeats in the manifest.
+constexpr ptrdiff_t kMaxViewEpochCount = 8;
 constexpr auto kPunchRetryDelay = std::chrono::minutes(60);
 constexpr auto kRetryDelay = std::chrono::milliseconds(200);
 
@@ -27,14 +29,6 @@ uint64_t estimate_saved_bytes(const Segment& segment) {
       static_cast<double>(segment.get_stored_bytes()) /
       static_cast<double>(std::max<uint64_t>(segment.get_end_offset(), 1));
   return static_cast<uint64_t>(stored_fraction * static_cast<double>(segment.info.saved_bytes()));
-}
-
-void encode_replica_state(ReplicaId id, const Replica& replica, disk::Manifest::Replica& stored) {
-  stored.set_container(id.container.value);
-  stored.set_group(id.group.value);
-  stored.set_installed_through(replica.state.installed_through);
-  stored.set_tombstone_horizon(replica.tombstone_horizon);
-  stored.set_is_damaged(replica.state.is_damaged);
 }
 
 void add_segment_entry(disk::SegmentInfo info, bool has_pending_batches, disk::Manifest& manifest) {
@@ -51,6 +45,21 @@ void add_metadata_entry(const std::string& key, const std::string& value,
 }
 
 }  // namespace
+
+void encode_replica_state(ReplicaId id, const Replica& replica, disk::Manifest::Replica& stored) {
+  stored.set_container(id.container.value);
+  stored.set_group(id.group.value);
+  stored.set_installed_through(replica.state.installed_through);
+  stored.set_tombstone_horizon(replica.tombstone_horizon);
+  stored.set_is_damaged(replica.state.is_damaged);
+  if (replica.undigested_epoch != 0 || replica.state.installed_through == 0) return;
+  const auto& [epochs, view_digest, record_digest] = replica.digests;
+  stored.set_record_digest(record_digest);
+  if (epochs.empty()) return;
+  stored.mutable_view_digest()->mutable_last_epochs()->Add(epochs.begin(), epochs.end());
+  stored.mutable_view_digest()->set_visibility(view_digest.visibility);
+  stored.mutable_view_digest()->set_provenance(view_digest.provenance);
+}
 
 Task<Result<disk::Manifest>> ReplicaTable::load_manifest(const std::vector<FileInfo>& files) {
   Result<disk::Manifest> manifest = co_await manifest_file_.load_manifest(files);
@@ -138,13 +147,48 @@ const Replica& ReplicaTable::create_replica(ReplicaId id) {
 }
 
 void ReplicaTable::set_state(ReplicaId id, const ReplicaState& state) {
-  change_replica(id).state = state;
+  Replica& replica = change_replica(id);
+  replica.state = state;
+  replica.undigested_epoch = state.installed_through;
 }
 
-void ReplicaTable::set_installed_through(ReplicaId id, EpochNumber epoch) {
-  ReplicaState& state = change_replica(id).state;
-  EPOCHSTORE_CHECK(epoch >= state.installed_through);
-  state.installed_through = epoch;
+void ReplicaTable::set_installed_through(ReplicaId id, EpochNumber epoch,
+                                         std::optional<uint64_t> record_digest) {
+  Replica& replica = change_replica(id);
+  EPOCHSTORE_CHECK(epoch >= replica.state.installed_through);
+  replica.state.installed_through = epoch;
+  replica.digests.record_digest += record_digest.value_or(0);
+  if (!record_digest) replica.undigested_epoch = epoch;
+}
+
+void ReplicaTable::restore_digests(ReplicaId id, const disk::Manifest::Replica& stored) {
+  if (!stored.has_record_digest()) return;
+  const disk::Manifest::ViewDigest& views = stored.view_digest();
+  Replica& replica = change_replica(id);
+  replica.undigested_epoch = 0;
+  replica.digests = {{views.last_epochs().begin(), views.last_epochs().end()},
+                     {views.visibility(), views.provenance()},
+                     stored.record_digest()};
+}
+
+void ReplicaTable::update_digests(ReplicaId id, const Replica& scanned, ReplicaDigests digests) {
+  const auto position = replicas_.find(id);
+  if (position == replicas_.end()) return;
+  Replica& replica = position->second;
+  if (replica.generation != scanned.generation ||
+      replica.undigested_epoch > scanned.state.installed_through) {
+    return;
+  }
+  std::vector<EpochNumber>& epochs = digests.last_view_epochs;
+  epochs =
+      std::vector(epochs.end() - std::min(std::ssize(epochs), kMaxViewEpochCount), epochs.end());
+  digests.record_digest += replica.digests.record_digest - scanned.digests.record_digest;
+  replica.has_unwritten_view_digest |= epochs != replica.digests.last_view_epochs ||
+                                       digests.view_digest != replica.digests.view_digest;
+  replica.digests = std::move(digests);
+  if (std::exchange(replica.undigested_epoch, 0) != 0) {
+    change_replica(id).has_unwritten_view_digest = true;
+  }
 }
 
 void ReplicaTable::raise_tombstone_horizon(ReplicaId id, EpochNumber epoch) {
@@ -195,6 +239,7 @@ void ReplicaTable::clear_replica(ReplicaId id) {
   for (const auto& segment : replica.segments) remove_reference(*segment);
   replica = {.state = replica.state, .generation = next_generation_++};
   replica.state.is_damaged = false;
+  replica.undigested_epoch = replica.state.installed_through;
   disk::Manifest::Replica& change = changes_.replicas.at(id);
   change.Clear();
   change.set_is_cleared(true);
@@ -371,6 +416,9 @@ disk::Manifest ReplicaTable::take_edit() {
   for (auto& [id, change] : changes.replicas) {
     change.set_is_dropped(!replicas_.contains(id));
     encode_replica_state(id, get_replica(id), change);
+    if (!change.is_dropped() && !std::exchange(replicas_.at(id).has_unwritten_view_digest, false)) {
+      change.clear_view_digest();
+    }
     *edit.add_replicas() = std::move(change);
   }
   for (const std::string& key : changes.metadata_keys) {

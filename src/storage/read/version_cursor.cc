@@ -160,7 +160,8 @@ Task<Result<bool>> VersionCursor::read_next(KeyVersions& versions, size_t max_co
     if (versions.entries.empty()) versions.sort_key = source.decoder.get_key();
     if (const Entry& entry = source.decoder.get_entry();
         is_selected(entry, *source.segment, epochs_) &&
-        (versions.entries.empty() || !is_superseded_by(entry, versions.entries.back()))) {
+        (versions.entries.empty() || range_.includes_superseded ||
+         !is_superseded_by(entry, versions.entries.back()))) {
       versions.entries.push_back(entry);
       versions.entries.back().segment = source.segment;
       add_block(source.block, versions.blocks, block_count);

@@ -6,21 +6,10 @@
 #include "storage/read/chunk_assembler.h"
 #include "storage/read/visibility.h"
 #include "storage/read/windowed_cursor.h"
-#include "storage/salvage/salvage_stream.h"
-#include "storage/transfer.h"
+#include "storage/salvage/stepwise_export.h"
 
 namespace epochstore::storage {
 namespace {
-
-constexpr size_t kStepsPerYield = 1024;
-// A part ends early after this long, so that slow reads of a damaged disk time out no request.
-constexpr auto kMaxPartDuration = std::chrono::milliseconds(20);
-
-// Sorts after every key of the object or group with this `prefix`.
-std::string make_upper_bound(std::string prefix) {
-  prefix.resize(kObjectPrefixBytes + kMaxKeyBytes + 1, '\xff');
-  return prefix;
-}
 
 RunList unite_part_runs(std::span<const VisiblePart> parts) {
   std::vector<Run> pieces;
@@ -50,76 +39,31 @@ std::vector<VisiblePart> split_into_pieces(const VisiblePart& part) {
   return pieces;
 }
 
-class SalvageExport final : public Export {
+class SalvageExport final : public StepwiseExport {
  public:
-  SalvageExport(Runtime& runtime, ReplicaReader source, const PendingBatches& pending,
-                SalvageRequest request)
-      : runtime_(runtime),
-        source_(std::move(source)),
-        epochs_(std::move(request.epochs)),
-        all_keys_{make_sort_key(source_.id.group, {}),
-                  make_upper_bound(make_group_prefix(source_.id.group))},
-        segments_(source_.replica.segments) {
-    const EpochNumber installed_through = source_.replica.state.installed_through;
-    if (installed_through < request.digest_floor) {
-      add_gap(all_keys_,
-              {std::max(installed_through + 1, request.first_missed_epoch), request.digest_floor});
-    }
-    // The pending batches of a committed epoch above a missing one can be its last copy.
-    for (const auto& [epoch, digest] : request.commit_digests) {
-      if (epoch <= installed_through) continue;
-      if (const auto segments = pending.find_salvageable_segments(source_.id, epoch, digest)) {
-        segments_.insert(segments_.end(), segments->begin(), segments->end());
-      } else {
-        add_gap(all_keys_, {epoch, epoch});
-      }
-    }
-  }
-
-  TransferRange get_range() const override { return {0, epochs_.back(), epochs_.back()}; }
-  uint64_t get_estimated_bytes() const override { return estimate_group_bytes(segments_); }
-
-  Task<Result<Buffer>> read_part(size_t max_bytes) override {
-    if (is_finished_) co_return Buffer();
-    const Time deadline = runtime_.get_time() + kMaxPartDuration;
-    for (size_t step_count = 1;
-         !is_finished_ && part_.get_size() < max_bytes && runtime_.get_time() < deadline;
-         ++step_count) {
-      CO_RETURN_IF_ERROR(co_await source_.watch_for_damage(run_step()));
-      if (step_count % kStepsPerYield == 0) co_await runtime_.sleep_for({});
-    }
-    co_return part_.take_part();
-  }
+  using StepwiseExport::StepwiseExport;
 
  private:
-  // Records of these keys and epochs may exist without this copy knowing of them.
-  struct Gap {
-    SortKeyRange keys;
-    EpochRange epochs;
-    EpochNumber min_source_epoch = 0;
-  };
-
   // The epochs after the previous requested epoch, through `epochs_[index]`.
   EpochRange get_interval(size_t index) const {
     return {index == 0 ? 1 : epochs_[index - 1] + 1, epochs_[index]};
   }
 
-  // `min_source_epoch` is below `epochs` if the unknown records can have merged earlier bytes.
-  void add_gap(const SortKeyRange& keys, EpochRange epochs,
-               EpochNumber min_source_epoch = kMaxEpoch) {
-    min_source_epoch = std::min(min_source_epoch, epochs.first);
-    const auto is_same = [&](const Gap& gap) {
-      return gap.epochs.first == epochs.first && gap.epochs.last == epochs.last &&
-             gap.keys == keys && gap.min_source_epoch == min_source_epoch;
+  void add_gap(const Gap& gap) {
+    const SortKeyRange& keys = gap.keys;
+    const EpochRange epochs = gap.epochs;
+    const auto is_same = [&](const Gap& other) {
+      return other.epochs.first == epochs.first && other.epochs.last == epochs.last &&
+             other.keys == keys && other.min_source_epoch == gap.min_source_epoch;
     };
     if (std::ranges::any_of(gaps_, is_same)) return;
-    gaps_.push_back({keys, epochs, min_source_epoch});
+    gaps_.push_back(gap);
     for (auto epoch = std::ranges::lower_bound(epochs_, epochs.first); epoch != epochs_.end();
          ++epoch) {
       const EpochRange interval = get_interval(epoch - epochs_.begin());
       // A dropped tombstone may hide a record that another copy supplies for the gap.
       const EpochRange incomplete_epochs{
-          std::max(min_source_epoch, interval.first),
+          std::max(gap.min_source_epoch, interval.first),
           std::min(std::max(epochs.last, source_.replica.tombstone_horizon), interval.last)};
       incomplete_ranges_.push_back({keys, incomplete_epochs});
       std::string region;
@@ -153,9 +97,9 @@ class SalvageExport final : public Export {
     });
   }
 
-  Task<Status> run_step() {
-    if (checked_segment_count_ < segments_.size()) {
-      co_await check_index(*segments_[checked_segment_count_]);
+  Task<Status> run_step() override {
+    if (!gap_finder_.is_finished()) {
+      if (const std::optional<Gap> gap = co_await gap_finder_.run_step()) add_gap(*gap);
     } else if (unsent_value_.begin != unsent_value_.end) {
       PayloadRange window = unsent_value_;
       window.end = unsent_value_.begin = std::min(window.end, window.begin + kSalvageWindowBytes);
@@ -176,43 +120,10 @@ class SalvageExport final : public Export {
     co_return Status();
   }
 
-  // Checks the next index block of `segment`, and turns an unreadable one into a gap.
-  Task<> check_index(const Segment& segment) {
-    const EpochRange epochs{segment.info.min_epoch(), segment.get_max_epoch()};
-    const auto loaded = co_await source_.watch_for_damage(source_.reader.load_directory(segment));
-    if (!loaded.is_ok()) {
-      add_gap(all_keys_, epochs, segment.get_min_source_epoch());
-      segments_.erase(segments_.begin() + static_cast<ptrdiff_t>(checked_segment_count_));
-      co_return;
-    }
-    const IndexDirectory& directory = **loaded;
-    const int index = directory.find_block(all_keys_.first) + checked_block_count_++;
-    const std::string_view previous_key =
-        index == 0 ? std::string_view() : directory.get_block(index - 1).last_key;
-    if (index == directory.get_block_count() || previous_key > all_keys_.last) {
-      ++checked_segment_count_;
-      checked_block_count_ = 0;
-      co_return;
-    }
-    const IndexDirectory::Block& block = directory.get_block(index);
-    const Result<Buffer> bytes =
-        co_await source_.watch_for_damage(source_.reader.load_block(segment, block));
-    if (bytes.is_ok()) co_return;
-    skipped_blocks_.emplace(segment.info.id(), index);
-    SortKeyRange keys{std::max(all_keys_.first, std::string(previous_key)),
-                      std::min(all_keys_.last, std::string(block.last_key))};
-    // An erasing record in the block would affect all keys of its object.
-    if (segment.info.has_object_range_tombstones()) {
-      keys.last = make_upper_bound(keys.last.substr(0, kObjectPrefixBytes));
-    }
-    add_gap(keys, epochs, segment.get_min_source_epoch());
-  }
-
   Task<Status> read_next_key() {
     if (!cursor_) {
-      const std::string prefix = make_group_prefix(source_.id.group);
-      cursor_.emplace(source_.reader, segments_,
-                      KeyRange{prefix, prefix, AccessPattern::kLookup, &skipped_blocks_});
+      cursor_.emplace(source_.reader, gap_finder_.get_segments(),
+                      make_key_range(make_group_prefix(source_.id.group)));
     }
     const Result<bool> has_key = co_await cursor_->read_next(versions_, max_version_count_);
     CO_RETURN_IF_ERROR(has_key);
@@ -460,25 +371,16 @@ class SalvageExport final : public Export {
   // Makes `window_versions_` those at the start of `unsent_range_`.
   Task<Status> load_window_versions() {
     if (!window_cursor_) {
-      const std::string& key = versions_.sort_key;
-      window_cursor_.emplace(source_.reader, slicer_, segments_,
-                             KeyRange{key, key, AccessPattern::kLookup, &skipped_blocks_},
-                             chunk_epochs_, unsent_range_, max_version_count_);
+      window_cursor_.emplace(source_.reader, slicer_, gap_finder_.get_segments(),
+                             make_key_range(versions_.sort_key), chunk_epochs_, unsent_range_,
+                             max_version_count_);
     } else if (unsent_range_.offset < window_cursor_->get_window().get_end()) {
       co_return Status();
     }
     co_return get_status(co_await window_cursor_->read_next(window_versions_));
   }
 
-  Runtime& runtime_;
   WorkSlicer slicer_{runtime_};
-  ReplicaReader source_;
-  const std::vector<EpochNumber> epochs_;
-  const SortKeyRange all_keys_;
-  SegmentList segments_;  // The checked ones, whose directories are readable, come first.
-  size_t checked_segment_count_ = 0;
-  int checked_block_count_ = 0;  // Of the next segment.
-  BlockSet skipped_blocks_;
   std::vector<Gap> gaps_;
   std::vector<Gap> incomplete_ranges_;  // `gaps_` with their source epochs, by interval.
   std::optional<VersionCursor> cursor_;
@@ -498,16 +400,14 @@ class SalvageExport final : public Export {
   PayloadRange unsent_value_;
   Run unsent_range_;
   ListPositionCache list_positions_;
-  TransferPartBuilder part_;
-  bool is_finished_ = false;
 };
 
 }  // namespace
 
 std::unique_ptr<Export> make_salvage_export(Runtime& runtime, ReplicaReader source,
-                                            const PendingBatches& pending, SalvageRequest request) {
-  EPOCHSTORE_CHECK(!request.epochs.empty() && std::ranges::is_sorted(request.epochs));
-  return std::make_unique<SalvageExport>(runtime, std::move(source), pending, std::move(request));
+                                            const PendingBatches& pending,
+                                            const SalvageRequest& request) {
+  return std::make_unique<SalvageExport>(runtime, std::move(source), pending, request);
 }
 
 }  // namespace epochstore::storage

@@ -7,6 +7,7 @@ namespace epochstore::storage {
 
 // See Store::open_salvage_export().
 std::unique_ptr<Export> make_salvage_export(Runtime& runtime, ReplicaReader source,
-                                            const PendingBatches& pending, SalvageRequest request);
+                                            const PendingBatches& pending,
+                                            const SalvageRequest& request);
 
 }  // namespace epochstore::storage

@@ -16,6 +16,8 @@ namespace {
 constexpr uint64_t kRangeTombstoneSequence = 0;
 constexpr uint64_t kLostKeysSequence = 1;
 constexpr uint64_t kUpdateSequence = 2;
+// No client reaches it, so ViewDigest::provenance cannot take a renumbered record for an original.
+constexpr uint64_t kFirstChunkSequence = uint64_t{1} << 34;
 
 static_assert(kMaxValueBytes <= kMaxChunkBytes, "regions also describe the parts of values");
 
@@ -107,6 +109,7 @@ Task<Status> SalvageMerger::read_gaps() {
     CO_RETURN_IF_ERROR(co_await load_records(source));
     while (!source.is_finished && has_tag(source.records.back().record, SalvageTag::kGap)) {
       const auto& [sort_key, gap] = source.records.back();
+      loss_.has_gaps = true;
       GapSet& gaps = source.gaps[gap.order.epoch];
       gaps.ranges.push_back({std::string(sort_key), std::string(gap.payload)});
       gaps.last_epoch = std::max(gaps.last_epoch, get_written_epoch(gap));
@@ -185,7 +188,7 @@ Task<Result<bool>> SalvageMerger::read_change() {
     range_tombstone_regions_.clear();
   }
   if (sort_key != sort_key_ || epoch != epoch_) {
-    chunk_sequence_ = kUpdateSequence;
+    chunk_sequence_ = kFirstChunkSequence;
     has_counted_lost_key_ = false;
   }
   sort_key_ = sort_key;

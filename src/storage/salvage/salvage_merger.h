@@ -29,6 +29,7 @@ struct SalvageLoss {
   std::map<Extent, Size> extents;
   uint64_t fingerprint = 0;            // Of the exact keys, bytes and epochs.
   std::set<std::string> object_names;  // All keys of the catalog that a source knows.
+  bool has_gaps = false;               // Some source does not know all of its records.
 };
 
 // Combines salvage streams into the parts of a full transfer. It takes each byte and value from any

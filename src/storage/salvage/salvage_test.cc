@@ -2,169 +2,15 @@
 #include <gtest/gtest.h>
 
 #include <array>
-#include <deque>
 #include <ranges>
 
 #include "protocol/data/placement.h"
-#include "storage/format/segment_name.h"
-#include "storage/salvage/salvage_merger.h"
-#include "storage/segment/segment.h"
-#include "storage/test_workload.h"
+#include "storage/salvage/test_group.h"
 
 namespace epochstore::storage::testing {
 namespace {
 
 using namespace std::chrono_literals;
-
-constexpr ReplicaId kReplica{kContainer, GroupId(1)};
-constexpr ObjectId kArray{3, 3};
-constexpr uint32_t kChunkBytes = 4 * kPieceBytes;
-
-// Three replicas of one group, and the coordinator's knowledge of it.
-class Group {
- public:
-  explicit Group(uint64_t seed, std::optional<uint64_t> segment_bytes = {},
-                 uint64_t memory_bytes = TestOptions().memory_bytes)
-      : simulation(seed) {
-    for (const char* name : {"first", "second", "third"}) {
-      stores.emplace_back(simulation, name,
-                          TestOptions{.memory_bytes = memory_bytes,
-                                      .segment_bytes = segment_bytes.value_or(
-                                          random.pick_value<uint64_t>({16 << 10, 8 << 20}))});
-    }
-  }
-
-  // The stores from `store_count` on miss the epoch.
-  void commit_records(std::vector<OwnedRecord> records, size_t store_count = 3) {
-    ++epoch;
-    std::vector<Batch> batches;
-    for (uint32_t index = 0; index < records.size(); ++index) {
-      std::vector record{records[index]};
-      const BatchKey key{static_cast<uint32_t>(random.generate_below(2)), 1, index};
-      batches.push_back(make_batch({kContainer, epoch, kReplica.group, key}, record, index));
-      model.add_record(record.front());
-    }
-    digests_[epoch] = compute_digest(batches);
-    retained_epochs.push_back(epoch);
-    for (size_t index = 0; index < store_count; ++index) {
-      ASSERT_TRUE(stores[index].commit_batches(kReplica, epoch, batches).is_ok());
-    }
-  }
-
-  void commit_random_epochs(size_t store_count = 3) {
-    for (uint64_t count = random.generate_between(1, 8); count != 0; --count) {
-      if (!retained_epochs.empty() && random.generate_bool(0.6)) retained_epochs.pop_back();
-      std::vector<OwnedRecord> records(random.generate_between(1, 20));
-      for (OwnedRecord& record : records) record = workload.generate_record();
-      commit_records(std::move(records), store_count);
-      // The replicas aggregate at different times, so their records differ.
-      random.pick_element(stores)->set_retained_epochs(kContainer, epoch, retained_epochs);
-      if (random.generate_bool()) simulation.run_for(5s);
-    }
-  }
-
-  void edit_segments(size_t store_index,
-                     absl::FunctionRef<void(const disk::SegmentInfo&, std::string&)> edit) {
-    TestStore& store = stores[store_index];
-    store.wait_until_idle();
-    store.crash_node();
-    simulation::DiskImage image = store.get_disk().capture_image();
-    for (auto& [name, contents] : image) {
-      if (const auto info = parse_segment_name(name)) edit(*info, contents);
-    }
-    store.get_disk().restore_image(image);
-    store.restart_node();
-  }
-
-  // Truncates the segments with the batches of `batch_epoch` to 0 bytes.
-  void truncate_segments(size_t store_index, EpochNumber batch_epoch) {
-    edit_segments(store_index, [&](const disk::SegmentInfo& info, std::string& contents) {
-      if (info.batch_epoch() == batch_epoch) contents.clear();
-    });
-  }
-
-  // Skips the segments whose `batch_epoch` is in `intact_epochs`.
-  void damage_store(TestStore& store, const std::set<EpochNumber>& intact_epochs = {}) {
-    store.wait_until_idle();
-    store.crash_node();
-    simulation::DiskImage image = store.get_disk().capture_image();
-    const double probability = random.pick_value({0.2, 0.9});
-    for (auto& [name, contents] : image) {
-      if (!name.ends_with(".segment") || !random.generate_bool(probability)) continue;
-      const auto info = parse_segment_name(name);
-      if (info && intact_epochs.contains(info->batch_epoch())) continue;
-      const size_t size = contents.find_last_not_of('\0') + 1;
-      for (int count = random.pick_value({1, 4}); size != 0 && count != 0; --count)
-        contents[random.generate_below(size)] ^= 1;
-      if (random.generate_bool(0.1)) contents.clear();
-    }
-    store.get_disk().restore_image(image);
-    store.restart_node();
-  }
-
-  // Salvages the first store, accepts any loss, and copies the result to the others.
-  SalvageLoss salvage_stores() {
-    std::vector<std::unique_ptr<Export>> streams;
-    std::vector<SalvageMerger::PartReader> readers;
-    const auto part_bytes = random.pick_value<size_t>({1, 4096, 1 << 20});
-    for (const TestStore& store : stores) {
-      streams.push_back(store->open_salvage_export(kReplica, {retained_epochs, 0, digests_}));
-      readers.emplace_back(
-          [&stream = *streams.back(), part_bytes] { return stream.read_part(part_bytes); });
-    }
-    std::set<std::string> objects;
-    for (const ObjectId& object : Workload::list_objects()) {
-      objects.insert(make_sort_key(kReplica.group, object).substr(kGroupPrefixBytes));
-    }
-    SalvageMerger merger(kReplica.group, std::move(readers), std::move(objects));
-    const std::unique_ptr<Import> import =
-        stores[0]->open_import(kReplica, streams[0]->get_range());
-    for (Buffer part; !(part = *simulation.run_task(merger.read_part(part_bytes))).empty();) {
-      EXPECT_EQ(simulation.run_task(import->add_part(part)).to_string(), "ok");
-    }
-    EXPECT_EQ(simulation.run_task(import->install()).to_string(), "ok");
-    for (const size_t index : {1, 2})
-      EXPECT_TRUE(stores[index].import_replica(stores[0], kReplica, 0).is_ok());
-    return merger.get_loss();
-  }
-
-  // Returns the bytes or the name of the error.
-  std::string read_array(EpochNumber view_epoch, Run run) {
-    const auto view = stores[2]->open_view(kReplica, view_epoch);
-    const Result<Buffer> data = simulation.run_task(view->read_chunk(kArray, "k", {run}, "f"));
-    if (!data.is_ok()) return std::string(get_error_name(data.status().code()));
-    return expand_chunk(*data, run.length, "f");
-  }
-
-  // Returns the joined keys or the name of the error.
-  std::string list_keys(const ObjectId& object) {
-    const auto view = stores[2]->open_view(kReplica, epoch);
-    const auto page =
-        simulation.run_task(view->list_keys({.object = object, .limit = 9, .max_bytes = 99}));
-    if (!page.is_ok()) return std::string(get_error_name(page.status().code()));
-    std::string keys;
-    for (const KeyValuePair& entry : page->entries) keys += entry.key;
-    return keys;
-  }
-
-  void set_digest(const Digest& digest) { digests_[epoch] = digest; }
-
-  simulation::Simulation simulation;
-  simulation::Random& random = simulation.get_random();
-  Workload workload{simulation};
-  GroupModel model;
-  std::deque<TestStore> stores;
-  EpochNumber epoch = 0;
-  std::vector<EpochNumber> retained_epochs;
-
- private:
-  std::map<EpochNumber, Digest> digests_;
-};
-
-OwnedRecord make_write(uint32_t offset, const std::string& data) {
-  return {RecordKind::kWrite, kArray, "k",
-          encode_region({{offset, static_cast<uint32_t>(data.size())}}), data};
-}
 
 TEST(SalvageTest, CombinesTheIntactPiecesOfOneRecord) {
   Group group(1);
@@ -248,8 +94,7 @@ TEST(SalvageTest, DividesAChunkWithMoreRecordsThanFitIntoMemory) {
   EXPECT_TRUE(group.read_array(2, {0, kLargeChunkBytes}) == views[1]);
 }
 
-// See journal/bug-salvage-of-strided-chunk-blocks-servers.md.
-TEST(SalvageTest, KnownIssueDifferentIndexBlocksOfOneChunkCountAsLost) {
+TEST(SalvageTest, CombinesDifferentIndexBlocksOfOneChunk) {
   constexpr uint32_t kInlineBytes = 32;
   Group group(1, /*segment_bytes=*/8 << 20);
   const std::string data = generate_bytes(group.random, size_t{2} * kChunkBytes);
@@ -261,8 +106,8 @@ TEST(SalvageTest, KnownIssueDifferentIndexBlocksOfOneChunkCountAsLost) {
   for (size_t index = 0; index < 3; ++index) {
     group.stores[index].flip_bit_in(data.substr(index * 3 * kPieceBytes, kInlineBytes));
   }
-  const size_t lost_extent_count = group.salvage_stores().extents.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_extent_count, 0), "lost_extent_count");
+  EXPECT_TRUE(group.salvage_stores().extents.empty());
+  EXPECT_TRUE(group.read_array(1, {0, 2 * kChunkBytes}) == data);
 }
 
 TEST(SalvageTest, DividesALargeValue) {
@@ -540,8 +385,8 @@ TEST(SalvageTest, DroppedTombstoneDoesNotRestoreTheDeletedKey) {
     group.retained_epochs = {4};
     group.truncate_segments(0, damaged_epoch);
     for (const size_t index : {1, 2}) group.truncate_segments(index, 3);
-    EXPECT_EQ(group.salvage_stores().extents.empty(), damaged_epoch == 4);
-    EXPECT_EQ(group.list_keys(kPutObject), damaged_epoch == 4 ? "b" : "data_lost");
+    EXPECT_TRUE(group.salvage_stores().extents.empty());
+    EXPECT_EQ(group.list_keys(kPutObject), "b");
   }
 }
 
@@ -574,7 +419,7 @@ TEST(SalvageTest, CombinesDifferentMissingOutputsOfCompactions) {
 }
 
 // Only the third store still has the deleted data, and it cannot read the tombstones.
-TEST(SalvageTest, KnownIssueTombstoneThatIsDroppedOrUnreadableCountsAsLoss) {
+TEST(SalvageTest, TombstoneThatIsDroppedOrUnreadableIsNoLoss) {
   Group group(1, /*segment_bytes=*/8 << 20);
   const auto make_put = [](const char* key) {
     return OwnedRecord{RecordKind::kPut, kPutObject, key, {}, "value"};
@@ -598,8 +443,9 @@ TEST(SalvageTest, KnownIssueTombstoneThatIsDroppedOrUnreadableCountsAsLoss) {
     group.truncate_segments(index, index + 1);
   }
   group.truncate_segments(2, 4);
-  const bool is_complete = group.salvage_stores().extents.empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete), "is_complete");
+  EXPECT_TRUE(group.salvage_stores().extents.empty());
+  EXPECT_EQ(group.read_array(4, {0, 3}), "abf");
+  EXPECT_EQ(group.list_keys(kPutObject), "ab");
 }
 
 // Two stores keep different ones of two redundant tombstones, and each loses its own.
@@ -623,7 +469,7 @@ TEST(SalvageTest, TombstoneOfOnlyOneStoreDoesNotRestoreTheDeletedKey) {
 }
 
 // The compacted segment has epochs 1 and 3, so its gap also covers the intact value of epoch 2.
-TEST(SalvageTest, KnownIssueGapWithholdsAnIntactValueOfAnEnclosedEpoch) {
+TEST(SalvageTest, UsesAnIntactValueOfAnEpochThatAGapEncloses) {
   Group group(1, /*segment_bytes=*/256 << 20);
   const auto make_put = [&](const char* key, size_t byte_count) {
     return OwnedRecord{
@@ -642,11 +488,11 @@ TEST(SalvageTest, KnownIssueGapWithholdsAnIntactValueOfAnEnclosedEpoch) {
       if (index == 1 && info.batch_epoch() == 2) contents[500'000] ^= 1;
     });
   }
-  const bool is_complete = group.salvage_stores().extents.empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete), "is_complete");
+  EXPECT_TRUE(group.salvage_stores().extents.empty());
+  EXPECT_EQ(group.list_keys(kPutObject), "abcxy");
 }
 
-TEST(SalvageTest, KnownIssueDifferentMissingSegmentsOfOneEpochCountAsLost) {
+TEST(SalvageTest, CombinesDifferentMissingSegmentsOfOneEpoch) {
   Group group(1, /*segment_bytes=*/16 << 10);
   const std::string data = generate_bytes(group.random, kChunkBytes);
   group.commit_records(
@@ -658,13 +504,8 @@ TEST(SalvageTest, KnownIssueDifferentMissingSegmentsOfOneEpochCountAsLost) {
     });
     ASSERT_EQ(segment_count, 3);
   }
-  const bool is_complete = group.salvage_stores().extents.empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete), "is_complete");
-}
-
-uint64_t get_seed_count() {
-  const char* const count_text = std::getenv("STORAGE_TEST_SEED_COUNT");
-  return count_text != nullptr ? std::stoull(count_text) : 60;
+  EXPECT_TRUE(group.salvage_stores().extents.empty());
+  EXPECT_TRUE(group.read_array(1, {0, 3 * kChunkBytes}) == data + data + data);
 }
 
 // Damages all stores, but leaves the segments of each `batch_epoch` intact on a random one. Those
@@ -679,18 +520,6 @@ void damage_disjoint_epochs(Group& group, EpochNumber first_epoch,
   }
   for (size_t index = 0; index < 3; ++index)
     group.damage_store(group.stores[index], intact_epochs[index]);
-}
-
-// Compares the retained views with the model. Only if `has_loss` may a read fail with kDataLost.
-void check_retained_views(Group& group, bool has_loss) {
-  for (const EpochNumber epoch : group.retained_epochs) {
-    const auto view = group.stores[0]->open_view(kReplica, epoch);
-    if (has_loss) {
-      group.workload.count_lost_reads(*view, group.model, epoch);
-    } else {
-      EXPECT_EQ(group.workload.check_view(*view, group.model, epoch).to_string(), "ok");
-    }
-  }
 }
 
 TEST(SalvageTest, LosesNothingIfEachEpochHasAnIntactCopy) {

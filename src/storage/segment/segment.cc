@@ -72,7 +72,18 @@ void Segment::mark_installed() {
 
 void Segment::remove_pending_group() {
   EPOCHSTORE_CHECK(has_pending_groups());
-  --pending_group_count_;
+  if (--pending_group_count_ == 0) std::ignore = std::exchange(record_digests, {});
+}
+
+std::optional<uint64_t> sum_record_digests(const SegmentList& segments, GroupId group) {
+  uint64_t sum = 0;
+  for (const auto& segment : segments) {
+    const auto& digests = segment->record_digests;
+    const auto digest = std::ranges::lower_bound(digests, std::pair(group, uint64_t{0}));
+    if (digest == digests.end() || digest->first != group) return std::nullopt;
+    sum += digest->second;
+  }
+  return sum;
 }
 
 void Segment::set_size(uint64_t size) {

@@ -42,6 +42,10 @@ class Segment : public std::enable_shared_from_this<Segment> {
   EpochNumber get_min_source_epoch() const {
     return info.batch_epoch() != 0 ? info.batch_epoch() : info.min_source_epoch();
   }
+  // Whether a merged write can lack kMergedRank, as after a compaction by release 0.5.0 or earlier.
+  bool may_have_unmarked_merges() const {
+    return info.batch_epoch() == 0 && !info.has_only_marked_merges();
+  }
 
   bool is_durable() const { return state_ != State::kWriting; }
   bool was_installed() const { return state_ == State::kInstalled; }
@@ -57,6 +61,8 @@ class Segment : public std::enable_shared_from_this<Segment> {
   // Set if SparePool may reuse the file: this process has finished it, so no write is in flight and
   // it holds nothing but this segment of batches.
   std::optional<SegmentPosition> reusable_position;
+  // By ascending group, while any is pending; see hash_record_identity(). Empty after a restart.
+  std::vector<std::pair<GroupId, uint64_t>> record_digests;
   mutable bool has_read_error = false;  // Set by SegmentReader, for any extent.
 
  private:
@@ -78,5 +84,8 @@ class Segment : public std::enable_shared_from_this<Segment> {
 };
 
 using SegmentList = std::vector<std::shared_ptr<Segment>>;
+
+// Returns the record digest of `group` in these pending segments, or nothing if it is unknown.
+std::optional<uint64_t> sum_record_digests(const SegmentList& segments, GroupId group);
 
 }  // namespace epochstore::storage

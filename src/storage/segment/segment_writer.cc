@@ -101,6 +101,8 @@ Task<> SegmentWriter::append_index(std::function<bool()> should_yield) {
   } else {
     append_frame(FrameType::kTrailer,
                  encode_trailer(file_.get_size() + kFramePrefixBytes, encoder, batch_table_, info));
+    get_segment()->record_digests.assign(encoder.get_record_digests().begin(),
+                                         encoder.get_record_digests().end());
   }
   index_ = {};
   file_.append_bytes(

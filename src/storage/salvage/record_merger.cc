@@ -1,0 +1,254 @@
+#include "storage/salvage/record_merger.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "storage/aggregation/view_digest.h"
+#include "storage/salvage/record_export.h"
+
+namespace epochstore::storage {
+
+bool RecordMerger::Source::is_complete(EpochRange epochs) const {
+  return std::ranges::none_of(key_gaps, [&](const SourceGap* gap) {
+    return gap->epochs.first <= epochs.last && gap->epochs.last >= epochs.first;
+  });
+}
+
+RecordMerger::RecordMerger(GroupId group, std::vector<EpochNumber> epochs,
+                           std::vector<SalvageMerger::PartReader> readers)
+    : group_(group), epochs_(std::move(epochs)) {
+  EPOCHSTORE_CHECK(!readers.empty() && !epochs_.empty());
+  for (SalvageMerger::PartReader& reader : readers) sources_.push_back({std::move(reader)});
+}
+
+EpochRange RecordMerger::get_interval(EpochNumber epoch) const {
+  const auto last = std::ranges::lower_bound(epochs_, std::min(epoch, epochs_.back()));
+  return {last == epochs_.begin() ? 1 : *std::prev(last) + 1, *last};
+}
+
+// Returns false if the record is malformed.
+bool RecordMerger::apply_control_record(Source& source) {
+  const auto& [sort_key, record] = source.records.back();
+  if (record.order.rank == static_cast<uint32_t>(ControlTag::kSourceEpoch)) {
+    source.source_epoch = record.order.sequence;
+    return true;
+  }
+  if (source.has_state) return false;
+  if (record.order.rank == static_cast<uint32_t>(ControlTag::kState)) {
+    source.has_state = true;
+    source.last_unmarked_merge_epoch = record.order.sequence;
+    return source.state.ParseFromString(std::string(record.payload));
+  }
+  ByteReader reader(record.region);
+  const EpochNumber min_source_epoch = reader.read_varint();
+  const EpochRange epochs{reader.read_varint(), std::min(reader.read_varint(), epochs_.back())};
+  // A merge moves no byte across a retained epoch.
+  source.gaps.push_back(
+      {{std::string(sort_key), std::string(record.payload)},
+       {std::max(min_source_epoch, get_interval(epochs.first).first), epochs.last},
+       reader.read_varint() != 0});
+  if (epochs.first > epochs.last) source.gaps.pop_back();
+  return !reader.has_failed();
+}
+
+Task<Status> RecordMerger::load_record(Source& source) {
+  while (true) {
+    if (source.records.empty()) {
+      source.part = {};
+      const Result<Buffer> part = co_await source.read_part();
+      CO_RETURN_IF_ERROR(part);
+      if (part->empty() && source.has_state) co_return Status();
+      auto records = decode_transfer_part(source.part = *part, group_);
+      CO_RETURN_IF_ERROR(records);
+      source.records.assign(records->rbegin(), records->rend());
+      continue;
+    }
+    const Record& record = source.get_record();
+    if (record.order.epoch != 0 && source.has_state && is_valid_record(record)) co_return Status();
+    if (record.order.epoch != 0 || !apply_control_record(source)) {
+      co_return make_error(ErrorCode::kCorruption, "salvage of group {} has an invalid record",
+                           group_);
+    }
+    source.records.pop_back();
+  }
+}
+
+// Above a tombstone horizon, no salvage has renumbered records, so order keys identify them.
+bool RecordMerger::has_usable_digests() const {
+  const Source& reference = sources_.front();
+  const auto is_installed = [&](const SourceGap& gap) {
+    return gap.epochs.last <= reference.state.installed_through();
+  };
+  const auto has_lower_horizon = [&](const Source& source) {
+    return source.state.tombstone_horizon() <= last_view_epoch_;
+  };
+  return reference.state.has_record_digest() && std::ranges::all_of(reference.gaps, is_installed) &&
+         std::ranges::all_of(sources_, has_lower_horizon);
+}
+
+const RecordMerger::Source* RecordMerger::find_complete_source(EpochRange epochs) const {
+  const auto source = std::ranges::find_if(
+      sources_, [&](const Source& candidate) { return candidate.is_complete(epochs); });
+  return source != sources_.end() ? &*source : nullptr;
+}
+
+// If an epoch is incomplete in all sources, then so is the first of `epochs` or of some gap.
+bool RecordMerger::has_common_gap(EpochRange epochs) const {
+  for (const Source& source : sources_) {
+    for (const SourceGap* const gap : source.key_gaps) {
+      const EpochNumber epoch = std::max(epochs.first, gap->epochs.first);
+      if (epoch <= epochs.last && find_complete_source({epoch, epoch}) == nullptr) return true;
+    }
+  }
+  return false;
+}
+
+// If a key is incomplete in all sources, then so is the first key of some gap.
+bool RecordMerger::has_common_gap_at_any_key(EpochRange epochs) {
+  for (const Source& source : sources_) {
+    for (const SourceGap& gap : source.gaps) {
+      begin_key(gap.keys.first);
+      if (has_common_gap(epochs)) return true;
+    }
+  }
+  return false;
+}
+
+std::vector<RecordMerger::Source*> RecordMerger::find_next_holders() {
+  std::vector<Source*> holders;
+  for (Source& source : sources_) {
+    if (source.records.empty()) continue;
+    if (!holders.empty()) {
+      const auto& [key, record] = source.records.back();
+      const auto& [next_key, next_record] = holders.front()->records.back();
+      const auto comparison = std::tie(key, next_record.order, record.kind) <=>
+                              std::tie(next_key, record.order, next_record.kind);
+      if (std::is_gt(comparison)) continue;
+      if (std::is_lt(comparison)) holders.clear();
+    }
+    holders.push_back(&source);
+  }
+  return holders;
+}
+
+void RecordMerger::begin_key(std::string_view sort_key) {
+  const bool is_same_object = sort_key_.starts_with(sort_key.substr(0, kObjectPrefixBytes));
+  sort_key_ = sort_key;
+  for (Source& source : sources_) {
+    if (!is_same_object) source.foreign_range_tombstones.clear();
+    source.key_gaps.clear();
+    for (const SourceGap& gap : source.gaps) {
+      if (gap.keys.contains(sort_key)) source.key_gaps.push_back(&gap);
+    }
+  }
+}
+
+// An epoch's bytes come from the first source that is complete in it, or else from all sources.
+std::optional<OrderKey> RecordMerger::select_chunk_update(const Source& source) {
+  const OrderKey order = source.get_record().order;
+  const EpochNumber epoch = order.epoch;
+  const EpochRange interval = get_interval(epoch);
+  const Source* const supplier = find_complete_source({epoch, epoch});
+  const bool is_supplier = supplier == nullptr || supplier == &source;
+  if (!is_supplier) {
+    const EpochRange merged_epochs{std::max(source.source_epoch, interval.first), epoch - 1};
+    if (merged_epochs.first > merged_epochs.last) return std::nullopt;
+    const Source* const other = find_complete_source(merged_epochs);
+    if (other != nullptr && other < &source) return std::nullopt;
+  }
+  const bool is_merged = order.rank == kMergedRank;
+  if (has_common_gap({is_merged ? epoch + 1 : epoch, std::min(interval.last, last_view_epoch_)})) {
+    has_proof_by_gaps_ = false;
+  }
+  if (is_merged) return order;
+
+  // Salvages, and releases up to 0.5.0, merge without kMergedRank. In the previous epoch, the
+  // supplier's records hide all of such a record except the bytes that it has of earlier epochs.
+  if (!is_supplier) return OrderKey{epoch - 1, kMergedRank - 1, order.sequence};
+  // Once a rank's truncation is dropped, such a merge can give other ranks' bytes an order key that
+  // it applies to. Another source's copy of the truncation would erase them.
+  const auto tombstone = source.foreign_range_tombstones.upper_bound(order);
+  if (source.source_epoch != kMaxEpoch && tombstone != source.foreign_range_tombstones.end() &&
+      tombstone->epoch == epoch && tombstone->rank == order.rank) {
+    has_proof_by_gaps_ = false;
+  }
+  // If the reference made that merge, a source that has lost the truncation has other bytes under
+  // the same order key.
+  const Source& reference = sources_.front();
+  if (&source != &reference &&
+      epoch <= std::min(reference.state.tombstone_horizon(), reference.last_unmarked_merge_epoch) &&
+      std::ranges::any_of(source.key_gaps, [&](const SourceGap* gap) {
+        return gap->may_have_range_tombstones && gap->epochs.contains(epoch);
+      })) {
+    may_trust_provenance_ = false;
+  }
+  return order;
+}
+
+void RecordMerger::merge_record(std::span<Source* const> holders) {
+  const auto& [sort_key, first] = holders.front()->records.back();
+  if (sort_key != sort_key_) begin_key(sort_key);
+  const EpochNumber epoch = first.order.epoch;
+  const bool is_in_views = epoch <= last_view_epoch_;
+  if (!is_in_views && epoch <= sources_.front().state.installed_through()) {
+    const uint64_t hash = hash_record_identity(compute_hash64(sort_key), first.kind, first.order);
+    if (std::exchange(last_record_hash_, hash) != hash) record_digest_ += hash;
+  }
+  for (Source& source : sources_) {
+    if (std::ranges::find(holders, &source) != holders.end()) continue;
+    if (erases_object(first.kind)) source.foreign_range_tombstones.insert(first.order);
+    // This source has freed the value, and the others may have lost its tombstone.
+    if (is_in_views && first.kind == RecordKind::kPut && source.is_complete({epoch, epoch})) return;
+  }
+  const bool has_chunk_data = updates_chunk(first.kind) && first.kind != RecordKind::kPunch;
+  std::set<std::pair<OrderKey, std::string_view>> added_regions;
+  for (const Source* const source : holders) {
+    Record record = source->get_record();
+    const std::optional<OrderKey> order =
+        is_in_views && has_chunk_data ? select_chunk_update(*source) : record.order;
+    if (!order || !added_regions.emplace(*order, record.region).second) continue;
+    record.order = *order;
+    part_.add_record(sort_key_, record);
+  }
+}
+
+Task<Result<bool>> RecordMerger::import_records(Import& target, size_t part_bytes) {
+  for (Source& source : sources_) {
+    CO_RETURN_IF_ERROR(co_await load_record(source));
+    const auto& view_epochs = sources_.front().state.view_digest().last_epochs();
+    last_view_epoch_ = view_epochs.empty() ? 0 : *view_epochs.rbegin();
+    if (!has_usable_digests()) co_return false;
+  }
+  for (std::vector<Source*> holders; !(holders = find_next_holders()).empty();) {
+    merge_record(holders);
+    if (!has_proof_by_gaps_ && !may_trust_provenance_) co_return false;
+    if (part_.get_size() >= part_bytes)
+      CO_RETURN_IF_ERROR(co_await target.add_part(part_.take_part()));
+    for (Source* const source : holders) {
+      source->records.pop_back();
+      CO_RETURN_IF_ERROR(co_await load_record(*source));
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await target.add_part(part_.take_part()));
+  co_return co_await verify_import(target);
+}
+
+Task<Result<bool>> RecordMerger::verify_import(Import& target) {
+  const disk::Manifest::Replica& expected = sources_.front().state;
+  if (record_digest_ != expected.record_digest() &&
+      has_common_gap_at_any_key({last_view_epoch_ + 1, epochs_.back()})) {
+    co_return false;
+  }
+  std::set<EpochNumber> views(epochs_.begin(), std::ranges::upper_bound(epochs_, last_view_epoch_));
+  views.insert(expected.view_digest().last_epochs().begin(),
+               expected.view_digest().last_epochs().end());
+  const Result<ViewDigest> digest =
+      co_await target.compute_view_digest({views.begin(), views.end()});
+  CO_RETURN_IF_ERROR(digest);
+  const bool has_proof_by_provenance =
+      may_trust_provenance_ && digest->provenance == expected.view_digest().provenance();
+  co_return digest->visibility == expected.view_digest().visibility() &&
+      (has_proof_by_gaps_ || has_proof_by_provenance);
+}
+
+}  // namespace epochstore::storage

@@ -1,0 +1,204 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "storage/format/segment_name.h"
+#include "storage/salvage/record_merger.h"
+#include "storage/salvage/salvage_merger.h"
+#include "storage/segment/segment.h"
+#include "storage/test_workload.h"
+
+namespace epochstore::storage::testing {
+
+inline constexpr ReplicaId kReplica{kContainer, GroupId(1)};
+inline constexpr ObjectId kArray{3, 3};
+inline constexpr uint32_t kChunkBytes = 4 * kPieceBytes;
+
+// Three replicas of one group, and the coordinator's knowledge of it.
+class Group {
+ public:
+  explicit Group(uint64_t seed, std::optional<uint64_t> segment_bytes = {},
+                 uint64_t memory_bytes = TestOptions().memory_bytes)
+      : simulation(seed) {
+    for (const char* name : {"first", "second", "third"}) {
+      stores.emplace_back(simulation, name,
+                          TestOptions{.memory_bytes = memory_bytes,
+                                      .segment_bytes = segment_bytes.value_or(
+                                          random.pick_value<uint64_t>({16 << 10, 8 << 20}))});
+    }
+  }
+
+  // The stores from `store_count` on miss the epoch.
+  void commit_records(std::vector<OwnedRecord> records, size_t store_count = 3) {
+    ++epoch;
+    std::vector<Batch> batches;
+    for (uint32_t index = 0; index < records.size(); ++index) {
+      std::vector record{records[index]};
+      const BatchKey key{static_cast<uint32_t>(random.generate_below(2)), 1, index};
+      batches.push_back(make_batch({kContainer, epoch, kReplica.group, key}, record, index));
+      model.add_record(record.front());
+      committed_records.push_back(record.front());
+    }
+    digests_[epoch] = compute_digest(batches);
+    retained_epochs.push_back(epoch);
+    for (size_t index = 0; index < store_count; ++index) {
+      ASSERT_TRUE(stores[index].commit_batches(kReplica, epoch, batches).is_ok());
+    }
+  }
+
+  void commit_random_epochs(size_t store_count = 3) {
+    for (uint64_t count = random.generate_between(1, 8); count != 0; --count) {
+      if (!retained_epochs.empty() && random.generate_bool(0.6)) retained_epochs.pop_back();
+      std::vector<OwnedRecord> records(random.generate_between(1, 20));
+      for (OwnedRecord& record : records) record = workload.generate_record();
+      commit_records(std::move(records), store_count);
+      // The replicas aggregate at different times, so their records differ.
+      random.pick_element(stores)->set_retained_epochs(kContainer, epoch, retained_epochs);
+      if (random.generate_bool()) simulation.run_for(std::chrono::seconds(5));
+    }
+  }
+
+  void edit_segments(size_t store_index,
+                     absl::FunctionRef<void(const disk::SegmentInfo&, std::string&)> edit) {
+    TestStore& store = stores[store_index];
+    store.wait_until_idle();
+    store.crash_node();
+    simulation::DiskImage image = store.get_disk().capture_image();
+    for (auto& [name, contents] : image) {
+      if (const auto info = parse_segment_name(name)) edit(*info, contents);
+    }
+    store.get_disk().restore_image(image);
+    store.restart_node();
+  }
+
+  // Truncates the segments with the batches of `batch_epoch` to 0 bytes.
+  void truncate_segments(size_t store_index, EpochNumber batch_epoch) {
+    edit_segments(store_index, [&](const disk::SegmentInfo& info, std::string& contents) {
+      if (info.batch_epoch() == batch_epoch) contents.clear();
+    });
+  }
+
+  // Skips the segments whose `batch_epoch` is in `intact_epochs`.
+  void damage_store(TestStore& store, const std::set<EpochNumber>& intact_epochs = {}) {
+    store.wait_until_idle();
+    store.crash_node();
+    simulation::DiskImage image = store.get_disk().capture_image();
+    const double probability = random.pick_value({0.2, 0.9});
+    for (auto& [name, contents] : image) {
+      if (!name.ends_with(".segment") || !random.generate_bool(probability)) continue;
+      const auto info = parse_segment_name(name);
+      if (info && intact_epochs.contains(info->batch_epoch())) continue;
+      const size_t size = contents.find_last_not_of('\0') + 1;
+      for (int count = random.pick_value({1, 4}); size != 0 && count != 0; --count)
+        contents[random.generate_below(size)] ^= 1;
+      if (random.generate_bool(0.1)) contents.clear();
+    }
+    store.get_disk().restore_image(image);
+    store.restart_node();
+  }
+
+  // Salvages the first store, accepts any loss, and copies the result to the others.
+  SalvageLoss salvage_stores() {
+    const auto part_bytes = random.pick_value<size_t>({1, 4096, 1 << 20});
+    std::set<std::string> objects;
+    for (const ObjectId& object : Workload::list_objects()) {
+      objects.insert(make_sort_key(kReplica.group, object).substr(kGroupPrefixBytes));
+    }
+    SalvageMerger merger(kReplica.group, open_streams(part_bytes), std::move(objects));
+    std::unique_ptr<Import> import = open_import();
+    for (Buffer part; !(part = *simulation.run_task(merger.read_part(part_bytes))).empty();) {
+      EXPECT_EQ(simulation.run_task(import->add_part(part)).to_string(), "ok");
+    }
+    SalvageLoss loss = merger.get_loss();
+    for (int index = 0; index < 3 && !loss.extents.empty(); ++index) {
+      auto readers = open_streams(part_bytes, /*is_record_stream=*/true);
+      std::ranges::rotate(readers, readers.begin() + index);
+      RecordMerger record_merger(kReplica.group, retained_epochs, std::move(readers));
+      std::unique_ptr<Import> candidate = open_import();
+      if (!*simulation.run_task(record_merger.import_records(*candidate, part_bytes))) continue;
+      import = std::move(candidate);
+      loss = {};
+      ++proof_count;
+    }
+    EXPECT_EQ(simulation.run_task(import->install()).to_string(), "ok");
+    for (const size_t index : {1, 2})
+      EXPECT_TRUE(stores[index].import_replica(stores[0], kReplica, 0).is_ok());
+    return loss;
+  }
+
+  // Returns the bytes or the name of the error.
+  std::string read_array(EpochNumber view_epoch, Run run) {
+    const auto view = stores[2]->open_view(kReplica, view_epoch);
+    const Result<Buffer> data = simulation.run_task(view->read_chunk(kArray, "k", {run}, "f"));
+    if (!data.is_ok()) return std::string(get_error_name(data.status().code()));
+    return expand_chunk(*data, run.length, "f");
+  }
+
+  // Returns the joined keys or the name of the error.
+  std::string list_keys(const ObjectId& object) {
+    const auto view = stores[2]->open_view(kReplica, epoch);
+    const auto page =
+        simulation.run_task(view->list_keys({.object = object, .limit = 9, .max_bytes = 99}));
+    if (!page.is_ok()) return std::string(get_error_name(page.status().code()));
+    std::string keys;
+    for (const KeyValuePair& entry : page->entries) keys += entry.key;
+    return keys;
+  }
+
+  void set_digest(const Digest& digest) { digests_[epoch] = digest; }
+
+  simulation::Simulation simulation;
+  simulation::Random& random = simulation.get_random();
+  Workload workload{simulation};
+  GroupModel model;
+  std::vector<OwnedRecord> committed_records;
+  std::deque<TestStore> stores;
+  EpochNumber epoch = 0;
+  std::vector<EpochNumber> retained_epochs;
+  size_t proof_count = 0;  // Of the salvages that only a RecordMerger completed.
+
+ private:
+  std::vector<SalvageMerger::PartReader> open_streams(size_t part_bytes,
+                                                      bool is_record_stream = false) {
+    std::vector<SalvageMerger::PartReader> readers;
+    const SalvageRequest request{retained_epochs, 0, digests_, 0, is_record_stream};
+    for (const TestStore& store : stores) {
+      readers.emplace_back([stream = store->open_salvage_export(kReplica, request), part_bytes] {
+        return stream->read_part(part_bytes);
+      });
+    }
+    return readers;
+  }
+
+  std::unique_ptr<Import> open_import() {
+    return stores[0]->open_import(kReplica, {0, retained_epochs.back(), retained_epochs.back()});
+  }
+
+  std::map<EpochNumber, Digest> digests_;
+};
+
+inline OwnedRecord make_write(uint32_t offset, const std::string& data) {
+  return {RecordKind::kWrite, kArray, "k",
+          encode_region({{offset, static_cast<uint32_t>(data.size())}}), data};
+}
+
+inline uint64_t get_seed_count() {
+  const char* const count_text = std::getenv("STORAGE_TEST_SEED_COUNT");
+  return count_text != nullptr ? std::stoull(count_text) : 60;
+}
+
+// Compares the retained views with the model. Only if `has_loss` may a read fail with kDataLost.
+inline void check_retained_views(Group& group, bool has_loss) {
+  for (const EpochNumber epoch : group.retained_epochs) {
+    const auto view = group.stores[0]->open_view(kReplica, epoch);
+    if (has_loss) {
+      group.workload.count_lost_reads(*view, group.model, epoch);
+    } else {
+      EXPECT_EQ(group.workload.check_view(*view, group.model, epoch).to_string(), "ok");
+    }
+  }
+}
+
+}  // namespace epochstore::storage::testing
