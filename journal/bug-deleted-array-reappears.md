@@ -11,11 +11,14 @@ existed again, filled with zeros. An epoch with `base_epoch` could also delete a
 epoch if the array is gone. The creation of an object that the rank does not update is a part of its write set. The part includes
 the epoch number, because a constant one would make two runs conflict that create the same table.
 
-**Limit.** `require_array` counts as a creation only if the rank found no array. If an undecided epoch deletes the array after that
-lookup and the rank writes nothing, a third run whose `base_epoch` is exactly that deletion does not see the new, empty array as an update.
+**Second fix.** `require_array` counted as a creation only if the rank found no array. If an undecided epoch deleted the array after
+that lookup and the rank wrote nothing, a third run based on that deletion did not see the new, empty array as an update. Only the
+seal knows the previous catalog, so it now reports such objects, and the commit's log entry adds them to the write history.
 
-**Cost.** One optional field in catalog values. The simulator's model had the same mistake, and now rejects such a commit.
+**Rejected.** Sending all required objects with each finish: the history cannot tell a deletion from a replacement or a widened
+entry, so it would abort other runs needlessly.
+
+**Cost.** One optional field each in catalog values, seal reports and commit entries.
 
 **Test.** `bindings/tests/test_declarations.py`; 9 of its 11 passing cases fail on 0.4.0, and the other two guard against needless aborts.
-
-**Expected to fail.** `test_creation_after_an_overlapping_deletion_counts_as_an_update` in `bindings/tests/test_declarations.py`.
+`test_creation_after_an_overlapping_deletion_counts_as_an_update` fails on 0.5.0.

@@ -92,19 +92,26 @@ def test_two_runs_can_create_the_same_object(container, other_container):
     assert list_names(container) == ["field", "new"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-deleted-array-reappears.md"
-)
-def test_creation_after_an_overlapping_deletion_counts_as_an_update(container, other_container):
+@pytest.mark.parametrize("base_epoch", [2, None])
+def test_creation_after_an_overlapping_deletion_counts_as_an_update(container, other_container, base_epoch):
     with container.open_epoch(2) as deleting_epoch:
         deleting_epoch.delete_object("field")
         later_epoch = other_container.open_epoch(3, independent=True)
         later_epoch.require_array("field", (4,))
+    third_container = epochstore.connect().open_container(container.name)
+    assert list_names(third_container) == []
     later_epoch.commit()
     assert list_names(container) == ["field"]
-    third_container = epochstore.connect().open_container(container.name)
     with (
         pytest.raises(epochstore.EpochAbortedError),
-        third_container.open_epoch(4, base_epoch=2) as epoch,
+        third_container.open_epoch(4, base_epoch=base_epoch) as epoch,
     ):
         epoch.delete_object("field")
+
+
+def test_requiring_an_existing_array_is_no_update(container, other_container):
+    with other_container.open_epoch(2) as epoch:
+        epoch.require_array("field", (4,))
+    with container.open_epoch(3, base_epoch=1) as epoch:
+        epoch.delete_object("field")
+    assert list_names(container) == []

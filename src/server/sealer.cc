@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/data/placement.h"
+#include "protocol/data/write_set.h"
 #include "protocol/directive_pages.h"
 
 namespace epochstore::server {
@@ -20,9 +21,28 @@ bool replaces_any_base(const CatalogUpdate& update) {
   return value.ParseFromString(update.value) && value.replaces_any_base();
 }
 
+bool declares_found_object(const CatalogUpdate& update) {
+  wire::CatalogValue value;
+  return value.ParseFromString(update.value) && value.has_spec() && !value.is_creation();
+}
+
+// A set above `max_bytes` becomes that of all objects.
+wire::WriteSet encode_creations(std::span<const uint64_t> objects, EpochNumber epoch,
+                                size_t max_bytes) {
+  WriteSet creations;
+  for (const uint64_t object : objects) creations.add_part(object, WriteSet::hash_creation(epoch));
+  wire::WriteSet encoded = creations.encode_writes();
+  if (encoded.ByteSizeLong() > max_bytes) {
+    encoded.clear_objects();
+    encoded.set_has_all_objects(true);
+  }
+  return encoded;
+}
+
 struct CatalogCheck {
   std::string conflict;  // Empty if there is none.
   bool has_change = false;
+  std::vector<uint64_t> implicit_creations;
 };
 
 // An error is a failed read.
@@ -40,14 +60,18 @@ Task<Result<CatalogCheck>> check_name(storage::View& base,
                     quote_text(name)),
         /*has_change=*/true};
   }
-  co_return CatalogCheck{check_catalog_updates(name, previous, updates).message(),
-                         has_catalog_change(previous, updates)};
+  CatalogCheck check{check_catalog_updates(name, previous, updates).message(),
+                     has_catalog_change(previous, updates)};
+  if (!previous && std::ranges::any_of(updates, declares_found_object)) {
+    check.implicit_creations.push_back(WriteSet::hash_object(name));
+  }
+  co_return check;
 }
 
 // Returns the first conflict in name order, so that all replicas report the same one.
 Task<Result<CatalogCheck>> check_catalog(std::shared_ptr<storage::View> base,
                                          CatalogUpdates updates) {
-  bool has_change = false;
+  CatalogCheck total;
   for (auto entry = updates.begin(); entry != updates.end();) {
     std::vector<Task<Result<CatalogCheck>>> checks;
     for (; entry != updates.end() && checks.size() < kMaxConcurrentLookupCount; ++entry) {
@@ -55,10 +79,11 @@ Task<Result<CatalogCheck>> check_catalog(std::shared_ptr<storage::View> base,
     }
     for (const Result<CatalogCheck>& check : co_await wait_for_all(std::move(checks))) {
       if (!check.is_ok() || !check->conflict.empty()) co_return check;
-      has_change |= check->has_change;
+      total.has_change |= check->has_change;
+      std::ranges::copy(check->implicit_creations, std::back_inserter(total.implicit_creations));
     }
   }
-  co_return CatalogCheck{.has_change = has_change};
+  co_return total;
 }
 
 }  // namespace
@@ -314,6 +339,7 @@ Task<wire::SealReport::Group> Sealer::build_group_report(Seal& seal, GroupId gro
     co_return report;
   }
 
+  const size_t max_group_bytes = kControlPageBytes / (context_.cluster.get_assignments().size() + 1);
   if (!state.verdict || state.verdict->digest != digest ||
       state.verdict->base_epoch != base_epoch) {
     Result<CatalogCheck> check = CatalogCheck();
@@ -327,14 +353,16 @@ Task<wire::SealReport::Group> Sealer::build_group_report(Seal& seal, GroupId gro
     }
     // A conflict quotes two specifications, and the report can have one for each group.
     constexpr size_t kMinConflictBytes = 128;
-    const size_t max_conflict_bytes = std::max(
-        kMinConflictBytes, kControlPageBytes / (context_.cluster.get_assignments().size() + 1));
+    const size_t max_conflict_bytes = std::max(kMinConflictBytes, max_group_bytes);
     state.verdict = {digest, base_epoch, check->conflict.substr(0, max_conflict_bytes),
-                     check->has_change};
+                     check->has_change, std::move(check->implicit_creations)};
   }
   report.set_is_complete(true);
   report.set_catalog_conflict(state.verdict->conflict);
   report.set_has_catalog_change(state.verdict->has_change);
+  if (const auto& objects = state.verdict->implicit_creations; !objects.empty()) {
+    *report.mutable_implicit_creations() = encode_creations(objects, seal.epoch, max_group_bytes);
+  }
   co_return report;
 }
 

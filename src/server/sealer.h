@@ -38,6 +38,7 @@ class Sealer {
     EpochNumber base_epoch = 0;
     std::string conflict;
     bool has_change = false;
+    std::vector<uint64_t> implicit_creations;  // WriteSet hashes of objects.
   };
 
   struct GroupState {

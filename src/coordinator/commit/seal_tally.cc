@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/data/write_set.h"
+
 namespace epochstore::coordinator {
 namespace {
 
@@ -46,7 +48,8 @@ void SealTally::add_report(ServerId server, const wire::SealReport& report,
              entry.has_error() || is_behind(GroupId(entry.group()), *member, entry.is_complete()),
          .digest = decode_digest(entry.digest()),
          .finished_repair_attempt = entry.finished_repair_attempt(),
-         .catalog_conflict = entry.catalog_conflict()});
+         .catalog_conflict = entry.catalog_conflict(),
+.implicit_creations = entry.has_implicit_creations() ? std::make_shared<wire::WriteSet>(entry.implicit_creations()) : nullptr});
   }
 }
 
@@ -128,6 +131,7 @@ bool SealTally::is_base_replicated() const {
 }
 
 void SealTally::add_certificates(stored::CommitEpoch& command) const {
+  WriteSet creations;
   for (const GroupId id : groups_.get_ids()) {
     const Group& group = groups_[id];
     if (group.is_empty()) continue;
@@ -138,8 +142,10 @@ void SealTally::add_certificates(stored::CommitEpoch& command) const {
       if (!group.is_copy(replica)) continue;
       certificate.add_servers(replica.server.value);
       certificate.add_assignments(replica.assignment);
+      if (replica.implicit_creations) creations.add_writes(*replica.implicit_creations);
     }
   }
+  if (!creations.is_empty()) *command.mutable_implicit_creations() = creations.encode_writes();
 }
 
 }  // namespace epochstore::coordinator

@@ -27,6 +27,7 @@ class SealTally {
     Digest digest;
     uint64_t finished_repair_attempt = 0;
     std::string catalog_conflict;
+    std::shared_ptr<const wire::WriteSet> implicit_creations;  // Null if there are none.
   };
   struct Group {
     absl::InlinedVector<Replica, kReplicaCount> replicas;

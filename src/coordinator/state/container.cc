@@ -420,7 +420,7 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
                                  get_settings());
   wire::EpochInfo info = epoch.describe_epoch();
   info.set_min_copy_count(*min_copy_count);
-  record_writes(epoch, info, context);
+  record_writes(epoch, command.implicit_creations(), info, context);
   if (context.format_version >= 5) ownership_.record_commit(epoch.get_run_id(), command.epoch());
   close_epoch(std::move(info), wire::EpochInfo::COMMITTED, context);
   return {};

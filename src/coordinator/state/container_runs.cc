@@ -95,7 +95,7 @@ Status Container::apply_base_rule(const OpenEpoch& epoch, ApplyContext& context)
   return make_aborted_error(number);
 }
 
-void Container::record_writes(const OpenEpoch& epoch, wire::EpochInfo& info,
+void Container::record_writes(const OpenEpoch& epoch, const wire::WriteSet& implicit_creations, wire::EpochInfo& info,
                               ApplyContext& context) {
   const EpochNumber number = info.epoch();
   if (const std::optional<EpochWrites>& writes = epoch.get_writes()) {
@@ -103,6 +103,11 @@ void Container::record_writes(const OpenEpoch& epoch, wire::EpochInfo& info,
     info.set_other_run_epoch(write_history_.get_epoch_of_others(author.run));
     write_history_.add_commit(number, author, writes->writes,
                               /*distrusts_widening=*/context.format_version >= 5);
+    WriteSet creations;
+    creations.add_writes(implicit_creations);
+    if (!creations.is_empty()) {
+      write_history_.add_commit(number, author, creations, /*distrusts_widening=*/true);
+    }
     if (!writes->base_epoch && epoch.get_run_id() == ownership_.get_state().owner_run_id()) {
       info_.set_last_full_epoch(number);
       record_recovery_epochs(context);
