@@ -1,6 +1,6 @@
 # The engine and the exports disagreed on missing values and packing
 
-Status: open for what xarray decodes differently without the engine. Found by the model tester `connectors`.
+Status: fixed. Found by the model tester `connectors`.
 
 | Symptom | Cause | Fix |
 |---|---|---|
@@ -13,7 +13,7 @@ Status: open for what xarray decodes differently without the engine. Found by th
 
 Archives of earlier releases are [brought to these rules](bug-export-confirms-unsynced-archive.md) when an export resumes. No other cost.
 
-**What remains.** The exported bytes are exact, but xarray's own coders read them. JSON has no `float32`, so a Zarr export is
+**What remained in 0.5.0.** The exported bytes are exact, but xarray's own coders read them. JSON has no `float32`, so a Zarr export is
 unpacked in `float64`: 271.3499939 instead of 271.3500061. xarray takes the dtype from the Python type of the attribute, so no
 attribute can select it. Unpacking in `float64` in the engine would change the results of existing programs, and disagree with the
 NetCDF export instead. Zarr's scaling codecs divide where CF multiplies, so they round differently too. It also keeps its [defects with missing times](bug-engine-invents-times.md) and masked `int64`. Exporting
@@ -31,4 +31,15 @@ decoded values would avoid this, but `import` could then not restore the stored 
 xarray's coder has no way to return a missing `cftime` element, so no metadata can produce one. The packed values differ by at most
 0.00005 at a step of 0.01, and the export's are the unrounded ones.
 
-**Tests.** `bindings/tests/test_dataset_round_trips.py`; `test_xarray_decodes_the_zarr_export_like_the_engine` is expected to fail.
+**The third attempt** changes the representation instead of the metadata:
+
+- An array that xarray unpacks in `float32` is exported unpacked. Its stored elements go to private files, which `import` reads,
+  since unpacking is not always reversible. Such an archive has format version 2; a resumed one of version 1 stays packed.
+- The process that completes an export reads its time arrays. One that has a missing element and needs `cftime` gets `SINCE` in
+  its units. xarray then returns numbers with NaN, and `cftime` still accepts the units.
+
+**Cost.** A packed `int16` array takes 6 bytes per element instead of 2. Time arrays are read once more.
+
+**Limit.** xarray itself rounds masked `int64` values, and invents the missing `cftime` elements of any NetCDF file.
+
+**Tests.** `bindings/tests/test_dataset_round_trips.py` and `bindings/tests/test_zarr_decoding.py`.

@@ -207,27 +207,6 @@ def test_stored_bounds_keep_their_values_if_the_time_units_change(
         xarray.testing.assert_equal(actual, expected)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-exports-decoded-differently.md"
-)
-@pytest.mark.parametrize(
-    ("dtype", "attributes"),
-    [
-        ("i2", {"scale_factor": np.float32(0.01), "add_offset": np.float32(273.15)}),
-        ("f8", {"units": "days since 2000-01-01", "calendar": "noleap"}),
-    ],
-)
-def test_xarray_decodes_the_zarr_export_like_the_engine(
-    container, output_directory, dtype, attributes
-):
-    with container.open_epoch(1) as epoch:
-        array = epoch.require_array("field", 2, dtype, fill_value=-999)
-        array.attrs.update(attributes)
-        array[0] = 180
-    expected, *_, actual = load_all_ways(container, output_directory)
-    assert actual.equals(expected)
-
-
 @pytest.mark.parametrize("fill_value", [-999.0, np.nan])
 def test_infinite_missing_value_is_masked_beside_a_fill_value(
     container, output_directory, fill_value

@@ -93,7 +93,9 @@ def test_two_runs_can_create_the_same_object(container, other_container):
 
 
 @pytest.mark.parametrize("base_epoch", [2, None])
-def test_creation_after_an_overlapping_deletion_counts_as_an_update(container, other_container, base_epoch):
+def test_creation_after_an_overlapping_deletion_counts_as_an_update(
+    container, other_container, base_epoch
+):
     with container.open_epoch(2) as deleting_epoch:
         deleting_epoch.delete_object("field")
         later_epoch = other_container.open_epoch(3, independent=True)

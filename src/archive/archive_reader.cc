@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "archive/file_io.h"
+#include "archive/unpacker.h"
 #include "common/coding.h"
 #include "common/error.h"
 #include "common/hash.h"
@@ -76,15 +77,20 @@ Status read_recorded_block(const Layout& layout, const client::CopyTask& task,
                            const TaskRecord& record, client::Block& block) {
   block.coverage = record.coverage;
   if (record.coverage == Coverage::kNone) return {};
-  const fs::path path = layout.get_chunk_path(task, block);
+  const fs::path path = layout.get_element_path(task, block);
   RETURN_IF_ERROR(read_file(path, block.elements));
   std::string description = path;
   if (record.coverage == Coverage::kPartial) {
     RETURN_IF_ERROR(read_file(layout.get_private_path(task), block.unwritten_mask));
     description += " or " + layout.get_private_path(task).native();
   }
-  if (compute_block_checksum(block) == record.checksum) return {};
-  return make_damage_error(description);
+  if (compute_block_checksum(block) != record.checksum) return make_damage_error(description);
+  if (!layout.is_unpacked(task.object)) return {};
+  const fs::path chunk_path = layout.get_chunk_path(task, block);
+  const std::string expected = Unpacker(task.object).encode_float32(block.elements);
+  std::string actual(expected.size(), '\0');
+  RETURN_IF_ERROR(read_file(chunk_path, actual));
+  return actual == expected ? Status() : make_damage_error(chunk_path);
 }
 
 Task<Status> read_recorded_pairs(const Layout& layout, const client::CopyTask& task,

@@ -28,9 +28,7 @@ class ArchiveReader : public client::CopySource {
 
  private:
   ArchiveReader(const std::filesystem::path& directory, Manifest manifest, RecordedTasks tasks)
-      : manifest_(std::move(manifest)),
-        layout_(directory, manifest_.plan),
-        tasks_(std::move(tasks)) {}
+      : manifest_(std::move(manifest)), layout_(directory, manifest_), tasks_(std::move(tasks)) {}
 
   Manifest manifest_;
   Layout layout_;

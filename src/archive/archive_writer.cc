@@ -11,7 +11,9 @@
 #include "archive/dataset_rules.h"
 #include "archive/file_io.h"
 #include "archive/layout.h"
+#include "archive/missing_times.h"
 #include "archive/task_log.h"
+#include "archive/unpacker.h"
 #include "archive/zarr_metadata.h"
 #include "client/api/library_thread.h"
 #include "client/copy/copy.h"
@@ -87,13 +89,16 @@ Status create_manifest(const Container& container, const Snapshot& snapshot,
   Manifest manifest{container.get_name(), container.get_identity(), snapshot.get_epoch(),
                     *std::move(plan)};
   manifest.commit = commit;
+  manifest.has_unpacked_arrays = std::ranges::any_of(manifest.plan.objects, is_packed_as_float32);
   if (refusal.is_ok()) {
     return publish_file(directory, kManifestPath, encode_manifest(manifest),
                         /*should_replace=*/false);
   }
   // A record is valid only with the checksum of the manifest for which it was written.
-  for (const auto& candidate : {std::optional(commit), std::optional<CommitIdentity>()}) {
-    manifest.commit = candidate;
+  using Candidate = std::pair<std::optional<CommitIdentity>, bool>;
+  for (const Candidate& candidate : {Candidate(commit, manifest.has_unpacked_arrays),
+                                     Candidate(commit, false), Candidate(std::nullopt, false)}) {
+    std::tie(manifest.commit, manifest.has_unpacked_arrays) = candidate;
     const std::string text = encode_manifest(manifest);
     const auto recorded = RecordedTasks::read_logs(directory, manifest, {});
     RETURN_IF_ERROR(recorded);
@@ -220,7 +225,7 @@ class TaskExporter {
       : client_(*snapshot.get_state().client),
         source_(snapshot),
         directory_(std::move(directory)),
-        layout_(directory_, manifest.plan),
+        layout_(directory_, manifest),
         manifest_(manifest),
         manifest_version_(manifest_version),
         is_same_commit_(is_same_commit),
@@ -322,6 +327,7 @@ class TaskExporter {
     std::vector<fs::path> paths;
     if (task.object.array && record.coverage != Coverage::kNone) {
       paths.push_back(layout_.get_chunk_path(task, block));
+      if (layout_.is_unpacked(task.object)) paths.push_back(layout_.get_element_path(task, block));
     }
     if (!task.object.array || record.coverage == Coverage::kPartial) {
       paths.push_back(layout_.get_private_path(task));
@@ -363,8 +369,13 @@ class TaskExporter {
     auto record = read_block(task, block);
     RETURN_IF_ERROR(record);
     if (block.coverage != Coverage::kNone) {
-      RETURN_IF_ERROR(write_file(layout_.get_chunk_path(task, block), block.elements));
+      RETURN_IF_ERROR(write_file(layout_.get_element_path(task, block), block.elements));
       written_bytes_ += block.elements.size();
+      if (layout_.is_unpacked(task.object)) {
+        const std::string values = Unpacker(task.object).encode_float32(block.elements);
+        RETURN_IF_ERROR(write_file(layout_.get_chunk_path(task, block), values));
+        written_bytes_ += values.size();
+      }
     }
     if (block.coverage == Coverage::kPartial) {
       RETURN_IF_ERROR(write_file(layout_.get_private_path(task), block.unwritten_mask));
@@ -397,9 +408,8 @@ class TaskExporter {
 };
 
 // Zarr reads an absent chunk as fill values, so no array has metadata before all data is durable.
-Status complete_archive(const fs::path& directory, const client::CopyPlan& plan,
+Status complete_archive(const fs::path& directory, const ZarrMetadata& metadata,
                         uint32_t thread_count) {
-  const ZarrMetadata metadata = make_zarr_metadata(plan);
   RETURN_IF_ERROR(client::run_tasks({.thread_count = thread_count}, metadata.arrays.size(),
                                     [&](uint32_t, uint64_t index) -> Status {
                                       const auto& [node_name, document] = metadata.arrays[index];
@@ -450,7 +460,16 @@ Result<ExportResult> export_snapshot(const Container& container, const Snapshot&
     recorded = RecordedTasks::read_logs(directory, *manifest, all_tasks, initial_sizes);
   RETURN_IF_ERROR(recorded);
   RETURN_IF_ERROR(exporter.export_share(all_tasks, *recorded, Check::kVersion));
-  RETURN_IF_ERROR(complete_archive(directory, manifest->plan, share.thread_count));
+  recorded = RecordedTasks::read_logs(directory, *manifest, all_tasks);  // A repair adds records.
+  RETURN_IF_ERROR(recorded);
+  if (recorded->count_missing_tasks() > 0) return ExportResult{false, exporter.get_written_bytes()};
+  const Layout layout(directory, *manifest);
+  const auto undecodable_times =
+      find_undecodable_times(layout, manifest->plan, *recorded, all_tasks);
+  RETURN_IF_ERROR(undecodable_times);
+  RETURN_IF_ERROR(complete_archive(directory,
+                                   make_zarr_metadata(manifest->plan, layout, *undecodable_times),
+                                   share.thread_count));
   return ExportResult{true, exporter.get_written_bytes()};
 }
 

@@ -10,7 +10,6 @@
 #include "protocol/data/data_types.h"
 
 namespace epochstore::archive {
-namespace {
 
 std::vector<std::string> cast_attribute(const ArraySpec& spec, const Attributes& attributes,
                                         const std::string& name) {
@@ -37,16 +36,22 @@ std::string_view get_text(const Attributes& attributes, const std::string& name)
   return position == attributes.end() ? std::string_view() : position->second.bytes;
 }
 
-// With `_Unsigned`, signed elements stand for the unsigned numbers with the same bits.
+DataType apply_unsigned_attribute(DataType type, const Attributes& attributes) {
+  constexpr int kOffset = static_cast<int>(DataType::kUint8) - static_cast<int>(DataType::kInt8);
+  const std::string_view text = get_text(attributes, "_Unsigned");
+  int offset = 0;
+  if (text == "true" && is_signed(type)) offset = kOffset;
+  if (text == "false" && type >= DataType::kUint8 && type <= DataType::kUint64) offset = -kOffset;
+  return static_cast<DataType>(static_cast<int>(type) + offset);
+}
+
+namespace {
+
 std::vector<std::string> cast_fill_attribute(const ArraySpec& spec, const Attributes& attributes) {
   std::vector<std::string> elements = cast_attribute(spec, attributes, kFillValueAttribute);
-  if (!elements.empty() || !is_signed(spec.data_type) ||
-      get_text(attributes, "_Unsigned") != "true") {
-    return elements;
-  }
-  constexpr int kOffset = static_cast<int>(DataType::kUint8) - static_cast<int>(DataType::kInt8);
-  const auto unsigned_type = static_cast<DataType>(static_cast<int>(spec.data_type) + kOffset);
-  return cast_attribute({.data_type = unsigned_type}, attributes, kFillValueAttribute);
+  if (!elements.empty() || !is_signed(spec.data_type)) return elements;
+  return cast_attribute({.data_type = apply_unsigned_attribute(spec.data_type, attributes)},
+                        attributes, kFillValueAttribute);
 }
 
 // The default fill value of 0 is data.

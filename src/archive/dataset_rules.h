@@ -60,6 +60,15 @@ MissingValues find_missing_values(const ArraySpec& spec, const Attributes& attri
 // durations.
 bool needs_unit_scale_factor(const ArraySpec& spec, const Attributes& attributes);
 
+// With `_Unsigned`, signed elements stand for the unsigned numbers with the same bits, or the
+// reverse.
+DataType apply_unsigned_attribute(DataType type, const Attributes& attributes);
+
+// Empty if the attribute does not exist.
+std::string_view get_text(const Attributes& attributes, const std::string& name);
+// Returns the attribute's elements in the data type of `spec`, if that represents all of them.
+std::vector<std::string> cast_attribute(const ArraySpec& spec, const Attributes& attributes,
+                                        const std::string& name);
 // Returns the attribute's strings, or its numbers as elements of its own type.
 std::vector<std::string> split_attribute(const Attribute& attribute);
 

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "archive/manifest.h"
+#include "archive/unpacker.h"
 #include "common/hash.h"
 
 namespace epochstore::archive {
@@ -55,9 +55,23 @@ std::filesystem::path Layout::get_chunk_path(const client::CopyTask& task,
   return path;
 }
 
+bool Layout::is_unpacked(const client::PlannedObject& object) const {
+  return has_unpacked_arrays_ && is_packed_as_float32(object);
+}
+
+std::filesystem::path Layout::get_element_path(const client::CopyTask& task,
+                                               const client::Block& block) const {
+  return is_unpacked(task.object) ? get_task_path("packed", task) : get_chunk_path(task, block);
+}
+
 std::filesystem::path Layout::get_private_path(const client::CopyTask& task) const {
+  return get_task_path(task.object.array ? "masks" : "key_values", task);
+}
+
+std::filesystem::path Layout::get_task_path(const char* subdirectory,
+                                            const client::CopyTask& task) const {
   constexpr uint64_t kFilesPerDirectory = 4096;
-  return directory_ / kPrivateDirectory / (task.object.array ? "masks" : "key_values") /
+  return directory_ / kPrivateDirectory / subdirectory /
          std::to_string(task.index / kFilesPerDirectory) / std::to_string(task.index);
 }
 

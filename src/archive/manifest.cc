@@ -14,7 +14,7 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr uint64_t kFormatVersion = 1;
+constexpr uint64_t kFormatVersion = 2;
 constexpr int kMaxDepth = 32;
 constexpr size_t kMaxManifestBytes = size_t{16} << 30;
 
@@ -108,9 +108,11 @@ void check_depth(const Json& value, int depth) {
 Result<Manifest> decode_manifest(const std::string& text) try {
   const Json encoded = Json::parse(text);
   check_depth(encoded, 1);
-  if (const uint64_t version = encoded.at("format_version"); version != kFormatVersion) {
+  if (const uint64_t version = encoded.at("format_version");
+      version == 0 || version > kFormatVersion) {
     return make_error(ErrorCode::kVersionMismatch,
-                      "format_version is {}, but this release reads {}", version, kFormatVersion);
+                      "format_version is {}, but this release reads 1 to {}", version,
+                      kFormatVersion);
   }
   const Json& snapshot = encoded.at("snapshot");
   const uint64_t checksum = compute_hash64(snapshot.dump());
@@ -125,6 +127,7 @@ Result<Manifest> decode_manifest(const std::string& text) try {
   if (const auto commit = snapshot.find("commit"); commit != snapshot.end()) {
     manifest.commit = CommitIdentity{commit->at("unix_ms"), commit->at("rebuild_id")};
   }
+  manifest.has_unpacked_arrays = snapshot.contains("has_unpacked_arrays");
   for (const Json& object : snapshot.at("objects")) {
     RETURN_IF_ERROR(manifest.plan.add_object(decode_object(object)));
   }
@@ -144,11 +147,12 @@ std::string encode_manifest(Manifest& manifest) {
   if (const auto& commit = manifest.commit) {
     snapshot["commit"] = {{"unix_ms", commit->unix_ms}, {"rebuild_id", commit->rebuild_id}};
   }
+  if (manifest.has_unpacked_arrays) snapshot["has_unpacked_arrays"] = true;
   for (const auto& object : manifest.plan.objects) {
     snapshot["objects"].push_back(encode_object(object));
   }
   manifest.checksum = compute_hash64(snapshot.dump());
-  Json encoded = {{"format_version", kFormatVersion},
+  Json encoded = {{"format_version", manifest.has_unpacked_arrays ? kFormatVersion : 1},
                   {"checksum", fmt::format("{:016x}", manifest.checksum)}};
   encoded["snapshot"] = std::move(snapshot);
   return encoded.dump() + '\n';

@@ -12,7 +12,7 @@
 
 #include "archive/dataset_rules.h"
 #include "archive/elements.h"
-#include "archive/layout.h"
+#include "archive/unpacker.h"
 #include "common/coding.h"
 #include "protocol/data/catalog.h"
 
@@ -244,12 +244,17 @@ bool is_global_coordinate(const PlannedObject& array) {
   return layout.is_object() && layout["is_global_coordinate"] == Json(true);
 }
 
-// Returns the name of each time variable's bounds.
-std::map<std::string, std::string> find_bounds_names(const client::CopyPlan& plan) {
+std::map<std::string, VariableMetadata> collect_variables(const client::CopyPlan& plan) {
   std::map<std::string, VariableMetadata> arrays;
   for (const PlannedObject& object : plan.objects) {
     if (object.array) arrays[object.name] = {object.array->dimension_names, object.attributes};
   }
+  return arrays;
+}
+
+// Returns the name of each time variable's bounds.
+std::map<std::string, std::string> find_bounds_names(const client::CopyPlan& plan) {
+  const auto arrays = collect_variables(plan);
   std::map<std::string, std::string> bounds_names;
   // xarray would give the units to any array that the attribute names, so "" removes it.
   for (const auto& [name, array] : arrays) {
@@ -263,6 +268,45 @@ std::map<std::string, std::string> find_bounds_names(const client::CopyPlan& pla
     bounds_names[link.time_name] = link.bounds_name;
   }
   return bounds_names;
+}
+
+Json describe_unpacked_array(const PlannedObject& packed, const DimensionNames& dimension_names,
+                             const NodeNames& node_names) {
+  PlannedObject array = packed;
+  ArraySpec& spec = array.array.value();
+  spec.data_type = DataType::kFloat32;
+  spec.element_bytes = sizeof(float);
+  spec.fill_value.assign(sizeof(float), '\0');
+  for (const char* name :
+       {"scale_factor", "add_offset", "_Unsigned", kFillValueAttribute, kMissingValueAttribute}) {
+    array.attributes.erase(name);
+  }
+  Json document = describe_array(array, dimension_names, node_names);
+  document["fill_value"] = quote_non_finite(
+      decode_element(spec.data_type, Unpacker(packed).encode_float32(choose_placeholder(packed))));
+  return document;
+}
+
+// Returns the attributes with which xarray reads `undecodable_times` as numbers. It decodes only
+// units with "since" in lower case, whereas cftime accepts any case. Their bounds inherit no units
+// then, and need their own.
+std::map<std::string, Attributes> make_time_overrides(
+    const client::CopyPlan& plan, const std::map<std::string, std::string>& bounds_names,
+    const std::set<std::string>& undecodable_times) {
+  constexpr std::string_view kKeyword = "since";
+  const auto times = collect_time_attributes(plan);
+  std::map<std::string, Attributes> overrides;
+  for (const auto& [time_name, bounds_name] : bounds_names) {
+    if (undecodable_times.contains(time_name) && times.contains(bounds_name)) {
+      overrides[bounds_name] = times.at(bounds_name);
+    }
+  }
+  for (const std::string& name : undecodable_times) {
+    overrides[name] = times.at(name);
+    std::string& units = overrides[name].at("units").bytes;
+    units.replace(units.find(kKeyword), kKeyword.size(), "SINCE");
+  }
+  return overrides;
 }
 
 std::string format_document(const Json& document) {
@@ -290,7 +334,24 @@ std::string choose_placeholder(const PlannedObject& array) {
   return find_missing_values(spec, array.attributes).marker.value_or(spec.fill_value);
 }
 
-ZarrMetadata make_zarr_metadata(const client::CopyPlan& plan) {
+std::map<std::string, Attributes> collect_time_attributes(const client::CopyPlan& plan) {
+  const auto arrays = collect_variables(plan);
+  std::map<std::string, Attributes> times;
+  const auto add_missing_attributes = [&](const std::string& name, const Attributes& source) {
+    for (const char* key : {"units", "calendar"}) {
+      if (const auto entry = source.find(key); entry != source.end()) times[name].insert(*entry);
+    }
+  };
+  for (const auto& [name, array] : arrays) add_missing_attributes(name, array.attributes);
+  for (const BoundsLink& link : link_time_bounds(arrays)) {
+    add_missing_attributes(link.bounds_name, arrays.at(link.time_name).attributes);
+  }
+  std::erase_if(times, [](const auto& entry) { return !has_date_units(entry.second); });
+  return times;
+}
+
+ZarrMetadata make_zarr_metadata(const client::CopyPlan& plan, const Layout& layout,
+                                const std::set<std::string>& undecodable_times) {
   const NodeNames node_names(plan);
   std::vector<ObjectInfo> arrays;
   for (const ObjectInfo& object : plan.objects) {
@@ -299,6 +360,7 @@ ZarrMetadata make_zarr_metadata(const client::CopyPlan& plan) {
   auto dimensions = assign_dimension_names(arrays, /*avoids_scalar_names=*/true);
   node_names.convert_dimension_names(dimensions);
   const auto bounds_names = find_bounds_names(plan);
+  const auto time_overrides = make_time_overrides(plan, bounds_names, undecodable_times);
   ZarrMetadata metadata;
   Json root = {{"zarr_format", 3},
                {"node_type", "group"},
@@ -308,7 +370,12 @@ ZarrMetadata make_zarr_metadata(const client::CopyPlan& plan) {
   for (const PlannedObject& object : plan.objects) {
     if (!object.array) continue;
     const std::string& node_name = node_names.convert_name(object.name);
-    Json document = describe_array(object, dimensions[metadata.arrays.size()], node_names);
+    const auto describe_node =
+        layout.is_unpacked(object) ? describe_unpacked_array : describe_array;
+    Json document = describe_node(object, dimensions[metadata.arrays.size()], node_names);
+    if (const auto time = time_overrides.find(object.name); time != time_overrides.end()) {
+      document["attributes"].update(encode_attributes(time->second, node_names));
+    }
     if (const auto bounds = bounds_names.find(object.name); bounds != bounds_names.end()) {
       document["attributes"]["bounds"] = node_names.convert_name(bounds->second);
       if (bounds->second.empty()) document["attributes"].erase("bounds");

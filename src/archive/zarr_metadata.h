@@ -1,10 +1,13 @@
 #pragma once
 
+#include <map>
 #include <nlohmann/json_fwd.hpp>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "archive/layout.h"
 #include "client/copy/copy_plan.h"
 
 // Presents a snapshot's arrays to Zarr and xarray by the rules of docs/reference/datasets.md.
@@ -19,7 +22,12 @@ struct ZarrMetadata {
   std::string root_document;  // Includes the arrays' documents, as consolidated metadata.
 };
 
-ZarrMetadata make_zarr_metadata(const client::CopyPlan& plan);
+// `undecodable_times` is the result of find_undecodable_times().
+ZarrMetadata make_zarr_metadata(const client::CopyPlan& plan, const Layout& layout,
+                                const std::set<std::string>& undecodable_times);
+
+// Returns the `units` and `calendar` of each time array, including those that bounds inherit.
+std::map<std::string, Attributes> collect_time_attributes(const client::CopyPlan& plan);
 
 // A complex number becomes a pair, a number that is not finite "NaN", "Infinity" or "-Infinity",
 // and a byte string that is not UTF-8 its base64 encoding.

@@ -339,7 +339,8 @@ Task<wire::SealReport::Group> Sealer::build_group_report(Seal& seal, GroupId gro
     co_return report;
   }
 
-  const size_t max_group_bytes = kControlPageBytes / (context_.cluster.get_assignments().size() + 1);
+  const size_t max_group_bytes =
+      kControlPageBytes / (context_.cluster.get_assignments().size() + 1);
   if (!state.verdict || state.verdict->digest != digest ||
       state.verdict->base_epoch != base_epoch) {
     Result<CatalogCheck> check = CatalogCheck();

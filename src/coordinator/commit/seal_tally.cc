@@ -49,7 +49,9 @@ void SealTally::add_report(ServerId server, const wire::SealReport& report,
          .digest = decode_digest(entry.digest()),
          .finished_repair_attempt = entry.finished_repair_attempt(),
          .catalog_conflict = entry.catalog_conflict(),
-.implicit_creations = entry.has_implicit_creations() ? std::make_shared<wire::WriteSet>(entry.implicit_creations()) : nullptr});
+         .implicit_creations = entry.has_implicit_creations()
+                                   ? std::make_shared<wire::WriteSet>(entry.implicit_creations())
+                                   : nullptr});
   }
 }
 

@@ -150,7 +150,8 @@ class Container {
   // Aborts `epoch`, the lowest undecided one, if it conflicts with another run's.
   Status apply_base_rule(const OpenEpoch& epoch, ApplyContext& context);
   // Sets other_run_epoch in `info`, which describes `epoch`.
-  void record_writes(const OpenEpoch& epoch, const wire::WriteSet& implicit_creations, wire::EpochInfo& info, ApplyContext& context);
+  void record_writes(const OpenEpoch& epoch, const wire::WriteSet& implicit_creations,
+                     wire::EpochInfo& info, ApplyContext& context);
   // See wire::TakeOverResponse.
   std::vector<EpochNumber> list_restart_candidates(const ApplyContext& context) const;
   // Sets wire::PinInfo::recovery_epoch where last_full_epoch has passed the loss.

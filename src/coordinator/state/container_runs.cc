@@ -95,8 +95,8 @@ Status Container::apply_base_rule(const OpenEpoch& epoch, ApplyContext& context)
   return make_aborted_error(number);
 }
 
-void Container::record_writes(const OpenEpoch& epoch, const wire::WriteSet& implicit_creations, wire::EpochInfo& info,
-                              ApplyContext& context) {
+void Container::record_writes(const OpenEpoch& epoch, const wire::WriteSet& implicit_creations,
+                              wire::EpochInfo& info, ApplyContext& context) {
   const EpochNumber number = info.epoch();
   if (const std::optional<EpochWrites>& writes = epoch.get_writes()) {
     const Author author = epoch.get_author();

@@ -1,0 +1,142 @@
+#include "archive/missing_times.h"
+
+#include <algorithm>
+#include <atomic>
+#include <cctype>
+#include <cmath>
+#include <sstream>
+
+#include "archive/archive_reader.h"
+#include "archive/dataset_rules.h"
+#include "archive/elements.h"
+#include "archive/unpacker.h"
+#include "archive/zarr_metadata.h"
+#include "common/error.h"
+
+namespace epochstore::archive {
+namespace {
+
+std::string convert_to_lower_case(std::string_view text) {
+  std::string result;
+  for (const unsigned char character : text) result += static_cast<char>(std::tolower(character));
+  return result;
+}
+
+// Empty by default.
+struct Interval {
+  double min_value = HUGE_VAL;
+  double max_value = -HUGE_VAL;
+};
+
+// Returns the values that xarray decodes as datetime64[ns], with a margin of a few days.
+Interval compute_datetime64_interval(const Attributes& attributes) {
+  constexpr double kMinYear = 1677.73;
+  constexpr double kMaxYear = 2262.26;
+  constexpr double kDaysPerYear = 365.2425;
+  const std::map<std::string, double> units_per_day{{"day", 1},
+                                                    {"hour", 24},
+                                                    {"minute", 1440},
+                                                    {"second", 864e2},
+                                                    {"millisecond", 864e5},
+                                                    {"microsecond", 864e8},
+                                                    {"nanosecond", 864e11}};
+  const std::set<std::string> standard_calendars{"", "standard", "gregorian",
+                                                 "proleptic_gregorian"};
+  if (!standard_calendars.contains(convert_to_lower_case(get_text(attributes, "calendar")))) {
+    return {};
+  }
+  std::istringstream words(convert_to_lower_case(get_text(attributes, "units")));
+  std::string unit;
+  std::string keyword;
+  int year = 0;
+  int month = 1;
+  int day = 1;
+  ((words >> unit >> keyword >> year).ignore() >> month).ignore() >> day;
+  if (unit.ends_with('s')) unit.pop_back();
+  const double reference_year = year + (month - 1.0) / 12 + (day - 1.0) / kDaysPerYear;
+  if (!units_per_day.contains(unit) || reference_year < kMinYear || reference_year > kMaxYear) {
+    return {};
+  }
+  // The distance from the reference date must fit timedelta64[ns] too.
+  constexpr double kMaxYearCount = 292.27;
+  const double units_per_year = units_per_day.at(unit) * kDaysPerYear;
+  return {std::max(kMinYear - reference_year, -kMaxYearCount) * units_per_year,
+          std::min(kMaxYear - reference_year, kMaxYearCount) * units_per_year};
+}
+
+// What the blocks of one time array contain. Thread-safe.
+class TimeScan {
+ public:
+  TimeScan(const client::PlannedObject& array, const Attributes& time_attributes)
+      : unpacker_(array),
+        interval_(compute_datetime64_interval(time_attributes)),
+        needs_cftime_(interval_.min_value > interval_.max_value) {}
+
+  void add_elements(std::string_view elements) {
+    const std::vector<double> values = unpacker_.unpack_elements<double>(elements);
+    const auto is_missing = [](double value) { return !std::isfinite(value); };
+    const auto is_out_of_range = [&](double value) {
+      return value < interval_.min_value || value > interval_.max_value;
+    };
+    if (std::ranges::any_of(values, is_missing)) has_missing_element_ = true;
+    if (std::ranges::any_of(values, is_out_of_range)) needs_cftime_ = true;
+  }
+  bool is_undecodable() const { return has_missing_element_ && needs_cftime_; }
+
+ private:
+  const Unpacker unpacker_;
+  const Interval interval_;
+  std::atomic<bool> needs_cftime_;
+  std::atomic<bool> has_missing_element_ = false;
+};
+
+bool may_have_missing_elements(const client::PlannedObject& array) {
+  const ArraySpec& spec = array.array.value();
+  return is_unpackable(spec.data_type) && std::ranges::count(spec.shape, 0) == 0 &&
+         (is_float(spec.data_type) || Unpacker(array).has_markers());
+}
+
+}  // namespace
+
+Result<std::set<std::string>> find_undecodable_times(const Layout& layout,
+                                                     const client::CopyPlan& plan,
+                                                     const RecordedTasks& tasks,
+                                                     const client::WorkShare& share) {
+  const auto time_attributes = collect_time_attributes(plan);
+  std::map<std::string, TimeScan> scans;
+  for (const client::PlannedObject& object : plan.objects) {
+    const auto entry = time_attributes.find(object.name);
+    if (entry != time_attributes.end() && may_have_missing_elements(object)) {
+      scans.try_emplace(object.name, object, entry->second);
+    }
+  }
+  std::set<std::string> names;
+  if (scans.empty()) return names;
+  std::vector<client::Block> blocks(share.thread_count);
+  const auto scan_block = [&](uint32_t thread_index, uint64_t task_index) -> Status {
+    const client::CopyTask task = plan.get_task(task_index);
+    const auto scan = scans.find(task.object.name);
+    if (scan == scans.end() || scan->second.is_undecodable()) return {};
+    const TaskRecord record = tasks.find_record(task_index).value();
+    if (record.coverage == client::Coverage::kNone) {
+      scan->second.add_elements(choose_placeholder(task.object));
+      return {};
+    }
+    const ArraySpec& spec = task.object.array.value();
+    client::Block& block = blocks[thread_index];
+    block.select_block(spec, task.object.block_shape, task.part_index);
+    RETURN_IF_ERROR(read_recorded_block(layout, task, record, block));
+    // The padding beyond the array's edge holds the marker too, so the first element replaces it.
+    block.coverage = client::Coverage::kAll;
+    block.replace_placeholder(block.elements.substr(0, spec.element_bytes));
+    scan->second.add_elements(block.elements);
+    return {};
+  };
+  RETURN_IF_ERROR(run_tasks(share, plan.task_count, scan_block));
+  for (const auto& [name, scan] : scans) {
+    if (scan.is_undecodable()) names.insert(name);
+  }
+  return names;
+}
+
+}  // namespace epochstore::archive

@@ -1,0 +1,122 @@
+#include "archive/unpacker.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+#include <limits>
+
+#include "archive/dataset_rules.h"
+#include "archive/elements.h"
+
+namespace epochstore::archive {
+namespace {
+
+bool is_float32_scalar(const Attributes& attributes, const std::string& name) {
+  const auto position = attributes.find(name);
+  return position != attributes.end() && position->second.is_scalar &&
+         position->second.data_type == DataType::kFloat32;
+}
+
+std::optional<double> find_number(const Attributes& attributes, const std::string& name) {
+  const auto elements = cast_attribute({.data_type = DataType::kFloat64}, attributes, name);
+  if (elements.size() != 1) return std::nullopt;
+  return static_cast<double>(decode_number(DataType::kFloat64, elements.front()).real());
+}
+
+template <typename Element, typename Float>
+std::vector<Float> mask_elements(std::string_view elements,
+                                 const std::vector<std::string>& markers) {
+  const auto load_element = [](std::string_view bytes, size_t index) {
+    Element element{};
+    std::memcpy(&element, &bytes[index * sizeof(element)], sizeof(element));
+    return element;
+  };
+  std::vector<Float> values(elements.size() / sizeof(Element));
+  for (size_t index = 0; index < values.size(); ++index) {
+    values[index] = static_cast<Float>(load_element(elements, index));
+  }
+  for (const std::string& bytes : markers) {
+    const Element marker = load_element(bytes, 0);
+    for (size_t index = 0; index < values.size(); ++index) {
+      if (load_element(elements, index) == marker) {
+        values[index] = std::numeric_limits<Float>::quiet_NaN();
+      }
+    }
+  }
+  return values;
+}
+
+template <typename Float>
+auto select_mask_function(DataType type) {
+  switch (type) {
+    case DataType::kInt8:
+      return mask_elements<int8_t, Float>;
+    case DataType::kInt16:
+      return mask_elements<int16_t, Float>;
+    case DataType::kInt32:
+      return mask_elements<int32_t, Float>;
+    case DataType::kInt64:
+      return mask_elements<int64_t, Float>;
+    case DataType::kUint8:
+      return mask_elements<uint8_t, Float>;
+    case DataType::kUint16:
+      return mask_elements<uint16_t, Float>;
+    case DataType::kUint32:
+      return mask_elements<uint32_t, Float>;
+    case DataType::kUint64:
+      return mask_elements<uint64_t, Float>;
+    case DataType::kFloat32:
+      return mask_elements<float, Float>;
+    default:
+      return mask_elements<double, Float>;
+  }
+}
+
+}  // namespace
+
+bool is_unpackable(DataType type) {
+  return type >= DataType::kInt8 && type <= DataType::kFloat64 && type != DataType::kFloat16;
+}
+
+bool is_packed_as_float32(const client::PlannedObject& object) {
+  if (!object.array || !is_unpackable(object.array->data_type) ||
+      !is_float32_scalar(object.attributes, "scale_factor")) {
+    return false;
+  }
+  const DataType type = object.array->data_type;
+  return !object.attributes.contains("add_offset") ||
+         (is_float32_scalar(object.attributes, "add_offset") && type != DataType::kInt32 &&
+          type != DataType::kUint32);
+}
+
+Unpacker::Unpacker(const client::PlannedObject& array)
+    : data_type_(apply_unsigned_attribute(array.array.value().data_type, array.attributes)),
+      scale_factor_(find_number(array.attributes, "scale_factor")),
+      add_offset_(find_number(array.attributes, "add_offset")),
+      markers_(
+          cast_attribute({.data_type = data_type_}, array.attributes, kMissingValueAttribute)) {
+  const MissingValues values = find_missing_values(array.array.value(), array.attributes);
+  markers_.insert(markers_.end(), values.fill_values.begin(), values.fill_values.end());
+}
+
+template <typename Float>
+std::vector<Float> Unpacker::unpack_elements(std::string_view elements) const {
+  std::vector<Float> values = select_mask_function<Float>(data_type_)(elements, markers_);
+  const auto scale_factor = static_cast<Float>(scale_factor_.value_or(1));
+  const auto add_offset = static_cast<Float>(add_offset_.value_or(-0.0));
+  for (Float& value : values) {
+    const Float result = value * scale_factor + add_offset;
+    // The bits of a computed NaN depend on the processor.
+    value = std::isnan(result) ? std::numeric_limits<Float>::quiet_NaN() : result;
+  }
+  return values;
+}
+
+template std::vector<double> Unpacker::unpack_elements(std::string_view) const;
+
+std::string Unpacker::encode_float32(std::string_view elements) const {
+  const std::vector<float> values = unpack_elements<float>(elements);
+  return {reinterpret_cast<const char*>(values.data()), values.size() * sizeof(float)};
+}
+
+}  // namespace epochstore::archive
