@@ -311,13 +311,9 @@ def test_borrowed_snapshot_is_readable_after_its_holder_is_killed(container):
     assert table["key"] == b"value"
 
 
-# Not strict, because the bug depends on which thread runs first.
-SIGNAL_BUG = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/bug-signal-reaches-one-thread.md"
-)
+INTERRUPT_TIMEOUT_SECONDS = 30  # Half of the commands' unreachable_timeout.
 
 
-@SIGNAL_BUG
 def test_sigint_interrupts_rollback_that_waits_for_a_worker_thread(container):
     with container.open_epoch(1) as epoch:
         epoch.require_key_value("a").update({str(key): b"value" for key in range(2000)})
@@ -349,7 +345,6 @@ def test_sigint_interrupts_rollback_that_waits_for_a_worker_thread(container):
             assert select.select([process.stdout], [], [], 5)[0], "SIGINT was ignored for 5 s"
 
 
-@SIGNAL_BUG
 def test_signal_interrupts_the_planner_of_a_parallel_rollback(client, container):
     with container.open_epoch(1) as epoch:
         epoch.require_key_value("table")["key"] = b"value"
@@ -363,3 +358,26 @@ def test_signal_interrupts_the_planner_of_a_parallel_rollback(client, container)
         with contextlib.suppress(subprocess.TimeoutExpired):
             process.wait(3)
         assert process.returncode == 130
+
+
+@pytest.mark.parametrize("command", ["import", "clone", "export", "put-files", "get-files"])
+def test_signal_interrupts_a_copy_with_paused_servers(client, container, output_directory, command):
+    tree, archive, output = (output_directory / name for name in ("tree", "archive", "output"))
+    tree.mkdir()
+    (tree / "state").write_bytes(os.urandom(16 << 20))
+    run_cli("put-files", container.name, tree)
+    run_cli("export", container.name, archive)
+    target = client.create_container(uuid.uuid4().hex)
+    arguments = {
+        "import": ["import", target.name, archive],
+        "clone": ["container", "rollback", container.name, "--target", target.name],
+        "export": ["export", container.name, output],
+        "put-files": ["put-files", target.name, tree],
+        "get-files": ["get-files", container.name, output],
+    }
+    with pause_nodes("server"), start_process(EXECUTABLE, *arguments[command]) as process:
+        wait_until(lambda: list_pins(container) or target.get_next_epoch() > 1)
+        process.terminate()
+        assert process.wait(INTERRUPT_TIMEOUT_SECONDS) == 130
+    assert not list_pins(container)
+    assert target.get_committed_epoch() == 0

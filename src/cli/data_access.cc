@@ -9,10 +9,12 @@ namespace epochstore::cli {
 namespace {
 
 std::atomic<bool> has_received_signal = false;
-// The signal cancels at most one library call, so that the cleanup calls run to completion.
-std::atomic<bool> is_signal_reported = false;
+thread_local bool is_in_cleanup = false;
+thread_local bool is_signal_reported = false;
 
-bool should_cancel_call() { return has_received_signal && !is_signal_reported.exchange(true); }
+bool should_cancel_call() {
+  return has_received_signal && (!is_in_cleanup || !std::exchange(is_signal_reported, true));
+}
 
 void install_interrupt_handlers() {
   struct sigaction action{};
@@ -42,6 +44,13 @@ Status check_interrupt() {
   return {ErrorCode::kInterrupted, "a signal arrived"};
 }
 
+CleanupScope::CleanupScope() {
+  is_in_cleanup = true;
+  is_signal_reported = has_received_signal;
+}
+
+CleanupScope::~CleanupScope() { is_in_cleanup = false; }
+
 Result<Container> open_container(const Session& session, const std::string& name,
                                  bool prunes_pins) {
   install_interrupt_handlers();
@@ -61,7 +70,7 @@ Status read_snapshot(const Session& session, const SnapshotSelector& selector,
   auto snapshot = container->acquire_snapshot(selector.snapshot);
   RETURN_IF_ERROR(snapshot);
   const Status read_status = read(*snapshot);
-  is_signal_reported = has_received_signal.load();
+  const CleanupScope cleanup;
   const Status release_status = snapshot->release();
   return read_status.is_ok() ? release_status : read_status;
 }

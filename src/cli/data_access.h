@@ -27,6 +27,16 @@ Result<Container> open_container(const Session& session, const std::string& name
 // calls this before it commits, and in each loop.
 Status check_interrupt();
 
+// A signal cancels every library call of every thread, except within this scope. There, an earlier
+// signal cancels none, and a new one cancels one, so that an abort or a release runs to completion.
+class CleanupScope {
+ public:
+  CleanupScope();
+  CleanupScope(const CleanupScope&) = delete;
+  CleanupScope& operator=(const CleanupScope&) = delete;
+  ~CleanupScope();
+};
+
 // Holds a pin while `read` runs.
 Status read_snapshot(const Session& session, const SnapshotSelector& selector,
                      const std::function<Status(const Snapshot&)>& read);

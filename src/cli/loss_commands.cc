@@ -201,7 +201,9 @@ Status run_discard(Session& session, const LossArguments& arguments) {
     snapshot =
         keep_epoch_before_discard(session, arguments.container, *base_epoch, *number, *has_deleted);
   }
-  const auto commit = client::finish_thread_ranks({&*epoch, 1}, snapshot.status());
+  const CleanupScope cleanup;
+  const auto commit = client::finish_thread_ranks(
+      {&*epoch, 1}, snapshot.is_ok() ? check_interrupt() : snapshot.status());
   RETURN_IF_ERROR(commit);
   Json record{{"epoch", commit->epoch}};
   std::string text = fmt::format("committed epoch {}", commit->epoch);

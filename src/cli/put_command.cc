@@ -50,6 +50,7 @@ Status write_epoch(Session& session, const PutArguments& arguments,
   RETURN_IF_ERROR(epoch);
   Status status = arguments.replaces_object ? epoch->delete_object(arguments.object) : Status();
   if (status.is_ok()) status = write(*epoch);
+  const CleanupScope cleanup;
   if (status.is_ok()) status = check_interrupt();
   if (!status.is_ok()) {
     std::ignore = epoch->abort(status.message());

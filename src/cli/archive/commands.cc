@@ -7,6 +7,7 @@
 #include "archive/directory_scan.h"
 #include "archive/file_tree.h"
 #include "cli/archive/parallel_command.h"
+#include "client/api/library_thread.h"
 #include "common/hash.h"
 #include "protocol/container_record.h"
 #include "runtime/thread_pool.h"
@@ -63,9 +64,14 @@ Status run_rollback(Session& session, const RollbackArguments& arguments) {
   const auto start = record_process_start(session, target);
   RETURN_IF_ERROR(start);
   return read_snapshot(session, arguments.source, [&](const Snapshot& snapshot) -> Status {
-    std::packaged_task make_plan([&] { return client::plan_copy(snapshot); });
+    std::atomic<bool> is_plan_cancelled = false;
+    std::packaged_task make_plan([&] {
+      const client::InterruptScope scope(&is_plan_cancelled);
+      return client::plan_copy(snapshot);
+    });
     const auto plan = make_plan.get_future().share();
     ThreadPool planner(1);
+    const absl::Cleanup cancel_plan = [&] { is_plan_cancelled = true; };
     planner.submit_job(std::move(make_plan));
     // A refusal should precede the takeover. Faster processes wait only for the stall_timeout,
     // though, so a long listing continues after the join, where it counts as progress.

@@ -322,6 +322,7 @@ class Launcher {
     }
     const Status status = wait_for_acknowledgements(active, number, is_final);
     if (status.is_ok()) return launch;
+    const CleanupScope cleanup;
     return client::finish_thread_ranks(launch->ranks, status).status();
   }
 
@@ -386,6 +387,7 @@ Result<Launch> join_launch(Session& session, const Container& container,
 
 Result<CommitResult> finish_launch(const Container& container, Launch& launch,
                                    const client::WorkShare& share, const Status& write_status) {
+  const CleanupScope cleanup;
   Result<CommitResult> commit = client::finish_thread_ranks(
       launch.ranks, write_status.is_ok() ? check_interrupt() : write_status);
   // The next writer then need not wait for a writer_timeout. After a failure here, it does.

@@ -16,10 +16,11 @@
 namespace epochstore {
 namespace {
 
-constexpr Duration kInterruptPollInterval = std::chrono::milliseconds(50);
+using client::kInterruptPollInterval;
+
 constexpr size_t kMinWriteBufferBytes = size_t{64} << 10;
 
-thread_local const std::atomic<bool>* interrupt_flag = nullptr;
+thread_local std::atomic<bool>* interrupt_flag = nullptr;
 
 // Cheaper than getpid() on every call.
 uint64_t get_fork_count() {
@@ -84,9 +85,10 @@ class BlockingCall : public std::enable_shared_from_this<BlockingCall> {
 
 }  // namespace
 
-const std::atomic<bool>* client::exchange_interrupt_flag(const std::atomic<bool>* flag) {
-  return std::exchange(interrupt_flag, flag);
-}
+client::InterruptScope::InterruptScope(std::atomic<bool>* flag)
+    : outer_flag_(std::exchange(interrupt_flag, flag)) {}
+
+client::InterruptScope::~InterruptScope() { interrupt_flag = outer_flag_; }
 
 class Client::State::Loop : public client::Dispatcher {
  public:
@@ -101,7 +103,9 @@ class Client::State::Loop : public client::Dispatcher {
   bool is_current_thread() const { return std::this_thread::get_id() == thread_id_; }
   bool should_interrupt() const {
     if (interrupt_flag != nullptr && *interrupt_flag) return true;
-    return options_.should_interrupt && options_.should_interrupt();
+    if (!options_.should_interrupt || !options_.should_interrupt()) return false;
+    if (interrupt_flag != nullptr) *interrupt_flag = true;
+    return true;
   }
 
   void run_until_shutdown() {

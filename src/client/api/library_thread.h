@@ -21,9 +21,20 @@ namespace epochstore {
 namespace client {
 class CommitWatch;
 
+inline constexpr Duration kInterruptPollInterval = std::chrono::milliseconds(50);
+
 // While `*flag` is true, the calling thread behaves as if ClientOptions::should_interrupt returned
-// true. `flag` may be null. Returns the previous one.
-const std::atomic<bool>* exchange_interrupt_flag(const std::atomic<bool>* flag);
+// true, and such a result sets `*flag`. One signal thus interrupts all threads that share the flag.
+class InterruptScope {
+ public:
+  explicit InterruptScope(std::atomic<bool>* flag);
+  InterruptScope(const InterruptScope&) = delete;
+  InterruptScope& operator=(const InterruptScope&) = delete;
+  ~InterruptScope();
+
+ private:
+  std::atomic<bool>* outer_flag_;
+};
 }  // namespace client
 
 // Takes `object` without ever running its destructor.

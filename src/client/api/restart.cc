@@ -20,17 +20,22 @@ class RunStarter {
       : core_(std::move(core)), options_(options), communicator_(communicator) {}
 
   Result<Restart> start_run() {
+    Result<Restart> restart = take_over_and_recover();
+    if (!restart.is_ok() && granted_generation_) {
+      core_->container.abandon_ownership(options_.run_id, *granted_generation_);
+    }
+    return restart;
+  }
+
+ private:
+  Result<Restart> take_over_and_recover() {
     RETURN_IF_ERROR(request_takeover(core_->container.take_over(options_)));
     if (options_.replaces_contents || candidates_.empty()) return restart_;
     const Status status = recover_from_loss();
     if (status.is_ok()) return restart_;
-    if (communicator_.rank == 0) {
-      core_->container.abandon_ownership(options_.run_id, restart_.owner_generation);
-    }
     return make_error(status.code(), "the restart after a loss failed: {}", status.message());
   }
 
- private:
   // Only rank 0 runs `request`.
   Status request_takeover(Task<Result<Takeover>> request) {
     Status status;
@@ -39,6 +44,7 @@ class RunStarter {
       Result<Takeover> takeover = core_->client->run(std::move(request));
       status = takeover.status();
       if (status.is_ok()) {
+        granted_generation_ = takeover->owner_generation;
         restart_.pin.emplace(std::make_shared<Snapshot::State>(core_->client, takeover->snapshot));
         candidates_ = std::move(takeover->restart_candidates);
         values = {static_cast<int64_t>(restart_.pin->get_epoch()),
@@ -123,7 +129,8 @@ class RunStarter {
     const bool has_failed_task = failed_task_index_ < source->plan.task_count;
     RETURN_IF_ERROR(
         share_error(communicator_, has_failed_task ? run_task(0, failed_task_index_) : Status()));
-    return share_error(communicator_, run_tasks(share_, source->plan.task_count, run_task));
+    return share_error(communicator_,
+                       run_tasks(share_, source->plan.task_count, run_task, core_->client.get()));
   }
 
   const std::shared_ptr<Container::State> core_;
@@ -132,6 +139,7 @@ class RunStarter {
   const Communicator& communicator_;
   const WorkShare share_ = make_work_share(communicator_);
   Restart restart_;
+  std::optional<uint64_t> granted_generation_;  // Only on rank 0.
   EpochNumber committed_epoch_ = 0;
   std::vector<EpochNumber> candidates_;  // Ranks other than 0 have one zero for each.
   std::atomic<uint64_t> failed_task_index_ = kMaxCopyTaskCount;

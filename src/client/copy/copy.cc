@@ -82,12 +82,13 @@ Status check_readable(const Snapshot& snapshot) {
   const SnapshotSource source(snapshot);
   const WorkShare share;
   std::vector<Block> blocks(share.thread_count);
-  return run_tasks(share, plan->task_count, [&](uint32_t thread_index, uint64_t task_index) {
+  const Client::State& client = *snapshot.get_state().client;
+  const auto read_part = [&](uint32_t thread_index, uint64_t task_index) {
     const CopyTask task = plan->get_task(task_index);
-    const Client::State& client = *snapshot.get_state().client;
     return add_object_name(client.run(source.read_part(task, blocks[thread_index])),
                            task.object.name);
-  });
+  };
+  return run_tasks(share, plan->task_count, read_part, &client);
 }
 
 Task<Status> RankCopier::prepare_container() {
@@ -169,10 +170,11 @@ Status replace_contents(std::span<Epoch> ranks, const CopyPlan& plan, const Copy
     copiers.emplace_back(*rank.get_state().object, plan, source, *previous);
   }
   if (share.rank == 0) RETURN_IF_ERROR(client.run(copiers.front().prepare_container()));
-  return run_tasks(share, plan.task_count, [&](uint32_t thread_index, uint64_t task_index) {
+  const auto copy_part = [&](uint32_t thread_index, uint64_t task_index) {
     report_write_progress(ranks[thread_index]);  // A block can be wholly unwritten.
     return client.run(copiers[thread_index].run_task(task_index));
-  });
+  };
+  return run_tasks(share, plan.task_count, copy_part, &client);
 }
 
 }  // namespace epochstore::client

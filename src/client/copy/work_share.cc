@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <future>
 #include <list>
 #include <tuple>
 
@@ -13,7 +14,8 @@
 namespace epochstore::client {
 
 Status run_tasks(const WorkShare& share, uint64_t task_count,
-                 const std::function<Status(uint32_t, uint64_t)>& run_task) {
+                 const std::function<Status(uint32_t, uint64_t)>& run_task,
+                 const Client::State* client) {
   EPOCHSTORE_CHECK(share.rank < share.rank_count && share.thread_count > 0);
   const uint64_t own_count = (task_count + share.rank_count - 1 - share.rank) / share.rank_count;
   std::atomic<uint64_t> started_count = 0;
@@ -22,10 +24,12 @@ Status run_tasks(const WorkShare& share, uint64_t task_count,
   // A signal interrupts one call, but the other threads may be blocked too.
   std::atomic<bool> is_interrupted = false;
   Status first_error;
+  const auto record_status = [&](const Status& status) {
+    if (!status.is_ok() && !has_failed.exchange(true)) first_error = status;
+    if (status.code() == ErrorCode::kInterrupted) is_interrupted = true;
+  };
   const auto run_thread = [&](uint32_t thread_index) {
-    const absl::Cleanup restore_flag = [previous = exchange_interrupt_flag(&is_interrupted)] {
-      exchange_interrupt_flag(previous);
-    };
+    const InterruptScope scope(&is_interrupted);
     while (!has_failed) {
       const uint64_t position = started_count++;
       if (position >= own_count) return;
@@ -34,16 +38,25 @@ Status run_tasks(const WorkShare& share, uint64_t task_count,
       if (status.is_ok() && thread_index == 0 && share.report_progress) {
         status = share.report_progress(completed_count, own_count);
       }
-      if (!status.is_ok() && !has_failed.exchange(true)) first_error = status;
-      if (status.code() == ErrorCode::kInterrupted) is_interrupted = true;
+      record_status(status);
     }
   };
   std::list<Thread> threads;
+  std::vector<std::future<void>> thread_ends;
   for (uint32_t index = 1; index < std::min<uint64_t>(share.thread_count, own_count); ++index) {
+    std::packaged_task body([&run_thread, index]() noexcept { run_thread(index); });
+    std::future<void> thread_end = body.get_future();
     // At a limit on threads, those that have started run all tasks.
-    if (!threads.emplace_back().start([&run_thread, index] { run_thread(index); }).is_ok()) break;
+    if (!threads.emplace_back().start(std::move(body)).is_ok()) break;
+    thread_ends.push_back(std::move(thread_end));
   }
   run_thread(0);
+  for (const std::future<void>& thread_end : thread_ends) {
+    while (client != nullptr && !is_interrupted &&
+           thread_end.wait_for(kInterruptPollInterval) == std::future_status::timeout) {
+      record_status(client->check_interrupt());
+    }
+  }
   threads.clear();
   return first_error;
 }

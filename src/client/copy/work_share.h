@@ -23,9 +23,11 @@ struct WorkShare {
 };
 
 // Runs this process's tasks, each thread in ascending order, and returns the first error. Thread 0
-// is the caller's, so ClientOptions::should_interrupt is still polled there.
+// is the caller's, so ClientOptions::should_interrupt is still polled there. Tasks that wait for
+// servers pass their `client`, whose should_interrupt is then also polled until all threads end.
 Status run_tasks(const WorkShare& share, uint64_t task_count,
-                 const std::function<Status(uint32_t thread_index, uint64_t task_index)>& run_task);
+                 const std::function<Status(uint32_t thread_index, uint64_t task_index)>& run_task,
+                 const Client::State* client = nullptr);
 
 // Joins `epoch` with one rank per thread. It sets `rank` and `writer_count` of `options`. The epoch
 // has `extra_rank_count` more ranks after those, which the process of rank 0 joins as well.
