@@ -237,6 +237,11 @@ def test_clone_keeps_strided_and_scattered_elements(client, container, seed):
     assert read_contents(target) == read_contents(container)
 
 
+def try_takeover(container):
+    with contextlib.suppress(epochstore.ConflictError):
+        return container.take_over()
+
+
 def test_interrupted_rollback_ends_its_ownership(container):
     container.open_epoch(1).commit()
     source = """
@@ -255,20 +260,11 @@ def test_interrupted_rollback_ends_its_ownership(container):
             input("interrupted\\n")
     """
 
-    def try_takeover():
-        with contextlib.suppress(epochstore.ConflictError):
-            return container.take_over()
-
     with start_process(*make_python_command(container, source)) as process:
         assert process.stdout.readline() == "interrupted\n"
-        wait_until(try_takeover)
+        wait_until(lambda: try_takeover(container))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=epochstore.ConflictError,
-    reason="journal/bug-interrupted-rollback-keeps-ownership.md",
-)
 def test_takeover_that_is_interrupted_after_the_native_call_ends_its_ownership(container):
     source = """
         def raise_interrupt(*arguments):
@@ -283,7 +279,25 @@ def test_takeover_that_is_interrupted_after_the_native_call_ends_its_ownership(c
     """
     with start_process(*make_python_command(container, source)) as process:
         assert process.stdout.readline() == "interrupted\n"
-        container.take_over()
+        wait_until(lambda: try_takeover(container))
+
+
+def test_checkpointer_whose_first_reduction_fails_ends_its_ownership(container):
+    source = """
+        def reduce_maxima(values):
+            if len(values) == 6:  # The result of the takeover, and the status.
+                raise KeyboardInterrupt
+            return values
+
+        epochstore.client._unpack_communicator = lambda _: (0, 2, reduce_maxima)
+        try:
+            container.start_checkpointer()
+        except KeyboardInterrupt:
+            input("interrupted\\n")
+    """
+    with start_process(*make_python_command(container, source)) as process:
+        assert process.stdout.readline() == "interrupted\n"
+        wait_until(lambda: try_takeover(container))
 
 
 @pytest.mark.xfail(

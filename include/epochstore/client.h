@@ -76,6 +76,8 @@ class Container {
   Result<Takeover> take_over(const TakeoverOptions& options) const;
   // Lets other runs write although this process lives on. Has no effect after a later takeover.
   Status release_ownership(std::string_view run_id, uint64_t owner_generation) const;
+  // The same in the background, for a caller that is interrupted and must not wait.
+  void abandon_ownership(std::string_view run_id, uint64_t owner_generation) const;
 
   // Joins `epoch` as one rank; the first caller creates it.
   Result<Epoch> open_epoch(EpochNumber epoch, const EpochOptions& options) const;

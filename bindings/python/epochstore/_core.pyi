@@ -1,10 +1,11 @@
 from collections.abc import Callable, Sequence
-from typing import Any, TypeAlias
+from typing import Any, TypeAlias, TypeVar
 
 import numpy as np
 from _typeshed import ReadableBuffer
 from numpy.typing import NDArray
 
+_Result = TypeVar("_Result")
 # A hyperslab, or row-major element indexes.
 Selection: TypeAlias = BasicIndex | NDArray[np.uint64]
 # (data_type, element_bytes, shape, chunk_shape, fill_value, dimension_names, compression)
@@ -148,7 +149,10 @@ class Container:
         force: bool,
         thread_count: int | None,
     ) -> CommitResult: ...
-    def take_over(self, run_id: str, force: bool, /) -> tuple[Snapshot, int, int]: ...
+    def take_over(
+        self, run_id: str, force: bool, make_result: Callable[[Snapshot, int, int], _Result], /
+    ) -> _Result: ...
+    def abandon_ownership(self, run_id: str, owner_generation: int, /) -> None: ...
     def release_ownership(self, run_id: str, owner_generation: int, /) -> None: ...
     def open_epoch(
         self,

@@ -75,9 +75,20 @@ class Container(HandleOwner[_core.Container]):
         """
         if run_id is None:
             run_id = self._client._default_run_id
-        with self._restore_base_on_failure():
-            snapshot, next_epoch, owner_generation = self._handle.take_over(run_id, bool(force))
-            return Takeover(run_id, Snapshot(self, snapshot), next_epoch, owner_generation)
+        granted_generation: int | None = None
+
+        def make_takeover(snapshot: _core.Snapshot, next_epoch: int, generation: int) -> Takeover:
+            nonlocal granted_generation
+            granted_generation = generation
+            return Takeover(run_id, Snapshot(self, snapshot), next_epoch, generation)
+
+        try:
+            with self._restore_base_on_failure():
+                return self._handle.take_over(run_id, bool(force), make_takeover)
+        except BaseException:
+            if granted_generation is not None:
+                self._handle.abandon_ownership(run_id, granted_generation)
+            raise
 
     def release_ownership(self, takeover: Takeover) -> None:
         """Lets other runs write although this process lives on."""

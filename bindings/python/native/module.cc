@@ -477,11 +477,24 @@ void bind_container(nb::module_& module) {
           nb::arg("source"), nb::arg("rank"), nb::arg("size"), nb::arg("reduce_max").none(),
           nb::arg("force"), nb::arg("thread_count").none())
       .def("take_over",
-           [](const Container& self, const std::string& run_id, bool force) {
-             const Takeover takeover =
-                 call_blocking([&] { return self.take_over({run_id, force}); });
-             return std::tuple(takeover.snapshot, takeover.next_epoch, takeover.owner_generation);
+           [](const Container& self, const std::string& run_id, bool force,
+              const nb::callable& make_result) {
+             std::optional<uint64_t> generation;
+             // A signal's exception can follow a takeover that has succeeded.
+             try {
+               const Takeover takeover = call_blocking([&] {
+                 Result<Takeover> result = self.take_over({run_id, force});
+                 if (result.is_ok()) generation = result->owner_generation;
+                 return result;
+               });
+               return make_result(takeover.snapshot, takeover.next_epoch,
+                                  takeover.owner_generation);
+             } catch (const std::exception&) {
+               if (generation) self.abandon_ownership(run_id, *generation);
+               throw;
+             }
            })
+      .def("abandon_ownership", &Container::abandon_ownership)
       .def("release_ownership",
            [](const Container& self, std::string_view run_id, uint64_t owner_generation) {
              call_blocking([&] { return self.release_ownership(run_id, owner_generation); });

@@ -60,6 +60,11 @@ Status Container::release_ownership(std::string_view run_id, uint64_t owner_gene
       state_->container.release_ownership(std::string(run_id), owner_generation));
 }
 
+void Container::abandon_ownership(std::string_view run_id, uint64_t owner_generation) const {
+  if (state_->client->is_forked()) return;
+  state_->container.abandon_ownership(std::string(run_id), owner_generation);
+}
+
 Result<Epoch> Container::open_epoch(EpochNumber epoch, const EpochOptions& options) const {
   Result<std::vector<Epoch>> epochs = open_epochs(epoch, {&options, 1});
   RETURN_IF_ERROR(epochs);
