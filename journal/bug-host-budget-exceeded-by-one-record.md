@@ -9,15 +9,16 @@
   everybody waits. A reserve is at most the share.
 - **Second fix:** the model tester `visibility` found that a process with only staged records or free pages had no heartbeat. It
   now has one, and sends the staged records once its share has shrunk.
+- **Third fix:** the model tester `budgets` found that after the 20 s timeout, a late process staged about 1,000 small records instead of
+  one: 89 MB against a budget of 64 MiB. `wait_for_space` admitted records until a batch existed. It now sends the staged records
+  once they fill the process's reserve. The deadline of an interrupted or much earlier wait no longer shortens a new one. See
+  `test_small_records_exceed_the_budget_by_one_record_after_the_timeout`.
 - **Cost:** the first record of a late process waits until as much has drained. The table is 128 KiB larger.
 - **Remaining:**
   - A process that has been paused for 5 s no longer counts, and each other one can then exceed the budget by one record. Its
     memory cannot be taken, so the alternative is that one paused writer stops the others.
   - The same holds after 20 s for a running process whose buffer does not drain; see
     [the hang](bug-aborted-epoch-blocks-host-budget.md) that this fix caused.
-  - The model tester `budgets` found that after the 20 s timeout, a late process stages about 1,000 small records instead of one:
-    89 MB against a budget of 64 MiB. `wait_for_space` admits records until a batch exists. No fix was tried; see
-    `test_small_records_exceed_the_budget_by_one_record_after_the_timeout`.
   - Records are not reserved atomically, so one that is being copied at the instant of the join is missed.
   - Ranks that share nothing and see no rank count cannot know of each other.
 - **Tests:** `test_first_large_records_wait_for_space_in_a_full_budget` in `bindings/tests/test_agent_jobs.py`. The next two

@@ -35,11 +35,6 @@ def test_budget_counts_the_records_of_a_paused_rank(job):
         pytest.fail(f"written_bytes is {written_bytes}; expected at most {BUDGET_BYTES}")
 
 
-@pytest.mark.xfail(
-    strict=False,  # On a loaded machine, the ranks may not have written enough by the measurement.
-    raises=AssertionError,
-    reason="journal/bug-host-budget-exceeded-by-one-record.md",
-)
 def test_small_records_exceed_the_budget_by_one_record_after_the_timeout(job):
     budget = {"EPOCHSTORE_HOST_BUFFER_BYTES": BUDGET_BYTES}
     max_record_bytes = MEBIBYTE // 8

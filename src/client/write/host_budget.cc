@@ -73,10 +73,19 @@ bool HostBudget::check_full(size_t used_bytes, size_t free_bytes, size_t record_
   const size_t max_record_bytes = update_reserved_bytes(record_bytes, process_count);
   const size_t margin_bytes =
       (free_bytes > record_bytes ? 1 : 2) * part_bytes + process_count * max_record_bytes;
-  const bool is_within_reserve = reported_bytes_ < part_bytes / process_count ||
-                                 reported_bytes_ + record_bytes <= max_record_bytes;
   return host_bytes + margin_bytes >= table_bytes &&
-         (!is_within_reserve || are_reserves_occupied(max_record_bytes, process_count));
+         (!is_within_reserve(reported_bytes_, record_bytes, process_count) ||
+          are_reserves_occupied(max_record_bytes, process_count));
+}
+
+bool HostBudget::has_reserve_space(size_t used_bytes, size_t record_bytes) {
+  const std::scoped_lock lock(mutex_);
+  return is_within_reserve(used_bytes, record_bytes, table_->get_usage().process_count);
+}
+
+bool HostBudget::is_within_reserve(size_t used_bytes, size_t record_bytes, uint32_t process_count) {
+  return used_bytes < compute_table_bytes() / kPartCount / process_count ||
+         used_bytes + record_bytes <= update_reserved_bytes(record_bytes, process_count);
 }
 
 bool HostBudget::is_overcommitted() {

@@ -24,6 +24,8 @@ class HostBudget {
   // Records that this process buffers `used_bytes` and keeps `free_bytes` of pages for reuse.
   // Returns whether it must wait. If not, it may add up to `record_bytes` before it asks again.
   bool check_full(size_t used_bytes, size_t free_bytes, size_t record_bytes);
+  // Whether a process that buffers `used_bytes` has room for `record_bytes` in its own reserve.
+  bool has_reserve_space(size_t used_bytes, size_t record_bytes);
   // Whether even a process with an empty buffer must wait, because others filled the budget before
   // a process joined or records grew. Paused processes do not count, since they may never drain.
   bool is_overcommitted();
@@ -45,11 +47,12 @@ class HostBudget {
   Status move_to_table(ScopedDescriptor descriptor);
 
  private:
-  // These three need `mutex_`.
+  // These four need `mutex_`.
   // The part of the budget that the table's processes share.
   size_t compute_table_bytes() const;
   // Records a record's size, and returns the bytes that the budget reserves for each process.
   size_t update_reserved_bytes(size_t record_bytes, uint32_t process_count);
+  bool is_within_reserve(size_t used_bytes, size_t record_bytes, uint32_t process_count);
   bool are_reserves_occupied(size_t reserved_bytes, uint32_t process_count) const;
 
   Runtime& runtime_;

@@ -16,6 +16,7 @@ constexpr size_t kForwardBytes = size_t{2} << 20;
 constexpr Duration kForwardDelay = std::chrono::milliseconds(2);
 constexpr Duration kBudgetHeartbeatInterval = std::chrono::milliseconds(100);
 constexpr std::chrono::seconds kOvercommitTimeout{20};
+constexpr std::chrono::seconds kMaxWaitInterruption{2};
 
 size_t compute_charged_bytes(size_t allocation_bytes, size_t batch_count) {
   return BufferPool::get_padded_bytes(allocation_bytes) + batch_count * kBatchOverheadBytes;
@@ -143,9 +144,17 @@ void WriteBuffer::wake_waiters() {
 Task<> WriteBuffer::wait_for_space(const EpochSession& epoch) {
   runtime_.get_metrics().increment("client_write_buffer_waits_total");
   forward_batches();
+  discard_stale_deadline();
   while (true) {
+    last_wait_time_ = runtime_.get_time();
     if (memory_ != nullptr) memory_->handle_wait();
     if (!is_full() || epoch.is_closed) break;
+    // A process without a batch may add a record, and a small record alone creates no batch.
+    if (batch_bytes_ == 0 && host_budget_ != nullptr &&
+        !host_budget_->has_reserve_space(staged_bytes_, max_charge_bytes_)) {
+      flush_oldest_ranks(/*max_staged_bytes=*/0);
+      forward_batches();
+    }
     if (batch_bytes_ == 0) {
       if (host_budget_ == nullptr || !host_budget_->is_overcommitted()) break;
       if (check_overcommit_timeout()) co_return;
@@ -157,6 +166,15 @@ Task<> WriteBuffer::wait_for_space(const EpochSession& epoch) {
     co_await on_space_.wait();
   }
   overcommit_deadline_.reset();
+}
+
+// The budget may have had space since the last wait, which may have been interrupted.
+void WriteBuffer::discard_stale_deadline() {
+  const bool was_expired = overcommit_deadline_ <= last_wait_time_;
+  if (runtime_.get_time() - last_wait_time_ >
+      (was_expired ? kOvercommitTimeout : kMaxWaitInterruption)) {
+    overcommit_deadline_.reset();
+  }
 }
 
 // Another process's buffer may never drain. The deadline stays expired until there is space, so
@@ -188,7 +206,11 @@ void WriteBuffer::remove_rank(uint64_t ticket) {
 void WriteBuffer::limit_staged_bytes() {
   const size_t share_bytes = std::min(
       get_capacity_bytes(), host_budget_ != nullptr ? host_budget_->get_share_bytes() : SIZE_MAX);
-  while (staged_bytes_ > share_bytes / 2) {
+  flush_oldest_ranks(share_bytes / 2);
+}
+
+void WriteBuffer::flush_oldest_ranks(size_t max_staged_bytes) {
+  while (staged_bytes_ > max_staged_bytes) {
     std::unique_lock lock(mutex_);
     if (staging_ranks_.empty()) return;
     const auto oldest = staging_ranks_.extract(staging_ranks_.begin());

@@ -49,6 +49,7 @@ class WriteBuffer {
 
   size_t get_capacity_bytes() const;
   void report_to_budget();
+  void discard_stale_deadline();
   bool check_overcommit_timeout();
   void handle_released_space();
   Buffer allocate_batches(size_t size);
@@ -59,6 +60,8 @@ class WriteBuffer {
   uint64_t add_rank(std::weak_ptr<RankBuffer> rank);
   void remove_rank(uint64_t ticket);
   // Flushes the ranks that have staged records for longest. The caller holds no lock.
+  void flush_oldest_ranks(size_t max_staged_bytes);
+  // The same, down to half of this process's share.
   void limit_staged_bytes();
 
   Runtime& runtime_;
@@ -81,6 +84,7 @@ class WriteBuffer {
   bool has_waiters_ = false;
   bool has_logged_overcommit_ = false;
   std::optional<Time> overcommit_deadline_;
+  Time last_wait_time_;
   Notifier on_space_;
   std::unique_ptr<Timer> forward_timer_;
   std::unique_ptr<Timer> wake_timer_;
