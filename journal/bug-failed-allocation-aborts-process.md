@@ -10,8 +10,10 @@
   fails once it has tried each replica.
 - **Rejected:** converting the exception in every coroutine. The event loop's tables are not exception-safe, so a call could continue
   on partly updated state.
-- **Still open:** a failed allocation for the library's own tables, for a listing page, or for a batch of small records (about 100 kB)
-  ends the process.
-- **Cost:** none measured separately; the path without a failure has one more comparison per item.
+- **Third fix:** a failed allocation for the library's own tables, a listing page or a batch of small records still ended the process. The
+  library now holds a reserve, of which a failed allocation frees a part. Reads, listings, writes and large frames fail with `io_error`
+  until it is complete again; heartbeats, commits and aborts continue. A copy starts only the threads whose address space is free.
+  Python's listings also crashed in nanobind, which does not check a new tuple.
+- **Limit:** the process still ends if the application itself takes the freed reserve, or one step of the library needs more than it.
+- **Cost:** 32 MiB of untouched address space per process, and two atomic loads per record or item.
 - **Tests:** `bindings/tests/test_memory_limits.py`.
-- **Expected to fail:** `test_listing_page_that_exceeds_the_limit_raises_an_error` in `bindings/tests/test_memory_limits.py`.

@@ -7,6 +7,8 @@
 #include <cstdlib>
 #include <new>
 
+#include "common/memory_reserve.h"
+
 namespace {
 
 void* allocate_with_malloc(size_t byte_count) {
@@ -34,5 +36,14 @@ const Allocator& get_allocator() {
 
 }  // namespace
 
-void* operator new(size_t byte_count) { return get_allocator().allocate(byte_count); }
+void* operator new(size_t byte_count) {
+  while (true) {
+    try {
+      return get_allocator().allocate(byte_count);
+    } catch (const std::bad_alloc&) {
+      if (!epochstore::release_memory_reserve(byte_count)) throw;
+    }
+  }
+}
+
 void operator delete(void* memory) noexcept { get_allocator().deallocate(memory); }

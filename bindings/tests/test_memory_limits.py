@@ -1,10 +1,8 @@
 """A call whose data exceeds the process's address space limit fails, and the process continues."""
 
-import signal
-
 import numpy as np
 import pytest
-from harness import TIMEOUT_SECONDS, make_python_command, run_command, start_process
+from harness import make_python_command, run_command
 
 PREAMBLE = """
 import resource
@@ -72,31 +70,44 @@ np.testing.assert_array_equal(container.acquire_snapshot().open_array("field")[:
     run_script(container, source)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bug-failed-allocation-aborts-process.md",
-)
-def test_listing_page_that_exceeds_the_limit_raises_an_error(container, monkeypatch):
+OPERATIONS = {
+    "listing": "list(table.items())",
+    "small_records": "update_keys(target.open_epoch(1))",
+    "declarations": "declare_arrays(target.open_epoch(1))",
+    "rollback": "target.rollback(snapshot=snapshot)",
+}
+
+
+@pytest.mark.parametrize("operation", OPERATIONS)
+def test_failed_small_allocation_raises_an_error(container, monkeypatch, operation):
     with container.open_epoch(1) as epoch:
-        epoch.require_key_value("table").update((str(key), b"") for key in range(10_000))
+        epoch.require_key_value("table").update((str(key), b"value") for key in range(10_000))
     monkeypatch.setenv("EPOCHSTORE_AGENT", "off")
     monkeypatch.setenv("MALLOC_ARENA_MAX", "1")  # Other arenas have reserved address space.
-    source = """
+    source = f"""
 import ctypes
+
+def update_keys(epoch):
+    epoch.require_key_value("table").update((str(key), b"value") for key in range(1_000_000))
+
+def declare_arrays(epoch):
+    for index in range(100_000):
+        epoch.require_array(str(index), 4)
+
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 malloc = ctypes.CDLL(None).malloc
 malloc.restype = ctypes.c_void_p
-table = container.acquire_snapshot().open_key_value("table")
-limit_address_space(1 << 20)
+snapshot = container.acquire_snapshot()
+table = snapshot.open_key_value("table")
+target = epochstore.connect().create_container(container.name + "-target")
 with pytest.raises((epochstore.IoError, MemoryError)):
-    while malloc(16 << 10):
-        pass
-    next(iter(table))
-remove_limit()
+    try:
+        limit_address_space(1 << 20)
+        while malloc(16 << 10):
+            pass
+        {OPERATIONS[operation]}
+    finally:
+        remove_limit()
+assert len(list(table)) == 10_000
 """
-    with start_process(*make_python_command(container, PREAMBLE + source)) as process:
-        errors = process.communicate(timeout=TIMEOUT_SECONDS)[1]
-    if process.returncode == -signal.SIGABRT:
-        pytest.fail(f"the process received SIGABRT: {errors}")
-    assert process.returncode == 0, errors
+    run_script(container, source)

@@ -7,6 +7,7 @@
 #include "client/context.h"
 #include "client/session/validation.h"
 #include "client/write/rank_buffer.h"
+#include "common/memory_reserve.h"
 #include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"
 
@@ -124,7 +125,12 @@ Status RankWriter::check_object(const WritableObject& object) const {
                     quote_text(object.name), get_epoch());
 }
 
+bool RankWriter::is_out_of_space() const {
+  return context_.write_buffer.is_full() || !refill_memory_reserve();
+}
+
 Task<Status> RankWriter::wait_for_space() {
+  CO_RETURN_IF_ERROR(check_memory_reserve());
   EpochSession& epoch = *session_->epoch;
   ++epoch.server_wait_count;
   const absl::Cleanup end_wait = [&] { --epoch.server_wait_count; };
@@ -168,7 +174,7 @@ Task<Status> RankWriter::update_chunks(WritableObject& array, const Selection& s
           source == nullptr ? encode_large_box(*array.array, selection, group_count_) : "";
       !box.empty()) {
     for (uint32_t group = 0; group < group_count_; ++group) {
-      if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
+      if (is_out_of_space()) CO_RETURN_IF_ERROR(co_await wait_for_space());
       buffer_->add_record(GroupId(group),
                           {.kind = RecordKind::kPunchBox, .object = array.id, .region = box});
     }
@@ -177,7 +183,7 @@ Task<Status> RankWriter::update_chunks(WritableObject& array, const Selection& s
   }
   for (ChunkPiece piece; (*splitter)->get_next_piece(piece);) {
     context_.write_buffer.announce_record(get_field_bytes(piece, source != nullptr));
-    if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
+    if (is_out_of_space()) CO_RETURN_IF_ERROR(co_await wait_for_space());
     const GroupId group = get_group(array.id, piece.key, group_count_);
     Record record{
         .kind = RecordKind::kPunch, .object = array.id, .key = piece.key, .region = piece.region};
@@ -218,7 +224,7 @@ Task<Status> RankWriter::put(WritableObject& object, std::string_view key,
   CO_RETURN_IF_ERROR(context_.write_buffer.validate_record(key.size() + value.size()));
   context_.write_buffer.announce_record(key.size() + value.size());
   PartialUpdateGuard guard(*this);
-  if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
+  if (is_out_of_space()) CO_RETURN_IF_ERROR(co_await wait_for_space());
   add_key_record(object, RecordKind::kPut, key, value);
   guard.dismiss();
   co_return Status();
@@ -236,7 +242,7 @@ Task<Status> RankWriter::put_many(WritableObject& object, std::span<const KeyVal
   PartialUpdateGuard guard(*this);
   for (const KeyValuePair& pair : pairs) {
     context_.write_buffer.announce_record(pair.key.size() + pair.value.size());
-    if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
+    if (is_out_of_space()) CO_RETURN_IF_ERROR(co_await wait_for_space());
     add_key_record(object, RecordKind::kPut, pair.key, pair.value);
   }
   guard.dismiss();
@@ -252,7 +258,7 @@ Task<Status> RankWriter::delete_keys(WritableObject& object,
   for (const std::string& key : keys) CO_RETURN_IF_ERROR(validate_key(key));
   PartialUpdateGuard guard(*this);
   for (const std::string& key : keys) {
-    if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
+    if (is_out_of_space()) CO_RETURN_IF_ERROR(co_await wait_for_space());
     add_key_record(object, RecordKind::kDeleteKey, key, {});
   }
   guard.dismiss();

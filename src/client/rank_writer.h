@@ -133,6 +133,8 @@ class RankWriter {
   Task<Status> get_closed_error();
   Task<Result<CommitResult>> observe_outcome();
   Status check_object(const WritableObject& object) const;
+  bool is_out_of_space() const;
+  // Fails if the process is short of memory.
   Task<Status> wait_for_space();
   void abort_unfinished(std::string reason);
 

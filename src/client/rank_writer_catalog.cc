@@ -79,6 +79,7 @@ Task<Result<RankWriter::Object>> RankWriter::find_object(std::string_view name) 
   if (const auto entry = catalog_.find(name); entry != catalog_.end()) {
     co_return entry->second.object;
   }
+  CO_RETURN_IF_ERROR(check_memory_reserve());
   Result<ObjectState> state = co_await look_up_object(context_, *session_, name);
   if (!is_writable()) co_return co_await get_closed_error();
   CO_RETURN_IF_ERROR(state);
@@ -182,7 +183,7 @@ Task<Status> RankWriter::add_tombstones(const WritableObject& object, Record tom
   const bool needs_all_groups = session_->epoch->container->has_accepted_loss;
   for (const GroupId group :
        list_data_groups(object.id, needs_all_groups ? std::nullopt : object.array, group_count_)) {
-    if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
+    if (is_out_of_space()) CO_RETURN_IF_ERROR(co_await wait_for_space());
     buffer_->add_record(group, tombstone);
   }
   co_return Status();
@@ -299,7 +300,7 @@ Task<Status> RankWriter::update_attribute(std::string_view object_name, Record r
   }
   context_.write_buffer.announce_record(field_bytes);
   PartialUpdateGuard guard(*this);
-  if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
+  if (is_out_of_space()) CO_RETURN_IF_ERROR(co_await wait_for_space());
   writes_.add_attribute(object_name, record.key);
   if (record.kind == RecordKind::kPut && record.payload != kDeletedAttributeValue) {
     session_->adds_data.store(true, std::memory_order_relaxed);

@@ -6,6 +6,7 @@
 
 #include "common/coding.h"
 #include "common/error.h"
+#include "common/memory_reserve.h"
 
 namespace epochstore {
 
@@ -15,9 +16,12 @@ Buffer Buffer::allocate(size_t size) {
 }
 
 Buffer Buffer::allocate_aligned(size_t size) {
-  void* storage = std::aligned_alloc(kDiskBlockBytes, round_up(size, kDiskBlockBytes));
-  if (storage == nullptr) throw std::bad_alloc();
-  return {std::shared_ptr<char>(static_cast<char*>(storage), std::free), size};
+  do {
+    if (void* storage = std::aligned_alloc(kDiskBlockBytes, round_up(size, kDiskBlockBytes))) {
+      return {std::shared_ptr<char>(static_cast<char*>(storage), std::free), size};
+    }
+  } while (release_memory_reserve(size));
+  throw std::bad_alloc();
 }
 
 Buffer Buffer::copy_from(std::string_view bytes) {

@@ -5,6 +5,8 @@
 #include <cstdlib>
 #include <system_error>
 
+#include "common/memory_reserve.h"
+
 namespace epochstore {
 
 std::string_view get_error_name(ErrorCode code) {
@@ -43,6 +45,10 @@ Status make_system_error(int error_number, std::string_view operation) {
 }
 
 Status make_allocation_error() { return make_system_error(ENOMEM, "allocate a buffer"); }
+
+Status check_memory_reserve() {
+  return refill_memory_reserve() ? Status() : make_allocation_error();
+}
 
 bool is_allocation_error(const Status& status) {
   return status.message().ends_with(make_allocation_error().message());

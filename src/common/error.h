@@ -21,6 +21,8 @@ Status make_system_error(int error_number, std::string_view operation);
 // For a std::bad_alloc. Only code that is exception-safe catches one; elsewhere it ends the
 // process.
 Status make_allocation_error();
+// Returns that error while the process is short of memory; see memory_reserve.h.
+Status check_memory_reserve();
 // Also if a connection has put its peer's name in front of that error.
 bool is_allocation_error(const Status& status);
 

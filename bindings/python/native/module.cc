@@ -42,6 +42,14 @@ std::optional<std::chrono::milliseconds> to_milliseconds(std::string_view name, 
 std::string_view get_view(const nb::bytes& bytes) { return {bytes.c_str(), bytes.size()}; }
 nb::bytes to_bytes(std::string_view text) { return nb::bytes(text.data(), text.size()); }
 
+// nb::make_tuple() dereferences a null pointer if Python has no memory for the tuple.
+template <typename... Items>
+nb::tuple pack_tuple(const Items&... items) {
+  PyObject* const tuple = PyTuple_Pack(sizeof...(items), nb::cast(items).ptr()...);
+  if (tuple == nullptr) nb::raise_python_error();
+  return nb::steal<nb::tuple>(tuple);
+}
+
 nb::object to_optional_bytes(const std::optional<std::string>& text) {
   return text ? nb::object(to_bytes(*text)) : nb::none();
 }
@@ -95,9 +103,9 @@ MutableMemoryView map_buffer(nb::handle index, const Py_buffer& buffer) {
 }
 
 nb::tuple to_tuple(const ArraySpec& spec) {
-  return nb::make_tuple(static_cast<int>(spec.data_type), spec.element_bytes, spec.shape,
-                        spec.chunk_shape, to_bytes(spec.fill_value), spec.dimension_names,
-                        spec.compression.value_or(true));
+  return pack_tuple(static_cast<int>(spec.data_type), spec.element_bytes, spec.shape,
+                    spec.chunk_shape, to_bytes(spec.fill_value), spec.dimension_names,
+                    spec.compression.value_or(true));
 }
 
 ListOptions make_list_options(const nb::bytes& prefix, const nb::bytes& start_key) {
@@ -122,7 +130,7 @@ void bind_index(nb::module_& module) {
              const auto& [start, count, step] = self.get_hyperslab();
              nb::list ranges;
              for (size_t i = 0; i < start.size(); ++i) {
-               ranges.append(nb::make_tuple(start[i], count[i], step[i], self.axes[i].is_reversed));
+               ranges.append(pack_tuple(start[i], count[i], step[i], self.axes[i].is_reversed));
              }
              return ranges;
            })
@@ -205,8 +213,7 @@ void bind_epoch(nb::module_& module) {
            [](Epoch& self) {
              nb::list arrays;
              for (const ObjectInfo& object : call_blocking([&] { return self.list_objects(); })) {
-               if (object.array)
-                 arrays.append(nb::make_tuple(object.name, to_tuple(*object.array)));
+               if (object.array) arrays.append(pack_tuple(object.name, to_tuple(*object.array)));
              }
              return arrays;
            })
@@ -266,9 +273,9 @@ void bind_readers(nb::module_& module) {
         const auto page = call_blocking([&] { return self.list_keys(options); });
         nb::list entries;
         for (const auto& [key, value] : page.entries) {
-          entries.append(nb::make_tuple(to_bytes(key), to_bytes(value)));
+          entries.append(pack_tuple(to_bytes(key), to_bytes(value)));
         }
-        return nb::make_tuple(entries, to_optional_bytes(page.next_start_key));
+        return pack_tuple(entries, to_optional_bytes(page.next_start_key));
       });
 }
 
@@ -302,9 +309,9 @@ void bind_snapshot(nb::module_& module) {
              const auto page = call_blocking([&] { return self.list_objects(options); });
              nb::list entries;
              for (const ObjectInfo& object : page.entries) {
-               entries.append(nb::make_tuple(object.name, object.array.has_value()));
+               entries.append(pack_tuple(object.name, object.array.has_value()));
              }
-             return nb::make_tuple(entries, to_optional_bytes(page.next_start_key));
+             return pack_tuple(entries, to_optional_bytes(page.next_start_key));
            })
       .def("get_attributes",
            [](const Snapshot& self, std::string_view object_name) {
@@ -312,8 +319,7 @@ void bind_snapshot(nb::module_& module) {
              for (const auto& [name, value] :
                   call_blocking([&] { return self.get_attributes(object_name); })) {
                const int data_type = value.data_type ? static_cast<int>(*value.data_type) : 0;
-               entries.append(
-                   nb::make_tuple(name, data_type, value.is_scalar, to_bytes(value.bytes)));
+               entries.append(pack_tuple(name, data_type, value.is_scalar, to_bytes(value.bytes)));
              }
              return entries;
            })
@@ -377,7 +383,7 @@ void bind_checkpointer(nb::module_& module) {
              // The reason can contain any bytes that a rank passed to abort().
              const nb::object reason =
                  to_bytes(outcome.abort_reason).attr("decode")("utf-8", "backslashreplace");
-             return nb::make_tuple(outcome.epoch, outcome.is_aborted, reason);
+             return pack_tuple(outcome.epoch, outcome.is_aborted, reason);
            })
       .def("finish_run",
            [](Checkpointer& self) { call_blocking([&] { return self.finish_run(); }); });

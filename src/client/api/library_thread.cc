@@ -9,6 +9,7 @@
 #include "client/agent/socket_connector.h"
 #include "client/api/process_identity.h"
 #include "client/session/validation.h"
+#include "common/memory_reserve.h"
 #include "config/config.h"
 #include "protocol/process_liveness.h"
 #include "runtime/system_runtime.h"
@@ -163,6 +164,8 @@ class Client::State::Loop : public client::Dispatcher {
 Result<std::shared_ptr<Client::State>> Client::State::start(
     const std::filesystem::path& config_path, const ClientOptions& options) {
   RETURN_IF_ERROR(validate_options(options));
+  enable_memory_reserve();
+  RETURN_IF_ERROR(check_memory_reserve());
   const Result<Config> config = load_config(config_path);
   RETURN_IF_ERROR(config);
   auto runtime = SystemRuntime::create({.credentials = config->credentials,

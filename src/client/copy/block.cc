@@ -156,7 +156,7 @@ std::vector<int64_t> Block::get_row_major_strides() const {
 // An element is unwritten if it changes with the fill value. The first fill value is a sentinel, so
 // a block that is wholly written almost always needs only one read.
 Task<Status> Block::read_from(const SnapshotReader& snapshot, ReadableObject array,
-                              std::string_view placeholder) {
+                              std::string_view placeholder) try {
   coverage = Coverage::kNone;
   if (element_count_ == 0) co_return Status();
   if (is_padded()) fill_elements(elements, placeholder);
@@ -178,6 +178,8 @@ Task<Status> Block::read_from(const SnapshotReader& snapshot, ReadableObject arr
     coverage = unwritten_count == 0 ? Coverage::kAll : Coverage::kPartial;
   }
   co_return Status();
+} catch (const std::bad_alloc&) {
+  co_return make_allocation_error();
 }
 
 void Block::replace_placeholder(std::string_view placeholder) {
@@ -207,7 +209,7 @@ Task<Status> Block::write_to(RankWriter& rank, WritableObject& array) const {
       array, box_, {elements.data(), element_count_ * spec_->element_bytes, get_strides()});
 }
 
-Task<Status> Block::write_masked_elements(RankWriter& rank, WritableObject& array) const {
+Task<Status> Block::write_masked_elements(RankWriter& rank, WritableObject& array) const try {
   std::string mask(element_count_, '\0');
   const uint64_t row_length = box_.count.empty() ? 1 : box_.count.back();
   for (uint64_t row_start = 0; row_start < element_count_; row_start += row_length) {
@@ -223,6 +225,8 @@ Task<Status> Block::write_masked_elements(RankWriter& rank, WritableObject& arra
     CO_RETURN_IF_ERROR(co_await write_box(rank, array, std::move(box)));
   }
   co_return co_await write_index_lists(rank, array, mask);
+} catch (const std::bad_alloc&) {
+  co_return make_allocation_error();
 }
 
 Block::ElementIndexes Block::locate_element(uint64_t box_index) const {
@@ -251,7 +255,7 @@ Task<Status> Block::write_box(RankWriter& rank, WritableObject& array, Hyperslab
 }
 
 Task<Status> Block::write_index_lists(RankWriter& rank, WritableObject& array,
-                                      std::string_view mask) const {
+                                      std::string_view mask) const try {
   Selection selection = IndexList();
   std::vector<uint64_t>& indexes = std::get<IndexList>(selection).indexes;
   std::string values;
@@ -273,6 +277,8 @@ Task<Status> Block::write_index_lists(RankWriter& rank, WritableObject& array,
   }
   if (indexes.empty()) co_return Status();
   co_return co_await rank.write(array, selection, {values.data(), values.size()});
+} catch (const std::bad_alloc&) {
+  co_return make_allocation_error();
 }
 
 }  // namespace epochstore::client

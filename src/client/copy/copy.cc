@@ -70,10 +70,12 @@ Task<Status> SnapshotSource::read_pairs(const CopyTask& task, PairVisitor visit)
                        remaining_count);
 }
 
-Task<Status> SnapshotSource::read_part(const CopyTask& task, Block& block) const {
-  if (!task.object.array) return read_pairs(task, ignore_pairs);
+Task<Status> SnapshotSource::read_part(const CopyTask& task, Block& block) const try {
+  if (!task.object.array) co_return co_await read_pairs(task, ignore_pairs);
   block.select_block(*task.object.array, task.object.block_shape, task.part_index);
-  return read_block(task, block);
+  co_return co_await read_block(task, block);
+} catch (const std::bad_alloc&) {
+  co_return make_allocation_error();
 }
 
 Status check_readable(const Snapshot& snapshot) {
@@ -139,7 +141,7 @@ Task<Status> RankCopier::erase_earlier_object(const CopyTask& task) {
   co_return co_await rank_.delete_object(object.name);
 }
 
-Task<Status> RankCopier::copy_part(const CopyTask& task) {
+Task<Status> RankCopier::copy_part(const CopyTask& task) try {
   const PlannedObject& object = task.object;
   if (std::exchange(current_object_, &object) != &object) {
     CO_RETURN_IF_ERROR(co_await erase_earlier_object(task));
@@ -156,6 +158,8 @@ Task<Status> RankCopier::copy_part(const CopyTask& task) {
   }
   if (task.part_index != 0) co_return Status();
   co_return co_await set_attributes(rank_, object.name, object.attributes);
+} catch (const std::bad_alloc&) {
+  co_return make_allocation_error();
 }
 
 Status replace_contents(std::span<Epoch> ranks, const CopyPlan& plan, const CopySource& source,

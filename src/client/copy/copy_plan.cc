@@ -99,7 +99,7 @@ CopyTask CopyPlan::get_task(uint64_t index) const {
           index - object->first_task_index};
 }
 
-Task<Result<CopyPlan>> plan_copy(const SnapshotReader& snapshot, bool may_omit_lost_names) {
+Task<Result<CopyPlan>> plan_copy(const SnapshotReader& snapshot, bool may_omit_lost_names) try {
   std::vector<PlannedObject> objects;
   for (std::optional<std::string> start_key = ""; start_key;) {
     auto page = co_await snapshot.list_objects({.start_key = *start_key, .limit = kListingPageSize},
@@ -110,13 +110,18 @@ Task<Result<CopyPlan>> plan_copy(const SnapshotReader& snapshot, bool may_omit_l
   }
   std::vector<Task<Status>> reads;
   reads.reserve(objects.size());
-  for (PlannedObject& object : objects) reads.push_back(describe_object(snapshot, object));
+  for (PlannedObject& object : objects) {
+    CO_RETURN_IF_ERROR(check_memory_reserve());
+    reads.push_back(describe_object(snapshot, object));
+  }
   CO_RETURN_IF_ERROR(co_await snapshot.run_reads(std::move(reads)));
   auto attributes = co_await snapshot.get_attributes("", may_omit_lost_names);
   CO_RETURN_IF_ERROR(attributes);
   CopyPlan plan{.attributes = *std::move(attributes), .may_omit_lost_names = may_omit_lost_names};
   for (PlannedObject& object : objects) CO_RETURN_IF_ERROR(plan.add_object(std::move(object)));
   co_return plan;
+} catch (const std::bad_alloc&) {
+  co_return make_allocation_error();
 }
 
 Result<CopyPlan> plan_copy(const Snapshot& snapshot, bool may_omit_lost_names) {

@@ -1,5 +1,7 @@
 #include "client/copy/work_share.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <atomic>
 #include <future>
@@ -12,6 +14,18 @@
 #include "runtime/thread.h"
 
 namespace epochstore::client {
+namespace {
+
+// A thread needs address space for its stack and its glibc arena. Without an arena it maps a page
+// for each allocation, and glibc ends the process if its thread-local data does not fit.
+bool has_address_space(uint64_t thread_count) {
+  constexpr size_t kBytesPerThread = size_t{80} << 20;
+  void* const address = ::mmap(nullptr, thread_count * kBytesPerThread, PROT_NONE,
+                               MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  return address != MAP_FAILED && ::munmap(address, thread_count * kBytesPerThread) == 0;
+}
+
+}  // namespace
 
 Status run_tasks(const WorkShare& share, uint64_t task_count,
                  const std::function<Status(uint32_t, uint64_t)>& run_task,
@@ -43,7 +57,9 @@ Status run_tasks(const WorkShare& share, uint64_t task_count,
   };
   std::list<Thread> threads;
   std::vector<std::future<void>> thread_ends;
-  for (uint32_t index = 1; index < std::min<uint64_t>(share.thread_count, own_count); ++index) {
+  uint64_t thread_count = std::min<uint64_t>(share.thread_count, own_count);
+  while (thread_count > 1 && !has_address_space(thread_count)) --thread_count;
+  for (uint32_t index = 1; index < thread_count; ++index) {
     std::packaged_task body([&run_thread, index]() noexcept { run_thread(index); });
     std::future<void> thread_end = body.get_future();
     // At a limit on threads, those that have started run all tasks.

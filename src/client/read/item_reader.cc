@@ -45,6 +45,7 @@ Task<Status> ItemReader::read_items(Dispatcher& dispatcher, ReadTarget target, I
   while (true) {
     std::vector<ReadItem> items;
     while (has_more && window_bytes < kOperationWindowBytes) {
+      CO_RETURN_IF_ERROR(check_memory_reserve());
       ReadItem item;
       has_more = source(item);
       if (has_more) window_bytes += items.emplace_back(std::move(item)).get_cost();
@@ -54,6 +55,7 @@ Task<Status> ItemReader::read_items(Dispatcher& dispatcher, ReadTarget target, I
     CO_RETURN_IF_ERROR(
         co_await dispatcher.call(exchange_items(operation, std::move(items), done_items)));
     for (DoneItem& done : done_items) {
+      CO_RETURN_IF_ERROR(check_memory_reserve());
       window_bytes -= done.item->get_cost();
       const std::optional<RegionData> data = std::exchange(done.data, std::nullopt);
       if (!data) {

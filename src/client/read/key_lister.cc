@@ -59,12 +59,14 @@ class KeyLister {
     sources_.push_back({std::move(groups), std::max(options_.start_key, options_.prefix)});
   }
 
-  Task<Result<Page<KeyValuePair>>> list_page() {
+  Task<Result<Page<KeyValuePair>>> list_page() try {
     do {
       CO_RETURN_IF_ERROR(co_await fill_sources());
     } while (!merge_sources());
     CO_RETURN_IF_ERROR(co_await fetch_omitted_values());
     co_return std::move(page_);
+  } catch (const std::bad_alloc&) {
+    co_return make_allocation_error();
   }
 
  private:
@@ -108,6 +110,7 @@ class KeyLister {
   // Returns once every source has an entry or is at its end.
   Task<Status> fill_sources() {
     while (std::ranges::any_of(sources_, &Source::needs_entries)) {
+      CO_RETURN_IF_ERROR(check_memory_reserve());
       CO_RETURN_IF_ERROR(co_await assign_servers());
       std::vector<Task<Status>> requests;
       for (Source& source : sources_) {
@@ -138,7 +141,7 @@ class KeyLister {
   }
 
   Task<Status> wait_before_retry(GroupId group) {
-    if (is_refusal(last_error_.code())) co_return last_error_;
+    if (is_refusal(last_error_.code()) || is_allocation_error(last_error_)) co_return last_error_;
     const Duration timeout = context_.options.unreachable_timeout;
     if (context_.runtime.get_time() - progress_time_ >= timeout) {
       co_return make_unreadable_error(group, timeout, last_error_);
@@ -250,11 +253,12 @@ class KeyLister {
                                      : Duration::max();
   }
 
-  static Status accept_entries(Source& source, const Envelope& response) {
+  static Status accept_entries(Source& source, const Envelope& response) try {
     const wire::ListResponse& body = response.message.list_response();
     ByteReader values(response.payload.view());
     std::deque<ListedEntry> entries;
     for (const wire::ListResponse::Entry& entry : body.entries()) {
+      RETURN_IF_ERROR(check_memory_reserve());
       if (entries.empty() ? entry.key() < *source.start_key : entry.key() <= entries.back().key) {
         values.set_failed();
       }
@@ -276,6 +280,8 @@ class KeyLister {
     source.entries = std::move(entries);
     source.failed_servers.clear();
     return {};
+  } catch (const std::bad_alloc&) {
+    return make_allocation_error();
   }
 
   // Returns true if the page is complete, and false if a source needs more entries first.
@@ -342,7 +348,7 @@ Task<Result<Page<KeyValuePair>>> list_key_page(ClusterContext& context, ReadTarg
 }
 
 Task<Result<std::vector<KeyValuePair>>> list_all_keys(ClusterContext& context, ReadTarget target,
-                                                      std::vector<GroupId> groups) {
+                                                      std::vector<GroupId> groups) try {
   std::vector<KeyValuePair> entries;
   for (std::optional<std::string> start_key = ""; start_key;) {
     auto page = co_await list_key_page(
@@ -353,6 +359,8 @@ Task<Result<std::vector<KeyValuePair>>> list_all_keys(ClusterContext& context, R
     start_key = std::move(page->next_start_key);
   }
   co_return entries;
+} catch (const std::bad_alloc&) {
+  co_return make_allocation_error();
 }
 
 }  // namespace epochstore::client

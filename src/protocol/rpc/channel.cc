@@ -79,15 +79,23 @@ struct Channel::State : std::enable_shared_from_this<State> {
     if (report.retransmitted_bytes() != 0) send_message(report, {});
   }
 
+  static Status parse_message(std::string_view header, wire::Message& message) try {
+    if (message.ParseFromArray(header.data(), static_cast<int>(header.size()))) return {};
+    return make_error(ErrorCode::kUnavailable, "the peer sent a malformed message of {} bytes",
+                      header.size());
+  } catch (const std::bad_alloc&) {
+    message.Clear();
+    return make_allocation_error();
+  }
+
   void receive_frame(std::string_view header, Buffer payload) {
     const auto self = shared_from_this();
     silence = {};
     caller_contact_time = std::max(caller_contact_time, runtime.get_time());
     Envelope envelope{.payload = std::move(payload)};
     wire::Message& message = envelope.message;
-    if (!message.ParseFromArray(header.data(), static_cast<int>(header.size()))) {
-      close(make_error(ErrorCode::kUnavailable, "the peer sent a malformed message of {} bytes",
-                       header.size()));
+    if (const Status status = parse_message(header, message); !status.is_ok()) {
+      close(status);
     } else if (message.is_response()) {
       receive_response(std::move(envelope));
     } else if (message.has_ping()) {

@@ -50,6 +50,10 @@ Result<std::optional<Frame>> FrameDecoder::decode_frame(std::string_view& input)
   if (part_ == Part::kPrefix) {
     if (!fill_string(bytes_, kFramePrefixBytes, input)) return std::optional<Frame>();
     RETURN_IF_ERROR(decode_prefix());
+    // Heartbeats and decisions are smaller, and continue without free memory.
+    constexpr size_t kMaxUncheckedFrameBytes = 4096;
+    if (size_t{header_bytes_} + payload_bytes_ > kMaxUncheckedFrameBytes)
+      RETURN_IF_ERROR(check_memory_reserve());
     part_ = Part::kHeader;
   }
   if (part_ == Part::kHeader) {
