@@ -70,29 +70,25 @@ Task<Result<ContainerClient>> fetch_container(Context& context, wire::Message re
       co_await context.monitor.call(std::move(request), wire::Message::kContainerInfo);
   CO_RETURN_IF_ERROR(response);
   const wire::ContainerInfo& info = response->message.container_info();
-  std::shared_ptr<ContainerState>& state = context.containers[ContainerId(info.id())];
-  if (!state) {
-    state = std::make_shared<ContainerState>(ContainerId(info.id()), info.name(),
-                                             info.last_legacy_epoch(), get_rebuild_id(info));
-    context.default_callers[state->id] = std::make_shared<CallerState>();
-  }
-  state->observe_epoch(info.highest_committed_epoch());
+  const ContainerRegistry::Entry entry = context.containers.find_or_add_entry(info);
+  entry.state->observe_epoch(info.highest_committed_epoch());
   co_await prune_listed_pins(context, info);
-  co_return ContainerClient(context, state, context.default_callers.at(state->id));
+  co_return ContainerClient(context, entry.state, entry.default_caller);
 }
 
-Task<Result<wire::ContainerInfo>> fetch_container_info(Context& context, ContainerState& state) {
+Task<Result<wire::ContainerInfo>> fetch_container_info(Context& context,
+                                                       std::shared_ptr<ContainerState> state) {
   wire::Message request;
-  request.mutable_get_container()->set_container(state.id.value);
+  request.mutable_get_container()->set_container(state->id.value);
   Response response =
       co_await context.monitor.call(std::move(request), wire::Message::kContainerInfo);
   CO_RETURN_IF_ERROR(response);
   wire::ContainerInfo& info = *response->message.mutable_container_info();
-  info.set_highest_committed_epoch(state.observe_epoch(info.highest_committed_epoch()));
+  info.set_highest_committed_epoch(state->observe_epoch(info.highest_committed_epoch()));
   co_return std::move(info);
 }
 
-Task<Result<EpochNumber>> fetch_next_epoch(Context& context, ContainerState& state,
+Task<Result<EpochNumber>> fetch_next_epoch(Context& context, std::shared_ptr<ContainerState> state,
                                            CallerState& caller) {
   const auto info = co_await fetch_container_info(context, state);
   CO_RETURN_IF_ERROR(info);
@@ -110,6 +106,15 @@ Task<Response> call_with_token(Context& context, wire::Message request,
   if (request.has_delete_named_snapshot())
     request.mutable_delete_named_snapshot()->set_token(token);
   co_return co_await context.monitor.call(std::move(request), expected);
+}
+
+Task<Status> request_deletion(Context& context, ContainerId id, bool force) {
+  wire::Message request;
+  request.mutable_delete_container()->set_container(id.value);
+  request.mutable_delete_container()->set_force(force);
+  CO_RETURN_IF_ERROR(co_await call_with_token(context, std::move(request), wire::Message::kEmpty));
+  context.containers.remove_entry(id);
+  co_return Status();
 }
 
 // The writers exist before the caller resumes, so that its cancellation aborts the epoch.
@@ -164,20 +169,22 @@ Task<Result<SnapshotPointer>> acquire_pin(Context& context,
 
 // The coordinator holds such a request until the epoch commits, even if nobody waits any more. All
 // callers therefore share one, which also bounds the cost of polling with short timeouts.
-Task<> request_commit_notification(Context& context, ContainerState& container, EpochNumber epoch) {
+Task<> request_commit_notification(Context& context, std::shared_ptr<ContainerState> container,
+                                   EpochNumber epoch) {
   wire::Message request;
-  request.mutable_wait_for_epoch()->set_container(container.id.value);
+  request.mutable_wait_for_epoch()->set_container(container->id.value);
   request.mutable_wait_for_epoch()->set_epoch(epoch);
   const Response response =
       co_await context.monitor.call(std::move(request), wire::Message::kContainerInfo);
   if (response.is_ok()) {
-    container.observe_epoch(response->message.container_info().highest_committed_epoch());
+    container->observe_epoch(response->message.container_info().highest_committed_epoch());
   }
-  const auto waiters = container.commit_waiters.extract(epoch);
+  const auto waiters = container->commit_waiters.extract(epoch);
   for (const auto& [id, on_result] : waiters.mapped()) on_result(response.status());
 }
 
-Task<Result<EpochNumber>> wait_for_commit(Context& context, ContainerState& container,
+Task<Result<EpochNumber>> wait_for_commit(Context& context,
+                                          std::shared_ptr<ContainerState> container,
                                           EpochNumber epoch,
                                           std::optional<std::chrono::milliseconds> timeout) {
   Completion<Status> completion;
@@ -187,15 +194,15 @@ Task<Result<EpochNumber>> wait_for_commit(Context& context, ContainerState& cont
         *timeout, [on_result = completion.make_callback()] { on_result(Status()); });
   }
   const uint64_t waiter_id = context.runtime.generate_random();
-  const bool is_requested = container.commit_waiters.contains(epoch);
-  container.commit_waiters[epoch][waiter_id] = completion.make_callback();
+  const bool is_requested = container->commit_waiters.contains(epoch);
+  container->commit_waiters[epoch][waiter_id] = completion.make_callback();
   const absl::Cleanup remove_waiter = [&] {
-    const auto waiters = container.commit_waiters.find(epoch);
-    if (waiters != container.commit_waiters.end()) waiters->second.erase(waiter_id);
+    const auto waiters = container->commit_waiters.find(epoch);
+    if (waiters != container->commit_waiters.end()) waiters->second.erase(waiter_id);
   };
   if (!is_requested) context.tasks.spawn(request_commit_notification(context, container, epoch));
   CO_RETURN_IF_ERROR(co_await completion);
-  if (!timeout || container.observed_epoch >= epoch) co_return container.observed_epoch.load();
+  if (!timeout || container->observed_epoch >= epoch) co_return container->observed_epoch.load();
 
   // A timeout shorter than a round trip still finds an epoch that has committed.
   Completion<Result<wire::ContainerInfo>> query;
@@ -228,9 +235,10 @@ Task<Result<Metrics::Values>> collect_metrics(Context& context) {
 
 // Runs on the caller's side. Every epoch has a rank 0, so the first one to commit after an upgrade
 // contains the migrated attributes.
-Task<Status> migrate_if_needed(Context& context, ContainerState& container, RankWriter& writer) {
-  const auto is_migrated = [&] { return container.observed_epoch > container.last_legacy_epoch; };
-  if (!container.is_upgraded() || is_migrated() || writer.get_session()->rank != 0) {
+Task<Status> migrate_if_needed(Context& context, std::shared_ptr<ContainerState> container,
+                               RankWriter& writer) {
+  const auto is_migrated = [&] { return container->observed_epoch > container->last_legacy_epoch; };
+  if (!container->is_upgraded() || is_migrated() || writer.get_session()->rank != 0) {
     co_return Status();
   }
   const Status status = co_await writer.migrate_attributes();
@@ -271,7 +279,7 @@ Task<Result<Writers>> ContainerClient::open_epochs(EpochNumber epoch,
       co_await context_->dispatcher.call(join_ranks(*context_, state_, caller_, epoch, options));
   CO_RETURN_IF_ERROR(writers);
   for (const auto& writer : *writers) {
-    CO_RETURN_IF_ERROR(co_await migrate_if_needed(*context_, *state_, *writer));
+    CO_RETURN_IF_ERROR(co_await migrate_if_needed(*context_, state_, *writer));
   }
   co_return writers;
 }
@@ -293,7 +301,7 @@ Task<Result<SnapshotPointer>> ContainerClient::acquire_snapshot(SnapshotOptions 
 }
 
 Task<Result<SnapshotPointer>> ContainerClient::borrow_snapshot(EpochNumber epoch) const {
-  const auto info = co_await context_->dispatcher.call(fetch_container_info(*context_, *state_));
+  const auto info = co_await context_->dispatcher.call(fetch_container_info(*context_, state_));
   CO_RETURN_IF_ERROR(info);
   if (epoch != 0 && std::ranges::count(info->retained_epochs(), epoch) == 0) {
     co_return make_error(epoch > info->highest_committed_epoch() ? ErrorCode::kNotFound
@@ -331,19 +339,19 @@ Task<Status> ContainerClient::delete_named_snapshot(std::string name) const {
 }
 
 Task<Result<EpochNumber>> ContainerClient::get_committed_epoch() const {
-  const auto info = co_await context_->dispatcher.call(fetch_container_info(*context_, *state_));
+  const auto info = co_await context_->dispatcher.call(fetch_container_info(*context_, state_));
   CO_RETURN_IF_ERROR(info);
   co_return info->highest_committed_epoch();
 }
 
 Task<Result<EpochNumber>> ContainerClient::get_next_epoch() const {
-  co_return co_await context_->dispatcher.call(fetch_next_epoch(*context_, *state_, *caller_));
+  co_return co_await context_->dispatcher.call(fetch_next_epoch(*context_, state_, *caller_));
 }
 
 Task<Result<EpochNumber>> ContainerClient::wait_for_epoch(
     EpochNumber epoch, std::optional<std::chrono::milliseconds> timeout) const {
   if (timeout) timeout = std::clamp(*timeout, {}, kMaxTimeout);
-  co_return co_await context_->dispatcher.call(wait_for_commit(*context_, *state_, epoch, timeout));
+  co_return co_await context_->dispatcher.call(wait_for_commit(*context_, state_, epoch, timeout));
 }
 
 ClientCore::ClientCore(Runtime& runtime, const ClusterDefinition& cluster, CoreOptions options,
@@ -408,11 +416,8 @@ Task<Result<std::vector<std::string>>> ClientCore::list_containers() {
 Task<Status> ClientCore::delete_container(std::string name, bool force) {
   const Result<ContainerClient> container = co_await open_container(std::move(name));
   CO_RETURN_IF_ERROR(container);
-  wire::Message request;
-  request.mutable_delete_container()->set_container(container->get_id().value);
-  request.mutable_delete_container()->set_force(force);
-  co_return get_status(co_await context_->dispatcher.call(
-      call_with_token(*context_, std::move(request), wire::Message::kEmpty)));
+  co_return co_await context_->dispatcher.call(
+      request_deletion(*context_, container->get_id(), force));
 }
 
 }  // namespace epochstore::client

@@ -2,6 +2,7 @@
 
 #include "client/cluster_context.h"
 #include "client/session/cleanup_tasks.h"
+#include "client/session/container_registry.h"
 #include "client/write/epoch_tracker.h"
 #include "client/write/write_buffer.h"
 
@@ -15,8 +16,7 @@ struct Context : ClusterContext {
   Dispatcher& dispatcher;
   WriteBuffer write_buffer;
   EpochTracker epochs;
-  std::map<ContainerId, std::shared_ptr<ContainerState>> containers;
-  std::map<ContainerId, std::shared_ptr<CallerState>> default_callers;
+  ContainerRegistry containers{monitor, epochs};
   CleanupTasks cleanup;
   TaskScope tasks;  // Background tasks that shutdown cancels.
 };

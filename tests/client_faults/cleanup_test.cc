@@ -1,8 +1,6 @@
 // What a client completes before it shuts down.
-#include <gtest/gtest-spi.h>
-
 #include "client/session/cleanup_tasks.h"
-#include "client/session/sessions.h"
+#include "client/session/container_registry.h"
 #include "tests/client_faults/client_fixture.h"
 
 namespace epochstore::client {
@@ -35,8 +33,7 @@ TEST_F(ClientFaultsTest, ShutdownWaitsForCleanupThatIsOnlyPosted) {
   EXPECT_TRUE(has_run);
 }
 
-// See journal/testers-leads.md.
-TEST_F(ClientFaultsTest, KnownIssueClientFreesTheStateOfADeletedContainer) {
+TEST_F(ClientFaultsTest, ClientFreesTheStateOfADeletedContainer) {
   start_cluster(3);
   auto writer = open_epoch(1);
   const std::weak_ptr<ContainerState> state = writer->get_session()->epoch->container;
@@ -45,7 +42,23 @@ TEST_F(ClientFaultsTest, KnownIssueClientFreesTheStateOfADeletedContainer) {
   container_.reset();
   ASSERT_TRUE(run(core_->delete_container("test", /*force=*/true)).is_ok());
   simulation_.run_for(1min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(state.expired()), "expired");
+  EXPECT_TRUE(state.expired());
+}
+
+TEST_F(ClientFaultsTest, ClientFreesTheStateOfAContainerThatAnotherHasDeleted) {
+  start_cluster(3);
+  auto writer = open_epoch(1);
+  const std::weak_ptr<ContainerState> state = writer->get_session()->epoch->container;
+  ASSERT_TRUE(run(writer->commit()).is_ok());
+  writer.reset();
+  container_.reset();
+  ClientCore other_core(client_node_, cluster_, CoreOptions{kWriteBufferBytes, 1min});
+  ASSERT_TRUE(run(other_core.delete_container("test", /*force=*/true)).is_ok());
+  for (size_t index = 0; index < ContainerRegistry::kMinSweepEntryCount; ++index) {
+    ASSERT_TRUE(run(core_->create_container(std::to_string(index))).is_ok());
+  }
+  simulation_.run_for(1min);
+  EXPECT_TRUE(state.expired());
 }
 
 }  // namespace

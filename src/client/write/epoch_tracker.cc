@@ -189,6 +189,10 @@ void EpochTracker::start_run(ContainerId container, uint64_t writer_timeout_ms) 
   update_lease_timeout();
 }
 
+void EpochTracker::forget_run(ContainerId container) {
+  if (active_run_timeouts_.erase(container) != 0) update_lease_timeout();
+}
+
 wire::Message EpochTracker::prepare_join(Join& join, std::span<const EpochOptions> options) {
   wire::Message request;
   wire::JoinEpochRequest& body = *request.mutable_join_epoch();

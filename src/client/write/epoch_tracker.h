@@ -34,6 +34,8 @@ class EpochTracker {
                                  std::span<const EpochOptions> options);
   // This client has taken `container` over.
   void start_run(ContainerId container, uint64_t writer_timeout_ms);
+  // `container` has been deleted.
+  void forget_run(ContainerId container);
   // The rank has submitted its last batch. It finishes once all of them are acknowledged.
   void finish_rank(RankSession& rank, const Digest& digest, const RankWrites& writes);
   // The epoch can still commit if the rank has finished.
