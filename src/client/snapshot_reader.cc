@@ -174,7 +174,7 @@ Task<Result<Page<KeyValuePair>>> SnapshotReader::list_page(ReadTarget target, Li
 }
 
 Task<Result<Page<ObjectInfo>>> SnapshotReader::list_objects(ListOptions options,
-                                                            bool may_omit_lost_names) const {
+                                                            bool may_omit_lost_names) const try {
   options.include_values = true;
   auto entries =
       co_await list_page(make_target(kCatalogObject), std::move(options), may_omit_lost_names);
@@ -186,10 +186,12 @@ Task<Result<Page<ObjectInfo>>> SnapshotReader::list_objects(ListOptions options,
     page.entries.push_back({std::move(entry.key), *std::move(spec)});
   }
   co_return page;
+} catch (const std::bad_alloc&) {
+  co_return make_allocation_error();
 }
 
 Task<Result<std::map<std::string, std::string>>> SnapshotReader::read_attributes(
-    ReadTarget target, std::string_view object_name, bool may_omit_lost_names) const {
+    ReadTarget target, std::string_view object_name, bool may_omit_lost_names) const try {
   std::map<std::string, std::string> values;
   if (epoch_ == 0) co_return values;
   if (legacy_view_) {
@@ -212,10 +214,12 @@ Task<Result<std::map<std::string, std::string>>> SnapshotReader::read_attributes
   }
   CO_RETURN_IF_ERROR(records);
   co_return resolve_migrated_attributes(*std::move(records));
+} catch (const std::bad_alloc&) {
+  co_return make_allocation_error();
 }
 
 Task<Result<Attributes>> SnapshotReader::get_attributes(std::string_view object_name,
-                                                        bool may_omit_lost_names) const {
+                                                        bool may_omit_lost_names) const try {
   CO_RETURN_IF_ERROR(check_held());
   if (!object_name.empty()) CO_RETURN_IF_ERROR(co_await open_object(object_name));
   const ObjectId id = get_attribute_object_id(object_name);
@@ -232,6 +236,8 @@ Task<Result<Attributes>> SnapshotReader::get_attributes(std::string_view object_
     attributes.emplace(name, *std::move(attribute));
   }
   co_return attributes;
+} catch (const std::bad_alloc&) {
+  co_return make_allocation_error();
 }
 
 Task<Status> SnapshotReader::read(const ReadableObject& array, const Selection& selection,

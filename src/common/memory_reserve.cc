@@ -71,7 +71,11 @@ void enable_memory_reserve() {
 bool release_memory_reserve(size_t byte_count) {
   if (byte_count <= kBlockBytes && release_block()) return true;
   void* const address = byte_count <= kMappingBytes ? mapping.exchange(nullptr) : nullptr;
-  if (address == nullptr) return false;
+  if (address == nullptr) {
+    // Adjacent blocks coalesce. Half of them stay for small allocations.
+    return byte_count < kBlockBytes * kBlockCount / 2 && missing_block_count < kBlockCount / 2 &&
+           release_block();
+  }
   ::munmap(address, kMappingBytes);
   should_restore_mapping = true;
   return true;
