@@ -253,3 +253,16 @@ def test_dask_workers_compute_the_dataset(container, output_directory, monkeypat
     actual = open_dataset(container)
     assert actual["i"].values.tolist() == [0, 1, 2, 3, 4]
     assert not {0, os.getpid()} & set(actual["pid"].values)
+
+
+def test_reversed_slice_that_starts_before_the_array_is_empty(container):
+    values = np.ones((7, 3))
+    variables = {
+        "plain": (("y", "x"), values),
+        "scaled": (("y", "x"), values, {}, {"scale_factor": 2.0}),
+    }
+    write_dataset(container, xarray.Dataset(variables))
+    with xarray.open_dataset(container, cache=False) as dataset:
+        for variable in dataset.values():
+            for columns in slice(None), 1, [0, 2]:
+                assert variable[-8::-1, columns].values.shape == values[-8::-1, columns].shape

@@ -93,6 +93,19 @@ class _SnapshotVariable(xarray.Variable):
         return xarray.Variable, (self.dims, self._data, self.attrs, self.encoding, True)
 
 
+class _LazySelection(indexing.LazilyIndexedArray):
+    """xarray turns an empty slice such as [-8::-1] of 7 elements into the whole [-1::-1]."""
+
+    __slots__ = ()
+
+    def _updated_key(self, new_key: indexing.ExplicitIndexer) -> Any:
+        items = [
+            slice(0) if isinstance(item, slice) and not range(length)[item] else item
+            for item, length in zip(new_key.tuple, self.shape, strict=False)
+        ]
+        return super()._updated_key(type(new_key)(tuple(items)))
+
+
 class _SchemaStore(AbstractDataStore):
     def __init__(self, schema: Schema) -> None:
         self._schema = schema
@@ -133,7 +146,7 @@ def _open_variable(variable: Variable, array: _LazyArray) -> xarray.Variable:
     if user_type is not None and "members" in user_type:
         metadata = {"enum": user_type["members"], "enum_name": user_type["name"]}
         encoding["dtype"] = np.dtype(reader.dtype, metadata=metadata)
-    data = indexing.LazilyIndexedArray(array)
+    data = _LazySelection(array)
     return xarray.Variable(dimensions, data, attributes, encoding)
 
 
