@@ -181,6 +181,7 @@ Task<Result<Page<ObjectInfo>>> SnapshotReader::list_objects(ListOptions options,
   CO_RETURN_IF_ERROR(entries);
   Page<ObjectInfo> page{.next_start_key = std::move(entries->next_start_key)};
   for (KeyValuePair& entry : entries->entries) {
+    CO_RETURN_IF_ERROR(check_memory_reserve());
     auto spec = decode_catalog_entry(entry.key, entry.value);
     CO_RETURN_IF_ERROR(spec);
     page.entries.push_back({std::move(entry.key), *std::move(spec)});

@@ -136,7 +136,13 @@ Digest RankBuffer::flush() {
 }
 
 void RankBuffer::flush_staged() noexcept {
-  sort_by_integer_key(entries_, [](const StagedEntry& entry) { return entry.group.value; });
+  try {
+    sort_by_integer_key(entries_, [](const StagedEntry& entry) { return entry.group.value; });
+  } catch (const std::bad_alloc&) {
+    std::ranges::sort(entries_, {}, [](const StagedEntry& entry) {
+      return std::pair(entry.group, entry.record->sequence);
+    });
+  }
   for (Entries entries = entries_; !entries.empty();) {
     entries = entries.subspan(submit_staged(entries));
   }
