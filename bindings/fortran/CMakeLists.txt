@@ -27,6 +27,8 @@ target_link_libraries(epochstore_fortran PUBLIC epochstore::client)
 # -frecursive keeps local variables on the stack, so that OpenMP threads can share a reader.
 target_compile_options(epochstore_fortran PRIVATE
   "$<$<COMPILE_LANG_AND_ID:Fortran,GNU>:-std=f2018;-Wall;-frecursive>")
+target_compile_definitions(epochstore_fortran PRIVATE
+  EPOCHSTORE_IS_GFORTRAN=$<Fortran_COMPILER_ID:GNU>)
 
 # The descriptor's layout is the Fortran compiler's, so its header must be too. A copy keeps that
 # compiler's other headers away from the C compiler.

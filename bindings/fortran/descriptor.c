@@ -1,6 +1,7 @@
 // Exposes the descriptor of a Fortran array, which Fortran code cannot inspect portably.
 
 #include <ISO_Fortran_binding.h>
+#include <stdbool.h>
 
 #include "epochstore/epochstore.h"
 
@@ -56,4 +57,23 @@ void epochstore_get_memory_layout(const CFI_cdesc_t* descriptor, MemoryLayout* l
         extent < -1 || (extent < 0 && i + 1 < layout->dimension_count) ? 0 : extent;
     layout->strides[i] = descriptor->dim[i].sm;
   }
+}
+
+// The start of the array descriptor of gfortran 8 and later.
+typedef struct GfortranDescriptor {
+  void* data;
+  size_t offset;
+  size_t element_bytes;
+  int version;
+  signed char rank;
+  signed char type;
+  short attribute;
+  size_t span;  // The unit of the strides, in bytes.
+} GfortranDescriptor;
+
+// Whether gfortran describes a component of an array of structures. CFI_cdesc_t cannot tell that
+// from a strided section.
+// NOLINTNEXTLINE(readability-identifier-naming): the linker name of an external Fortran procedure.
+bool epochstore_is_component_array_(const GfortranDescriptor* descriptor) {
+  return EPOCHSTORE_IS_GFORTRAN && descriptor->rank > 0 && descriptor->span > descriptor->element_bytes;
 }

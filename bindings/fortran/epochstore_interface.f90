@@ -95,6 +95,12 @@ module epochstore_interface
       type(memory_layout), intent(out) :: layout
     end subroutine
 
+    !> Without bind(c), it receives the compiler's own descriptor; see descriptor.c.
+    logical(c_bool) function epochstore_is_component_array(values)
+      import
+      type(*), intent(in) :: values(..)
+    end function
+
     pure integer(c_size_t) function c_strlen(text) bind(c, name='strlen')
       import
       type(c_ptr), value :: text

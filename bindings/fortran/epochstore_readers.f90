@@ -46,47 +46,47 @@ contains
   end subroutine
 
   subroutine queue_int8(self, values, start, count, step, status)
-    integer(int8), intent(in), pointer :: values(..)
+    integer(int8), intent(in), pointer, asynchronous :: values(..)
     include 'queue_read.inc'
   end subroutine
 
   subroutine queue_int16(self, values, start, count, step, status)
-    integer(int16), intent(in), pointer :: values(..)
+    integer(int16), intent(in), pointer, asynchronous :: values(..)
     include 'queue_read.inc'
   end subroutine
 
   subroutine queue_int32(self, values, start, count, step, status)
-    integer(int32), intent(in), pointer :: values(..)
+    integer(int32), intent(in), pointer, asynchronous :: values(..)
     include 'queue_read.inc'
   end subroutine
 
   subroutine queue_int64(self, values, start, count, step, status)
-    integer(int64), intent(in), pointer :: values(..)
+    integer(int64), intent(in), pointer, asynchronous :: values(..)
     include 'queue_read.inc'
   end subroutine
 
   subroutine queue_real32(self, values, start, count, step, status)
-    real(real32), intent(in), pointer :: values(..)
+    real(real32), intent(in), pointer, asynchronous :: values(..)
     include 'queue_read.inc'
   end subroutine
 
   subroutine queue_real64(self, values, start, count, step, status)
-    real(real64), intent(in), pointer :: values(..)
+    real(real64), intent(in), pointer, asynchronous :: values(..)
     include 'queue_read.inc'
   end subroutine
 
   subroutine queue_complex64(self, values, start, count, step, status)
-    complex(real32), intent(in), pointer :: values(..)
+    complex(real32), intent(in), pointer, asynchronous :: values(..)
     include 'queue_read.inc'
   end subroutine
 
   subroutine queue_complex128(self, values, start, count, step, status)
-    complex(real64), intent(in), pointer :: values(..)
+    complex(real64), intent(in), pointer, asynchronous :: values(..)
     include 'queue_read.inc'
   end subroutine
 
   subroutine queue_bool(self, values, start, count, step, status)
-    logical(c_bool), intent(in), pointer :: values(..)
+    logical(c_bool), intent(in), pointer, asynchronous :: values(..)
     include 'queue_read.inc'
   end subroutine
 

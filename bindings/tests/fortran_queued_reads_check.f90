@@ -12,6 +12,14 @@ program queued_reads_check
   type(epochstore_array_reader) :: array
   type(cell), target :: cells(6)
   real(real64), target :: values(6)
+  real(real64), pointer :: salinity(:), alias(:)
+  real(real64), allocatable, target :: matrix(:, :)
+  real(real64), target :: scalar
+  type :: grid
+    integer :: level = 0
+    real(real64) :: field(6) = 0
+  end type
+  type(grid), target :: grids(2)
   character(64) :: name
   integer :: status
   call get_command_argument(1, name)
@@ -30,5 +38,21 @@ program queued_reads_check
   if (any(nint(cells%salinity) /= merge(-1, 0, status == epochstore_ok) * [1, 2, 3, 4, 5, 6])) &
     error stop 'the component is wrong'
   if (any(nint(cells%temperature) /= 0)) error stop 'another component changed'
+
+  cells = cell()
+  salinity => cells%salinity
+  call array%queue_read(salinity(2:4), status=status)
+  if (status /= epochstore_invalid_argument) error stop 'the section of a pointer was accepted'
+  allocate (matrix(0:1, 6), source=0.0_real64)
+  alias => matrix(1, :)
+  call array%queue_read(alias(2:3))
+  call array%queue_read(matrix(0, :))
+  call array%queue_read(grids(2)%field)
+  call array%queue_read(grids(1)%field(2:3))
+  call array%queue_read(scalar)
+  call array%queue_read(cells(2)%salinity)
+  call snapshot%run_queued_reads()
+  if (any(nint([matrix(1, 2), matrix(0, 1), grids(2)%field(1), grids(1)%field(2), scalar, &
+    cells(2)%salinity]) /= -1)) error stop 'an ordinary target is wrong'
   call snapshot%release()
 end program

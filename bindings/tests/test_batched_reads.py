@@ -37,6 +37,19 @@ def test_fortran_queued_reads(container, install_prefix, output_directory):
     run_command(program, container.name)
 
 
+def test_fortran_queued_read_of_a_vector_subscript_does_not_compile(
+    install_prefix, output_directory
+):
+    module_directory = next(install_prefix.rglob("epochstore.mod")).parent
+    source = output_directory / "queue_read.f90"
+    source.write_text(
+        "use epochstore\ntype(epochstore_array_reader) :: array\nreal, target :: values(3)\n"
+        "call array%queue_read(values([1, 3]))\nend\n"
+    )
+    command = ["gfortran", "-fsyntax-only", "-I", module_directory, source]
+    assert "no matching specific binding" in run_command(*command, should_succeed=False)
+
+
 def test_client_works_within_an_unchanged_descriptor_limit(output_directory):
     source = """if True:
         import resource, sys, epochstore
