@@ -7,6 +7,8 @@ Known from the archive guide, which states it.
 **Reverted.** In commit 3999b52 the creating process deleted the container after a failure, unless the log showed a commit, a
 credential or another run. That [failed other jobs](bug-failed-import-fails-waiting-import.md), which is worse.
 
-**Rejected.** Verifying the archive first: that reads it twice, and covers no other failure.
+**Rejected.** Verifying the archive first: that reads it twice, and covers no other failure. Hiding the container until somebody uses
+it: a job whose first rank has opened it would fail in its later ranks. Only a container that is invisible until its first commit avoids
+that. It would need an expiry for killed imports, and a rule for a name that is taken meanwhile, and was not built.
 
 **Test.** `test_failed_import_leaves_no_container` in `bindings/tests/test_archives.py` is expected to fail.

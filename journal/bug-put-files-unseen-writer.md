@@ -13,7 +13,11 @@ systems that may be remote it also asks for a write lock with `F_GETLK`, which t
 HDF5, and so NetCDF-4, sets a flag in the superblock until the file is closed, in superblock versions 0, 2 and 3 and also with
 its locks turned off. The scans read it wherever no lease excludes a writer. Parallel HDF5 was not tested.
 
-**What remains.** For other formats, Linux tells a process nothing about an unlocked writer on another host, or about another user's process without a
+`/proc` hides the descriptors of another user's process, but shows its state and start time. The scans therefore refuse a file
+whose owner has a process that a signal has stopped, and that started before the file's last change. That can also be an
+unrelated, suspended editor. The same rule for running processes would refuse a service account that uploads the closed files of a running model.
+
+**What remains.** For other formats, Linux tells a process nothing about an unlocked writer on another host, or about another user's running or sleeping process without a
 lease. Refusing all such files would refuse every tree on NFS, and no minimum age bounds a pause. Refusing a file whose owner has
 an older process that the caller cannot inspect would refuse the input files of every colleague who is logged in.
 
@@ -24,5 +28,5 @@ paused writer's file from a complete one with the same bytes and times. A check 
 There, a complete HDF5 file of a killed writer is refused until `h5clear -s`.
 
 **Tests.** `test_writer_is_found_without_a_lease` in `bindings/tests/test_restart_files.py`,
-`test_unlocked_hdf5_writer_of_another_host_is_found`, and
+`test_unlocked_hdf5_writer_of_another_host_is_found`, `test_stopped_writer_of_another_user_is_found`, and
 `test_paused_writer_of_another_host_is_found`, which is expected to fail without a lock.

@@ -75,5 +75,6 @@ typedef struct GfortranDescriptor {
 // from a strided section.
 // NOLINTNEXTLINE(readability-identifier-naming): the linker name of an external Fortran procedure.
 bool epochstore_is_component_array_(const GfortranDescriptor* descriptor) {
-  return EPOCHSTORE_IS_GFORTRAN && descriptor->rank > 0 && descriptor->span > descriptor->element_bytes;
+  return EPOCHSTORE_IS_GFORTRAN && descriptor->rank > 0 &&
+         descriptor->span > descriptor->element_bytes;
 }

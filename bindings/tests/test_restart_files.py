@@ -8,6 +8,7 @@ import os
 import random
 import signal
 import stat
+import subprocess
 import sys
 import tempfile
 import uuid
@@ -254,6 +255,26 @@ def test_writer_is_found_without_a_lease(
     with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY):
         fcntl.flock(file, fcntl.LOCK_SH)
         run_cli(*command, env=environment)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="starts a process as another user")
+def test_stopped_writer_of_another_user_is_found(container, output_directory):
+    owner_id = 54321
+    capabilities = "--bounding-set=-lease,-sys_ptrace,-dac_override,-dac_read_search"
+    command = ["setpriv", capabilities, EXECUTABLE, "put-files", container.name, output_directory]
+    with contextlib.ExitStack() as stack:
+        with (output_directory / "state").open("wb", buffering=0) as file:
+            os.fchown(file.fileno(), owner_id, -1)
+            os.fchmod(file.fileno(), 0o644)
+            writer = stack.enter_context(
+                subprocess.Popen(["/bin/sleep", "600"], stdout=file, user=owner_id)
+            )
+            stack.callback(writer.kill)
+            file.write(b"first half")
+        writer.send_signal(signal.SIGSTOP)
+        os.waitpid(writer.pid, os.WUNTRACED)
+        assert f"process {writer.pid}" in run_command(*command, should_succeed=False)
+    run_command(*command)
 
 
 UNSEEN_WRITER = pytest.mark.xfail(
