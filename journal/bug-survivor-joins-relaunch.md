@@ -21,10 +21,12 @@ run is identical to a valid launch, so no rule can refuse only one of them. Wait
 launches by 2 minutes. Requiring a new count for every launch would end the documented relaunch, and still not
 cover a rank 0 that never ran. `--restart-count`, which Slurm sets, separates them.
 
-A second review found no evidence that is left to use. The directories may differ between the ranks of a valid launch. So may a
-launcher's variables, such as `PMIX_NAMESPACE`, and the parent process, because ranks can be started one by one. A fix needs an
-identifier of the launch that the user gives to every rank, and `--restart-count` is that identifier.
+**Fixed under `srun` and Open MPI.** Ranks can be started one by one, so a launcher's variables may differ within a valid launch. They
+cannot if the launcher's own rank and size equal `--rank` and `--rank-count`, since it then started all ranks. Rank 0 puts a hash of the
+Slurm step or of `PMIX_NAMESPACE` into its run id, and a process with another hash does not join. MPICH's `mpiexec` exports no such name, and
+ranks that are started by hand have none. Those still need `--restart-count`.
 
-**Tests.** `test_rank_that_was_suspended_in_its_scan_does_not_join_the_relaunch` and
+**Tests.** `test_launcher_separates_launches_with_equal_restart_counts`,
+`test_rank_that_was_suspended_in_its_scan_does_not_join_the_relaunch` and
 `test_rank_that_started_before_rank_0_yields_to_a_later_one` in `bindings/tests/test_relaunch.py`, and
 `test_rank_whose_rank_0_never_ran_does_not_join_the_relaunch`, which is expected to fail.

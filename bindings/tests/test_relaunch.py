@@ -196,6 +196,32 @@ def test_rank_that_started_before_rank_0_yields_to_a_later_one(
     assert read_launches(target) == [b"b"] * RANK_COUNT
 
 
+@pytest.mark.parametrize(
+    "variables",
+    [
+        ("SLURM_STEP_ID", "SLURM_PROCID", "SLURM_STEP_NUM_TASKS"),
+        ("PMIX_NAMESPACE", "OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"),
+    ],
+)
+def test_launcher_separates_launches_with_equal_restart_counts(
+    client, target, output_directory, variables
+):
+    old, new = (make_commands("put-files", client, target, output_directory, name) for name in "ab")
+
+    def start_task(commands, launch, rank):
+        values = dict(zip(variables, map(str, (launch, rank, RANK_COUNT)), strict=True))
+        return start_rank(commands[rank], rank, RANK_COUNT, env=os.environ | values)
+
+    with start_task(new, 2, 0) as first:
+        wait_for_joins(target, 1, 1)
+        with start_task(old, 1, 1), start_task(new, 2, 2) as third:
+            time.sleep(1)  # The survivor would join meanwhile.
+            with start_task(new, 2, 1) as second:
+                collect_results([first, third])
+                assert read_launches(target) == [b"b"] * RANK_COUNT
+                collect_results([second])
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-survivor-joins-relaunch.md"
 )

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cli/data_access.h"
+#include "client/agent/job_environment.h"
 #include "protocol/data/catalog.h"
 #include "protocol/process_liveness.h"
 
@@ -34,6 +35,8 @@ struct RunName {
     return fmt::format("{}/{}-{}-{}-{:016x}-{:x}-{:016x}", job_name, restart_count, rank_count,
                        thread_count, input_fingerprint, start_unix_us, token);
   }
+  // See client::find_launcher_id().
+  uint32_t get_launcher_id() const { return static_cast<uint32_t>(token >> 32); }
   uint32_t get_extra_rank_count() const { return rank_count == 1 ? 0 : rank_count; }
   // Returns how many processes have joined `epoch`, including rank 0's.
   uint32_t count_joined_processes(const wire::EpochInfo& epoch) const {
@@ -46,8 +49,14 @@ struct RunName {
   uint32_t thread_count = 1;
   uint64_t input_fingerprint = 0;
   uint64_t start_unix_us = 0;  // Of rank 0.
-  uint64_t token = 0;          // Random, so no two launches share a run_id.
+  uint64_t token = 0;          // Its low half is random, so no two launches share a run_id.
 };
+
+uint64_t make_launch_token(Session& session, const client::WorkShare& share) {
+  const uint64_t launcher_id =
+      client::find_launcher_id(client::read_environment_variable, share.rank, share.rank_count);
+  return launcher_id << 32 | static_cast<uint32_t>(session.generate_token());
+}
 
 uint64_t get_unix_time_us() {
   return static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us);
@@ -73,9 +82,13 @@ class Launcher {
         container_(container),
         options_(options),
         share_(share),
-        name_{options.job_name,        options.restart_count,     share.rank_count,
-              share.thread_count,      options.input_fingerprint, options.start.unix_us,
-              session.generate_token()} {}
+        name_{options.job_name,
+              options.restart_count,
+              share.rank_count,
+              share.thread_count,
+              options.input_fingerprint,
+              options.start.unix_us,
+              make_launch_token(session, share)} {}
 
   Result<Launch> join_launch() {
     RETURN_IF_ERROR(validate_name("--run-id", name_.get_run_id()));
@@ -301,6 +314,10 @@ class Launcher {
     if (active.restart_count != name_.restart_count || active.rank_count <= share_.rank) {
       return make_error(ErrorCode::kConflict, "it has --restart-count {} and --rank-count {}",
                         active.restart_count, active.rank_count);
+    }
+    if (active.get_launcher_id() != 0 && name_.get_launcher_id() != 0 &&
+        active.get_launcher_id() != name_.get_launcher_id()) {
+      return Status(ErrorCode::kConflict, "another srun or mpirun command started it");
     }
     is_final = true;
     RETURN_IF_ERROR(check_launch_order(active));

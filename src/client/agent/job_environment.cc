@@ -92,4 +92,18 @@ JobEnvironment read_job_environment() {
   return parse_job_environment(read_environment_variable, cgroups.is_ok() ? *cgroups : "");
 }
 
+uint32_t find_launcher_id(VariableReader read_variable, uint32_t rank, uint32_t rank_count) {
+  const auto has_rank = [&](const char* rank_name, const char* count_name) {
+    return read_variable(rank_name) == std::to_string(rank) &&
+           read_variable(count_name) == std::to_string(rank_count);
+  };
+  std::string name;
+  if (has_rank("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE")) {
+    name = read_variable("PMIX_NAMESPACE");
+  } else if (has_rank("SLURM_PROCID", "SLURM_STEP_NUM_TASKS")) {
+    name = fmt::format("{}.{}", read_variable("SLURM_JOB_ID"), read_variable("SLURM_STEP_ID"));
+  }
+  return name.empty() ? 0 : static_cast<uint32_t>(compute_hash64(name)) | 1;
+}
+
 }  // namespace epochstore::client
