@@ -1,4 +1,4 @@
-// Quotas with a client that misreports its size.
+// Quotas with slow coordinators, and with a client that misreports its size.
 #include <gtest/gtest-spi.h>
 
 #include "client/session/sessions.h"
@@ -6,6 +6,22 @@
 
 namespace epochstore::client {
 namespace {
+
+TEST_F(ClientFaultsTest, QueuedEpochAwaitsTheSpaceThatAPublicationFrees) {
+  start_cluster(3);
+  call_leader(
+      fmt::format("update_container <container: 1 settings <retain_count: 1 quota_bytes: {}>>",
+                  kArrayBytes * 5 / 2));
+  ASSERT_TRUE(commit_array(1).is_ok());
+  const auto first = open_epoch(2);
+  const auto second = open_epoch(3);
+  for (RankWriter* writer : {first.get(), second.get()}) ASSERT_TRUE(write_array(*writer).is_ok());
+  auto& disk = coordinator_node_.get_disk().get_options();
+  disk.min_latency = disk.max_latency = 120ms;
+  second->finish();
+  first->finish();
+  EXPECT_EQ(run(second->commit()).status().to_string(), "ok");
+}
 
 // See journal/bug-modified-client-bypasses-quota.md.
 TEST_F(ClientFaultsTest, KnownIssueQuotaStopsAClientThatReportsNoBytes) {

@@ -20,7 +20,7 @@ class PublicationTest : public testing::Test, public TestCluster {
   }
 
   void set_disk_failure(DiskFailure failure) {
-    for (const uint32_t server : {1, 2})
+    for (const uint32_t server : failing_servers_)
       server_nodes[server]->get_disk().get_options().failure = failure;
   }
 
@@ -37,7 +37,7 @@ class PublicationTest : public testing::Test, public TestCluster {
     set_disk_failure(DiskFailure::kReadOnly);
   }
 
-  // Two drives fail after epoch 3 is sealed, and before its turn.
+  // The drives fail after epoch 3 is sealed, and before its turn.
   void queue_epoch_across_disk_failure() {
     const auto earlier = *simulation.run_task(container_.open_epoch(2, {"other"}));
     start_epoch(3);
@@ -48,7 +48,6 @@ class PublicationTest : public testing::Test, public TestCluster {
     simulation.run_for(10s);
     ASSERT_THAT(describe_problems(*server_nodes[1]), StartsWith("disk_failed"));
     ASSERT_TRUE(call_leader(parse_text("abort_epoch <container: 1 epoch: 2>")).is_ok());
-    simulation.run_for(2s);
   }
 
   void expect_commit_after_disk_recovery(EpochNumber epoch) {
@@ -64,6 +63,7 @@ class PublicationTest : public testing::Test, public TestCluster {
   const std::unique_ptr<client::ClientCore> client_ = make_client();
   const client::ContainerClient container_ =
       *simulation.run_task(client_->create_container("ocean", {.retain_count = 1}));
+  std::vector<uint32_t> failing_servers_ = {1, 2};
   std::string outcome_;
   TaskScope tasks_;
 };
@@ -137,9 +137,34 @@ TEST_F(PublicationTest, EmptyCommitIsPublishedWithoutAWaitingClient) {
 
 TEST_F(PublicationTest, QueuedEpochIsNotDecidedOnTheReportsOfFailedDrives) {
   queue_epoch_across_disk_failure();
+  simulation.run_for(2s);
   EXPECT_EQ(count_commits(), 1);
   EXPECT_EQ(check_snapshot(), "epoch 1");
   expect_commit_after_disk_recovery(3);
+}
+
+TEST_F(PublicationTest, QueuedEpochCountsNoCopyOnAFailedDrive) {
+  failing_servers_ = {1};
+  queue_epoch_across_disk_failure();
+  const Response response =
+      call_leader(parse_text("get_epoch <container: 1 epoch: 3 wait_for_decision: true>"));
+  EXPECT_EQ(response->message.epoch_info().min_copy_count(), 2);
+}
+
+TEST_F(PublicationTest, QueuedDeferredEpochGetsTwoCopiesOnWorkingDrives) {
+  ASSERT_TRUE(
+      call_leader(
+          parse_text("update_container <container: 1 settings <is_replication_deferred: true>>"))
+          .is_ok());
+  failing_servers_ = {1};
+  queue_epoch_across_disk_failure();
+  ASSERT_TRUE(simulation.run_until([&] { return count_commits() == 2; }));
+  for (const uint32_t server : {0, 1}) stop_server(server);
+  server_nodes[0]->get_disk().restore_image({});
+  start_server(0);
+  simulation.run_for(10s);
+  EXPECT_EQ(outcome_, "ok");
+  EXPECT_EQ(check_snapshot(), "epoch 3");
 }
 
 TEST_F(PublicationTest, EpochThatServersCannotRecordEndsAtEpochTimeout) {

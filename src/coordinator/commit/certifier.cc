@@ -55,19 +55,32 @@ Duration Certifier::get_total_duration() const {
 void Certifier::reset_reports() {
   tally_.emplace(context_.get_membership());
   incarnations_.assign(context_.get_membership().get_server_count(), 0);
+  suspected_reporters_.clear();
 }
 
 void Certifier::set_report(ServerId server, const wire::SealReport* report) {
   if (std::exchange(incarnations_[server], 0) != 0) tally_->remove_report(server);
   changed_servers_.insert(server);
+  suspected_reporters_.erase(server);
   if (!report || report->base_epoch() != base_epoch_) return;
   incarnations_[server] = context_.get_membership().get_process(server).incarnation();
+  wire::SealReport incomplete_report;
+  if (monitor_.is_suspected(server)) {
+    suspected_reporters_.insert(server);
+    incomplete_report = *std::exchange(report, &incomplete_report);
+    for (auto& group : *incomplete_report.mutable_groups()) group.set_is_complete(false);
+  }
   tally_->add_report(
       server, *report, [this](GroupId group, const wire::Member& member, bool is_complete) {
         // A member that joined during the epoch has missed its first batches.
         return member.assignment() > open_map_version_ ||
                (!is_complete && !monitor_.is_caught_up(get_container(), group, member));
       });
+}
+
+bool Certifier::has_suspicion_changed(ServerId server) const {
+  return incarnations_[server] != 0 &&
+         monitor_.is_suspected(server) != suspected_reporters_.contains(server);
 }
 
 std::set<ServerId> Certifier::plan_repairs(bool include_unchanged) {
@@ -108,8 +121,8 @@ bool Certifier::should_repair(const SealTally::Group& group) const {
            (should_search && tally_->get_sum() != expected_);
   }
   const auto may_be_copy = [&](const SealTally::Replica& replica) {
-    return replica.has_report ? replica.digest == group.candidate
-                              : !monitor_.is_suspected(replica.server);
+    return !monitor_.is_suspected(replica.server) &&
+           (!replica.has_report || replica.digest == group.candidate);
   };
   return collect_domains(group.replicas, may_be_copy).get_count() < kMinCopyCount;
 }
@@ -189,8 +202,8 @@ std::optional<stored::Command> Certifier::decide_epoch(bool may_commit) {
   return make_commit();
 }
 
-// A commit that the servers cannot record would block joins and takeovers; see CommitPublisher. A
-// report can be much older than the decision, if the epoch has waited for an earlier one.
+// An empty epoch needs no certificate, but a commit that the servers cannot record would block
+// joins and takeovers; see CommitPublisher.
 bool Certifier::can_record_commit() const {
   DomainSet domains;
   for (const ServerId server : incarnations_.get_ids()) {

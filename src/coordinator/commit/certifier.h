@@ -16,8 +16,11 @@ class Certifier {
  public:
   Certifier(LeaderContext& context, const ServerMonitor& monitor, EpochId id);
 
-  // Replaces the server's report; null withdraws it.
+  // Replaces the server's report; null withdraws it. A report can be much older than the decision,
+  // so that of a suspected server proves no copy.
   void set_report(ServerId server, const wire::SealReport* report);
+  // Whether the server's report must be set again.
+  bool has_suspicion_changed(ServerId server) const;
   // Withdraws all reports, and adopts the current cluster map.
   void reset_reports();
 
@@ -68,6 +71,7 @@ class Certifier {
   std::optional<SealTally> tally_;
   IdVector<ServerId, uint64_t> incarnations_;  // 0 without a report.
   std::set<ServerId> changed_servers_;
+  std::set<ServerId> suspected_reporters_;
   std::map<ServerId, std::map<GroupId, Repair>> repairs_;
   uint64_t next_attempt_;
   std::optional<Duration> quorum_time_;

@@ -126,6 +126,11 @@ void CommitDriver::evaluate_container(uint64_t container, bool is_tick) {
   Certification* certification = find_or_null(certifications_, container);
   if (!certification || certification->is_decision_proposed || !verifier_.is_log_current()) return;
   Certifier& certifier = *certification->certifier;
+  for (const auto& [server, report] : epochs_[{container, certifier.get_epoch()}].reports) {
+    if (certifier.has_suspicion_changed(server)) {
+      certifier.set_report(server, sessions_.is_current(server) ? &report : nullptr);
+    }
+  }
   for (const ServerId server : certifier.plan_repairs(is_tick)) {
     sessions_.publish_container(container, server);
   }

@@ -83,7 +83,8 @@ void QuotaMonitor::check_epoch(const Container& container, EpochNumber epoch) {
   const bool may_still_fit =
       get_added_bytes(id) <= static_cast<double>(settings.quota_bytes()) &&
       now - *watch.excess_start_time < std::chrono::milliseconds(settings.stall_timeout_ms()) &&
-      (container.get_retention().get_replicated_epoch() || !space_.is_analyzed(container));
+      (container.has_unpublished_commit() || container.get_retention().get_replicated_epoch() ||
+       !space_.is_analyzed(container));
   // An abort that blames no rank is refused only if the epoch is decided.
   if (may_still_fit || std::exchange(watch.is_abort_proposed, true)) return;
   context_.increment_metric("quota_aborts_total");

@@ -13,9 +13,9 @@ namespace epochstore::coordinator {
 // the container's used bytes fit the quota together; one that only deletes always may. Heartbeats
 // carry the bytes of unfinished ranks, so an epoch that never finishes is aborted too.
 //
-// Overwritten and deleted data counts as used until the servers have analyzed it, and until any
-// deferred copies of the epoch that hides it exist. So an epoch that would fit an empty container
-// first waits for both, for at most stall_timeout.
+// Overwritten and deleted data counts as used until the servers have analyzed it, and until the
+// epoch that hides it is published and has any deferred copies. So an epoch that would fit an empty
+// container first waits for both, for at most stall_timeout.
 class QuotaMonitor {
  public:
   QuotaMonitor(LeaderContext& context, const SpaceMonitor& space, ServerSessions& sessions)

@@ -208,7 +208,9 @@ bool SpaceMonitor::is_active(const Container& container) const {
 void SpaceMonitor::add_to_forecasts(const Container& container,
                                     const std::vector<ServerId>& holders) const {
   const Retention& retention = container.get_retention();
-  const std::vector<EpochNumber> retained_epochs = retention.list_retained_epochs();
+  std::vector<EpochNumber> retained_epochs = retention.list_retained_epochs();
+  std::erase_if(retained_epochs,
+                [&](EpochNumber epoch) { return container.is_released_by_publication(epoch); });
   const std::vector<EpochNumber> policy_epochs = retention.list_policy_epochs();
   const auto held_count = static_cast<double>(std::ranges::count_if(
       policy_epochs, [&](EpochNumber epoch) { return retention.is_held(epoch); }));
@@ -346,7 +348,7 @@ std::optional<stored::SpaceLimit> SpaceMonitor::find_request_limit(
   }
   if (request.has_acquire_pin()) {
     const wire::AcquirePinRequest& pin = request.acquire_pin();
-    const EpochNumber epoch = pin.has_epoch() ? pin.epoch() : container->get_committed_epoch();
+    const EpochNumber epoch = pin.has_epoch() ? pin.epoch() : container->get_visible_epoch();
     if (pin.has_name() || retention.is_held(epoch)) return std::nullopt;
   }
   return find_held_epoch_limit(*container);

@@ -134,6 +134,8 @@ class Container {
   // See stored::RecordPublication.
   EpochNumber get_published_epoch() const { return published_epoch_; }
   bool has_unpublished_commit() const { return published_epoch_ < get_committed_epoch(); }
+  // Whether `epoch` is retained only until its successor is published.
+  bool is_released_by_publication(EpochNumber epoch) const;
   // The newest epoch that a reader can pin or name. It is retained, and no client knows of a later
   // commit. It is unpublished only after an upgrade or a rebuild of the log.
   EpochNumber get_visible_epoch() const {

@@ -26,6 +26,12 @@ std::vector<EpochNumber> Container::list_hidden_epochs() const {
   return epochs;
 }
 
+bool Container::is_released_by_publication(EpochNumber epoch) const {
+  return std::ranges::binary_search(superseded_commits_, epoch, {},
+                                    &stored::SupersededCommit::epoch) &&
+         retention_.get_reference_count(epoch) == 1;
+}
+
 Status Container::record_publication(const stored::RecordPublication& command,
                                      ApplyContext& context) {
   published_epoch_ = std::max(published_epoch_, std::min(command.epoch(), get_committed_epoch()));

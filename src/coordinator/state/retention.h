@@ -40,6 +40,7 @@ class Retention {
   // Keeps a retained epoch until drop_reference().
   void add_reference(EpochNumber epoch) { ++reference_counts_[epoch]; }
   void drop_reference(EpochNumber epoch);
+  size_t get_reference_count(EpochNumber epoch) const { return reference_counts_.at(epoch); }
 
   // The epoch must be retained, and the pin id unused. A snapshot replaces one of its name.
   void add_pin(stored::Pin pin);
