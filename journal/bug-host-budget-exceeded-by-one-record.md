@@ -12,7 +12,7 @@
 - **Third fix:** the model tester `budgets` found that after the 20 s timeout, a late process staged about 1,000 small records instead of
   one: 89 MB against a budget of 64 MiB. `wait_for_space` admitted records until a batch existed. It now sends the staged records
   once they fill the process's reserve. The deadline of an interrupted or much earlier wait no longer shortens a new one. See
-  `test_small_records_exceed_the_budget_by_one_record_after_the_timeout`.
+  `test_small_records_exceed_the_budget_by_one_record_after_the_timeout` and `InterruptedWaitForTheHostBudgetDoesNotShortenTheNext`.
 - **Cost:** the first record of a late process waits until as much has drained. The table is 128 KiB larger.
 - **Remaining:**
   - A process that has been paused for 5 s no longer counts, and each other one can then exceed the budget by one record. Its

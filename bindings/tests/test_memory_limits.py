@@ -79,13 +79,13 @@ OPERATIONS = {
 
 
 @pytest.mark.parametrize("operation", OPERATIONS)
-def test_failed_small_allocation_raises_an_error(container, monkeypatch, operation):
+def test_failed_small_allocation_does_not_end_the_process(container, monkeypatch, operation):
     with container.open_epoch(1) as epoch:
         epoch.require_key_value("table").update((str(key), b"value") for key in range(10_000))
     monkeypatch.setenv("EPOCHSTORE_AGENT", "off")
     monkeypatch.setenv("MALLOC_ARENA_MAX", "1")  # Other arenas have reserved address space.
     source = f"""
-import ctypes
+import contextlib, ctypes
 
 def update_keys(epoch):
     epoch.require_key_value("table").update((str(key), b"value") for key in range(1_000_000))
@@ -100,7 +100,7 @@ malloc.restype = ctypes.c_void_p
 snapshot = container.acquire_snapshot()
 table = snapshot.open_key_value("table")
 target = epochstore.connect().create_container(container.name + "-target")
-with pytest.raises((epochstore.IoError, MemoryError)):
+with contextlib.suppress(epochstore.IoError, MemoryError):  # The reserve may suffice for the call.
     try:
         limit_address_space(1 << 20)
         while malloc(16 << 10):

@@ -4,7 +4,6 @@ import contextlib
 import os
 import select
 import signal
-import subprocess
 import sys
 import time
 import uuid
@@ -356,22 +355,21 @@ def test_sigint_interrupts_rollback_that_waits_for_a_worker_thread(container):
             process.send_signal(signal.SIGCONT)
             time.sleep(0.5)
             process.send_signal(signal.SIGINT)
-            assert select.select([process.stdout], [], [], 5)[0], "SIGINT was ignored for 5 s"
+            assert select.select([process.stdout], [], [], INTERRUPT_TIMEOUT_SECONDS)[0]
+            assert process.stdout.readline() == "interrupted\n"
 
 
 def test_signal_interrupts_the_planner_of_a_parallel_rollback(client, container):
     with container.open_epoch(1) as epoch:
         epoch.require_key_value("table")["key"] = b"value"
-    clone = client.create_container(uuid.uuid4().hex, stall_timeout=4)
+    clone = client.create_container(uuid.uuid4().hex, stall_timeout=20)
     command = [EXECUTABLE, "container", "rollback", container.name, "--epoch", 1]
     options = ["--target", clone.name, "--run-id", "job", "--rank", 0, "--rank-count", 2]
     with pause_nodes("server"), start_process(*command, *options) as process:
         wait_until(lambda: clone.get_next_epoch() > 1, interval_seconds=0.001)
         time.sleep(0.02)
         process.terminate()
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            process.wait(3)
-        assert process.returncode == 130
+        assert process.wait(INTERRUPT_TIMEOUT_SECONDS) == 130
 
 
 @pytest.mark.parametrize("command", ["import", "clone", "export", "put-files", "get-files"])
