@@ -6,5 +6,7 @@
 - **Cause:** the leader kept a seal report until the server's session ended.
 - **Fix:** the replicas of a suspected server are no copies, whatever it has reported. Their digests still count toward the sum, and
   the other members get repair orders.
+- **Unchanged:** installations on a suspected server still count toward the newest epoch with three copies. An older epoch has no
+  more copies on working drives than that one.
 - **Cost:** a server that is wrongly suspected at the decision lowers `min_copy_count`, and two of one group delay the commit.
 - **Tests:** in `PublicationTest`, `QueuedEpochCountsNoCopyOnAFailedDrive` and `QueuedDeferredEpochGetsTwoCopiesOnWorkingDrives`.

@@ -112,7 +112,10 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
       log_->receive_message(message.consensus());
       // A new leader announces itself once it serves requests.
       const std::optional<uint32_t> leader = log_->get_leader();
-      if (leader && leader != options_.index) announce_leader(*leader);
+      if (!leader || leader == options_.index) return;
+      announce_leader(*leader);
+      // The leader's padding tests only its outbound path, and it cannot know of stalled requests.
+      if (gateway_.take_link_loss() || !message.padding().empty()) peers_.pad_next_message(*leader);
     }
   }
 

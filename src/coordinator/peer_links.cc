@@ -37,8 +37,10 @@ void PeerLinks::send_consensus(uint32_t peer, std::string bytes, bool should_tes
   *message.mutable_sender_replacements() = address_table_.get_stored_replacements();
   PeerConnection& connection = *links_[peer].connection;
   if (links_[peer].address != address_table_.get_address(peer)) connection.disconnect();
-  if ((should_test_path && links_[peer].needs_padding) || !connection.is_connected())
+  if (std::exchange(links_[peer].is_padding_requested, false) ||
+      (should_test_path && links_[peer].needs_padding) || !connection.is_connected()) {
     message.mutable_padding()->resize(kPaddingBytes);
+  }
   if (connection.get_queued_bytes() > kMaxQueuedBytes || !connection.send(message)) {
     runtime_.get_metrics().increment("dropped_consensus_messages_total");
     return;

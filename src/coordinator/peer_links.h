@@ -23,12 +23,14 @@ class PeerLinks {
   // With `should_test_path`, one message per ping interval is padded too. That is not the default,
   // because a large heartbeat waits longer on a saturated link, and can cause an election.
   void send_consensus(uint32_t peer, std::string bytes, bool should_test_path);
+  void pad_next_message(uint32_t peer) { links_[peer].is_padding_requested = true; }
 
  private:
   struct Link {
     std::unique_ptr<PeerConnection> connection;
     std::string address;  // Of the last connection.
     bool needs_padding = true;
+    bool is_padding_requested = false;
   };
 
   void ping_peers();

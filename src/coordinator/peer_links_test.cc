@@ -20,5 +20,29 @@ TEST_F(PeerLinksTest, LeaderWhoseLinkDropsLargePacketsIsReplaced) {
   EXPECT_EQ(sum_metric("raft_elections_total"), election_count);
 }
 
+TEST_F(PeerLinksTest, LeaderThatReceivesNoLargePacketsIsReplaced) {
+  start_cluster(3, 256);
+  ASSERT_EQ(commit_epoch(1), 3);
+  const uint32_t leader = find_leader();
+  simulation_.get_network().drop_large_inbound_packets(nodes_[leader]->get_host());
+  simulation_.run_for(5s);
+  ASSERT_NE(find_leader(), leader);
+  EXPECT_EQ(commit_epoch(2), 3);
+}
+
+// The servers' reports are small, so the leader suspects none.
+TEST_F(PeerLinksTest, LeaderThatNoLargeRequestReachesIsReplaced) {
+  start_cluster(3, 1);
+  simulation_.get_network().drop_large_packets(nodes_[find_leader()]->get_host());
+  wire::Message request;
+  request.mutable_get_container()->mutable_process()->mutable_host()->resize(20'000, 'x');
+  request.mutable_get_container()->set_container(1);
+  bool is_answered = false;
+  client_->call(request, {}, [&](const Response& response) { is_answered = response.is_ok(); });
+  simulation_.run_for(20s);
+  EXPECT_TRUE(is_answered);
+  client_.reset();
+}
+
 }  // namespace
 }  // namespace epochstore::coordinator

@@ -292,8 +292,10 @@ void SimulatedNetwork::transmit_frame(const EndpointPointer& receiver, Frame fra
   if (random.generate_bool(options_.stall_probability)) {
     frame.arrival_time += random.generate_duration({}, options_.max_stall);
   }
-  if (frame.get_size() > kPacketBytes && (small_packet_hosts_.contains(source.index) ||
-                                          small_packet_hosts_.contains(receiver->host->index))) {
+  if (frame.get_size() > kPacketBytes &&
+      (small_packet_hosts_.contains(source.index) ||
+       small_packet_hosts_.contains(receiver->host->index) ||
+       small_packet_receivers_.contains(receiver->host->index))) {
     frame.arrival_time += std::chrono::days(365);
   }
   receiver->inbound_frames.push_back(std::move(frame));

@@ -69,6 +69,7 @@ class SimulatedNetwork {
   }
   // A frame above one packet from or to `host` then stalls its connection, as with an MTU mismatch.
   void drop_large_packets(const Host& host) { small_packet_hosts_.insert(host.index); }
+  void drop_large_inbound_packets(const Host& host) { small_packet_receivers_.insert(host.index); }
   // Both ends of each connection of `host` get `on_close`, and frames in transit are lost.
   void reset_connections(const Host& host);
 
@@ -125,6 +126,7 @@ class SimulatedNetwork {
   std::set<std::pair<size_t, size_t>> blocked_links_;
   std::set<size_t> isolated_hosts_;
   std::set<size_t> small_packet_hosts_;
+  std::set<size_t> small_packet_receivers_;
   std::map<size_t, Uplink> uplinks_;  // By host index.
   std::vector<std::weak_ptr<Endpoint>> endpoints_;
   uint64_t frame_count_ = 0;

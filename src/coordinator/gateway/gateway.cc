@@ -162,6 +162,7 @@ void Gateway::deliver_message(ConnectionId connection, uint64_t request_id,
 }
 
 void Gateway::handle_link_loss() {
+  has_lost_link_ = true;
   is_link_new_ = true;
   for (auto& [connection, session] : sessions_) {
     if (session.is_server) connections_.close_connection(connection);

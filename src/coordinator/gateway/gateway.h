@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <utility>
 
 #include "coordinator/gateway/leader_link.h"
 
@@ -19,6 +20,8 @@ class Gateway {
           LeaderLink::Connector connect);
 
   void set_leader(uint32_t coordinator) { link_.set_leader(coordinator); }
+  // Returns whether an established link to a leader has ended since the last call.
+  bool take_link_loss() { return std::exchange(has_lost_link_, false); }
   void relay_message(const Requester& requester, const wire::Message& message);
   void handle_close(ConnectionId connection);
 
@@ -60,6 +63,7 @@ class Gateway {
   std::map<ConnectionId, Session> sessions_;
   std::deque<ConnectionId> queued_sessions_;  // With unsent requests; served in turn.
   bool is_link_new_ = true;                   // The next batch begins with all unanswered requests.
+  bool has_lost_link_ = false;
   size_t request_bytes_ = 0;
   int64_t refusal_budget_ = 0;  // Sessions that may still be refused until the next tick.
   Time tick_time_;
