@@ -29,7 +29,10 @@ reads a fourth copy. Reads of epochs that 0.2.0 wrote take one more round trip. 
 until an operator acts, even if the lost epoch created nothing. The coordinator's write history could often prove that, but has
 hashes instead of names, and no record of the empty objects that 0.4.0 created; that was not built.
 
-**Limit.** At epochs that 0.2.0 wrote, the container's attributes still omit names that an earlier lost epoch created.
+**Containers from 0.2.0.** Their attributes still omitted the names of an earlier lost epoch, since `LegacyView` bypassed the check.
+Every epoch of such a container now checks the legacy attribute id for a loss, at one more round trip. The new test,
+`check_attributes_report_the_loss_of_an_old_epoch` in `test_upgrade.py`, also showed that a `loss discard` kept the lost values
+if it was the first epoch after the upgrade; it now reads them under their legacy id.
 
 **Test.** `bindings/tests/test_lost_names.py`. `test_checkpoints_continue_after_a_whole_group_is_lost` in
 `tests/cli/test_disk_failures.py` expected the incomplete listing; it now expects the error, and the same listing after `loss discard`.

@@ -13,12 +13,25 @@ Known from a review, and repeated on the real programs by the model fixer `stora
 - **Tests:** `test_name_that_was_deleted_before_a_loss_is_created_empty` and `test_replacement_frees_the_data_of_lost_names` in
   `bindings/tests/test_lost_names.py`, and `StoredObjectsTest`.
 
+## Before a replacement
+
+The deleted name still read as lost until a replacement. A salvage marks every id that its group may have records of, and cannot see
+the catalog entries, which are in other groups.
+
+| Option | Verdict |
+|---|---|
+| erase every new name | that tombstone also erases what a concurrent epoch wrote, so all concurrent creations would conflict |
+| an epoch limit on object tombstones | a salvage moves chunk updates to the next retained epoch, which can be above the limit; not built |
+| `loss accept` omits the absent names | it does not know a name whose deletion is in the lost epoch, and earlier acceptances would stay wrong |
+| **the creating rank looks for a marker, and only then erases the name** | built |
+
+- **Cost:** in a container with an accepted loss, each process asks all groups once per epoch that creates names, and the groups with a
+  loss once or twice per name.
+- **Tests:** the first test above without a replacement, and `test_overlapping_epochs_create_names_after_a_loss`.
+
 ## Still open
 
 | Symptom | Remedy | Expected failure |
 |---|---|---|
-| Before any replacement, such a deleted name reads as lost when it is created again. | Delete it before declaring it. | the first test, without a replacement |
-| After a replacement, the later of two concurrent epochs that create one name can abort with a conflict. | Repeat the epoch. | `test_concurrent_epochs_create_a_discarded_name` |
-
-Erasing every new name would end the first, but extend the second to all names, since that tombstone would also erase what the
-other epoch wrote. Both need an epoch limit on object tombstones, which reads, aggregation and salvage must all interpret; that was not built.
+| The later of two concurrent epochs that create such a name aborts with a conflict. | Repeat the epoch. | `test_concurrent_epochs_create_a_discarded_name` |
+| The name reads as lost if it was declared again before `loss accept`, or if 0.4.0 accepted the loss. | Delete it once more. | none |

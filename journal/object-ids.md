@@ -32,9 +32,10 @@ The first design copied to the attributes' ordinary keys. That is wrong in three
 
 Clients cache `last_legacy_epoch`, so the upgrade aborts undecided epochs, which makes it final.
 
-Remaining limits: data ids of an upgraded container are XXH3 with one seed, which had no collision among the similar
-names of `placement_test.cc`, but does not resist deliberately constructed ones. An old record that could be either a key
-or an empty attribute is shown as both, as before, because a guess could lose it.
+Data ids of an upgraded container are XXH3 with one seed, which had no collision among the similar names of `placement_test.cc`.
+Clients [detect constructed ones](bug-constructed-names-share-an-id.md). An old record that could be either a key or an empty
+attribute is shown as both, as before: its bytes are the same in both cases, a guess could lose it, and an error would make
+both objects unreadable.
 
 ## Other hashes
 

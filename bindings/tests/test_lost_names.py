@@ -231,9 +231,6 @@ REPLACEMENTS = {
     "rollback": ("container", "rollback", "ocean", "--snapshot", "before-loss-2", "--force"),
 }
 TABLE_NAMES = [f"table-{index}" for index in range(16)]
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=epochstore.DataLostError, reason="journal/bug-unnamed-records-remain.md"
-)
 
 
 def fill_tables(epoch):
@@ -265,31 +262,61 @@ def release_old_epochs(container):
         container.open_epoch(container.get_next_epoch(), independent=True).commit()
 
 
-@pytest.mark.parametrize("replacement", [*REPLACEMENTS, pytest.param(None, marks=OPEN_BUG)])
-def test_name_that_was_deleted_before_a_loss_is_created_empty(ocean, output_directory, replacement):
-    with ocean.open_epoch(1) as epoch:
+def lose_epoch_after_deletion(container, directory):
+    with container.open_epoch(1) as epoch:
         fill_tables(epoch)
-    with ocean.open_epoch(2) as epoch:
+    with container.open_epoch(2) as epoch:
         for name in TABLE_NAMES:
             epoch.delete_object(name)
-    lose_some_groups(ocean, output_directory, fill_log)
+    lose_some_groups(container, directory, fill_log)
     release_old_epochs(epochstore.connect().open_container("ocean"))
-    if replacement:
-        run_replacement(replacement)
-    ocean = epochstore.connect().open_container("ocean")
+    return epochstore.connect().open_container("ocean")
+
+
+def list_absent_names(container, names):
+    """Omits the names whose catalog group is lost."""
     absent_names = []
-    with ocean.acquire_snapshot() as snapshot:
-        for name in TABLE_NAMES:
+    with container.acquire_snapshot() as snapshot:
+        for name in names:
             with pytest.raises((epochstore.NotFoundError, epochstore.DataLostError)) as error:
                 snapshot.open_key_value(name)
             if error.errisinstance(epochstore.NotFoundError):
                 absent_names.append(name)
+    return absent_names
+
+
+@pytest.mark.parametrize("replacement", [*REPLACEMENTS, None])
+def test_name_that_was_deleted_before_a_loss_is_created_empty(ocean, output_directory, replacement):
+    ocean = lose_epoch_after_deletion(ocean, output_directory)
+    if replacement:
+        run_replacement(replacement)
+    absent_names = list_absent_names(ocean, TABLE_NAMES)
     assert absent_names == TABLE_NAMES if replacement else absent_names
     with ocean.open_epoch(ocean.get_next_epoch(), independent=True) as epoch:
         for name in absent_names:
             epoch.require_key_value(name)
     with ocean.acquire_snapshot() as snapshot:
         assert not any(list(snapshot.open_key_value(name)) for name in absent_names)
+
+
+def test_overlapping_epochs_create_names_after_a_loss(ocean, output_directory):
+    ocean = lose_epoch_after_deletion(ocean, output_directory)
+    deleted_name = list_absent_names(ocean, TABLE_NAMES)[0]
+    new_name = list_absent_names(ocean, [f"new-{index}" for index in range(64)])[0]
+
+    def commit_first_of_two_epochs(name, first_number):
+        epochs = [ocean.open_epoch(first_number + offset, independent=True) for offset in (0, 1)]
+        for epoch in epochs:
+            epoch.require_key_value(name)[str(epoch.number)] = b""
+        epochs[0].commit()
+        return epochs[1]
+
+    commit_first_of_two_epochs(new_name, 20).commit()
+    with pytest.raises(epochstore.EpochAbortedError, match="has since created it"):
+        commit_first_of_two_epochs(deleted_name, 22).commit()
+    with ocean.acquire_snapshot() as snapshot:
+        assert list(snapshot.open_key_value(new_name)) == ["20", "21"]
+        assert list(snapshot.open_key_value(deleted_name)) == ["22"]
 
 
 @pytest.mark.parametrize("replacement", REPLACEMENTS)

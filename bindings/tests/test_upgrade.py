@@ -1,6 +1,7 @@
 """Upgrades a stopped cluster of release 0.2.0, which check_upgrade.py --create-archive wrote."""
 
 import copy
+import fcntl
 import json
 import random
 import shutil
@@ -30,6 +31,12 @@ import epochstore
 
 ARCHIVE = Path(__file__).parent / "released_formats/upgrade/0.2.0.tar.xz"
 FIRST_EPOCH = 11  # The old release committed epoch 9, and left epoch 10 open.
+
+# These have the same XXH3 hash, and so the same data id in an upgraded container.
+COLLIDING_NAMES = [
+    f"{'x' * 136}{first}xxx222@{'x' * 120}{second}xxxI~'~{'x' * 128}"
+    for first, second in ["01", "10"]
+]
 
 
 def open_container(directory, name):
@@ -112,6 +119,95 @@ def check_migrations_of_concurrent_runs_do_not_conflict(directory):
     check_epoch(container, model)
 
 
+def open_next_epoch(container):
+    return container.open_epoch(container.get_next_epoch(), independent=True)
+
+
+def read_table(container, name):
+    with container.acquire_snapshot() as snapshot:
+        return dict(snapshot.open_key_value(name).items())
+
+
+def check_name_with_the_id_of_an_object_does_not_change_it(directory):
+    container, _ = open_container(directory, "pipelined")
+    first_name, second_name = COLLIDING_NAMES
+    epochs = [container.open_epoch(number) for number in (100, 101)]
+    epochs[0].require_key_value(first_name)["key"] = b"first"
+    for index in range(3):  # The same epoch, a dependent one, and one after the commits.
+        with epochs[index] if index < len(epochs) else open_next_epoch(container) as epoch:
+            with pytest.raises(epochstore.ConflictError, match="same object id"):
+                epoch.require_key_value(second_name)
+            epoch.delete_object(second_name)
+        assert read_table(container, first_name) == {"key": b"first"}
+    with open_next_epoch(container) as epoch:
+        epoch.delete_object(first_name)
+        epoch.require_key_value(second_name)["other"] = b"second"
+    assert read_table(container, second_name) == {"other": b"second"}
+
+
+def open_overlapping_epochs(directory, first_number):
+    """Each epoch has its own client, which does not know the other one's names."""
+    return [
+        open_container(directory, "concurrent")[0].open_epoch(number, independent=True)
+        for number in (first_number, first_number + 1)
+    ]
+
+
+def check_objects_with_one_id_are_unreadable(directory):
+    container, _ = open_container(directory, "concurrent")
+    epochs = open_overlapping_epochs(directory, 100)
+    for epoch, name in zip(epochs, COLLIDING_NAMES, strict=True):
+        epoch.require_key_value(name)["key"] = name.encode()
+    for epoch in epochs:
+        epoch.commit()
+    errors = [epochstore.ConflictError, epochstore.DataLostError]
+    for name, error in zip(COLLIDING_NAMES, errors, strict=True):
+        with pytest.raises(error):
+            read_table(container, name)
+        with open_next_epoch(container) as epoch:
+            epoch.delete_object(name)
+    with open_next_epoch(container) as epoch:
+        epoch.require_key_value(COLLIDING_NAMES[0])
+    assert read_table(container, COLLIDING_NAMES[0]) == {}
+
+
+def accept_loss(directory, container_name, *verify_arguments):
+    """Starts the cluster, which becomes healthy only afterwards."""
+
+    def run_step(*arguments):
+        command = [EXECUTABLE, *arguments, "--config", directory / "cluster.toml"]
+        return subprocess.run(command, capture_output=True, text=True).stdout
+
+    def is_loss_accepted():
+        run_step("loss", "accept", container_name)
+        counts = json.loads(run_step("verify", container_name, "--json", *verify_arguments) or "{}")
+        return counts.get("data_lost_group_count") and counts["verified_replica_count"] == 12
+
+    run_command(EXECUTABLE, "cluster", "up", "--no-wait", "--directory", directory)
+    wait_until(is_loss_accepted)
+
+
+def check_attributes_report_the_loss_of_an_old_epoch(original_directory):
+    directory = shutil.copytree(original_directory, original_directory.with_name("old-loss"))
+    options = ("--config", directory / "cluster.toml")
+    for path in directory.glob("data/*/*-5-4.segment"):  # Epoch 4 of the container with id 5.
+        path.unlink()
+    try:
+        accept_loss(directory, "concurrent", "--epoch=4")
+        container = epochstore.connect(directory / "cluster.toml").open_container("concurrent")
+        with container.acquire_snapshot(epoch=2) as snapshot:
+            assert dict(snapshot.attrs)
+        with container.acquire_snapshot() as snapshot:
+            assert snapshot.epoch == 9
+            with pytest.raises(epochstore.DataLostError, match="part of the listing.*loss discard"):
+                dict(snapshot.attrs)
+        run_command(EXECUTABLE, "loss", "discard", "concurrent", *options)
+        with container.acquire_snapshot() as snapshot:
+            assert dict(snapshot.attrs)
+    finally:
+        run_command(EXECUTABLE, "cluster", "down", "--directory", directory)
+
+
 def migrate_lost_attributes(directory):
     options = ("--config", directory / "cluster.toml")
     run_command(EXECUTABLE, "verify", "damaged", *options, should_succeed=False)
@@ -162,17 +258,8 @@ def check_verify_succeeds_after_the_migration_is_lost(original_directory):
         shutil.rmtree(path)
         shutil.copytree(original_directory / "data" / path.name, path)
 
-    def run_step(*arguments):
-        return subprocess.run([EXECUTABLE, *arguments, *options], capture_output=True, text=True)
-
-    def is_loss_accepted():
-        run_step("loss", "accept", "damaged")
-        counts = json.loads(run_step("verify", "damaged", "--json").stdout or "{}")
-        return counts.get("data_lost_group_count") and counts["verified_replica_count"] == 12
-
     try:
-        run_command(EXECUTABLE, "cluster", "up", "--no-wait", "--directory", directory)
-        wait_until(is_loss_accepted)
+        accept_loss(directory, "damaged")
         run_command(
             EXECUTABLE, "container", "rollback", "damaged", "--epoch=1", "--force", *options
         )
@@ -216,11 +303,31 @@ def check_full_servers_admit_the_migration_and_deletions(original_directory):
             assert dict(snapshot.open_key_value("table").attrs) == {"history": DAMAGED_TEXT}
 
 
-def test_interrupted_upgrade(output_directory):
-    # One test for all checks, since the archive's cluster has fixed addresses.
-    directory = output_directory / "cluster"
-    with tarfile.open(ARCHIVE) as archive:
-        archive.extractall(directory, filter="data")
+@pytest.fixture(name="directory")
+def extract_cluster(output_directory):
+    # The archive's cluster has fixed addresses, so the lock serializes its tests.
+    with ARCHIVE.open("rb") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        with tarfile.open(fileobj=file) as archive:
+            archive.extractall(output_directory / "cluster", filter="data")
+        yield output_directory / "cluster"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=KeyError, reason="journal/bug-constructed-names-share-an-id.md"
+)
+def test_deletion_spares_a_colliding_name_of_an_overlapping_epoch(directory):
+    with run_cluster(directory) as client:
+        first, second = open_overlapping_epochs(directory, FIRST_EPOCH)
+        first.require_key_value(COLLIDING_NAMES[0])["key"] = b"value"
+        second.delete_object(COLLIDING_NAMES[1])
+        first.commit()
+        second.commit()
+        assert read_table(client.open_container("concurrent"), COLLIDING_NAMES[0])["key"]
+
+
+def test_interrupted_upgrade(directory, output_directory):
+    check_attributes_report_the_loss_of_an_old_epoch(directory)
     crash_during_start(directory, 0.01, is_after_election=False)
     for delay_seconds in [0, 0.005, 0.1]:
         crash_during_start(directory, delay_seconds, is_after_election=True)
@@ -231,6 +338,8 @@ def test_interrupted_upgrade(output_directory):
         check_repeated_migration_does_not_undo_an_earlier_epoch(directory)
         check_another_rank_deletes_objects_in_the_migrating_epoch(directory)
         check_migrations_of_concurrent_runs_do_not_conflict(directory)
+        check_name_with_the_id_of_an_object_does_not_change_it(directory)
+        check_objects_with_one_id_are_unreadable(directory)
 
     check_verify_succeeds_after_the_migration_is_lost(directory)
     check_full_servers_admit_the_migration_and_deletions(directory)

@@ -3,6 +3,7 @@
 #include "common/coding.h"
 #include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"
+#include "protocol/data/stored_object.h"
 
 namespace epochstore::cli {
 namespace {
@@ -10,13 +11,6 @@ namespace {
 using cluster::AdminClient;
 
 constexpr uint32_t kPageEntryCount = 1024;
-
-std::string encode_object_id(const ObjectId& object) {
-  std::string encoded;
-  append_fixed(encoded, __builtin_bswap64(object.high));
-  append_fixed(encoded, __builtin_bswap64(object.low));
-  return encoded;
-}
 
 // An unknown definition counts as that of a key-value object, which can have data in any group.
 std::optional<ArraySpec> decode_array(std::string_view definition) {

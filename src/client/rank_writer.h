@@ -140,8 +140,15 @@ class RankWriter {
 
   // Returns the object as this rank sees it, or null. Declares nothing.
   Task<Result<Object>> find_object(std::string_view name);
+  // Returns the name of another object with the data id of `name`; see LegacyIdIndex.
+  Task<Result<std::optional<std::string>>> find_colliding_object(std::string_view name,
+                                                                 bool is_creation);
+  // Precedes the creation of `name`.
+  Task<Status> check_id_is_unused(std::string_view name);
   Task<Result<Object>> require_object(std::string_view name, std::optional<ArraySpec> requested);
   Task<Status> redefine_lost_object(const Object& object);
+  // Erases what a loss has left under `name`, which does not exist and is about to be created.
+  Task<Status> erase_remaining_records(std::string_view name);
   // Makes later lookups of this rank return `object`.
   CatalogEntry& add_catalog_entry(const Object& object);
   void declare_object(WritableObject& object);

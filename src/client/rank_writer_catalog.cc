@@ -10,6 +10,7 @@
 #include "client/legacy/migrated_attributes.h"
 #include "client/rank_writer.h"
 #include "client/read/key_lister.h"
+#include "client/read/lost_names.h"
 #include "client/write/rank_buffer.h"
 #include "common/coding.h"
 #include "protocol/data/catalog.h"
@@ -60,6 +61,46 @@ Task<Result<bool>> is_name_known(Context& context, EpochSession& session, std::s
   co_return !page->entries.empty() && page->entries.front().key == name;
 }
 
+// A salvage marks every id that its group may have records of, since the catalog entries are in
+// other groups. Fails with kDataLost if the absent `name` has such a marker. Runs on the loop.
+Task<Status> check_for_loss_markers(Context& context, EpochSession& session, std::string name) {
+  ++session.server_wait_count;
+  const absl::Cleanup end_lookup = [&] { --session.server_wait_count; };
+  ReadTarget target{.container = session.container->id,
+                    .epoch = session.container->observed_epoch,
+                    .is_lower_bound = true,
+                    .object = session.container->get_data_id(name)};
+  if (!session.groups_with_lost_keys) {
+    auto listed_groups = co_await list_groups_with_lost_keys(context, target);
+    CO_RETURN_IF_ERROR(listed_groups);
+    session.groups_with_lost_keys = *std::move(listed_groups);
+  }
+  const std::vector<GroupId> groups = session.groups_with_lost_keys.value();
+  CO_RETURN_IF_ERROR(co_await check_for_lost_keys(context, target, groups));
+  const std::vector attribute_groups{get_catalog_group(name, context.monitor.get_group_count())};
+  if (!std::ranges::includes(groups, attribute_groups)) co_return Status();
+  target.object = get_attribute_object_id(name);
+  co_return co_await check_for_lost_keys(context, target, attribute_groups);
+}
+
+// The result can include deleted names. Runs on the loop.
+Task<Result<std::vector<std::string>>> list_colliding_names(Context& context, RankSession& rank,
+                                                            std::string name, bool is_creation) {
+  EpochSession& session = *rank.epoch;
+  ++session.server_wait_count;
+  const absl::Cleanup end_lookup = [&] { --session.server_wait_count; };
+  if (is_creation) session.legacy_ids.add_name(name);
+  const CatalogVersion version{session.container->id, session.container->observed_epoch,
+                               session.epoch};
+  auto names = co_await session.legacy_ids.list_colliding_names(context, version, name);
+  CO_RETURN_IF_ERROR(names);
+  for (const auto& dependency : rank.dependencies) {
+    std::ranges::move(dependency->legacy_ids.find_colliding_names(name),
+                      std::back_inserter(*names));
+  }
+  co_return names;
+}
+
 RankWriter::Object make_object(const RankSession& rank, std::string_view name,
                                std::optional<ArraySpec> array) {
   return std::make_shared<WritableObject>(
@@ -85,6 +126,31 @@ Task<Result<RankWriter::Object>> RankWriter::find_object(std::string_view name) 
   CO_RETURN_IF_ERROR(state);
   if (state->may_have_remains) names_with_remains_.emplace(name);
   co_return state->exists ? make_object(*session_, name, std::move(state->array)) : nullptr;
+}
+
+Task<Result<std::optional<std::string>>> RankWriter::find_colliding_object(std::string_view name,
+                                                                           bool is_creation) {
+  if (!is_container_upgraded()) co_return std::optional<std::string>();
+  const auto names = co_await context_.dispatcher.call(
+      list_colliding_names(context_, *session_, std::string(name), is_creation));
+  if (!is_writable()) co_return co_await get_closed_error();
+  CO_RETURN_IF_ERROR(names);
+  for (const std::string& other_name : *names) {
+    const Result<Object> object = co_await find_object(other_name);
+    if (object.status().code() != ErrorCode::kDataLost) CO_RETURN_IF_ERROR(object);
+    if (!object.is_ok() || *object) co_return std::optional(other_name);
+  }
+  co_return std::optional<std::string>();
+}
+
+Task<Status> RankWriter::check_id_is_unused(std::string_view name) {
+  const auto other_name = co_await find_colliding_object(name, /*is_creation=*/true);
+  CO_RETURN_IF_ERROR(other_name);
+  if (!*other_name) co_return Status();
+  co_return make_error(ErrorCode::kConflict,
+                       "name {} has the same object id as object {}; choose another name, or clone "
+                       "the container, which predates release 0.3.0",
+                       quote_text(name), quote_text(other_name->value_or("")));
 }
 
 RankWriter::CatalogEntry& RankWriter::add_catalog_entry(const Object& object) {
@@ -122,6 +188,21 @@ Task<Status> RankWriter::redefine_lost_object(const Object& object) {
   co_return Status();
 }
 
+// The tombstones would also erase what an overlapping epoch writes under `name`, so they are sent
+// only if a loss requires them, and that epoch then makes this one abort.
+Task<Status> RankWriter::erase_remaining_records(std::string_view name) {
+  if (!names_with_remains_.contains(name)) {
+    if (!session_->epoch->container->has_accepted_loss) co_return Status();
+    const Status status = co_await context_.dispatcher.call(
+        check_for_loss_markers(context_, *session_->epoch, std::string(name)));
+    if (!is_writable()) co_return co_await get_closed_error();
+    if (status.code() != ErrorCode::kDataLost) co_return status;
+  }
+  CO_RETURN_IF_ERROR(co_await delete_object(name));
+  catalog_.find(name)->second.expects_no_object = true;
+  co_return Status();
+}
+
 Task<Result<RankWriter::Object>> RankWriter::require_object(std::string_view name,
                                                             std::optional<ArraySpec> requested) {
   std::optional<ArraySpec> completed;
@@ -135,14 +216,13 @@ Task<Result<RankWriter::Object>> RankWriter::require_object(std::string_view nam
   if (exists) {
     CO_RETURN_IF_ERROR(check_compatible(name, requested, (*object)->array));
   } else if (object.status().code() == ErrorCode::kDataLost) {
+    CO_RETURN_IF_ERROR(co_await check_id_is_unused(name));
     object = make_object(*session_, name, std::move(completed));
     CO_RETURN_IF_ERROR(co_await redefine_lost_object(*object));
   } else {
     CO_RETURN_IF_ERROR(object);
-    if (names_with_remains_.contains(name) && !catalog_.contains(name)) {
-      CO_RETURN_IF_ERROR(co_await delete_object(name));
-      catalog_.find(name)->second.expects_no_object = true;
-    }
+    CO_RETURN_IF_ERROR(co_await check_id_is_unused(name));
+    if (!catalog_.contains(name)) CO_RETURN_IF_ERROR(co_await erase_remaining_records(name));
     *object = make_object(*session_, name, std::move(completed));
   }
   CatalogEntry& entry = add_catalog_entry(*object);
@@ -180,7 +260,8 @@ Task<Status> RankWriter::add_tombstones(const WritableObject& object, Record tom
   const bool is_first = session_->epoch->catalog.claim_record(
       make_record_identity(tombstone.kind, {object.name, spec, tombstone.region}));
   if (!is_first && !object.has_records) co_return Status();
-  const bool needs_all_groups = session_->epoch->container->has_accepted_loss;
+  const bool needs_all_groups =
+      session_->epoch->container->has_accepted_loss || tombstone.kind == RecordKind::kLostKeys;
   for (const GroupId group :
        list_data_groups(object.id, needs_all_groups ? std::nullopt : object.array, group_count_)) {
     if (is_out_of_space()) CO_RETURN_IF_ERROR(co_await wait_for_space());
@@ -230,16 +311,21 @@ Task<Status> RankWriter::resize(WritableObject& array, const Shape& shape) {
 
 Task<Status> RankWriter::delete_object(std::string_view name) {
   Result<Object> found = co_await find_object(name);
+  const bool is_absent = found.is_ok() && !*found;
   if (found.status().code() == ErrorCode::kDataLost) found = Object();
   CO_RETURN_IF_ERROR(found);
   if (!*found && catalog_.contains(name)) co_return Status();
   // An earlier epoch that is still undecided can create the object, with any chunk grid. The
   // tombstones of a key-value object go to every group.
   const Object object = *found ? *found : make_object(*session_, name, std::nullopt);
+  // The records of two objects with one id cannot be separated, so the other one loses its data.
+  const auto other_name = co_await find_colliding_object(name, /*is_creation=*/false);
+  CO_RETURN_IF_ERROR(other_name);
+  if (*other_name && is_absent) co_return Status();
+  const RecordKind kind = *other_name ? RecordKind::kLostKeys : RecordKind::kEraseObject;
 
   PartialUpdateGuard guard(*this);
-  CO_RETURN_IF_ERROR(
-      co_await add_tombstones(*object, {.kind = RecordKind::kEraseObject, .object = object->id}));
+  CO_RETURN_IF_ERROR(co_await add_tombstones(*object, {.kind = kind, .object = object->id}));
   const GroupId group = get_catalog_group(name, group_count_);
   const ObjectId attributes = get_attribute_object_id(name);
   buffer_->add_record(group, {.kind = RecordKind::kEraseObject, .object = attributes});

@@ -89,6 +89,9 @@ Task<Status> check_for_lost_names(Context& context, const ContainerState& contai
                     .min_lost_name_epoch = 1};
   const ListOptions options{.limit = 1};
   CO_RETURN_IF_ERROR(co_await list_key_page(context, target, list_all_groups(context), options));
+  if (container.is_upgraded()) {
+    CO_RETURN_IF_ERROR(co_await check_for_lost_legacy_attributes(context, target));
+  }
   target.object = get_attribute_object_id("");
   const std::vector groups{get_catalog_group("", context.monitor.get_group_count())};
   co_return (co_await list_key_page(context, target, groups, options)).status();
@@ -226,10 +229,15 @@ bool RankWriter::is_container_upgraded() const { return session_->epoch->contain
 
 Task<Result<bool>> RankWriter::rewrite_container_attributes() {
   EpochSession& session = *session_->epoch;
+  const ObjectId object = get_attribute_object_id("");
+  const EpochNumber epoch = session.container->observed_epoch;
+  // The migration in this epoch copies the lost values too.
+  const bool is_migrating =
+      is_container_upgraded() && epoch == session.container->last_legacy_epoch;
   const ReadTarget target{.container = session.container->id,
-                          .epoch = session.container->observed_epoch,
+                          .epoch = epoch,
                           .is_lower_bound = true,
-                          .object = get_attribute_object_id("")};
+                          .object = is_migrating ? get_legacy_attribute_object_id("") : object};
   const GroupId group = get_catalog_group("", group_count_);
   const auto records =
       co_await list_committed_keys(context_, session, target.epoch, target.object,
@@ -244,7 +252,7 @@ Task<Result<bool>> RankWriter::rewrite_container_attributes() {
     Status status = co_await check_value(context_, target, group, listed.key);
     if (status.is_ok() && was_lost_before_migration) status = {ErrorCode::kDataLost, {}};
     has_lost_value |= !status.is_ok();
-    Record record = make_maintenance_put(target.object, listed.key, {});
+    Record record = make_maintenance_put(object, listed.key, {});
     if (status.is_ok()) {
       record.payload = listed.value;
     } else if (status.code() != ErrorCode::kDataLost) {
@@ -252,7 +260,7 @@ Task<Result<bool>> RankWriter::rewrite_container_attributes() {
     } else if (session.container->is_upgraded() && !listed.key.starts_with(kMigratedKeyPrefix)) {
       record.payload = kDeletedAttributeValue;
     } else {
-      record = {.kind = RecordKind::kDeleteKey, .object = target.object, .key = listed.key};
+      record = {.kind = RecordKind::kDeleteKey, .object = object, .key = listed.key};
     }
     if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
     buffer_->add_record(group, record);

@@ -124,6 +124,18 @@ std::invoke_result_t<Read, ReadTarget> SnapshotReader::read_object(std::string_v
   co_return result;
 }
 
+Task<Status> SnapshotReader::check_id_is_unique(std::string_view name) const {
+  if (!container_->is_upgraded()) co_return Status();
+  const auto names = co_await context_.dispatcher.call(
+      legacy_ids_.list_colliding_names(context_, {container_->id, epoch_}, std::string(name)));
+  CO_RETURN_IF_ERROR(names);
+  if (names->empty()) co_return Status();
+  co_return make_error(ErrorCode::kConflict,
+                       "objects {} and {} have the same object id at epoch {}, so their data is "
+                       "mixed; delete both",
+                       quote_text(name), quote_text(names->front()), epoch_);
+}
+
 Task<Result<ReadableObject>> SnapshotReader::open_object(std::string_view name) const {
   CO_RETURN_IF_ERROR(check_held());
   CO_RETURN_IF_ERROR(validate_name("object name", name));
@@ -131,9 +143,11 @@ Task<Result<ReadableObject>> SnapshotReader::open_object(std::string_view name) 
     Result<ObjectState> state = co_await catalog_reader_.find_object(
         context_, context_.dispatcher, container_->catalog, {container_->id, epoch_}, name);
     CO_RETURN_IF_ERROR(state);
-    if (state->exists)
+    if (state->exists) {
+      CO_RETURN_IF_ERROR(co_await check_id_is_unique(name));
       co_return ReadableObject{container_->get_data_id(name), std::move(state->array),
                                std::string(name)};
+    }
   }
   co_return make_error(ErrorCode::kNotFound, "object {} does not exist at epoch {}",
                        quote_text(name), epoch_);
@@ -191,21 +205,29 @@ Task<Result<Page<ObjectInfo>>> SnapshotReader::list_objects(ListOptions options,
   co_return make_allocation_error();
 }
 
+Task<Result<std::vector<KeyValuePair>>> SnapshotReader::list_attribute_records(
+    ReadTarget target, std::string_view object_name) const {
+  if (container_->is_upgraded() && target.min_lost_name_epoch != 0) {
+    CO_RETURN_IF_ERROR(co_await check_for_lost_legacy_attributes(context_, target));
+  }
+  if (!legacy_view_) {
+    const GroupId group = get_catalog_group(object_name, context_.monitor.get_group_count());
+    co_return co_await list_all_keys(context_, target, std::vector{group});
+  }
+  auto attributes = co_await legacy_view_->read_attributes(std::string(object_name));
+  CO_RETURN_IF_ERROR(attributes);
+  std::vector<KeyValuePair> records;
+  for (LegacyAttribute& attribute : *attributes) {
+    records.push_back({std::move(attribute.name), std::move(attribute.value)});
+  }
+  co_return records;
+}
+
 Task<Result<std::map<std::string, std::string>>> SnapshotReader::read_attributes(
     ReadTarget target, std::string_view object_name, bool may_omit_lost_names) const try {
-  std::map<std::string, std::string> values;
-  if (epoch_ == 0) co_return values;
-  if (legacy_view_) {
-    auto attributes =
-        co_await context_.dispatcher.call(legacy_view_->read_attributes(std::string(object_name)));
-    CO_RETURN_IF_ERROR(attributes);
-    for (LegacyAttribute& attribute : *attributes)
-      values[attribute.name] = std::move(attribute.value);
-    co_return values;
-  }
-  const GroupId group = get_catalog_group(object_name, context_.monitor.get_group_count());
+  if (epoch_ == 0) co_return std::map<std::string, std::string>();
   const auto list = [&](const ReadTarget& listed) {
-    return list_all_keys(context_, listed, std::vector{group});
+    return list_attribute_records(listed, object_name);
   };
   Result<std::vector<KeyValuePair>> records = std::vector<KeyValuePair>();
   if (!object_name.empty() || may_omit_lost_names) {

@@ -10,6 +10,7 @@
 #include <type_traits>
 #include <vector>
 
+#include "client/legacy/legacy_id_index.h"
 #include "client/read/catalog_reader.h"
 #include "common/identifiers.h"
 #include "common/task.h"
@@ -74,6 +75,8 @@ class SnapshotReader {
   Status check_held() const;
   ReadTarget make_target(const ObjectId& object) const;
   Task<Result<ReadableObject>> open_object(std::string_view name) const;
+  // Fails if another object of the snapshot has the data id of `name`.
+  Task<Status> check_id_is_unique(std::string_view name) const;
   // Runs the task `read(target)` for the data or the attributes `id` of the object `name`, which
   // may have been opened before a loss; see wire::ReadView.has_unchecked_names.
   template <typename Read>
@@ -85,6 +88,9 @@ class SnapshotReader {
   Task<Result<Values>> read_values(ReadTarget target, std::span<const std::string> keys) const;
   Task<Result<Page<KeyValuePair>>> list_page(ReadTarget target, ListOptions options,
                                              bool may_omit_lost_names = false) const;
+  // Runs on the loop. Only the `target` of the container's attributes has a min_lost_name_epoch.
+  Task<Result<std::vector<KeyValuePair>>> list_attribute_records(
+      ReadTarget target, std::string_view object_name) const;
   // Returns the encoded values by attribute name.
   Task<Result<std::map<std::string, std::string>>> read_attributes(ReadTarget target,
                                                                    std::string_view object_name,
@@ -96,6 +102,7 @@ class SnapshotReader {
   EpochNumber epoch_ = 0;
   std::unique_ptr<LegacyView> legacy_view_;  // Null unless a release before 0.3.0 wrote the epoch.
   mutable CatalogReader catalog_reader_;
+  mutable LegacyIdIndex legacy_ids_;
   std::atomic<bool> is_released_ = false;
   std::atomic<bool> is_release_confirmed_ = false;
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "client/read/read_target.h"
 #include "client/session/catalog_cache.h"
@@ -28,6 +29,17 @@ inline constexpr std::string_view kReplacementKey = "replacement_epoch";
 // Returns that number in the view of `target`, or 0. Runs on the caller's side.
 Task<Result<EpochNumber>> read_replacement_epoch(ClusterContext& context, Dispatcher& dispatcher,
                                                  ReadTarget target);
+
+// Fails with kDataLost if a listing of `target` in `groups` may lack keys. Runs on the loop.
+Task<Status> check_for_lost_keys(ClusterContext& context, ReadTarget target,
+                                 std::vector<GroupId> groups);
+// The same for the container's attributes under their legacy id. The migration cannot copy the
+// names that such a loss hides, and a lost key range need not include the current id.
+Task<Status> check_for_lost_legacy_attributes(ClusterContext& context, ReadTarget target);
+
+// Returns the groups that have lost a key range in the view of `target`. Runs on the loop.
+Task<Result<std::vector<GroupId>>> list_groups_with_lost_keys(ClusterContext& context,
+                                                              ReadTarget target);
 
 // Runs the task `list(target)` on the loop, for the catalog or the container's attributes. Fails
 // with kDataLost if the result may lack a name. Runs on the caller's side.

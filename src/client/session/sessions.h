@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "client/legacy/legacy_id_index.h"
 #include "client/read/catalog_reader.h"
 #include "client/session/caller_state.h"
 #include "client/session/epoch_catalog.h"
@@ -71,6 +72,8 @@ struct EpochSession : BatchEpoch {
   std::map<std::weak_ptr<CallerState>, bool, std::owner_less<>> callers;
   Duration writer_timeout{};
   std::vector<std::weak_ptr<RankSession>> ranks;
+  std::optional<std::vector<GroupId>> groups_with_lost_keys;  // Listed at the first creation.
+  LegacyIdIndex legacy_ids;  // Also has the names that its ranks create.
   size_t unfinished_rank_count = 0;
   uint64_t added_bytes = 0;  // The sum over its ranks.
   std::vector<wire::FinishEpochRequest::Rank> unsent_finishes;

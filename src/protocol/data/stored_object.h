@@ -15,6 +15,14 @@ struct StoredObject {
   ObjectId id;
 };
 
+// The big-endian id, which starts the keys of such a listing and names an object in a LossReport.
+inline std::string encode_object_id(const ObjectId& object) {
+  std::string encoded;
+  append_fixed(encoded, __builtin_bswap64(object.high));
+  append_fixed(encoded, __builtin_bswap64(object.low));
+  return encoded;
+}
+
 inline std::string encode_stored_object(const StoredObject& object) {
   std::string encoded;
   append_fixed(encoded, object.group.value);

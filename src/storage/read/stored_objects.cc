@@ -15,7 +15,10 @@ Task<Result<KeyPage>> list_stored_objects(SegmentReader& reader, WorkSlicer slic
                                           const SegmentList& segments, GroupId group,
                                           EpochNumber epoch, ListQuery query) {
   KeyRange range = make_group_scan(group, AccessPattern::kLookup);
-  range.start_key += query.start_key.substr(0, kObjectPrefixBytes - kGroupPrefixBytes);
+  const std::string group_prefix = range.prefix;
+  constexpr size_t kIdBytes = kObjectPrefixBytes - kGroupPrefixBytes;
+  range.prefix += query.prefix.substr(0, kIdBytes);
+  range.start_key += std::max(query.prefix, query.start_key).substr(0, kIdBytes);
   KeyPage page;
   KeyVersions versions;
   while (true) {
@@ -27,7 +30,7 @@ Task<Result<KeyPage>> list_stored_objects(SegmentReader& reader, WorkSlicer slic
       if (!*has_key) co_return page;
       const std::string_view prefix = versions.get_object_prefix();
       // Merged listings need keys that are unique, and evenly spread over the groups.
-      std::string key = std::string(prefix.substr(kGroupPrefixBytes)) + range.prefix;
+      std::string key = std::string(prefix.substr(kGroupPrefixBytes)) + group_prefix;
       if (key >= query.start_key && (page.entries.empty() || page.entries.back().key != key)) {
         if (page.entries.size() == query.limit) {
           page.next_start_key = std::move(key);

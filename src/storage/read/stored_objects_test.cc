@@ -43,6 +43,11 @@ TEST(StoredObjectsTest, PagesHaveEachObjectOfTheViewOnce) {
     }
     EXPECT_EQ(ids, expected_ids) << limit;
   }
+  const ListQuery query{
+      .prefix = encode_object_id(expected_ids[1]), .limit = 100, .lists_stored_objects = true};
+  const KeyPage page = *simulation.run_task(view->list_keys(query));
+  ASSERT_EQ(page.entries.size(), 1);
+  EXPECT_EQ(page.entries.front().value, encode_stored_object({kReplica.group, expected_ids[1]}));
 }
 
 }  // namespace
