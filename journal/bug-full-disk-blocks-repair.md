@@ -8,6 +8,7 @@
 | Aggregation skipped every segment of a damaged replica, so the old copies of repaired groups stayed until the last repair. | If the container does not fit twice, it rewrites the readable ones, and keeps all versions of the damaged replica. A transfer without space lowers the space limit to 1.02, and a repair may use the catch-up's share of the reserve. | `FullDiskTest.Repair*` |
 | A compaction that found no space was tried again only after a minute, which stalled a repair in 3 of 16 runs. | Failing transfers request it every 5 s. | `FullDiskTest.RepeatedTransfer*` |
 | A lagging replica preserved the view at `installed_through`, with all objects deleted since. | After a transfer without space, it rewinds to the last retained epoch that it holds, if peers in two failure domains have installed a later commit and their copy then fits. | `ObsoleteViewTest` |
+| It did not rewind if a segment had versions on both sides of that epoch. | The manifest records an epoch limit for the group in that segment, and aggregation frees what it hides. This is storage format 6. Splitting the segment instead would need free space. | `ObsoleteViewTest.KeepsASnapshotThatShares*`, `FullDiskTest.Rewind*` |
 | A segment could be larger than the reserve, and compaction copies only whole segments. | A segment ends at half of the reserve. | `FullDiskTest.FreesADeletedObject*` |
 | The deletion marker of an upgraded container counted as data. | It counts as an object deletion. | `SpaceReserveTest.DeletionMarker*` |
 | So did its `delete_attribute`, and the copy of its attributes in the first epoch. | These puts have a marker as their region, and count as key deletions. So do those of `loss discard`. | `SpaceReserveTest.MaintenancePut*`, `check_full_servers_admit_the_migration_and_deletions` |
@@ -25,4 +26,3 @@ would make all of the group's keys lost in every later epoch.
 | Symptom | Remedy | Why | Test |
 |---|---|---|---|
 | A deletion frees nothing if its small values are interleaved with live ones in a segment whose live part exceeds the free space. That takes a segment of release 0.4.0 on a disk below 4 GiB, or another program that fills the disk. | Free one segment's size, or delete the other data too. | A compaction of some groups at a time frees space only through holes. Where those fail, it would use up the reserve for nothing, so it was not built. | `FullDiskTest.KnownIssueSegmentAboveTheFreeSpaceIsNeverCompacted` |
-| A full replica does not rewind, and so does not catch up, if a segment has versions on both sides of the retained epoch. | Delete that snapshot, or free space. | A further rewind would remove a copy of the snapshot. Keeping the segment needs an epoch limit per replica and segment in the manifest, which was not built. | `ObsoleteViewTest.KnownIssueSnapshotInASharedSegmentBlocksTheCatchUp` |

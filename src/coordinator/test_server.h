@@ -33,6 +33,7 @@ class TestServer {
   uint64_t drive_bytes = 0;           // Reported at a start.
   ServerLocation location;            // The same.
   uint64_t live_bytes_per_group = 0;
+  std::set<uint32_t> empty_groups;  // These have no live bytes.
   std::string catalog_conflict;
   std::string repair_error;
   wire::ClusterMap map;
@@ -172,6 +173,8 @@ class TestServer {
       entry.set_group(group);
       entry.set_assignment(member->assignment());
       entry.set_repair_error(repair_error);
+      entry.set_live_bytes(empty_groups.contains(group) ? 0 : live_bytes_per_group);
+      progress.set_live_bytes(progress.live_bytes() + entry.live_bytes());
       entry.set_durable_through(installs_late ? previously_installed_[group] : installed[group]);
       for (int index = 0; index < report.seals_size(); ++index) {
         auto& seal = *report.mutable_seals(index)->add_groups();
@@ -182,7 +185,6 @@ class TestServer {
       }
     }
     if (is_heartbeat) previously_installed_ = installed;
-    progress.set_live_bytes(live_bytes_per_group * progress.groups_size());
     report.set_capacity_bytes(capacity_bytes);
     report.set_available_bytes(capacity_bytes);
     if (capacity_bytes != 0) report_space(progress);

@@ -38,7 +38,9 @@ class FullDiskTest : public ::testing::Test {
             (*store)->install_epoch(get_replica(group), epoch_, compute_digest(batches[group])));
       }
     }
-    store_->set_retained_epochs(kContainer, epoch_, {epoch_});
+    std::vector retained_epochs = snapshot_epochs_;
+    retained_epochs.push_back(epoch_);
+    store_->set_retained_epochs(kContainer, epoch_, retained_epochs);
     simulation_.run_for(10s);
   }
 
@@ -66,6 +68,7 @@ class FullDiskTest : public ::testing::Test {
       simulation_, "server", {.segment_bytes = 256 << 20, .capacity_bytes = kCapacityBytes}};
   TestStore peer_{simulation_, "peer"};
   EpochNumber epoch_ = 0;
+  std::vector<EpochNumber> snapshot_epochs_;
 };
 
 // All replicas use the truncated segment.
@@ -133,17 +136,60 @@ TEST_F(FullDiskTest, KnownIssueSegmentAboveTheFreeSpaceIsNeverCompacted) {
 
 TEST_F(FullDiskTest, RewindKeepsTheViewOfTheGivenEpochAcrossARestart) {
   for (int count = 0; count < 2; ++count) commit_values(kCapacityBytes / 5);
-  ASSERT_TRUE(store_->rewind_replica(get_replica(0), 1));
-  store_.wait_until_idle();
-  store_.crash_node();
-  store_.restart_node();
-  EXPECT_EQ(store_->get_replica_state(get_replica(0)).installed_through, 1);
-  EXPECT_EQ(compute_summary(store_, 0, 2)->digest, compute_summary(peer_, 0, 1)->digest);
+  for (int round = 0; round < 2; ++round) {
+    std::shared_ptr<View> open_view = store_->open_view(get_replica(0), 2);
+    store_->rewind_replica(get_replica(0), 1);
+    simulation_.run_for(10s);
+    EXPECT_EQ(simulation_.run_task(open_view->compute_summary())->digest,
+              compute_summary(peer_, 0, 2)->digest);
+    open_view.reset();
+    store_.crash_node();
+    store_.restart_node();
+    EXPECT_EQ(store_->get_replica_state(get_replica(0)).installed_through, 1);
+    EXPECT_EQ(compute_summary(store_, 0, 2)->digest, compute_summary(peer_, 0, 1)->digest);
+    // A full copy has both epochs in one segment.
+    ASSERT_TRUE(store_.import_replica(peer_, get_replica(0), 0).is_ok());
+  }
+}
 
-  // A full copy has both epochs in one segment.
-  ASSERT_TRUE(store_.import_replica(peer_, get_replica(0), 0).is_ok());
-  EXPECT_FALSE(store_->rewind_replica(get_replica(0), 1));
-  EXPECT_EQ(compute_summary(store_, 0, 2)->digest, compute_summary(peer_, 0, 2)->digest);
+TEST_F(FullDiskTest, LiveBytesOfASharedSegmentBelongToTheirGroups) {
+  store_->set_retained_epochs(kContainer, 0, {});
+  std::vector<Batch> batches;
+  for (const uint32_t group : {1, 9}) {
+    const std::string value = generate_bytes(simulation_.get_random(), size_t{group} * 100'000);
+    batches.push_back(make_put_batch(get_replica(group), 1, 0, "key", value));
+    ASSERT_TRUE(store_->append_batch(batches.back()).is_ok());
+  }
+  ASSERT_TRUE(simulation_.run_task(store_->flush_epoch(kContainer, 1)).is_ok());
+  for (const Batch& batch : batches) {
+    ASSERT_TRUE(
+        store_->install_epoch({kContainer, batch.header.group}, 1, compute_digest({batch})));
+  }
+  for (const bool is_analyzed : {false, true}) {
+    const auto live_bytes = store_->get_container_usage(kContainer).live_bytes_by_group;
+    for (const uint32_t group : {1, 9}) {
+      EXPECT_NEAR(live_bytes.at(GroupId(group)), group * 100'000, 5000) << is_analyzed;
+    }
+    store_->set_retained_epochs(kContainer, 1, {1});
+    simulation_.run_for(10s);
+  }
+}
+
+TEST_F(FullDiskTest, RewindSparesTheOtherGroupsOfAMergedSegment) {
+  commit_values(kCapacityBytes / 500);
+  snapshot_epochs_ = {1};
+  while (store_.get_metric("storage_compactions_total") == 0) commit_values(kCapacityBytes / 500);
+  commit_records({{RecordKind::kEraseObject, kOtherObject}});
+  store_->rewind_replica(get_replica(1), 1);
+  EXPECT_EQ(compute_summary(store_, 1, epoch_)->digest, compute_summary(peer_, 1, 1)->digest);
+  ASSERT_TRUE(store_.import_replica(peer_, get_replica(1), 1).is_ok());
+  simulation_.run_for(10s);
+  for (uint32_t group = 0; group < kGroupCount; ++group) {
+    for (const EpochNumber epoch : {EpochNumber{1}, epoch_}) {
+      EXPECT_EQ(compute_summary(store_, group, epoch)->digest,
+                compute_summary(peer_, group, epoch)->digest);
+    }
+  }
 }
 
 }  // namespace

@@ -100,6 +100,9 @@ class SegmentStore final : public Store {
             epoch, segment->get_size(), segment->info.saved_bytes(), context_.runtime.get_time());
       }
     }
+    const uint64_t appended_bytes = pending_.count_appended_bytes(id, epoch);
+    aggregator_.add_group_bytes(
+        id, appended_bytes != 0 ? appended_bytes : estimate_group_bytes(*segments));
     installed_.add_epoch(id, epoch, expected.batch_count, pending_.list_sources(id, epoch));
     const std::optional<uint64_t> record_digest = sum_record_digests(*segments, id.group);
     table_.set_installed_through(id, epoch, record_digest);
@@ -126,24 +129,23 @@ class SegmentStore final : public Store {
     }
   }
 
-  bool rewind_replica(ReplicaId id, EpochNumber epoch) override {
+  void rewind_replica(ReplicaId id, EpochNumber epoch) override {
     Replica replica = table_.get_replica(id);
     std::erase_if(replica.segments,
                   [epoch](const auto& segment) { return segment->info.min_epoch() > epoch; });
-    if (std::ranges::any_of(replica.segments, [epoch](const auto& segment) {
-          return segment->get_max_epoch() > epoch;
-        })) {
-      return false;
-    }
     table_.clear_replica(id);
     table_.set_state(id, {epoch, std::min(epoch, replica.state.durable_through),
                           replica.state.is_damaged && !replica.segments.empty()});
-    table_.add_segments(id, std::move(replica.segments));
+    table_.add_segments(id, replica.segments);
+    for (const auto& segment : replica.segments) {
+      if (segment->info.batch_epoch() == 0 && segment->get_max_epoch() > epoch) {
+        table_.add_epoch_limit(*segment, id.group, epoch);
+      }
+    }
     table_.raise_tombstone_horizon(id, std::min(epoch, replica.tombstone_horizon));
     table_.report_change(id.container);
     installed_.drop_replica(id);
     aggregator_.release_container(id.container);
-    return true;
   }
 
   std::vector<ReplicaId> list_replicas() const override {
@@ -193,8 +195,13 @@ class SegmentStore final : public Store {
   }
   std::unique_ptr<Import> open_import(ReplicaId replica, TransferRange range,
                                       CommitDigests own_commits) override {
+    const auto on_install = [this, replica, initial_bytes = estimate_replica_bytes(replica)] {
+      aggregator_.add_group_bytes(
+          replica, std::max(estimate_replica_bytes(replica), initial_bytes) - initial_bytes);
+      aggregator_.schedule_container(replica.container);
+    };
     return make_import(context_, table_, reader_, pending_, replica, range, std::move(own_commits),
-                       [this, replica] { aggregator_.schedule_container(replica.container); });
+                       on_install);
   }
 
   void set_retained_epochs(ContainerId container, EpochNumber highest_committed_epoch,
@@ -210,13 +217,15 @@ class SegmentStore final : public Store {
     const CheckpointEstimator estimator =
         found != checkpoints_.end() ? found->second : CheckpointEstimator();
     const SegmentBytes bytes = table_.get_segment_bytes(container);
+    const uint64_t live_bytes = aggregator_.estimate_live_bytes(container);
     return {estimator.get_checkpoint_bytes(),
             estimator.get_max_checkpoint_bytes(),
             aggregator_.get_index_bytes(container),
             bytes.stored_bytes,
             bytes.logical_bytes,
-            aggregator_.estimate_live_bytes(container),
-            aggregator_.counts_dropped_replica(container)};
+            live_bytes,
+            aggregator_.counts_dropped_replica(container),
+            aggregator_.divide_among_groups(container, live_bytes)};
   }
   StoreUsage get_usage() const override {
     return {context_.space.get_used_bytes(), context_.space.get_available_bytes(),

@@ -55,6 +55,7 @@ struct ContainerUsage {
   // The part of stored_bytes that the last analysis has not found to be dead.
   uint64_t live_bytes = 0;
   bool counts_dropped_replica = false;  // live_bytes does so until the next analysis.
+  std::map<GroupId, uint64_t> live_bytes_by_group;
 };
 
 struct ListQuery {
@@ -225,8 +226,8 @@ class Store {
   virtual void discard_epoch(ReplicaId replica, EpochNumber epoch) = 0;
   virtual void drop_replica(ReplicaId replica) = 0;
   // Removes the versions above `epoch`, which is 0 or a preserved view, and keeps pending batches.
-  // Returns false, without effect, if a segment has versions on both sides of `epoch`.
-  virtual bool rewind_replica(ReplicaId replica, EpochNumber epoch) = 0;
+  // Aggregation frees those that share a segment with earlier versions.
+  virtual void rewind_replica(ReplicaId replica, EpochNumber epoch) = 0;
 
   // Replicas with installed or pending data.
   virtual std::vector<ReplicaId> list_replicas() const = 0;

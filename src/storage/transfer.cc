@@ -240,14 +240,6 @@ class ReplicaImport final : public Import {
 
 }  // namespace
 
-uint64_t estimate_group_bytes(const SegmentList& segments) {
-  uint64_t byte_count = 0;
-  for (const auto& segment : segments) {
-    byte_count += segment->get_stored_bytes() / std::max(1U, segment->info.group_count());
-  }
-  return byte_count;
-}
-
 std::unique_ptr<Export> make_export(Runtime& runtime, ReplicaReader source, EpochNumber after_epoch,
                                     AccessPattern pattern, EpochNumber omittable_after_epoch) {
   return std::make_unique<ReplicaExport>(runtime, std::move(source), after_epoch, pattern,

@@ -5,9 +5,6 @@
 
 namespace epochstore::storage {
 
-// One group's share of `segments`.
-uint64_t estimate_group_bytes(const SegmentList& segments);
-
 std::unique_ptr<Export> make_export(Runtime& runtime, ReplicaReader source, EpochNumber after_epoch,
                                     AccessPattern pattern,
                                     EpochNumber omittable_after_epoch = kMaxEpoch);

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "coordinator/test_cluster.h"
 
 namespace epochstore::coordinator {
@@ -92,7 +90,10 @@ TEST_F(QuotaMonitorTest, HoldsWithALostServerAndANewLeader) {
 }
 
 TEST_F(QuotaMonitorTest, LostServerWithoutDataDoesNotRaiseTheUsage) {
-  servers_[0]->live_bytes_per_group = 0;
+  for (const auto& server : servers_) {
+    for (const auto& [group, epoch] : servers_[0]->installed) server->empty_groups.insert(group);
+    server->live_bytes_per_group = 480 / (10 - server->empty_groups.size());
+  }
   simulation_.run_for(1s);
   servers_[0]->stop_process();
   simulation_.run_for(3s);
@@ -109,14 +110,12 @@ TEST_F(QuotaMonitorTest, CopiesOfMovingGroupsDoNotCount) {
   EXPECT_TRUE(try_commit(2, 400));
 }
 
-// See journal/bug-used-bytes-errs-low.md.
-TEST_F(QuotaMonitorTest, KnownIssueEpochAboveTheQuotaCommitsWhileGroupsMove) {
+TEST_F(QuotaMonitorTest, HoldsWhileGroupsMove) {
   ASSERT_TRUE(try_commit(1, 400));
   for (const auto& server : servers_) server->can_transfer = false;
   expect_success(parse_text("set_server_state <server: 0 state: DRAINING>"));
   simulation_.run_for(2s);
-  const bool is_committed = try_commit(2, 401);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_committed), "is_committed");
+  EXPECT_FALSE(try_commit(2, 401));
 }
 
 TEST_F(QuotaMonitorTest, AbortsAnEpochWhileItsRanksStillWrite) {

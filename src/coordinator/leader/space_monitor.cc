@@ -1,6 +1,7 @@
 #include "coordinator/leader/space_monitor.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cmath>
 #include <ranges>
 
@@ -35,16 +36,23 @@ void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& repo
   }
   for (const wire::ContainerReport& container : report.containers()) {
     if (!context_.state.get_containers().contains(container.container())) continue;
-    ContainerSpace& entry = space.containers[container.container()] = {
-        .checkpoint_bytes = container.checkpoint_bytes(),
-        .max_checkpoint_bytes = container.max_checkpoint_bytes(),
-        .stored_bytes = container.stored_bytes(),
-        .logical_bytes = container.logical_bytes(),
-        .live_bytes = container.live_bytes(),
-        .counts_dropped_replica = container.counts_dropped_replica()};
+    ContainerSpace& entry = space.containers[container.container()];
+    const std::vector<ReplicaSpace> previous_replicas = std::move(entry.replicas);
+    entry = {.checkpoint_bytes = container.checkpoint_bytes(),
+             .max_checkpoint_bytes = container.max_checkpoint_bytes(),
+             .stored_bytes = container.stored_bytes(),
+             .logical_bytes = container.logical_bytes(),
+             .live_bytes = container.live_bytes(),
+             .counts_dropped_replica = container.counts_dropped_replica()};
     for (const auto& epoch : container.retained_bytes()) {
       entry.retained_bytes.emplace_back(epoch.epoch(), epoch.byte_count());
     }
+    for (const wire::ContainerReport::Group& group : container.groups()) {
+      entry.replicas.push_back({GroupId(group.group()),
+                                std::max(group.installed_through(), group.durable_through()),
+                                group.live_bytes()});
+    }
+    if (entry.replicas != previous_replicas) usage_weights_.erase(container.container());
     update_holders(container.container(), server, entry);
   }
 }
@@ -65,6 +73,7 @@ void SpaceMonitor::update_holders(uint64_t container, ServerId server,
 void SpaceMonitor::handle_container_deletion(uint64_t container) {
   for (ServerSpace& space : spaces_) space.containers.erase(container);
   holders_.erase(container);
+  usage_weights_.erase(container);
 }
 
 std::map<EpochNumber, uint64_t> SpaceMonitor::sum_retained_bytes(uint64_t container) const {
@@ -77,84 +86,76 @@ std::map<EpochNumber, uint64_t> SpaceMonitor::sum_retained_bytes(uint64_t contai
   return sums;
 }
 
-int SpaceMonitor::count_up_members(const wire::GroupEntry& group) const {
-  return static_cast<int>(std::ranges::count_if(
-      group.members(),
-      [this](const wire::Member& member) { return is_up_(ServerId(member.server())); }));
-}
-
 // A read-only user must not abort the writer's epochs through the quota. The size of the newest
 // analyzed epoch includes what later epochs still show, so it stays charged.
-uint64_t SpaceMonitor::count_charged_bytes(const ContainerSpace& space, uint64_t container) const {
+uint64_t SpaceMonitor::count_uncharged_bytes(const ContainerSpace& space,
+                                             uint64_t container) const {
   const Retention& retention = context_.state.get_containers().at(container).get_retention();
-  uint64_t byte_count = space.live_bytes;
+  uint64_t byte_count = 0;
   for (const auto& [epoch, size] : space.retained_bytes) {
     if (epoch != space.retained_bytes.back().first &&
         retention.is_retained_only_for_readers(epoch)) {
-      byte_count -= std::min(byte_count, size);
+      byte_count += size;
     }
   }
   return byte_count;
 }
 
-// Each tick estimates every container that has a quota and an open epoch.
-const SpaceMonitor::CopyCounts& SpaceMonitor::get_copy_counts() const {
-  const Membership& membership = context_.get_membership();
-  CopyCounts counts{membership.get_map().version()};
-  for (const ServerId server : membership.get_server_ids()) {
-    if (!is_up_(server)) counts.down_servers.push_back(server);
-  }
-  if (counts.map_version == copy_counts_.map_version &&
-      counts.down_servers == copy_counts_.down_servers) {
-    return copy_counts_;
-  }
+// A group's current copies are those with its last installed epoch, which leaves out learners and
+// deferred copies. The last report of a server that is down counts only if there is no other.
+SpaceMonitor::UsageWeights SpaceMonitor::compute_usage_weights(uint64_t container) const {
   context_.increment_metric("copy_count_scans_total");
-  for (const ServerId server : counts.down_servers) {
-    counts.missing_replica_counts.push_back(
-        std::ranges::count_if(membership.get_groups_of(server), [&](GroupId group) {
-          return count_up_members(membership.get_group(group)) < kReplicaCount;
-        }));
-  }
-  for (const wire::GroupEntry& group : membership.get_map().groups()) {
-    if (group.members_size() <= counts.max_copy_count) continue;
-    counts.max_copy_count = std::max(counts.max_copy_count, count_up_members(group));
-  }
-  return copy_counts_ = std::move(counts);
-}
-
-// The copies that only servers which are down have. Each counts as `replica_bytes`, unless its
-// server's last report was lower.
-double SpaceMonitor::estimate_missing_bytes(uint64_t container, double replica_bytes) const {
-  const CopyCounts& counts = get_copy_counts();
-  double missing_bytes = 0;
-  for (size_t index = 0; index < counts.down_servers.size(); ++index) {
-    const ServerId server = counts.down_servers[index];
-    const int64_t replica_count = counts.missing_replica_counts[index];
-    const ContainerSpace* space =
-        spaces_.contains(server) ? find_or_null(spaces_[server].containers, container) : nullptr;
-    missing_bytes +=
-        std::min(static_cast<double>(replica_count) * replica_bytes,
-                 space ? static_cast<double>(count_charged_bytes(*space, container)) : HUGE_VAL);
-  }
-  return missing_bytes;
-}
-
-// Servers report no sizes by group, and all data may be in the group with the most copies. Dividing
-// by that count errs low while groups move, so that a move aborts no epoch that fits.
-uint64_t SpaceMonitor::estimate_used_bytes(uint64_t container) const {
-  const Membership& membership = context_.get_membership();
-  double live_bytes = 0;
-  double replica_count = 0;
+  struct Copies {
+    std::pair<bool /*is up*/, EpochNumber> priority;
+    int count = 0;
+  };
+  boost::unordered_flat_map<uint32_t /*group*/, Copies> current_copies;  // Never iterated.
+  UsageWeights weights;
   for (const ServerId server : spaces_.get_ids()) {
     const ContainerSpace* space = find_or_null(spaces_[server].containers, container);
-    if (!space || !is_up_(server)) continue;
-    live_bytes += static_cast<double>(count_charged_bytes(*space, container));
-    replica_count += static_cast<double>(membership.get_groups_of(server).size());
+    if (!space) continue;
+    weights.servers.push_back({server});
+    const bool is_up = is_up_(server);
+    for (const ReplicaSpace& replica : space->replicas) {
+      Copies& copies = current_copies[replica.group.value];
+      const std::pair priority(is_up, replica.installed_through);
+      if (priority > copies.priority) copies = {priority};
+      if (priority == copies.priority) ++copies.count;
+    }
   }
-  live_bytes += estimate_missing_bytes(container, live_bytes / std::max(replica_count, 1.0));
-  const int max_copy_count = get_copy_counts().max_copy_count;
+  for (UsageWeights::Server& server : weights.servers) {
+    const bool is_up = is_up_(server.id);
+    for (const ReplicaSpace& replica : spaces_[server.id].containers.at(container).replicas) {
+      const Copies& copies = current_copies.at(replica.group.value);
+      if (std::pair(is_up, replica.installed_through) != copies.priority) continue;
+      server.weighted_bytes += static_cast<double>(replica.live_bytes) / copies.count;
+      server.max_weight = std::max(server.max_weight, 1.0 / copies.count);
+    }
+  }
+  return weights;
+}
+
+const SpaceMonitor::UsageWeights& SpaceMonitor::get_usage_weights(uint64_t container) const {
+  std::vector<ServerId> down_servers;
+  for (const ServerId server : spaces_.get_ids()) {
+    if (!is_up_(server)) down_servers.push_back(server);
+  }
+  if (std::exchange(down_servers_, down_servers) != down_servers) usage_weights_.clear();
+  const auto [position, is_new] = usage_weights_.try_emplace(container);
+  if (is_new) position->second = compute_usage_weights(container);
+  return position->second;
+}
+
+uint64_t SpaceMonitor::estimate_used_bytes(uint64_t container) const {
+  double used_bytes = 0;
+  for (const UsageWeights::Server& server : get_usage_weights(container).servers) {
+    // These are not reported by group, so they may be in the one with the highest weight.
+    const auto uncharged_bytes = static_cast<double>(
+        count_uncharged_bytes(spaces_[server.id].containers.at(container), container));
+    used_bytes += std::max(server.weighted_bytes - server.max_weight * uncharged_bytes, 0.0);
+  }
   return static_cast<uint64_t>(
-      std::min(live_bytes / max_copy_count, static_cast<double>(kMaxQuotaBytes)));
+      std::min(std::round(used_bytes), static_cast<double>(kMaxQuotaBytes)));
 }
 
 bool SpaceMonitor::is_analyzed(const Container& container) const {

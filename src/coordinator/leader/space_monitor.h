@@ -51,6 +51,13 @@ class SpaceMonitor {
   IdVector<ServerId, int> list_max_group_counts(double Forecast::* demand) const;
 
  private:
+  struct ReplicaSpace {
+    GroupId group;
+    EpochNumber installed_through = 0;
+    uint64_t live_bytes = 0;
+
+    bool operator==(const ReplicaSpace&) const = default;
+  };
   struct ContainerSpace {
     // Ascending by epoch. Every report replaces all entries, which would be slow in a map.
     std::vector<std::pair<EpochNumber, uint64_t>> retained_bytes;
@@ -60,28 +67,30 @@ class SpaceMonitor {
     uint64_t logical_bytes = 0;
     uint64_t live_bytes = 0;
     bool counts_dropped_replica = false;
+    std::vector<ReplicaSpace> replicas;
   };
   struct ServerSpace {
     uint64_t capacity_bytes = 0;
     uint64_t map_version = 0;
     std::unordered_map<uint64_t, ContainerSpace> containers;  // Never iterated.
   };
-  // What the estimates of all containers need from a scan of the groups.
-  struct CopyCounts {
-    uint64_t map_version = 0;
-    std::vector<ServerId> down_servers;
-    // Parallel to `down_servers`: its groups that have fewer than three members up.
-    std::vector<int64_t> missing_replica_counts;
-    int max_copy_count = kReplicaCount;  // The most members that one group has up.
+  // A replica's weight is 1 divided by the number of its group's current copies, or 0 if it is
+  // none.
+  struct UsageWeights {
+    struct Server {
+      ServerId id;
+      double weighted_bytes = 0;
+      double max_weight = 0;
+    };
+    std::vector<Server> servers;
   };
 
-  const CopyCounts& get_copy_counts() const;
+  const UsageWeights& get_usage_weights(uint64_t container) const;
+  UsageWeights compute_usage_weights(uint64_t container) const;
   void update_holders(uint64_t container, ServerId server, const ContainerSpace& space);
   static double estimate_stored_bytes(const ContainerSpace& space,
                                       const std::vector<EpochNumber>& retained_epochs);
-  int count_up_members(const wire::GroupEntry& group) const;
-  uint64_t count_charged_bytes(const ContainerSpace& space, uint64_t container) const;
-  double estimate_missing_bytes(uint64_t container, double replica_bytes) const;
+  uint64_t count_uncharged_bytes(const ContainerSpace& space, uint64_t container) const;
   double compute_rebuild_fraction() const;
   bool is_active(const Container& container) const;
   void add_to_forecasts(const Container& container, const std::vector<ServerId>& holders) const;
@@ -94,7 +103,10 @@ class SpaceMonitor {
   // By container, the servers that report bytes of it, in ascending order. A forecast visits only
   // these, since one visit per container and server would stall the leader for seconds.
   std::map<uint64_t, std::vector<ServerId>> holders_;
-  mutable CopyCounts copy_counts_;
+  // By container, until its replicas or `down_servers_` change. Each tick needs the
+  // estimate of every container that has a quota and an open epoch.
+  mutable std::map<uint64_t, UsageWeights> usage_weights_;
+  mutable std::vector<ServerId> down_servers_;
   // Requests that arrive together share one computation.
   mutable IdVector<ServerId, Forecast> forecasts_;
   mutable std::optional<uint64_t> forecast_log_index_;

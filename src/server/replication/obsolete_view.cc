@@ -76,10 +76,10 @@ Task<> release_obsolete_view(ServerContext& context, PeerClient& peers, ReplicaI
   storage::Store& store = context.store;
   if (!byte_count || find_obsolete_view(context, replica) != view ||
       *byte_count + *byte_count / kSizeMarginDivisor >
-          store.estimate_replica_bytes(replica) + store.get_usage().available_bytes ||
-      !store.rewind_replica(replica, view->retained_epoch)) {
+          store.estimate_replica_bytes(replica) + store.get_usage().available_bytes) {
     co_return;
   }
+  store.rewind_replica(replica, view->retained_epoch);
   context.increment_metric("rewound_replicas_total");
   context.runtime.log(LogLevel::kWarning,
                       "group {} of container {} has no space to catch up, and released its "

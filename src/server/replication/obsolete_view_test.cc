@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "server_fixture/server_fixture.h"
 
 namespace epochstore::server {
@@ -67,14 +65,13 @@ TEST_F(ObsoleteViewTest, KeepsAnEarlierSnapshotThroughout) {
   EXPECT_TRUE(wait_for_install(2, 3));
 }
 
-// See journal/bug-full-disk-blocks-repair.md.
-TEST_F(ObsoleteViewTest, KnownIssueSnapshotInASharedSegmentBlocksTheCatchUp) {
+TEST_F(ObsoleteViewTest, KeepsASnapshotThatSharesASegmentWithTheObsoleteView) {
   commit_deletion({1}, /*has_shared_segment=*/true);
   start_server(2);
-  const bool has_caught_up = wait_for_install(2, 3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_caught_up), "has_caught_up");
-  commit_epoch(4);  // Releases the snapshot.
-  EXPECT_TRUE(wait_for_install(2, 3));
+  ASSERT_TRUE(wait_for_metric(2, "rewound_replicas_total"));
+  EXPECT_EQ(read_value(2, 1, "key"), "value");
+  ASSERT_TRUE(wait_for_install(2, 3));
+  for (const char* key : {"key", "0", "1"}) EXPECT_EQ(read_value(2, 3, key), read_value(0, 3, key));
 }
 
 TEST_F(ObsoleteViewTest, KeepsARetainedView) {

@@ -197,12 +197,19 @@ void Reconciler::drop_unassigned_replicas() {
 wire::ContainerReport Reconciler::build_report(ContainerId id) const {
   wire::ContainerReport report;
   report.set_container(id.value);
+  const storage::ContainerUsage usage = context_.store.get_container_usage(id);
   for (const auto& [group, assignment] : context_.cluster.get_assignments()) {
     const storage::ReplicaState state = context_.store.get_replica_state({id, group});
     auto& entry = *report.add_groups();
     entry.set_group(group.value);
     entry.set_assignment(assignment);
     entry.set_durable_through(state.is_damaged ? 0 : state.durable_through);
+    if (state.installed_through != entry.durable_through()) {
+      entry.set_installed_through(state.installed_through);
+    }
+    if (const uint64_t* const live_bytes = find_or_null(usage.live_bytes_by_group, group)) {
+      entry.set_live_bytes(*live_bytes);
+    }
     entry.set_is_damaged(state.is_damaged);
     if (const Status error = catch_up_.get_repair_error({id, group}); !error.is_ok()) {
       entry.set_repair_error(error.to_string());
@@ -214,12 +221,11 @@ wire::ContainerReport Reconciler::build_report(ContainerId id) const {
       entry.mutable_missing_epochs()->set_last(missing.report.extents().rbegin()->epoch());
       entry.mutable_awaited_servers()->Add(missing.awaited_servers.begin(),
                                            missing.awaited_servers.end());
-    } else if (entry.durable_through() == 0 && !entry.is_damaged() &&
+    } else if (state.installed_through == 0 && !entry.is_damaged() &&
                entry.repair_error().empty()) {
       report.mutable_groups()->RemoveLast();
     }
   }
-  const storage::ContainerUsage usage = context_.store.get_container_usage(id);
   report.set_checkpoint_bytes(usage.checkpoint_bytes);
   report.set_max_checkpoint_bytes(usage.max_checkpoint_bytes);
   report.set_stored_bytes(usage.stored_bytes);

@@ -31,6 +31,8 @@ struct ContainerState {
   KeySizeHistogram key_sizes;
   std::map<EpochNumber, uint64_t> retained_bytes;
   uint64_t index_bytes = 0;
+  // Each group's live bytes, plus what it has installed since. Only their ratios are used.
+  std::map<GroupId, double> group_bytes;
 };
 
 bool is_analysis_due(const StoreContext& context, const ContainerState& state,

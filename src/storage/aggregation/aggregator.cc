@@ -19,7 +19,13 @@ constexpr size_t kDigestStepEntryCount = 1024;
 
 void Aggregator::set_retained_epochs(ContainerId container, EpochNumber highest_committed_epoch,
                                      std::vector<EpochNumber> retained_epochs) {
-  ContainerState& state = containers_[container];
+  const auto [position, is_new] = containers_.try_emplace(container);
+  ContainerState& state = position->second;
+  if (is_new) {
+    for (const ReplicaId id : list_replicas(container)) {
+      add_group_bytes(id, estimate_group_bytes(table_.get_replica(id).segments));
+    }
+  }
   state.was_released = false;
   if (state.highest_committed_epoch == highest_committed_epoch &&
       state.retained_epochs == retained_epochs) {
@@ -58,6 +64,9 @@ void Aggregator::release_container(ContainerId container) {
   if (position == containers_.end()) return;
   position->second.was_released = list_replicas(container).empty();
   position->second.has_dropped_replica = position->second.counts_dropped_replica = true;
+  std::erase_if(position->second.group_bytes, [&](const auto& entry) {
+    return !table_.get_replicas().contains({container, entry.first});
+  });
   schedule_container(container);
 }
 
@@ -96,6 +105,26 @@ uint64_t Aggregator::estimate_live_bytes(ContainerId container) const {
                                                   : installed.segment->get_stored_bytes();
   }
   return byte_count;
+}
+
+void Aggregator::add_group_bytes(ReplicaId id, uint64_t byte_count) {
+  const auto position = containers_.find(id.container);
+  if (position == containers_.end()) return;
+  position->second.group_bytes[id.group] += static_cast<double>(byte_count);
+}
+
+std::map<GroupId, uint64_t> Aggregator::divide_among_groups(ContainerId container,
+                                                            uint64_t byte_count) const {
+  const auto position = containers_.find(container);
+  if (position == containers_.end()) return {};
+  double total_bytes = 0;
+  for (const auto& [group, bytes] : position->second.group_bytes) total_bytes += bytes;
+  const double scale = static_cast<double>(byte_count) / std::max(total_bytes, 1.0);
+  std::map<GroupId, uint64_t> parts;
+  for (const auto& [group, bytes] : position->second.group_bytes) {
+    parts.emplace_hint(parts.end(), group, static_cast<uint64_t>(bytes * scale));
+  }
+  return parts;
 }
 
 std::vector<EpochNumber> Aggregator::list_views(const ContainerState& state,
@@ -311,6 +340,7 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
   std::map<EpochNumber, uint64_t> retained_bytes;
   uint64_t last_view_bytes = 0;
   std::map<ReplicaId, std::set<uint64_t>> scanned_ids;
+  std::map<GroupId, double> group_byte_changes;  // A replica can install epochs meanwhile.
   std::vector<Removal> removals;
   for (const ReplicaId id : list_replicas(container)) {
     const Replica replica = table_.get_replica(id);
@@ -320,7 +350,9 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
     }
     const std::vector<EpochNumber> views = list_views(state, replica);
     LivenessScan scan(reader_, slicer_, replica.segments, id.group, views, &region_cache_);
+    const double estimated_bytes = state.group_bytes[id.group];
     if (!(co_await scan_replica(id, scan, &counter, nullptr)).is_ok()) continue;
+    group_byte_changes[id.group] = counter.get_group_bytes(id.group) - estimated_bytes;
 
     Removal removal{id, replica.generation, {}, scan.get_tombstone_epochs()};
     for (const auto& segment : replica.segments) {
@@ -364,6 +396,10 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
     const uint64_t segment_id = usage.segment->info.id();
     if (incomplete_ids.contains(segment_id)) continue;
     state.live_spaces[segment_id] = counter.get_live_space(*usage.segment);
+  }
+  for (const auto& [group, change] : group_byte_changes) {
+    if (!state.group_bytes.contains(group)) continue;  // It was dropped after its scan.
+    state.group_bytes[group] = std::max(state.group_bytes[group] + change, 0.0);
   }
   state.index_bytes = 0;
   for (const auto& [id, live] : state.live_spaces) state.index_bytes += live.rewritten_bytes;

@@ -25,6 +25,11 @@ class Aggregator {
   void request_analysis(ContainerId container);
   // See ContainerUsage::live_bytes.
   uint64_t estimate_live_bytes(ContainerId container) const;
+  // The groups share their segments, so until an analysis only the caller knows whose bytes are
+  // new.
+  void add_group_bytes(ReplicaId id, uint64_t byte_count);
+  // Divides `byte_count` in proportion to the groups' live bytes.
+  std::map<GroupId, uint64_t> divide_among_groups(ContainerId container, uint64_t byte_count) const;
   bool counts_dropped_replica(ContainerId container) const;
   // An analysis that is neither urgent nor due within a few seconds does not count as work.
   bool is_idle() const;

@@ -26,6 +26,7 @@ constexpr double kAnalysisFraction = 0.25;
 constexpr double kAnalysisFractionAtLimit = 0.01;
 constexpr uint64_t kMaxUnproductiveAnalysisCount = 4;
 
+constexpr uint64_t kOverheadBytes = 8 * kDiskBlockBytes;  // Of one step.
 constexpr uint64_t kMinStepSegmentCount = 4;
 constexpr uint64_t kStepBytesPerEntry = 64;
 
@@ -80,12 +81,18 @@ double get_dead_fraction(const SegmentUsage& usage) {
   return get_dead_bytes(usage) / static_cast<double>(usage.segment->get_stored_bytes());
 }
 
-// Holes must free most of the segment's dead space, and cost less than copying the rest.
+bool can_copy_segment(const StoreContext& context, const SegmentUsage& usage) {
+  return get_output_bytes(usage) + kOverheadBytes <= context.space.get_free_bytes();
+}
+
+// Holes must free most of the segment's dead space, and cost less than copying the rest, unless
+// that copy does not fit.
 bool should_punch_holes(const StoreContext& context, const SegmentUsage& usage) {
   const disk::SegmentInfo& info = usage.segment->info;
   const std::string& hole_map = usage.live->hole_map;
   const double freed_bytes = static_cast<double>(count_hole_bytes(hole_map, info)) -
                              static_cast<double>(count_hole_bytes(info.holes(), info));
+  if (!can_copy_segment(context, usage)) return freed_bytes > 0;
   return get_dead_fraction(usage) >= kMinDeadFraction && 2 * freed_bytes > get_dead_bytes(usage) &&
          list_holes(hole_map, info).size() * context.options.segment_bytes / kHolesPerSegmentCopy <=
              get_output_bytes(usage);
@@ -96,7 +103,6 @@ bool should_punch_holes(const StoreContext& context, const SegmentUsage& usage) 
 std::set<uint64_t> select_within_space_budget(const StoreContext& context,
                                               std::span<const SegmentUsage> usages,
                                               std::span<const SegmentUsage> candidates) {
-  constexpr uint64_t kOverheadBytes = 8 * kDiskBlockBytes;
   const uint64_t step_bytes = std::max(kMinStepSegmentCount * context.options.segment_bytes,
                                        std::min(kStepBytesPerEntry * count_entries(usages),
                                                 context.space.get_available_bytes() / 2));

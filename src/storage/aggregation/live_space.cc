@@ -34,13 +34,19 @@ uint64_t KeySizeHistogram::estimate_largest_key_bytes(uint64_t key_count) const 
 LiveSpaceCounter::Counts& LiveSpaceCounter::keep_payload(const Entry& entry) {
   const disk::SegmentInfo& info = entry.segment->info;
   const auto [position, is_new] = counts_.try_emplace(info.id());
-  if (is_new) position->second.hole_map = make_full_hole_map(info);
+  if (is_new) {
+    position->second.hole_map = make_full_hole_map(info);
+    position->second.index_bytes_per_entry =
+        static_cast<double>(entry.segment->get_index_bytes()) /
+        static_cast<double>(std::max<uint64_t>(info.entry_count(), 1));
+  }
   exclude_payload(position->second.hole_map, info, entry);
   return position->second;
 }
 
 void LiveSpaceCounter::add_key(GroupId group, const LiveKey& key) {
   ++key_count_;
+  if (std::exchange(group_, group) != group) group_bytes_ = 0;
   uint64_t key_bytes = 0;
   for (const LiveVersion& version : key.versions) {
     const Entry& entry = *version.entry;
@@ -49,13 +55,19 @@ void LiveSpaceCounter::add_key(GroupId group, const LiveKey& key) {
     const std::pair merge(key_count_, version.view_index);
     const bool is_merged =
         is_mergeable(key, version) && std::exchange(counts.last_merge, merge) == merge;
-    if (!is_merged) ++counts.entry_count;
+    if (!is_merged) {
+      ++counts.entry_count;
+      group_bytes_ += counts.index_bytes_per_entry;
+    }
     const uint64_t payload_bytes = version.get_payload_bytes();
     key_bytes += payload_bytes;
     counts.user_bytes += payload_bytes;
     if (entry.kind == RecordKind::kPut)
       counts.user_bytes += key.sort_key.size() - kObjectPrefixBytes;
-    if (is_merged || entry.inline_payload.empty()) counts.external_payload_bytes += payload_bytes;
+    if (is_merged || entry.inline_payload.empty()) {
+      counts.external_payload_bytes += payload_bytes;
+      group_bytes_ += static_cast<double>(payload_bytes);
+    }
   }
   key_sizes_.add_key(key_bytes);
   // A hole must not remove a tombstone, since it does not raise the tombstone horizon.
@@ -72,11 +84,9 @@ LiveSpace LiveSpaceCounter::get_live_space(const Segment& segment) const {
   const auto position = counts_.find(info.id());
   if (position == counts_.end()) return {};
   const Counts& counts = position->second;
-  const uint64_t index_bytes =
-      info.directory_offset() + info.directory_size() - info.index_offset();
   return {counts.user_bytes,
           counts.external_payload_bytes +
-              scale_bytes(index_bytes, counts.entry_count, info.entry_count()),
+              scale_bytes(segment.get_index_bytes(), counts.entry_count, info.entry_count()),
           counts.hole_map};
 }
 

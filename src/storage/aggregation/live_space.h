@@ -36,8 +36,9 @@ class KeySizeHistogram {
 class LiveSpaceCounter {
  public:
   void add_key(GroupId group, const LiveKey& key);
-  // `group` is the one that was scanned last.
+  // For both, `group` is the one that was scanned last.
   bool has_live_versions(const Segment& segment, GroupId group) const;
+  double get_group_bytes(GroupId group) const { return group == group_ ? group_bytes_ : 0; }
   LiveSpace get_live_space(const Segment& segment) const;
   const KeySizeHistogram& get_key_sizes() const { return key_sizes_; }
 
@@ -48,11 +49,14 @@ class LiveSpaceCounter {
     std::pair<uint64_t, int> last_merge;  // Its key's ordinal and its view index.
     uint64_t user_bytes = 0;
     uint64_t external_payload_bytes = 0;  // Not inline.
+    double index_bytes_per_entry = 0;
     std::string hole_map;
   };
 
   Counts& keep_payload(const Entry& entry);
 
+  std::optional<GroupId> group_;
+  double group_bytes_ = 0;  // The part of all rewritten_bytes that belongs to `group_`.
   uint64_t key_count_ = 0;
   KeySizeHistogram key_sizes_;
   boost::unordered_flat_map<uint64_t, Counts> counts_;  // By segment id; never iterated.

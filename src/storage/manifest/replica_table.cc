@@ -284,6 +284,24 @@ void ReplicaTable::list_pending_segment(const std::shared_ptr<Segment>& segment)
 }
 
 void ReplicaTable::add_holes(const Segment& segment, std::string hole_map) {
+  disk::SegmentInfo info = segment.info;
+  info.set_holes(std::move(hole_map));
+  replace_segment(segment, info);
+}
+
+void ReplicaTable::add_epoch_limit(const Segment& segment, GroupId group, EpochNumber last_epoch) {
+  disk::SegmentInfo info = segment.info;
+  for (const disk::SegmentInfo::EpochLimit& limit : info.epoch_limits()) {
+    if (limit.group() == group.value && limit.last_epoch() <= last_epoch) return;
+  }
+  disk::SegmentInfo::EpochLimit& limit = *info.add_epoch_limits();
+  limit.set_group(group.value);
+  limit.set_last_epoch(last_epoch);
+  replace_segment(segment, info);
+}
+
+void ReplicaTable::replace_segment(const Segment& segment,
+                                   const disk::SegmentInfo& successor_info) {
   std::shared_ptr<Segment> predecessor;
   std::shared_ptr<Segment> successor;
   const ContainerId container(segment.info.container());
@@ -292,7 +310,7 @@ void ReplicaTable::add_holes(const Segment& segment, std::string hole_map) {
     SegmentList& segments = entry->second.segments;
     const auto position = std::ranges::find(segments, &segment, &std::shared_ptr<Segment>::get);
     if (position == segments.end()) continue;
-    if (!successor) successor = (*position)->make_successor(std::exchange(hole_map, {}));
+    if (!successor) successor = (*position)->make_successor(successor_info);
     change_replica(entry->first);
     predecessor = std::exchange(*position, successor);
   }

@@ -96,6 +96,8 @@ class ReplicaTable {
 
   // Replaces `segment` in all replicas by one with the holes of `hole_map`.
   void add_holes(const Segment& segment, std::string hole_map);
+  // Removes the replica's entries above `last_epoch` from `segment`, one of bare payloads.
+  void add_epoch_limit(const Segment& segment, GroupId group, EpochNumber last_epoch);
   void release_file(ReleasedFile file);
   // Schedules StoreOptions::on_change.
   void report_change(ContainerId container);
@@ -116,6 +118,7 @@ class ReplicaTable {
   void describe_segment(const std::shared_ptr<Segment>& segment);
   // Call after the segment's size or `replica_count` changed.
   void update_byte_counts(InstalledSegment& installed);
+  void replace_segment(const Segment& segment, const disk::SegmentInfo& successor_info);
   void remove_reference(const Segment& segment);
   void start_persisting();
   Task<> run_persistence();

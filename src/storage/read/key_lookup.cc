@@ -124,7 +124,7 @@ class Lookup {
       }
       for (; has_entry && decoder.get_key() == key->sort_key; has_entry = decoder.read_next()) {
         const Entry& entry = decoder.get_entry();
-        if (!is_selected(entry, *visit.segment, epochs_) ||
+        if (!is_selected(key->sort_key, entry, *visit.segment, epochs_) ||
             (!key->entries.empty() && is_superseded_by(entry, key->entries.back()))) {
           continue;
         }

@@ -159,7 +159,7 @@ Task<Result<bool>> VersionCursor::read_next(KeyVersions& versions, size_t max_co
     Source& source = *merged_sources_[merger_.get_decoder_index()];
     if (versions.entries.empty()) versions.sort_key = source.decoder.get_key();
     if (const Entry& entry = source.decoder.get_entry();
-        is_selected(entry, *source.segment, epochs_) &&
+        is_selected(source.decoder.get_key(), entry, *source.segment, epochs_) &&
         (versions.entries.empty() || range_.includes_superseded ||
          !is_superseded_by(entry, versions.entries.back()))) {
       versions.entries.push_back(entry);

@@ -52,7 +52,14 @@ inline std::span<const Entry> select_epochs(std::span<const Entry> versions, Epo
 }
 
 // Every reader of installed entries applies this filter.
-inline bool is_selected(const Entry& entry, const Segment& segment, EpochRange epochs) {
+inline bool is_selected(std::string_view sort_key, const Entry& entry, const Segment& segment,
+                        EpochRange epochs) {
+  for (const disk::SegmentInfo::EpochLimit& limit : segment.info.epoch_limits()) {
+    if (entry.order.epoch > limit.last_epoch() &&
+        sort_key.starts_with(make_group_prefix(GroupId(limit.group())))) {
+      return false;
+    }
+  }
   return epochs.contains(entry.order.epoch) &&
          (segment.info.holes().empty() || !is_payload_in_hole(segment.info, entry));
 }

@@ -38,11 +38,11 @@ uint64_t Segment::get_end_offset() const {
   return info.directory_offset() + info.directory_size() + info.batch_table_size();
 }
 
-std::shared_ptr<Segment> Segment::make_successor(std::string hole_map) {
+std::shared_ptr<Segment> Segment::make_successor(disk::SegmentInfo successor_info) {
   EPOCHSTORE_CHECK(is_durable() && !successor_ && !has_pending_groups());
-  new_hole_bytes_ = count_hole_bytes(hole_map, info) - count_hole_bytes(info.holes(), info);
-  successor_ = std::make_shared<Segment>(context_, info);
-  successor_->info.set_holes(std::move(hole_map));
+  new_hole_bytes_ =
+      count_hole_bytes(successor_info.holes(), info) - count_hole_bytes(info.holes(), info);
+  successor_ = std::make_shared<Segment>(context_, std::move(successor_info));
   successor_->state_ = State::kInstalled;
   successor_->size_ = size_;
   successor_->hole_bytes_ = hole_bytes_ + new_hole_bytes_;
@@ -88,6 +88,14 @@ std::optional<uint64_t> sum_record_digests(const SegmentList& segments, GroupId 
 
 void Segment::set_size(uint64_t size) {
   context_.space.record_resize(std::exchange(size_, size), size);
+}
+
+uint64_t estimate_group_bytes(const SegmentList& segments) {
+  uint64_t byte_count = 0;
+  for (const auto& segment : segments) {
+    byte_count += segment->get_stored_bytes() / std::max(1U, segment->info.group_count());
+  }
+  return byte_count;
 }
 
 }  // namespace epochstore::storage

@@ -24,11 +24,16 @@ class Segment : public std::enable_shared_from_this<Segment> {
   void set_size(uint64_t size);
   // Where the index directory and the batch table end.
   uint64_t get_end_offset() const;
+  // Of the index blocks and their directory.
+  uint64_t get_index_bytes() const {
+    return info.directory_offset() + info.directory_size() - info.index_offset();
+  }
   // Without holes, and without the padding of the last block.
   uint64_t get_stored_bytes() const { return get_end_offset() - hole_bytes_; }
-  // Returns a segment of the same file with more holes, which replaces this one in the replicas.
-  // They are punched after the last reference to this one has gone, so that no reader meets them.
-  std::shared_ptr<Segment> make_successor(std::string hole_map);
+  // Returns a segment of the same file with more holes or epoch limits, which replaces this one in
+  // the replicas. The holes are punched after the last reference to this one has gone, so that no
+  // reader meets them.
+  std::shared_ptr<Segment> make_successor(disk::SegmentInfo successor_info);
   // Passes the holes of `info` to `on_release`, at a restart.
   void release_holes();
   // After a failure to punch holes of `byte_count` bytes.
@@ -87,5 +92,7 @@ using SegmentList = std::vector<std::shared_ptr<Segment>>;
 
 // Returns the record digest of `group` in these pending segments, or nothing if it is unknown.
 std::optional<uint64_t> sum_record_digests(const SegmentList& segments, GroupId group);
+// One group's share of `segments`.
+uint64_t estimate_group_bytes(const SegmentList& segments);
 
 }  // namespace epochstore::storage
