@@ -13,6 +13,6 @@ restored if xarray closes the dataset while it handles an exception, and does no
 **Rejected.** Moving it at the first read of a variable: a caller can increment an attribute, which is no read.
 
 **Cost.** This depends on the order of xarray's internal steps, which the tests check. `open_mfdataset` needed
-[another fix](bug-failed-mfdataset-moves-base.md).
+[another fix](bug-failed-mfdataset-moves-base.md), which has replaced this one.
 
 **Tests.** `test_failure_in_xarray_after_the_engine_keeps_the_base` and the one after it, in `bindings/tests/test_base_rule.py`.

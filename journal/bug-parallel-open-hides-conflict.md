@@ -7,14 +7,20 @@ older base, each retry aborted instead.
 
 **Cause.** The worker moved the base of its unpickled copy of the container.
 
-**Fix.** A container that `open_mfdataset` sends to a worker first takes the requested epoch as its base. The worker opens that epoch or a
-later one.
+**First fix.** A container that `open_mfdataset` sent to a worker first took the requested epoch as its base. That missed the user's own
+tasks and [wrapped sources](bug-scattered-source-sets-no-base.md).
 
-**Rejected.** Bounding the base by the snapshots in the written graph: a computed result has none. Moving the base whenever the
-caller unpickles a task's dataset: an unrelated task would then advance it, and hide a conflict.
+**Fix.** What a copy of a client opens carries a `TaskEpoch`, whose unpickling lowers the original's base. It raises the base only if an
+`open_mfdataset(parallel=True)` that was running returns, or if the caller has seen an abort and read nothing since. Computed values
+carry nothing, so pickling a container without a base gives it the highest committed epoch as one.
 
-**Cost.** Pickling a container walks the thread's stack, and in that call takes a brief pin. A commit between the two opens aborts the increment needlessly.
+**Rejected.** Bounding the base by the snapshots in the written graph: a computed result has none. Raising the base whenever the
+caller unpickles a task's dataset: an unrelated task would hide a conflict.
 
-**Open.** A dataset that the user's own task opens and returns does not move the caller's base. `base_epoch` detects the conflict.
+**Cost.** One request at the first pickling of a container without a base. Its first epoch then conflicts with what other runs, including
+its copies, have written to the same items since. An increment of the result of the user's task aborts once if another run has updated
+the item since the caller's last read or commit.
 
-**Tests.** `test_parallel_open_moves_the_base_of_the_caller` in `bindings/tests/test_dask_workers.py`, and the expected failure after it.
+**Limit.** Plain values that a task reads from an explicitly chosen earlier epoch, or through a client of its own, need `base_epoch`.
+
+**Tests.** `bindings/tests/test_base_rule_matrix.py`, over five schedulers and three forms of the source.

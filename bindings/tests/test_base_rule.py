@@ -11,10 +11,6 @@ from harness import TIMEOUT_SECONDS, make_python_command, pause_nodes, start_pro
 
 import epochstore
 
-FAILED_OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-failed-mfdataset-moves-base.md"
-)
-
 
 def copy_by_pickle(value):
     return pickle.loads(pickle.dumps(value))
@@ -122,24 +118,10 @@ def test_failed_open_dataset_keeps_the_base(container):
         (xarray.open_dataarray, "more than one data variable"),
         (xarray.load_dataset, "cell_id"),
         (lambda source: xarray.open_mfdataset([source] * 2, engine="epochstore"), "coordinates"),
-        pytest.param(
-            partial(open_multiple, preprocess=lambda dataset: dataset.isel(absent=0)),
-            "absent",
-            marks=FAILED_OPEN_BUG,
-        ),
-        pytest.param(
-            partial(open_multiple, attrs_file="absent"), "not in list", marks=FAILED_OPEN_BUG
-        ),
-        pytest.param(
-            lambda source: xarray.open_mfdataset([source, 7], engine="epochstore"),
-            "received 7",
-            marks=FAILED_OPEN_BUG,
-        ),
-        pytest.param(
-            partial(open_multiple, attrs_file="absent", parallel=True),
-            "not in list",
-            marks=FAILED_OPEN_BUG,
-        ),
+        (partial(open_multiple, preprocess=lambda dataset: dataset.isel(absent=0)), "absent"),
+        (partial(open_multiple, attrs_file="absent"), "not in list"),
+        (lambda source: xarray.open_mfdataset([source, 7], engine="epochstore"), "received 7"),
+        (partial(open_multiple, attrs_file="absent", parallel=True), "not in list"),
     ],
 )
 def test_failure_in_xarray_after_the_engine_keeps_the_base(container, open_source, message):

@@ -19,7 +19,7 @@ from harness import (
     start_process,
     wait_until,
 )
-from test_base_rule import FAILED_OPEN_BUG, open_multiple
+from test_base_rule import open_multiple
 from test_released_formats import run_without_logs
 from test_xarray import start_dask_cluster
 
@@ -203,7 +203,7 @@ def test_variable_that_the_client_passes_on_keeps_its_pin(container, dask_client
     wait_until(lambda: run_lease_round(container, dask_client))
 
 
-@pytest.mark.parametrize("has_failed_call", [False, pytest.param(True, marks=FAILED_OPEN_BUG)])
+@pytest.mark.parametrize("has_failed_call", [False, True])
 def test_parallel_open_moves_the_base_of_the_caller(container, dask_client, has_failed_call):
     other = epochstore.connect().open_container(container.name)
     commit_values(other, [0])
@@ -231,9 +231,6 @@ def test_parallel_open_keeps_the_base_of_a_container_that_is_no_source(container
         epoch.open_array("sst")[0] = 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-parallel-open-hides-conflict.md"
-)
 def test_variable_that_a_task_returns_moves_the_base_of_the_caller(container, dask_client):
     other = epochstore.connect().open_container(container.name)
     commit_values(other, [0])

@@ -53,14 +53,15 @@ def open_dataset(container, **options):
     return xarray.open_dataset(container.acquire_snapshot(), engine="epochstore", **options)
 
 
-def start_dask_cluster(output_directory, worker_count):
+def start_dask_cluster(output_directory, worker_count, **options):
     return distributed.Client(
         n_workers=worker_count,
         threads_per_worker=2,
-        host="127.0.0.1",
+        host="tcp://127.0.0.1",
         dashboard_address=None,
         scheduler_kwargs={"dashboard_address": "127.0.0.1:0"},
         local_directory=output_directory,
+        **options,
     )
 
 

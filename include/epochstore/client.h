@@ -56,11 +56,14 @@ class Container {
   // 0. A later rebuild fences the client's writes.
   uint64_t get_rebuild_id() const;
 
-  // These three are for a library between the client and its callers.
+  // These four are for a library between the client and its callers.
   // Returns a handle with a base of its own (see EpochOptions::independent), as a new client's has.
   Container create_separate_handle() const;
   // Moves the base as opening a snapshot of the committed `epoch` does. Does not block.
   Status record_snapshot(EpochNumber epoch) const;
+  // Lowers the base to `max_epoch`, which also becomes the base of a handle that has none, and
+  // raises it to `min_epoch`. Both are committed epochs. Does not block.
+  Status clamp_base(EpochNumber min_epoch, std::optional<EpochNumber> max_epoch) const;
   // Returns a function that moves the base back to its present value, for a call whose result does
   // not reach the caller. Neither blocks.
   Result<std::function<void()>> save_base() const;

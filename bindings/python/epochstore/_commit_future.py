@@ -11,8 +11,9 @@ from concurrent.futures import Future
 from typing import NamedTuple
 
 from . import _core
+from ._base_tracker import BaseTracker
 from ._lifetime import abort_blocking_epochs, register_handle
-from .errors import InvalidArgumentError
+from .errors import EpochAbortedError, InvalidArgumentError
 
 
 class CommitResult(NamedTuple):
@@ -24,8 +25,15 @@ class CommitResult(NamedTuple):
 class CommitFuture(Future[CommitResult]):
     """The outcome counts as observed only once result() or exception() has delivered it."""
 
-    def __init__(self, handle: _core.CommitFuture, container_identity: str, epoch: int) -> None:
+    def __init__(
+        self,
+        handle: _core.CommitFuture,
+        container_identity: str,
+        epoch: int,
+        base_tracker: BaseTracker,
+    ) -> None:
         super().__init__()
+        self._base_tracker = base_tracker
         self._handle = handle
         self._has_callbacks = False
         self._callback_lock = threading.Lock()
@@ -42,6 +50,8 @@ class CommitFuture(Future[CommitResult]):
         error = super().exception(timeout)
         if self._pid == os.getpid():
             self._handle.mark_observed()
+            if isinstance(error, EpochAbortedError):
+                self._base_tracker.record_abort()
         return error
 
     def add_done_callback(self, fn: Callable[[Future[CommitResult]], object]) -> None:

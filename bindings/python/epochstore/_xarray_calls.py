@@ -1,30 +1,92 @@
-"""Finds xarray's calls on the stack. Importing this does not import xarray."""
+"""Observes whether xarray's calls return. Importing this does not import xarray.
 
-import inspect
+Such a call can fail after the engine has returned, and xarray has no hook for its end.
+"""
+
+import contextlib
+import dis
+import sys
+import threading
+import time
+import weakref
+from collections.abc import Iterator
 from types import FrameType
-from typing import Any
+
+_POLL_SECONDS = 0.005
 
 
-def is_xarray_call(frame: FrameType) -> bool:
-    return frame.f_globals.get("__name__") == "xarray.backends.api"
+class XarrayCall:
+    def __init__(self, thread_id: int, frame: FrameType) -> None:
+        self.has_returned = False
+        self._thread_id = thread_id
+        self._frame: FrameType | None = frame
+        # The frame keeps its callers' local variables alive, so it must be dropped promptly.
+        with contextlib.suppress(RuntimeError):
+            threading.Thread(target=self._wait_for_end, name="epochstore-call", daemon=True).start()
+
+    def is_running(self) -> bool:
+        """`has_returned` is final once the result is False."""
+        if (frame := self._frame) is None:
+            return False
+        if frame in _iterate_stack(sys._current_frames().get(self._thread_id)):
+            return True
+        self.has_returned = dis.opname[frame.f_code.co_code[frame.f_lasti]].startswith("RETURN_")
+        self._frame = None
+        return False
+
+    def _wait_for_end(self) -> None:
+        while self.is_running():
+            time.sleep(_POLL_SECONDS)
 
 
-def find_xarray_call(function_name: str) -> FrameType | None:
-    """Returns this thread's innermost frame of xarray's function `function_name`."""
-    frame = inspect.currentframe()
-    while frame and not (frame.f_code.co_name == function_name and is_xarray_call(frame)):
+_calls = weakref.WeakValueDictionary[int, XarrayCall]()  # By the id of the frame.
+
+
+def find_own_calls() -> list[XarrayCall] | None:
+    """Returns the calls that must return for this thread's open to reach its caller.
+
+    Returns None if the caller is Dask, which may discard the result.
+    """
+    stack = list(_iterate_stack(sys._getframe(1)))
+    outermost = next(filter(_is_xarray_call, reversed(stack)), None)
+    if outermost and _is_dask_call(outermost.f_back):
+        return None
+    calls = [_observe_call(threading.get_ident(), outermost)] if outermost else []
+    return calls + (find_parallel_calls() if any(map(_is_dask_call, stack)) else [])
+
+
+def find_parallel_calls() -> list[XarrayCall]:
+    """Returns all threads' calls of open_mfdataset(parallel=True), which use other threads."""
+    return [
+        _observe_call(thread_id, frame)
+        for thread_id, top_frame in sys._current_frames().items()
+        for frame in _iterate_stack(top_frame)
+        if frame.f_code.co_name == "open_mfdataset"
+        and _is_xarray_call(frame)
+        and frame.f_locals.get("parallel")
+    ]
+
+
+def _observe_call(thread_id: int, frame: FrameType) -> XarrayCall:
+    call = _calls.get(id(frame))
+    if call is None or call._frame is not frame:
+        call = _calls[id(frame)] = XarrayCall(thread_id, frame)
+    return call
+
+
+def _iterate_stack(frame: FrameType | None) -> Iterator[FrameType]:
+    while frame is not None:
+        yield frame
         frame = frame.f_back
-    return frame
 
 
-def find_parallel_open_options(source: object) -> dict[str, Any] | None:
-    """Returns the engine's options while open_mfdataset() submits `source` to Dask."""
-    frame = find_xarray_call("open_mfdataset")
-    if frame is None or find_xarray_call("open_dataset"):
-        return None
-    if not any(type(item).__name__ == "Delayed" for item in frame.f_locals.get("datasets", ())):
-        return None
-    if not any(path is source for path in frame.f_locals.get("paths1d", ())):
-        return None
-    options = frame.f_locals["kwargs"]
-    return {**options, **(options.get("backend_kwargs") or {})}
+def _get_module_name(frame: FrameType | None) -> str:
+    return str(frame.f_globals.get("__name__")) if frame else ""
+
+
+def _is_dask_call(frame: FrameType | None) -> bool:
+    return _get_module_name(frame).startswith(("dask.", "distributed."))
+
+
+def _is_xarray_call(frame: FrameType) -> bool:
+    return _get_module_name(frame) == "xarray.backends.api"

@@ -10,15 +10,18 @@ from datetime import UTC, datetime
 from typing import Any, Literal, NamedTuple, Self
 
 from . import _core
+from ._base_tracker import BaseTrackers, make_task_epoch, original_trackers
 from ._conversion import check_optional_unsigned, check_unsigned
 from ._lazy_handle import HandleOwner
-from ._xarray_calls import find_parallel_open_options
 from .checkpointer import Checkpointer
-from .errors import InvalidArgumentError, NotFoundError, SnapshotReleasedError
+from .errors import Error, InvalidArgumentError, NotFoundError
 from .mpi import Communicator, reduce_max
 from .reader import Snapshot
 from .retention import AgeRule, Quota, RetainedEpoch, RetentionPolicy
 from .writer import CommitResult, Epoch
+
+# After this time, pickling uses the highest committed epoch that the client already knows.
+_PICKLE_TIMEOUT_SECONDS = 5.0
 
 
 class Takeover(NamedTuple):
@@ -48,6 +51,7 @@ class Container(HandleOwner[_core.Container]):
         self._client = client
         self._identity = identity
         self._cluster_identity = client._key.cluster_identity
+        self._base_tracker = client._base_trackers[identity]
 
     def start_checkpointer(
         self,
@@ -152,6 +156,7 @@ class Container(HandleOwner[_core.Container]):
                 raise InvalidArgumentError(f"run_id is required if writer_count is {writer_count}")
             run_id = self._client._default_run_id
         number = check_unsigned("epoch", epoch)
+        self._update_base()
         handle = self._handle.open_epoch(
             number,
             run_id,
@@ -162,6 +167,7 @@ class Container(HandleOwner[_core.Container]):
             check_optional_unsigned("base_epoch", base_epoch),
             check_unsigned("owner_generation", owner_generation),
         )
+        self._base_tracker.record_join()
         return Epoch(self, number, handle, writer_count)
 
     def acquire_snapshot(
@@ -232,12 +238,10 @@ class Container(HandleOwner[_core.Container]):
         return self._handle.wait_for_epoch(check_unsigned("epoch", epoch), timeout)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        if (options := find_parallel_open_options(self)) is not None:
-            # A Dask worker opens the copy at this epoch or a later one, so no conflict is missed.
-            epoch, name = options.get("epoch"), options.get("snapshot_name")
-            # Dask would report an error as one of pickling. The worker raises it again.
-            with contextlib.suppress(InvalidArgumentError, NotFoundError, SnapshotReleasedError):
-                self._record_snapshot(self._pin_snapshot(epoch, name, None)).release()
+        if not self._base_tracker.has_base and not callable(self._handle_source):
+            # The copy can return values of this epoch or a later one, which carry no TaskEpoch.
+            with contextlib.suppress(Error):  # Then this handle cannot write either.
+                self._base_tracker.lower_base(self.wait_for_epoch(0, _PICKLE_TIMEOUT_SECONDS))
         return Container, (self._client, self.name, self._identity)
 
     def __deepcopy__(self, memo: object) -> Self:
@@ -259,18 +263,30 @@ class Container(HandleOwner[_core.Container]):
 
     def _record_snapshot(self, snapshot: Snapshot) -> Snapshot:
         """Moves the base. This is a call's last step, since a signal can fail any earlier one."""
-        self._handle.record_snapshot(snapshot.epoch)
+        self._base_tracker.record_read(snapshot.epoch)
+        self._update_base()
         return snapshot
+
+    def _update_base(self) -> None:
+        """Must precede each native call that uses or sets the base."""
+        self._base_tracker.update_handle(self._handle)
+
+    def _tag_epoch(self, epoch: int) -> int:
+        if not self._client._is_connection_shared:
+            return epoch
+        return make_task_epoch(epoch, self._client._origin_id, self._identity)
 
     @contextlib.contextmanager
     def _restore_base_on_failure(self) -> Iterator[None]:
         """Python raises a pending signal's exception even after a successful native call."""
+        self._update_base()
         restore_base = self._handle.save_base()
         try:
             yield
         except BaseException:
             restore_base()
             raise
+        self._base_tracker.record_join()
 
 
 class _ConnectionKey(NamedTuple):
@@ -301,7 +317,9 @@ class Client(HandleOwner[_core.Client]):
         self._is_connection_shared = handle is None
         # By container identity, for a shared connection.
         self._container_handles: dict[str, _core.Container] = {}
-        self._unpickled_epochs: dict[str, int] = {}
+        self._base_trackers = BaseTrackers()
+        if handle is not None:
+            original_trackers[self._origin_id, os.getpid()] = self._base_trackers
 
     def create_container(
         self,
@@ -375,13 +393,7 @@ class Client(HandleOwner[_core.Client]):
         if not self._is_connection_shared:
             return handle
         identity, handle = handle.get_identity(), handle.create_separate_handle()
-        if identity in self._unpickled_epochs:
-            handle.record_snapshot(self._unpickled_epochs[identity])
         return self._container_handles.setdefault(identity, handle)
-
-    def _record_unpickled_snapshot(self, identity: str, epoch: int) -> None:
-        """The oldest snapshot that was pickled with this client is its first base."""
-        self._unpickled_epochs[identity] = min(epoch, self._unpickled_epochs.get(identity, epoch))
 
 
 _Options = tuple[int | None, float | None, float | None]

@@ -19,7 +19,7 @@ from xarray.backends import (
 from xarray.core import indexing
 
 from ._casting import cast_values
-from ._dataset_lifetime import PinReleaser, attach_snapshot
+from ._dataset_lifetime import PinReleaser, attach_snapshot, record_open, tag_dataset
 from ._schema import Schema, Variable, read_snapshot_schema
 from ._time_bounds import _Arrays, find_bounds_parents, link_time_bounds, select_time_attributes
 from ._time_decoding import choose_time_coders, is_date_unit
@@ -217,6 +217,10 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
                 attach_snapshot(dataset, snapshot)
             else:
                 dataset.set_close(PinReleaser())
+            if isinstance(filename_or_obj, Container):
+                record_open(snapshot)
+            elif isinstance(source, Container):  # Nobody else has this client.
+                source._record_snapshot(snapshot)
             release_on_failure.pop_all()
         return dataset
 
@@ -309,5 +313,5 @@ def _decode_snapshot(
         if array.dtype in ("int64", "uint64") and dataset.variables[name].dtype.kind == "f":
             missing_values = schema.variables[name].find_missing_values()
             array.require_exact_masking(missing_values.attributes.values())
-    dataset.encoding["epoch"] = snapshot.epoch
+    tag_dataset(dataset, snapshot)
     return dataset

@@ -459,6 +459,12 @@ void bind_container(nb::module_& module) {
            [](const Container& self, EpochNumber epoch) {
              raise_if_failed(self.record_snapshot(epoch));
            })
+      .def(
+          "clamp_base",
+          [](const Container& self, EpochNumber min_epoch, std::optional<EpochNumber> max_epoch) {
+            raise_if_failed(self.clamp_base(min_epoch, max_epoch));
+          },
+          nb::arg(), nb::arg().none())
       .def("save_base",
            [](const Container& self) { return call_blocking([&] { return self.save_base(); }); })
       .def(

@@ -42,6 +42,12 @@ Status Container::record_snapshot(EpochNumber epoch) const {
   return {};
 }
 
+Status Container::clamp_base(EpochNumber min_epoch, std::optional<EpochNumber> max_epoch) const {
+  RETURN_IF_ERROR(state_->client->check_process());
+  state_->container.get_caller().clamp_base(min_epoch, max_epoch);
+  return {};
+}
+
 Result<std::function<void()>> Container::save_base() const {
   RETURN_IF_ERROR(state_->client->check_process());
   return std::function<void()>([state = state_, base = state_->container.get_caller().get_base()] {

@@ -43,6 +43,19 @@ class CallerState {
     });
   }
 
+  void clamp_base(EpochNumber min_epoch, std::optional<EpochNumber> max_epoch) {
+    update_base([&](Base& base) {
+      if (max_epoch) {
+        base.read_epoch = base.epoch ? std::min(base.read_epoch, *max_epoch) : *max_epoch;
+        base.epoch = std::min(base.epoch.value_or(*max_epoch), *max_epoch);
+      }
+      if (!base.epoch) return;
+      base.epoch = std::max(*base.epoch, min_epoch);
+      base.read_epoch = std::max(base.read_epoch, min_epoch);
+      base.queried_epoch = std::max(base.queried_epoch, min_epoch);
+    });
+  }
+
   // For a call that fails after it has opened a snapshot. Another thread may have opened an older
   // one meanwhile, so this never advances the base.
   void restore_base(const Base& previous) {
