@@ -38,7 +38,7 @@ class DiskDamageTest : public ::testing::Test {
       const Buffer part = *simulation_.run_task(source->read_part(1 << 20));
       if (part.empty()) return keys;
       const auto records = decode_transfer_part(part, kReplica.group);
-      for (const auto& [sort_key, record] : *records) {
+      for (const auto& [sort_key, record, form] : *records) {
         if (record.kind == RecordKind::kPut) keys += sort_key.substr(kObjectPrefixBytes);
       }
     }

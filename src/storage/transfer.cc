@@ -5,6 +5,7 @@
 #include "storage/aggregation/liveness.h"
 #include "storage/format/transfer_part.h"
 #include "storage/read/visibility.h"
+#include "storage/record_divider.h"
 
 namespace epochstore::storage {
 namespace {
@@ -64,7 +65,7 @@ class ReplicaExport final : public Export {
     BufferList blocks;
     bool has_blocks = false;  // Those of `versions_`.
     size_t read_cost = 0;
-    for (size_t key_count = 1;;) {
+    for (size_t key_count = 1; !divider_;) {
       if (next_entry_index_ == versions_.entries.size()) {
         const Result<bool> has_key = co_await cursor_.read_next(versions_, kMaxVersionCount);
         CO_RETURN_IF_ERROR(has_key);
@@ -78,6 +79,11 @@ class ReplicaExport final : public Export {
       if (entry.order.epoch > range_.after_epoch) {
         read_cost += get_read_cost(entry);
         if (!entries.empty() && read_cost > max_bytes) break;
+        if (RecordDivider::should_divide(entry, max_bytes)) {
+          divider_.emplace(source_.reader, versions_.sort_key, entry);
+          ++next_entry_index_;
+          break;
+        }
         if (!std::exchange(has_blocks, true)) {
           blocks.insert(blocks.end(), versions_.blocks.begin(), versions_.blocks.end());
         }
@@ -85,6 +91,11 @@ class ReplicaExport final : public Export {
         sort_keys.push_back(versions_.sort_key);
       }
       ++next_entry_index_;
+    }
+    if (divider_) {
+      Result<Buffer> part = co_await divider_->read_part(max_bytes, pattern_);
+      if (divider_->is_finished()) divider_.reset();
+      co_return part;
     }
     if (entries.empty()) co_return Buffer();
 
@@ -107,6 +118,7 @@ class ReplicaExport final : public Export {
   VersionCursor cursor_;
   KeyVersions versions_;
   size_t next_entry_index_ = 0;
+  std::optional<RecordDivider> divider_;  // Of the previous entry.
 };
 
 class ReplicaImport final : public Import {
@@ -212,14 +224,20 @@ class ReplicaImport final : public Import {
     const Result<std::vector<TransferRecord>> records = decode_transfer_part(part, id_.group);
     CO_RETURN_IF_ERROR(records);
     const bool has_space = part.size() <= context_.space.get_available_bytes();
-    for (const auto& [sort_key, record] : *records) {
-      if (!is_valid_record(record) || record.order.epoch <= range_.after_epoch ||
+    for (const TransferRecord& transferred : *records) {
+      const auto& [sort_key, record, form] = transferred;
+      const size_t missing_bytes = sink_.get_missing_fragment_bytes();
+      const bool is_expected = form == RecordForm::kFragment
+                                   ? record.payload.size() <= missing_bytes
+                                   : missing_bytes == 0;
+      if (!is_expected || !is_valid_transfer_record(transferred) ||
+          record.order.epoch <= range_.after_epoch ||
           record.order.epoch > std::min(range_.through_epoch, range_.omitted_after_epoch)) {
         co_return make_error(ErrorCode::kCorruption, "transfer of group {} has an invalid record",
                              id_.group);
       }
       if (!has_space) CO_RETURN_IF_ERROR(co_await admit_record(record));
-      sink_.add_record(id_.group, sort_key, record);
+      sink_.add_record(id_.group, sort_key, record, form);
       if (sink_.should_wait()) CO_RETURN_IF_ERROR(co_await sink_.wait_for_capacity());
     }
     co_return Status();

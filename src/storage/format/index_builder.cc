@@ -128,17 +128,21 @@ char* IndexBuilder::reserve_bytes(size_t max_bytes) {
   return arena_.back().data() + last_buffer_used_bytes_;
 }
 
-void IndexBuilder::add_record(std::string_view sort_key, Record record, uint64_t payload_offset) {
+void IndexBuilder::add_record(std::string_view sort_key, Record record, uint64_t payload_offset,
+                              const PayloadHeader* header) {
   record.object = get_sort_key_object(sort_key);
   record.key = sort_key.substr(kObjectPrefixBytes);
   add_record(GroupId(static_cast<uint32_t>(get_key_word(sort_key, 0) >> 32)), record,
-             payload_offset);
+             payload_offset, header);
 }
 
-void IndexBuilder::add_record(GroupId group, const Record& record, uint64_t payload_offset) {
+void IndexBuilder::add_record(GroupId group, const Record& record, uint64_t payload_offset,
+                              const PayloadHeader* header) {
   const std::string_view payload = record.payload;
-  const bool is_inline = is_inline_size(payload.size());
-  const BlockTable blocks(record.block_table, payload.size());
+  const auto payload_bytes =
+      header != nullptr ? header->payload_bytes : static_cast<uint32_t>(payload.size());
+  const bool is_inline = is_inline_size(payload_bytes);
+  const BlockTable blocks(record.block_table, payload_bytes);
   char* const data =
       reserve_bytes(sizeof(uint32_t) + record.key.size() + kMaxEntryOverheadBytes +
                     record.region.size() + record.block_table.size() +
@@ -149,11 +153,13 @@ void IndexBuilder::add_record(GroupId group, const Record& record, uint64_t payl
                           {.kind = record.kind,
                            .order = record.order,
                            .region = record.region,
-                           .payload_bytes = static_cast<uint32_t>(payload.size()),
+                           .payload_bytes = payload_bytes,
                            .inline_payload = is_inline ? payload : std::string_view(),
                            .block_table = record.block_table},
                           nullptr);
-  if (!is_inline) {
+  if (header != nullptr) {
+    end = write_bytes(end, header->checksums);
+  } else if (!is_inline) {
     for (size_t index = 0; index < blocks.get_block_count(); ++index) {
       end = write_fixed(
           end, compute_piece_checksum(payload.substr(blocks.get_block_offset(index),

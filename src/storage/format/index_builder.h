@@ -15,10 +15,12 @@ namespace epochstore::storage {
 // Collects a segment's entries in any order.
 class IndexBuilder {
  public:
-  // `record.payload` is inline, or at `payload_offset` in the segment.
-  void add_record(GroupId group, const Record& record, uint64_t payload_offset);
+  // `record.payload` is inline, or at `payload_offset` in the segment. A `header` replaces it.
+  void add_record(GroupId group, const Record& record, uint64_t payload_offset,
+                  const PayloadHeader* header = nullptr);
   // As above, but `sort_key` replaces the group, `record.object` and `record.key`.
-  void add_record(std::string_view sort_key, Record record, uint64_t payload_offset);
+  void add_record(std::string_view sort_key, Record record, uint64_t payload_offset,
+                  const PayloadHeader* header = nullptr);
   // `entry_index` counts the records in the order of addition.
   void set_payload_offset(size_t entry_index, uint64_t payload_offset) {
     slots_[entry_index].payload_offset = payload_offset;

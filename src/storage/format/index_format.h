@@ -91,6 +91,12 @@ struct Entry {
   }
 };
 
+// Describes a stored payload that is not inline, and not in memory.
+struct PayloadHeader {
+  uint32_t payload_bytes = 0;
+  std::string_view checksums;
+};
+
 // What an entry's encoding may take from the entries before it, back to the last restart entry.
 struct EntryContext {
   EpochNumber epoch = 0;

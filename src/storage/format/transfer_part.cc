@@ -1,20 +1,24 @@
 #include "storage/format/transfer_part.h"
 
 #include "common/error.h"
+#include "epochstore/limits.h"
 
 namespace epochstore::storage {
 namespace {
 
 constexpr size_t kChecksumBytes = 8;
+constexpr uint8_t kFormMask =
+    static_cast<uint8_t>(RecordForm::kHeader) | static_cast<uint8_t>(RecordForm::kFragment);
 
 size_t get_max_encoded_bytes(std::string_view sort_key, const Record& record) {
   return sort_key.size() + record.region.size() + record.block_table.size() +
          record.payload.size() + 8 * kMaxVarintBytes;
 }
 
-char* write_record(char* output, std::string_view sort_key, const Record& record) {
-  const auto tag = static_cast<uint8_t>(static_cast<uint8_t>(record.kind) |
-                                        (record.block_table.empty() ? 0 : kCompressedFlag));
+char* write_record(char* output, std::string_view sort_key, const Record& record, RecordForm form) {
+  const auto tag =
+      static_cast<uint8_t>(static_cast<uint8_t>(record.kind) | static_cast<uint8_t>(form) |
+                           (record.block_table.empty() ? 0 : kCompressedFlag));
   output = write_fixed(write_length_prefixed(output, sort_key), tag);
   output = write_varint(write_varint(output, record.order.epoch), record.order.rank);
   output = write_length_prefixed(write_varint(output, record.order.sequence), record.region);
@@ -29,13 +33,43 @@ Buffer finish_part(const Buffer& part, const char* end) {
 
 }  // namespace
 
+std::string encode_payload_header(const PayloadHeader& header) {
+  std::string encoded;
+  append_fixed(encoded, header.payload_bytes);
+  return encoded.append(header.checksums);
+}
+
+PayloadHeader decode_payload_header(std::string_view encoded) {
+  ByteReader reader(encoded);
+  return {reader.read_fixed<uint32_t>(), reader.get_remaining()};
+}
+
+bool is_valid_transfer_record(const TransferRecord& transferred) {
+  const auto& [sort_key, record, form] = transferred;
+  if (form == RecordForm::kWhole) return is_valid_record(record);
+  if (form != RecordForm::kHeader) return form == RecordForm::kFragment && !record.payload.empty();
+  const auto [payload_bytes, checksums] = decode_payload_header(record.payload);
+  const BlockTable blocks(record.block_table, payload_bytes);
+  if (record.key.size() > kMaxKeyBytes || is_inline_size(payload_bytes) || !blocks.is_valid() ||
+      blocks.get_decoded_bytes() > kMaxValueBytes ||
+      checksums.size() != get_checksum_bytes(blocks.get_decoded_bytes())) {
+    return false;
+  }
+  if (record.kind != RecordKind::kWrite) {
+    return is_valid_record({.kind = record.kind, .region = record.region, .payload = checksums});
+  }
+  const Result<RegionBounds> bounds = get_region_bounds(record.region);
+  return bounds.is_ok() && bounds->byte_count == blocks.get_decoded_bytes();
+}
+
 Buffer encode_transfer_part(std::span<const TransferRecord> records) {
   size_t max_bytes = kChecksumBytes;
-  for (const auto& [sort_key, record] : records)
+  for (const auto& [sort_key, record, form] : records)
     max_bytes += get_max_encoded_bytes(sort_key, record);
   const Buffer part = Buffer::allocate(max_bytes);
   char* output = part.data() + kChecksumBytes;
-  for (const auto& [sort_key, record] : records) output = write_record(output, sort_key, record);
+  for (const auto& [sort_key, record, form] : records)
+    output = write_record(output, sort_key, record, form);
   return finish_part(part, output);
 }
 
@@ -49,10 +83,11 @@ Result<std::vector<TransferRecord>> decode_transfer_part(const Buffer& part, Gro
   const std::string group_prefix = make_group_prefix(group);
   std::vector<TransferRecord> records;
   while (!reader.is_at_end()) {
-    auto& [sort_key, record] = records.emplace_back();
+    auto& [sort_key, record, form] = records.emplace_back();
     sort_key = reader.read_length_prefixed();
     const auto tag = reader.read_fixed<uint8_t>();
-    record.kind = static_cast<RecordKind>(tag & ~kCompressedFlag);
+    record.kind = static_cast<RecordKind>(tag & ~(kCompressedFlag | kFormMask));
+    form = static_cast<RecordForm>(tag & kFormMask);
     record.order = {reader.read_varint(), reader.read_varint<uint32_t>(), reader.read_varint()};
     record.region = reader.read_length_prefixed();
     if ((tag & kCompressedFlag) != 0) record.block_table = reader.read_length_prefixed();
@@ -75,9 +110,14 @@ void TransferPartBuilder::add_record(std::string_view sort_key, Record record,
     record.payload = compressed->payload.view();
     record.block_table = compressed->block_table;
   }
+  add_record({sort_key, record});
+}
+
+void TransferPartBuilder::add_record(const TransferRecord& transferred) {
+  const auto& [sort_key, record, form] = transferred;
   const size_t offset = records_.size();
   records_.resize(offset + get_max_encoded_bytes(sort_key, record));
-  records_.resize(write_record(records_.data() + offset, sort_key, record) - records_.data());
+  records_.resize(write_record(records_.data() + offset, sort_key, record, form) - records_.data());
 }
 
 Buffer TransferPartBuilder::take_part() {

@@ -11,11 +11,21 @@
 //         have varint lengths
 namespace epochstore::storage {
 
+// A large record is sent as a kHeader, whose payload is an encoded PayloadHeader, directly followed
+// by the kFragment records with its payload. The value is added to the kind.
+enum class RecordForm : uint8_t { kWhole = 0, kHeader = 0x20, kFragment = 0x80 };
+
 // Views into an encoded part or into the caller's memory. `record.object` is not used.
 struct TransferRecord {
   std::string_view sort_key;
   Record record;
+  RecordForm form = RecordForm::kWhole;
 };
+
+std::string encode_payload_header(const PayloadHeader& header);
+PayloadHeader decode_payload_header(std::string_view encoded);
+// Like is_valid_record(). The compressed blocks of a divided record are checked when they are read.
+bool is_valid_transfer_record(const TransferRecord& transferred);
 
 Buffer encode_transfer_part(std::span<const TransferRecord> records);
 // Checks the checksum and the framing, and that each sort key names an object of `group`.
@@ -27,6 +37,7 @@ class TransferPartBuilder {
   // With a `layout`, compresses the payload of `record`, which must not be compressed yet.
   void add_record(std::string_view sort_key, Record record,
                   const std::optional<ElementLayout>& layout = std::nullopt);
+  void add_record(const TransferRecord& transferred);
   size_t get_size() const { return records_.size(); }
   // Leaves the builder empty. The part is not empty even if it has no record.
   Buffer take_part();

@@ -1,5 +1,6 @@
 #include "storage/salvage/record_export.h"
 
+#include "storage/record_divider.h"
 #include "storage/salvage/stepwise_export.h"
 
 namespace epochstore::storage {
@@ -23,18 +24,48 @@ class RecordExport final : public StepwiseExport {
       if (const std::optional<Gap> gap = co_await gap_finder_.run_step()) add_gap(*gap);
       co_return Status();
     }
+    if (divider_) co_return co_await add_fragment(*divider_);
     if (entry_index_ == versions_.entries.size()) co_return co_await read_next_key();
     const Entry& entry = versions_.entries[entry_index_++];
     if (entry.order.epoch > epochs_.back()) co_return Status();
-    const Result<BufferList> payloads = co_await source_.watch_for_damage(
-        read_stored_payloads(source_.reader, {&entry, 1}, AccessPattern::kLookup));
-    if (payloads.is_ok()) {
-      if (has_checked_payloads_) add_entry(entry, payloads->front().view());
-    } else if (!has_checked_payloads_) {
-      record_payload_gap(entry);
-    } else if (!is_in_payload_gap(entry)) {
-      co_return payloads.status();
+    const bool is_divided = RecordDivider::should_divide(entry, 0);
+    Result<BufferList> payloads = BufferList();
+    if (!is_divided) {
+      payloads = co_await source_.watch_for_damage(
+          read_stored_payloads(source_.reader, {&entry, 1}, AccessPattern::kLookup));
+    } else if (!has_checked_payloads_ || is_in_payload_gap(entry)) {
+      const Status status = co_await source_.watch_for_damage(check_fragments(entry));
+      if (!status.is_ok()) payloads = status;
     }
+    if (!has_checked_payloads_) {
+      if (!payloads.is_ok()) record_payload_gap(entry);
+      co_return Status();
+    }
+    if (!payloads.is_ok()) co_return is_in_payload_gap(entry) ? Status() : payloads.status();
+    add_source_epoch(entry);
+    if (is_divided) {
+      divider_.emplace(source_.reader, versions_.sort_key, entry);
+    } else {
+      part_.add_record(versions_.sort_key, entry.make_record(payloads->front().view()));
+    }
+    co_return Status();
+  }
+
+  Task<Status> check_fragments(const Entry& entry) {
+    for (RecordDivider divider(source_.reader, versions_.sort_key, entry);
+         !divider.is_finished();) {
+      CO_RETURN_IF_ERROR(co_await divider.read_part(0, AccessPattern::kScan));
+    }
+    co_return Status();
+  }
+
+  Task<Status> add_fragment(RecordDivider& divider) {
+    const Result<Buffer> part = co_await divider.read_part(0, AccessPattern::kScan);
+    CO_RETURN_IF_ERROR(part);
+    const auto records = decode_transfer_part(*part, source_.id.group);
+    CO_RETURN_IF_ERROR(records);
+    for (const TransferRecord& record : *records) part_.add_record(record);
+    if (divider.is_finished()) divider_.reset();
     co_return Status();
   }
 
@@ -106,7 +137,7 @@ class RecordExport final : public StepwiseExport {
                       .payload = state.SerializeAsString()});
   }
 
-  void add_entry(const Entry& entry, std::string_view payload) {
+  void add_source_epoch(const Entry& entry) {
     const Segment& segment = *entry.segment;
     const EpochNumber source_epoch =
         segment.info.batch_epoch() != 0 ? kMaxEpoch : segment.get_min_source_epoch();
@@ -114,12 +145,12 @@ class RecordExport final : public StepwiseExport {
       part_.add_record(versions_.get_object_prefix(),
                        {.order = make_control_order(ControlTag::kSourceEpoch, source_epoch)});
     }
-    part_.add_record(versions_.sort_key, entry.make_record(payload));
   }
 
   std::optional<VersionCursor> cursor_;
   KeyVersions versions_;
-  size_t entry_index_ = 0;  // The next one of `versions_`.
+  size_t entry_index_ = 0;                // The next one of `versions_`.
+  std::optional<RecordDivider> divider_;  // Of the previous one.
   bool has_checked_payloads_ = false;
   std::vector<Gap> payload_gaps_;
   EpochNumber source_epoch_ = 0;  // That of the last kSourceEpoch.

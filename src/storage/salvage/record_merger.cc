@@ -28,7 +28,7 @@ EpochRange RecordMerger::get_interval(EpochNumber epoch) const {
 
 // Returns false if the record is malformed.
 bool RecordMerger::apply_control_record(Source& source) {
-  const auto& [sort_key, record] = source.records.back();
+  const auto& [sort_key, record, form] = source.records.back();
   if (record.order.rank == static_cast<uint32_t>(ControlTag::kSourceEpoch)) {
     source.source_epoch = record.order.sequence;
     return true;
@@ -64,7 +64,9 @@ Task<Status> RecordMerger::load_record(Source& source) {
       continue;
     }
     const Record& record = source.get_record();
-    if (record.order.epoch != 0 && source.has_state && is_valid_record(record)) co_return Status();
+    if (record.order.epoch != 0 && source.has_state &&
+        is_valid_transfer_record(source.records.back()))
+      co_return Status();
     if (record.order.epoch != 0 || !apply_control_record(source)) {
       co_return make_error(ErrorCode::kCorruption, "salvage of group {} has an invalid record",
                            group_);
@@ -119,8 +121,8 @@ std::vector<RecordMerger::Source*> RecordMerger::find_next_holders() {
   for (Source& source : sources_) {
     if (source.records.empty()) continue;
     if (!holders.empty()) {
-      const auto& [key, record] = source.records.back();
-      const auto& [next_key, next_record] = holders.front()->records.back();
+      const auto& [key, record, form] = source.records.back();
+      const auto& [next_key, next_record, next_form] = holders.front()->records.back();
       const auto comparison = std::tie(key, next_record.order, record.kind) <=>
                               std::tie(next_key, record.order, next_record.kind);
       if (std::is_gt(comparison)) continue;
@@ -185,8 +187,8 @@ std::optional<OrderKey> RecordMerger::select_chunk_update(const Source& source) 
   return order;
 }
 
-void RecordMerger::merge_record(std::span<Source* const> holders) {
-  const auto& [sort_key, first] = holders.front()->records.back();
+void RecordMerger::select_records(std::span<Source* const> holders) {
+  const auto& [sort_key, first, form] = holders.front()->records.back();
   if (sort_key != sort_key_) begin_key(sort_key);
   const EpochNumber epoch = first.order.epoch;
   const bool is_in_views = epoch <= last_view_epoch_;
@@ -202,14 +204,29 @@ void RecordMerger::merge_record(std::span<Source* const> holders) {
   }
   const bool has_chunk_data = updates_chunk(first.kind) && first.kind != RecordKind::kPunch;
   std::set<std::pair<OrderKey, std::string_view>> added_regions;
-  for (const Source* const source : holders) {
-    Record record = source->get_record();
+  for (Source* const source : holders) {
     const std::optional<OrderKey> order =
-        is_in_views && has_chunk_data ? select_chunk_update(*source) : record.order;
-    if (!order || !added_regions.emplace(*order, record.region).second) continue;
-    record.order = *order;
-    part_.add_record(sort_key_, record);
+        is_in_views && has_chunk_data ? select_chunk_update(*source) : first.order;
+    if (order && added_regions.emplace(*order, source->get_record().region).second) {
+      source->output_order = order;
+    }
   }
+}
+
+Task<Status> RecordMerger::consume_record(Source& source, Import& target, size_t part_bytes) {
+  const std::optional<OrderKey> order = std::exchange(source.output_order, {});
+  do {
+    if (order) {
+      source.records.back().record.order = *order;
+      part_.add_record(source.records.back());
+    }
+    if (part_.get_size() >= part_bytes) {
+      CO_RETURN_IF_ERROR(co_await target.add_part(part_.take_part()));
+    }
+    source.records.pop_back();
+    CO_RETURN_IF_ERROR(co_await load_record(source));
+  } while (!source.records.empty() && source.records.back().form == RecordForm::kFragment);
+  co_return Status();
 }
 
 Task<Result<bool>> RecordMerger::import_records(Import& target, size_t part_bytes) {
@@ -220,13 +237,10 @@ Task<Result<bool>> RecordMerger::import_records(Import& target, size_t part_byte
     if (!has_usable_digests()) co_return false;
   }
   for (std::vector<Source*> holders; !(holders = find_next_holders()).empty();) {
-    merge_record(holders);
+    select_records(holders);
     if (!has_proof_by_gaps_ && !may_trust_provenance_) co_return false;
-    if (part_.get_size() >= part_bytes)
-      CO_RETURN_IF_ERROR(co_await target.add_part(part_.take_part()));
     for (Source* const source : holders) {
-      source->records.pop_back();
-      CO_RETURN_IF_ERROR(co_await load_record(*source));
+      CO_RETURN_IF_ERROR(co_await consume_record(*source, target, part_bytes));
     }
   }
   CO_RETURN_IF_ERROR(co_await target.add_part(part_.take_part()));

@@ -33,6 +33,7 @@ class RecordMerger {
     Buffer part;
     std::vector<TransferRecord> records;  // The unread ones of `part`, the next one last.
     EpochNumber source_epoch = 0;         // See ControlTag::kSourceEpoch.
+    std::optional<OrderKey> output_order;
     disk::Manifest::Replica state;
     EpochNumber last_unmarked_merge_epoch = 0;
     bool has_state = false;
@@ -60,7 +61,10 @@ class RecordMerger {
   // Returns the sources whose next record has the lowest sort key and then the highest order key.
   std::vector<Source*> find_next_holders();
   void begin_key(std::string_view sort_key);
-  void merge_record(std::span<Source* const> holders);
+  // Sets the `output_order` of those whose next record belongs in the output.
+  void select_records(std::span<Source* const> holders);
+  // Copies or skips the source's next record, with its fragments.
+  Task<Status> consume_record(Source& source, Import& target, size_t part_bytes);
   // Returns the order key that the source's next record, which has chunk data, gets in the output.
   std::optional<OrderKey> select_chunk_update(const Source& source);
   Task<Result<bool>> verify_import(Import& target);

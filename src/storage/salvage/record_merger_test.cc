@@ -26,7 +26,7 @@ RecordSet list_readable_records(Group& group, size_t store_index) {
       kReplica, {.epochs = group.retained_epochs, .is_record_stream = true});
   for (Buffer part; !(part = *group.simulation.run_task(stream->read_part(1 << 20))).empty();) {
     const auto decoded = *decode_transfer_part(part, kReplica.group);
-    for (const auto& [sort_key, record] : decoded) {
+    for (const auto& [sort_key, record, form] : decoded) {
       if (record.order.epoch == 0) continue;
       records.insert(
           {std::string(sort_key), record.order, record.kind, std::string(record.region)});
@@ -214,6 +214,28 @@ TEST(RecordMergerTest, KnownIssueDifferentlyMergedOverwritesCountAsLost) {
   commit_and_damage_epoch(group, make_write(7, "b"));
   const bool is_complete = group.salvage_stores().extents.empty();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete), "is_complete");
+}
+
+TEST(RecordMergerTest, CopiesTheFragmentsOfLargeValues) {
+  Group group(1, /*segment_bytes=*/1 << 20);
+  std::vector<OwnedRecord> records;
+  for (const char* key : {"first", "second", "third"}) {
+    records.push_back(
+        {RecordKind::kPut, kPutObject, key, {}, generate_bytes(group.random, 3 << 20)});
+  }
+  group.commit_records(records);
+  auto stream =
+      group.stores[0]->open_salvage_export(kReplica, {.epochs = {1}, .is_record_stream = true});
+  for (Buffer part; !(part = *group.simulation.run_task(stream->read_part(1))).empty();) {
+    EXPECT_LT(part.size(), 2 << 20);
+  }
+  stream.reset();
+  for (size_t index = 0; index < 3; ++index)
+    truncate_segments_with(group, index, records[index].key);
+  group.stores[1].flip_bit_in(records[0].payload.substr(2 << 20, 16));
+  EXPECT_TRUE(group.salvage_stores().extents.empty());
+  for (const OwnedRecord& record : records)
+    EXPECT_TRUE(group.read_value(record.key) == record.payload);
 }
 
 // The older version has the same keys and offsets as the one that all stores have lost.

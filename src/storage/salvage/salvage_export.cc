@@ -236,10 +236,14 @@ class SalvageExport final : public StepwiseExport {
       }
     }
     add_record({.kind = RecordKind::kLostValue, .order = order}, epochs, SalvageTag::kUnreadable);
+    add_record({.kind = RecordKind::kLostRegion,
+                .order = order,
+                .region = encode_region({{0, entry->get_decoded_bytes()}})},
+               epochs, SalvageTag::kValuePart);
     unsent_value_ = {entry, 0, entry->get_decoded_bytes()};
   }
 
-  // Finds the unreadable pieces of a value by bisection. `range` starts at a piece.
+  // Sends the readable pieces of a value, found by bisection. `range` starts at a piece.
   Task<> add_value_parts(PayloadRange range, EpochRange epochs) {
     const uint32_t size = range.end - range.begin;
     const std::string region = encode_region({{range.begin, size}});
@@ -252,12 +256,7 @@ class SalvageExport final : public StepwiseExport {
     };
     const Status status = co_await source_.watch_for_damage(
         source_.reader.visit_payloads({&range, 1}, AccessPattern::kScan, add_data));
-    if (status.is_ok()) co_return;
-    if (size <= kPieceBytes) {
-      co_return add_record(
-          {.kind = RecordKind::kLostRegion, .order = range.entry->order, .region = region}, epochs,
-          SalvageTag::kValuePart);
-    }
+    if (status.is_ok() || size <= kPieceBytes) co_return;
     const auto middle = static_cast<uint32_t>(range.begin + round_up(size / 2, kPieceBytes));
     co_await add_value_parts({range.entry, range.begin, middle}, epochs);
     co_await add_value_parts({range.entry, middle, range.end}, epochs);

@@ -97,7 +97,7 @@ Task<Status> SalvageMerger::load_records(Source& source) {
       co_return make_error(ErrorCode::kCorruption, "salvage of group {} has an invalid record",
                            group_);
     }
-    if (source.change.empty() && source.tentative_change.empty()) source.parts.clear();
+    source.parts.resize(source.change_part_count);
     source.parts.push_back(*part);
     source.records.assign(records->rbegin(), records->rend());
   }
@@ -108,7 +108,7 @@ Task<Status> SalvageMerger::read_gaps() {
   for (Source& source : sources_) {
     CO_RETURN_IF_ERROR(co_await load_records(source));
     while (!source.is_finished && has_tag(source.records.back().record, SalvageTag::kGap)) {
-      const auto& [sort_key, gap] = source.records.back();
+      const auto& [sort_key, gap, form] = source.records.back();
       loss_.has_gaps = true;
       GapSet& gaps = source.gaps[gap.order.epoch];
       gaps.ranges.push_back({std::string(sort_key), std::string(gap.payload)});
@@ -167,7 +167,7 @@ Ranges SalvageMerger::find_lost_ranges(EpochNumber requested_epoch) {
 
 Task<Result<bool>> SalvageMerger::read_change() {
   const auto get_position = [](const Source& source) {
-    const auto& [sort_key, record] = source.records.back();
+    const auto& [sort_key, record, form] = source.records.back();
     return std::tuple(sort_key, record.order.epoch, get_window_index(record));
   };
   const Source* lowest = nullptr;
@@ -199,7 +199,12 @@ Task<Result<bool>> SalvageMerger::read_change() {
       Record record = source.records.back().record;
       const bool is_tentative = (record.order.rank & kTentativeFlag) != 0;
       record.order.rank &= ~kTentativeFlag;
-      (is_tentative ? source.tentative_change : source.change).push_back(record);
+      if (has_tag(record, SalvageTag::kValuePart)) {
+        add_value_part(record);
+      } else {
+        (is_tentative ? source.tentative_change : source.change).push_back(record);
+        source.change_part_count = source.parts.size();
+      }
       source.records.pop_back();
       CO_RETURN_IF_ERROR(co_await load_records(source));
     }
@@ -221,6 +226,7 @@ Task<Result<Buffer>> SalvageMerger::read_part(size_t max_bytes) {
     for (Source& source : sources_) {
       source.change.clear();
       source.tentative_change.clear();
+      source.change_part_count = 0;
       if (source.parts.size() > 1) source.parts.erase(source.parts.begin(), source.parts.end() - 1);
     }
   }
@@ -230,15 +236,12 @@ Task<Result<Buffer>> SalvageMerger::read_part(size_t max_bytes) {
   co_return part_.get_size() == 0 ? Buffer() : part_.take_part();
 }
 
-void SalvageMerger::add_record(const Record& record, EpochNumber epoch, uint64_t sequence,
-                               const std::optional<ElementLayout>& layout) {
-  part_.add_record(sort_key_,
-                   {.kind = record.kind,
-                    .order = {epoch, 0, sequence},
-                    .region = record.region,
-                    .payload = record.payload,
-                    .block_table = record.block_table},
-                   layout);
+void SalvageMerger::add_record(const Record& record, EpochNumber epoch, uint64_t sequence) {
+  part_.add_record(sort_key_, {.kind = record.kind,
+                               .order = {epoch, 0, sequence},
+                               .region = record.region,
+                               .payload = record.payload,
+                               .block_table = record.block_table});
 }
 
 // Adds the `runs` of a chunk update that has `record_runs`. What was compressed stays so, or the
@@ -354,7 +357,6 @@ std::vector<Record> SalvageMerger::list_deciding_records() const {
   std::vector<Record> records;
   for (size_t index = 0; index < sources_.size(); ++index) {
     for (const Record& record : sources_[index].tentative_change) {
-      if (has_tag(record, SalvageTag::kValuePart)) continue;
       if (prefix_ends[index] == max_end || get_written_epoch(record) >= max_end)
         records.push_back(record);
     }
@@ -367,8 +369,7 @@ std::vector<Record> SalvageMerger::list_deciding_records() const {
 void SalvageMerger::confirm_tentative_value(EpochNumber written_epoch) {
   for (Source& source : sources_) {
     for (const Record& record : source.tentative_change) {
-      if (get_written_epoch(record) == written_epoch &&
-          (updates_key(record.kind) || has_tag(record, SalvageTag::kValuePart))) {
+      if (get_written_epoch(record) == written_epoch && updates_key(record.kind)) {
         source.change.push_back(record);
       }
     }
@@ -435,22 +436,27 @@ void SalvageMerger::merge_range_tombstones() {
   }
 }
 
-// Returns the value if the sources' kValuePart records together have all of its bytes.
-std::optional<std::string> SalvageMerger::assemble_value() const {
-  std::string value;
-  RunList missing_runs{{0, kMaxValueBytes}};
-  for (const Source& source : sources_) {
-    for (const Record& record : source.change) {
-      if (!updates_chunk(record.kind) || !has_tag(record, SalvageTag::kValuePart)) continue;
-      const RunList runs = *decode_region(record.region);
-      value.resize(std::max<size_t>(value.size(), runs.back().get_end()));
-      if (record.kind != RecordKind::kWrite || runs.size() != 1) continue;
-      value.replace(runs.front().offset, runs.front().length, record.payload);
-      missing_runs = subtract_runs(missing_runs, runs);
-    }
+void SalvageMerger::add_value_part(const Record& record) {
+  if (!updates_chunk(record.kind) || !record.block_table.empty()) return;
+  const RunList runs = *decode_region(record.region);
+  auto& [data, missing_runs] = partial_values_[get_written_epoch(record)];
+  if (data.empty()) {
+    data = Buffer::allocate(runs.back().get_end());
+    missing_runs = {{0, runs.back().get_end()}};
   }
-  const bool is_whole = missing_runs.empty() || missing_runs.front().offset == value.size();
-  return is_whole && !value.empty() ? std::optional(std::move(value)) : std::nullopt;
+  if (record.kind != RecordKind::kWrite || runs.size() != 1 || runs.front().get_end() > data.size())
+    return;
+  write_bytes(data.data() + runs.front().offset, record.payload);
+  missing_runs = subtract_runs(missing_runs, runs);
+}
+
+// Clears `partial_values_`. Returns the stored form of that of `written_epoch`, if it is whole.
+std::optional<CompressedPayload> SalvageMerger::take_value(EpochNumber written_epoch) {
+  const auto [data, missing_runs] = std::exchange(partial_values_, {})[written_epoch];
+  if (data.empty() || !missing_runs.empty()) return std::nullopt;
+  BufferPool heap_pool(0);
+  return compress_payload(data.view(), ElementLayout(), heap_pool)
+      .value_or(CompressedPayload{{}, data});
 }
 
 void SalvageMerger::merge_value() {
@@ -468,12 +474,17 @@ void SalvageMerger::merge_value() {
       }
     }
   }
-  const std::optional<std::string> value =
-      unreadable_update && (!update || update->kind == RecordKind::kLostValue) ? assemble_value()
-                                                                               : std::nullopt;
-  if (value && unreadable_update) {
-    update = {.kind = RecordKind::kPut, .order = unreadable_update->order, .payload = *value};
+  std::optional<CompressedPayload> value;
+  if (unreadable_update && (!update || update->kind == RecordKind::kLostValue)) {
+    value = take_value(get_written_epoch(*unreadable_update));
+    if (value) {
+      update = {.kind = RecordKind::kPut,
+                .order = unreadable_update->order,
+                .payload = value->payload.view(),
+                .block_table = value->block_table};
+    }
   }
+  partial_values_.clear();
   // Any other source without a gap knows that the key is unchanged.
   const std::vector<const Source*> sources = list_sources_without_gap();
   if (!update && unreadable_update && std::ranges::all_of(sources, [](const Source* source) {
@@ -486,8 +497,7 @@ void SalvageMerger::merge_value() {
   if (!update ||
       (is_in_common_gap() && get_written_epoch(*update) < common_gaps_.at(epoch_).last_epoch))
     return;
-  add_record(*update, get_written_epoch(*update), kUpdateSequence,
-             value ? std::optional(ElementLayout()) : std::nullopt);
+  add_record(*update, get_written_epoch(*update), kUpdateSequence);
   const ObjectId object = get_sort_key_object(sort_key_);
   name_epoch_ = is_permanent_object(object) && update->kind != RecordKind::kDeleteKey ? epoch_ : 0;
   if (object == kCatalogObject) loss_.object_names.insert(sort_key_.substr(kObjectPrefixBytes));

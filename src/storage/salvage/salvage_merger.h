@@ -58,11 +58,16 @@ class SalvageMerger {
     SortKeyRange keys;
     EpochRange epochs;
   };
+  struct PartialValue {
+    Buffer data;
+    RunList missing_runs;
+  };
   struct Source {
     PartReader read_part;
     bool is_finished = false;
     BufferList parts;                     // What `records` and `change` point into.
     std::vector<TransferRecord> records;  // The unread ones, the next one last.
+    size_t change_part_count = 0;         // The first `parts`, which the changes can point into.
     Gaps gaps;
     std::vector<Record> change;            // Its records of the current window.
     std::vector<Record> tentative_change;  // The tentative ones, without kTentativeFlag.
@@ -74,8 +79,7 @@ class SalvageMerger {
   std::vector<SortKeyRange> find_lost_ranges(EpochNumber requested_epoch);
   // Moves to the lowest sort key, epoch and window of any source. Returns false at the end.
   Task<Result<bool>> read_change();
-  void add_record(const Record& record, EpochNumber epoch, uint64_t sequence,
-                  const std::optional<ElementLayout>& layout = std::nullopt);
+  void add_record(const Record& record, EpochNumber epoch, uint64_t sequence);
   void add_chunk_part(const Record& record, const RunList& record_runs, const RunList& runs,
                       uint64_t sequence);
   void add_lost_keys(const std::string& object);
@@ -89,7 +93,8 @@ class SalvageMerger {
   void resolve_tentative_values();
   void merge_range_tombstones();
   const ObjectRangeTombstones& get_range_tombstones();
-  std::optional<std::string> assemble_value() const;
+  void add_value_part(const Record& record);
+  std::optional<CompressedPayload> take_value(EpochNumber written_epoch);
   void merge_value();
   void merge_chunk();
 
@@ -109,6 +114,7 @@ class SalvageMerger {
   std::deque<std::string>
       range_tombstone_regions_;  // What `range_tombstone_versions_` points into.
   std::optional<ObjectRangeTombstones> range_tombstones_;  // The cache of get_range_tombstones().
+  std::map<EpochNumber, PartialValue> partial_values_;     // Of the change, by written epoch.
   TransferPartBuilder part_;
   SalvageLoss loss_;
 };

@@ -29,7 +29,7 @@ enum class SalvageTag : uint8_t {
   // This copy does not know all changes from the record's sort key through the one in its payload.
   // Its region has the first and the last incomplete epoch, as fixed 64-bit numbers.
   kGap = 2,
-  // The kWrite and kLostRegion records that describe the bytes of an unreadable value.
+  // Of an unreadable value: a kLostRegion of its size, and then kWrite records of its intact bytes.
   kValuePart = 3,
   // A kLostValue for kEraseKey records whose effect depends on the records in a gap.
   kUnknownErasure = 4,

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -130,8 +129,7 @@ TEST(SalvageTest, DividesALargeValue) {
 
 Task<Result<Buffer>> copy_part(std::string_view part) { co_return Buffer::copy_from(part); }
 
-// See journal/bug-large-values-exceed-memory-in-salvage.md.
-TEST(SalvageTest, KnownIssueMergerHoldsAtMostTwoCopiesOfALargeValue) {
+TEST(SalvageTest, MergerHoldsAtMostTwoCopiesOfALargeValue) {
   if (get_heap_bytes() == 0) GTEST_SKIP() << "a sanitizer replaces the allocator";
   Group group(1, /*segment_bytes=*/8 << 20);
   const std::string data = generate_bytes(group.random, 16 * kSalvageWindowBytes);
@@ -153,17 +151,33 @@ TEST(SalvageTest, KnownIssueMergerHoldsAtMostTwoCopiesOfALargeValue) {
     readers.emplace_back([&, index = size_t{0}]() mutable { return read_part(index++); });
   SalvageMerger merger(kReplica.group, std::move(readers), {});
   ASSERT_GT(group.simulation.run_task(merger.read_part(1))->size(), data.size() / 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(merger_bytes, 2 * std::ssize(data)), "merger_bytes");
+  EXPECT_LE(merger_bytes, 2 * std::ssize(data));
 }
 
-// See journal/bug-large-values-exceed-memory-in-salvage.md.
-TEST(SalvageTest, KnownIssueTransferDividesALargeValue) {
-  Group group(1, /*segment_bytes=*/8 << 20);
+TEST(SalvageTest, TransferDividesLargeRecords) {
+  Group group(1, /*segment_bytes=*/1 << 20);
   const std::string data = generate_bytes(group.random, 3 * kSalvageWindowBytes + 100);
-  group.commit_records({{RecordKind::kPut, kPutObject, "key", {}, data}});
+  OwnedRecord write = make_write(0, std::string(100'000, 'a') + data);
+  write.layout = ElementLayout{};
+  group.commit_records({{RecordKind::kPut, kPutObject, "key", {}, data}, write}, 1);
   const auto stream = group.stores[0]->open_export(kReplica, 0);
-  const size_t part_bytes = group.simulation.run_task(stream->read_part(1))->size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(part_bytes, data.size() / 2), "part_bytes");
+  BufferList parts;
+  for (Buffer part; !(part = *group.simulation.run_task(stream->read_part(1))).empty();) {
+    EXPECT_LT(part.size(), data.size() / 2);
+    parts.push_back(part);
+  }
+  for (const Buffer& omitted_part : parts) {
+    const auto import = group.stores[2]->open_import(kReplica, stream->get_range());
+    for (const Buffer& part : parts) {
+      if (&part != &omitted_part) std::ignore = group.simulation.run_task(import->add_part(part));
+    }
+    EXPECT_EQ(group.simulation.run_task(import->install()).code(), ErrorCode::kCorruption);
+  }
+
+  ASSERT_TRUE(group.stores[2].import_replica(group.stores[0], kReplica, 0).is_ok());
+  EXPECT_TRUE(group.read_value("key") == data);
+  EXPECT_TRUE(group.read_array(1, {0, static_cast<uint32_t>(write.payload.size())}) ==
+              write.payload);
 }
 
 TEST(SalvageTest, CombinesTheIntactPiecesOfOneValue) {

@@ -136,6 +136,13 @@ class Group {
     return expand_chunk(*data, run.length, "f");
   }
 
+  // Returns an empty string for an absent key.
+  std::string read_value(const std::string& key) {
+    const auto view = stores[2]->open_view(kReplica, epoch);
+    return std::string(
+        simulation.run_task(view->get_value(kPutObject, key))->value_or(Buffer()).view());
+  }
+
   // Returns the joined keys or the name of the error.
   std::string list_keys(const ObjectId& object) {
     const auto view = stores[2]->open_view(kReplica, epoch);

@@ -109,7 +109,12 @@ Task<> SegmentWriter::append_index(std::function<bool()> should_yield) {
       std::string(round_up(file_.get_size(), kDiskBlockBytes) - file_.get_size(), '\0'));
 }
 
-void SegmentWriter::add_record(std::string_view sort_key, const Record& record) {
+void SegmentWriter::add_record(std::string_view sort_key, const Record& record, RecordForm form) {
+  if (form == RecordForm::kFragment) return file_.append_bytes(record.payload);
+  if (form == RecordForm::kHeader) {
+    const PayloadHeader header = decode_payload_header(record.payload);
+    return index_.add_record(sort_key, record, file_.get_size(), &header);
+  }
   index_.add_record(sort_key, record, file_.get_size());
   if (!is_inline_size(record.payload.size())) file_.append_bytes(record.payload);
 }
@@ -125,7 +130,8 @@ Task<Status> SegmentWriter::finish(std::function<bool()> should_yield) {
   co_return co_await file_.finish();
 }
 
-void RecordSink::add_record(GroupId group, std::string_view sort_key, const Record& record) {
+void RecordSink::add_record(GroupId group, std::string_view sort_key, const Record& record,
+                            RecordForm form) {
   if (!writer_) {
     writer_ = std::make_unique<SegmentWriter>(context_, SegmentPosition{container_}, io_class_);
   }
@@ -133,18 +139,28 @@ void RecordSink::add_record(GroupId group, std::string_view sort_key, const Reco
   if (segments.empty() || segments.back() != writer_->get_segment()) {
     segments.push_back(writer_->get_segment());
   }
-  writer_->add_record(sort_key, record);
+  writer_->add_record(sort_key, record, form);
+  if (form == RecordForm::kHeader) {
+    missing_fragment_bytes_ = decode_payload_header(record.payload).payload_bytes;
+  } else if (form == RecordForm::kFragment) {
+    missing_fragment_bytes_ -= record.payload.size();
+  }
   unpaced_bytes_ += get_entry_cost(sort_key, record.payload.size());
 }
 
 Task<Status> RecordSink::wait_for_capacity() {
   unpaced_bytes_ = 0;
   if (!writer_) co_return Status();
-  co_return co_await (writer_->is_full() ? finish() : writer_->wait_for_capacity());
+  co_return co_await (
+      writer_->is_full() && missing_fragment_bytes_ == 0 ? finish() : writer_->wait_for_capacity());
 }
 
 Task<Status> RecordSink::finish() {
   if (!writer_) co_return Status();
+  if (missing_fragment_bytes_ != 0) {
+    co_return make_error(ErrorCode::kCorruption, "a divided record lacks {} bytes",
+                         missing_fragment_bytes_);
+  }
   const Status status = co_await writer_->finish([] { return true; });
   writer_.reset();
   co_return status;

@@ -2,6 +2,7 @@
 
 #include "storage/format/batch_indexing.h"
 #include "storage/format/segment_frame.h"
+#include "storage/format/transfer_part.h"
 #include "storage/segment/segment_file.h"
 
 namespace epochstore::storage {
@@ -20,7 +21,8 @@ class SegmentWriter {
   void add_received_batch(const NumberedBatch& batch, const Batch& owner);
   // Stores only the payloads of `batches`, which belong to one group.
   void add_packed_batches(std::span<const NumberedBatch> batches);
-  void add_record(std::string_view sort_key, const Record& record);
+  void add_record(std::string_view sort_key, const Record& record,
+                  RecordForm form = RecordForm::kWhole);
   bool is_full() const;
   bool has_failed() const { return file_.has_failed(); }
   const std::shared_ptr<Segment>& get_segment() const { return file_.get_segment(); }
@@ -61,7 +63,11 @@ class RecordSink {
   RecordSink(StoreContext& context, ContainerId container, IoClass io_class)
       : context_(context), container_(container), io_class_(io_class) {}
 
-  void add_record(GroupId group, std::string_view sort_key, const Record& record);
+  void add_record(GroupId group, std::string_view sort_key, const Record& record,
+                  RecordForm form = RecordForm::kWhole);
+  // Of the last kHeader. Until they are 0, only kFragment records may be added, and no segment
+  // ends.
+  size_t get_missing_fragment_bytes() const { return missing_fragment_bytes_; }
   // Finishes a full segment and applies backpressure; call it between keys.
   Task<Status> wait_for_capacity();
   bool should_wait() const {
@@ -79,6 +85,7 @@ class RecordSink {
   const IoClass io_class_;
   std::unique_ptr<SegmentWriter> writer_;
   size_t unpaced_bytes_ = 0;
+  size_t missing_fragment_bytes_ = 0;
   std::map<GroupId, SegmentList> segments_;
 };
 
