@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "common/lookup.h"
 #include "server/replication/obsolete_view.h"
 #include "server/replication/transfer_requests.h"
 
@@ -53,6 +54,18 @@ void CatchUp::cancel_job(ReplicaId replica) {
   jobs_.erase(replica);
   finished_transfer_counts_.erase(replica);
   context_.missing_data.erase(replica);
+}
+
+bool CatchUp::is_epoch_reused(ReplicaId replica, EpochNumber epoch) const {
+  if (!is_transferring(replica)) return false;
+  const CommitBacklog* const backlog = find_or_null(backlogs_, replica);
+  return jobs_.at(replica).own_commits.contains(epoch) ||
+         (backlog != nullptr && backlog->has_commit(epoch));
+}
+
+void CatchUp::update_backlog(ReplicaId replica, bool lacks_space) {
+  CommitBacklog* const backlog = find_or_null(backlogs_, replica);
+  if (backlog != nullptr) lacks_space ? backlog->abandon_commits() : backlog->record_commits();
 }
 
 void CatchUp::handle_tick() {
@@ -400,11 +413,24 @@ Task<Status> CatchUp::copy_replica(ReplicaId replica, ServerId source) {
     context_.increment_metric("transfers_with_omitted_epochs_total");
   }
 
+  // A backlog holds space, and most replicas need only one transfer.
+  if (!finished_transfer_counts_.contains(replica)) {
+    co_return co_await complete_transfer(replica, source, transfer);
+  }
+  const auto backlog = backlogs_.try_emplace(replica, context_, commit_fetcher_, replica).first;
+  const Status status = co_await backlog->second.run_transfer(
+      complete_transfer(replica, source, transfer), transfer.through_epoch());
+  backlogs_.erase(backlog);
+  co_return status;
+}
+
+Task<Status> CatchUp::complete_transfer(ReplicaId replica, ServerId source,
+                                        const wire::OpenTransferResponse& transfer) {
   const std::unique_ptr<storage::Import> target =
       context_.store.open_import(replica,
                                  {transfer.after_epoch(), transfer.through_epoch(),
                                   transfer.tombstone_horizon(), transfer.omitted_after_epoch()},
-                                 job.own_commits);
+                                 jobs_.at(replica).own_commits);
   const Status status = co_await receive_parts(replica, source, transfer.transfer_id(), *target);
   if (!status.is_ok()) {
     std::ignore = peers_.call_peer(source, make_transfer_cancellation(transfer.transfer_id()),

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "runtime/active_clock.h"
-#include "server/replication/commit_fetcher.h"
+#include "server/replication/commit_backlog.h"
 #include "server/replication/salvager.h"
 
 namespace epochstore::server {
@@ -32,9 +32,9 @@ class CatchUp {
     return jobs_.at(replica).min_through_epoch;
   }
   // Whether a running transfer is going to install the replica's pending batches of `epoch`.
-  bool is_epoch_reused(ReplicaId replica, EpochNumber epoch) const {
-    return is_transferring(replica) && jobs_.at(replica).own_commits.contains(epoch);
-  }
+  bool is_epoch_reused(ReplicaId replica, EpochNumber epoch) const;
+  // Call after each directive. `lacks_space` ends the reuse of commits that follow the transfer.
+  void update_backlog(ReplicaId replica, bool lacks_space);
   // Called every heartbeat_interval.
   void handle_tick();
 
@@ -93,6 +93,8 @@ class CatchUp {
   bool is_salvage_due(ReplicaId replica) const;
   Task<Status> salvage_replica(ReplicaId replica);
   Task<Status> copy_replica(ReplicaId replica, ServerId source);
+  Task<Status> complete_transfer(ReplicaId replica, ServerId source,
+                                 const wire::OpenTransferResponse& transfer);
   Task<Status> receive_parts(ReplicaId replica, ServerId source, uint64_t transfer_id,
                              storage::Import& target);
   Task<Result<size_t>> add_part(ReplicaId replica, Response response, storage::Import& target);
@@ -107,6 +109,7 @@ class CatchUp {
   CommitFetcher commit_fetcher_{context_, scheduler_};
   std::map<ReplicaId, Job> jobs_;
   std::set<ReplicaId> fetching_replicas_;
+  std::map<ReplicaId, CommitBacklog> backlogs_;  // Of the running transfers that follow another.
   std::map<ReplicaId, uint32_t> finished_transfer_counts_;  // Since the replica was last current.
   // The remaining bytes of each running job; known while its transfer is open.
   std::map<ReplicaId, std::optional<uint64_t>> running_jobs_;

@@ -420,6 +420,45 @@ TEST_F(WaitingReplicaTest, KeepsEpochsThatAnEarlierProcessMayHaveCertified) {
   EXPECT_EQ(count_pending_batches(2), 1);
 }
 
+// The parameter tells whether the lagging server gets no writes, as with deferred replication.
+class LongTransferTest : public CatchUpTest, public testing::WithParamInterface<bool> {};
+
+// The sources drop the tombstone of each odd epoch, so that every transfer is a full copy.
+TEST_P(LongTransferTest, CatchesUpAlthoughEachTransferOutlastsTheDigestHistory) {
+  constexpr int kDigestCount = 8;
+  crash_server(2);
+  for (size_t index = 0; index < 10 * kKeyCount; ++index) {
+    write_to_servers({0, 1}, make_put(1, "filler" + std::to_string(index), make_value(index)));
+  }
+  commit_large_epoch(1, {0, 1});
+  drop_digests();
+  set_disk_latency({0, 1}, 20ms);
+  start_server(2);
+  EpochNumber epoch = 1;
+  do {
+    ASSERT_LT(get_metric(2, "full_transfers_total"), 4);
+    const ServerList servers = GetParam() ? ServerList{0, 1} : kMembers;
+    const std::string key = "epoch" + std::to_string(++epoch);
+    write_to_servers(servers, epoch % 2 == 0 ? make_put(epoch, key, "value") : make_put(epoch, key, std::nullopt));
+    seal_epoch(epoch);
+    for (const uint32_t server : {0, 1}) ASSERT_TRUE(wait_for_certificate(server, epoch));
+    wire::GroupHistory& history = *get_container().mutable_groups(0);
+    if (history.digests_size() == kDigestCount) {
+      history.set_digest_floor(history.digests(0).epoch());
+      history.mutable_digests()->DeleteSubrange(0, 1);
+    }
+    commit_epoch(epoch);
+    simulation.run_for(300ms);
+  } while (read_value(2, epoch, "key") != "value");
+  for (EpochNumber written_epoch = 2; written_epoch <= epoch; written_epoch += 2) {
+    EXPECT_EQ(read_value(2, epoch, "epoch" + std::to_string(written_epoch)), "value");
+  }
+  EXPECT_GT(get_metric(2, "backlog_commits_total"), kDigestCount);
+  expect_large_epoch(2, epoch);
+}
+
+INSTANTIATE_TEST_SUITE_P(MissesWrites, LongTransferTest, testing::Bool());
+
 // Any server that answers gives the value of the last commit, and all of them converge.
 TEST(CatchUpPropertyTest, RandomFaultsNeverChangeACommittedValue) {
   EXPECT_TRUE(rc::check([] {

@@ -66,8 +66,9 @@ Task<bool> CommitFetcher::find_sources(ReplicaId replica, std::vector<MissingEpo
   co_return has_all_answers;
 }
 
-Task<Status> CommitFetcher::fetch_commits(ReplicaId replica) {
+Task<Status> CommitFetcher::fetch_commits(ReplicaId replica, EpochNumber after_epoch) {
   std::vector<MissingEpoch> epochs = list_missing_epochs(replica);
+  std::erase_if(epochs, [&](const MissingEpoch& missing) { return missing.epoch <= after_epoch; });
   if (epochs.empty()) co_return Status(ErrorCode::kNotFound, "no listed commit lacks batches");
   const bool has_all_answers = co_await find_sources(replica, epochs);
   std::vector<Task<Status>> fetches;

@@ -13,8 +13,9 @@ class CommitFetcher {
   CommitFetcher(ServerContext& context, FetchScheduler& scheduler);
 
   // Succeeds once fetched batches are durable. Fails with kUnavailable if a peer failed, so that
-  // another attempt can succeed, and with another code if only a transfer can help.
-  Task<Status> fetch_commits(ReplicaId replica);
+  // another attempt can succeed, and with another code if only a transfer can help. It
+  // skips the epochs up to `after_epoch`.
+  Task<Status> fetch_commits(ReplicaId replica, EpochNumber after_epoch = 0);
   // Fetches what the peers have of the commits that none of them has whole. Failures are ignored.
   Task<> fetch_partial_commits(ReplicaId replica);
   uint64_t estimate_remaining_bytes() const { return fetcher_.estimate_remaining_bytes(); }

@@ -26,6 +26,7 @@ void Reconciler::reconcile_container(ContainerId id) {
 
   for (const auto& [group, assignment] : context_.cluster.get_assignments()) {
     const ReplicaId replica{id, group};
+    catch_up_.update_backlog(replica, is_over_limit);
     // Installing an epoch above the range of a running transfer would invalidate the transfer.
     const std::optional<EpochNumber> missing_epoch =
         catch_up_.is_attempt_running(replica)
