@@ -6,8 +6,10 @@ namespace epochstore {
 namespace {
 
 constexpr std::array<size_t, 4> kWeights = {8, 8, 2, 1};  // By IoClass.
-// A smaller request occupies a device about as long as one of this size.
-constexpr size_t kMinRequestCost = size_t{16} << 10;
+// Of small requests at the largest depth. With the default of 8 MiB each then costs 16 KiB, and
+// occupies a device about as long as a request of that size. A depth that is lower to save memory
+// must not serialize them.
+constexpr size_t kMaxRequestCount = 512;
 // A class keeps its share for this long, so that its next request does not find a full device.
 constexpr auto kActivityTimeout = std::chrono::milliseconds(250);
 constexpr auto kTargetLatency = std::chrono::milliseconds(5);
@@ -55,7 +57,7 @@ Task<Status> DiskQueue::write_file(IoClass io_class, std::string name, uint64_t 
 
 Completion<DiskQueue::Permit> DiskQueue::acquire_permit(IoClass io_class, size_t byte_count) {
   const auto class_index = static_cast<size_t>(io_class);
-  const size_t cost = std::max(byte_count, kMinRequestCost);
+  const size_t cost = std::max(byte_count, max_depth_bytes_ / kMaxRequestCount);
   Completion<Permit> completion;
   if (classes_[class_index].waiters.empty() && can_start(class_index, cost)) {
     completion.make_callback()(Permit(*this, class_index, cost));

@@ -254,6 +254,48 @@ TEST_F(ReadServiceTest, VerifyStopsWhenItsConnectionCloses) {
   EXPECT_EQ(get_metric(0, "storage_damaged_replicas_total"), 0);
 }
 
+// The state in which simulator seeds 30200784 and 30202561 made no progress: more small segments
+// than the cache holds, on a disk with a long latency.
+class UncachedReadTest : public ServerFixture {
+ protected:
+  static constexpr uint32_t kValueCount = 150;
+
+  void SetUp() override {
+    settings.server_memory_bytes = 64 << 10;
+    settings.segment_bytes = 8 << 10;
+    crash_server(0);
+    start_server(0);
+    simulation.run_for(1s);
+    for (uint32_t index = 1; index < kValueCount; ++index) {
+      write_to_servers(kMembers, make_put(1, std::to_string(index), std::string(8 << 10, 'a')));
+    }
+    commit_put(1, "key", "value");
+    auto& options = get_node(0).get_disk().get_options();
+    options.min_latency = options.max_latency = 10ms;
+  }
+};
+
+TEST_F(UncachedReadTest, VerificationEndsWithinTheSimulatorsCallTimeout) {
+  wire::Message request;
+  *request.mutable_verify()->mutable_view() = make_get(1, "").read().view();
+  const Duration start_time = simulation.get_elapsed();
+  EXPECT_GT(call_server(0, request)->message.verify_response().byte_count(), 0);
+  EXPECT_LT((simulation.get_elapsed() - start_time) / 1ms, 3000);
+}
+
+TEST_F(UncachedReadTest, ListingReadsItsIndexBlocksConcurrently) {
+  wire::Message request;
+  wire::ListRequest& list = *request.mutable_list();
+  *list.mutable_view() = make_get(1, "").read().view();
+  list.set_object_high(kObject.high);
+  list.set_object_low(kObject.low);
+  list.add_groups(0);
+  list.set_limit(1);
+  const Duration start_time = simulation.get_elapsed();
+  EXPECT_TRUE(call_server(0, request).is_ok());
+  EXPECT_LT((simulation.get_elapsed() - start_time) / 1ms, 500);
+}
+
 TEST(ListingTest, PagesConcatenateToTheSortedKeysOfAllGroups) {
   EXPECT_TRUE(rc::check([] {
     ServerFixture cluster;

@@ -439,7 +439,8 @@ TEST_P(LongTransferTest, CatchesUpAlthoughEachTransferOutlastsTheDigestHistory) 
     ASSERT_LT(get_metric(2, "full_transfers_total"), 4);
     const ServerList servers = GetParam() ? ServerList{0, 1} : kMembers;
     const std::string key = "epoch" + std::to_string(++epoch);
-    write_to_servers(servers, epoch % 2 == 0 ? make_put(epoch, key, "value") : make_put(epoch, key, std::nullopt));
+    write_to_servers(servers, epoch % 2 == 0 ? make_put(epoch, key, "value")
+                                             : make_put(epoch, key, std::nullopt));
     seal_epoch(epoch);
     for (const uint32_t server : {0, 1}) ASSERT_TRUE(wait_for_certificate(server, epoch));
     wire::GroupHistory& history = *get_container().mutable_groups(0);

@@ -45,7 +45,8 @@ Task<> CommitBacklog::fetch_during_transfer(EpochNumber through_epoch) {
       return context_.cluster.get_log_index() != log_index;
     };
     std::ignore = co_await fetcher_.fetch_commits(replica_, through_epoch);
-    std::ignore = co_await context_.wait_until(has_new_directive, context_.settings.heartbeat_interval);
+    std::ignore =
+        co_await context_.wait_until(has_new_directive, context_.settings.heartbeat_interval);
   }
 }
 

@@ -19,8 +19,8 @@ class CommitBacklog {
   void abandon_commits();
   bool has_commit(EpochNumber epoch) const { return commits_.contains(epoch); }
 
-  // Runs `transfer`, which ends at `through_epoch`. Meanwhile it fetches the missing batches of later
-  // commits while the peers still have them, and afterwards it installs those commits.
+  // Runs `transfer`, which ends at `through_epoch`. Meanwhile it fetches the missing batches of
+  // later commits while the peers still have them, and afterwards it installs those commits.
   Task<Status> run_transfer(Task<Status> transfer, EpochNumber through_epoch);
 
  private:
