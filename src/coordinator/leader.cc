@@ -55,6 +55,7 @@ Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMa
             directive.set_requests_record(publisher_.is_awaiting_record(container));
           }),
       commits_(context_, verifier_, monitor_, sessions_, quotas_),
+      publisher_(context_, monitor_, sessions_, has_no_predecessor),
       pruner_(context_, monitor_, sessions_),
       pins_(context_),
       membership_(context_, monitor_),
@@ -169,6 +170,12 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
     return;
   }
   EpochId id{get_request_traits(request)->container.value_or(0)};
+  if (request.has_acquire_pin() || request.has_create_named_snapshot()) {
+    const Container* container = find_or_null(context_.state.get_containers(), id.container);
+    if (container && !publisher_.may_hide_commits(*container)) {
+      return publisher_.defer_request(id.container, requester);
+    }
+  }
   std::optional<uint64_t> writing_client;  // A lease or an active run starts with the response.
   std::optional<wire::Deferral> deferral;
   if (request.has_join_epoch()) {

@@ -75,7 +75,7 @@ class Leader {
   ServerProber prober_{context_, monitor_, sessions_};
   QuotaMonitor quotas_{context_, monitor_.get_space(), sessions_};
   CommitDriver commits_;
-  CommitPublisher publisher_{context_, sessions_};
+  CommitPublisher publisher_;
   RevisionPublisher revisions_{context_, monitor_, sessions_};
   DigestPruner pruner_;
   ContactTable contacts_{context_};

@@ -164,5 +164,18 @@ TEST_F(TakeoverTest, PinOfASilentFencedOwnerEndsBeforeTheServersAreFull) {
   }
 }
 
+// No forecast has the size of a container's first epoch.
+TEST_F(TakeoverTest, PinOfASilentFencedOwnerEndsOnceAnOpenEpochFillsHalfOfAServer) {
+  for (SimulatedNode* node : server_nodes_)
+    node->get_disk().get_options().capacity_bytes = 3 * kArrayBytes;
+  fence_paused_owner();
+  simulation_.run_for(11min);
+  EXPECT_EQ(count_pins(), 1);
+  const auto writer = open_epoch(1);
+  for (int count = 0; count < 2; ++count) ASSERT_TRUE(write_array(*writer).is_ok());
+  simulation_.run_for(2s);
+  EXPECT_EQ(count_pins(), 0);
+}
+
 }  // namespace
 }  // namespace epochstore::client

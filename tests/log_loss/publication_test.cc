@@ -114,6 +114,29 @@ TEST_F(PublicationTest, LaterLeadersServeThePublishedEpoch) {
   expect_commit_after_disk_recovery(2);
 }
 
+TEST_F(PublicationTest, BackupThatLacksOnlyAPublicationHidesNoCommit) {
+  const auto set_latency = [this](uint32_t server, Duration latency) {
+    auto& options = server_nodes[server]->get_disk().get_options();
+    options.min_latency = options.max_latency = latency;
+  };
+  stop_server(2);
+  ASSERT_TRUE(name_snapshot("first").is_ok());  // The publication then makes no revision.
+  start_epoch(2);
+  ASSERT_TRUE(simulation.run_until([&] { return count_commits() == 2; }));
+  set_latency(1, 100ms);
+  simulation.run_for(100ms);
+  const Images backup = copy_logs();
+  ASSERT_TRUE(simulation.run_until([&] { return outcome_ == "ok"; }));
+  replace_logs(backup);
+  stop_servers();
+  for (const uint32_t server : {1, 2}) start_server(server);
+  set_latency(2, 1s);
+  start_coordinators();
+  const Response response = call_leader(coordinator::make_acquire(7));
+  ASSERT_EQ(response.status().to_string(), "ok");
+  EXPECT_EQ(response->message.pin_info().epoch(), 2);
+}
+
 TEST_F(PublicationTest, TakeoverWaitsForTheCommitAndRestartsFromIt) {
   decide_unrecorded_commit();
   LeaderChannel channel(simulation.add_node("relaunch"), definition);

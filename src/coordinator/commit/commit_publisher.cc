@@ -14,6 +14,14 @@ bool is_newest_epoch_empty(const Container& container) {
   });
 }
 
+// A client repeats its request after this error, until its unreachable_timeout.
+Status make_unrecorded_error() {
+  return make_error(ErrorCode::kTimeout,
+                    "servers of fewer than {} failure domains have recorded the container's newest "
+                    "decision; see `epochstore cluster status`",
+                    kMinCopyCount);
+}
+
 // An upper bound of the commits that a client can learn of from `reply`.
 EpochNumber get_max_revealed_epoch(const Reply& reply) {
   if (!reply.is_ok()) return kMaxEpoch;
@@ -30,11 +38,24 @@ EpochNumber get_max_revealed_epoch(const Reply& reply) {
 
 }  // namespace
 
-CommitPublisher::CommitPublisher(LeaderContext& context, ServerSessions& sessions)
-    : context_(context), sessions_(sessions) {
+CommitPublisher::CommitPublisher(LeaderContext& context, const ServerMonitor& monitor,
+                                 ServerSessions& sessions, bool has_no_predecessor)
+    : context_(context), monitor_(monitor), sessions_(sessions) {
   for (const auto& [id, container] : context.state.get_containers()) {
-    if (container.has_unpublished_commit()) request_times_[id] = context.get_time();
+    if (!container.has_unpublished_commit()) continue;
+    request_times_[id] = context.get_time();
+    if (has_no_predecessor) progress_[id].inherited_epoch = container.get_committed_epoch();
   }
+}
+
+bool CommitPublisher::may_hide_commits(const Container& container) const {
+  const Progress* progress = find_or_null(progress_, container.get_id());
+  return !progress || progress->inherited_epoch <= container.get_visible_epoch() ||
+         monitor_.select_witnesses().size() < kMinCopyCount;
+}
+
+void CommitPublisher::defer_request(uint64_t container, const Requester& requester) {
+  send_responses(container, {requester}, make_unrecorded_error());
 }
 
 std::vector<const Container*> CommitPublisher::list_awaited_containers(uint64_t container,
@@ -83,8 +104,8 @@ void CommitPublisher::send_responses(uint64_t container, std::vector<Requester> 
                                      Reply reply, Fallback fallback) {
   const std::vector<const Container*> awaited = list_awaited_containers(container, reply);
   if (awaited.empty()) return context_.connections.send_responses(requesters, reply);
-  const auto has_published_state = [](const Container* state) {
-    return state->get_visible_epoch() <= state->get_published_epoch();
+  const auto has_published_state = [this](const Container* state) {
+    return state->get_visible_epoch() <= state->get_published_epoch() && may_hide_commits(*state);
   };
   const auto is_overdue = [this](const Container* state) {
     return progress_[state->get_id()].overdue_epoch > state->get_published_epoch();
@@ -217,15 +238,8 @@ void CommitPublisher::handle_tick() {
       if (const auto& reply = held.pending->published_reply)
         complete_response(*held.pending, *reply);
     }
-    // The clients repeat these requests until their unreachable_timeout.
     while (!responses.empty() && now - responses.front().time >= context_.settings.lag_timeout) {
-      complete_response(
-          *responses.front().pending,
-          make_error(
-              ErrorCode::kTimeout,
-              "servers of fewer than {} failure domains have recorded the container's newest "
-              "decision; see `epochstore cluster status`",
-              kMinCopyCount));
+      complete_response(*responses.front().pending, make_unrecorded_error());
       responses.pop_front();
     }
   }

@@ -21,7 +21,15 @@ class CommitPublisher {
   // What a client gets if a publication takes longer than suspect_timeout.
   enum class Fallback : uint8_t { kNone, kPublishedState };
 
-  CommitPublisher(LeaderContext& context, ServerSessions& sessions);
+  CommitPublisher(LeaderContext& context, const ServerMonitor& monitor, ServerSessions& sessions,
+                  bool has_no_predecessor);
+
+  // A restore restarts all coordinators, and its log may lack a publication that clients know of.
+  // The first leader then hides no commit that it inherits, while two failure domains can record
+  // it.
+  bool may_hide_commits(const Container& container) const;
+  // Makes the client repeat its request after the container's publication.
+  void defer_request(uint64_t container, const Requester& requester);
 
   // `reply` describes the current state of `container`, which need not exist, or lists containers.
   void send_responses(uint64_t container, std::vector<Requester> requesters, Reply reply,
@@ -54,7 +62,8 @@ class CommitPublisher {
     EpochNumber recorded_epoch = 0;  // The highest in any other failure domain.
     EpochNumber requested_epoch = 0;
     EpochNumber proposed_epoch = 0;
-    EpochNumber overdue_epoch = 0;  // No response with a fallback waits for its publication.
+    EpochNumber inherited_epoch = 0;  // See may_hide_commits().
+    EpochNumber overdue_epoch = 0;    // No response with a fallback waits for its publication.
   };
 
   std::vector<const Container*> list_awaited_containers(uint64_t container,
@@ -66,6 +75,7 @@ class CommitPublisher {
   void release_responses(uint64_t container, EpochNumber published_epoch);
 
   LeaderContext& context_;
+  const ServerMonitor& monitor_;
   ServerSessions& sessions_;
   std::map<uint64_t, Progress> progress_;                        // By container.
   std::map<uint64_t, std::deque<HeldResponse>> held_responses_;  // The same; none is empty.

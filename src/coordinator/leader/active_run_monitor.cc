@@ -61,11 +61,8 @@ bool ActiveRunMonitor::needs_space(const Container& container) const {
   }
   const std::optional<stored::SpaceLimit> limit = space_.find_held_epoch_limit(container);
   if (limit && container.get_retention().get_held_count() >= limit->max_epoch_count()) return true;
-  // An idle container has no limit, but its epochs can take another container's space.
-  return std::ranges::any_of(space_.get_forecasts(), [](const SpaceMonitor::Forecast& forecast) {
-    return forecast.unheld_bytes <= forecast.capacity_bytes &&
-           forecast.capacity_bytes < forecast.required_bytes && forecast.capacity_bytes != 0;
-  });
+  // Other containers, rebuilds and a larger checkpoint need space that no forecast includes.
+  return space_.has_half_full_server();
 }
 
 void ActiveRunMonitor::expire_fenced_pins(const Container& container) {

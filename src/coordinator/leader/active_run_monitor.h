@@ -10,7 +10,7 @@ namespace epochstore::coordinator {
 // killed never counts as alive. It is dead once they have been silent for their writer_timeout.
 //
 // A fenced owner that has been silent for epoch_timeout may be killed or paused. Its restart pin
-// ends only if the container needs the space, or has too many such pins.
+// ends only if its space may be needed, or if the container has too many such pins.
 class ActiveRunMonitor {
  public:
   ActiveRunMonitor(LeaderContext& context, const ContactTable& contacts, const SpaceMonitor& space,

@@ -11,25 +11,9 @@ void RevisionPublisher::wait_for_record(Callback<Status> on_done) {
   complete_waits();
 }
 
-std::vector<ServerId> RevisionPublisher::select_witnesses() const {
-  std::vector<ServerId> servers;
-  DomainSet domains;
-  for (const ServerId server : monitor_.get_server_ids()) {
-    const uint32_t domain = context_.get_membership().get_domain(server);
-    if (!monitor_.is_up(server) || domains.has_domain(domain) ||
-        context_.get_membership().get_server(server).state() == wire::ServerEntry::REMOVED) {
-      continue;
-    }
-    domains.add_domain(domain);
-    servers.push_back(server);
-    if (servers.size() == kReplicaCount) break;
-  }
-  return servers;
-}
-
 void RevisionPublisher::request_records() {
   requested_revision_ = context_.state.get_revision().number();
-  witnesses_ = select_witnesses();
+  witnesses_ = monitor_.select_witnesses();
   for (const ServerId server : witnesses_) sessions_.request_revision_record(server);
 }
 

@@ -30,8 +30,6 @@ class RevisionPublisher {
     Callback<Status> on_done;
   };
 
-  // One server that is up in each of at most kReplicaCount failure domains.
-  std::vector<ServerId> select_witnesses() const;
   void request_records();
   void complete_waits();
 

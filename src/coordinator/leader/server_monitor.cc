@@ -236,6 +236,22 @@ bool ServerMonitor::is_suspected(ServerId id) const {
   return server.was_seen || delay >= context_.timeouts.server_registration;
 }
 
+std::vector<ServerId> ServerMonitor::select_witnesses() const {
+  const Membership& membership = context_.get_membership();
+  std::vector<ServerId> servers;
+  DomainSet domains;
+  for (const ServerId server : get_server_ids()) {
+    if (!is_up(server) || domains.has_domain(membership.get_domain(server)) ||
+        membership.get_server(server).state() == wire::ServerEntry::REMOVED) {
+      continue;
+    }
+    domains.add_domain(membership.get_domain(server));
+    servers.push_back(server);
+    if (servers.size() == kReplicaCount) break;
+  }
+  return servers;
+}
+
 bool ServerMonitor::is_up(ServerId server) const {
   const std::optional<Session>& session = servers_[server].session;
   return session && session->has_report && !is_suspected(server);

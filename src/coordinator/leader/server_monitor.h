@@ -48,6 +48,8 @@ class ServerMonitor {
   bool is_suspected(ServerId server) const;
   // It has reported in its current session, and is not suspected.
   bool is_up(ServerId server) const;
+  // One server that is up in each of at most kReplicaCount failure domains.
+  std::vector<ServerId> select_witnesses() const;
   // Zero unless it is suspected, and while it may still be starting.
   Duration get_down_duration(ServerId server) const;
   // The same, but zero during an outage of most servers, and counted from the end of the last one.

@@ -34,6 +34,9 @@ void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& repo
   if (std::exchange(space.capacity_bytes, report.capacity_bytes()) == 0) {
     forecast_log_index_.reset();
   }
+  if (report.available_bytes() < report.capacity_bytes() / 2) {
+    half_full_end_time_ = context_.get_time() + context_.settings.lag_timeout;
+  }
   for (const wire::ContainerReport& container : report.containers()) {
     if (!context_.state.get_containers().contains(container.container())) continue;
     ContainerSpace& entry = space.containers[container.container()];
@@ -269,6 +272,16 @@ const IdVector<ServerId, SpaceMonitor::Forecast>& SpaceMonitor::get_forecasts() 
   context_.runtime.get_metrics().set_gauge("space_forecast_terms", static_cast<double>(term_count));
   forecast_time_ = context_.get_time();
   return forecasts_;
+}
+
+bool SpaceMonitor::has_half_full_server() const {
+  return context_.get_time() < half_full_end_time_ ||
+         std::ranges::any_of(
+             get_forecasts(),
+             [](const Forecast& forecast) {
+               return forecast.capacity_bytes != 0 &&
+                      forecast.required_bytes > forecast.capacity_bytes / 2;
+             });
 }
 
 // The part of its capacity that each server keeps for the replicas of the largest one.
