@@ -12,6 +12,8 @@
 - **Rejected:** answering queries at once, since the retained set has already lost its oldest epoch, and every commit would show that
   for a moment. Applying the policy only at the publication avoids it, but adds a directive to every server for every commit.
 - **Cost:** one more log write before a commit returns. With `retain_count = 1`, one more directive per server and commit.
+  On an overloaded machine, the medians of 300 one-attribute epochs were 15.6, 19.8 and 17.5 ms, against 16.5, 13.5 and 12.6 ms in
+  alternating runs of 0.5.0.
 - **Changed tests:** `RebuildTest.NoClientLearnsOfACommitThatNoServerHasRecorded` expected the list of containers to time out. It now
   requires the earlier epoch from that list and from a pin. `StateMachineTest::commit_epoch` also publishes.
 - **Tests:** `PublicationTest`, and in `RebuildTest`, `PublishedCommitStaysReadableAfterALeaderChange` and

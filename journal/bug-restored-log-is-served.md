@@ -13,7 +13,8 @@
   down. While readers pin, up to one more directive and one manifest edit per server and second.
 - **Second fix:** a restore that lost only the last second's pins went unnoticed, and a power loss could take the only record of a new
   name or container. Those calls now return once servers of two failure domains have synced their revision. Each costs one more round
-  trip and a manifest write on three servers, which concurrent calls share.
+  trip and a manifest write on three servers, which concurrent calls share. On an overloaded machine, the medians of 300 pins were
+  6.0, 7.5 and 7.3 ms, against 3.1, 2.2 and 2.2 ms in alternating runs of 0.5.0.
 - **Open:** a pin or name that was confirmed while fewer than two domains could record it within `suspect_timeout` has at most one witness.
   A restore of all coordinators loses it unnoticed until that server returns. A build that always waited for two domains refused every
   new reader while one domain was up, and so failed `RebuildTest.EmptyEpochBlocksNoReaderWhileOneDomainIsUp`. That breaks a promise within

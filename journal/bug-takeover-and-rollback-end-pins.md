@@ -7,9 +7,9 @@
 - **Fix:** the takeover ends the pin only if its holder is known to have exited. Restart pins are now also listed for pruning at once. A
   command with `--epoch` prunes nothing when it opens a container.
 - **Second fix:** 0.5.0 ended the pin of a holder that had been silent for `epoch_timeout`, also a paused one. The leader now ends it only
-  once it is in the way: an epoch exceeds the quota, no further epoch could be pinned, a server is half full, or
+  once it is in the way: the quota would abort an epoch, no further epoch could be pinned, a server is half full, or
   two later fenced holders are silent too. A first version used only the space forecast. The model tester `witnesses` showed that a
-  checkpoint above the forecast then aborted forever.
+  checkpoint above the forecast then aborted forever, and that an excess which the next analysis removes ended the pin.
 - **Cost:** launches that are killed during their restart, on another host, hold up to two epochs per container while there is room. Like
   any leaked pin, these prevent the container's deletion until `snapshot release`.
 - **Limit:** nothing tells a killed process on another host from a paused one, so any bound on the leak ends some paused run's pin.
@@ -19,6 +19,6 @@
 - **Changed tests:** `OwnershipTest.TakeoverEndsOnlyTheRestartPinOfTheRunThatItFences` and the launch checker required the bug. The checker
   now requires that the pin stays. `FencedOwnerKeepsItsRestartSnapshotUntilItIsSilentForEpochTimeout` required the end of a paused holder's
   pin. `OldestOfThreeFencedPinsEndsOnceAllAreSilentForEpochTimeout` has its schedule, with two more fenced holders.
-- **Tests:** that one, `FencedOwnerKeepsItsRestartSnapshotDuringALongPause` and the three `PinOfASilentFencedOwner*` tests of `TakeoverTest`;
+- **Tests:** that one, `FencedOwnerKeepsItsRestartSnapshotDuringALongPause` and the four `PinOfASilentFencedOwner*` tests of `TakeoverTest`;
   `OwnershipTest.TakeoverEndsOnlyTheRestartPinOfAnOwnerThatHasExited`; the two `test_rollback_to_*` tests.
 - **Expected to fail:** `test_borrowed_snapshot_is_readable_after_its_holder_is_killed` in `bindings/tests/test_rollback.py`.

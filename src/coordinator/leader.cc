@@ -445,8 +445,8 @@ void Leader::handle_tick() {
   if (verifier_.is_log_current()) {
     leases_.handle_tick();
     active_runs_.handle_tick();
-    // The end of a fenced pin can make an epoch fit its quota.
-    if (!active_runs_.has_proposed_expiry()) quotas_.handle_tick();
+    quotas_.handle_tick(
+        [this](const Container& container) { return active_runs_.expire_silent_pins(container); });
     pins_.handle_tick();
     pruner_.propose_drops();
     publisher_.request_overdue_records();

@@ -148,6 +148,17 @@ TEST_F(TakeoverTest, PinOfASilentFencedOwnerAbortsNoEpochThroughTheQuota) {
   EXPECT_EQ(count_pins(), 0);
 }
 
+TEST_F(TakeoverTest, PinOfASilentFencedOwnerStaysWhileEpochsFitTheQuota) {
+  call_leader(
+      fmt::format("update_container <container: 1 settings <retain_count: 1 quota_bytes: {}>>",
+                  kArrayBytes * 7 / 2));
+  ASSERT_TRUE(commit_array(1).is_ok());
+  fence_paused_owner();
+  simulation_.run_for(11min);
+  for (EpochNumber epoch = 2; epoch <= 20; ++epoch) ASSERT_TRUE(commit_array(epoch).is_ok());
+  EXPECT_EQ(count_pins(), 1);
+}
+
 TEST_F(TakeoverTest, PinOfASilentFencedOwnerEndsBeforeTheServersAreFull) {
   for (SimulatedNode* node : server_nodes_)
     node->get_disk().get_options().capacity_bytes = 32 * kArrayBytes;

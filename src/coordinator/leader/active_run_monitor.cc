@@ -55,23 +55,23 @@ void ActiveRunMonitor::set_verdict(const Ownership& ownership,
 }
 
 bool ActiveRunMonitor::needs_space(const Container& container) const {
-  const auto& epochs = container.get_open_epochs();
-  if (!epochs.empty() && quotas_.describe_excess({container.get_id(), epochs.begin()->first})) {
-    return true;
-  }
   const std::optional<stored::SpaceLimit> limit = space_.find_held_epoch_limit(container);
   if (limit && container.get_retention().get_held_count() >= limit->max_epoch_count()) return true;
   // Other containers, rebuilds and a larger checkpoint need space that no forecast includes.
   return space_.has_half_full_server();
 }
 
-void ActiveRunMonitor::expire_fenced_pins(const Container& container) {
-  std::vector<uint64_t> pins;  // Oldest first.
+std::vector<uint64_t> ActiveRunMonitor::list_silent_pins(const Container& container) const {
+  std::vector<uint64_t> pins;
   visit_fenced_pins(container, [&](uint64_t pin, const auto& holder, Duration timeout) {
     if (has_timed_out(holder, timeout)) pins.push_back(pin);
   });
-  if (pins.empty()) return;
-  if (!needs_space(container)) pins.resize(pins.size() - std::min(pins.size(), kMaxSilentPinCount));
+  return pins;
+}
+
+void ActiveRunMonitor::propose_expiries(const Container& container,
+                                        const std::vector<uint64_t>& pins) {
+  if (proposed_expiry_count_ != 0) return;  // The next tick repeats the call.
   for (const uint64_t pin : pins) {
     stored::Command command;
     command.mutable_expire_pin()->set_container(container.get_id());
@@ -85,9 +85,20 @@ void ActiveRunMonitor::expire_fenced_pins(const Container& container) {
   }
 }
 
+bool ActiveRunMonitor::expire_silent_pins(const Container& container) {
+  const std::vector<uint64_t> pins = list_silent_pins(container);
+  propose_expiries(container, pins);
+  return !pins.empty();
+}
+
 void ActiveRunMonitor::handle_tick() {
-  if (has_proposed_expiry()) return;
-  for (const auto& [id, container] : context_.state.get_containers()) expire_fenced_pins(container);
+  for (const auto& [id, container] : context_.state.get_containers()) {
+    std::vector<uint64_t> pins = list_silent_pins(container);
+    if (pins.empty()) continue;
+    if (!needs_space(container))
+      pins.resize(pins.size() - std::min(pins.size(), kMaxSilentPinCount));
+    propose_expiries(container, pins);
+  }
 }
 
 void ActiveRunMonitor::collect_timers(TimerSet& timers) const {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "coordinator/leader/contact_table.h"
-#include "coordinator/leader/quota_monitor.h"
+#include "coordinator/leader/space_monitor.h"
 
 namespace epochstore::coordinator {
 
@@ -13,27 +13,28 @@ namespace epochstore::coordinator {
 // ends only if its space may be needed, or if the container has too many such pins.
 class ActiveRunMonitor {
  public:
-  ActiveRunMonitor(LeaderContext& context, const ContactTable& contacts, const SpaceMonitor& space,
-                   const QuotaMonitor& quotas)
-      : context_(context), contacts_(contacts), space_(space), quotas_(quotas) {}
+  ActiveRunMonitor(LeaderContext& context, const ContactTable& contacts, const SpaceMonitor& space)
+      : context_(context), contacts_(contacts), space_(space) {}
 
   // Sets the verdict in a join or a takeover. Fails with kUnavailable if the request needs one that
   // does not exist yet, so that its retries stay out of the log.
   Status add_verdict(wire::Message& request) const;
   void handle_tick();
-  bool has_proposed_expiry() const { return proposed_expiry_count_ != 0; }
+  // Returns false if no fenced owner with a pin has been silent for epoch_timeout.
+  bool expire_silent_pins(const Container& container);
   void collect_timers(TimerSet& timers) const;
 
  private:
   bool has_timed_out(const ContactTable::ClientKey& client, Duration timeout) const;
   void set_verdict(const Ownership& ownership, wire::LivenessCheck& liveness) const;
   bool needs_space(const Container& container) const;
-  void expire_fenced_pins(const Container& container);
+  // Oldest first.
+  std::vector<uint64_t> list_silent_pins(const Container& container) const;
+  void propose_expiries(const Container& container, const std::vector<uint64_t>& pins);
 
   LeaderContext& context_;
   const ContactTable& contacts_;
   const SpaceMonitor& space_;
-  const QuotaMonitor& quotas_;
   size_t proposed_expiry_count_ = 0;
 };
 

@@ -50,7 +50,7 @@ std::optional<std::string> QuotaMonitor::describe_excess(EpochId id) const {
       container.get_open_epochs().at(id.epoch).is_sealed() ? "" : "at least ", added_bytes);
 }
 
-void QuotaMonitor::handle_tick() {
+void QuotaMonitor::handle_tick(SpaceReleaser release_space) {
   std::erase_if(watches_, [this](const auto& entry) {
     return !context_.state.find_open_epoch(entry.first) ||
            context_.state.get_containers().at(entry.first.container).get_settings().quota_bytes() ==
@@ -58,7 +58,8 @@ void QuotaMonitor::handle_tick() {
   });
   for (const auto& [id, container] : context_.state.get_containers()) {
     if (container.get_settings().quota_bytes() == 0) continue;
-    for (const auto& [number, epoch] : container.get_open_epochs()) check_epoch(container, number);
+    for (const auto& [number, epoch] : container.get_open_epochs())
+      check_epoch(container, number, release_space);
   }
 }
 
@@ -69,7 +70,8 @@ bool QuotaMonitor::is_awaiting_analysis(const Container& container) const {
   return watch && watch->excess_start_time;
 }
 
-void QuotaMonitor::check_epoch(const Container& container, EpochNumber epoch) {
+void QuotaMonitor::check_epoch(const Container& container, EpochNumber epoch,
+                               SpaceReleaser release_space) {
   const EpochId id{container.get_id(), epoch};
   Watch& watch = watches_[id];
   const std::optional<std::string> excess = describe_excess(id);
@@ -80,13 +82,16 @@ void QuotaMonitor::check_epoch(const Container& container, EpochNumber epoch) {
     sessions_.publish_container(id.container);
   }
   const wire::ContainerSettings& settings = container.get_settings();
+  const bool fits_alone = get_added_bytes(id) <= static_cast<double>(settings.quota_bytes());
   const bool may_still_fit =
-      get_added_bytes(id) <= static_cast<double>(settings.quota_bytes()) &&
+      fits_alone &&
       now - *watch.excess_start_time < std::chrono::milliseconds(settings.stall_timeout_ms()) &&
       (container.has_unpublished_commit() || container.get_retention().get_replicated_epoch() ||
        !space_.is_analyzed(container));
   // An abort that blames no rank is refused only if the epoch is decided.
-  if (may_still_fit || std::exchange(watch.is_abort_proposed, true)) return;
+  if (may_still_fit || watch.is_abort_proposed) return;
+  if (fits_alone && release_space(container)) return watch.excess_start_time.reset();
+  watch.is_abort_proposed = true;
   context_.increment_metric("quota_aborts_total");
   stored::Command command;
   stored::AbortEpoch& abort = *command.mutable_abort_epoch();

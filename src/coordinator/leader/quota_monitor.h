@@ -26,7 +26,9 @@ class QuotaMonitor {
   std::optional<std::string> describe_excess(EpochId id) const;
   // See wire::ContainerDirective::requests_analysis.
   bool is_awaiting_analysis(const Container& container) const;
-  void handle_tick();
+  // Precedes an abort. Returns whether the container is about to release an epoch.
+  using SpaceReleaser = absl::FunctionRef<bool(const Container&)>;
+  void handle_tick(SpaceReleaser release_space);
 
  private:
   struct Watch {
@@ -37,7 +39,7 @@ class QuotaMonitor {
   };
 
   double get_added_bytes(EpochId id) const;
-  void check_epoch(const Container& container, EpochNumber epoch);
+  void check_epoch(const Container& container, EpochNumber epoch, SpaceReleaser release_space);
 
   LeaderContext& context_;
   const SpaceMonitor& space_;
