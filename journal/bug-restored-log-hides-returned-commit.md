@@ -4,7 +4,8 @@
 - **Symptom:** the coordinators were restored from a backup taken between a decision and its publication. One of the two servers with
   that commit was down. Until the third had recorded it, new readers got the earlier epoch.
 - **Cause:** a publication makes no revision, so the servers accept such a log. Its leader assumed that no client knew of the commit.
-- **Fix:** the first leader after a restart of all coordinators makes readers wait for the publications that it inherits, as long as two
+- **Fix:** every new leader makes readers wait for the publications that it inherits, as long as two
   failure domains are up. With fewer, it cannot tell a restore from a restart, as for [a pin](bug-restored-log-is-served.md).
+  A first version covered only the first leader after a restart of all coordinators; the tester killed that leader.
 - **Cost:** those readers wait for one manifest write.
 - **Test:** `PublicationTest.BackupThatLacksOnlyAPublicationHidesNoCommit`.

@@ -55,7 +55,7 @@ Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMa
             directive.set_requests_record(publisher_.is_awaiting_record(container));
           }),
       commits_(context_, verifier_, monitor_, sessions_, quotas_),
-      publisher_(context_, monitor_, sessions_, has_no_predecessor),
+      publisher_(context_, monitor_, sessions_),
       pruner_(context_, monitor_, sessions_),
       pins_(context_),
       membership_(context_, monitor_),

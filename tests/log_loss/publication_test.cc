@@ -132,6 +132,10 @@ TEST_F(PublicationTest, BackupThatLacksOnlyAPublicationHidesNoCommit) {
   for (const uint32_t server : {1, 2}) start_server(server);
   set_latency(2, 1s);
   start_coordinators();
+  for (uint32_t index = 0; index < kCoordinatorCount; ++index) {
+    const Response status = call_node(*coordinator_nodes[index], parse_text("get_node_status <>"));
+    if (status->message.node_status().is_leader()) stop_coordinator(index);
+  }
   const Response response = call_leader(coordinator::make_acquire(7));
   ASSERT_EQ(response.status().to_string(), "ok");
   EXPECT_EQ(response->message.pin_info().epoch(), 2);

@@ -39,12 +39,12 @@ EpochNumber get_max_revealed_epoch(const Reply& reply) {
 }  // namespace
 
 CommitPublisher::CommitPublisher(LeaderContext& context, const ServerMonitor& monitor,
-                                 ServerSessions& sessions, bool has_no_predecessor)
+                                 ServerSessions& sessions)
     : context_(context), monitor_(monitor), sessions_(sessions) {
   for (const auto& [id, container] : context.state.get_containers()) {
     if (!container.has_unpublished_commit()) continue;
     request_times_[id] = context.get_time();
-    if (has_no_predecessor) progress_[id].inherited_epoch = container.get_committed_epoch();
+    progress_[id].inherited_epoch = container.get_committed_epoch();
   }
 }
 

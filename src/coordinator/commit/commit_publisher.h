@@ -21,12 +21,10 @@ class CommitPublisher {
   // What a client gets if a publication takes longer than suspect_timeout.
   enum class Fallback : uint8_t { kNone, kPublishedState };
 
-  CommitPublisher(LeaderContext& context, const ServerMonitor& monitor, ServerSessions& sessions,
-                  bool has_no_predecessor);
+  CommitPublisher(LeaderContext& context, const ServerMonitor& monitor, ServerSessions& sessions);
 
-  // A restore restarts all coordinators, and its log may lack a publication that clients know of.
-  // The first leader then hides no commit that it inherits, while two failure domains can record
-  // it.
+  // A restored log may lack a publication that clients know of. So a leader hides no commit that it
+  // inherits, while two failure domains can record it.
   bool may_hide_commits(const Container& container) const;
   // Makes the client repeat its request after the container's publication.
   void defer_request(uint64_t container, const Requester& requester);
