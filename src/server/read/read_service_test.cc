@@ -284,15 +284,8 @@ TEST_F(UncachedReadTest, VerificationEndsWithinTheSimulatorsCallTimeout) {
 }
 
 TEST_F(UncachedReadTest, ListingReadsItsIndexBlocksConcurrently) {
-  wire::Message request;
-  wire::ListRequest& list = *request.mutable_list();
-  *list.mutable_view() = make_get(1, "").read().view();
-  list.set_object_high(kObject.high);
-  list.set_object_low(kObject.low);
-  list.add_groups(0);
-  list.set_limit(1);
   const Duration start_time = simulation.get_elapsed();
-  EXPECT_TRUE(call_server(0, request).is_ok());
+  EXPECT_TRUE(call_server(0, make_list(1, "")).is_ok());
   EXPECT_LT((simulation.get_elapsed() - start_time) / 1ms, 500);
 }
 
