@@ -253,11 +253,10 @@ TEST(RecordMergerTest, LostOverwriteOrTombstoneDoesNotRestoreTheOlderVersion) {
       Group group(1, /*segment_bytes=*/8 << 20);
       group.commit_records({make_write(0, "old"), put, make_filler(group)});
       group.commit_records({record});
-      group.retained_epochs = {2};
-      for (size_t index = 0; index < 3; ++index) {
-        if (is_aggregated) aggregate_store(group, index);
-        group.truncate_segments(index, 2);
-      }
+      for (size_t index = 0; is_aggregated && index < 3; ++index) aggregate_store(group, index);
+      group.commit_records({make_write(9, "a")});  // Makes the new digests durable.
+      group.retained_epochs = {3};
+      for (size_t index = 0; index < 3; ++index) group.truncate_segments(index, 2);
       EXPECT_FALSE(group.salvage_stores().extents.empty());
     }
   }
@@ -288,6 +287,7 @@ TEST(RecordMergerTest, RandomDamageOfIndependentlyAggregatedStores) {
   }
   fmt::print("{} complete unions, {} proven by digests, {} reported as lost\n", complete_count,
              proof_count, false_loss_count);
+  EXPECT_GT(proof_count, false_loss_count);
 }
 
 }  // namespace
