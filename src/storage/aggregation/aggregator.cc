@@ -282,7 +282,7 @@ Task<Status> Aggregator::scan_replica(ReplicaId id, LivenessScan& scan, LiveSpac
 
 // The previous digests stay if the records above the last view, which are rare, cannot be digested.
 Task<> Aggregator::update_digests(ReplicaId id, const Replica& replica, const LivenessScan& scan) {
-  ReplicaDigests digests{scan.get_views(), scan.get_view_digest()};
+  ReplicaDigests digests{.view_digest = scan.get_view_digest()};
   KeyRange range = make_group_scan(id.group, AccessPattern::kBackgroundScan);
   range.includes_superseded = true;
   VersionCursor cursor(reader_, replica.segments, std::move(range), {scan.get_views().back() + 1});
@@ -300,7 +300,7 @@ Task<> Aggregator::update_digests(ReplicaId id, const Replica& replica, const Li
       co_await slicer_.start_next_slice();
     }
   }
-  table_.update_digests(id, replica, std::move(digests));
+  table_.update_digests(id, replica, std::move(digests), scan.get_views());
 }
 
 bool Aggregator::apply_removal(const Removal& removal, SegmentList replacements) {

@@ -5,6 +5,7 @@
 
 #include "common/error.h"
 #include "common/lookup.h"
+#include "storage/format/epoch_runs.h"
 #include "storage/format/hole_map.h"
 
 namespace epochstore::storage {
@@ -18,8 +19,6 @@ constexpr auto kMetadataDelay = std::chrono::seconds(1);
 constexpr auto kVerificationDelay = std::chrono::seconds(1);
 // Beyond this many failed deletions, the next restart deletes the files.
 constexpr size_t kMaxUndeletedFileCount = size_t{1} << 17;
-// Bounds ReplicaDigests::last_view_epochs, which each replica repeats in the manifest.
-constexpr ptrdiff_t kMaxViewEpochCount = 8;
 constexpr auto kPunchRetryDelay = std::chrono::minutes(60);
 constexpr auto kRetryDelay = std::chrono::milliseconds(200);
 
@@ -56,7 +55,7 @@ void encode_replica_state(ReplicaId id, const Replica& replica, disk::Manifest::
   const auto& [epochs, view_digest, record_digest] = replica.digests;
   stored.set_record_digest(record_digest);
   if (epochs.empty()) return;
-  stored.mutable_view_digest()->mutable_last_epochs()->Add(epochs.begin(), epochs.end());
+  stored.mutable_view_digest()->set_epoch_runs(epochs);
   stored.mutable_view_digest()->set_visibility(view_digest.visibility);
   stored.mutable_view_digest()->set_provenance(view_digest.provenance);
 }
@@ -166,12 +165,12 @@ void ReplicaTable::restore_digests(ReplicaId id, const disk::Manifest::Replica& 
   const disk::Manifest::ViewDigest& views = stored.view_digest();
   Replica& replica = change_replica(id);
   replica.undigested_epoch = 0;
-  replica.digests = {{views.last_epochs().begin(), views.last_epochs().end()},
+  replica.digests = {views.epoch_runs(),
                      {views.visibility(), views.provenance()},
                      stored.record_digest()};
 }
 
-void ReplicaTable::update_digests(ReplicaId id, const Replica& scanned, ReplicaDigests digests) {
+void ReplicaTable::update_digests(ReplicaId id, const Replica& scanned, ReplicaDigests digests, std::span<const EpochNumber> view_epochs) {
   const auto position = replicas_.find(id);
   if (position == replicas_.end()) return;
   Replica& replica = position->second;
@@ -179,14 +178,14 @@ void ReplicaTable::update_digests(ReplicaId id, const Replica& scanned, ReplicaD
       replica.undigested_epoch > scanned.state.installed_through) {
     return;
   }
-  std::vector<EpochNumber>& epochs = digests.last_view_epochs;
-  epochs =
-      std::vector(epochs.end() - std::min(std::ssize(epochs), kMaxViewEpochCount), epochs.end());
+  digests.epoch_runs = take_epoch_runs(view_epochs);
   digests.record_digest += replica.digests.record_digest - scanned.digests.record_digest;
-  replica.has_unwritten_view_digest |= epochs != replica.digests.last_view_epochs ||
+  replica.has_unwritten_view_digest |= digests.epoch_runs != replica.digests.epoch_runs ||
                                        digests.view_digest != replica.digests.view_digest;
   replica.digests = std::move(digests);
-  if (std::exchange(replica.undigested_epoch, 0) != 0) {
+  // The durable digests can have become unusable, by the release of a view that they do not list.
+  if (std::exchange(replica.undigested_epoch, 0) != 0 ||
+      (!view_epochs.empty() && replica.has_unwritten_view_digest)) {
     change_replica(id).has_unwritten_view_digest = true;
   }
 }

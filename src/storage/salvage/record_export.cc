@@ -25,6 +25,10 @@ class RecordExport final : public StepwiseExport {
       co_return Status();
     }
     if (divider_) co_return co_await add_fragment(*divider_);
+    if (unsent_piece_count_ != 0) {
+      co_await add_piece(versions_.entries[entry_index_ - 1]);
+      co_return Status();
+    }
     if (entry_index_ == versions_.entries.size()) co_return co_await read_next_key();
     const Entry& entry = versions_.entries[entry_index_++];
     if (entry.order.epoch > epochs_.back()) co_return Status();
@@ -41,14 +45,44 @@ class RecordExport final : public StepwiseExport {
       if (!payloads.is_ok()) record_payload_gap(entry);
       co_return Status();
     }
-    if (!payloads.is_ok()) co_return is_in_payload_gap(entry) ? Status() : payloads.status();
+    if (!payloads.is_ok() && !is_in_payload_gap(entry)) co_return payloads.status();
     add_source_epoch(entry);
-    if (is_divided) {
+    if (!payloads.is_ok()) {
+      begin_damaged_record(entry);
+    } else if (is_divided) {
       divider_.emplace(source_.reader, versions_.sort_key, entry);
     } else {
       part_.add_record(versions_.sort_key, entry.make_record(payloads->front().view()));
     }
     co_return Status();
+  }
+
+  void begin_damaged_record(const Entry& entry) {
+    const BlockTable blocks = entry.get_blocks();
+    if (!blocks.is_valid() || blocks.get_block_count() < 2) return;
+    unsent_piece_count_ = blocks.get_block_count();
+    const std::string header = encode_payload_header({entry.payload_bytes, entry.checksums});
+    part_.add_record(versions_.sort_key, {.order = make_control_order(ControlTag::kDamaged)});
+    part_.add_record({versions_.sort_key, entry.make_record(header), RecordForm::kHeader});
+  }
+
+  Task<> add_piece(const Entry& entry) {
+    const BlockTable blocks = entry.get_blocks();
+    const size_t index = blocks.get_block_count() - unsent_piece_count_--;
+    const auto begin = static_cast<uint32_t>(index * kPieceBytes);
+    const PayloadRange range{
+        .entry = &entry,
+        .begin = begin,
+        .end = static_cast<uint32_t>(begin + blocks.get_decoded_block_bytes(index)),
+        .should_decode = false};
+    std::string piece(blocks.get_stored_block_bytes(index), '\0');
+    const auto copy_piece = [&](size_t /*index*/, std::string_view bytes, const Buffer& /*source*/) {
+      piece = bytes;
+    };
+    std::ignore = co_await source_.reader.visit_payloads({&range, 1}, AccessPattern::kScan, copy_piece);
+    part_.add_record({versions_.sort_key,
+                      {.kind = entry.kind, .order = entry.order, .payload = piece},
+                      RecordForm::kFragment});
   }
 
   Task<Status> check_fragments(const Entry& entry) {
@@ -151,6 +185,7 @@ class RecordExport final : public StepwiseExport {
   KeyVersions versions_;
   size_t entry_index_ = 0;                // The next one of `versions_`.
   std::optional<RecordDivider> divider_;  // Of the previous one.
+  size_t unsent_piece_count_ = 0;  // Of the previous one, if it is damaged.
   bool has_checked_payloads_ = false;
   std::vector<Gap> payload_gaps_;
   EpochNumber source_epoch_ = 0;  // That of the last kSourceEpoch.

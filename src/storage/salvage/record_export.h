@@ -19,6 +19,8 @@ enum class ControlTag : uint8_t {
   // The sequence is the `min_source_epoch` of the following records' segment, or kMaxEpoch if that
   // is a segment of batches.
   kSourceEpoch = 2,
+  // The next record has one fragment per piece, and zeros in those that are unreadable.
+  kDamaged = 3,
 };
 
 // See SalvageRequest::is_record_stream.

@@ -4,9 +4,17 @@
 
 #include "common/error.h"
 #include "storage/aggregation/view_digest.h"
+#include "storage/format/epoch_runs.h"
 #include "storage/salvage/record_export.h"
 
 namespace epochstore::storage {
+namespace {
+
+Status make_invalid_record_error(GroupId group) {
+  return make_error(ErrorCode::kCorruption, "salvage of group {} has an invalid record", group);
+}
+
+}  // namespace
 
 bool RecordMerger::Source::is_complete(EpochRange epochs) const {
   return std::ranges::none_of(key_gaps, [&](const SourceGap* gap) {
@@ -33,7 +41,10 @@ bool RecordMerger::apply_control_record(Source& source) {
     source.source_epoch = record.order.sequence;
     return true;
   }
-  if (source.has_state) return false;
+  if (source.has_state) {
+    source.is_damaged = record.order.rank == static_cast<uint32_t>(ControlTag::kDamaged);
+    return source.is_damaged;
+  }
   if (record.order.rank == static_cast<uint32_t>(ControlTag::kState)) {
     source.has_state = true;
     source.last_unmarked_merge_epoch = record.order.sequence;
@@ -68,8 +79,7 @@ Task<Status> RecordMerger::load_record(Source& source) {
         is_valid_transfer_record(source.records.back()))
       co_return Status();
     if (record.order.epoch != 0 || !apply_control_record(source)) {
-      co_return make_error(ErrorCode::kCorruption, "salvage of group {} has an invalid record",
-                           group_);
+      co_return make_invalid_record_error(group_);
     }
     source.records.pop_back();
   }
@@ -187,6 +197,45 @@ std::optional<OrderKey> RecordMerger::select_chunk_update(const Source& source) 
   return order;
 }
 
+Task<Status> RecordMerger::repair_record(std::span<Source* const> holders) {
+  const Buffer header_part = holders.front()->part;
+  TransferRecord repaired = holders.front()->records.back();
+  if (repaired.form != RecordForm::kHeader) co_return make_invalid_record_error(group_);
+  const auto [payload_bytes, checksums] = decode_payload_header(repaired.record.payload);
+  const BlockTable blocks(repaired.record.block_table, payload_bytes);
+  const Buffer payload = Buffer::allocate(payload_bytes);
+  std::set<size_t> intact_indexes;
+  for (Source* const source : holders) {
+    if (source->records.back().form != RecordForm::kHeader) co_return make_invalid_record_error(group_);
+    const std::string_view header = source->get_record().payload;
+    const bool has_same_payload = header == repaired.record.payload;
+    const size_t piece_count = decode_payload_header(header).checksums.size() / sizeof(uint32_t);
+    ByteReader expected_checksums(checksums);
+    for (size_t index = 0; index < piece_count; ++index) {
+      source->records.pop_back();
+      CO_RETURN_IF_ERROR(co_await load_record(*source));
+      if (source->records.empty()) co_return make_invalid_record_error(group_);
+      const std::string_view piece = source->get_record().payload;
+      if (has_same_payload &&
+          expected_checksums.read_fixed<uint32_t>() == compute_piece_checksum(piece) &&
+          piece.size() == blocks.get_stored_block_bytes(index)) {
+        write_bytes(payload.data() + blocks.get_block_offset(index), piece);
+        intact_indexes.insert(index);
+      }
+    }
+    source->records.pop_back();
+    source->is_damaged = false;
+  }
+  if (intact_indexes.size() == blocks.get_block_count()) {
+    repaired.form = RecordForm::kWhole;
+    repaired.record.payload = payload.view();
+    holders.front()->records.push_back(repaired);
+    holders.front()->repaired_record = {header_part, payload};
+  }
+  for (Source* const source : holders) CO_RETURN_IF_ERROR(co_await load_record(*source));
+  co_return Status();
+}
+
 void RecordMerger::select_records(std::span<Source* const> holders) {
   const auto& [sort_key, first, form] = holders.front()->records.back();
   if (sort_key != sort_key_) begin_key(sort_key);
@@ -220,6 +269,7 @@ Task<Status> RecordMerger::consume_record(Source& source, Import& target, size_t
       source.records.back().record.order = *order;
       part_.add_record(source.records.back());
     }
+    source.repaired_record.clear();
     if (part_.get_size() >= part_bytes) {
       CO_RETURN_IF_ERROR(co_await target.add_part(part_.take_part()));
     }
@@ -232,11 +282,16 @@ Task<Status> RecordMerger::consume_record(Source& source, Import& target, size_t
 Task<Result<bool>> RecordMerger::import_records(Import& target, size_t part_bytes) {
   for (Source& source : sources_) {
     CO_RETURN_IF_ERROR(co_await load_record(source));
-    const auto& view_epochs = sources_.front().state.view_digest().last_epochs();
-    last_view_epoch_ = view_epochs.empty() ? 0 : *view_epochs.rbegin();
+    view_epochs_ = decode_epoch_runs(sources_.front().state.view_digest().epoch_runs());
+    last_view_epoch_ = view_epochs_.empty() ? 0 : *view_epochs_.rbegin();
     if (!has_usable_digests()) co_return false;
   }
   for (std::vector<Source*> holders; !(holders = find_next_holders()).empty();) {
+    if (std::ranges::any_of(holders, &Source::is_damaged)) {
+      std::erase_if(holders, [](const Source* source) { return !source->is_damaged; });
+      CO_RETURN_IF_ERROR(co_await repair_record(holders));
+      continue;
+    }
     select_records(holders);
     if (!has_proof_by_gaps_ && !may_trust_provenance_) co_return false;
     for (Source* const source : holders) {
@@ -254,8 +309,7 @@ Task<Result<bool>> RecordMerger::verify_import(Import& target) {
     co_return false;
   }
   std::set<EpochNumber> views(epochs_.begin(), std::ranges::upper_bound(epochs_, last_view_epoch_));
-  views.insert(expected.view_digest().last_epochs().begin(),
-               expected.view_digest().last_epochs().end());
+  views.insert(view_epochs_.begin(), view_epochs_.end());
   const Result<ViewDigest> digest =
       co_await target.compute_view_digest({views.begin(), views.end()});
   CO_RETURN_IF_ERROR(digest);

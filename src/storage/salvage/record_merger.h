@@ -33,6 +33,8 @@ class RecordMerger {
     Buffer part;
     std::vector<TransferRecord> records;  // The unread ones of `part`, the next one last.
     EpochNumber source_epoch = 0;         // See ControlTag::kSourceEpoch.
+    bool is_damaged = false;  // See ControlTag::kDamaged.
+    BufferList repaired_record;  // What the result of repair_record() points into.
     std::optional<OrderKey> output_order;
     disk::Manifest::Replica state;
     EpochNumber last_unmarked_merge_epoch = 0;
@@ -61,6 +63,9 @@ class RecordMerger {
   // Returns the sources whose next record has the lowest sort key and then the highest order key.
   std::vector<Source*> find_next_holders();
   void begin_key(std::string_view sort_key);
+  // Removes the next record of these sources, which is damaged. If they together have all of its
+  // pieces, the first one gets the whole record back.
+  Task<Status> repair_record(std::span<Source* const> holders);
   // Sets the `output_order` of those whose next record belongs in the output.
   void select_records(std::span<Source* const> holders);
   // Copies or skips the source's next record, with its fragments.
@@ -73,6 +78,7 @@ class RecordMerger {
   const std::vector<EpochNumber> epochs_;
   std::vector<Source> sources_;
   bool has_read_headers_ = false;
+  std::set<EpochNumber> view_epochs_;  // Those that the reference lists.
   EpochNumber last_view_epoch_ = 0;  // Of the reference.
   std::string sort_key_;
   uint64_t record_digest_ = 0;

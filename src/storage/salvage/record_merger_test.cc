@@ -238,6 +238,43 @@ TEST(RecordMergerTest, CopiesTheFragmentsOfLargeValues) {
     EXPECT_TRUE(group.read_value(record.key) == record.payload);
 }
 
+// Each store loses another segment of a new epoch.
+void commit_and_lose_different_segments(Group& group) {
+  const std::vector records{make_filler(group), make_filler(group), make_filler(group)};
+  group.commit_records(records);
+  for (size_t index = 0; index < 3; ++index) truncate_segments_with(group, index, records[index].key);
+}
+
+TEST(RecordMergerTest, CombinesTheIntactPiecesOfARecord) {
+  Group group(1, /*segment_bytes=*/1 << 20);
+  const std::string data = generate_bytes(group.random, kChunkBytes);
+  const std::string value = generate_bytes(group.random, kChunkBytes) + std::string(50'000, 'a');
+  OwnedRecord put{RecordKind::kPut, kPutObject, "key", {}, value};
+  put.layout = ElementLayout{};
+  group.commit_records({make_write(0, data), put});
+  commit_and_lose_different_segments(group);
+  for (size_t index = 0; index < 3; ++index) {
+    group.stores[index].flip_bit_in(data.substr(index * kPieceBytes, 16));
+    group.stores[index].flip_bit_in(value.substr(index * kPieceBytes, 16));
+  }
+  ASSERT_TRUE(group.salvage_stores().extents.empty());
+  EXPECT_TRUE(group.read_array(2, {0, kChunkBytes}) == data);
+  EXPECT_TRUE(group.read_value("key") == value);
+}
+
+TEST(RecordMergerTest, DigestsOutliveTheReleaseOfTheOldestOfManyViews) {
+  Group group(1, /*segment_bytes=*/1 << 20);
+  for (uint32_t offset = 0; offset < 40; ++offset) group.commit_records({make_write(offset, "a")});
+  for (const TestStore& store : group.stores) store->set_retained_epochs(kContainer, 40, group.retained_epochs);
+  group.simulation.run_for(30s);
+  // After a restart, no analysis replaces the digests.
+  for (size_t index = 0; index < 3; ++index) group.truncate_segments(index, kMaxEpoch);
+  commit_and_lose_different_segments(group);
+  std::erase(group.retained_epochs, 1);
+  EXPECT_TRUE(group.salvage_stores().extents.empty());
+  EXPECT_EQ(group.read_array(2, {0, 3}), "aaf");
+}
+
 // The older version has the same keys and offsets as the one that all stores have lost.
 TEST(RecordMergerTest, LostOverwriteOrTombstoneDoesNotRestoreTheOlderVersion) {
   const OwnedRecord put{RecordKind::kPut, kPutObject, "key", {}, "old"};
