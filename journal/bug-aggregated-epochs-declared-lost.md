@@ -19,12 +19,42 @@ The model tester `salvage` made it restore deleted data on real servers. Members
 two redundant tombstones, so gaps in *different* epochs can remove one deletion from two members. With three redundant tombstones, even
 unanimity is wrong. The attempt was reverted; `TombstoneOfOnlyOneStoreDoesNotRestoreTheDeletedKey` fails with it.
 
+## A proof by digests
+
+Narrower gaps still overlap if the members lack different segments of one epoch, or have dropped tombstones.
+
+- **Fix:** each manifest has [digests of its replicas](../docs/internals/storage-format.md#replica-digests). If gaps overlap, `RecordMerger`
+  unites the readable records, and the result is installed only if it matches one member's digests. Before a salvage, a member also
+  fetches the batches of commits that each peer has only in part; the commit digest proves those.
+- **Cost:** about 40 bytes per replica in a manifest snapshot and 9 in an edit, up to 14 bytes per merged record, and a hash per record at
+  a flush and in an analysis (not timed). A real loss reads each copy eight times instead of once. The new fields are optional.
+- **On real processes:** after 41 epochs with merges and deletions, each of three servers lost another file of the last epoch, and one also
+  a compacted file. Release 0.4.0 reported `data_lost`. With the fix, 129 replicas were proven, and all data read back exactly.
+- **Tests:** `RecordMergerTest`, `DamagedCommitTest.SurvivesDifferentMissingSegments*`, and four former `KnownIssue` tests of `SalvageTest`.
+  10,000 seeds of the random test gave no wrong answer. The first merge reported 828 losses that the test's approximate oracle considers false, and
+  the digests proved 797 of them complete. Disabling any one of the three comparisons fails a test.
+
+| Option | Verdict |
+|---|---|
+| a second copy of each index | Not built. It is exact, but doubles the index writes and adds a file per segment. |
+| a digest of each segment's records | Not built. The peers drop other dead records, and merge other live ones. |
+| a digest of the contents | Not built. An analysis would have to read all payloads. |
+| digests of the visible offsets and of their order keys | Chosen. The first does not notice a lost overwrite. The second differed after every merge, until a merged record's order key carried its inputs' share. |
+
+The first version had three flaws. The model tester `damage` found the first two.
+
+| Flaw | Fix | Test |
+|---|---|---|
+| Only 8 views were listed, so with `retain_count` 9 the digests covered an unknown, released one. | The list has arithmetic progressions. | `DigestsOutliveTheReleaseOfTheOldestOfManyViews` |
+| A record with another damaged piece on each member was missing from the union. | The merger combines the pieces that match their checksums. | `CombinesTheIntactPiecesOfARecord` |
+| A peer that ended its own salvage during a proof made it fail, and `data_lost` showed for some seconds. | The first merge is repeated after the proofs. | `ConcurrentSalvageTest` |
+
 ## Still open
 
-Each case needs damage on all three members, and reports a loss although the union of the copies is complete.
+Each case needs gaps that overlap on all three members, and then reports the whole overlap as lost.
 
-| Case | What a fix needs | Test in `SalvageTest` |
-|---|---|---|
-| The gaps are in different epochs, but members have dropped later tombstones. | A record of the keys whose tombstones were dropped. | `KnownIssueTombstoneThatIsDroppedOrUnreadableCountsAsLoss` |
-| Each member lacks another segment of the same epochs. | A checksum of each retained view that does not depend on its layout. | `KnownIssueDifferentMissingSegmentsOfOneEpochCountAsLost` |
-| Two members have an intact record within the epochs of a gap, and the third cannot read its payload. Found by `salvage`. | An identity of records across members. The order key is none, since a salvage renumbers records. | `KnownIssueGapWithholdsAnIntactValueOfAnEnclosedEpoch` |
+- No member's `provenance` matches, because merged writes were later overwritten in part, and the union has other merges of them.
+  Salvaged records and the merges of earlier releases differ even without an overwrite. The test is
+  `RecordMergerTest.KnownIssueDifferentlyMergedOverwritesCountAsLost`. A fix needs the order key of each run of a merged record.
+- An overwritten record of an epoch above all durable view digests has no copy left. Nothing then shows that it was overwritten.
+- No member has digests, since none has analyzed its replica after a transfer or an upgrade.

@@ -9,8 +9,15 @@
   assembles. One salvage at a time collects over 16 MiB, and one verification at a time holds a value or chunk above 8 MiB.
   The peak was then 543 MiB (one run).
 - **Cost:** `verify` reads such records one at a time on each server, and a salvage sends large values uncompressed.
-- **Remaining:** the merger holds five copies of one value. Transfers do not divide values, and four can run at once.
 - **Tests:** `SalvageTest.DividesALargeValue`, `ChunkHistoryTest.ConcurrentSummariesHoldOneLargeRecordAtATime`. Only the run above
   checked the limit on concurrent salvages.
-- **Expected to fail:** `SalvageTest.KnownIssueMergerHoldsAtMostTwoCopiesOfALargeValue` and
-  `SalvageTest.KnownIssueTransferDividesALargeValue`.
+
+## Transfers and the merger
+
+- **Cause:** the merger still held five copies of one value. Transfers did not divide records, and four ran at once.
+- **Fix:** a transfer sends a large record as a header with its checksums, and fragments that the target appends to its segment. The merger
+  copies each window into one buffer as it arrives.
+- **Check on real processes,** with the same values and budget, one run each: the rebuild of an empty server peaked at 66 MiB. `verify` and the
+  salvages peaked at 480 MiB with 16 groups, and 237 MiB with one.
+- **Cost:** the target does not decode the compressed blocks of a divided record; a read still checks them. A salvage holds two copies of one value.
+- **Tests:** `SalvageTest.TransferDividesLargeRecords`, `SalvageTest.MergerHoldsAtMostTwoCopiesOfALargeValue`, `RecordMergerTest.CopiesTheFragmentsOfLargeValues`.

@@ -5,6 +5,41 @@ namespace {
 
 using namespace std::chrono_literals;
 
+void remove_segment_with(simulation::SimulatedNode& node, const std::string& value) {
+  simulation::DiskImage image = node.get_disk().capture_image();
+  const auto has_value = [&](const auto& file) { return file.second.find(value) != std::string::npos; };
+  ASSERT_EQ(std::erase_if(image, has_value), 1);
+  node.get_disk().restore_image(image);
+}
+
+// A member that ends its own salvage first has no digests, and a tombstone horizon above the others'.
+TEST(ConcurrentSalvageTest, RepairOfAPeerDuringAProofIsNoLoss) {
+  for (uint64_t seed = 1; seed <= 30 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    ServerFixture cluster(seed);
+    const auto make_value = [](uint32_t server) { return std::string(100, static_cast<char>('a' + server)); };
+    for (const uint32_t server : ServerFixture::kMembers) {
+      cluster.write_to_servers(ServerFixture::kMembers, cluster.make_put(1, std::to_string(server), make_value(server)));
+      cluster.simulation.run_for(5s);  // Ends the segment.
+    }
+    cluster.commit_put(1, "key", "value");
+    for (const uint32_t server : ServerFixture::kMembers) {
+      cluster.crash_server(server);
+      remove_segment_with(cluster.get_node(server), make_value(server));
+    }
+    cluster.drop_digests();
+    for (const uint32_t server : ServerFixture::kMembers) {
+      cluster.start_server(server);
+      cluster.simulation.run_for(cluster.simulation.get_random().generate_below(3000) * 1us);
+    }
+    cluster.simulation.run_for(20s);
+    for (const uint32_t server : ServerFixture::kMembers) {
+      EXPECT_EQ(cluster.get_metric(server, "detected_losses_total"), 0);
+      EXPECT_EQ(cluster.read_value(server, 1, std::to_string(server)), make_value(server));
+    }
+  }
+}
+
 // The parameter is the value size, which decides whether batches are packed or stored verbatim.
 class DamagedCommitTest : public ServerFixture, public testing::WithParamInterface<size_t> {
  protected:
@@ -28,14 +63,7 @@ class DamagedCommitTest : public ServerFixture, public testing::WithParamInterfa
   }
 
   void remove_different_segments() {
-    for (const uint32_t server : kMembers) {
-      simulation::DiskImage image = get_node(server).get_disk().capture_image();
-      const auto has_value = [&](const auto& file) {
-        return file.second.find(make_value(server)) != std::string::npos;
-      };
-      ASSERT_EQ(std::erase_if(image, has_value), 1);
-      get_node(server).get_disk().restore_image(image);
-    }
+    for (const uint32_t server : kMembers) remove_segment_with(get_node(server), make_value(server));
   }
 
   void expect_intact_replicas() {

@@ -79,21 +79,29 @@ Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& cont
 }
 
 Task<Result<Salvager::Copy>> Salvager::salvage_replica(ReplicaId replica) {
-  Attempt attempt{replica};
-  Result<Copy> copy = co_await run_attempt(attempt);
-  if (!copy.is_ok() || attempt.loss.extents.empty()) co_return copy;
-  if (copy->import) {
-    context_.increment_metric("accepted_losses_total");
-    co_return copy;
+  std::vector<uint32_t> awaited_servers;  // By a proof.
+  // A member that is repaired meanwhile makes the proofs fail, so the first merge follows them again.
+  for (bool has_tried_proofs = false;; has_tried_proofs = true) {
+    Attempt attempt{replica};
+    Result<Copy> copy = co_await run_attempt(attempt);
+    if (!copy.is_ok() || attempt.loss.extents.empty()) co_return copy;
+    if (copy->import) {
+      context_.increment_metric("accepted_losses_total");
+      co_return copy;
+    }
+    if (has_tried_proofs || !attempt.loss.has_gaps) {
+      if (attempt.awaited_servers.empty()) attempt.awaited_servers = awaited_servers;
+      co_return report_loss(attempt, attempt.loss);
+    }
+    // Gaps can overlap although each record has an intact copy. Any member's digests may prove that.
+    for (size_t index = 0; index <= attempt.streams.size(); ++index) {
+      Attempt proof{replica, index};
+      Result<Copy> proven_copy = co_await run_attempt(proof);
+      if (!proven_copy.is_ok() || proven_copy->import) co_return proven_copy;
+      if (awaited_servers.empty()) awaited_servers = proof.awaited_servers;
+    }
+    if (awaited_servers.empty()) awaited_servers = attempt.awaited_servers;
   }
-  // Gaps can overlap although each record has an intact copy. Any member's digests may prove that.
-  for (size_t index = 0; attempt.loss.has_gaps && index <= attempt.streams.size(); ++index) {
-    Attempt proof{replica, index};
-    Result<Copy> proven_copy = co_await run_attempt(proof);
-    if (!proven_copy.is_ok() || proven_copy->import) co_return proven_copy;
-    if (attempt.awaited_servers.empty()) attempt.awaited_servers = proof.awaited_servers;
-  }
-  co_return report_loss(attempt, attempt.loss);
 }
 
 Task<Result<Salvager::Copy>> Salvager::run_attempt(Attempt& attempt) {
