@@ -7,20 +7,31 @@ using namespace std::chrono_literals;
 
 void remove_segment_with(simulation::SimulatedNode& node, const std::string& value) {
   simulation::DiskImage image = node.get_disk().capture_image();
-  const auto has_value = [&](const auto& file) { return file.second.find(value) != std::string::npos; };
+  const auto has_value = [&](const auto& file) {
+    return file.second.find(value) != std::string::npos;
+  };
   ASSERT_EQ(std::erase_if(image, has_value), 1);
   node.get_disk().restore_image(image);
 }
 
-// A member that ends its own salvage first has no digests, and a tombstone horizon above the others'.
+// A member that ends its own salvage first has no digests, and a tombstone horizon above the
+// others'.
 TEST(ConcurrentSalvageTest, RepairOfAPeerDuringAProofIsNoLoss) {
   for (uint64_t seed = 1; seed <= 30 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     ServerFixture cluster(seed);
-    const auto make_value = [](uint32_t server) { return std::string(100, static_cast<char>('a' + server)); };
+    cluster.settings.segment_bytes = 16 << 10;  // Each value fills a segment.
     for (const uint32_t server : ServerFixture::kMembers) {
-      cluster.write_to_servers(ServerFixture::kMembers, cluster.make_put(1, std::to_string(server), make_value(server)));
-      cluster.simulation.run_for(5s);  // Ends the segment.
+      cluster.crash_server(server);
+      cluster.start_server(server);
+    }
+    cluster.simulation.run_for(1s);
+    const auto make_value = [](uint32_t server) {
+      return std::string(20'000, static_cast<char>('a' + server));
+    };
+    for (const uint32_t server : ServerFixture::kMembers) {
+      cluster.write_to_servers(ServerFixture::kMembers,
+                               cluster.make_put(1, std::to_string(server), make_value(server)));
     }
     cluster.commit_put(1, "key", "value");
     for (const uint32_t server : ServerFixture::kMembers) {
@@ -30,7 +41,15 @@ TEST(ConcurrentSalvageTest, RepairOfAPeerDuringAProofIsNoLoss) {
     cluster.drop_digests();
     for (const uint32_t server : ServerFixture::kMembers) {
       cluster.start_server(server);
-      cluster.simulation.run_for(cluster.simulation.get_random().generate_below(3000) * 1us);
+    }
+    for (simulation::Random& random = cluster.simulation.get_random();
+         cluster.simulation.sum_metrics()["salvaged_replicas_total"] == 0;) {
+      ASSERT_LT(cluster.simulation.get_elapsed(), ServerFixture::kTimeout);
+      simulation::SimulatedNode& node = cluster.get_node(random.pick_value({0U, 0U, 1U, 2U}));
+      node.pause();
+      cluster.simulation.run_for(random.generate_below(20) * 1ms);
+      node.resume();
+      cluster.simulation.run_for(100us);
     }
     cluster.simulation.run_for(20s);
     for (const uint32_t server : ServerFixture::kMembers) {
@@ -63,7 +82,8 @@ class DamagedCommitTest : public ServerFixture, public testing::WithParamInterfa
   }
 
   void remove_different_segments() {
-    for (const uint32_t server : kMembers) remove_segment_with(get_node(server), make_value(server));
+    for (const uint32_t server : kMembers)
+      remove_segment_with(get_node(server), make_value(server));
   }
 
   void expect_intact_replicas() {

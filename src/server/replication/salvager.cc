@@ -80,7 +80,8 @@ Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& cont
 
 Task<Result<Salvager::Copy>> Salvager::salvage_replica(ReplicaId replica) {
   std::vector<uint32_t> awaited_servers;  // By a proof.
-  // A member that is repaired meanwhile makes the proofs fail, so the first merge follows them again.
+  // A member that is repaired meanwhile makes the proofs fail, so the first merge follows them
+  // again.
   for (bool has_tried_proofs = false;; has_tried_proofs = true) {
     Attempt attempt{replica};
     Result<Copy> copy = co_await run_attempt(attempt);
@@ -93,7 +94,8 @@ Task<Result<Salvager::Copy>> Salvager::salvage_replica(ReplicaId replica) {
       if (attempt.awaited_servers.empty()) attempt.awaited_servers = awaited_servers;
       co_return report_loss(attempt, attempt.loss);
     }
-    // Gaps can overlap although each record has an intact copy. Any member's digests may prove that.
+    // Gaps can overlap although each record has an intact copy. Any member's digests may prove
+    // that.
     for (size_t index = 0; index <= attempt.streams.size(); ++index) {
       Attempt proof{replica, index};
       Result<Copy> proven_copy = co_await run_attempt(proof);

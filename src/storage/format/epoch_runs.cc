@@ -18,7 +18,8 @@ std::string take_epoch_runs(std::span<const EpochNumber>& epochs) {
     const EpochNumber last_epoch = epochs.back();
     const uint64_t step = epochs.size() > 1 ? last_epoch - epochs[epochs.size() - 2] : 0;
     uint64_t count = 0;
-    for (; count < kMaxRunLength && !epochs.empty() && epochs.back() == last_epoch - count * step; ++count) {
+    for (; count < kMaxRunLength && !epochs.empty() && epochs.back() == last_epoch - count * step;
+         ++count) {
       epochs = epochs.first(epochs.size() - 1);
     }
     for (const uint64_t number : {last_epoch, step, count}) append_varint(encoded, number);

@@ -165,12 +165,12 @@ void ReplicaTable::restore_digests(ReplicaId id, const disk::Manifest::Replica& 
   const disk::Manifest::ViewDigest& views = stored.view_digest();
   Replica& replica = change_replica(id);
   replica.undigested_epoch = 0;
-  replica.digests = {views.epoch_runs(),
-                     {views.visibility(), views.provenance()},
-                     stored.record_digest()};
+  replica.digests = {
+      views.epoch_runs(), {views.visibility(), views.provenance()}, stored.record_digest()};
 }
 
-void ReplicaTable::update_digests(ReplicaId id, const Replica& scanned, ReplicaDigests digests, std::span<const EpochNumber> view_epochs) {
+void ReplicaTable::update_digests(ReplicaId id, const Replica& scanned, ReplicaDigests digests,
+                                  std::span<const EpochNumber> view_epochs) {
   const auto position = replicas_.find(id);
   if (position == replicas_.end()) return;
   Replica& replica = position->second;

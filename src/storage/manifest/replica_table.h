@@ -11,7 +11,8 @@ namespace epochstore::storage {
 
 // What a replica held while it was intact, with which a salvage proves that it has found all of it.
 struct ReplicaDigests {
-  // The views that aggregation last preserved. Those that do not fit are taken to be still retained.
+  // The views that aggregation last preserved. Those that do not fit are taken to be still
+  // retained.
   std::string epoch_runs;
   ViewDigest view_digest;
   uint64_t record_digest = 0;  // Of the later epochs; see hash_record_identity().
@@ -81,8 +82,10 @@ class ReplicaTable {
 
   void drop_replica(ReplicaId id);
   // `digests` describe `scanned`, an earlier copy of the replica. Valid digests remain true, so
-  // their replacement becomes durable only with the replica's next change, if all `view_epochs` fit.
-  void update_digests(ReplicaId id, const Replica& scanned, ReplicaDigests digests, std::span<const EpochNumber> view_epochs);
+  // their replacement becomes durable only with the replica's next change, if all `view_epochs`
+  // fit.
+  void update_digests(ReplicaId id, const Replica& scanned, ReplicaDigests digests,
+                      std::span<const EpochNumber> view_epochs);
   // Flags the replica if `status` is kCorruption and `generation` is still current.
   void check_for_damage(ReplicaId id, uint64_t generation, const Status& status);
 

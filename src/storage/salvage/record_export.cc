@@ -76,10 +76,10 @@ class RecordExport final : public StepwiseExport {
         .end = static_cast<uint32_t>(begin + blocks.get_decoded_block_bytes(index)),
         .should_decode = false};
     std::string piece(blocks.get_stored_block_bytes(index), '\0');
-    const auto copy_piece = [&](size_t /*index*/, std::string_view bytes, const Buffer& /*source*/) {
-      piece = bytes;
-    };
-    std::ignore = co_await source_.reader.visit_payloads({&range, 1}, AccessPattern::kScan, copy_piece);
+    const auto copy_piece = [&](size_t /*index*/, std::string_view bytes,
+                                const Buffer& /*source*/) { piece = bytes; };
+    std::ignore =
+        co_await source_.reader.visit_payloads({&range, 1}, AccessPattern::kScan, copy_piece);
     part_.add_record({versions_.sort_key,
                       {.kind = entry.kind, .order = entry.order, .payload = piece},
                       RecordForm::kFragment});
@@ -185,7 +185,7 @@ class RecordExport final : public StepwiseExport {
   KeyVersions versions_;
   size_t entry_index_ = 0;                // The next one of `versions_`.
   std::optional<RecordDivider> divider_;  // Of the previous one.
-  size_t unsent_piece_count_ = 0;  // Of the previous one, if it is damaged.
+  size_t unsent_piece_count_ = 0;         // Of the previous one, if it is damaged.
   bool has_checked_payloads_ = false;
   std::vector<Gap> payload_gaps_;
   EpochNumber source_epoch_ = 0;  // That of the last kSourceEpoch.

@@ -206,7 +206,8 @@ Task<Status> RecordMerger::repair_record(std::span<Source* const> holders) {
   const Buffer payload = Buffer::allocate(payload_bytes);
   std::set<size_t> intact_indexes;
   for (Source* const source : holders) {
-    if (source->records.back().form != RecordForm::kHeader) co_return make_invalid_record_error(group_);
+    if (source->records.back().form != RecordForm::kHeader)
+      co_return make_invalid_record_error(group_);
     const std::string_view header = source->get_record().payload;
     const bool has_same_payload = header == repaired.record.payload;
     const size_t piece_count = decode_payload_header(header).checksums.size() / sizeof(uint32_t);

@@ -33,8 +33,8 @@ class RecordMerger {
     Buffer part;
     std::vector<TransferRecord> records;  // The unread ones of `part`, the next one last.
     EpochNumber source_epoch = 0;         // See ControlTag::kSourceEpoch.
-    bool is_damaged = false;  // See ControlTag::kDamaged.
-    BufferList repaired_record;  // What the result of repair_record() points into.
+    bool is_damaged = false;              // See ControlTag::kDamaged.
+    BufferList repaired_record;           // What the result of repair_record() points into.
     std::optional<OrderKey> output_order;
     disk::Manifest::Replica state;
     EpochNumber last_unmarked_merge_epoch = 0;
@@ -79,7 +79,7 @@ class RecordMerger {
   std::vector<Source> sources_;
   bool has_read_headers_ = false;
   std::set<EpochNumber> view_epochs_;  // Those that the reference lists.
-  EpochNumber last_view_epoch_ = 0;  // Of the reference.
+  EpochNumber last_view_epoch_ = 0;    // Of the reference.
   std::string sort_key_;
   uint64_t record_digest_ = 0;
   std::optional<uint64_t> last_record_hash_;

@@ -242,7 +242,8 @@ TEST(RecordMergerTest, CopiesTheFragmentsOfLargeValues) {
 void commit_and_lose_different_segments(Group& group) {
   const std::vector records{make_filler(group), make_filler(group), make_filler(group)};
   group.commit_records(records);
-  for (size_t index = 0; index < 3; ++index) truncate_segments_with(group, index, records[index].key);
+  for (size_t index = 0; index < 3; ++index)
+    truncate_segments_with(group, index, records[index].key);
 }
 
 TEST(RecordMergerTest, CombinesTheIntactPiecesOfARecord) {
@@ -265,7 +266,8 @@ TEST(RecordMergerTest, CombinesTheIntactPiecesOfARecord) {
 TEST(RecordMergerTest, DigestsOutliveTheReleaseOfTheOldestOfManyViews) {
   Group group(1, /*segment_bytes=*/1 << 20);
   for (uint32_t offset = 0; offset < 40; ++offset) group.commit_records({make_write(offset, "a")});
-  for (const TestStore& store : group.stores) store->set_retained_epochs(kContainer, 40, group.retained_epochs);
+  for (const TestStore& store : group.stores)
+    store->set_retained_epochs(kContainer, 40, group.retained_epochs);
   group.simulation.run_for(30s);
   // After a restart, no analysis replaces the digests.
   for (size_t index = 0; index < 3; ++index) group.truncate_segments(index, kMaxEpoch);
