@@ -27,7 +27,8 @@ RecordSet list_readable_records(Group& group, size_t store_index) {
   for (Buffer part; !(part = *group.simulation.run_task(stream->read_part(1 << 20))).empty();) {
     const auto decoded = *decode_transfer_part(part, kReplica.group);
     for (const auto& [sort_key, record, form] : decoded) {
-      if (record.order.epoch == 0) continue;
+      // Of these small records, only the damaged ones are divided.
+      if (record.order.epoch == 0 || form != RecordForm::kWhole) continue;
       records.insert(
           {std::string(sort_key), record.order, record.kind, std::string(record.region)});
     }
