@@ -10,6 +10,7 @@
 | A lagging replica preserved the view at `installed_through`, with all objects deleted since. | After a transfer without space, it rewinds to the last retained epoch that it holds, if peers in two failure domains have installed a later commit and their copy then fits. | `ObsoleteViewTest` |
 | It did not rewind if a segment had versions on both sides of that epoch. | The manifest records an epoch limit for the group in that segment, and aggregation frees what it hides. This is storage format 6. Splitting the segment instead would need free space. | `ObsoleteViewTest.KeepsASnapshotThatShares*`, `FullDiskTest.Rewind*` |
 | A segment could be larger than the reserve, and compaction copies only whole segments. | A segment ends at half of the reserve. | `FullDiskTest.FreesADeletedObject*` |
+| Release 0.4.0 wrote larger ones, and another program can take the reserve. | Such a segment gets any holes that it can. Otherwise compaction copies the live records of its first extents, and punches those, step by step. A division by groups would free nothing, since their payloads are interleaved. Each step scans the container's indexes twice. | `FullDiskTest.CompactsASegmentAboveTheFreeSpace*` |
 | The deletion marker of an upgraded container counted as data. | It counts as an object deletion. | `SpaceReserveTest.DeletionMarker*` |
 | So did its `delete_attribute`, and the copy of its attributes in the first epoch. | These puts have a marker as their region, and count as key deletions. So do those of `loss discard`. | `SpaceReserveTest.MaintenancePut*`, `check_full_servers_admit_the_migration_and_deletions` |
 | Every declaration counted as an object deletion, so creating objects could use up the reserve. | A declaration with `is_creation` counts as data. | `SpaceReserveTest.OnlyADeclaration*` |
@@ -23,6 +24,6 @@ would make all of the group's keys lost in every later epoch.
 
 ## Still open
 
-| Symptom | Remedy | Why | Test |
-|---|---|---|---|
-| A deletion frees nothing if its small values are interleaved with live ones in a segment whose live part exceeds the free space. That takes a segment of release 0.4.0 on a disk below 4 GiB, or another program that fills the disk. | Free one segment's size, or delete the other data too. | A compaction of some groups at a time frees space only through holes. Where those fail, it would use up the reserve for nothing, so it was not built. | `FullDiskTest.KnownIssueSegmentAboveTheFreeSpaceIsNeverCompacted` |
+A segment whose live part exceeds the free space is not compacted if the file system has no holes, or if its live index exceeds half
+of the free space, as with values of up to 32 bytes. Free one segment's size, or delete the other data too.
+`FullDiskTest.KnownIssueSegmentAboveTheFreeSpaceNeedsHoles` shows it.

@@ -167,8 +167,8 @@ Status run_node_process(Session& session, const NodeOptions& options) {
                                               .log_name = name,
                                               .log_level = get_log_levels().at(options.log_level)});
   RETURN_IF_ERROR(runtime);
-  const auto disk =
-      (*runtime)->open_disk(get_node_config(*config, options.node).data_directory, name);
+  const auto disk = (*runtime)->open_disk(get_node_config(*config, options.node).data_directory,
+                                          name, /*defers_sync=*/options.node.role == Role::kServer);
   RETURN_IF_ERROR(disk);
   const auto lock = cluster::become_lock_holder(get_identity_lock(*config, options.node));
   RETURN_IF_ERROR(lock);

@@ -113,10 +113,11 @@ class EpollRuntime final : public SystemRuntime, EventHandler {
   }
 
   Result<std::unique_ptr<Disk>> open_disk(const std::filesystem::path& directory,
-                                          const std::string& node_name) override {
+                                          const std::string& node_name, bool defers_sync) override {
     Result<ScopedDescriptor> descriptor =
         open_data_directory(directory, options_.credentials.cluster_id, node_name);
     RETURN_IF_ERROR(descriptor);
+    if (!defers_sync) RETURN_IF_ERROR(sync_existing_files(directory));
     return make_system_disk(*loop_, metrics_, buffer_pool_, directory, *std::move(descriptor),
                             options_.should_try_io_uring);
   }

@@ -44,8 +44,10 @@ class SystemRuntime : public Runtime {
 
   // Creates `directory` if needed, and locks it against a second process. Refuses a directory
   // that belongs to another cluster or to another `node_name`, such as "server-3".
+  // It syncs the existing files, or with `defers_sync` leaves that to Disk::sync_directory().
   virtual Result<std::unique_ptr<Disk>> open_disk(const std::filesystem::path& directory,
-                                                  const std::string& node_name) = 0;
+                                                  const std::string& node_name,
+                                                  bool defers_sync = false) = 0;
 };
 
 }  // namespace epochstore

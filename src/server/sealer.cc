@@ -314,7 +314,8 @@ Task<wire::SealReport::Group> Sealer::build_group_report(Seal& seal, GroupId gro
   const ContainerState& container = *context_.cluster.find_container(seal.container);
   const EpochNumber base_epoch = container.highest_committed_epoch;
   const ReplicaId replica{seal.container, group};
-  const Digest digest = store.get_durable_digest(replica, seal.epoch);
+  const Digest digest =
+      store.is_recovery_durable() ? store.get_durable_digest(replica, seal.epoch) : Digest();
   GroupState& state = get_group_state(seal, group);
 
   wire::SealReport::Group report;

@@ -226,8 +226,10 @@ class ServerCore {
   ServerContext context_;
   std::set<ContainerId> outdated_containers_;
   std::set<ContainerId> unreported_containers_;
-  // See wire::ContainerReport. The record that the store has just loaded is durable.
-  std::map<ContainerId, EpochNumber> recorded_epochs_ = context_.recorder.list_committed_epochs();
+  // See wire::ContainerReport. It starts with the record that the store has just loaded.
+  std::map<ContainerId, EpochNumber> recorded_epochs_ =
+      context_.store.is_recovery_durable() ? context_.recorder.list_committed_epochs()
+                                           : std::map<ContainerId, EpochNumber>();
   uint64_t unreported_revision_ = 0;                 // See wire::ServerReport::recorded_revision.
   std::map<ContainerId, std::string> sent_reports_;  // Encoded, of the current session.
   std::unique_ptr<Timer> update_timer_;

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "storage/salvage/salvage_stream.h"
@@ -141,13 +140,25 @@ TEST_F(DiskDamageTest, StartsOnAReadOnlyMountWithOneManifestFile) {
   EXPECT_TRUE(disk_.capture_image().contains("MANIFEST-0"));
 }
 
-// See journal/bug-bad-sector-prevents-start.md.
-TEST_F(DiskDamageTest, KnownIssueStartsWhileSyncsFail) {
+TEST_F(DiskDamageTest, StartsWhileSyncsFailAndReportsNothingAsDurable) {
   install_epoch();
+  const Batch batch = make_put_batch(kReplica, 2, 0, "d", "value");
+  ASSERT_TRUE(store_->append_batch(batch).is_ok());
+  ASSERT_TRUE(simulation_.run_task(store_->flush_epoch(kContainer, 2)).is_ok());
   store_.crash_node();
   disk_.get_options().failure = simulation::DiskFailure::kReadOnly;
-  const Status status = store_.try_restart_node();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status.to_string(), "ok"), "io_error");
+  ASSERT_EQ(store_.try_restart_node().to_string(), "ok");
+  simulation_.run_for(10s);
+  EXPECT_EQ(list_salvaged_keys(), "abc");
+  EXPECT_EQ(store_->get_replica_state(kReplica).durable_through, 0U);
+  EXPECT_FALSE(store_->is_recovery_durable());
+  EXPECT_EQ(simulation_.run_task(store_->flush_epoch(kContainer, 2)).code(), ErrorCode::kIoError);
+
+  disk_.get_options().failure = simulation::DiskFailure::kNone;
+  simulation_.run_for(10s);
+  EXPECT_EQ(store_->get_replica_state(kReplica).durable_through, 1U);
+  EXPECT_TRUE(simulation_.run_task(store_->flush_epoch(kContainer, 2)).is_ok());
+  EXPECT_EQ(store_->get_durable_digest(kReplica, 2), compute_digest({batch}));
 }
 
 TEST_F(DiskDamageTest, StartFailsIfNoManifestIsReadable) {

@@ -58,6 +58,15 @@ class FullDiskTest : public ::testing::Test {
     commit_records(records);
   }
 
+  // Release 0.4.0 wrote such segments on every small disk. Returns the used bytes.
+  uint64_t fill_disk_with_one_segment() {
+    commit_values(kCapacityBytes / 20);
+    const uint64_t used_bytes = store_.get_disk().get_used_bytes();
+    store_.get_disk().get_options().capacity_bytes = used_bytes + used_bytes / 7;
+    simulation_.run_for(3s);
+    return used_bytes;
+  }
+
   Result<ViewSummary> compute_summary(const TestStore& store, uint32_t group, EpochNumber epoch) {
     const std::shared_ptr<View> view = store->open_view(get_replica(group), epoch);
     return simulation_.run_task(view->compute_summary());
@@ -122,15 +131,36 @@ TEST_F(FullDiskTest, FreesADeletedObjectWhoseValuesAreInterleavedWithOthers) {
   EXPECT_LT(store_->get_usage().used_bytes, kCapacityBytes / 10 * 7);
 }
 
-// Release 0.4.0 wrote such segments on every disk; see journal/bug-full-disk-blocks-repair.md.
-TEST_F(FullDiskTest, KnownIssueSegmentAboveTheFreeSpaceIsNeverCompacted) {
-  commit_values(kCapacityBytes / 20);
-  simulation::SimulatedDisk& disk = store_.get_disk();
-  const uint64_t used_bytes = disk.get_used_bytes();
-  disk.get_options().capacity_bytes = used_bytes + used_bytes / 7;
-  simulation_.run_for(3s);
+TEST_F(FullDiskTest, CompactsASegmentAboveTheFreeSpaceDespitePowerLosses) {
+  const uint64_t used_bytes = fill_disk_with_one_segment();
+  snapshot_epochs_ = {1};
   commit_records({{RecordKind::kEraseObject, kOtherObject}});
-  const bool is_freed = disk.get_used_bytes() < used_bytes / 10 * 9;
+  for (Duration run_time = 20ms; run_time < 10s; run_time += run_time / 16) {
+    store_->set_retained_epochs(kContainer, epoch_, {epoch_});
+    simulation_.run_for(run_time);
+    store_.crash_node();
+    store_.restart_node();
+  }
+  EXPECT_LT(store_.get_disk().get_used_bytes(), used_bytes / 10 * 9);
+  for (uint32_t group = 0; group < kGroupCount; ++group) {
+    EXPECT_EQ(compute_summary(store_, group, epoch_)->digest,
+              compute_summary(peer_, group, epoch_)->digest);
+  }
+}
+
+TEST_F(FullDiskTest, CompactsASegmentAboveTheFreeSpace) {
+  const uint64_t used_bytes = fill_disk_with_one_segment();
+  commit_records({{RecordKind::kEraseObject, kOtherObject}});
+  EXPECT_LT(store_.get_disk().get_used_bytes(), used_bytes / 10 * 9);
+}
+
+// See journal/bug-full-disk-blocks-repair.md.
+TEST_F(FullDiskTest, KnownIssueSegmentAboveTheFreeSpaceNeedsHoles) {
+  const uint64_t used_bytes = fill_disk_with_one_segment();
+  store_.get_disk().get_options().can_punch_holes = false;
+  commit_records({{RecordKind::kEraseObject, kOtherObject}});
+  EXPECT_EQ(store_.get_metric("storage_extent_moves_total"), 0);
+  const bool is_freed = store_.get_disk().get_used_bytes() < used_bytes / 10 * 9;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_freed), "is_freed");
 }
 

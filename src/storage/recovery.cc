@@ -137,8 +137,7 @@ Task<Status> restore_index(StoreContext& context, Segment& segment, ScanResult& 
     const Result<Buffer> stored_index =
         co_await context.disk.read_file(segment.get_name(), offset, index.size());
     CO_RETURN_IF_ERROR(stored_index);
-    if (stored_index->view() == index)
-      co_return co_await context.disk.sync_file(segment.get_name());
+    if (stored_index->view() == index) co_return Status();
   }
   co_return co_await append_index(context, segment, scan.index);
 }
@@ -163,20 +162,22 @@ void register_damaged_segment(Recovery& recovery, const std::shared_ptr<Segment>
   }
 }
 
-Task<bool> is_read_only(Disk& disk) {
-  const Result<DiskSpace> space = co_await disk.get_space();
+Task<bool> is_read_only(StoreContext& context) {
+  if (!context.recovery_sync_status.is_ok()) co_return true;
+  const Result<DiskSpace> space = co_await context.disk.get_space();
   co_return space.is_ok() && space->is_read_only;
 }
 
 // Recovers a segment of batches that the manifest does not list.
 Task<Status> recover_segment(Recovery& recovery, std::shared_ptr<Segment> segment) {
   StoreContext& context = recovery.context;
+  // A failed sync can discard blocks, which the scan must see.
+  context.record_recovery_sync(co_await context.disk.sync_file(segment->get_name()));
   Result<ScanResult> scan = co_await scan_segment(context, segment);
   CO_RETURN_IF_ERROR(scan);
   if (std::optional<Trailer>& trailer = scan->trailer) {
     segment->info = std::move(trailer->info);
     scan->table = std::move(trailer->table);
-    CO_RETURN_IF_ERROR(co_await context.disk.sync_file(segment->get_name()));
   } else {
     auto found = co_await search_trailer(context, *segment, scan->end_offset);
     CO_RETURN_IF_ERROR(found);
@@ -189,7 +190,7 @@ Task<Status> recover_segment(Recovery& recovery, std::shared_ptr<Segment> segmen
     const Status status = co_await restore_index(context, *segment, *scan);
     // The server must start on a full disk. Without an index, the segment was never durable.
     if (status.code() == ErrorCode::kNoSpace) co_return Status();
-    if (!status.is_ok() && co_await is_read_only(context.disk)) {
+    if (!status.is_ok() && co_await is_read_only(context)) {
       // The file stays for a restart on a writable disk, until its epoch is decided.
       for (const auto& [group, section] : scan->table) {
         recovery.pending.add_damaged_batches(segment, group, Digest());
@@ -217,8 +218,9 @@ Result<std::map<uint64_t, std::shared_ptr<Segment>>> restore_replicas(
   for (const disk::Manifest::Replica& stored : manifest.replicas()) {
     const ReplicaId id{ContainerId(stored.container()), GroupId(stored.group())};
     const Replica& replica = table.create_replica(id);
-    table.set_state(id,
-                    {stored.installed_through(), stored.installed_through(), stored.is_damaged()});
+    const EpochNumber durable_through =
+        context.recovery_sync_status.is_ok() ? stored.installed_through() : 0;
+    table.set_state(id, {stored.installed_through(), durable_through, stored.is_damaged()});
     table.restore_digests(id, stored);
     table.raise_tombstone_horizon(id, stored.tombstone_horizon());
     for (const uint64_t segment_id : stored.segments()) {
@@ -285,7 +287,7 @@ Task<Status> recover_store(StoreContext& context, ReplicaTable& table, SegmentRe
     if (segment->info.batch_epoch() == 0 || released_ids.contains(segment->info.id())) continue;
     CO_RETURN_IF_ERROR(co_await recover_segment(recovery, segment));
   }
-  CO_RETURN_IF_ERROR(co_await context.disk.sync_directory());
+  context.record_recovery_sync(co_await context.disk.sync_directory());
   for (const auto& [id, segment] : *segments) co_await truncate_unused_bytes(context, *segment);
   for (const auto& segment : unnamed_segments) co_await truncate_unused_bytes(context, *segment);
   co_await context.space.measure_file_system();

@@ -51,6 +51,8 @@ class SegmentStore final : public Store {
     co_return Status();
   }
 
+  bool is_recovery_durable() const override { return context_.recovery_sync_status.is_ok(); }
+
   Status append_batch(const Batch& batch) override {
     Status status = pending_.append_batch(batch);
     if (status.code() == ErrorCode::kNoSpace) installed_.release_holds();
@@ -59,6 +61,7 @@ class SegmentStore final : public Store {
   size_t get_buffered_bytes() const override { return context_.space.get_buffered_bytes(); }
   uint64_t get_drained_bytes() const override { return context_.space.get_drained_bytes(); }
   Task<Status> flush_epoch(ContainerId container, EpochNumber epoch, std::string seal) override {
+    CO_RETURN_IF_ERROR(context_.recovery_sync_status);
     co_await context_.reserve.wait_for_release();
     co_return co_await pending_.flush_epoch(container, epoch, std::move(seal));
   }

@@ -187,6 +187,9 @@ class Store {
   static Task<Result<std::unique_ptr<Store>>> open(Runtime& runtime, Disk& disk,
                                                    StoreOptions options);
   virtual ~Store() = default;
+  // False from a failed sync in open() until a repetition has succeeded. Meanwhile the data is
+  // readable, but flushes fail, and neither get_durable_digest() nor the metadata need be durable.
+  virtual bool is_recovery_durable() const = 0;
 
   // Takes a verified batch and streams it to disk. A duplicate has no effect. Fails with kNoSpace,
   // or with kEpochClosed if the replica has installed that epoch or a later one.

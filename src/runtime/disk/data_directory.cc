@@ -25,14 +25,15 @@ Status create_directories_durably(const std::filesystem::path& directory, bool i
   return sync_directory(directory.parent_path());
 }
 
-// A directory that was just copied or restored may exist only in the page cache, and the node is
-// about to count as a durable copy of its contents.
+}  // namespace
+
 Status sync_existing_files(const std::filesystem::path& directory) {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
        entry.increment(error)) {
     if (std::error_code type_error; !entry->is_regular_file(type_error)) continue;
     const Result<ScopedDescriptor> file = open_file(entry->path(), O_RDONLY);
+    if (file.status().code() == ErrorCode::kNotFound) continue;
     RETURN_IF_ERROR(file);
     if (fdatasync(file->get()) != 0)
       return make_system_error(errno, "sync " + entry->path().string());
@@ -41,8 +42,6 @@ Status sync_existing_files(const std::filesystem::path& directory) {
   RETURN_IF_ERROR(sync_directory(directory));
   return sync_directory(directory / "..");
 }
-
-}  // namespace
 
 Result<ScopedDescriptor> open_data_directory(const std::filesystem::path& directory,
                                              const ClusterId& cluster_id,
@@ -61,7 +60,6 @@ Result<ScopedDescriptor> open_data_directory(const std::filesystem::path& direct
 
   RETURN_IF_ERROR(
       check_or_write_identity(path, fmt::format("{:02x}", fmt::join(cluster_id, "")), node_name));
-  RETURN_IF_ERROR(sync_existing_files(path));
   return descriptor;
 }
 

@@ -11,9 +11,13 @@
 namespace epochstore {
 
 // Creates `directory` if needed, locks it for as long as the returned descriptor is open, and
-// checks or durably writes its identity. The files that it already holds are durable afterwards.
+// checks or durably writes its identity.
 Result<ScopedDescriptor> open_data_directory(const std::filesystem::path& directory,
                                              const ClusterId& cluster_id,
                                              const std::string& node_name);
+
+// A directory that was just copied or restored may exist only in the page cache. After this call,
+// its node can count as a durable copy of its contents.
+Status sync_existing_files(const std::filesystem::path& directory);
 
 }  // namespace epochstore

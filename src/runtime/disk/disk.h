@@ -61,6 +61,7 @@ class Disk {
   // Atomically replaces `target`.
   virtual Completion<Status> rename_file(const std::string& source, const std::string& target) = 0;
   virtual Completion<Status> remove_file(const std::string& name) = 0;
+  // The first success also makes the files durable that another program has put there.
   virtual Completion<Status> sync_directory() = 0;
   // Makes the next operation look up `name` again, as it would after a restart.
   virtual void close_file(const std::string& name) = 0;

@@ -5,6 +5,7 @@
 #include <sys/statvfs.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <list>
 #include <unordered_map>
@@ -126,7 +127,11 @@ class SystemDisk final : public Disk {
   }
 
   Completion<Status> sync_directory() override {
-    return run_on_thread([this] { return check_result(fsync(directory_.get()), "sync", path_); });
+    return run_on_thread([this] {
+      if (!has_synced_existing_files_) RETURN_IF_ERROR(sync_existing_files(path_));
+      has_synced_existing_files_ = true;
+      return check_result(fsync(directory_.get()), "sync", path_);
+    });
   }
 
   void close_file(const std::string& name) override {
@@ -309,6 +314,7 @@ class SystemDisk final : public Disk {
   std::list<CachedFile> open_files_;  // Least recently used first.
   std::unordered_map<std::string, std::list<CachedFile>::iterator> file_positions_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Expires for posted completions.
+  std::atomic<bool> has_synced_existing_files_ = false;
   IoQueue io_queue_;
   ThreadPool threads_{4};
   TaskScope tasks_;

@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "common/error.h"
+#include "common/lookup.h"
 
 namespace epochstore::storage {
 namespace {
@@ -245,7 +246,7 @@ Task<bool> Aggregator::run_compaction(ContainerId container, ContainerState& sta
       input_ids.empty() ||
       count_entries(usages) <= kMaxScanRatio * count_entries(usages, &input_ids);
   if (input_ids.empty()) input_ids = choose_sparse_segments(context_, usages);
-  if (input_ids.empty()) co_return false;
+  if (input_ids.empty()) co_return co_await run_extent_move(container, state, usages);
 
   const Status status = co_await compact_segments(container, state, input_ids, should_scan_all);
   if (status.is_ok()) {
@@ -427,6 +428,75 @@ Task<Status> Aggregator::compact_segments(ContainerId container, ContainerState&
   Compactor compactor(
       context_, table_, reader_, container, input_ids,
       is_nearly_full(context_) ? AccessPattern::kRepairScan : AccessPattern::kBackgroundScan);
+  const auto removals =
+      co_await copy_live_versions(container, state, compactor, input_ids, should_scan_all);
+  CO_RETURN_IF_ERROR(removals);
+  transfer_live_space(state.live_spaces, input_ids, compactor.get_sink().get_segments(),
+                      should_scan_all);
+  for (const uint64_t segment_id : input_ids) table_.keep_payloads_until_recorded(segment_id);
+  for (const Removal& removal : *removals) {
+    apply_removal(removal, std::move(compactor.get_sink().get_segments()[removal.id.group]));
+  }
+  co_return Status();
+}
+
+Task<bool> Aggregator::run_extent_move(ContainerId container, ContainerState& state,
+                                       std::span<const SegmentUsage> usages) {
+  const std::optional<ExtentMove> move = choose_extent_move(context_, usages);
+  if (!move) co_return false;
+  const uint64_t segment_id = move->punched_info.id();
+  const Status status = co_await move_extents(container, state, *move);
+  if (!status.is_ok()) {
+    context_.runtime.log(LogLevel::kWarning, "compaction failed: {}", status.to_string());
+    state.live_spaces.at(segment_id).has_failed_move = true;
+    co_return true;
+  }
+  context_.count_event("storage_extent_moves_total");
+  state.live_spaces.erase(segment_id);  // Its hole map lacks the new holes.
+  state.needs_analysis = state.is_analysis_requested = true;
+  // The next step needs the space of these holes, which follow a manifest write.
+  const Time deadline = context_.runtime.get_time() + kRetryDelay;
+  while (!table_.is_idle() && context_.runtime.get_time() < deadline) {
+    co_await context_.runtime.sleep_for(kPollInterval);
+  }
+  co_return true;
+}
+
+Task<Status> Aggregator::move_extents(ContainerId container, ContainerState& state,
+                                      const ExtentMove& move) {
+  const uint64_t segment_id = move.punched_info.id();
+  CO_RETURN_IF_ERROR(
+      co_await table_.check_hole_support(*table_.get_segments(container).at(segment_id).segment));
+  const std::set input_ids{segment_id};
+  Compactor compactor(context_, table_, reader_, container, input_ids, AccessPattern::kRepairScan);
+  compactor.restrict_to_move(move);
+  const auto removals =
+      co_await copy_live_versions(container, state, compactor, input_ids, /*should_scan_all=*/true);
+  CO_RETURN_IF_ERROR(removals);
+  // The holes apply to every replica that uses the segment, so each one must get its copies.
+  const InstalledSegment* const installed =
+      find_or_null(table_.get_segments(container), segment_id);
+  if (installed == nullptr || installed->replica_count != removals->size() ||
+      std::ranges::any_of(*removals, [this](const Removal& removal) {
+        return table_.get_replica(removal.id).generation != removal.generation;
+      })) {
+    co_return make_error(ErrorCode::kConflict, "a replica of segment {} has changed", segment_id);
+  }
+  for (const Removal& removal : *removals) {
+    if (const EpochNumber* const epoch = find_or_null(removal.tombstone_epochs, segment_id)) {
+      table_.raise_tombstone_horizon(removal.id, *epoch);
+    }
+    table_.add_segments(removal.id,
+                        std::move(compactor.get_sink().get_segments()[removal.id.group]));
+  }
+  table_.keep_payloads_until_recorded(segment_id);
+  table_.add_holes(*installed->segment, move.punched_info.holes());
+  co_return Status();
+}
+
+Task<Result<std::vector<Aggregator::Removal>>> Aggregator::copy_live_versions(
+    ContainerId container, const ContainerState& state, Compactor& compactor,
+    const std::set<uint64_t>& input_ids, bool should_scan_all) {
   const auto is_other = [&](const auto& segment) {
     return !input_ids.contains(segment->info.id());
   };
@@ -448,12 +518,7 @@ Task<Status> Aggregator::compact_segments(ContainerId container, ContainerState&
     removals.push_back({id, replica.generation, input_ids, scan.get_tombstone_epochs()});
   }
   CO_RETURN_IF_ERROR(co_await compactor.finish_outputs());
-  transfer_live_space(state.live_spaces, input_ids, compactor.get_sink().get_segments(),
-                      should_scan_all);
-  for (const Removal& removal : removals) {
-    apply_removal(removal, std::move(compactor.get_sink().get_segments()[removal.id.group]));
-  }
-  co_return Status();
+  co_return removals;
 }
 
 }  // namespace epochstore::storage

@@ -55,6 +55,16 @@ class Aggregator {
   Task<std::set<uint64_t>> count_damaged_replica(ReplicaId id, LiveSpaceCounter& counter);
   Task<Status> compact_segments(ContainerId container, ContainerState& state,
                                 std::set<uint64_t> input_ids, bool should_scan_all);
+  // Returns whether it did any work.
+  Task<bool> run_extent_move(ContainerId container, ContainerState& state,
+                             std::span<const SegmentUsage> usages);
+  Task<Status> move_extents(ContainerId container, ContainerState& state, const ExtentMove& move);
+  // Passes the replicas that use the inputs to `compactor`, and makes its outputs durable.
+  Task<Result<std::vector<Removal>>> copy_live_versions(ContainerId container,
+                                                        const ContainerState& state,
+                                                        Compactor& compactor,
+                                                        const std::set<uint64_t>& input_ids,
+                                                        bool should_scan_all);
   Task<Status> scan_replica(ReplicaId id, LivenessScan& scan, LiveSpaceCounter* counter,
                             Compactor* compactor);
   Task<> update_digests(ReplicaId id, const Replica& replica, const LivenessScan& scan);

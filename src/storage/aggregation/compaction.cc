@@ -55,6 +55,14 @@ Task<Status> Compactor::add_key(GroupId group, const LiveKey& key) {
   std::map<int, size_t> merge_indexes;  // By view.
   for (const LiveVersion& version : key.versions) {
     if (!input_ids_.contains(version.entry->segment->info.id())) continue;
+    if (move_) {
+      if (!is_payload_in_hole(move_->punched_info, *version.entry)) continue;
+      moved_bytes_ += version.get_payload_bytes();
+      if (moved_bytes_ > move_->max_payload_bytes) {
+        co_return make_error(ErrorCode::kNoSpace, "no space to move {} bytes out of {}",
+                             moved_bytes_, version.entry->segment->get_name());
+      }
+    }
     min_source_epoch_ =
         std::min(min_source_epoch_, version.entry->kind == RecordKind::kWrite
                                         ? version.entry->segment->get_min_source_epoch()

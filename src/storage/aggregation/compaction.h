@@ -4,7 +4,7 @@
 #include <set>
 
 #include "runtime/work_slicer.h"
-#include "storage/aggregation/liveness.h"
+#include "storage/aggregation/compaction_policy.h"
 #include "storage/manifest/replica_table.h"
 #include "storage/read/chunk_assembler.h"
 #include "storage/segment/segment_writer.h"
@@ -25,6 +25,8 @@ class Compactor {
         input_ids_(std::move(input_ids)),
         sink_(context, container, get_io_class(pattern)) {}
 
+  // Copies only the versions that `move` removes from its segment, which is the only input.
+  void restrict_to_move(ExtentMove move) { move_ = std::move(move); }
   // Precedes the replica's keys. The groups ascend.
   void add_replica(GroupId group, const Replica& replica);
   // Takes the versions of `key` that are in the input segments, and copies the queue when it is
@@ -71,6 +73,8 @@ class Compactor {
   const ContainerId container_;
   const AccessPattern pattern_;
   const std::set<uint64_t> input_ids_;
+  std::optional<ExtentMove> move_;
+  uint64_t moved_bytes_ = 0;
   // By id. They must outlive the queued entries, also if a replica is dropped.
   std::map<uint64_t, std::shared_ptr<Segment>> inputs_;
   std::map<GroupId, uint64_t> generations_;

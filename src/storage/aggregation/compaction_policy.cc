@@ -126,6 +126,28 @@ bool is_shared_index_segment(const disk::SegmentInfo& info, size_t replica_count
          2 * info.index_offset() < info.directory_offset();
 }
 
+// Returns the deadest segments, as many as the space limit requires.
+std::vector<SegmentUsage> list_sparse_segments(const StoreContext& context,
+                                               std::span<const SegmentUsage> usages) {
+  const SpaceTotals totals = sum_analyzed_space(usages);
+  double excess_bytes = totals.stored_bytes - get_space_limit(context, totals);
+  if (excess_bytes <= 0) return {};
+  excess_bytes += kHysteresisFraction * totals.rewritten_bytes;
+
+  std::vector<SegmentUsage> sorted(usages.begin(), usages.end());
+  std::ranges::sort(sorted, std::greater(), [](const SegmentUsage& usage) {
+    return std::pair(get_dead_fraction(usage), usage.segment->info.id());
+  });
+  std::vector<SegmentUsage> chosen;
+  for (const SegmentUsage& usage : sorted) {
+    if (excess_bytes <= 0 || get_dead_fraction(usage) < kMinDeadFraction) break;
+    if (usage.segment->has_pending_groups()) continue;
+    chosen.push_back(usage);
+    excess_bytes -= get_dead_bytes(usage);
+  }
+  return chosen;
+}
+
 }  // namespace
 
 uint64_t count_entries(std::span<const SegmentUsage> usages, const std::set<uint64_t>* ids) {
@@ -183,25 +205,31 @@ std::vector<SegmentUsage> choose_segments_to_punch(const StoreContext& context,
   return chosen;
 }
 
+std::optional<ExtentMove> choose_extent_move(const StoreContext& context,
+                                             std::span<const SegmentUsage> usages) {
+  if (context.runtime.get_time() < context.earliest_punch_time) return std::nullopt;
+  const uint64_t free_bytes =
+      std::max(context.space.get_free_bytes(), kOverheadBytes) - kOverheadBytes;
+  for (const SegmentUsage& usage : list_sparse_segments(context, usages)) {
+    // The copied entries take space twice until the segment's index is freed.
+    const double live_index_bytes =
+        (1 - get_dead_fraction(usage)) * static_cast<double>(usage.segment->get_index_bytes());
+    if (usage.live->has_failed_move || 2 * live_index_bytes > static_cast<double>(free_bytes)) {
+      continue;
+    }
+    const disk::SegmentInfo& info = usage.segment->info;
+    ExtentMove move{info, free_bytes / 4 * 3};
+    move.punched_info.set_holes(extend_hole_map(info, free_bytes / 2));
+    if (count_hole_bytes(move.punched_info.holes(), info) > count_hole_bytes(info.holes(), info)) {
+      return move;
+    }
+  }
+  return std::nullopt;
+}
+
 std::set<uint64_t> choose_sparse_segments(const StoreContext& context,
                                           std::span<const SegmentUsage> usages) {
-  const SpaceTotals totals = sum_analyzed_space(usages);
-  double excess_bytes = totals.stored_bytes - get_space_limit(context, totals);
-  if (excess_bytes <= 0) return {};
-  excess_bytes += kHysteresisFraction * totals.rewritten_bytes;
-
-  std::vector<SegmentUsage> sorted(usages.begin(), usages.end());
-  std::ranges::sort(sorted, std::greater(), [](const SegmentUsage& usage) {
-    return std::pair(get_dead_fraction(usage), usage.segment->info.id());
-  });
-  std::vector<SegmentUsage> chosen;
-  for (const SegmentUsage& usage : sorted) {
-    if (excess_bytes <= 0 || get_dead_fraction(usage) < kMinDeadFraction) break;
-    if (usage.segment->has_pending_groups()) continue;
-    chosen.push_back(usage);
-    excess_bytes -= get_dead_bytes(usage);
-  }
-  return select_within_space_budget(context, usages, chosen);
+  return select_within_space_budget(context, usages, list_sparse_segments(context, usages));
 }
 
 std::set<uint64_t> choose_small_segments(const StoreContext& context,

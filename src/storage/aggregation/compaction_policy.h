@@ -36,6 +36,15 @@ bool would_exceed_space_limit(const StoreContext& context, std::span<const Segme
 std::vector<SegmentUsage> choose_segments_to_punch(const StoreContext& context,
                                                    std::span<const SegmentUsage> usages);
 
+// One step of the compaction of a segment whose live versions exceed the free space: it copies the
+// records in some extents, and then punches those.
+struct ExtentMove {
+  disk::SegmentInfo punched_info;  // The segment with those extents among its holes.
+  uint64_t max_payload_bytes = 0;  // The last record can reach far beyond the extents.
+};
+std::optional<ExtentMove> choose_extent_move(const StoreContext& context,
+                                             std::span<const SegmentUsage> usages);
+
 // Both return the ids of segments to rewrite together, or none.
 
 // Chooses the segments with the most dead space, while the container has too much of it.

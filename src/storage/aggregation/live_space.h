@@ -14,6 +14,7 @@ struct LiveSpace {
   uint64_t user_bytes = 0;       // The live keys, values and array elements.
   uint64_t rewritten_bytes = 0;  // The estimated size of the segment after a compaction.
   std::string hole_map;          // The extents that may be punched; empty if they are unknown.
+  bool has_failed_move = false;  // See ExtentMove.
 };
 
 using LiveSpaceMap = std::map<uint64_t, LiveSpace>;  // By segment id.

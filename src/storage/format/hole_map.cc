@@ -41,6 +41,19 @@ void exclude_payload(std::string& hole_map, const disk::SegmentInfo& info, const
   }
 }
 
+std::string extend_hole_map(const disk::SegmentInfo& info, uint64_t max_bytes) {
+  const uint64_t extent_count = info.index_offset() / get_extent_bytes(info);
+  std::string hole_map = info.holes();
+  hole_map.resize((extent_count + 7) / 8);
+  uint64_t remaining_count = max_bytes / get_extent_bytes(info);
+  for (uint64_t index = 0; index < extent_count && remaining_count != 0; ++index) {
+    if (is_hole(hole_map, index)) continue;
+    hole_map[index / 8] = static_cast<char>(hole_map[index / 8] | 1 << index % 8);
+    --remaining_count;
+  }
+  return hole_map;
+}
+
 bool is_payload_in_hole(const disk::SegmentInfo& info, const Entry& entry) {
   const std::string& hole_map = info.holes();
   for (auto [index, end_index] = find_extents(hole_map, info, entry); index < end_index; ++index) {

@@ -14,6 +14,8 @@ namespace epochstore::storage {
 std::string make_full_hole_map(const disk::SegmentInfo& info);
 // Clears the extents that hold any of the payload of `entry`.
 void exclude_payload(std::string& hole_map, const disk::SegmentInfo& info, const Entry& entry);
+// Returns the holes of `info`, plus its first other extents of together at most `max_bytes`.
+std::string extend_hole_map(const disk::SegmentInfo& info, uint64_t max_bytes);
 // An entry with any of its payload in a hole no longer exists.
 bool is_payload_in_hole(const disk::SegmentInfo& info, const Entry& entry);
 

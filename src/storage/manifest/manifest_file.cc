@@ -88,10 +88,11 @@ Task<Status> ManifestFile::prepare_files(const std::vector<FileInfo>& files) {
       logs_[index].needs_new_file = !status.is_ok();
     } else {
       context_.space.record_resize(std::exchange(logs_[index].file_bytes, file->size), file->size);
-      CO_RETURN_IF_ERROR(co_await context_.disk.sync_file(name));
+      context_.record_recovery_sync(co_await context_.disk.sync_file(name));
     }
   }
-  co_return co_await context_.disk.sync_directory();
+  context_.record_recovery_sync(co_await context_.disk.sync_directory());
+  co_return Status();
 }
 
 Task<Result<disk::Manifest>> ManifestFile::load_manifest(const std::vector<FileInfo>& files) {

@@ -63,6 +63,7 @@ void encode_replica_state(ReplicaId id, const Replica& replica, disk::Manifest::
 Task<Result<disk::Manifest>> ReplicaTable::load_manifest(const std::vector<FileInfo>& files) {
   Result<disk::Manifest> manifest = co_await manifest_file_.load_manifest(files);
   CO_RETURN_IF_ERROR(manifest);
+  recovered_files_ = files;
   for (const auto& entry : manifest->metadata()) metadata_[entry.key()] = entry.value();
   co_return manifest;
 }
@@ -217,6 +218,7 @@ void ReplicaTable::add_segments(ReplicaId id, SegmentList segments) {
       update_byte_counts(installed);
     }
     change.add_segments(segment->info.id());
+    keep_payloads_until_recorded(segment->info.id());
     segment->mark_installed();
     replica.segments.push_back(std::move(segment));
   }
@@ -235,7 +237,10 @@ void ReplicaTable::remove_segments(ReplicaId id, const std::set<uint64_t>& segme
 
 void ReplicaTable::clear_replica(ReplicaId id) {
   Replica& replica = change_replica(id);
-  for (const auto& segment : replica.segments) remove_reference(*segment);
+  for (const auto& segment : replica.segments) {
+    keep_payloads_until_recorded(segment->info.id());
+    remove_reference(*segment);
+  }
   replica = {.state = replica.state, .generation = next_generation_++};
   replica.state.is_damaged = false;
   replica.undigested_epoch = replica.state.installed_through;
@@ -246,6 +251,10 @@ void ReplicaTable::clear_replica(ReplicaId id) {
 
 void ReplicaTable::drop_replica(ReplicaId id) {
   if (!replicas_.contains(id)) return;
+  // Its payloads need not stay, since a restart drops it again.
+  for (const auto& segment : std::exchange(change_replica(id).segments, {})) {
+    remove_reference(*segment);
+  }
   clear_replica(id);
   replicas_.erase(id);
   auto& groups = replica_index_.at(id.container.value);
@@ -349,7 +358,10 @@ Task<Status> ReplicaTable::persist_changes() {
 
 Task<Status> ReplicaTable::force_write() {
   is_dirty_ = true;
-  co_return co_await persist_changes();
+  Status status = co_await persist_changes();
+  // An empty epoch waits for this write, and its commit can release a deleted object.
+  if (status.code() == ErrorCode::kNoSpace) context_.reserve.release_file();
+  co_return status;
 }
 
 void ReplicaTable::request_verification() {
@@ -365,6 +377,12 @@ void ReplicaTable::start() {
   // Recovery accounts for holes after it has added the segments.
   for (auto& [container, segments] : segments_) {
     for (auto& [id, installed] : segments) update_byte_counts(installed);
+  }
+  needed_segment_ids_.clear();  // The manifest has them already.
+  if (context_.recovery_sync_status.is_ok()) {
+    recovered_files_ = {};
+  } else {
+    is_dirty_ = true;
   }
   tasks_.spawn(run_persistence());
 }
@@ -391,7 +409,11 @@ Task<> ReplicaTable::run_persistence() {
       context_.count_event("storage_failed_manifest_writes_total");
       context_.runtime.log(LogLevel::kWarning, "{}", status.to_string());
       is_dirty_ = true;
-      if (status.code() == ErrorCode::kNoSpace) free_space_for_manifest(files);
+      // A power loss can bring back an older manifest than an unsynced one.
+      if (!context_.recovery_sync_status.is_ok()) {
+        std::ranges::move(std::exchange(files, {}), std::back_inserter(released_files_));
+      }
+      if (status.code() == ErrorCode::kNoSpace) co_await free_space_for_manifest(files);
       // A full disk needs the space of the files that no restart can use.
       const auto kept =
           std::ranges::partition(files, std::logical_not(), &ReleasedFile::may_be_needed);
@@ -407,14 +429,37 @@ Task<> ReplicaTable::run_persistence() {
 
 // The manifest has outgrown its files, while the deletion of `files` waits for it. A dropped
 // container need not wait: a restart finds its replicas damaged, and drops them again.
-void ReplicaTable::free_space_for_manifest(std::vector<ReleasedFile>& files) {
+Task<> ReplicaTable::free_space_for_manifest(std::vector<ReleasedFile>& files) {
+  // The reserve file goes first, since its loss damages no replica.
+  const bool had_reserve_file = context_.reserve.has_file();
   for (ReleasedFile& file : files) {
-    const bool has_replicas = replica_index_.contains(file.container.value);
-    if (file.may_be_needed && has_replicas) context_.reserve.release_file();
-    if (has_replicas) continue;
-    file.may_be_needed = false;
-    file.position.reset();
+    if (!replica_index_.contains(file.container.value)) {
+      file.may_be_needed = false;
+      file.position.reset();
+    } else if (file.may_be_needed) {
+      context_.reserve.release_file();
+      if (!had_reserve_file) co_await punch_dead_payloads(file);
+    }
   }
+}
+
+// The index stays, so a restart from the previous manifest finds the same versions dead again, and
+// no retained epoch reads the holes.
+Task<> ReplicaTable::punch_dead_payloads(ReleasedFile& file) {
+  const uint64_t id = file.punched_segment ? file.punched_segment->info.id() : file.segment_id;
+  if (needed_segment_ids_.contains(id) || earlier_needed_segment_ids_.contains(id) ||
+      pending_segments_.contains(id)) {
+    co_return;
+  }
+  if (file.punched_segment) file.may_be_needed = false;
+  if (file.payload_bytes <= file.hole_bytes) co_return;
+  file.position.reset();
+  const std::vector holes{FileRange{0, file.payload_bytes}};
+  if (!(co_await context_.disk.punch_holes(file.name, holes)).is_ok()) co_return;
+  const uint64_t byte_count =
+      file.payload_bytes - std::exchange(file.hole_bytes, file.payload_bytes);
+  file.size -= byte_count;
+  context_.space.record_release(byte_count);
 }
 
 disk::Manifest ReplicaTable::take_edit() {
@@ -424,7 +469,10 @@ disk::Manifest ReplicaTable::take_edit() {
   std::erase_if(pending_segments_, [&](const auto& entry) {
     const std::shared_ptr<Segment> segment = entry.second.lock();
     const bool is_decided = !segment || !segment->has_pending_groups();
-    if (is_decided) edit.add_decided_segments(entry.first);
+    if (is_decided) {
+      edit.add_decided_segments(entry.first);
+      keep_payloads_until_recorded(entry.first);
+    }
     return is_decided;
   });
   for (auto& [id, info] : changes.segments) {
@@ -468,9 +516,21 @@ disk::Manifest ReplicaTable::make_snapshot() const {
   return snapshot;
 }
 
+Task<Status> ReplicaTable::sync_recovered_files() {
+  for (; !recovered_files_.empty(); recovered_files_.pop_back()) {
+    const Status status = co_await context_.disk.sync_file(recovered_files_.back().name);
+    if (status.code() != ErrorCode::kNotFound) CO_RETURN_IF_ERROR(status);
+  }
+  CO_RETURN_IF_ERROR(co_await context_.disk.sync_directory());
+  context_.recovery_sync_status = {};
+  co_return Status();
+}
+
 Task<Status> ReplicaTable::write_manifest(const std::vector<ReleasedFile>& released_files) {
+  if (!context_.recovery_sync_status.is_ok()) CO_RETURN_IF_ERROR(co_await sync_recovered_files());
   const uint64_t generation_limit = next_generation_;
   disk::Manifest manifest = take_edit();
+  earlier_needed_segment_ids_.merge(std::exchange(needed_segment_ids_, {}));
   for (const ReleasedFile& file : released_files) manifest.add_released_segments(file.segment_id);
   // A release alone causes no write, so the newest of the files that await deletion are unrecorded.
   for (const ReleasedFile& file : deletable_files_ | std::views::reverse |
@@ -485,6 +545,7 @@ Task<Status> ReplicaTable::write_manifest(const std::vector<ReleasedFile>& relea
     manifest.mutable_released_segments()->MergeFrom(edit.released_segments());
     CO_RETURN_IF_ERROR(co_await manifest_file_.write_snapshot(manifest));
   }
+  earlier_needed_segment_ids_.clear();
 
   for (const disk::Manifest::Replica& stored : manifest.replicas()) {
     const auto position =
@@ -548,10 +609,23 @@ Task<> ReplicaTable::punch_holes(const ReleasedFile& file) {
     update_byte_counts(segments_.at(container).at(info.id()));
   }
   context_.on_failed_punch(container);
-  if (context_.runtime.get_time() < context_.earliest_punch_time) co_return;
+  postpone_holes(status);
+}
+
+Task<Status> ReplicaTable::check_hole_support(const Segment& segment) {
+  // No byte beyond the segment's size is in use.
+  const std::vector holes{
+      FileRange{round_up(segment.get_size(), kDiskBlockBytes), kDiskBlockBytes}};
+  Status status = co_await context_.disk.punch_holes(segment.get_name(), holes);
+  if (!status.is_ok() && status.code() != ErrorCode::kNotFound) postpone_holes(status);
+  co_return status;
+}
+
+void ReplicaTable::postpone_holes(const Status& cause) {
+  if (context_.runtime.get_time() < context_.earliest_punch_time) return;
   context_.earliest_punch_time = context_.runtime.get_time() + kPunchRetryDelay;
   context_.runtime.log(LogLevel::kWarning, "{}; compaction replaces holes for {} minutes",
-                       status.to_string(), kPunchRetryDelay.count());
+                       cause.to_string(), kPunchRetryDelay.count());
 }
 
 Task<> ReplicaTable::run_deletions() {

@@ -101,6 +101,11 @@ class ReplicaTable {
   void add_holes(const Segment& segment, std::string hole_map);
   // Removes the replica's entries above `last_epoch` from `segment`, one of bare payloads.
   void add_epoch_limit(const Segment& segment, GroupId group, EpochNumber last_epoch);
+  // Fails if the file system cannot punch holes, and then postpones them.
+  Task<Status> check_hole_support(const Segment& segment);
+  // A replica that releases payloads of this segment still needs them if it restarts before the
+  // next manifest. Others are dead, and can give their blocks to that manifest.
+  void keep_payloads_until_recorded(uint64_t segment_id) { needed_segment_ids_.insert(segment_id); }
   void release_file(ReleasedFile file);
   // Schedules StoreOptions::on_change.
   void report_change(ContainerId container);
@@ -125,7 +130,9 @@ class ReplicaTable {
   void remove_reference(const Segment& segment);
   void start_persisting();
   Task<> run_persistence();
-  void free_space_for_manifest(std::vector<ReleasedFile>& files);
+  Task<> free_space_for_manifest(std::vector<ReleasedFile>& files);
+  Task<> punch_dead_payloads(ReleasedFile& file);
+  Task<Status> sync_recovered_files();
   Task<Status> write_manifest(const std::vector<ReleasedFile>& released_files);
   disk::Manifest take_edit();
   disk::Manifest make_snapshot() const;
@@ -134,6 +141,7 @@ class ReplicaTable {
   Task<> delete_file(const ReleasedFile& file);
   Task<> retry_deletions();
   Task<> punch_holes(const ReleasedFile& file);
+  void postpone_holes(const Status& cause);
 
   StoreContext& context_;
   Callback<ReplicaId> on_replica_change_;
@@ -156,6 +164,10 @@ class ReplicaTable {
     std::map<uint64_t, disk::SegmentInfo> segments;
     std::set<std::string> metadata_keys;
   } changes_;
+  // See keep_payloads_until_recorded(). The second has those that a manifest write has attempted.
+  std::set<uint64_t> needed_segment_ids_;
+  std::set<uint64_t> earlier_needed_segment_ids_;
+  std::vector<FileInfo> recovered_files_;  // Those that may still need a sync.
   uint64_t next_generation_ = 1;
   std::unique_ptr<Timer> verification_timer_;
   bool needs_verification_ = false;

@@ -29,6 +29,10 @@ struct ReleasedFile {
   // Set if SparePool may reuse the file.
   std::optional<SegmentPosition> position;
   ContainerId container;  // Set if `may_be_needed` is.
+  // Of an installed segment: the size of the whole blocks before its index, and of the holes in
+  // them.
+  uint64_t payload_bytes = 0;
+  uint64_t hole_bytes = 0;
 };
 
 }  // namespace epochstore::storage

@@ -31,7 +31,10 @@ Segment::~Segment() {
        .size = size_ - hole_bytes_,
        .may_be_needed = was_installed() || (is_durable() && info.batch_epoch() != 0),
        .position = reusable_position,
-       .container = ContainerId(info.container())});
+       .container = ContainerId(info.container()),
+       .payload_bytes =
+           was_installed() ? round_down(std::min(size_, info.index_offset()), kDiskBlockBytes) : 0,
+       .hole_bytes = hole_bytes_});
 }
 
 uint64_t Segment::get_end_offset() const {

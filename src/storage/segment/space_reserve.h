@@ -30,6 +30,9 @@ class SpaceReserve {
       : runtime_(runtime), disk_(disk), file_bytes_(options.reserve_file_bytes), space_(space) {}
 
   bool admit_write(uint64_t byte_count, SpaceUse use);
+  bool has_file() const {
+    return file_state_ == FileState::kPresent || file_state_ == FileState::kRemoving;
+  }
   // Starts to remove the file, if it exists.
   void release_file();
   // Waits until the blocks that admit_write() counted on are free.

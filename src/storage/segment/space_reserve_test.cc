@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "protocol/data/deleted_object_key.h"
@@ -139,11 +138,52 @@ TEST_F(SpaceReserveTest, ReleasedEpochGivesTheReserveFileToTheManifest) {
   EXPECT_LT(store_.get_disk().get_used_bytes(), 3 * kMebibyte);
 }
 
-// See journal/bug-manifest-blocks-deletion-on-full-disk.md.
-TEST_F(SpaceReserveTest, KnownIssueReleasedEpochFreesSpaceIfTheManifestExceedsTheReserveFile) {
+TEST_F(SpaceReserveTest, ReleasedEpochFreesSpaceIfTheManifestExceedsTheReserveFile) {
   release_epoch_after_manifest_growth(200'000);
-  const uint64_t used_bytes = store_.get_disk().get_used_bytes();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(used_bytes, 3 * kMebibyte), "used_bytes");
+  EXPECT_LT(store_.get_disk().get_used_bytes(), 3 * kMebibyte);
+  EXPECT_TRUE(simulation_.run_task(store_->flush_all()).is_ok());
+}
+
+TEST_F(SpaceReserveTest, EmptyEpochGivesTheReserveFileToTheManifest) {
+  fill_disk_and_grow_manifest(12'000);
+  ASSERT_EQ(simulation_.run_task(store_->force_manifest_write()).code(), ErrorCode::kNoSpace);
+  EXPECT_EQ(simulation_.run_task(store_->force_manifest_write()).to_string(), "ok");
+}
+
+TEST_F(SpaceReserveTest, RestartFromTheEarlierManifestNeedsNoReleasedPayload) {
+  release_epoch_after_manifest_growth(3 * kMebibyte);
+  ASSERT_EQ(simulation_.run_task(store_->flush_all()).code(), ErrorCode::kNoSpace);
+  store_.crash_node(simulation::CrashKind::kProcess);
+  store_.restart_node();
+  store_->set_retained_epochs(kContainer, 2, {2});
+  simulation_.run_for(10s);
+  const std::shared_ptr<View> view = store_->open_view(kReplica, 2);
+  const auto value = simulation_.run_task(view->get_value(kObject, make_put(0, "").key));
+  EXPECT_EQ(value->value_or(Buffer()).size(), 2 * kMebibyte);
+  EXPECT_FALSE(store_->get_replica_state(kReplica).is_damaged);
+}
+
+TEST_F(SpaceReserveTest, InputOfAnUnrecordedCompactionKeepsItsPayloads) {
+  std::vector<OwnedRecord> records;
+  for (int index = 0; index < 1000; ++index) {
+    records.push_back(make_put(index, std::string(1000, 'v')));
+    if (index % 2 == 0) records.back().object = {6, 6};
+  }
+  for (const EpochNumber epoch : {1, 2}) {
+    const Batch batch = make_batch({kContainer, epoch, kReplica.group, {0, 1, 0}}, records);
+    ASSERT_TRUE(store_.commit_batches(kReplica, epoch, {batch}).is_ok());
+    records = {{RecordKind::kEraseObject, {6, 6}}};
+  }
+  simulation_.run_for(3s);
+  store_.get_disk().get_options().capacity_bytes = store_.get_disk().get_used_bytes() + kMebibyte;
+  store_->set_metadata("key", std::string(3 * kMebibyte, 'm'));
+  store_->set_retained_epochs(kContainer, 2, {2});
+  simulation_.run_for(10s);
+  ASSERT_EQ(store_.get_metric("storage_compactions_total"), 1);
+  store_.crash_node(simulation::CrashKind::kProcess);
+  store_.restart_node();
+  const std::shared_ptr<View> view = store_->open_view(kReplica, 2);
+  EXPECT_EQ(simulation_.run_task(view->compute_summary()).status().to_string(), "ok");
 }
 
 TEST_F(SpaceReserveTest, FullReplicaCatchesUpOnADeletion) {

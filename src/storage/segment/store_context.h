@@ -40,9 +40,15 @@ struct StoreContext {
   SparePool spare_pool{runtime, disk, options, space, on_release};
   Callback<> on_drain;
   Callback<ContainerId> on_failed_punch;
+  // The first failed sync of the restart. Until ReplicaTable has synced the recovered files, the
+  // store serves them, but reports nothing as durable and deletes nothing.
+  Status recovery_sync_status;
   double& written_bytes = runtime.get_metrics().get_series("storage_written_bytes_total");
 
   void count_event(std::string_view name) const { runtime.get_metrics().increment(name); }
+  void record_recovery_sync(const Status& status) {
+    if (recovery_sync_status.is_ok()) recovery_sync_status = status;
+  }
   // Whether clients are writing, in which case aggregation tolerates more dead space.
   bool is_busy() const { return runtime.get_time() < last_append_time + std::chrono::seconds(3); }
   // Whether a transfer waits for space, in which case aggregation tolerates almost no dead space.
