@@ -41,13 +41,14 @@ Narrower gaps still overlap if the members lack different segments of one epoch,
 | a digest of the contents | Not built. An analysis would have to read all payloads. |
 | digests of the visible offsets and of their order keys | Chosen. The first does not notice a lost overwrite. The second differed after every merge, until a merged record's order key carried its inputs' share. |
 
-The first version had three flaws. The model tester `damage` found the first two.
+The first version had four flaws. The model tester `damage` found all but the third.
 
 | Flaw | Fix | Test |
 |---|---|---|
 | Only 8 views were listed, so with `retain_count` 9 the digests covered an unknown, released one. | The list has arithmetic progressions. | `DigestsOutliveTheReleaseOfTheOldestOfManyViews` |
 | A record with another damaged piece on each member was missing from the union. | The merger combines the pieces that match their checksums. | `CombinesTheIntactPiecesOfARecord` |
 | A peer that ended its own salvage during a proof made it fail, and `data_lost` showed for some seconds. | The first merge is repeated after the proofs. | `ConcurrentSalvageTest` |
+| A proof without space hid a real loss, so `loss accept` was refused. | The loss is reported together with `repair_failed`. | `ProofWithoutSpaceDoesNotHideTheLoss` |
 
 ## Still open
 
@@ -57,4 +58,5 @@ Each case needs gaps that overlap on all three members, and then reports the who
   Salvaged records and the merges of earlier releases differ even without an overwrite. The test is
   `RecordMergerTest.KnownIssueDifferentlyMergedOverwritesCountAsLost`. A fix needs the order key of each run of a merged record.
 - An overwritten record of an epoch above all durable view digests has no copy left. Nothing then shows that it was overwritten.
+- No member has space for the union, which includes released versions.
 - No member has digests, since none has analyzed its replica after a transfer or an upgrade.

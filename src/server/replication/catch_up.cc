@@ -148,7 +148,7 @@ void CatchUp::rank_jobs() {
       continue;
     }
     // Each attempt would read the source up to its damage again.
-    if (job.has_damaged_source && !is_salvage_due(replica)) continue;
+    if (job.has_damaged_source && now < job.transfer_time && !is_salvage_due(replica)) continue;
     ranks.emplace_back(!job.is_urgent, count_healthy_peers(replica.group), job.failure_count,
                        replica);
   }
@@ -258,16 +258,18 @@ bool CatchUp::is_salvage_due(ReplicaId replica) const {
          (missing != context_.missing_data.end() && missing->second.acceptance);
 }
 
+// Active time, so that a pause of this process is not multiplied.
+Duration CatchUp::compute_pause(Duration start_time) {
+  return std::max<Duration>(context_.settings.lag_timeout,
+                            kSalvagePauseFactor * (clock_.get_time() - start_time));
+}
+
 Task<Status> CatchUp::salvage_replica(ReplicaId replica) {
   // A salvage uses pending batches only if one member has all of their epoch's.
   co_await commit_fetcher_.fetch_partial_commits(replica);
   const Duration start_time = clock_.get_time();
   const Result<Salvager::Copy> copy = co_await salvager_.salvage_replica(replica);
-  // Active time, so that a pause of this process is not multiplied.
-  const Duration duration = clock_.get_time() - start_time;
-  jobs_.at(replica).salvage_time =
-      context_.runtime.get_time() +
-      std::max<Duration>(context_.settings.lag_timeout, kSalvagePauseFactor * duration);
+  jobs_.at(replica).salvage_time = context_.runtime.get_time() + compute_pause(start_time);
   CO_RETURN_IF_ERROR(copy);
   // The copy has the views that this server knew to be retained, so it needs no newer directive.
   wire::OpenTransferResponse transfer;
@@ -320,7 +322,9 @@ Task<> CatchUp::run_fetch(ReplicaId replica) {
 Task<> CatchUp::run_transfer(ReplicaId replica) {
   Job& job = jobs_.at(replica);
   running_jobs_[replica];
+  const Duration start_time = clock_.get_time();
   Status status = co_await copy_from_any_source(replica);
+  const Duration pause = compute_pause(start_time);
   if (std::exchange(job.has_received_part, false) && !status.is_ok()) {
     job.last_partial_transfer_time = context_.runtime.get_time();
     if (job.partial_transfer_count++ == 0)
@@ -342,6 +346,7 @@ Task<> CatchUp::run_transfer(ReplicaId replica) {
     }
   }
 
+  job.transfer_time = context_.runtime.get_time() + pause;
   const Duration backoff = Duration(context_.settings.heartbeat_interval) / 2 * ++job.failure_count;
   job.retry_time =
       context_.runtime.get_time() + std::min<Duration>(backoff, context_.settings.suspect_timeout);

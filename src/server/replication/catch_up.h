@@ -54,6 +54,8 @@ class CatchUp {
     Time retry_time;
     std::optional<Time> salvage_time;  // The earliest next one; set once all sources have failed.
     bool has_damaged_source = false;
+    Time
+        transfer_time;  // With `has_damaged_source`: the earliest next one that no salvage follows.
     Status repair_error;
     bool has_received_part = false;  // In the running transfer.
     // Of the transfers that failed after their first part, which a busy source does not explain.
@@ -91,6 +93,9 @@ class CatchUp {
   void list_own_commits(ReplicaId replica, wire::OpenTransferRequest& request);
   Task<Status> copy_from_any_source(ReplicaId replica);
   bool is_salvage_due(ReplicaId replica) const;
+  // Returns the time between an attempt that has read damaged copies since `start_time`, and the
+  // next.
+  Duration compute_pause(Duration start_time);
   Task<Status> salvage_replica(ReplicaId replica);
   Task<Status> copy_replica(ReplicaId replica, ServerId source);
   Task<Status> complete_transfer(ReplicaId replica, ServerId source,

@@ -59,6 +59,49 @@ TEST(ConcurrentSalvageTest, RepairOfAPeerDuringAProofIsNoLoss) {
   }
 }
 
+// All members are down, and have lost the segment of epoch 2.
+class LostSegmentTest : public ServerFixture {
+ protected:
+  void SetUp() override {
+    for (int index = 0; index < 100; ++index) {
+      write_to_servers(kMembers, make_put(1, std::to_string(index), std::string(50'000, 'a')));
+    }
+    commit_put(1, "key", "value");
+    commit_put(2, "lost", lost_value_);
+    for (const uint32_t server : kMembers) crash_server(server);
+    drop_digests();
+    intact_image_ = get_node(0).get_disk().capture_image();
+    for (const uint32_t server : kMembers) remove_segment_with(get_node(server), lost_value_);
+  }
+
+  const std::string lost_value_ = std::string(100, 'b');
+  simulation::DiskImage intact_image_;  // Of server 0.
+};
+
+TEST_F(LostSegmentTest, ProofWithoutSpaceDoesNotHideTheLoss) {
+  for (const uint32_t server : kMembers) {
+    simulation::SimulatedDisk& disk = get_node(server).get_disk();
+    disk.get_options().capacity_bytes = disk.get_used_bytes() + (2 << 20);
+    start_server(server);
+  }
+  EXPECT_TRUE(wait_for_metric(1, "detected_losses_total"));
+}
+
+TEST_F(LostSegmentTest, PauseAfterALongSalvageDoesNotDelayATransfer) {
+  for (const uint32_t server : kMembers) start_server(server);
+  auto& options = get_node(1).get_disk().get_options();
+  const auto initial_options = options;
+  options.min_latency = options.max_latency = 100ms;
+  ASSERT_TRUE(
+      simulation.run_until([&] { return get_metric(1, "detected_losses_total") != 0; }, 600s));
+  options = initial_options;
+  crash_server(0);
+  get_node(0).get_disk().restore_image(intact_image_);
+  start_server(0);
+  simulation.run_for(20s);
+  EXPECT_EQ(read_value(1, 2, "lost"), lost_value_);
+}
+
 // The parameter is the value size, which decides whether batches are packed or stored verbatim.
 class DamagedCommitTest : public ServerFixture, public testing::WithParamInterface<size_t> {
  protected:

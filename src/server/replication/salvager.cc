@@ -80,6 +80,7 @@ Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& cont
 
 Task<Result<Salvager::Copy>> Salvager::salvage_replica(ReplicaId replica) {
   std::vector<uint32_t> awaited_servers;  // By a proof.
+  bool lacks_space = false;
   // A member that is repaired meanwhile makes the proofs fail, so the first merge follows them
   // again.
   for (bool has_tried_proofs = false;; has_tried_proofs = true) {
@@ -92,13 +93,21 @@ Task<Result<Salvager::Copy>> Salvager::salvage_replica(ReplicaId replica) {
     }
     if (has_tried_proofs || !attempt.loss.has_gaps) {
       if (attempt.awaited_servers.empty()) attempt.awaited_servers = awaited_servers;
-      co_return report_loss(attempt, attempt.loss);
+      const Status error = report_loss(attempt, attempt.loss);
+      if (!lacks_space) co_return error;
+      // An accepted loss needs less space than a proof, so the operator must be able to choose.
+      co_return Status(ErrorCode::kNoSpace,
+                       "no space to check whether the damaged copies together have the lost data");
     }
     // Gaps can overlap although each record has an intact copy. Any member's digests may prove
     // that.
     for (size_t index = 0; index <= attempt.streams.size(); ++index) {
       Attempt proof{replica, index};
       Result<Copy> proven_copy = co_await run_attempt(proof);
+      if (proven_copy.status().code() == ErrorCode::kNoSpace) {
+        lacks_space = true;
+        break;
+      }
       if (!proven_copy.is_ok() || proven_copy->import) co_return proven_copy;
       if (awaited_servers.empty()) awaited_servers = proof.awaited_servers;
     }
