@@ -278,3 +278,34 @@ def test_rounded_marker_is_converted_once_its_variable_changes(
     assert_array_equal(dataset["punched"], [np.nan, np.nan])
     assert_array_equal(dataset["marked"], [4, np.nan])
     assert dataset["unchanged"].encoding[attribute_name].dtype == "f8"
+
+
+@pytest.mark.parametrize("other_attribute_count", [0, 20])  # HDF5 stores many in a B-tree.
+def test_attributes_with_the_names_of_a_dimension_scale_are_exported(
+    container, output_directory, other_attribute_count
+):
+    path = output_directory / "ocean.h5"
+    expected = {f"a{index}": "text" for index in range(other_attribute_count)}
+    expected |= {"CLASS": "GROUP", "NAME": "ocean"}
+    with h5py.File(path, "w") as file:
+        file.create_dataset("sst", data=[1.0]).attrs.update(expected)
+        file.attrs.update(expected)
+    commit_file(container, path)
+    with container.acquire_snapshot() as snapshot:
+        export_netcdf(snapshot, path)
+    assert xarray.load_dataset(path)["sst"].values.tolist() == [1]
+    with h5py.File(path) as file:
+        for owner in file, file["sst"]:
+            assert (owner.attrs["CLASS"], owner.attrs["NAME"]) == (b"GROUP", b"ocean")
+    commit_file(container, path)
+    with container.acquire_snapshot() as snapshot:
+        assert dict(snapshot.open_array("sst").attrs) == expected
+
+
+def test_classic_file_may_contain_the_signature_of_hdf5(container, output_directory):
+    path = write_classic_file(output_directory / "ocean.nc")
+    with path.open("r+b") as file:
+        file.seek(512)
+        file.write(b"\x89HDF\r\n\x1a\n")
+    commit_file(container, path)
+    assert xarray.load_dataset(container).identical(xarray.load_dataset(path))

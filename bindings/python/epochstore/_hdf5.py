@@ -20,6 +20,7 @@ _MAX_DIMENSION_COUNT = 32
 # The constants of hdf5.h.
 _H5T_INTEGER, _H5T_FLOAT, _H5T_STRING = 0, 1, 3
 _H5D_VIRTUAL = 3
+_H5F_ACC_RDWR = 1
 _H5I_GROUP, _H5I_DATASET = 2, 5
 _H5T_STR_NULLPAD = 1
 _H5S_SELECT_SET = 0
@@ -27,7 +28,8 @@ _H5_INDEX_NAME, _H5_ITER_NATIVE = 0, 2
 _NUMBER_SIZES = {_H5T_INTEGER: [1, 2, 4, 8], _H5T_FLOAT: [4, 8]}
 _DIMENSION_SCALE_ATTRIBUTES = ("DIMENSION_LIST", "REFERENCE_LIST")
 # The library hides these on every object, but they are its own only on a dimension scale.
-_AMBIGUOUS_ATTRIBUTES = ("CLASS", "NAME")
+AMBIGUOUS_ATTRIBUTES = ("CLASS", "NAME")
+DIMENSION_SCALE_CLASS = "DIMENSION_SCALE"
 
 
 @contextlib.contextmanager
@@ -158,6 +160,17 @@ def read_hidden_group_attributes(
         return _read_hidden_attributes(handle, group, known_attributes)
 
 
+def rename_attribute(
+    path: bytes, owner_name: str, is_variable: bool, old_name: str, new_name: str
+) -> None:
+    """Unlike the library, accepts the AMBIGUOUS_ATTRIBUTES. The file must be closed."""
+    with (
+        _open_handle("H5Fopen", "H5Fclose", path, _H5F_ACC_RDWR, _DEFAULTS) as file,
+        (_open_dataset if is_variable else _open_group)(file, owner_name) as owner,
+    ):
+        nc.call_hdf5("H5Arename", owner, old_name, new_name)
+
+
 def _read_hidden_attributes(
     owner: Handle, owner_name: str, known_attributes: Mapping[str, Any]
 ) -> dict[str, str | bytes]:
@@ -173,7 +186,7 @@ def _read_hidden_attributes(
                 _check_attribute_strings(subject, attribute)
             if name in known_attributes:
                 continue
-            if name in _AMBIGUOUS_ATTRIBUTES and not _is_dimension_scale(owner):
+            if name in AMBIGUOUS_ATTRIBUTES and not _is_dimension_scale(owner):
                 if (text := _read_text(attribute)) is None:
                     raise InvalidArgumentError(f"{subject} has a reserved name, and is not text")
                 attributes[name] = decode_text(text)
@@ -191,7 +204,7 @@ def _is_dimension_scale(owner: Handle) -> bool:
     if not nc.call_hdf5("H5Aexists", owner, "CLASS"):
         return False
     with _open_attribute(owner, "CLASS") as attribute:
-        return _read_text(attribute) == b"DIMENSION_SCALE"
+        return _read_text(attribute) == DIMENSION_SCALE_CLASS.encode()
 
 
 def _read_text(attribute: Handle) -> bytes | None:

@@ -44,12 +44,15 @@ def open_netcdf(path: str, slab_bytes: int) -> Iterator[Schema]:
         contextlib.ExitStack() as stack,
     ):
         source_path = path
-        if _may_have_stale_cache(path):
+        with open(path, "rb") as file:
+            is_classic = file.read(3) == b"CDF"
+        if not is_classic and _may_have_stale_cache(path):
             source_path = stack.enter_context(
                 tempfile.NamedTemporaryFile(prefix="epochstore-")
             ).name
             shutil.copyfile(path, source_path)
-        _hdf5.check_dimension_scales(os.fsencode(source_path))
+        if not is_classic:
+            _hdf5.check_dimension_scales(os.fsencode(source_path))
         file_id = nc.query_int("nc_open", os.fsencode(source_path), 0)
         stack.callback(nc.call, "nc_close", file_id)
         hdf5_file = None
@@ -66,9 +69,6 @@ def _may_have_stale_cache(path: str) -> bool:
 
     If this process is writing the file, that cache is newer than the disk.
     """
-    with open(path, "rb") as file:
-        if file.read(3) == b"CDF":
-            return False
     access_modes = set()
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with contextlib.suppress(OSError):  # It was closed meanwhile.

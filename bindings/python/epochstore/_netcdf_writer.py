@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import json
 import math
+import os
 import unicodedata
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
@@ -11,6 +12,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from . import _hdf5
 from . import _libnetcdf as nc
 from ._casting import cast_scalar
 from ._conversion import describe_attribute, encode_key
@@ -64,6 +66,7 @@ class _FileVariable(NamedTuple):
 class _FileWriter:
     def __init__(self, path: str, schema: Schema, file_format: int, slab_bytes: int) -> None:
         """Creates the file and defines all of its metadata."""
+        self._path = path
         self._schema = schema
         self._slab_bytes = slab_bytes
         self._is_hdf5 = file_format in nc.HDF5_FORMATS
@@ -74,6 +77,7 @@ class _FileWriter:
         self._user_type_ids: dict[str, int] = {}  # By the JSON text of the UserType.
         self._user_type_names: set[str] = set()
         self._pending_fill_names: dict[str, str] = {}  # By variable name.
+        self._hdf5_renames: list[tuple[str, bool, str, str]] = []
         with self._close_on_failure():
             if not self._is_hdf5:
                 nc.query_int("nc_set_fill", self._file_id, nc.NC_NOFILL)
@@ -102,6 +106,8 @@ class _FileWriter:
             # For a classic file, nc_close() discards the error of its last write.
             nc.call("nc_sync", self._file_id)
         nc.call("nc_close", self._file_id)
+        for arguments in self._hdf5_renames:
+            _hdf5.rename_attribute(os.fsencode(self._path), *arguments)
 
     def _rename_pending_fill_value(self, name: str, ids: tuple[int, int]) -> None:
         if pending_name := self._pending_fill_names.pop(name, None):
@@ -285,7 +291,21 @@ class _FileWriter:
                 if name == "_FillValue" and not _is_valid_fill_value(ids, type_id, len(data)):
                     name = make_unique_name(_PENDING_FILL_NAME, attributes)
                     self._pending_fill_names[owner_name] = name
+                if self._needs_hdf5_rename(owner_name, name, attributes.get(name)):
+                    final_name, name = name, make_unique_name(f"_Pending{name}", attributes)
+                    is_variable = ids[1] != nc.NC_GLOBAL
+                    self._hdf5_renames.append((owner_name, is_variable, name, final_name))
                 nc.call("nc_put_att", *ids, name, type_id, ctypes.c_size_t(len(data)), data)
+
+    def _needs_hdf5_rename(self, owner_name: str, name: str, value: Any) -> bool:
+        """The library refuses these names on every object, but uses them only for dimensions."""
+        return (
+            self._is_hdf5
+            and name in _hdf5.AMBIGUOUS_ATTRIBUTES
+            and owner_name not in self._dimension_ids
+            and isinstance(value, str)
+            and value != _hdf5.DIMENSION_SCALE_CLASS
+        )
 
     def _encode_attribute(self, value: Any, layout: AttributeLayout) -> tuple[int, Any]:
         """Returns the type id, and the elements as an argument of nc.call()."""
