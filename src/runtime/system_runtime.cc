@@ -1,5 +1,6 @@
 #include "runtime/system_runtime.h"
 
+#include <fcntl.h>
 #include <fmt/chrono.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
@@ -117,9 +118,11 @@ class EpollRuntime final : public SystemRuntime, EventHandler {
     Result<ScopedDescriptor> descriptor =
         open_data_directory(directory, options_.credentials.cluster_id, node_name);
     RETURN_IF_ERROR(descriptor);
-    if (!defers_sync) RETURN_IF_ERROR(sync_existing_files(directory));
+    Result<ScopedDescriptor> identity_file = open_file(directory / kIdentityFileName, O_RDONLY);
+    RETURN_IF_ERROR(identity_file);
+    if (!defers_sync) RETURN_IF_ERROR(sync_existing_files(directory, *identity_file));
     return make_system_disk(*loop_, metrics_, buffer_pool_, directory, *std::move(descriptor),
-                            options_.should_try_io_uring);
+                            *std::move(identity_file), options_.should_try_io_uring);
   }
 
  private:

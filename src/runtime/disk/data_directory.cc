@@ -27,11 +27,16 @@ Status create_directories_durably(const std::filesystem::path& directory, bool i
 
 }  // namespace
 
-Status sync_existing_files(const std::filesystem::path& directory) {
+Status sync_existing_files(const std::filesystem::path& directory,
+                           const ScopedDescriptor& identity_file) {
+  if (fdatasync(identity_file.get()) != 0) {
+    return make_system_error(errno, "sync " + (directory / kIdentityFileName).string());
+  }
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
        entry.increment(error)) {
     if (std::error_code type_error; !entry->is_regular_file(type_error)) continue;
+    if (entry->path().filename() == kIdentityFileName) continue;
     const Result<ScopedDescriptor> file = open_file(entry->path(), O_RDONLY);
     if (file.status().code() == ErrorCode::kNotFound) continue;
     RETURN_IF_ERROR(file);

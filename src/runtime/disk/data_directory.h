@@ -17,7 +17,9 @@ Result<ScopedDescriptor> open_data_directory(const std::filesystem::path& direct
                                              const std::string& node_name);
 
 // A directory that was just copied or restored may exist only in the page cache. After this call,
-// its node can count as a durable copy of its contents.
-Status sync_existing_files(const std::filesystem::path& directory);
+// its node can count as a durable copy of its contents. The caller keeps `identity_file` open,
+// since closing any descriptor of that file releases the node's POSIX lock on it.
+Status sync_existing_files(const std::filesystem::path& directory,
+                           const ScopedDescriptor& identity_file);
 
 }  // namespace epochstore

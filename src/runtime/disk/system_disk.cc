@@ -48,11 +48,12 @@ Result<std::vector<FileInfo>> read_directory(const std::filesystem::path& path) 
 class SystemDisk final : public Disk {
  public:
   SystemDisk(EventLoop& loop, Metrics& metrics, BufferPool& buffer_pool, std::filesystem::path path,
-             ScopedDescriptor directory, bool should_try_io_uring)
+             ScopedDescriptor directory, ScopedDescriptor identity_file, bool should_try_io_uring)
       : loop_(loop),
         buffer_pool_(buffer_pool),
         path_(std::move(path)),
         directory_(std::move(directory)),
+        identity_file_(std::move(identity_file)),
         written_bytes_(metrics.get_series("disk_written_bytes_total")),
         read_bytes_(metrics.get_series("disk_read_bytes_total")),
         request_count_(metrics.get_series("disk_requests_total")),
@@ -128,7 +129,7 @@ class SystemDisk final : public Disk {
 
   Completion<Status> sync_directory() override {
     return run_on_thread([this] {
-      if (!has_synced_existing_files_) RETURN_IF_ERROR(sync_existing_files(path_));
+      if (!has_synced_existing_files_) RETURN_IF_ERROR(sync_existing_files(path_, identity_file_));
       has_synced_existing_files_ = true;
       return check_result(fsync(directory_.get()), "sync", path_);
     });
@@ -308,6 +309,7 @@ class SystemDisk final : public Disk {
   BufferPool& buffer_pool_;
   const std::filesystem::path path_;
   const ScopedDescriptor directory_;
+  const ScopedDescriptor identity_file_;
   double& written_bytes_;
   double& read_bytes_;
   double& request_count_;
@@ -325,9 +327,10 @@ class SystemDisk final : public Disk {
 std::unique_ptr<Disk> make_system_disk(EventLoop& loop, Metrics& metrics, BufferPool& buffer_pool,
                                        std::filesystem::path path,
                                        ScopedDescriptor locked_directory,
-                                       bool should_try_io_uring) {
+                                       ScopedDescriptor identity_file, bool should_try_io_uring) {
   return std::make_unique<SystemDisk>(loop, metrics, buffer_pool, std::move(path),
-                                      std::move(locked_directory), should_try_io_uring);
+                                      std::move(locked_directory), std::move(identity_file),
+                                      should_try_io_uring);
 }
 
 }  // namespace epochstore

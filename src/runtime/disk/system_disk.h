@@ -12,6 +12,7 @@ namespace epochstore {
 // result of open_data_directory() for `path`.
 std::unique_ptr<Disk> make_system_disk(EventLoop& loop, Metrics& metrics, BufferPool& buffer_pool,
                                        std::filesystem::path path,
-                                       ScopedDescriptor locked_directory, bool should_try_io_uring);
+                                       ScopedDescriptor locked_directory,
+                                       ScopedDescriptor identity_file, bool should_try_io_uring);
 
 }  // namespace epochstore
