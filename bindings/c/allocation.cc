@@ -11,8 +11,11 @@
 
 namespace {
 
+// Uses the reserve before it throws, since a thread's first exception needs memory itself.
 void* allocate_with_malloc(size_t byte_count) {
-  if (void* memory = std::malloc(byte_count)) return memory;
+  do {
+    if (void* memory = std::malloc(byte_count)) return memory;
+  } while (epochstore::release_memory_reserve(byte_count));
   throw std::bad_alloc();
 }
 

@@ -111,3 +111,28 @@ with contextlib.suppress(epochstore.IoError, MemoryError):  # The reserve may su
 assert len(list(table)) == 10_000
 """
     run_script(container, source)
+
+
+def test_first_failed_allocation_of_the_library_thread_uses_the_reserve(container, monkeypatch):
+    monkeypatch.setenv("EPOCHSTORE_AGENT", "off")
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.arena_max=1:glibc.malloc.tcache_count=0")
+    source = """
+import ctypes, time
+
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+malloc = ctypes.CDLL(None).malloc
+malloc.restype = ctypes.c_void_p
+target = epochstore.connect().create_container(container.name + "-target")
+epoch = target.open_epoch(1)
+unlimited_arguments = (resource.RLIMIT_AS, (resource.RLIM_INFINITY,) * 2)
+try:
+    limit_address_space(1 << 20)
+    while malloc(16):
+        pass
+    time.sleep(3)  # Only the library's threads allocate, for their periodic requests.
+except MemoryError:
+    pass
+resource.setrlimit(*unlimited_arguments)
+epoch.commit()
+"""
+    run_script(container, source)

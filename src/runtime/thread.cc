@@ -3,6 +3,7 @@
 #include <link.h>
 
 #include <csignal>
+#include <exception>
 #include <memory>
 #include <span>
 #include <utility>
@@ -31,6 +32,9 @@ size_t get_thread_local_bytes() {
 }
 
 void* run_body(void* body) {
+  // After dlopen(), glibc allocates a thread's exception state at its first use, and exits if that
+  // fails. That use must not be a std::bad_alloc.
+  [[maybe_unused]] const volatile int exception_count = std::uncaught_exceptions();
   (*std::unique_ptr<Callback<>>(static_cast<Callback<>*>(body)))();
   return nullptr;
 }
