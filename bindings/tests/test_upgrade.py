@@ -145,6 +145,19 @@ def check_name_with_the_id_of_an_object_does_not_change_it(directory):
     assert read_table(container, second_name) == {"other": b"second"}
 
 
+def check_snapshots_of_one_epoch_list_the_names_once(directory):
+    client = epochstore.connect(directory / "sequential-writer.toml")
+    container = client.open_container("sequential")
+    with open_next_epoch(container) as epoch:
+        for index in range(9000):  # More than the first catalog page, which has its own cache.
+            epoch.require_key_value(f"table-{index}")
+    entry_counts = []
+    for _ in range(2):
+        read_table(container, "table-0")
+        entry_counts.append(client.get_metrics()["client_listed_entries_total"])
+    assert entry_counts[0] == entry_counts[1]
+
+
 def open_overlapping_epochs(directory, first_number):
     """Each epoch has its own client, which does not know the other one's names."""
     return [
@@ -204,6 +217,11 @@ def check_attributes_report_the_loss_of_an_old_epoch(original_directory):
         run_command(EXECUTABLE, "loss", "discard", "concurrent", *options)
         with container.acquire_snapshot() as snapshot:
             assert dict(snapshot.attrs)
+            # The old release re-created only "temperature" after the lost epoch.
+            expected = read_expected(directory)["models"]["concurrent"]["9"]["temperature"]
+            assert dict(snapshot.open_array("temperature").attrs) == expected["attributes"]
+            with pytest.raises(epochstore.DataLostError, match="some attributes are lost"):
+                dict(snapshot.open_array("vvel1").attrs)
     finally:
         run_command(EXECUTABLE, "cluster", "down", "--directory", directory)
 
@@ -340,6 +358,7 @@ def test_interrupted_upgrade(directory, output_directory):
         check_migrations_of_concurrent_runs_do_not_conflict(directory)
         check_name_with_the_id_of_an_object_does_not_change_it(directory)
         check_objects_with_one_id_are_unreadable(directory)
+        check_snapshots_of_one_epoch_list_the_names_once(directory)
 
     check_verify_succeeds_after_the_migration_is_lost(directory)
     check_full_servers_admit_the_migration_and_deletions(directory)

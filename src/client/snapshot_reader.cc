@@ -66,6 +66,7 @@ SnapshotReader::~SnapshotReader() {
 
 void SnapshotReader::set_epoch(EpochNumber epoch) {
   epoch_ = epoch;
+  if (container_->is_upgraded()) legacy_ids_ = container_->legacy_id_cache.find_or_add_index(epoch);
   if (epoch == 0 || epoch > container_->last_legacy_epoch) return;
   legacy_view_ = std::make_unique<LegacyView>(context_, container_->id, epoch);
 }
@@ -127,7 +128,7 @@ std::invoke_result_t<Read, ReadTarget> SnapshotReader::read_object(std::string_v
 Task<Status> SnapshotReader::check_id_is_unique(std::string_view name) const {
   if (!container_->is_upgraded()) co_return Status();
   const auto names = co_await context_.dispatcher.call(
-      legacy_ids_.list_colliding_names(context_, {container_->id, epoch_}, std::string(name)));
+      legacy_ids_->list_colliding_names(context_, {container_->id, epoch_}, std::string(name)));
   CO_RETURN_IF_ERROR(names);
   if (names->empty()) co_return Status();
   co_return make_error(ErrorCode::kConflict,
@@ -211,6 +212,12 @@ Task<Result<std::vector<KeyValuePair>>> SnapshotReader::list_attribute_records(
     CO_RETURN_IF_ERROR(co_await check_for_lost_legacy_attributes(context_, target));
   }
   if (!legacy_view_) {
+    // A salvage also marks this id in legacy epochs, where it had no records and no deletions. The
+    // migration has recorded what those epochs lost.
+    if (container_->is_upgraded() && (!object_name.empty() || target.min_lost_name_epoch != 0)) {
+      target.min_lost_name_epoch =
+          std::max(target.min_lost_name_epoch, container_->last_legacy_epoch + 1);
+    }
     const GroupId group = get_catalog_group(object_name, context_.monitor.get_group_count());
     co_return co_await list_all_keys(context_, target, std::vector{group});
   }

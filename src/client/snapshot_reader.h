@@ -102,7 +102,7 @@ class SnapshotReader {
   EpochNumber epoch_ = 0;
   std::unique_ptr<LegacyView> legacy_view_;  // Null unless a release before 0.3.0 wrote the epoch.
   mutable CatalogReader catalog_reader_;
-  mutable LegacyIdIndex legacy_ids_;
+  std::shared_ptr<LegacyIdIndex> legacy_ids_;  // Null unless the container is upgraded.
   std::atomic<bool> is_released_ = false;
   std::atomic<bool> is_release_confirmed_ = false;
 };

@@ -9,6 +9,7 @@ namespace epochstore::client {
 namespace {
 
 constexpr uint32_t kNamesPerPage = 1 << 16;
+constexpr size_t kMaxCachedIndexCount = 4;
 
 }  // namespace
 
@@ -56,6 +57,18 @@ Task<Status> LegacyIdIndex::add_catalog_names(ClusterContext& context, CatalogVe
     start_key = std::move(page->next_start_key);
   }
   co_return Status();
+}
+
+std::shared_ptr<LegacyIdIndex> LegacyIdCache::find_or_add_index(EpochNumber epoch) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = std::ranges::find(entries_, epoch, &Entry::first);
+  if (found != entries_.end()) {
+    std::rotate(found, found + 1, entries_.end());
+  } else {
+    if (entries_.size() == kMaxCachedIndexCount) entries_.erase(entries_.begin());
+    entries_.emplace_back(epoch, std::make_shared<LegacyIdIndex>());
+  }
+  return entries_.back().second;
 }
 
 }  // namespace epochstore::client

@@ -1,7 +1,10 @@
 #pragma once
 
 #include <map>
+#include <memory>
+#include <mutex>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "client/session/catalog_cache.h"
@@ -30,6 +33,19 @@ class LegacyIdIndex {
 
   std::multimap<ObjectId, std::string> names_;
   bool has_catalog_names_ = false;
+};
+
+// The indexes of a container's most recently opened snapshot epochs, since each task of a worker
+// process borrows a snapshot of its own. Thread-safe.
+class LegacyIdCache {
+ public:
+  std::shared_ptr<LegacyIdIndex> find_or_add_index(EpochNumber epoch);
+
+ private:
+  using Entry = std::pair<EpochNumber, std::shared_ptr<LegacyIdIndex>>;
+
+  std::mutex mutex_;
+  std::vector<Entry> entries_;  // The most recently used one is last.
 };
 
 }  // namespace epochstore::client

@@ -36,6 +36,7 @@ struct ContainerState {
   // Callers of wait_for_epoch(), by epoch and a random id. Belongs to the loop.
   std::map<EpochNumber, std::map<uint64_t, std::function<void(Status)>>> commit_waiters;
   mutable CatalogCache catalog;
+  mutable LegacyIdCache legacy_id_cache;
 
   bool is_upgraded() const { return last_legacy_epoch != 0; }
   ObjectId get_data_id(std::string_view object_name) const {

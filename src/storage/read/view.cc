@@ -430,10 +430,11 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   // No deletion can end the loss of a permanent object's keys, so later epochs list the known ones.
   bool is_key_list_lost(const ListQuery& query,
                         const ObjectRangeTombstones& object_versions) const {
+    EpochNumber min_epoch = std::min(query.min_lost_name_epoch, epoch_);
+    if (min_epoch == 0 && is_permanent_object(query.object)) min_epoch = epoch_;
     return std::ranges::any_of(object_versions.get_losses(), [&](const Entry& loss) {
       return loss.kind == RecordKind::kLostKeys && is_loss_visible(loss, object_versions, epoch_) &&
-             (loss.order.epoch == epoch_ || !is_permanent_object(query.object) ||
-              (query.min_lost_name_epoch != 0 && loss.order.epoch >= query.min_lost_name_epoch));
+             loss.order.epoch >= min_epoch;
     });
   }
 
