@@ -120,7 +120,8 @@ class EpollRuntime final : public SystemRuntime, EventHandler {
     RETURN_IF_ERROR(descriptor);
     Result<ScopedDescriptor> identity_file = open_file(directory / kIdentityFileName, O_RDONLY);
     RETURN_IF_ERROR(identity_file);
-    if (!defers_sync) RETURN_IF_ERROR(sync_existing_files(directory, *identity_file));
+    RETURN_IF_ERROR(defers_sync ? check_existing_files(directory)
+                                : sync_existing_files(directory, *identity_file));
     return make_system_disk(*loop_, metrics_, buffer_pool_, directory, *std::move(descriptor),
                             *std::move(identity_file), options_.should_try_io_uring);
   }

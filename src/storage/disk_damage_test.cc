@@ -161,6 +161,19 @@ TEST_F(DiskDamageTest, StartsWhileSyncsFailAndReportsNothingAsDurable) {
   EXPECT_EQ(store_->get_durable_digest(kReplica, 2), compute_digest({batch}));
 }
 
+TEST_F(DiskDamageTest, StartFailsIfAPendingSegmentCanBeNeitherSyncedNorRead) {
+  store_.crash_node();
+  const simulation::DiskImage image = disk_.capture_image();
+  for (size_t offset = 0; offset < image.at(kSegmentName).size(); offset += kDiskBlockBytes) {
+    disk_.add_bad_sector(kSegmentName, offset);
+  }
+  disk_.get_options().failure = simulation::DiskFailure::kReadOnly;
+  EXPECT_EQ(store_.try_restart_node().code(), ErrorCode::kIoError);
+  disk_.get_options().failure = simulation::DiskFailure::kNone;
+  simulation_.run_for(10s);
+  EXPECT_TRUE(disk_.capture_image().contains(kSegmentName));
+}
+
 TEST_F(DiskDamageTest, StartFailsIfNoManifestIsReadable) {
   install_epoch();
   store_.crash_node();

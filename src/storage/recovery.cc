@@ -77,6 +77,7 @@ bool is_installed(const Recovery& recovery, const Segment& segment, GroupId grou
 // Whether `status` is that of a checksum mismatch or a bad sector.
 Task<bool> is_damage(StoreContext& context, Status status) {
   if (status.code() != ErrorCode::kIoError) co_return status.code() == ErrorCode::kCorruption;
+  if (!context.recovery_sync_status.is_ok()) co_return false;  // The error may be temporary.
   co_return co_await ManifestFile::can_read_any_file(context.disk);
 }
 

@@ -25,13 +25,8 @@ Status create_directories_durably(const std::filesystem::path& directory, bool i
   return sync_directory(directory.parent_path());
 }
 
-}  // namespace
-
-Status sync_existing_files(const std::filesystem::path& directory,
-                           const ScopedDescriptor& identity_file) {
-  if (fdatasync(identity_file.get()) != 0) {
-    return make_system_error(errno, "sync " + (directory / kIdentityFileName).string());
-  }
+// Omits the identity file; see sync_existing_files().
+Status open_existing_files(const std::filesystem::path& directory, bool should_sync) {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
        entry.increment(error)) {
@@ -40,10 +35,24 @@ Status sync_existing_files(const std::filesystem::path& directory,
     const Result<ScopedDescriptor> file = open_file(entry->path(), O_RDONLY);
     if (file.status().code() == ErrorCode::kNotFound) continue;
     RETURN_IF_ERROR(file);
-    if (fdatasync(file->get()) != 0)
+    if (should_sync && fdatasync(file->get()) != 0)
       return make_system_error(errno, "sync " + entry->path().string());
   }
-  if (error) return make_system_error(error.value(), "list " + directory.string());
+  return error ? make_system_error(error.value(), "list " + directory.string()) : Status();
+}
+
+}  // namespace
+
+Status check_existing_files(const std::filesystem::path& directory) {
+  return open_existing_files(directory, /*should_sync=*/false);
+}
+
+Status sync_existing_files(const std::filesystem::path& directory,
+                           const ScopedDescriptor& identity_file) {
+  if (fdatasync(identity_file.get()) != 0) {
+    return make_system_error(errno, "sync " + (directory / kIdentityFileName).string());
+  }
+  RETURN_IF_ERROR(open_existing_files(directory, /*should_sync=*/true));
   RETURN_IF_ERROR(sync_directory(directory));
   return sync_directory(directory / "..");
 }

@@ -16,6 +16,9 @@ Result<ScopedDescriptor> open_data_directory(const std::filesystem::path& direct
                                              const ClusterId& cluster_id,
                                              const std::string& node_name);
 
+// Fails if a file cannot be opened, which a recovery would mistake for damage.
+Status check_existing_files(const std::filesystem::path& directory);
+
 // A directory that was just copied or restored may exist only in the page cache. After this call,
 // its node can count as a durable copy of its contents. The caller keeps `identity_file` open,
 // since closing any descriptor of that file releases the node's POSIX lock on it.

@@ -1,12 +1,15 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <linux/capability.h>
 #include <linux/fiemap.h>
 #include <linux/fs.h>
 #include <linux/magic.h>
 #include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <sys/statfs.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <array>
 #include <csignal>
@@ -176,6 +179,22 @@ TEST_P(SystemDiskTest, RefusesALockedOrForeignDirectory) {
   EXPECT_EQ(other_runtime->open_disk(path_, "server-0").status().code(), ErrorCode::kConflict);
   std::ofstream(path_ / kIdentityFileName) << "version 999\n";
   EXPECT_EQ(runtime_->open_disk(path_, "server-0").status().code(), ErrorCode::kVersionMismatch);
+}
+
+TEST_P(SystemDiskTest, RefusesAFileWithoutReadPermissionAlthoughSyncsAreDeferred) {
+  expect_success(disk_->create_file("segment"));
+  disk_.reset();
+  std::filesystem::permissions(path_ / "segment", std::filesystem::perms::none);
+  // Without effective capabilities, the mode also applies to root.
+  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
+  std::array<__user_cap_data_struct, 2> capabilities{};
+  ASSERT_EQ(syscall(SYS_capget, &header, capabilities.data()), 0);
+  const uint32_t effective_set = std::exchange(capabilities[0].effective, 0);
+  ASSERT_EQ(syscall(SYS_capset, &header, capabilities.data()), 0);
+  EXPECT_THAT(runtime_->open_disk(path_, "server-0", /*defers_sync=*/true).status().message(),
+              HasSubstr("segment: Permission denied"));
+  capabilities[0].effective = effective_set;
+  ASSERT_EQ(syscall(SYS_capset, &header, capabilities.data()), 0);
 }
 
 TEST_P(SystemDiskTest, RestoresADamagedIdentityFromItsCopy) {

@@ -14,6 +14,16 @@ void remove_segment_with(simulation::SimulatedNode& node, const std::string& val
   node.get_disk().restore_image(image);
 }
 
+void accept_loss(ServerFixture& cluster, uint32_t server) {
+  wire::Message request;
+  request.mutable_list_losses()->set_container(ServerFixture::kContainer.value);
+  const auto losses = cluster.call_server(server, request)->message.loss_list();
+  ASSERT_EQ(losses.reports_size(), 1);
+  request.mutable_accept_loss()->set_container(ServerFixture::kContainer.value);
+  request.mutable_accept_loss()->set_fingerprint(losses.reports(0).fingerprint());
+  ASSERT_TRUE(cluster.call_server(server, request).is_ok());
+}
+
 // A member that ends its own salvage first has no digests, and a tombstone horizon above the
 // others'.
 TEST(ConcurrentSalvageTest, RepairOfAPeerDuringAProofIsNoLoss) {
@@ -59,6 +69,38 @@ TEST(ConcurrentSalvageTest, RepairOfAPeerDuringAProofIsNoLoss) {
   }
 }
 
+TEST(UnprovenLossTest, AcceptanceWaitsForAnotherProof) {
+  ServerFixture cluster(1);
+  cluster.settings.segment_bytes = 16 << 10;  // Each value fills a segment.
+  for (const uint32_t server : ServerFixture::kMembers) {
+    cluster.crash_server(server);
+    cluster.start_server(server);
+  }
+  cluster.simulation.run_for(1s);
+  std::vector<std::string> values;
+  for (const uint32_t server : ServerFixture::kMembers) {
+    values.emplace_back(500'000, static_cast<char>('a' + server));
+    cluster.write_to_servers(ServerFixture::kMembers,
+                             cluster.make_put(1, std::to_string(server), values[server]));
+  }
+  cluster.commit_put(1, "key", "value");
+  for (const uint32_t server : ServerFixture::kMembers) {
+    cluster.crash_server(server);
+    remove_segment_with(cluster.get_node(server), values[server]);
+    simulation::SimulatedDisk& disk = cluster.get_node(server).get_disk();
+    disk.get_options().capacity_bytes = disk.get_used_bytes() + (1 << 20);
+  }
+  cluster.drop_digests();
+  for (const uint32_t server : ServerFixture::kMembers) cluster.start_server(server);
+  ASSERT_TRUE(cluster.wait_for_metric(0, "detected_losses_total"));
+  cluster.get_node(0).get_disk().get_options().capacity_bytes = 1 << 30;
+  cluster.simulation.run_for(2s);  // The next salvage is due after lag_timeout.
+  accept_loss(cluster, 0);
+  ASSERT_TRUE(cluster.wait_for_metric(0, "salvaged_replicas_total"));
+  ASSERT_EQ(cluster.get_metric(0, "accepted_losses_total"), 0);
+  EXPECT_EQ(cluster.read_value(0, 1, "0"), values[0]);
+}
+
 // All members are down, and have lost the segment of epoch 2.
 class LostSegmentTest : public ServerFixture {
  protected:
@@ -85,6 +127,10 @@ TEST_F(LostSegmentTest, ProofWithoutSpaceDoesNotHideTheLoss) {
     start_server(server);
   }
   EXPECT_TRUE(wait_for_metric(1, "detected_losses_total"));
+  get_node(1).get_disk().get_options().capacity_bytes = 1 << 30;
+  simulation.run_for(2s);
+  accept_loss(*this, 1);
+  EXPECT_TRUE(wait_for_metric(1, "accepted_losses_total"));
 }
 
 TEST_F(LostSegmentTest, PauseAfterALongSalvageDoesNotDelayATransfer) {

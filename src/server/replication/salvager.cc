@@ -81,10 +81,12 @@ Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& cont
 Task<Result<Salvager::Copy>> Salvager::salvage_replica(ReplicaId replica) {
   std::vector<uint32_t> awaited_servers;  // By a proof.
   bool lacks_space = false;
+  std::optional<wire::AcceptLossRequest> deferred_acceptance;
   // A member that is repaired meanwhile makes the proofs fail, so the first merge follows them
   // again.
   for (bool has_tried_proofs = false;; has_tried_proofs = true) {
     Attempt attempt{replica};
+    if (awaited_servers.empty()) attempt.acceptance = std::exchange(deferred_acceptance, {});
     Result<Copy> copy = co_await run_attempt(attempt);
     if (!copy.is_ok() || attempt.loss.extents.empty()) co_return copy;
     if (copy->import) {
@@ -94,11 +96,13 @@ Task<Result<Salvager::Copy>> Salvager::salvage_replica(ReplicaId replica) {
     if (has_tried_proofs || !attempt.loss.has_gaps) {
       if (attempt.awaited_servers.empty()) attempt.awaited_servers = awaited_servers;
       const Status error = report_loss(attempt, attempt.loss);
+      context_.missing_data.at(replica).is_unproven = lacks_space;
       if (!lacks_space) co_return error;
       // An accepted loss needs less space than a proof, so the operator must be able to choose.
       co_return Status(ErrorCode::kNoSpace,
                        "no space to check whether the damaged copies together have the lost data");
     }
+    deferred_acceptance = std::move(attempt.deferred_acceptance);
     // Gaps can overlap although each record has an intact copy. Any member's digests may prove
     // that.
     for (size_t index = 0; index <= attempt.streams.size(); ++index) {
@@ -237,11 +241,15 @@ Task<Result<Salvager::Copy>> Salvager::merge_record_streams(Attempt& attempt,
 Task<Result<Salvager::Copy>> Salvager::merge_streams(Attempt& attempt) {
   const ReplicaId replica = attempt.replica;
   const size_t part_bytes = context_.limits.part_bytes;
-  std::optional<wire::AcceptLossRequest> acceptance;
+  std::optional<wire::AcceptLossRequest>& acceptance = attempt.acceptance;
   std::set<std::string> objects;
   if (const auto missing = context_.missing_data.find(replica);
       missing != context_.missing_data.end() && attempt.awaited_servers.empty()) {
-    acceptance = std::exchange(missing->second.acceptance, {});
+    // The proof that lacked space may fit by now, and show that nothing is lost.
+    auto& destination = missing->second.is_unproven ? attempt.deferred_acceptance : acceptance;
+    destination = std::exchange(missing->second.acceptance, {});
+  } else {
+    acceptance.reset();
   }
   if (acceptance) objects.insert(acceptance->objects().begin(), acceptance->objects().end());
 

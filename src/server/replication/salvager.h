@@ -40,6 +40,8 @@ class Salvager {
     size_t input_bytes = 0;  // Read since the last part was imported.
     std::optional<Semaphore::Permit> large_input_permit;
     storage::SalvageLoss loss;
+    std::optional<wire::AcceptLossRequest> acceptance;
+    std::optional<wire::AcceptLossRequest> deferred_acceptance;  // For the merge after the proofs.
   };
 
   // The copy has no import if it would be incomplete, unless the operator has accepted that.

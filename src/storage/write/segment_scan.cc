@@ -14,7 +14,7 @@ namespace {
 constexpr size_t kMaxInfoBytes = kDiskBlockBytes;
 
 // Returns zeros for unreadable blocks, which then fail their checksums. Fails if the disk cannot
-// read other files either.
+// read other files either, or has failed a sync, since the error may then be temporary.
 Task<Result<Buffer>> read_around_bad_sectors(StoreContext& context, const Segment& segment,
                                              uint64_t offset, size_t size) {
   size = std::min(size, segment.get_size() - offset);
@@ -24,6 +24,7 @@ Task<Result<Buffer>> read_around_bad_sectors(StoreContext& context, const Segmen
   for (int count = 0; count < (is_one_block ? kMaxReadAttemptCount : 1); ++count) {
     Result<Buffer> data = co_await context.disk.read_file(segment.get_name(), offset, size);
     if (data.status().code() != ErrorCode::kIoError) co_return data;
+    if (!context.recovery_sync_status.is_ok()) co_return data;
     if (!co_await ManifestFile::can_read_any_file(context.disk)) co_return data;
   }
   if (is_one_block) co_return Buffer::copy_from(std::string(size, '\0'));
