@@ -7,5 +7,5 @@
 - **Fix:** every new leader makes readers wait for the publications that it inherits, as long as two
   failure domains are up. With fewer, it cannot tell a restore from a restart, as for [a pin](bug-restored-log-is-served.md).
   A first version covered only the first leader after a restart of all coordinators; the tester killed that leader.
-- **Cost:** those readers wait for one manifest write.
+- **Cost:** those readers wait for one manifest write, or [until a hung drive counts as failed](bug-inherited-commit-blocks-readers.md).
 - **Test:** `PublicationTest.BackupThatLacksOnlyAPublicationHidesNoCommit`.

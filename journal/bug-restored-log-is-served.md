@@ -20,7 +20,7 @@
   new reader while one domain was up, and so failed `RebuildTest.EmptyEpochBlocksNoReaderWhileOneDomainIsUp`. That breaks a promise within
   the fault model for a fault outside it. The running servers' records equal those of a correct restart with one server down.
 - **Changed test:** `RefusalTest.CurrentBackupIsAccepted` took its backup before a pin, so that backup was not current.
-- **Tests:** `SingleRefusalTest`; `RefusalTest.BackupThatLacksOnlyAPin`, `BackupThatLacksOnlyAPinOfTheLastSecondIsRefused` and
+- **Tests:** `SingleRefusalTest`; `PinRefusalTest`, with and without a restart of the servers; `RefusalTest.BackupThatLacksOnlyAPin` and
   `BackupThatLacksOnlyATakeover`; `RebuildTest.ContainerAndNameAreRecordedWhenTheirCallsReturn`;
   `StaleLaunchTest.CommitWithAForgottenOriginIsNotItsOwn`.
 - **Expected to fail:** `RefusalTest.KnownIssueBackupIsRefusedWhileTheOnlyServerWithALaterRevisionIsDown`.

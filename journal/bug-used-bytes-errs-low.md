@@ -18,3 +18,5 @@ Known from the design in [quotas.md](quotas.md), and repeated on four real serve
   group's live bytes at the last analysis, plus the bytes that it has installed since.
 - **Cost:** two fields per replica in a container's report, and 24 bytes per container and replica on the leader.
 - **Tests:** `QuotaMonitorTest.HoldsWhileGroupsMove` and `FullDiskTest.LiveBytesOfASharedSegmentBelongToTheirGroups`.
+- **Changed test:** in `LostServerWithoutDataDoesNotRaiseTheUsage`, the empty groups are now empty on all replicas, not on one. Its limits
+  are the same. The model tester `fences` checked the change.

@@ -170,7 +170,9 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
     return;
   }
   EpochId id{get_request_traits(request)->container.value_or(0)};
-  if (request.has_acquire_pin() || request.has_create_named_snapshot()) {
+  // The epoch of an existing name does not depend on a publication.
+  if ((request.has_acquire_pin() && !request.acquire_pin().has_name()) ||
+      request.has_create_named_snapshot()) {
     const Container* container = find_or_null(context_.state.get_containers(), id.container);
     if (container && !publisher_.may_hide_commits(*container)) {
       return publisher_.defer_request(id.container, requester);

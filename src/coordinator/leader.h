@@ -73,7 +73,7 @@ class Leader {
   ServerProfiler profiler_{context_, monitor_};
   ServerSessions sessions_;
   ServerProber prober_{context_, monitor_, sessions_};
-  QuotaMonitor quotas_{context_, monitor_.get_space(), sessions_};
+  QuotaMonitor quotas_{context_, monitor_, sessions_};
   CommitDriver commits_;
   CommitPublisher publisher_;
   RevisionPublisher revisions_{context_, monitor_, sessions_};

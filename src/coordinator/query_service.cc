@@ -138,10 +138,7 @@ std::optional<Reply> QueryService::query_container(const Requester& requester,
   } else {
     *response.mutable_container_info() = container.describe_container();
     if (request.get_container().include_commit_times()) {
-      wire::ContainerInfo& info = *response.mutable_container_info();
-      for (const EpochNumber epoch : info.retained_epochs()) {
-        info.add_retained_commit_unix_ms(container.get_retention().get_commit_unix_ms(epoch));
-      }
+      container.add_commit_times(*response.mutable_container_info());
     }
     if (request.get_container().include_usage()) {
       monitor_.get_space().describe_usage(*response.mutable_container_info());

@@ -35,6 +35,19 @@ class TakeoverTest : public ClientFaultsTest {
     ASSERT_TRUE(run(container_->take_over({"run", /*force=*/true})).is_ok());
   }
 
+  // Afterwards, the pin retains epoch 1, and the policy retains epoch 2.
+  void create_silent_pin(size_t quota_bytes, bool is_replication_deferred) {
+    call_leader(
+        fmt::format("update_container <container: 1 settings <retain_count: 1 quota_bytes: {} "
+                    "is_replication_deferred: {}>>",
+                    quota_bytes, is_replication_deferred));
+    ASSERT_TRUE(commit_array(1).is_ok());
+    fence_paused_owner();
+    ASSERT_TRUE(commit_array(2).is_ok());
+    simulation_.run_for(20min);
+    ASSERT_EQ(count_pins(), 1);
+  }
+
   static Task<Status> run_takeover(ContainerClient container) {
     co_return (co_await container.take_over({"relaunch"})).status();
   }
@@ -43,13 +56,15 @@ class TakeoverTest : public ClientFaultsTest {
     status = co_await std::move(task);
   }
 
-  size_t count_pins() {
+  size_t count_pins() { return list_pins().pins().size(); }
+
+  wire::PinList list_pins() {
     wire::Message request;
     request.mutable_list_pins()->set_container(container_->get_id().value);
     LeaderChannel channel(client_node_, cluster_);
     Completion<Response> completion;
     channel.call(request, {}, completion.make_callback());
-    return simulation_.run_task(std::move(completion))->message.pin_list().pins().size();
+    return simulation_.run_task(std::move(completion))->message.pin_list();
   }
 
   std::list<Process> processes_;
@@ -117,6 +132,7 @@ TEST_F(TakeoverTest, OldestOfThreeFencedPinsEndsOnceAllAreSilentForEpochTimeout)
   ASSERT_TRUE(commit_array(1).is_ok());
   Process& owner = start_process();
   const auto takeover = run(owner.container->take_over({"first"}));
+  const uint64_t oldest_pin = list_pins().pins().at(0).pin();
   for (int count = 0; count < 2; ++count) fence_paused_owner();
   for (const EpochNumber epoch : {2, 3, 4}) ASSERT_TRUE(commit_array(epoch).is_ok());
   simulation_.run_for(11min);
@@ -132,6 +148,8 @@ TEST_F(TakeoverTest, OldestOfThreeFencedPinsEndsOnceAllAreSilentForEpochTimeout)
   EXPECT_EQ(count_pins(), 3);
   simulation_.run_for(6min);
   EXPECT_EQ(count_pins(), 2);
+  const wire::PinList remaining = list_pins();
+  for (const wire::PinInfo& pin : remaining.pins()) EXPECT_NE(pin.pin(), oldest_pin);
 }
 
 TEST_F(TakeoverTest, PinOfASilentFencedOwnerAbortsNoEpochThroughTheQuota) {
@@ -146,6 +164,28 @@ TEST_F(TakeoverTest, PinOfASilentFencedOwnerAbortsNoEpochThroughTheQuota) {
     simulation_.run_for(10s);
   }
   EXPECT_EQ(count_pins(), 0);
+}
+
+TEST_F(TakeoverTest, NewLeaderAbortsNoEpochForThePinOfASilentFencedOwner) {
+  create_silent_pin(kArrayBytes * 5 / 2, /*is_replication_deferred=*/false);
+  restart_coordinator();
+  EXPECT_EQ(commit_array(3).status().to_string(), "ok");
+  EXPECT_EQ(count_pins(), 0);
+}
+
+TEST_F(TakeoverTest, SilentPinEndsBeforeStallTimeoutIfDeferredCopiesNeedAServerThatIsDown) {
+  create_silent_pin(kArrayBytes * 7 / 2, /*is_replication_deferred=*/true);
+  server_nodes_[2]->pause();
+  simulation_.run_for(3s);
+  for (const EpochNumber epoch : {3, 4, 5})
+    EXPECT_LT(measure_duration([&] { EXPECT_TRUE(commit_array(epoch).is_ok()); }), 30s);
+  EXPECT_EQ(count_pins(), 0);
+}
+
+TEST_F(TakeoverTest, SilentPinStaysWhileDeferredCopiesMakeProgress) {
+  create_silent_pin(kArrayBytes * 7 / 2, /*is_replication_deferred=*/true);
+  for (EpochNumber epoch = 3; epoch <= 8; ++epoch) ASSERT_TRUE(commit_array(epoch).is_ok());
+  EXPECT_EQ(count_pins(), 1);
 }
 
 TEST_F(TakeoverTest, PinOfASilentFencedOwnerStaysWhileEpochsFitTheQuota) {

@@ -1,4 +1,6 @@
 // Readers of a container while the servers cannot record its next commit.
+#include <gtest/gtest-spi.h>
+
 #include "coordinator/test_messages.h"
 #include "log_loss/test_cluster.h"
 
@@ -24,6 +26,19 @@ class PublicationTest : public testing::Test, public TestCluster {
       server_nodes[server]->get_disk().get_options().failure = failure;
   }
 
+  void set_latency(uint32_t server, Duration latency) {
+    auto& options = server_nodes[server]->get_disk().get_options();
+    options.min_latency = options.max_latency = latency;
+  }
+
+  void stop_leader() {
+    for (uint32_t index = 0; index < kCoordinatorCount; ++index) {
+      const Response status =
+          call_node(*coordinator_nodes[index], parse_text("get_node_status <>"));
+      if (status->message.node_status().is_leader()) stop_coordinator(index);
+    }
+  }
+
   void start_epoch(EpochNumber epoch) {
     expected_contents[epoch] = std::string(kChunkCount * kChunkBytes, static_cast<char>(epoch));
     tasks_.spawn(write_epoch(writer_, epoch, 0, kChunkCount),
@@ -35,6 +50,17 @@ class PublicationTest : public testing::Test, public TestCluster {
     start_epoch(2);
     ASSERT_TRUE(simulation.run_until([&] { return count_commits() == 2; }));
     set_disk_failure(DiskFailure::kReadOnly);
+  }
+
+  // One server is down, and the drive of another hangs after the decision of epoch 2.
+  void stop_leader_during_hung_record() {
+    stop_server(2);
+    ASSERT_TRUE(name_snapshot("first").is_ok());
+    start_epoch(2);
+    ASSERT_TRUE(simulation.run_until([&] { return count_commits() == 2; }));
+    set_latency(1, 2min);
+    simulation.run_for(100ms);
+    stop_leader();
   }
 
   // The drives fail after epoch 3 is sealed, and before its turn.
@@ -103,6 +129,33 @@ TEST_F(PublicationTest, QueriesDescribeTheCommitAsUndecided) {
   expect_commit_after_disk_recovery(2);
 }
 
+TEST_F(PublicationTest, HeldQueriesListTheEpochsThatAreRetainedAfterThePublication) {
+  LeaderChannel channel(simulation.add_node("reader"), definition);
+  for (const EpochNumber epoch : {2, 3}) {
+    start_epoch(epoch);
+    ASSERT_TRUE(simulation.run_until([&] { return count_commits() == epoch; }));
+    for (const uint32_t server : failing_servers_) server_nodes[server]->pause();
+    Completion<Response> get_completion, list_completion, pin_completion;
+    channel.call(parse_text("get_container <container: 1 include_commit_times: true>"), 1min,
+                 get_completion.make_callback());
+    channel.call(parse_text("list_containers <>"), 1min, list_completion.make_callback());
+    simulation.run_for(50ms);
+    std::vector<EpochNumber> expected_epochs = {epoch};
+    if (epoch == 3) {  // This pin of epoch 2 is later than the queries.
+      channel.call(coordinator::make_acquire(7), 1min, pin_completion.make_callback());
+      simulation.run_for(50ms);
+      expected_epochs = {2, 3};
+    }
+    for (const uint32_t server : failing_servers_) server_nodes[server]->resume();
+    simulation.run_for(2s);
+    const auto info = simulation.run_task(std::move(get_completion))->message.container_info();
+    EXPECT_THAT(info.retained_epochs(), testing::ElementsAreArray(expected_epochs));
+    EXPECT_EQ(info.retained_commit_unix_ms_size(), info.retained_epochs_size());
+    const auto list = simulation.run_task(std::move(list_completion))->message.container_list();
+    EXPECT_THAT(list.containers(0).retained_epochs(), testing::ElementsAreArray(expected_epochs));
+  }
+}
+
 TEST_F(PublicationTest, LaterLeadersServeThePublishedEpoch) {
   decide_unrecorded_commit();
   // The reads add log entries, so the later leaders start from a log snapshot.
@@ -115,10 +168,6 @@ TEST_F(PublicationTest, LaterLeadersServeThePublishedEpoch) {
 }
 
 TEST_F(PublicationTest, BackupThatLacksOnlyAPublicationHidesNoCommit) {
-  const auto set_latency = [this](uint32_t server, Duration latency) {
-    auto& options = server_nodes[server]->get_disk().get_options();
-    options.min_latency = options.max_latency = latency;
-  };
   stop_server(2);
   ASSERT_TRUE(name_snapshot("first").is_ok());  // The publication then makes no revision.
   start_epoch(2);
@@ -132,13 +181,29 @@ TEST_F(PublicationTest, BackupThatLacksOnlyAPublicationHidesNoCommit) {
   for (const uint32_t server : {1, 2}) start_server(server);
   set_latency(2, 1s);
   start_coordinators();
-  for (uint32_t index = 0; index < kCoordinatorCount; ++index) {
-    const Response status = call_node(*coordinator_nodes[index], parse_text("get_node_status <>"));
-    if (status->message.node_status().is_leader()) stop_coordinator(index);
-  }
+  stop_leader();
   const Response response = call_leader(coordinator::make_acquire(7));
   ASSERT_EQ(response.status().to_string(), "ok");
   EXPECT_EQ(response->message.pin_info().epoch(), 2);
+}
+
+TEST_F(PublicationTest, InheritedCommitDelaysNoPinOfANamedSnapshot) {
+  stop_leader_during_hung_record();
+  const Time start_time = server_nodes[0]->get_time();
+  const auto snapshot = simulation.run_task(container_.acquire_snapshot({.name = "first"}));
+  ASSERT_EQ(snapshot.status().to_string(), "ok");
+  EXPECT_EQ((*snapshot)->get_epoch(), 1);
+  EXPECT_LT(server_nodes[0]->get_time() - start_time, 10s);
+}
+
+// See journal/bug-inherited-commit-blocks-readers.md.
+TEST_F(PublicationTest, KnownIssueInheritedCommitDoesNotDelayOpenContainer) {
+  stop_leader_during_hung_record();
+  const Time start_time = server_nodes[0]->get_time();
+  ASSERT_TRUE(simulation.run_task(writer_.open_container("ocean")).is_ok());
+  const Duration elapsed_time = server_nodes[0]->get_time() - start_time;
+  EXPECT_LT(elapsed_time, 40s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(elapsed_time, 10s), "elapsed_time");
 }
 
 TEST_F(PublicationTest, TakeoverWaitsForTheCommitAndRestartsFromIt) {

@@ -195,13 +195,18 @@ TEST_F(RefusalTest, BackupThatLacksOnlyAPin) {
   expect_refusal(backup, "log is stale");
 }
 
-TEST_F(RefusalTest, BackupThatLacksOnlyAPinOfTheLastSecondIsRefused) {
+// The parameter is whether the servers restart too.
+class PinRefusalTest : public RefusalTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(ServerRestart, PinRefusalTest, testing::Bool());
+
+TEST_P(PinRefusalTest, BackupThatLacksOnlyAPinOfTheLastSecondIsRefused) {
   ASSERT_TRUE(call_leader(coordinator::make_acquire(7)).is_ok());  // It is published at once.
   simulation.run_for(100ms);
   const Images backup = copy_logs();
   ASSERT_TRUE(call_leader(coordinator::make_acquire(8)).is_ok());
   replace_logs(backup);
-  stop_servers();
+  if (GetParam()) stop_servers();
   start_nodes();
   EXPECT_THAT(check_snapshot(), StartsWith("unavailable"));
 }

@@ -36,6 +36,16 @@ EpochNumber get_max_revealed_epoch(const Reply& reply) {
   return info.state() == wire::EpochInfo::COMMITTED ? info.epoch() : kMaxEpoch;
 }
 
+// The publication releases superseded epochs, unless a reader has pinned them since the request.
+void refresh_descriptions(const Container& container, wire::Message& response) {
+  if (response.has_container_info())
+    container.refresh_description(*response.mutable_container_info());
+  if (!response.has_container_list()) return;
+  for (wire::ContainerInfo& info : *response.mutable_container_list()->mutable_containers()) {
+    if (info.id() == container.get_id()) container.refresh_description(info);
+  }
+}
+
 }  // namespace
 
 CommitPublisher::CommitPublisher(LeaderContext& context, const ServerMonitor& monitor,
@@ -192,8 +202,10 @@ void CommitPublisher::propose_publications() {
 void CommitPublisher::release_responses(uint64_t container, EpochNumber published_epoch) {
   std::deque<HeldResponse>* responses = find_or_null(held_responses_, container);
   if (!responses) return;
+  const Container* state = find_or_null(context_.state.get_containers(), container);
   while (!responses->empty() && responses->front().committed_epoch <= published_epoch) {
     PendingResponse& pending = *responses->front().pending;
+    if (state && pending.reply.is_ok()) refresh_descriptions(*state, *pending.reply);
     if (--pending.awaited_container_count == 0) complete_response(pending, pending.reply);
     responses->pop_front();
   }

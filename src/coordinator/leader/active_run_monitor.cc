@@ -31,9 +31,8 @@ void visit_fenced_pins(const Container& container, auto visit) {
 // leader.
 bool ActiveRunMonitor::has_timed_out(const ContactTable::ClientKey& client,
                                      Duration timeout) const {
-  const Duration now = contacts_.get_time();
-  return now - contacts_.get_contact(client).time >= timeout &&
-         context_.extend_timeout(timeout, now) == timeout;
+  return get_silence(client) >= timeout &&
+         context_.extend_timeout(timeout, contacts_.get_time()) == timeout;
 }
 
 void ActiveRunMonitor::set_verdict(const Ownership& ownership,
@@ -86,9 +85,12 @@ void ActiveRunMonitor::propose_expiries(const Container& container,
 }
 
 bool ActiveRunMonitor::expire_silent_pins(const Container& container) {
-  const std::vector<uint64_t> pins = list_silent_pins(container);
-  propose_expiries(container, pins);
-  return !pins.empty();
+  propose_expiries(container, list_silent_pins(container));
+  bool has_silent_holder = false;
+  visit_fenced_pins(container, [&](uint64_t /*pin*/, const auto& holder, Duration timeout) {
+    has_silent_holder |= get_silence(holder) >= timeout;
+  });
+  return has_silent_holder;
 }
 
 void ActiveRunMonitor::handle_tick() {

@@ -20,11 +20,15 @@ class ActiveRunMonitor {
   // does not exist yet, so that its retries stay out of the log.
   Status add_verdict(wire::Message& request) const;
   void handle_tick();
-  // Returns false if no fenced owner with a pin has been silent for epoch_timeout.
+  // Returns false if no fenced owner with a pin has been silent for epoch_timeout. A new leader
+  // returns true, but ends no pin, until such an owner has had time to reconnect.
   bool expire_silent_pins(const Container& container);
   void collect_timers(TimerSet& timers) const;
 
  private:
+  Duration get_silence(const ContactTable::ClientKey& client) const {
+    return contacts_.get_time() - contacts_.get_contact(client).time;
+  }
   bool has_timed_out(const ContactTable::ClientKey& client, Duration timeout) const;
   void set_verdict(const Ownership& ownership, wire::LivenessCheck& liveness) const;
   bool needs_space(const Container& container) const;

@@ -70,6 +70,19 @@ bool QuotaMonitor::is_awaiting_analysis(const Container& container) const {
   return watch && watch->excess_start_time;
 }
 
+bool QuotaMonitor::is_replication_blocked(const Container& container) const {
+  const EpochNumber replicated_epoch =
+      container.get_retention().get_replicated_epoch().value_or(kMaxEpoch);
+  for (const auto& [group, history] : container.get_histories()) {
+    if (get_last_written(history) <= replicated_epoch) continue;
+    for (const wire::Member& member : context_.get_membership().get_group(group).members()) {
+      if (monitor_.get_down_duration(ServerId(member.server())) > context_.settings.lag_timeout)
+        return true;
+    }
+  }
+  return false;
+}
+
 void QuotaMonitor::check_epoch(const Container& container, EpochNumber epoch,
                                SpaceReleaser release_space) {
   const EpochId id{container.get_id(), epoch};
@@ -83,14 +96,16 @@ void QuotaMonitor::check_epoch(const Container& container, EpochNumber epoch,
   }
   const wire::ContainerSettings& settings = container.get_settings();
   const bool fits_alone = get_added_bytes(id) <= static_cast<double>(settings.quota_bytes());
+  const bool is_usage_stale = container.has_unpublished_commit() || !space_.is_analyzed(container);
   const bool may_still_fit =
       fits_alone &&
       now - *watch.excess_start_time < std::chrono::milliseconds(settings.stall_timeout_ms()) &&
-      (container.has_unpublished_commit() || container.get_retention().get_replicated_epoch() ||
-       !space_.is_analyzed(container));
+      (is_usage_stale || container.get_retention().get_replicated_epoch());
   // An abort that blames no rank is refused only if the epoch is decided.
-  if (may_still_fit || watch.is_abort_proposed) return;
-  if (fits_alone && release_space(container)) return watch.excess_start_time.reset();
+  if (watch.is_abort_proposed) return;
+  const bool needs_space = !may_still_fit || (!is_usage_stale && is_replication_blocked(container));
+  if (fits_alone && needs_space && release_space(container)) return watch.excess_start_time.reset();
+  if (may_still_fit) return;
   watch.is_abort_proposed = true;
   context_.increment_metric("quota_aborts_total");
   stored::Command command;

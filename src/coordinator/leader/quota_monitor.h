@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "coordinator/leader/server_monitor.h"
 #include "coordinator/leader/server_sessions.h"
 #include "coordinator/leader/space_monitor.h"
 
@@ -18,15 +19,16 @@ namespace epochstore::coordinator {
 // container first waits for both, for at most stall_timeout.
 class QuotaMonitor {
  public:
-  QuotaMonitor(LeaderContext& context, const SpaceMonitor& space, ServerSessions& sessions)
-      : context_(context), space_(space), sessions_(sessions) {}
+  QuotaMonitor(LeaderContext& context, const ServerMonitor& monitor, ServerSessions& sessions)
+      : context_(context), monitor_(monitor), space_(monitor.get_space()), sessions_(sessions) {}
 
   void record_heartbeat(const Principal& principal, const wire::HeartbeatRequest& heartbeat);
   // Returns why the undecided epoch does not fit the quota, or nothing if it does.
   std::optional<std::string> describe_excess(EpochId id) const;
   // See wire::ContainerDirective::requests_analysis.
   bool is_awaiting_analysis(const Container& container) const;
-  // Precedes an abort. Returns whether the container is about to release an epoch.
+  // Precedes an abort, or a wait for a server that is down. Returns whether the container is about
+  // to release an epoch.
   using SpaceReleaser = absl::FunctionRef<bool(const Container&)>;
   void handle_tick(SpaceReleaser release_space);
 
@@ -39,9 +41,11 @@ class QuotaMonitor {
   };
 
   double get_added_bytes(EpochId id) const;
+  bool is_replication_blocked(const Container& container) const;
   void check_epoch(const Container& container, EpochNumber epoch, SpaceReleaser release_space);
 
   LeaderContext& context_;
+  const ServerMonitor& monitor_;
   const SpaceMonitor& space_;
   ServerSessions& sessions_;
   std::map<EpochId, Watch> watches_;

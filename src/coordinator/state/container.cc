@@ -475,6 +475,11 @@ wire::ContainerInfo Container::describe_container() const {
   return info;
 }
 
+void Container::add_commit_times(wire::ContainerInfo& info) const {
+  for (const EpochNumber epoch : info.retained_epochs())
+    info.add_retained_commit_unix_ms(retention_.get_commit_unix_ms(epoch));
+}
+
 wire::EpochInfo Container::describe_epoch(EpochNumber epoch) const {
   const OpenEpoch* open = find_or_null(open_epochs_, epoch);
   if (!open) return outcomes_.describe_epoch(epoch);

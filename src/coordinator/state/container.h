@@ -103,6 +103,9 @@ class Container {
   // Pins always prevent a deletion; named snapshots and open epochs do so without `force`.
   Status check_deletion(bool force) const;
   wire::ContainerInfo describe_container() const;
+  void add_commit_times(wire::ContainerInfo& info) const;
+  // Updates an earlier description to the published state, and keeps its optional fields.
+  void refresh_description(wire::ContainerInfo& info) const;
   wire::EpochInfo describe_epoch(EpochNumber epoch) const;
   // These rewrite a current description as if the commits above get_visible_epoch() were undecided.
   void hide_unpublished_commits(wire::ContainerInfo& info) const;

@@ -1,5 +1,6 @@
 // What clients see of a container between the decision of a commit and its publication.
 #include <algorithm>
+#include <utility>
 
 #include "coordinator/state/container.h"
 
@@ -44,6 +45,17 @@ Status Container::record_publication(const stored::RecordPublication& command,
   note_retention_change(retained_count, context);
   context.changes.published_containers.insert(get_id());
   return {};
+}
+
+void Container::refresh_description(wire::ContainerInfo& info) const {
+  if (get_visible_epoch() > published_epoch_) return;  // After an upgrade or a rebuild.
+  wire::ContainerInfo previous = std::exchange(info, describe_container());
+  hide_unpublished_commits(info);
+  if (!previous.retained_commit_unix_ms().empty()) add_commit_times(info);
+  info.mutable_pins_to_check()->Swap(previous.mutable_pins_to_check());
+  info.set_stored_bytes(previous.stored_bytes());
+  info.set_logical_bytes(previous.logical_bytes());
+  info.set_used_bytes(previous.used_bytes());
 }
 
 void Container::hide_unpublished_commits(wire::ContainerInfo& info) const {
