@@ -39,7 +39,7 @@ struct Takeover {
   // The epoch to restart from: the highest committed one, and no epoch of an earlier run follows
   // it. If that has lost data, it is the newest intact one; the takeover has then committed a copy
   // of it, and the next epoch must be independent. Once a later takeover has fenced this run,
-  // this snapshot's pin also ends if this process is silent for the container's epoch_timeout.
+  // and this process is silent for epoch_timeout, this snapshot's pin can also end to free space.
   Snapshot snapshot;
   EpochNumber next_epoch = 0;
   uint64_t owner_generation = 0;  // For EpochOptions.
