@@ -16,6 +16,6 @@
 | An empty epoch hung, since its seal writes the manifest. The model fixer `storage` showed that on full tmpfs drives with 20 new containers. | That write gets the blocks of `RESERVE`. | `EmptyEpochGives*` |
 
 - **Rejected:** a manifest with the old record of the coordinators' state. `cluster rebuild-log` would then retain an epoch without its data.
-- **Cost:** after a crash between the holes and the manifest, a scrub or transfer can mark the replica as damaged, and it is copied again.
+- **Cost:** after a restart, scrubs and transfers of a full server [wait for an analysis](bug-early-holes-damage-replicas.md).
 - **Limit, by reading:** holes need the file system's support. A commit needs the manifest before it releases anything, so while the
   growth exceeds `RESERVE`, delete a snapshot or container, or lower `retain_count`, before deleting objects.

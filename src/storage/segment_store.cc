@@ -44,6 +44,9 @@ class SegmentStore final : public Store {
   Task<Status> start() {
     CO_RETURN_IF_ERROR(co_await recover_store(context_, table_, reader_, pending_));
     restore_checkpoint_estimates();
+    for (const auto& [id, replica] : table_.get_replicas()) {
+      if (!replica.segments.empty()) recovered_containers_.insert(id.container);
+    }
     co_await context_.reserve.restore_file();
     tasks_.spawn(track_space());
     tasks_.spawn(recheck_damaged_replicas());
@@ -186,6 +189,14 @@ class SegmentStore final : public Store {
   void retain_batches(ReplicaId replica, EpochNumber after_epoch,
                       EpochNumber held_through) override {
     installed_.retain_epochs(replica, after_epoch, held_through);
+  }
+  bool prepare_export(ContainerId container) override {
+    if (!is_nearly_full(context_) || !recovered_containers_.contains(container) ||
+        aggregator_.was_analyzed(container)) {
+      return true;
+    }
+    aggregator_.request_analysis(container);
+    return false;
   }
   std::unique_ptr<Export> open_export(ReplicaId replica, EpochNumber after_epoch,
                                       EpochNumber omittable_after_epoch) override {
@@ -345,7 +356,7 @@ class SegmentStore final : public Store {
       if (delay > kMaxScrubSleep) continue;
       start_time = context_.runtime.get_time();
       const ReplicaId* const next = find_next_scrubbed_replica();
-      if (next == nullptr) continue;
+      if (next == nullptr || !prepare_export(next->container)) continue;
       const ReplicaId id = *next;
       if (id == replicas.begin()->first) table_.request_verification();
       co_await verify_replica(id);
@@ -367,6 +378,7 @@ class SegmentStore final : public Store {
   std::map<ContainerId, CheckpointEstimator> checkpoints_;
   Time last_read_time_ = Time::min();
   std::unique_ptr<Timer> drain_timer_;
+  std::set<ContainerId> recovered_containers_;
   TaskScope tasks_;
 };
 

@@ -190,6 +190,9 @@ class Store {
   // False from a failed sync in open() until a repetition has succeeded. Meanwhile the data is
   // readable, but flushes fail, and neither get_durable_digest() nor the metadata need be durable.
   virtual bool is_recovery_durable() const = 0;
+  // Returns whether open_export() may be called. A full store punches dead payloads before its
+  // manifest omits them, so after a restart they count as damage until the first analysis.
+  virtual bool prepare_export(ContainerId container) = 0;
 
   // Takes a verified batch and streams it to disk. A duplicate has no effect. Fails with kNoSpace,
   // or with kEpochClosed if the replica has installed that epoch or a later one.

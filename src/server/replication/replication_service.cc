@@ -74,6 +74,10 @@ Result<std::unique_ptr<storage::Export>> ReplicationService::open_export(
                       "server {} is not complete through epoch {} in group {} of container {}",
                       context_.id, request.min_through_epoch(), replica.group, replica.container);
   }
+  if (!context_.store.prepare_export(replica.container)) {
+    return make_error(ErrorCode::kUnavailable, "server {} has not yet analyzed container {}",
+                      context_.id, replica.container);
+  }
   const bool can_omit = state.installed_through <= request.own_through_epoch();
   return context_.store.open_export(replica, request.after_epoch(),
                                     can_omit ? request.own_after_epoch() : kMaxEpoch);

@@ -52,6 +52,11 @@ void Aggregator::request_analysis(ContainerId container) {
   schedule_step(container, position->second);
 }
 
+bool Aggregator::was_analyzed(ContainerId container) const {
+  const ContainerState* const state = find_or_null(containers_, container);
+  return state != nullptr && state->analysis_time != Time::min();
+}
+
 void Aggregator::schedule_step(ContainerId container, ContainerState& state) {
   state.is_awaiting_idle = false;
   state.next_step_time = Time::min();

@@ -23,6 +23,7 @@ class Aggregator {
   std::map<EpochNumber, uint64_t> get_retained_bytes(ContainerId container) const;
   uint64_t get_index_bytes(ContainerId container) const;
   void request_analysis(ContainerId container);
+  bool was_analyzed(ContainerId container) const;
   // See ContainerUsage::live_bytes.
   uint64_t estimate_live_bytes(ContainerId container) const;
   // The groups share their segments, so until an analysis only the caller knows whose bytes are

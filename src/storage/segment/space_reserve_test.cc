@@ -163,6 +163,22 @@ TEST_F(SpaceReserveTest, RestartFromTheEarlierManifestNeedsNoReleasedPayload) {
   EXPECT_FALSE(store_->get_replica_state(kReplica).is_damaged);
 }
 
+TEST_F(SpaceReserveTest, ScrubOfAFullStoreWaitsForTheFirstAnalysis) {
+  release_epoch_after_manifest_growth(3 * kMebibyte);
+  TestOptions options = options_;
+  options.scrub_interval = 1s;
+  TestStore store(simulation_, "copy", options);
+  store.crash_node();
+  store.get_disk().restore_image(store_.get_disk().capture_image());
+  store.get_disk().get_options().capacity_bytes = store.get_disk().get_used_bytes();
+  store.restart_node();
+  simulation_.run_for(3s);
+  store->set_retained_epochs(kContainer, 2, {2});
+  simulation_.run_for(5s);
+  EXPECT_EQ(store.get_metric("storage_damaged_replicas_total"), 0);
+  EXPECT_GT(store.get_metric("storage_scrubbed_bytes_total"), 2 * kMebibyte);
+}
+
 TEST_F(SpaceReserveTest, InputOfAnUnrecordedCompactionKeepsItsPayloads) {
   std::vector<OwnedRecord> records;
   for (int index = 0; index < 1000; ++index) {
