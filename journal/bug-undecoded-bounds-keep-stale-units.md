@@ -10,7 +10,14 @@ the old units.
 **Fix.** It passes `False` if no variable is decoded. Bounds that are numbers beside a decoded time had the opposite bug: they
 followed whatever units the write chose. They now keep those of the time's `encoding`, and are refused if it has none.
 
-**Cost.** None. Bounds that `write_dataset` has encoded have units of their own, which the user sees and must correct too.
+Bounds that `write_dataset` encodes get a copy of their times' units, which had the same effect. Their layout now records that, and
+`decode_times=False` omits the copy while it equals the original.
 
-**Tests.** The two `test_undecoded_bounds_*` in `bindings/tests/test_time_bounds.py`.
-`test_bounds_that_write_dataset_encoded_follow_corrected_time_units` is expected to fail.
+**Rejected.** Storing no copy: it protects the bounds if a later write replaces only the times, also where that write
+[cannot see them](bug-rewritten-time-moves-bounds.md).
+
+**Limit.** The array API and the exports show the copy, as does the engine for bounds that 0.5.0 or earlier wrote. Units that are shown
+must be corrected too.
+
+**Tests.** The two `test_undecoded_bounds_*` in `bindings/tests/test_time_bounds.py`, and
+`test_bounds_that_write_dataset_encoded_follow_corrected_time_units`.

@@ -266,3 +266,24 @@ def test_reversed_slice_that_starts_before_the_array_is_empty(container):
         for variable in dataset.values():
             for columns in slice(None), 1, [0, 2]:
                 assert variable[-8::-1, columns].values.shape == values[-8::-1, columns].shape
+
+
+@pytest.mark.parametrize("key", ["_FillValue", "missing_value"])
+@pytest.mark.parametrize(
+    ("dtype", "marker"), [("i4", 1 - 2**31), ("i4", -(2**31)), ("u4", 2**32 - 2), ("i8", 2 - 2**63)]
+)
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+def test_integers_that_unpack_to_float32_are_masked_exactly(container, dtype, marker, key):
+    with container.open_epoch(1) as epoch:
+        array = epoch.require_array("sst", 3, dtype)
+        array.attrs.update({"scale_factor": np.float32(0.5), key: np.dtype(dtype).type(marker)})
+        array[:] = [5, marker, marker + 1]
+    expected = np.array([2.5, np.nan, marker / 2], "f4")
+    for chunks in 1, None:
+        actual = xarray.load_dataset(container, chunks=chunks)["sst"]
+        np.testing.assert_array_equal(actual.values, expected, strict=True)
+    for variable in actual[:2], actual[:2].chunk(1):
+        write_dataset(container, variable.to_dataset())
+        with xarray.open_dataset(container) as dataset:
+            assert np.isnan(dataset["sst"][1].values)
+            np.testing.assert_array_equal(dataset["sst"].values, expected[:2], strict=True)

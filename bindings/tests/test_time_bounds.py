@@ -134,9 +134,6 @@ def test_bounds_inherit_from_a_dropped_time(container, import_groups):
     assert "units" not in undecoded["time_bnds"].attrs
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-undecoded-bounds-keep-stale-units.md"
-)
 def test_bounds_that_write_dataset_encoded_follow_corrected_time_units(container, import_groups):
     import_groups("/")
     write_dataset(container, xarray.load_dataset(container))

@@ -91,10 +91,22 @@ def test_undecodable_time_fails_only_its_own_read(container, attributes):
             actual.load()
 
 
-@pytest.mark.xfail(
+ROUNDING_BUG = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-chunked-read-truncates-times.md"
 )
-def test_time_unit_does_not_change_the_rounding(container):
-    write_numbers(container, 54_786 + np.arange(20) / 86_400, {"units": "days since 1850-01-01"})
-    actual = xarray.load_dataset(container, decode_times=CFDatetimeCoder(time_unit="s"))
-    assert_array_equal(actual["onset"], xarray.load_dataset(container)["onset"])
+
+
+@pytest.mark.parametrize(
+    ("numbers", "unit_name"),
+    [
+        (54_786 + np.arange(20) / 7_919, "days"),
+        pytest.param(54_786 + np.arange(20) / 86_400, "days", marks=ROUNDING_BUG),
+        pytest.param(4_733_510_401 + np.arange(2.0), "seconds", marks=ROUNDING_BUG),
+    ],
+)
+def test_time_unit_does_not_change_the_rounding(container, numbers, unit_name):
+    write_numbers(container, numbers, {"units": f"{unit_name} since 1850-01-01"})
+    coder = CFDatetimeCoder(time_unit="s")
+    for chunks in 1, None:
+        actual = xarray.load_dataset(container, chunks=chunks, decode_times=coder)
+        assert_array_equal(actual["onset"], xarray.load_dataset(container)["onset"])

@@ -21,6 +21,7 @@ from ._time_decoding import (
     UNIT_NAMES,
     decode_like_engine,
     decode_values,
+    is_masking_inexact,
     unify_date_types,
 )
 from .errors import Error, InvalidArgumentError
@@ -196,6 +197,7 @@ def _encode_time_bounds(
     own = select_time_attributes(result.attributes)
     if are_units_equal(own, own | {"units": inherited["units"]}):
         result.attributes["units"] = inherited["units"]
+        result.layout["has_inherited_units"] = True
     return result
 
 
@@ -277,6 +279,9 @@ def _encode_numbers(name: str, variable: xarray.Variable, slab_bytes: int) -> Va
         subject = describe_attribute(name, "_FillValue")
         added["_FillValue"] = cast_scalar(subject, added["_FillValue"], encoded.dtype)[()]
     data = encoded.data
+    marker = added.get("_FillValue", added.get("missing_value"))
+    if is_masking_inexact(encoded.dtype, variable) and isinstance(marker, encoded.dtype.type):
+        data = np.where(np.isnan(variable.data), marker, data)
     is_unchanged = encoded.dtype == variable.dtype and all(
         key == "_FillValue" and np.isnan(value) for key, value in added.items()
     )

@@ -62,6 +62,7 @@ class VariableLayout(TypedDict, total=False):
     storage: StorageLayout
     is_string: bool  # The elements are NC_STRING values.
     is_single_bytes: bool  # The dtype is S1, but the last dimension does not form strings.
+    has_inherited_units: bool  # write_dataset() copied these bounds' units from their times.
     is_global_coordinate: bool  # The container's `coordinates` attribute includes the variable.
 
 

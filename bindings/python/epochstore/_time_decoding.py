@@ -18,7 +18,7 @@ from xarray.coding.times import cftime_to_nptime, decode_cf_datetime, decode_cf_
 from xarray.coding.variables import lazy_elemwise_func  # type: ignore[attr-defined]
 from xarray.conventions import decode_cf_variable
 
-from ._schema import Variable
+from ._schema import MISSING_VALUE_ATTRIBUTES, Variable
 from .errors import InvalidArgumentError
 
 TIME_KEYS = ("units", "calendar")
@@ -81,7 +81,22 @@ def decode_values(
     # xarray scales floating-point durations in place.
     data = encoded.copy() if "units" in attributes else encoded
     variable = xarray.Variable("index", data, {**attributes, **markers})
-    return decode_cf_variable(name, variable, stack_char_dim=False, **options).values
+    decoded = decode_cf_variable(name, variable, stack_char_dim=False, **options)
+    if not is_masking_inexact(encoded.dtype, decoded):
+        return decoded.values
+    numbers = [np.ravel(variable.attrs.pop(key, encoded[:0])) for key in MISSING_VALUE_ATTRIBUTES]
+    values = decode_cf_variable(name, variable, stack_char_dim=False, **options).values
+    return np.where(np.isin(encoded, np.concatenate(numbers)), np.nan, values.astype(decoded.dtype))
+
+
+def is_masking_inexact(stored_dtype: np.dtype[Any], decoded: xarray.Variable) -> bool:
+    """xarray converts packed integers to float32 before it compares them with their markers."""
+    return (
+        stored_dtype.kind in "iu"
+        and stored_dtype.itemsize >= 4
+        and decoded.dtype == "float32"
+        and any(key in decoded.encoding for key in MISSING_VALUE_ATTRIBUTES)
+    )
 
 
 def decode_like_engine(
@@ -175,6 +190,10 @@ class ExactDatetimeCoder(_ExactCoder, CFDatetimeCoder):
             prefers_pandas = self._decode_with_pandas(units, calendar, extremes.values) is not None
             decode = functools.partial(self._decode_datetime64, units, calendar, prefers_pandas)
         dtype = _refine_dtype(sample.dtype, decode, numbers)
+        if dtype == "datetime64[ns]" and self.time_unit != "ns":
+            # From a coarser time_unit, xarray scales in steps whose number depends on the block.
+            coder = ExactDatetimeCoder(self.use_cftime, "ns", marker=self._marker)
+            return coder.decode(variable, name)
         data = self._decode_lazily(name, variable, decode, dtype)
         return xarray.Variable(variable.dims, data, sample.attrs, sample.encoding, fastpath=True)
 

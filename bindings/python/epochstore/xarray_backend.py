@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import math
 import os
 import uuid
@@ -16,13 +17,20 @@ from xarray.backends import (
     BackendEntrypoint,
     StoreBackendEntrypoint,
 )
+from xarray.coding.variables import lazy_elemwise_func  # type: ignore[attr-defined]
 from xarray.core import indexing
 
 from ._casting import cast_values
 from ._dataset_lifetime import PinReleaser, attach_snapshot, record_open, tag_dataset
 from ._schema import Schema, Variable, read_snapshot_schema
 from ._time_bounds import _Arrays, find_bounds_parents, link_time_bounds, select_time_attributes
-from ._time_decoding import choose_time_coders, is_date_unit
+from ._time_decoding import (
+    TIME_KEYS,
+    choose_time_coders,
+    decode_values,
+    is_date_unit,
+    is_masking_inexact,
+)
 from ._vectorized_read import read_vectorized
 from .client import Container, connect
 from .errors import DataLostError, InvalidArgumentError
@@ -267,6 +275,23 @@ def _inherit_from_dropped_times(schema: Schema, arrays: _Arrays) -> None:
             bounds.attributes = select_time_attributes(arrays[parent_name][1]) | bounds.attributes
 
 
+def _remove_inherited_units(schema: Schema, arrays: _Arrays) -> None:
+    """Without units of their own, undecoded bounds follow a correction of their times' units."""
+    for name, parent_name in find_bounds_parents(arrays).items():
+        bounds, parent = schema.variables.get(name), schema.variables.get(parent_name)
+        if bounds is None or parent is None or not bounds.layout.get("has_inherited_units"):
+            continue
+        if select_time_attributes(bounds.attributes) == select_time_attributes(parent.attributes):
+            for key in TIME_KEYS:
+                bounds.attributes.pop(key, None)
+
+
+def _unpack_block(name: str, attributes: Mapping[str, Any], block: Any) -> Any:
+    numbers = np.asarray(block)
+    values = decode_values(name, attributes, numbers.ravel(), decode_times=False)
+    return values.reshape(numbers.shape)
+
+
 def _resolve_bounds_references(schema: Schema, arrays: _Arrays) -> dict[str, str]:
     """Replaces the `bounds` attributes that xarray would misread, and returns the stored ones."""
     variables = schema.variables
@@ -293,6 +318,8 @@ def _decode_snapshot(
     arrays = _describe_arrays(snapshot, schema)
     if decoders["decode_times"]:
         _inherit_from_dropped_times(schema, arrays)
+    else:
+        _remove_inherited_units(schema, arrays)
     should_concatenate = {
         name: concat_characters is not False and not variable.layout.get("is_single_bytes")
         for name, variable in schema.variables.items()
@@ -310,7 +337,12 @@ def _decode_snapshot(
         decoded = dataset.variables[name]
         (decoded.attrs if "bounds" in decoded.attrs else decoded.encoding)["bounds"] = reference
     for name, array in store.arrays.items():
-        if array.dtype in ("int64", "uint64") and dataset.variables[name].dtype.kind == "f":
+        decoded = dataset.variables[name]
+        if is_masking_inexact(array.dtype, decoded) and type(decoded) is xarray.Variable:
+            stored = _open_variable(schema.variables[name], array)
+            unpack = functools.partial(_unpack_block, name, stored.attrs)
+            decoded.data = lazy_elemwise_func(stored._data, unpack, decoded.dtype)
+        elif array.dtype in ("int64", "uint64") and decoded.dtype.kind == "f":
             missing_values = schema.variables[name].find_missing_values()
             array.require_exact_masking(missing_values.attributes.values())
     tag_dataset(dataset, snapshot)
