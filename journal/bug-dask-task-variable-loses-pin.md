@@ -9,19 +9,16 @@ Found by the model tester `libraries`.
 **Fix.** Pickling such a snapshot makes the worker keep it under a lease of five rounds of a minute. A background thread of each
 process with a copy renews the lease through Dask. Closing the dataset still ends the pin at once.
 
-**Rejected.** Keeping the pin without a lease: each such object would retain an epoch until the worker exits. Pinning again at
-unpickling: that blocks Dask's event loop, which [has shut workers down](bug-dask-workers.md).
+The model tester `iterators` showed that the pin still ended with `scheduler="processes"` and for a copy from `get_dataset`. It also
+ended when the worker exited, or the client was paused for 5 minutes. A process that receives such a snapshot now takes a pin of its own
+(`_copy_pin.py`), in a thread if it unpickles in an event loop. A scheduler is recognized by its frames, and holds neither pin nor lease.
 
-**Cost.** An unclosed pin lasts about 6 minutes longer than its last copy. The message log of a scheduler in the client's process
-can hold a copy from a graph that a task has submitted. If the worker exits, or the client alone is paused for 5 minutes, reads
-still raise `SnapshotReleasedError`.
+**Rejected.** Keeping the worker's pin without a lease: each such object would retain an epoch until the worker exits.
 
-**Test.** `test_variable_that_a_task_returns_keeps_its_pin` in `bindings/tests/test_dask_workers.py`. As an expected failure it
-waited for the pin to end before it read, which no fix could pass. It now runs more rounds than a lease has, and waits afterwards.
-The three tests marked `LEASE_BUG` show the remaining cases, and are expected to fail.
+**Cost.** One more pin per receiving process. An unclosed pin lasts about 6 minutes longer than its last copy.
 
-**Also open,** found by the model tester `iterators`, with expected failures in `bindings/tests/test_dask_workers.py`. No fix was tried.
+**Open.** The pin ends after 6 minutes if the only copy is a pickle, as after `publish_dataset`: no code of the library runs for it. A
+scheduler that pinned what it unpickles would never release it, since its logs keep tasks that have ended.
 
-- A client's copy from `get_dataset` or from its own pickle never renews the lease, because `_Lease` takes that process for a
-  scheduler. Testing the thread may tell them apart.
-- With `scheduler="processes"`, the pool process that holds the pin of `open_mfdataset(parallel=True)` exits before the call returns.
+**Tests.** `test_variable_that_a_task_returns_keeps_its_pin`, and `test_published_variable_keeps_its_pin` and the five after it, in
+`bindings/tests/test_dask_workers.py`. `test_variable_that_only_the_scheduler_holds_keeps_its_pin` is expected to fail.

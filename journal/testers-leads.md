@@ -16,6 +16,6 @@ machine, unless the row says otherwise. Leads that already had a `bug-*.md` file
 | a Raft snapshot above 2 GiB | not tried; it takes about 2 million snapshot names of 1 KiB |
 | a commit on nearly full drives waits for 150 s | not tried, since its conditions were not recorded; see [full disks](bug-full-disk-blocks-repair.md) |
 | batches of an epoch that never opens | not tried; they need a [modified client](bug-modified-client-bypasses-quota.md) or a lost log. By reading, `rebuild-log` aborts the epochs that it finds, and any higher commit frees the others. |
-| a killed caller of `write_dataset` leaks descriptors on Dask workers | no descriptor leaked in five kills. Each worker keeps one epoch handle per kill; open, see `test_killed_caller_leaves_no_epoch_handle_on_a_worker` |
+| a killed caller of `write_dataset` leaks descriptors on Dask workers | no descriptor leaked in five kills. Each worker kept one epoch handle per kill; [fixed](bug-killed-caller-leaks-worker-ranks.md) |
 | a client keeps the state of a deleted container | 2 kB for each of 3,000; [fixed](bug-client-keeps-deleted-containers.md) |
 | `node add` tells the operator to format a formatted server | not changed: that step [sets the directory's owner](bug-node-add-formats-for-root.md) |

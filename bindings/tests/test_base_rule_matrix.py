@@ -13,7 +13,7 @@ import distributed
 import pytest
 import xarray
 from harness import wait_until
-from test_base_rule import open_multiple
+from test_base_rule import copy_by_pickle, open_multiple
 from test_xarray import start_dask_cluster
 
 import epochstore
@@ -198,6 +198,58 @@ def test_lazy_operand_of_an_earlier_open_causes_no_conflict(sources):
                 difference = dataset - earlier
                 assert difference["total"].compute().item() == 100
                 write_dataset(container, difference)
+
+
+@pytest.mark.parametrize("method", ["parallel", "task_dataset"])
+def test_copy_that_uses_dask_loses_no_update(container, dask_client, method):
+    add_from_other_run(container.name)
+    copy = copy_by_pickle(container)
+    dataset = OPEN_FUNCTIONS[method](copy).load()
+    add_from_other_run(container.name)
+    assert_conflict(copy, dataset)
+    write_increment(copy, OPEN_FUNCTIONS[method](copy))
+    assert read_total(container) == 201
+
+
+def test_pickled_client_hides_no_conflict(container):
+    add_from_other_run(container.name)
+    client = epochstore.connect()
+    original = client.open_container(container.name)
+    dataset = xarray.load_dataset(copy_by_pickle(client).open_container(container.name))
+    add_from_other_run(container.name)
+    assert_conflict(original, dataset)
+
+
+def receive_from_copy(container):
+    return copy_by_pickle(xarray.load_dataset(copy_by_pickle(container)))
+
+
+def test_result_during_an_unrelated_parallel_open_hides_no_conflict(client, container):
+    unrelated = client.create_container(f"{container.name}0")
+    add_from_other_run(container.name)
+    dataset = xarray.load_dataset(container)
+    add_from_other_run(container.name)
+    with dask.config.set(scheduler="sync"):
+        open_multiple(unrelated, parallel=True, preprocess=lambda _: receive_from_copy(container))
+    assert_conflict(container, dataset)
+
+
+def test_later_result_of_a_retry_hides_no_conflict(container):
+    add_from_other_run(container.name)
+    dataset = xarray.load_dataset(container)
+    add_from_other_run(container.name)
+    assert_conflict(container, dataset)
+    values = xarray.load_dataset(copy_by_pickle(container))["total"].values
+    add_from_other_run(container.name)
+    receive_from_copy(container)
+    assert_conflict(container, {"total": values})
+
+
+def test_dropped_dataset_does_not_prevent_a_deletion(client, container):
+    write_increment(container, xarray.Dataset({"total": 0}))
+    xarray.open_dataset(container)
+    client.delete_container(container.name)
+    assert container.name not in client.list_containers()
 
 
 def test_open_does_not_keep_the_variables_of_its_caller(container):

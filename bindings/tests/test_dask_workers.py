@@ -141,8 +141,9 @@ def test_task_releases_the_pin_of_a_dataset_that_a_task_opened(container, dask_c
 def test_task_does_not_release_the_pin_of_its_caller(container, dask_client):
     commit_values(container, [1])
     with xarray.open_mfdataset([container], engine="epochstore", parallel=True) as dataset:
+        wait_until(lambda: count_pins(container) == 2)  # The worker's and the caller's.
         dask_client.submit(lambda data: pickle.loads(data).close(), pickle.dumps(dataset)).result()
-        assert count_pins(container) == 1
+        assert count_pins(container) == 2
 
 
 def run_lease_round(container, dask_client):
@@ -240,12 +241,6 @@ def test_variable_that_a_task_returns_moves_the_base_of_the_caller(container, da
         write_dataset(container, (variable + 1).to_dataset())
 
 
-LEASE_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-dask-task-variable-loses-pin.md"
-)
-
-
-@LEASE_BUG
 def test_published_variable_keeps_its_pin(container, dask_client):
     commit_values(container, [1])
     dask_client.publish_dataset(sst=open_variable_in_task(container, dask_client))
@@ -255,41 +250,57 @@ def test_published_variable_keeps_its_pin(container, dask_client):
     assert variable.values.tolist() == [1] * 4
 
 
-@LEASE_BUG
-def test_dataset_that_a_process_pool_opened_keeps_its_pin(container):
+@pytest.mark.parametrize("context", ["spawn", "forkserver"])
+def test_dataset_that_a_process_pool_opened_keeps_its_pin(container, context):
     commit_values(container, [1])
-    with dask.config.set(scheduler="processes", num_workers=1):
+    with dask.config.set(
+        {"multiprocessing.context": context}, scheduler="processes", num_workers=1
+    ):
         dataset = open_multiple(container, parallel=True)
     with dataset:
         assert count_pins(container) == 1
         commit_values(container, [2, 3, 4])
         assert dataset["sst"].values.tolist() == [1] * 4
+    assert count_pins(container) == 0
 
 
-@LEASE_BUG
+def check_client_holds_the_only_pin(container, variable):
+    # A new client prunes the pins of processes that have exited.
+    wait_until(lambda: count_pins(epochstore.connect().open_container(container.name)) == 1)
+    commit_values(container, [2, 3, 4])
+    assert variable.values.tolist() == [1] * 4
+
+
 def test_variable_keeps_its_pin_while_the_client_is_paused(container, dask_client, monkeypatch):
     monkeypatch.setattr(_pin_lease, "_renew_leases", lambda: None)
     commit_values(container, [1])
     variable = open_variable_in_task(container, dask_client)
+    wait_until(lambda: count_pins(container) == 2)
     wait_until(lambda: not any(dask_client.run(lambda dask_worker: len(dask_worker.data)).values()))
     for _ in range(2 * _pin_lease._LEASE_ROUND_COUNT):
         dask_client.run(_pin_lease._expire_leases)
-        dask_client.run(gc.collect)
-    lease_counts = dask_client.run(lambda: len(_pin_lease._leased_snapshots))
-    assert sum(lease_counts.values()) == 1, f"no worker holds the pin of {variable.name}"
+    wait_until(lambda: dask_client.run(gc.collect) and count_pins(container) == 1)
+    check_client_holds_the_only_pin(container, variable)
 
 
-@LEASE_BUG
 def test_variable_keeps_its_pin_after_its_worker_exits(container, dask_client):
     commit_values(container, [1])
     variable = open_variable_in_task(container, dask_client)
+    wait_until(lambda: count_pins(container) == 2)
     dask_client.restart(timeout=TIMEOUT_SECONDS)
-    run_lease_round(container, dask_client)
-    lease_counts = dask_client.run(lambda: len(_pin_lease._leased_snapshots))
-    assert sum(lease_counts.values()) == 1, f"no worker holds the pin of {variable.name}"
+    check_client_holds_the_only_pin(container, variable)
 
 
-@LEASE_BUG
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-dask-task-variable-loses-pin.md"
+)
+def test_variable_that_only_the_scheduler_holds_keeps_its_pin(container, dask_client):
+    commit_values(container, [1])
+    dask_client.publish_dataset(sst=open_variable_in_task(container, dask_client))
+    for _ in range(100 * _pin_lease._LEASE_ROUND_COUNT):
+        assert not run_lease_round(container, dask_client)
+
+
 def test_graph_that_a_task_has_submitted_holds_no_lease(container, dask_client):
     def compute_sum(source):
         variable = xarray.open_dataset(source, engine="epochstore", chunks={})["sst"]
@@ -301,7 +312,6 @@ def test_graph_that_a_task_has_submitted_holds_no_lease(container, dask_client):
     assert any(run_lease_round(container, dask_client) for _ in range(round_count))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/testers-leads.md")
 def test_killed_caller_leaves_no_epoch_handle_on_a_worker(container, dask_client):
     source = f"""
         import dask.array, distributed, xarray
@@ -312,8 +322,14 @@ def test_killed_caller_leaves_no_epoch_handle_on_a_worker(container, dask_client
         with distributed.Client({dask_client.scheduler.address!r}):
             write_dataset(container, xarray.Dataset(dict(sst=("x", dask.array.arange(10)))))
     """
+
+    def list_clients():
+        return dask_client.run_on_scheduler(lambda dask_scheduler: sorted(dask_scheduler.clients))
+
+    client_ids = list_clients()
     with start_process(*make_python_command(container, source)) as caller:
         assert caller.stdout.readline() == "joined\n"
+    wait_until(lambda: list_clients() == client_ids)
     container.take_over(force=True).snapshot.release()  # Aborts the epoch of `caller`.
     write_lazy_dataset(container)
     rank_counts = dask_client.run(lambda: len(_distributed_writer._worker_ranks))

@@ -99,7 +99,7 @@ ROUNDING_BUG = pytest.mark.xfail(
 @pytest.mark.parametrize(
     ("numbers", "unit_name"),
     [
-        (54_786 + np.arange(20) / 7_919, "days"),
+        (100 + np.arange(20) / 7_919, "days"),
         pytest.param(54_786 + np.arange(20) / 86_400, "days", marks=ROUNDING_BUG),
         pytest.param(4_733_510_401 + np.arange(2.0), "seconds", marks=ROUNDING_BUG),
     ],

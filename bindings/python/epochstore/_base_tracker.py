@@ -27,7 +27,8 @@ class BaseTracker:
     """
 
     def __init__(self) -> None:
-        self.has_base = False
+        self._has_base = False
+        self._retry_epoch: int | None = None  # Of the first copy since the abort.
         self._has_aborted = False  # The caller has seen an abort, and has read nothing since.
         self._lock = threading.RLock()
         self._reads: list[_Read] = []
@@ -39,7 +40,16 @@ class BaseTracker:
             self._collect_reads()
             self._min_epoch = min(self._min_epoch, epoch)
             self._max_epoch = epoch if self._max_epoch is None else min(self._max_epoch, epoch)
-            self.has_base = True
+            self._has_base = True
+
+    def needs_copy_epoch(self) -> bool:
+        return not self._has_base or (self._has_aborted and self._retry_epoch is None)
+
+    def record_copy(self, epoch: int) -> None:
+        """A copy can return values of `epoch` or a later one, which carry no TaskEpoch."""
+        with self._lock:
+            self.lower_base(epoch)
+            self._retry_epoch = epoch
 
     def record_read(self, epoch: int, calls: Sequence[XarrayCall] = ()) -> None:
         with self._lock:
@@ -48,20 +58,24 @@ class BaseTracker:
 
     def record_task_result(self, epoch: int) -> None:
         """The task may be unrelated to the next write, unless the caller is retrying that."""
-        calls = find_parallel_calls()
+        calls = find_parallel_calls(self._may_be_own_container)
         with self._lock:
             self.lower_base(epoch)
-            if calls or self._has_aborted:
+            if calls:
                 self.record_read(epoch, calls)
+            elif self._has_aborted:
+                self.record_read(
+                    epoch if self._retry_epoch is None else min(epoch, self._retry_epoch)
+                )
 
     def record_join(self) -> None:
         """The caller has opened an epoch or taken the container over."""
-        self.has_base, self._has_aborted = True, False
+        self._has_base, self._has_aborted = True, False
 
     def record_abort(self) -> None:
         with self._lock:
             self._collect_reads()
-            self._has_aborted = True
+            self._has_aborted, self._retry_epoch = True, None
 
     def update_handle(self, handle: _core.Container) -> None:
         with self._lock:
@@ -71,6 +85,10 @@ class BaseTracker:
             else:
                 handle.clamp_base(self._min_epoch, self._max_epoch)
             self._min_epoch, self._max_epoch = 0, None
+
+    def _may_be_own_container(self, source: object) -> bool:
+        is_wrapped = type(source).__module__.startswith(("dask.", "distributed."))
+        return is_wrapped or getattr(source, "_base_tracker", None) is self
 
     def _collect_reads(self) -> None:
         calls = {call for read in self._reads for call in read.calls}
@@ -91,18 +109,18 @@ class BaseTrackers(dict[str, BaseTracker]):
         return self.setdefault(identity, BaseTracker())
 
 
-# Those of the clients from connect(), by origin id and process id.
-original_trackers = weakref.WeakValueDictionary[tuple[str, int], BaseTrackers]()
+# By client id and process id.
+client_trackers = weakref.WeakValueDictionary[tuple[str, int], BaseTrackers]()
 
 
 class TaskEpoch(int):
-    """An epoch that a copy of a client has read. Unpickling reports it to the original client."""
+    """An epoch that a copy of a client has read. Unpickling reports it to that copy's ancestors."""
 
-    origin_id: str
+    ancestor_ids: tuple[str, ...]
     identity: str
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return report_task_epoch, (int(self), self.origin_id, self.identity)
+        return report_task_epoch, (int(self), self.ancestor_ids, self.identity)
 
     def __deepcopy__(self, memo: object) -> int:
         return self
@@ -111,16 +129,20 @@ class TaskEpoch(int):
         return self
 
 
-def make_task_epoch(epoch: int, origin_id: str, identity: str) -> TaskEpoch:
+def make_task_epoch(epoch: int, ancestor_ids: tuple[str, ...], identity: str) -> int:
+    if not ancestor_ids:
+        return epoch
     result = TaskEpoch(epoch)
-    result.origin_id, result.identity = origin_id, identity
+    result.ancestor_ids, result.identity = ancestor_ids, identity
     return result
 
 
-def report_task_epoch(epoch: int, origin_id: str, identity: str) -> int:
-    """Returns a plain int in the original's process, so that further copies report nothing."""
-    trackers = original_trackers.get((origin_id, os.getpid()))
-    if trackers is None:
-        return make_task_epoch(epoch, origin_id, identity)
-    trackers[identity].record_task_result(epoch)
-    return epoch
+def report_task_epoch(epoch: int, ancestor_ids: tuple[str, ...], identity: str) -> int:
+    """The result omits this process's ancestors, so that its further copies do not report again."""
+    remaining_ids = []
+    for client_id in ancestor_ids:
+        if (trackers := client_trackers.get((client_id, os.getpid()))) is None:
+            remaining_ids.append(client_id)
+        else:
+            trackers[identity].record_task_result(epoch)
+    return make_task_epoch(epoch, tuple(remaining_ids), identity)

@@ -1,9 +1,13 @@
 """State that a task leaves on its Dask worker. Importing this does not import Dask."""
 
 import asyncio
+import multiprocessing
 import sys
+import threading
 from typing import Any
 
+from ._call_stack import get_module_name, iterate_stack
+from ._copy_pin import release_copy_pin
 from .reader import Snapshot
 
 _held_snapshots: dict[str, Snapshot] = {}
@@ -15,6 +19,26 @@ def is_in_dask_task() -> bool:
     except (KeyError, ValueError):
         return False
     return True
+
+
+def is_in_pool_task() -> bool:
+    """Returns whether this thread runs a task of Dask's scheduler="processes"."""
+    if multiprocessing.parent_process() is None:
+        return False
+    names = {
+        (get_module_name(item), item.f_code.co_name) for item in iterate_stack(sys._getframe(1))
+    }
+    return (
+        ("dask.local", "execute_task") in names
+        and ("dask.local", "get_async") not in names
+        and threading.current_thread() is threading.main_thread()
+    )
+
+
+def is_in_scheduler() -> bool:
+    """A local cluster's scheduler shares its process and its thread with the client."""
+    # Reading a frame's f_locals would keep its present message, and thus a lease, alive.
+    return "distributed.scheduler" in map(get_module_name, iterate_stack(sys._getframe(1)))
 
 
 def hold_snapshot(snapshot: Snapshot) -> str:
@@ -32,6 +56,7 @@ class HeldPinReleaser:
     def __call__(self) -> None:
         if self._token is None:
             return
+        release_copy_pin(self._token)
         try:
             dask_client = sys.modules["distributed"].get_client()
         except (KeyError, ValueError):  # The cluster is closed.
@@ -41,9 +66,15 @@ class HeldPinReleaser:
     def __reduce__(self) -> tuple[Any, ...]:
         # Workers pass the pin on with a result. A task only borrows that of a client's process.
         is_worker = "distributed" in sys.modules and sys.modules["distributed"].Worker._instances
-        return HeldPinReleaser, (self._token if is_worker else None,)
+        # With a pool, open_mfdataset() passes each dataset to a second task to get this function.
+        is_pool = is_in_pool_task() or any(
+            get_module_name(frame) == "dask.multiprocessing"
+            for frame in iterate_stack(sys._getframe(1))
+        )
+        return HeldPinReleaser, (self._token if is_worker or is_pool else None,)
 
 
 async def _release_held_snapshot(token: str) -> None:
+    await asyncio.to_thread(release_copy_pin, token)
     if (snapshot := _held_snapshots.pop(token, None)) is not None:
         await asyncio.to_thread(snapshot.release)

@@ -5,7 +5,8 @@ from typing import Any
 import xarray
 
 from ._base_tracker import TaskEpoch, report_task_epoch
-from ._dask_worker import HeldPinReleaser, hold_snapshot, is_in_dask_task
+from ._dask_worker import HeldPinReleaser, hold_snapshot, is_in_dask_task, is_in_pool_task
+from ._pin_lease import LeaseSource
 from ._xarray_calls import find_own_calls
 from .reader import Snapshot
 
@@ -31,15 +32,17 @@ class PinReleaser:
         state = {"_tagged_epoch": self._snapshot._tagged_epoch}
         if self._is_from_task:
             return HeldPinReleaser, (hold_snapshot(self._snapshot),), state
+        if self._snapshot._lease is not None:
+            return HeldPinReleaser, (self._snapshot._token,), state
         return PinReleaser, (), state
 
 
-def attach_snapshot(dataset: xarray.Dataset, snapshot: Snapshot) -> None:
+def attach_snapshot(
+    dataset: xarray.Dataset, snapshot: Snapshot, time_to_live: float | None
+) -> None:
     """Gives the pin to `dataset`."""
-    if is_in_dask_task():
-        from ._pin_lease import LeaseSource  # The engine works without the distributed package.
-
-        snapshot._lease = LeaseSource(snapshot)
+    if is_in_dask_task() or is_in_pool_task():
+        snapshot._lease = LeaseSource(snapshot, time_to_live)
     dataset.set_close(PinReleaser(snapshot))
 
 
@@ -60,4 +63,4 @@ def record_open(snapshot: Snapshot) -> None:
     container._update_base()
     if isinstance(epoch, TaskEpoch) and is_in_dask_task():
         # A worker in the original's process returns its results without pickling them.
-        report_task_epoch(snapshot.epoch, epoch.origin_id, epoch.identity)
+        report_task_epoch(snapshot.epoch, epoch.ancestor_ids, epoch.identity)

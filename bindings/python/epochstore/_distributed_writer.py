@@ -33,6 +33,7 @@ _MAX_ATTEMPT_COUNT = 3
 @dataclasses.dataclass
 class _WorkerRank:
     epoch: Epoch
+    caller_id: str  # Of the caller's distributed.Client.
     arrays: dict[str, ArrayWriter] = dataclasses.field(default_factory=dict)
 
 
@@ -80,7 +81,9 @@ class _Attempt:
                 epoch._check_dimensions()
                 # Unpickling a container connects, which must not block a worker's event loop.
                 pickled, ranks = pickle.dumps(container), self._get_ranks_by_worker_id()
-                self._run_on_workers(_join_epoch, pickled, number, run_id, ranks, writer_count)
+                self._run_on_workers(
+                    _join_epoch, pickled, number, run_id, ranks, writer_count, self._dask_client.id
+                )
                 self._check_workers(number)
                 self._compute_blocks(writes)
                 self._run_on_workers(_finish_rank)
@@ -97,6 +100,20 @@ class _Attempt:
         # The epoch is decided, and a failure of the Dask cluster must not hide its outcome.
         with contextlib.suppress(Exception):
             self._run_on_workers(_remove_rank)
+            self._remove_abandoned_ranks()
+
+    def _remove_abandoned_ranks(self) -> None:
+        """Asks the workers first, so that a caller that connects meanwhile keeps its ranks."""
+        caller_ids = set().union(*self._dask_client.run(_list_callers, on_error="ignore").values())
+        if caller_ids:
+            # A lambda is pickled by value, so the scheduler need not import this package.
+            caller_ids -= set(
+                self._dask_client.run_on_scheduler(
+                    lambda dask_scheduler: list(dask_scheduler.clients)
+                )
+            )
+        if caller_ids:
+            self._dask_client.run(_remove_ranks_of_callers, caller_ids, on_error="ignore")
 
     def _get_ranks_by_worker_id(self) -> dict[str, int]:
         """A worker does not know its address in the form that the scheduler has resolved."""
@@ -175,6 +192,7 @@ def _join_epoch(
     run_id: str,
     ranks: Mapping[str, int],
     writer_count: int,
+    caller_id: str,
 ) -> bool:
     if key[1] not in ranks:
         return False
@@ -183,7 +201,7 @@ def _join_epoch(
     epoch = container.open_epoch(
         number, run_id=run_id, rank=ranks[key[1]], writer_count=writer_count, independent=True
     )
-    _worker_ranks[key] = _WorkerRank(epoch)
+    _worker_ranks[key] = _WorkerRank(epoch, caller_id)
     return True
 
 
@@ -214,3 +232,12 @@ def _has_rank(key: _RankKey) -> bool:
 
 def _remove_rank(key: _RankKey) -> bool:
     return _worker_ranks.pop(key, None) is not None
+
+
+def _list_callers() -> list[str]:
+    return [rank.caller_id for rank in _worker_ranks.copy().values()]
+
+
+async def _remove_ranks_of_callers(caller_ids: set[str]) -> None:
+    for key in [key for key, rank in _worker_ranks.copy().items() if rank.caller_id in caller_ids]:
+        await asyncio.to_thread(_remove_rank, key)

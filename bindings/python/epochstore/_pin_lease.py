@@ -1,18 +1,23 @@
 """Keeps the pin of a snapshot that a Dask task has opened while other processes have copies of it.
 
 Dask discards the task's original, and a variable or a selection of a dataset cannot be closed. The
-worker therefore keeps the snapshot under a lease, which the processes with copies renew.
+worker therefore keeps the snapshot under a lease, which the processes with copies renew. Since the
+worker can exit, a process that receives a result also takes a pin of its own.
 """
 
 import contextlib
+import functools
+import multiprocessing.util
 import os
+import sys
 import threading
 import time
 import weakref
+from collections.abc import Callable
 from typing import Any
 
-import distributed
-
+from ._copy_pin import require_copy_pin
+from ._dask_worker import is_in_pool_task, is_in_scheduler
 from .reader import Snapshot
 
 _ROUND_SECONDS = 60
@@ -30,37 +35,53 @@ _threads: dict[int, threading.Thread] = {}  # By process id.
 class LeaseSource:
     """The `_lease` of a snapshot that a task has pinned. Pickling it grants a lease."""
 
-    def __init__(self, snapshot: Snapshot) -> None:
+    def __init__(self, snapshot: Snapshot, time_to_live: float | None) -> None:
         self._snapshot = weakref.ref(snapshot)
         self._token = snapshot._token
-        self._address = distributed.get_worker().address
+        self._address = (
+            None if is_in_pool_task() else sys.modules["distributed"].get_worker().address
+        )
+        self._pin_snapshot = functools.partial(
+            snapshot._container._pin_snapshot, snapshot.epoch, None, time_to_live
+        )
 
     def __reduce__(self) -> tuple[Any, ...]:
         if (snapshot := self._snapshot()) is not None:
             with _lock:
                 _leased_snapshots[self._token] = snapshot, _LEASE_ROUND_COUNT
             _start_thread()
-        return _Lease, (self._token, self._address)
+        return _Lease, (self._token, self._address, self._pin_snapshot, True)
 
 
 class _Lease:
     """The `_lease` of a copy. Its process renews it until it is garbage-collected.
 
-    A scheduler only forwards a client's lease, since its logs keep tasks that have ended.
+    A scheduler only forwards a lease, since its logs keep tasks that have ended.
     """
 
-    def __init__(self, token: str, address: str, is_from_worker: bool = True) -> None:
+    def __init__(
+        self, token: str, address: str | None, pin_snapshot: Callable[[], Snapshot], is_result: bool
+    ) -> None:
         self.token = token
-        self.address = address
-        if is_from_worker or _find_local_worker():
+        self.address = address  # None for a process of a pool, which cannot be reached.
+        self._pin_snapshot = pin_snapshot
+        if is_in_scheduler() or is_in_pool_task():
+            return
+        if address is not None:
             _leases[self] = None
             _start_thread()
+        # The arguments of a task borrow the client's pin.
+        if token not in _leased_snapshots and (is_result or _find_local_worker() is None):
+            self._pin = require_copy_pin(token, pin_snapshot)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _Lease, (self.token, self.address, _find_local_worker() is not None)
+        is_result = _find_local_worker() is not None
+        return _Lease, (self.token, self.address, self._pin_snapshot, is_result)
 
 
 def _find_local_worker() -> Any:
+    if (distributed := sys.modules.get("distributed")) is None:
+        return None
     states = distributed.worker.WORKER_ANY_RUNNING
     return next((item for item in distributed.Worker._instances if item.status in states), None)
 
@@ -69,6 +90,13 @@ def _start_thread() -> None:
     thread = threading.Thread(target=_run_rounds, name="epochstore-pin-leases", daemon=True)
     if _threads.setdefault(os.getpid(), thread) is thread:
         thread.start()
+        # A forked process of a pool runs no atexit handlers.
+        multiprocessing.util.Finalize(None, _release_leased_snapshots, exitpriority=0)
+
+
+def _release_leased_snapshots() -> None:
+    for snapshot, _ in list(_leased_snapshots.values()):
+        snapshot._close_at_exit()
 
 
 def _run_rounds() -> None:
@@ -95,7 +123,7 @@ def _renew_leases() -> None:
     }
     if not addresses:
         return
-    tokens = list(addresses)
+    tokens, distributed = list(addresses), sys.modules["distributed"]
     if (worker := _find_local_worker()) is None:
         distributed.get_client().run(_extend_leases, tokens, on_error="ignore")
         return

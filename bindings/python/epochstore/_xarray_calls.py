@@ -5,12 +5,15 @@ Such a call can fail after the engine has returned, and xarray has no hook for i
 
 import contextlib
 import dis
+import os
 import sys
 import threading
 import time
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable
 from types import FrameType
+
+from ._call_stack import get_module_name, iterate_stack
 
 _POLL_SECONDS = 0.005
 
@@ -19,6 +22,7 @@ class XarrayCall:
     def __init__(self, thread_id: int, frame: FrameType) -> None:
         self.has_returned = False
         self._thread_id = thread_id
+        self._lock = threading.RLock()
         self._frame: FrameType | None = frame
         # The frame keeps its callers' local variables alive, so it must be dropped promptly.
         with contextlib.suppress(RuntimeError):
@@ -26,9 +30,13 @@ class XarrayCall:
 
     def is_running(self) -> bool:
         """`has_returned` is final once the result is False."""
+        with self._lock:
+            return self._inspect_frame()
+
+    def _inspect_frame(self) -> bool:
         if (frame := self._frame) is None:
             return False
-        if frame in _iterate_stack(sys._current_frames().get(self._thread_id)):
+        if frame in iterate_stack(sys._current_frames().get(self._thread_id)):
             return True
         self.has_returned = dis.opname[frame.f_code.co_code[frame.f_lasti]].startswith("RETURN_")
         self._frame = None
@@ -40,6 +48,7 @@ class XarrayCall:
 
 
 _calls = weakref.WeakValueDictionary[int, XarrayCall]()  # By the id of the frame.
+os.register_at_fork(after_in_child=_calls.clear)
 
 
 def find_own_calls() -> list[XarrayCall] | None:
@@ -47,7 +56,7 @@ def find_own_calls() -> list[XarrayCall] | None:
 
     Returns None if the caller is Dask, which may discard the result.
     """
-    stack = list(_iterate_stack(sys._getframe(1)))
+    stack = list(iterate_stack(sys._getframe(1)))
     outermost = next(filter(_is_xarray_call, reversed(stack)), None)
     if outermost and _is_dask_call(outermost.f_back):
         return None
@@ -55,16 +64,30 @@ def find_own_calls() -> list[XarrayCall] | None:
     return calls + (find_parallel_calls() if any(map(_is_dask_call, stack)) else [])
 
 
-def find_parallel_calls() -> list[XarrayCall]:
+def find_parallel_calls(is_source: Callable[[object], bool] = lambda _: True) -> list[XarrayCall]:
     """Returns all threads' calls of open_mfdataset(parallel=True), which use other threads."""
     return [
         _observe_call(thread_id, frame)
         for thread_id, top_frame in sys._current_frames().items()
-        for frame in _iterate_stack(top_frame)
+        for frame in iterate_stack(top_frame)
         if frame.f_code.co_name == "open_mfdataset"
         and _is_xarray_call(frame)
         and frame.f_locals.get("parallel")
+        and _has_source(frame.f_locals.get("paths"), is_source)
     ]
+
+
+def drop_ended_frames() -> None:
+    """Frees the datasets, and thus the pins, that only the frames of ended calls refer to."""
+    for reference in _calls.valuerefs():
+        if (call := reference()) is not None:
+            call.is_running()
+
+
+def _has_source(paths: object, is_source: Callable[[object], bool]) -> bool:
+    if isinstance(paths, list | tuple):
+        return any(_has_source(item, is_source) for item in paths)
+    return is_source(paths)
 
 
 def _observe_call(thread_id: int, frame: FrameType) -> XarrayCall:
@@ -74,19 +97,9 @@ def _observe_call(thread_id: int, frame: FrameType) -> XarrayCall:
     return call
 
 
-def _iterate_stack(frame: FrameType | None) -> Iterator[FrameType]:
-    while frame is not None:
-        yield frame
-        frame = frame.f_back
-
-
-def _get_module_name(frame: FrameType | None) -> str:
-    return str(frame.f_globals.get("__name__")) if frame else ""
-
-
 def _is_dask_call(frame: FrameType | None) -> bool:
-    return _get_module_name(frame).startswith(("dask.", "distributed."))
+    return get_module_name(frame).startswith(("dask.", "distributed."))
 
 
 def _is_xarray_call(frame: FrameType) -> bool:
-    return _get_module_name(frame) == "xarray.backends.api"
+    return get_module_name(frame) == "xarray.backends.api"

@@ -1,18 +1,22 @@
 """Connections and containers. Threads may share both. Timeouts are in seconds."""
 
+import asyncio
 import contextlib
+import copy
 import functools
+import operator
 import os
 import uuid
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from datetime import UTC, datetime
-from typing import Any, Literal, NamedTuple, Self
+from typing import Any, Literal, NamedTuple, Self, cast
 
 from . import _core
-from ._base_tracker import BaseTrackers, make_task_epoch, original_trackers
+from ._base_tracker import BaseTrackers, client_trackers, make_task_epoch
 from ._conversion import check_optional_unsigned, check_unsigned
 from ._lazy_handle import HandleOwner
+from ._xarray_calls import drop_ended_frames
 from .checkpointer import Checkpointer
 from .errors import Error, InvalidArgumentError, NotFoundError
 from .mpi import Communicator, reduce_max
@@ -52,6 +56,7 @@ class Container(HandleOwner[_core.Container]):
         self._identity = identity
         self._cluster_identity = client._key.cluster_identity
         self._base_tracker = client._base_trackers[identity]
+        client._containers[self] = None
 
     def start_checkpointer(
         self,
@@ -238,11 +243,8 @@ class Container(HandleOwner[_core.Container]):
         return self._handle.wait_for_epoch(check_unsigned("epoch", epoch), timeout)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        if not self._base_tracker.has_base and not callable(self._handle_source):
-            # The copy can return values of this epoch or a later one, which carry no TaskEpoch.
-            with contextlib.suppress(Error):  # Then this handle cannot write either.
-                self._base_tracker.lower_base(self.wait_for_epoch(0, _PICKLE_TIMEOUT_SECONDS))
-        return Container, (self._client, self.name, self._identity)
+        self._record_copy()
+        return Container, (self._client._pickler, self.name, self._identity)
 
     def __deepcopy__(self, memo: object) -> Self:
         return self
@@ -272,9 +274,14 @@ class Container(HandleOwner[_core.Container]):
         self._base_tracker.update_handle(self._handle)
 
     def _tag_epoch(self, epoch: int) -> int:
-        if not self._client._is_connection_shared:
-            return epoch
-        return make_task_epoch(epoch, self._client._origin_id, self._identity)
+        return make_task_epoch(epoch, self._client._ancestor_ids, self._identity)
+
+    def _record_copy(self) -> None:
+        # Dask's event loop only forwards an unused copy, and must not wait for a connection.
+        is_forwarded = callable(self._handle_source) and asyncio._get_running_loop() is not None
+        if self._base_tracker.needs_copy_epoch() and not is_forwarded:
+            with contextlib.suppress(Error):  # Then this handle cannot write either.
+                self._base_tracker.record_copy(self.wait_for_epoch(0, _PICKLE_TIMEOUT_SECONDS))
 
     @contextlib.contextmanager
     def _restore_base_on_failure(self) -> Iterator[None]:
@@ -301,6 +308,17 @@ class _ConnectionKey(NamedTuple):
     rebuild_ids: tuple[int, ...] | int
 
 
+class _ClientPickler:
+    """Unpickles as a copy of `client`. Unlike that, it sets the base of none of its containers."""
+
+    def __init__(self, client: "Client") -> None:
+        self._client = weakref.proxy(client)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        client = self._client
+        return Client, (client._key,), {"_ancestor_ids": (*client._ancestor_ids, client._origin_id)}
+
+
 class Client(HandleOwner[_core.Client]):
     """One library thread and its connections. After fork() the child must connect again.
 
@@ -311,6 +329,9 @@ class Client(HandleOwner[_core.Client]):
         super().__init__(handle or (lambda: _get_shared_connection(key, os.getpid())))
         # Dask merges tasks whose arguments have equal pickles.
         self._origin_id = uuid.uuid4().hex
+        self._ancestor_ids: tuple[str, ...] = ()  # Of the clients that this is a copy of.
+        self._pickler = _ClientPickler(self)
+        self._containers = weakref.WeakKeyDictionary[Container, None]()
         self.config_path = key.config_path
         self._key = key
         self._default_run_id = uuid.uuid4().hex
@@ -318,8 +339,7 @@ class Client(HandleOwner[_core.Client]):
         # By container identity, for a shared connection.
         self._container_handles: dict[str, _core.Container] = {}
         self._base_trackers = BaseTrackers()
-        if handle is not None:
-            original_trackers[self._origin_id, os.getpid()] = self._base_trackers
+        client_trackers[self._origin_id, os.getpid()] = self._base_trackers
 
     def create_container(
         self,
@@ -358,6 +378,7 @@ class Client(HandleOwner[_core.Client]):
 
     def delete_container(self, name: str, *, force: bool = False) -> None:
         """Pins prevent it; so do named snapshots and open epochs, unless `force` is set."""
+        drop_ended_frames()
         self._handle.delete_container(name, force)
 
     def get_metrics(self) -> dict[str, float]:
@@ -365,7 +386,13 @@ class Client(HandleOwner[_core.Client]):
         return self._handle.get_metrics()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Client, (self._key,), {"_origin_id": self._origin_id}
+        for reference in self._containers.keyrefs():
+            if (container := reference()) is not None:
+                container._record_copy()
+        return operator.getitem, ((self._pickler,), 0)
+
+    def __copy__(self) -> "Client":
+        return cast(Client, copy.copy(self._pickler))
 
     def __deepcopy__(self, memo: object) -> Self:
         return self  # A copy through __reduce__ would not have the base.

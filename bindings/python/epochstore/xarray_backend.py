@@ -222,7 +222,7 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
                 for variable in dataset.variables.values():
                     if type(variable) is xarray.Variable:
                         variable.__class__ = _SnapshotVariable
-                attach_snapshot(dataset, snapshot)
+                attach_snapshot(dataset, snapshot, time_to_live)
             else:
                 dataset.set_close(PinReleaser())
             if isinstance(filename_or_obj, Container):

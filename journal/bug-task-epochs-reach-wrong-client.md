@@ -1,0 +1,18 @@
+# The epochs of task results reached too few or too many callers
+
+Found by the model tester `increments`, in the unreleased [fix of task results](bug-parallel-open-hides-conflict.md).
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A task that used Dask itself committed a stale increment. | Results reported only to clients from `connect()`. | They report to every ancestor of the copy. |
+| So did a caller that sent its `Client` to a task, which returned NumPy values. | Only a container's pickling set a first base. | A client's does so for its open containers. |
+| An unrelated task's result raised the base during a parallel open of NetCDF files. | It counted as a result of any such call. | The call must have the container, or a Dask object, as a source. |
+| After an abort, a task's dataset raised the base above another task's NumPy values. | Those carry no epoch. | The first pickling after the abort bounds the base. |
+| `delete_container` was refused just after a dataset had been dropped. | The [kept frame](bug-failed-mfdataset-moves-base.md) held its pin. | The call first drops the ended frames. |
+
+**Cost.** Pickling an unused copy outside an event loop connects it.
+
+**Not changed.** If each attempt's tasks also return an earlier epoch, each attempt aborts: the library cannot tell which result the
+write increments. The manual gives the remedy.
+
+**Tests.** `test_copy_that_uses_dask_loses_no_update` and the four after it, in `bindings/tests/test_base_rule_matrix.py`.
