@@ -71,6 +71,7 @@ np.testing.assert_array_equal(container.acquire_snapshot().open_array("field")[:
 
 
 OPERATIONS = {
+    "first_page": "next(iter(table))",
     "listing": "list(table.items())",
     "small_records": "update_keys(target.open_epoch(1))",
     "declarations": "declare_arrays(target.open_epoch(1))",
@@ -80,12 +81,13 @@ OPERATIONS = {
 
 @pytest.mark.parametrize("operation", OPERATIONS)
 def test_failed_small_allocation_does_not_end_the_process(container, monkeypatch, operation):
+    value = b"" if operation == "first_page" else b"value"
     with container.open_epoch(1) as epoch:
-        epoch.require_key_value("table").update((str(key), b"value") for key in range(10_000))
+        epoch.require_key_value("table").update((str(key), value) for key in range(10_000))
     monkeypatch.setenv("EPOCHSTORE_AGENT", "off")
     monkeypatch.setenv("MALLOC_ARENA_MAX", "1")  # Other arenas have reserved address space.
     source = f"""
-import contextlib, ctypes
+import ctypes
 
 def update_keys(epoch):
     epoch.require_key_value("table").update((str(key), b"value") for key in range(1_000_000))
@@ -100,7 +102,7 @@ malloc.restype = ctypes.c_void_p
 snapshot = container.acquire_snapshot()
 table = snapshot.open_key_value("table")
 target = epochstore.connect().create_container(container.name + "-target")
-with contextlib.suppress(epochstore.IoError, MemoryError):  # The reserve may suffice for the call.
+with pytest.raises((epochstore.IoError, MemoryError)):
     try:
         limit_address_space(1 << 20)
         while malloc(16 << 10):

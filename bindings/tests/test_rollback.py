@@ -278,7 +278,7 @@ def test_takeover_that_is_interrupted_after_the_native_call_ends_its_ownership(c
     """
     with start_process(*make_python_command(container, source)) as process:
         assert process.stdout.readline() == "interrupted\n"
-        wait_until(lambda: try_takeover(container))
+        container.take_over()
 
 
 def test_checkpointer_whose_first_reduction_fails_ends_its_ownership(container):
@@ -355,21 +355,21 @@ def test_sigint_interrupts_rollback_that_waits_for_a_worker_thread(container):
             process.send_signal(signal.SIGCONT)
             time.sleep(0.5)
             process.send_signal(signal.SIGINT)
-            assert select.select([process.stdout], [], [], INTERRUPT_TIMEOUT_SECONDS)[0]
+            assert select.select([process.stdout], [], [], 5)[0], "SIGINT was ignored for 5 s"
             assert process.stdout.readline() == "interrupted\n"
 
 
 def test_signal_interrupts_the_planner_of_a_parallel_rollback(client, container):
     with container.open_epoch(1) as epoch:
         epoch.require_key_value("table")["key"] = b"value"
-    clone = client.create_container(uuid.uuid4().hex, stall_timeout=20)
+    clone = client.create_container(uuid.uuid4().hex, stall_timeout=4)
     command = [EXECUTABLE, "container", "rollback", container.name, "--epoch", 1]
     options = ["--target", clone.name, "--run-id", "job", "--rank", 0, "--rank-count", 2]
     with pause_nodes("server"), start_process(*command, *options) as process:
         wait_until(lambda: clone.get_next_epoch() > 1, interval_seconds=0.001)
         time.sleep(0.02)
         process.terminate()
-        assert process.wait(INTERRUPT_TIMEOUT_SECONDS) == 130
+        assert process.wait(3) == 130
 
 
 @pytest.mark.parametrize("command", ["import", "clone", "export", "put-files", "get-files"])

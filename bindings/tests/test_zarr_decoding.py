@@ -112,3 +112,15 @@ def test_missing_datetime64_element_is_decoded(container, output_directory):
         array[0] = 180
     actual = load_export(container, output_directory / "output.zarr")
     xarray.testing.assert_identical(actual, xarray.load_dataset(container))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-exports-decoded-differently.md"
+)
+def test_dates_beside_a_missing_cftime_element_are_decoded(container, output_directory):
+    with container.open_epoch(1) as epoch:
+        array = epoch.require_array("field", 2, "f8", fill_value=-999)
+        array.attrs.update({"units": "days since 2000-01-01", "calendar": "noleap"})
+        array[0] = 180
+    actual = load_export(container, output_directory / "output.zarr")
+    assert actual.equals(xarray.load_dataset(container))
