@@ -193,7 +193,9 @@ def test_second_read_detects_a_write_that_keeps_the_file_times(container):
         path = Path(directory) / "state"
         path.touch()
         os.truncate(path, 2**30)
-        with start_process(EXECUTABLE, "put-files", container.name, directory) as process:
+        # With more threads, the first block may be read only after the write.
+        command = [EXECUTABLE, "put-files", container.name, directory, "--threads", 1]
+        with start_process(*command) as process:
             counters = Path(f"/proc/{process.pid}/io")
             wait_until(lambda: int(counters.read_text().split()[1]) > 2**26, interval_seconds=0.001)
             process.send_signal(signal.SIGSTOP)
