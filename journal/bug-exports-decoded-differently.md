@@ -1,6 +1,6 @@
 # The engine and the exports disagreed on missing values and packing
 
-Status: fixed. Found by the model tester `connectors`.
+Status: fixed for packed values; open in part for missing `cftime` dates and masked `int64`. Found by the model tester `connectors`.
 
 | Symptom | Cause | Fix |
 |---|---|---|
@@ -43,3 +43,4 @@ xarray's coder has no way to return a missing `cftime` element, so no metadata c
 **Limit.** xarray itself rounds masked `int64` values, and invents the missing `cftime` elements of any NetCDF file.
 
 **Tests.** `bindings/tests/test_dataset_round_trips.py` and `bindings/tests/test_zarr_decoding.py`.
+`test_dates_beside_a_missing_cftime_element_are_decoded` is expected to fail.

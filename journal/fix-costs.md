@@ -1,4 +1,6 @@
-# What the fixes of 0.5.0 cost
+# What the fixes since 0.4.0 cost
+
+## 0.5.0
 
 Commits `3a6abfe` (0.4.0) and `4f6fb1f` ran five times each, alternately, on an otherwise idle virtual machine with 32 cores.
 Cells are medians with their ranges. Each `bug-*.md` file has its fix's costs in space and availability.
@@ -31,3 +33,30 @@ Three earlier pairs of runs compared `1bac2e7`, in which a commit did not yet wa
 
 The Python calls probably pay for [committing whole or not at all](bug-call-commits-in-part.md), and `partial` for
 [bounding a chunk's history](bug-chunk-history-blocks-event-loop.md). Neither was measured separately. Nothing ran on separate machines.
+
+## 0.6.0
+
+The same method, for `3a6abfe` and `d949c36`.
+
+| Pattern | Version | Checkpoint, ms | Commit, ms | Read p99, ms | Restart, ms | Server CPU, s/GB |
+|---|---|---|---|---|---|---|
+| `tiles` | 0.4.0 | 606 (480-786) | 36 (27-43) | 14 (13-24) | 480 (410-662) | 3.4 (3.1-3.9) |
+| `tiles` | 0.6.0 | 653 (488-712) | 42 (29-48) | 13 (12-19) | 469 (363-502) | 3.3 (3.0-3.4) |
+| `blocks` | 0.4.0 | 596 (461-605) | 25 (11-32) | 12 (11-13) | 243 (205-246) | 2.4 (2.1-2.4) |
+| `blocks` | 0.6.0 | 545 (484-631) | 27 (16-30) | 12 (11-13) | 245 (216-249) | 2.4 (2.1-2.5) |
+| `keys` | 0.4.0 | 322 (294-348) | 164 (108-196) | 146 (129-251) | 380 (330-398) | 22.7 (21.6-23.9) |
+| `keys` | 0.6.0 | 354 (294-378) | 171 (151-182) | 160 (140-170) | 398 (358-431) | 23.9 (23.0-27.0) |
+| `scatter` | 0.4.0 | 576 (457-596) | 120 (72-131) | 68 (57-75) | 276 (257-1477) | 20.9 (19.7-22.3) |
+| `scatter` | 0.6.0 | 529 (504-592) | 112 (101-138) | 60 (53-67) | 321 (276-542) | 22.4 (20.2-23.4) |
+| `partial` | 0.4.0 | 68 (54-73) | 39 (29-43) | 16 (8-18) | 284 (274-322) | 4.8 (4.4-4.9) |
+| `partial` | 0.6.0 | 77 (71-119) | 45 (42-63) | 18 (13-21) | 289 (282-586) | 5.8 (5.2-7.9) |
+
+| One Python process, three servers | 0.4.0 | 0.6.0 |
+|---|---|---|
+| put of one byte, µs of CPU | 1.6 (1.1-2.1) | 4.2 (2.7-5.5) |
+| assignment of one element, µs of CPU | 4.5 (2.6-5.7) | 6.5 (5.3-8.2) |
+| epoch with one attribute, ms | 6.0 (5.5-6.7) | 9.7 (8.8-16.2) |
+| pin, ms | 1.0 (0.9-1.2) | 2.6 (2.2-4.5) |
+
+A commit now also waits until its [publication is in the log](bug-new-leader-forgets-published-commit.md), and a pin until
+[servers have recorded it](bug-restored-log-is-served.md).

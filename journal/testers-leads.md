@@ -19,3 +19,17 @@ machine, unless the row says otherwise. Leads that already had a `bug-*.md` file
 | a killed caller of `write_dataset` leaks descriptors on Dask workers | no descriptor leaked in five kills. Each worker kept one epoch handle per kill; [fixed](bug-killed-caller-leaks-worker-ranks.md) |
 | a client keeps the state of a deleted container | 2 kB for each of 3,000; [fixed](bug-client-keeps-deleted-containers.md) |
 | `node add` tells the operator to format a formatted server | not changed: that step [sets the directory's owner](bug-node-add-formats-for-root.md) |
+
+## Leads of the model testers of 0.5.0 and 0.6.0
+
+| Lead | Result |
+|---|---|
+| a leader of 0.5.0 that was paused 2 s after `key retire` was gone, without a log line (`runbook`) | did not repeat in 323 faults of that driver on 0.6.0; an outside signal is not excluded |
+| one server exited in a full-disk run, whose log was lost (`repairs`) | did not repeat in 44 runs |
+| different missing files were reported as a loss in 2 of 214 and 3 of 106 cases (`damage`, `repairs`) | not examined; probably [the known remainder](bug-aggregated-epochs-declared-lost.md) |
+| a lost name that one epoch deletes and an overlapping one creates reads as lost (`damage`) | not tried |
+| `loss accept` names a snapshot although its repeated proof repaired everything (`repairs`) | not tried |
+| the quota ends a silent run's pin although that frees nothing (`fences`) | not tried |
+| SIGKILL between the renames of `get-files` leaves files of two checkpoints (`runbook`) | read only |
+| a killed `get-files` or `export` keeps its pin until its host prunes it (`runbook`) | read only |
+| `asyncio.wrap_future` marks an abort as observed (`modellers`) | read only |
