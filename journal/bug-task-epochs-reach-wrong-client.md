@@ -12,7 +12,7 @@ Found by the model tester `increments`, in the unreleased [fix of task results](
 
 **Cost.** Pickling an unused copy outside an event loop connects it.
 
-**Not changed.** If each attempt's tasks also return an earlier epoch, each attempt aborts: the library cannot tell which result the
-write increments. The manual gives the remedy.
+**Open.** If each attempt's tasks also return an earlier epoch, each attempt aborts: the library cannot tell which result the
+write increments. The manual gives the remedy. Without it, `test_increment_commits_beside_a_result_of_an_earlier_epoch` is expected to fail.
 
 **Tests.** `test_copy_that_uses_dask_loses_no_update` and the four after it, in `bindings/tests/test_base_rule_matrix.py`.

@@ -264,3 +264,23 @@ def test_open_does_not_keep_the_variables_of_its_caller(container):
         wait_until(lambda: reference() is None)
     finally:
         gc.enable()
+
+
+EARLIER_EPOCH_BUG = pytest.mark.xfail(
+    strict=True,
+    raises=epochstore.EpochAbortedError,
+    reason="journal/bug-task-epochs-reach-wrong-client.md",
+)
+
+
+@pytest.mark.parametrize("borrows_snapshot", [True, pytest.param(False, marks=EARLIER_EPOCH_BUG)])
+def test_increment_commits_beside_a_result_of_an_earlier_epoch(container, borrows_snapshot):
+    add_from_other_run(container.name)
+    container.create_named_snapshot("first")
+    add_from_other_run(container.name)
+    copy_by_pickle(xarray.load_dataset(copy_by_pickle(container), snapshot_name="first"))
+    dataset = receive_from_copy(container)
+    if borrows_snapshot:
+        container.borrow_snapshot(dataset.encoding["epoch"])
+    write_increment(container, dataset)
+    assert read_total(container) == 201
