@@ -12,6 +12,7 @@ process with a copy renews the lease through Dask. Closing the dataset still end
 The model tester `iterators` showed that the pin still ended with `scheduler="processes"` and for a copy from `get_dataset`. It also
 ended when the worker exited, or the client was paused for 5 minutes. A process that receives such a snapshot now takes a pin of its own
 (`_copy_pin.py`), in a thread if it unpickles in an event loop. A scheduler is recognized by its frames, and holds neither pin nor lease.
+A process with only closed workers no longer counts as a worker, which had let its tasks release its pin.
 
 **Rejected.** Keeping the worker's pin without a lease: each such object would retain an epoch until the worker exits.
 

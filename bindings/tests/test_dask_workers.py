@@ -5,9 +5,11 @@ import os
 import pickle
 import socket
 import sys
+from types import SimpleNamespace
 
 import dask
 import dask.array
+import distributed
 import numpy as np
 import pytest
 import xarray
@@ -138,7 +140,10 @@ def test_task_releases_the_pin_of_a_dataset_that_a_task_opened(container, dask_c
     assert count_pins(container) == 0
 
 
-def test_task_does_not_release_the_pin_of_its_caller(container, dask_client):
+def test_task_does_not_release_the_pin_of_its_caller(container, dask_client, monkeypatch):
+    # A closed worker of an earlier cluster does not make this process a worker.
+    closed_worker = SimpleNamespace(status=distributed.Status.closed)
+    monkeypatch.setattr(distributed.Worker, "_instances", [closed_worker])
     commit_values(container, [1])
     with xarray.open_mfdataset([container], engine="epochstore", parallel=True) as dataset:
         wait_until(lambda: count_pins(container) == 2)  # The worker's and the caller's.

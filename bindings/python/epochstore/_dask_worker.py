@@ -21,6 +21,13 @@ def is_in_dask_task() -> bool:
     return True
 
 
+def find_local_worker() -> Any:
+    if (distributed := sys.modules.get("distributed")) is None:
+        return None
+    states = distributed.worker.WORKER_ANY_RUNNING
+    return next((item for item in distributed.Worker._instances if item.status in states), None)
+
+
 def is_in_pool_task() -> bool:
     """Returns whether this thread runs a task of Dask's scheduler="processes"."""
     if multiprocessing.parent_process() is None:
@@ -65,7 +72,7 @@ class HeldPinReleaser:
 
     def __reduce__(self) -> tuple[Any, ...]:
         # Workers pass the pin on with a result. A task only borrows that of a client's process.
-        is_worker = "distributed" in sys.modules and sys.modules["distributed"].Worker._instances
+        is_worker = find_local_worker() is not None
         # With a pool, open_mfdataset() passes each dataset to a second task to get this function.
         is_pool = is_in_pool_task() or any(
             get_module_name(frame) == "dask.multiprocessing"

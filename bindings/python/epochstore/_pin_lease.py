@@ -17,7 +17,7 @@ from collections.abc import Callable
 from typing import Any
 
 from ._copy_pin import require_copy_pin
-from ._dask_worker import is_in_pool_task, is_in_scheduler
+from ._dask_worker import find_local_worker, is_in_pool_task, is_in_scheduler
 from .reader import Snapshot
 
 _ROUND_SECONDS = 60
@@ -71,19 +71,12 @@ class _Lease:
             _leases[self] = None
             _start_thread()
         # The arguments of a task borrow the client's pin.
-        if token not in _leased_snapshots and (is_result or _find_local_worker() is None):
+        if token not in _leased_snapshots and (is_result or find_local_worker() is None):
             self._pin = require_copy_pin(token, pin_snapshot)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        is_result = _find_local_worker() is not None
+        is_result = find_local_worker() is not None
         return _Lease, (self.token, self.address, self._pin_snapshot, is_result)
-
-
-def _find_local_worker() -> Any:
-    if (distributed := sys.modules.get("distributed")) is None:
-        return None
-    states = distributed.worker.WORKER_ANY_RUNNING
-    return next((item for item in distributed.Worker._instances if item.status in states), None)
 
 
 def _start_thread() -> None:
@@ -124,7 +117,7 @@ def _renew_leases() -> None:
     if not addresses:
         return
     tokens, distributed = list(addresses), sys.modules["distributed"]
-    if (worker := _find_local_worker()) is None:
+    if (worker := find_local_worker()) is None:
         distributed.get_client().run(_extend_leases, tokens, on_error="ignore")
         return
     with distributed.Client(
