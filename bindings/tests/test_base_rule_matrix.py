@@ -284,3 +284,29 @@ def test_increment_commits_beside_a_result_of_an_earlier_epoch(container, borrow
         container.borrow_snapshot(dataset.encoding["epoch"])
     write_increment(container, dataset)
     assert read_total(container) == 201
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-task-values-hide-conflict.md"
+)
+def test_pickled_client_sets_the_base_of_a_dropped_container(container):
+    add_from_other_run(container.name)
+    client = epochstore.connect()
+    client.open_container(container.name)
+    gc.collect()
+    dataset = xarray.load_dataset(copy_by_pickle(client).open_container(container.name))
+    add_from_other_run(container.name)
+    assert_conflict(client.open_container(container.name), dataset)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-task-values-hide-conflict.md"
+)
+def test_retry_with_an_earlier_copy_hides_no_conflict(container):
+    add_from_other_run(container.name)
+    copy = copy_by_pickle(container)
+    for _ in range(2):
+        values = xarray.load_dataset(copy)["total"].values
+        add_from_other_run(container.name)
+        copy_by_pickle(xarray.load_dataset(copy))
+        assert_conflict(container, {"total": values})

@@ -1,10 +1,12 @@
 """Dask workers survive errors of the store, and datasets keep their pins across processes."""
 
+import asyncio
 import gc
 import os
 import pickle
 import socket
 import sys
+import time
 from types import SimpleNamespace
 
 import dask
@@ -27,6 +29,7 @@ from test_xarray import start_dask_cluster
 
 import epochstore
 from epochstore import _distributed_writer, _pin_lease
+from epochstore._copy_pin import CopyPin
 from epochstore.dataset import write_dataset
 
 TIMEOUT_SECONDS = 120
@@ -340,3 +343,28 @@ def test_killed_caller_leaves_no_epoch_handle_on_a_worker(container, dask_client
     rank_counts = dask_client.run(lambda: len(_distributed_writer._worker_ranks))
     if any(rank_counts.values()):
         pytest.fail(f"rank_counts is {rank_counts}; expected 0 for each worker")
+
+
+@pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
+def test_dataset_that_a_forked_pool_opened_keeps_its_pin(container):
+    commit_values(container, [1])
+    with dask.config.set({"multiprocessing.context": "fork"}, scheduler="processes", num_workers=1):
+        dataset = open_multiple(container, parallel=True)
+    with dataset:
+        # A new client prunes the pins of processes that have exited.
+        commit_values(epochstore.connect().open_container(container.name), [2, 3, 4])
+        assert count_pins(container) == 1
+        assert dataset["sst"].values.tolist() == [1] * 4
+
+
+def test_pool_result_is_pinned_before_it_reaches_an_event_loop(container, monkeypatch):
+    acquire_pin = CopyPin.acquire_pin
+    monkeypatch.setattr(CopyPin, "acquire_pin", lambda *items: time.sleep(3) or acquire_pin(*items))
+    commit_values(container, [1])
+
+    async def check_pin():
+        task = dask.delayed(xarray.open_dataset)(container)
+        with task.compute(scheduler="processes", num_workers=1):
+            assert count_pins(container) == 1
+
+    asyncio.run(check_pin())

@@ -287,3 +287,20 @@ def test_integers_that_unpack_to_float32_are_masked_exactly(container, dtype, ma
         with xarray.open_dataset(container) as dataset:
             assert np.isnan(dataset["sst"][1].values)
             np.testing.assert_array_equal(dataset["sst"].values, expected[:2], strict=True)
+
+
+@pytest.mark.filterwarnings("ignore:variable 'sst' has multiple fill values")
+@pytest.mark.parametrize(
+    ("dtype", "marker", "attributes"),
+    [
+        ("i4", -9, {"_FillValue": np.int32(-9), "missing_value": "-9"}),
+        ("i4", -(2**31), {"_Unsigned": "true", "missing_value": np.uint32(2**31)}),
+        ("u4", 2**32 - 1, {"_Unsigned": "false", "missing_value": np.int32(-1)}),
+    ],
+)
+def test_packed_integers_are_masked_in_their_stored_dtype(container, dtype, marker, attributes):
+    with container.open_epoch(1) as epoch:
+        array = epoch.require_array("sst", 2, dtype)
+        array.attrs.update(attributes | {"scale_factor": np.float32(0.5)})
+        array[:] = [5, marker]
+    np.testing.assert_array_equal(xarray.load_dataset(container)["sst"], [2.5, np.nan])

@@ -35,13 +35,13 @@ class CopyPin:
 _pins = weakref.WeakValueDictionary[tuple[str, int], CopyPin]()  # By token and process id.
 
 
-def require_copy_pin(token: str, pin_snapshot: Callable[[], Snapshot]) -> CopyPin:
+def require_copy_pin(token: str, pin_snapshot: Callable[[], Snapshot], must_wait: bool) -> CopyPin:
     """Does not block an event loop. Elsewhere it waits, since the task's process may exit next."""
     new_pin = CopyPin()
     pin = _pins.setdefault((token, os.getpid()), new_pin)
     if pin is not new_pin:
         return pin
-    if asyncio._get_running_loop() is None:
+    if must_wait or asyncio._get_running_loop() is None:
         pin.acquire_pin(pin_snapshot)
     else:
         with contextlib.suppress(RuntimeError):  # At the thread limit.

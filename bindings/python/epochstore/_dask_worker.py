@@ -1,6 +1,7 @@
 """State that a task leaves on its Dask worker. Importing this does not import Dask."""
 
 import asyncio
+import itertools
 import multiprocessing
 import sys
 import threading
@@ -32,9 +33,12 @@ def is_in_pool_task() -> bool:
     """Returns whether this thread runs a task of Dask's scheduler="processes"."""
     if multiprocessing.parent_process() is None:
         return False
-    names = {
-        (get_module_name(item), item.f_code.co_name) for item in iterate_stack(sys._getframe(1))
-    }
+    # A forked process also has the frames of its parent.
+    frames = itertools.takewhile(
+        lambda item: get_module_name(item) != "multiprocessing.process",
+        iterate_stack(sys._getframe(1)),
+    )
+    names = {(get_module_name(item), item.f_code.co_name) for item in frames}
     return (
         ("dask.local", "execute_task") in names
         and ("dask.local", "get_async") not in names

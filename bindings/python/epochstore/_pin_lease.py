@@ -72,7 +72,7 @@ class _Lease:
             _start_thread()
         # The arguments of a task borrow the client's pin.
         if token not in _leased_snapshots and (is_result or find_local_worker() is None):
-            self._pin = require_copy_pin(token, pin_snapshot)
+            self._pin = require_copy_pin(token, pin_snapshot, must_wait=address is None)
 
     def __reduce__(self) -> tuple[Any, ...]:
         is_result = find_local_worker() is not None

@@ -84,7 +84,16 @@ def decode_values(
     decoded = decode_cf_variable(name, variable, stack_char_dim=False, **options)
     if not is_masking_inexact(encoded.dtype, decoded):
         return decoded.values
-    numbers = [np.ravel(variable.attrs.pop(key, encoded[:0])) for key in MISSING_VALUE_ATTRIBUTES]
+    for key in MISSING_VALUE_ATTRIBUTES:
+        variable.attrs.pop(key, None)
+    numbers = [encoded[:0], *(np.ravel(item) for item in markers.values())]
+    if "_Unsigned" in attributes:  # A marker may have the other signedness.
+        items = (np.ravel(attributes.get(key, ())) for key in MISSING_VALUE_ATTRIBUTES)
+        numbers += [
+            item.view(encoded.dtype)
+            for item in items
+            if item.dtype.kind in "iu" and item.itemsize == encoded.itemsize
+        ]
     values = decode_cf_variable(name, variable, stack_char_dim=False, **options).values
     return np.where(np.isin(encoded, np.concatenate(numbers)), np.nan, values.astype(decoded.dtype))
 
