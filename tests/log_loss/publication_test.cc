@@ -206,6 +206,17 @@ TEST_F(PublicationTest, KnownIssueInheritedCommitDoesNotDelayOpenContainer) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(elapsed_time, 10s), "elapsed_time");
 }
 
+TEST_F(PublicationTest, KnownIssueUnpublishedCommitReleasesNoEpoch) {
+  ASSERT_TRUE(call_leader(parse_text("update_container <container: 1 settings <retain_count: 2>>"))
+                  .is_ok());
+  ASSERT_EQ(commit_epoch(2).to_string(), "ok");
+  start_epoch(3);
+  ASSERT_TRUE(simulation.run_until([&] { return count_commits() == 3; }));
+  set_disk_failure(DiskFailure::kReadOnly);
+  EXPECT_EQ(check_snapshot(), "epoch 2");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(check_snapshot({.epoch = 1}), "epoch 1"), "snapshot_released");
+}
+
 TEST_F(PublicationTest, TakeoverWaitsForTheCommitAndRestartsFromIt) {
   decide_unrecorded_commit();
   LeaderChannel channel(simulation.add_node("relaunch"), definition);
