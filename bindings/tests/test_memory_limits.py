@@ -70,12 +70,19 @@ np.testing.assert_array_equal(container.acquire_snapshot().open_array("field")[:
     run_script(container, source)
 
 
+# Each call, and a check of its result, since the reserve may suffice for it.
 OPERATIONS = {
-    "first_page": "next(iter(table))",
-    "listing": "list(table.items())",
-    "small_records": "update_keys(target.open_epoch(1))",
-    "declarations": "declare_arrays(target.open_epoch(1))",
-    "rollback": "target.rollback(snapshot=snapshot)",
+    "first_page": ("next(iter(table))", "result == '0'"),
+    "listing": ("list(table.items())", "result == list(table.items())"),
+    "small_records": ("update_keys(target.open_epoch(1))", "count_committed_keys(result) == 10**6"),
+    "declarations": (
+        "declare_arrays(target.open_epoch(1))",
+        "count_committed_objects(result) == 100_000",
+    ),
+    "rollback": (
+        "target.rollback(snapshot=snapshot)",
+        "list(target.acquire_snapshot().open_key_value('table').items()) == list(table.items())",
+    ),
 }
 
 
@@ -91,10 +98,20 @@ import ctypes
 
 def update_keys(epoch):
     epoch.require_key_value("table").update((str(key), b"value") for key in range(1_000_000))
+    return epoch
 
 def declare_arrays(epoch):
     for index in range(100_000):
         epoch.require_array(str(index), 4)
+    return epoch
+
+def count_committed_keys(epoch):
+    epoch.commit()
+    return len(list(target.acquire_snapshot().open_key_value("table")))
+
+def count_committed_objects(epoch):
+    epoch.commit()
+    return len(target.acquire_snapshot().list_objects())
 
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 malloc = ctypes.CDLL(None).malloc
@@ -102,14 +119,18 @@ malloc.restype = ctypes.c_void_p
 snapshot = container.acquire_snapshot()
 table = snapshot.open_key_value("table")
 target = epochstore.connect().create_container(container.name + "-target")
-with pytest.raises((epochstore.IoError, MemoryError)):
+try:
     try:
         limit_address_space(1 << 20)
         while malloc(16 << 10):
             pass
-        {OPERATIONS[operation]}
+        result = {OPERATIONS[operation][0]}
     finally:
         remove_limit()
+except (epochstore.IoError, MemoryError):
+    pass
+else:
+    assert {OPERATIONS[operation][1]}
 assert len(list(table)) == 10_000
 """
     run_script(container, source)
