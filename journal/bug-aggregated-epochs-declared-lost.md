@@ -48,7 +48,7 @@ The first version had four flaws. The model tester `damage` found all but the th
 | Only 8 views were listed, so with `retain_count` 9 the digests covered an unknown, released one. | The list has arithmetic progressions. | `DigestsOutliveTheReleaseOfTheOldestOfManyViews` |
 | A record with another damaged piece on each member was missing from the union. | The merger combines the pieces that match their checksums. | `CombinesTheIntactPiecesOfARecord` |
 | A peer that ended its own salvage during a proof made it fail, and `data_lost` showed for some seconds. | The first merge is repeated after the proofs. | `ConcurrentSalvageTest` |
-| A proof without space hid a real loss, so `loss accept` was refused. | The loss is reported together with `repair_failed`. | `ProofWithoutSpaceDoesNotHideTheLoss` |
+| A proof without space hid a real loss, so `loss accept` was refused. | A proof [stores only the indexes](bug-unproven-loss-is-accepted.md). | `ProofWithoutSpaceDoesNotHideTheLoss` |
 
 ## Still open
 
@@ -58,5 +58,4 @@ Each case needs gaps that overlap on all three members, and then reports the who
   Salvaged records and the merges of earlier releases differ even without an overwrite. The test is
   `RecordMergerTest.KnownIssueDifferentlyMergedOverwritesCountAsLost`. A fix needs the order key of each run of a merged record.
 - An overwritten record of an epoch above all durable view digests has no copy left. Nothing then shows that it was overwritten.
-- No member has space for the union, which includes released versions.
 - No member has digests, since none has analyzed its replica after a transfer or an upgrade.

@@ -3,7 +3,17 @@
 - **Found by** the model tester `repairs`, in the unreleased [salvage by digests](bug-aggregated-epochs-declared-lost.md).
 - **Symptom:** a proof lacked space. The operator freed space and accepted the loss 1 s later, which lost an epoch with two intact copies of each byte.
 - **Cause:** the acceptance started a salvage at once, whose first merge applied it before any proof.
-- **Fix:** if the last proof lacked space, the acceptance applies only to the merge after new proofs.
-- **Cost:** such an acceptance reads the group up to four more times.
-- **Limit:** if the proof still lacks space, the loss is accepted without it.
-- **Test:** `UnprovenLossTest.AcceptanceWaitsForAnotherProof`.
+- **First fix:** if the last proof lacked space, the acceptance applied only after new proofs. If those lacked space too, the loss was accepted.
+
+## Acceptance without a proof
+
+The model fixer `salvage` repeated that limit on real servers of 0.6.0: 20 MiB of released versions kept the proof from fitting, while the
+accepted loss fitted, and discarded an epoch with two copies of each byte. A simulated server also discarded an epoch whose missing file
+had returned between the report and the acceptance.
+
+- **Cause:** a proof wrote the whole union before it compared the digests, and its `no_space` counted as a failed comparison.
+- **Fix:** a proof stores only the indexes (`Import::omit_payloads`), and is repeated with the payloads if it succeeds. A proof that ends
+  with an error reports no loss, and one that succeeds withdraws the report. Every acceptance follows new proofs.
+- **Cost:** a proven union reads each copy twice more, and an acceptance up to seven times more. A group whose complete union does not fit
+  stays unavailable, as `repair_failed`, until a member has the space. So does a real loss while not even the indexes fit.
+- **Tests:** the three of `UnprovenLossTest` fail without the fix.

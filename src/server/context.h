@@ -35,8 +35,6 @@ struct MissingData {
   wire::LossReport report;
   std::vector<uint32_t> awaited_servers;  // If any, they may have it, and `report` is partial.
   std::optional<wire::AcceptLossRequest> acceptance;  // Until the next salvage has used it.
-  // The last salvage had no space to check whether the damaged copies together have the data.
-  bool is_unproven = false;
 };
 
 // The state that the components of one server share.

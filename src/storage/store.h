@@ -167,6 +167,9 @@ class Import {
  public:
   virtual ~Import() = default;
 
+  // Stores only the indexes, which suffice for compute_view_digest(). It precedes the first part,
+  // and install() must not follow.
+  virtual void omit_payloads() = 0;
   virtual Task<Status> add_part(Buffer part) = 0;
   // Of the views at the ascending `epochs` that a full copy would have. It follows the last part.
   virtual Task<Result<ViewDigest>> compute_view_digest(std::vector<EpochNumber> epochs) = 0;

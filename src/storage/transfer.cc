@@ -137,6 +137,8 @@ class ReplicaImport final : public Import {
         schedule_aggregation_(std::move(schedule_aggregation)),
         sink_(context, id.container, IoClass::kRepair) {}
 
+  void omit_payloads() override { omits_payloads_ = true; }
+
   Task<Status> add_part(Buffer part) override {
     if (status_.is_ok()) status_ = co_await store_part(std::move(part));
     co_return status_;
@@ -159,6 +161,7 @@ class ReplicaImport final : public Import {
   }
 
   Task<Status> install() override {
+    EPOCHSTORE_CHECK(!omits_payloads_);
     CO_RETURN_IF_ERROR(status_);
     CO_RETURN_IF_ERROR(co_await sink_.finish());
     const bool is_full = range_.after_epoch == 0;
@@ -202,8 +205,10 @@ class ReplicaImport final : public Import {
   }
 
   Task<Status> admit_record(const Record& record) {
+    const size_t payload_bytes = record.payload.size();
     const uint64_t byte_count =
-        kObjectPrefixBytes + record.key.size() + record.region.size() + record.payload.size();
+        kObjectPrefixBytes + record.key.size() + record.region.size() +
+        (omits_payloads_ ? get_checksum_bytes(payload_bytes) : payload_bytes);
     const bool is_new_replica = table_.get_replica(id_).state.installed_through == 0;
     const SpaceUse min_use = is_new_replica ? SpaceUse::kData : SpaceUse::kCatchUp;
     if (!context_.reserve.admit_write(byte_count, std::max(min_use, classify_record(record)))) {
@@ -237,7 +242,7 @@ class ReplicaImport final : public Import {
                              id_.group);
       }
       if (!has_space) CO_RETURN_IF_ERROR(co_await admit_record(record));
-      sink_.add_record(id_.group, sort_key, record, form);
+      sink_.add_record(id_.group, sort_key, record, form, omits_payloads_);
       if (sink_.should_wait()) CO_RETURN_IF_ERROR(co_await sink_.wait_for_capacity());
     }
     co_return Status();
@@ -253,6 +258,7 @@ class ReplicaImport final : public Import {
   const uint64_t generation_;
   Callback<> schedule_aggregation_;
   RecordSink sink_;
+  bool omits_payloads_ = false;
   Status status_;
 };
 

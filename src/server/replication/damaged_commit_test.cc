@@ -69,36 +69,75 @@ TEST(ConcurrentSalvageTest, RepairOfAPeerDuringAProofIsNoLoss) {
   }
 }
 
-TEST(UnprovenLossTest, AcceptanceWaitsForAnotherProof) {
-  ServerFixture cluster(1);
-  cluster.settings.segment_bytes = 16 << 10;  // Each value fills a segment.
-  for (const uint32_t server : ServerFixture::kMembers) {
-    cluster.crash_server(server);
-    cluster.start_server(server);
+// All members are down, and each has lost another segment of epoch 1.
+class UnprovenLossTest : public ServerFixture {
+ protected:
+  void SetUp() override {
+    settings.segment_bytes = 16 << 10;  // Each value fills a segment.
+    for (const uint32_t server : kMembers) {
+      crash_server(server);
+      start_server(server);
+    }
+    simulation.run_for(1s);
+    for (const uint32_t server : kMembers) {
+      values_.emplace_back(500'000, static_cast<char>('a' + server));
+      write_to_servers(kMembers, make_put(1, std::to_string(server), values_[server]));
+    }
+    commit_put(1, "key", "value");
+    for (const uint32_t server : kMembers) {
+      crash_server(server);
+      remove_segment_with(get_node(server), values_[server]);
+    }
+    drop_digests();
   }
-  cluster.simulation.run_for(1s);
-  std::vector<std::string> values;
-  for (const uint32_t server : ServerFixture::kMembers) {
-    values.emplace_back(500'000, static_cast<char>('a' + server));
-    cluster.write_to_servers(ServerFixture::kMembers,
-                             cluster.make_put(1, std::to_string(server), values[server]));
+
+  void set_free_bytes(uint32_t server, uint64_t free_bytes) {
+    simulation::SimulatedDisk& disk = get_node(server).get_disk();
+    disk.get_options().capacity_bytes = disk.get_used_bytes() + free_bytes;
   }
-  cluster.commit_put(1, "key", "value");
-  for (const uint32_t server : ServerFixture::kMembers) {
-    cluster.crash_server(server);
-    remove_segment_with(cluster.get_node(server), values[server]);
-    simulation::SimulatedDisk& disk = cluster.get_node(server).get_disk();
-    disk.get_options().capacity_bytes = disk.get_used_bytes() + (1 << 20);
+
+  void expect_repair() {
+    ASSERT_TRUE(wait_for_metric(0, "salvaged_replicas_total"));
+    ASSERT_EQ(get_metric(0, "accepted_losses_total"), 0);
+    EXPECT_TRUE(read_value(0, 1, "0") == values_[0]);
   }
-  cluster.drop_digests();
-  for (const uint32_t server : ServerFixture::kMembers) cluster.start_server(server);
-  ASSERT_TRUE(cluster.wait_for_metric(0, "detected_losses_total"));
-  cluster.get_node(0).get_disk().get_options().capacity_bytes = 1 << 30;
-  cluster.simulation.run_for(2s);  // The next salvage is due after lag_timeout.
-  accept_loss(cluster, 0);
-  ASSERT_TRUE(cluster.wait_for_metric(0, "salvaged_replicas_total"));
-  ASSERT_EQ(cluster.get_metric(0, "accepted_losses_total"), 0);
-  EXPECT_EQ(cluster.read_value(0, 1, "0"), values[0]);
+
+  void expect_no_loss_with_free_bytes(uint64_t free_bytes) {
+    for (const uint32_t server : kMembers) {
+      set_free_bytes(server, free_bytes);
+      start_server(server);
+    }
+    simulation.run_for(60s);
+    for (const uint32_t server : kMembers)
+      EXPECT_EQ(get_metric(server, "detected_losses_total"), 0);
+    set_free_bytes(0, 1 << 30);
+    expect_repair();
+  }
+
+  std::vector<std::string> values_;
+};
+
+TEST_F(UnprovenLossTest, UnionWithoutSpaceForItsPayloadsIsNoLoss) {
+  expect_no_loss_with_free_bytes(1 << 20);
+}
+
+TEST_F(UnprovenLossTest, UnionWithoutSpaceForItsIndexIsNoLoss) {
+  expect_no_loss_with_free_bytes(0);
+}
+
+TEST_F(UnprovenLossTest, AcceptanceWaitsForAnotherProof) {
+  const simulation::DiskImage image = get_node(1).get_disk().capture_image();
+  for (const uint32_t server : {1U, 2U}) remove_segment_with(get_node(server), values_[0]);
+  for (const uint32_t server : kMembers) start_server(server);
+  ASSERT_TRUE(wait_for_metric(0, "detected_losses_total"));
+  crash_server(1);
+  get_node(1).get_disk().restore_image(image);
+  set_free_bytes(1, 1 << 20);  // So it cannot repair itself first.
+  set_free_bytes(2, 1 << 20);
+  start_server(1);
+  simulation.run_for(2s);  // The next salvage is due after lag_timeout.
+  accept_loss(*this, 0);
+  expect_repair();
 }
 
 // All members are down, and have lost the segment of epoch 2.

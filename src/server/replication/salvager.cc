@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/lookup.h"
 #include "server/replication/part_stream.h"
 #include "server/replication/transfer_requests.h"
 #include "storage/salvage/record_merger.h"
@@ -79,44 +80,53 @@ Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& cont
 }
 
 Task<Result<Salvager::Copy>> Salvager::salvage_replica(ReplicaId replica) {
-  std::vector<uint32_t> awaited_servers;  // By a proof.
-  bool lacks_space = false;
-  std::optional<wire::AcceptLossRequest> deferred_acceptance;
+  std::vector<uint32_t> awaited_servers;  // By the first merge or a proof.
+  std::optional<wire::AcceptLossRequest> acceptance;
+  if (MissingData* const missing = find_or_null(context_.missing_data, replica)) {
+    acceptance = std::exchange(missing->acceptance, {});
+  }
   // A member that is repaired meanwhile makes the proofs fail, so the first merge follows them
-  // again.
+  // again. Only that merge applies an acceptance, since a file can have returned after the report.
   for (bool has_tried_proofs = false;; has_tried_proofs = true) {
     Attempt attempt{replica};
-    if (awaited_servers.empty()) attempt.acceptance = std::exchange(deferred_acceptance, {});
+    if (has_tried_proofs && awaited_servers.empty()) attempt.acceptance = acceptance;
     Result<Copy> copy = co_await run_attempt(attempt);
     if (!copy.is_ok() || attempt.loss.extents.empty()) co_return copy;
     if (copy->import) {
       context_.increment_metric("accepted_losses_total");
       co_return copy;
     }
-    if (has_tried_proofs || !attempt.loss.has_gaps) {
+    if (has_tried_proofs || (!attempt.loss.has_gaps && !acceptance)) {
       if (attempt.awaited_servers.empty()) attempt.awaited_servers = awaited_servers;
-      const Status error = report_loss(attempt, attempt.loss);
-      context_.missing_data.at(replica).is_unproven = lacks_space;
-      if (!lacks_space) co_return error;
-      // An accepted loss needs less space than a proof, so the operator must be able to choose.
-      co_return Status(ErrorCode::kNoSpace,
-                       "no space to check whether the damaged copies together have the lost data");
+      co_return report_loss(attempt, attempt.loss);
     }
-    deferred_acceptance = std::move(attempt.deferred_acceptance);
     // Gaps can overlap although each record has an intact copy. Any member's digests may prove
-    // that.
-    for (size_t index = 0; index <= attempt.streams.size(); ++index) {
-      Attempt proof{replica, index};
-      Result<Copy> proven_copy = co_await run_attempt(proof);
-      if (proven_copy.status().code() == ErrorCode::kNoSpace) {
-        lacks_space = true;
-        break;
+    // that. A proof that ends with an error has decided nothing, so no loss follows from it.
+    for (size_t index = 0; attempt.loss.has_gaps && index <= attempt.streams.size(); ++index) {
+      Attempt proof{replica, index, /*omits_payloads=*/true};
+      Result<Copy> index_copy = co_await run_attempt(proof);
+      CO_RETURN_IF_ERROR(index_copy);
+      if (index_copy->import) {
+        index_copy->import.reset();
+        co_return co_await copy_proven_union(replica, index);
       }
-      if (!proven_copy.is_ok() || proven_copy->import) co_return proven_copy;
       if (awaited_servers.empty()) awaited_servers = proof.awaited_servers;
     }
     if (awaited_servers.empty()) awaited_servers = attempt.awaited_servers;
   }
+}
+
+Task<Result<Salvager::Copy>> Salvager::copy_proven_union(ReplicaId replica,
+                                                         size_t reference_index) {
+  context_.missing_data.erase(replica);
+  Attempt attempt{replica, reference_index};
+  Result<Copy> copy = co_await run_attempt(attempt);
+  if (copy.status().code() == ErrorCode::kNoSpace) {
+    co_return make_error(ErrorCode::kNoSpace, "the damaged copies together have all data, but: {}",
+                         copy.status().message());
+  }
+  if (!copy.is_ok() || copy->import) co_return copy;
+  co_return Status(ErrorCode::kUnavailable, "a member's copy changed during the salvage");
 }
 
 Task<Result<Salvager::Copy>> Salvager::run_attempt(Attempt& attempt) {
@@ -230,11 +240,12 @@ Task<Result<Salvager::Copy>> Salvager::merge_record_streams(Attempt& attempt,
   storage::RecordMerger merger(attempt.replica.group, attempt.epochs, std::move(readers));
   const storage::TransferRange range = attempt.local_stream->get_range();
   Copy copy{context_.store.open_import(attempt.replica, range), range.through_epoch};
+  if (attempt.omits_payloads) copy.import->omit_payloads();
   const Result<bool> is_complete =
       co_await merger.import_records(*copy.import, context_.limits.part_bytes);
   CO_RETURN_IF_ERROR(is_complete);
   if (!*is_complete) co_return Copy();
-  context_.increment_metric("salvages_by_digest_total");
+  if (!attempt.omits_payloads) context_.increment_metric("salvages_by_digest_total");
   co_return copy;
 }
 
@@ -243,14 +254,7 @@ Task<Result<Salvager::Copy>> Salvager::merge_streams(Attempt& attempt) {
   const size_t part_bytes = context_.limits.part_bytes;
   std::optional<wire::AcceptLossRequest>& acceptance = attempt.acceptance;
   std::set<std::string> objects;
-  if (const auto missing = context_.missing_data.find(replica);
-      missing != context_.missing_data.end() && attempt.awaited_servers.empty()) {
-    // The proof that lacked space may fit by now, and show that nothing is lost.
-    auto& destination = missing->second.is_unproven ? attempt.deferred_acceptance : acceptance;
-    destination = std::exchange(missing->second.acceptance, {});
-  } else {
-    acceptance.reset();
-  }
+  if (!attempt.awaited_servers.empty()) acceptance.reset();
   if (acceptance) objects.insert(acceptance->objects().begin(), acceptance->objects().end());
 
   storage::SalvageMerger merger(replica.group, make_readers(attempt), std::move(objects));

@@ -33,6 +33,7 @@ class Salvager {
     ReplicaId replica;
     // Set for a merge of record streams: the index of the reference among the sources.
     std::optional<size_t> reference_index;
+    bool omits_payloads = false;  // See storage::Import::omit_payloads().
     std::vector<EpochNumber> epochs;
     std::unique_ptr<storage::Export> local_stream;
     std::vector<Stream> streams;
@@ -41,11 +42,12 @@ class Salvager {
     std::optional<Semaphore::Permit> large_input_permit;
     storage::SalvageLoss loss;
     std::optional<wire::AcceptLossRequest> acceptance;
-    std::optional<wire::AcceptLossRequest> deferred_acceptance;  // For the merge after the proofs.
   };
 
   // The copy has no import if it would be incomplete, unless the operator has accepted that.
   Task<Result<Copy>> run_attempt(Attempt& attempt);
+  // Repeats a successful proof with the payloads.
+  Task<Result<Copy>> copy_proven_union(ReplicaId replica, size_t reference_index);
   Task<> open_streams(Attempt& attempt, const wire::Message& request);
   Task<Result<Buffer>> read_part(Stream& stream);
   // Runs `read`. Only one attempt at a time may hold the copies of a large value.

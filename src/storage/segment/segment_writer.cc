@@ -109,14 +109,16 @@ Task<> SegmentWriter::append_index(std::function<bool()> should_yield) {
       std::string(round_up(file_.get_size(), kDiskBlockBytes) - file_.get_size(), '\0'));
 }
 
-void SegmentWriter::add_record(std::string_view sort_key, const Record& record, RecordForm form) {
-  if (form == RecordForm::kFragment) return file_.append_bytes(record.payload);
+void SegmentWriter::add_record(std::string_view sort_key, const Record& record, RecordForm form,
+                               bool omits_payload) {
+  const std::string_view stored_bytes = omits_payload ? std::string_view() : record.payload;
+  if (form == RecordForm::kFragment) return file_.append_bytes(stored_bytes);
   if (form == RecordForm::kHeader) {
     const PayloadHeader header = decode_payload_header(record.payload);
     return index_.add_record(sort_key, record, file_.get_size(), &header);
   }
   index_.add_record(sort_key, record, file_.get_size());
-  if (!is_inline_size(record.payload.size())) file_.append_bytes(record.payload);
+  if (!is_inline_size(record.payload.size())) file_.append_bytes(stored_bytes);
 }
 
 bool SegmentWriter::is_full() const {
@@ -131,7 +133,7 @@ Task<Status> SegmentWriter::finish(std::function<bool()> should_yield) {
 }
 
 void RecordSink::add_record(GroupId group, std::string_view sort_key, const Record& record,
-                            RecordForm form) {
+                            RecordForm form, bool omits_payload) {
   if (!writer_) {
     writer_ = std::make_unique<SegmentWriter>(context_, SegmentPosition{container_}, io_class_);
   }
@@ -139,7 +141,7 @@ void RecordSink::add_record(GroupId group, std::string_view sort_key, const Reco
   if (segments.empty() || segments.back() != writer_->get_segment()) {
     segments.push_back(writer_->get_segment());
   }
-  writer_->add_record(sort_key, record, form);
+  writer_->add_record(sort_key, record, form, omits_payload);
   if (form == RecordForm::kHeader) {
     missing_fragment_bytes_ = decode_payload_header(record.payload).payload_bytes;
   } else if (form == RecordForm::kFragment) {
