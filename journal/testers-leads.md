@@ -30,6 +30,6 @@ machine, unless the row says otherwise. Leads that already had a `bug-*.md` file
 | a lost name that one epoch deletes and an overlapping one creates reads as lost (`damage`) | not tried |
 | `loss accept` names a snapshot although its repeated proof repaired everything (`repairs`) | not tried |
 | the quota ends a silent run's pin although that frees nothing (`fences`) | not tried |
-| SIGKILL between the renames of `get-files` leaves files of two checkpoints (`runbook`) | read only |
+| SIGKILL between the renames of `get-files` leaves files of two checkpoints (`runbook`) | repeated; [fixed](bug-killed-get-files-mixes-checkpoints.md) |
 | a killed `get-files` or `export` keeps its pin until its host prunes it (`runbook`) | read only |
 | `asyncio.wrap_future` marks an abort as observed (`modellers`) | read only |

@@ -3,6 +3,9 @@
 //   FAILING_SYNC_PATH   fsync() fails with EIO for a path that contains this text
 //   FULL_DISK_PATH      write() to such a path fails with ENOSPC once remaining_write_count is 0
 //   FAILING_RENAME_PATH renameat() and renameat2() to such a name fail with EPERM
+//   FAILING_RENAME_INDEX  likewise for the call with this index
+//   STOPPING_RENAME_INDEX raises SIGSTOP before the call with this index
+//   UNSUPPORTED_CALLS   may contain "renameat2" for its flags, "symlinkat" and "hard_link"
 //   SLOW_READ_PATH      pread() takes 100 ms for a path that contains this text
 //   SLOW_STAT_PATH      likewise for lstat()
 //   STOPPING_STAT_PATH  raises SIGSTOP in the first lstat() of such a path
@@ -45,6 +48,16 @@ static bool is_selected(const char* path, const char* variable) {
   return text != NULL && strstr(path, text) != NULL;
 }
 
+static bool is_selected_index(long index, const char* variable) {
+  const char* text = getenv(variable);
+  return text != NULL && index == strtol(text, NULL, 0);
+}
+
+static bool is_unsupported(const char* name) {
+  const char* names = getenv("UNSUPPORTED_CALLS");
+  return names != NULL && strstr(names, name) != NULL;
+}
+
 int fsync(int descriptor) {
   char path[PATH_MAX];
   read_descriptor_path(descriptor, path);
@@ -62,7 +75,15 @@ int fsync(int descriptor) {
 
 int renameat2(int old_directory, const char* old_path, int new_directory, const char* new_path,
               unsigned flags) {
-  if (is_selected(new_path, "FAILING_RENAME_PATH")) {
+  static atomic_long call_count = 0;
+  if (flags != 0 && is_unsupported("renameat2")) {
+    errno = EINVAL;
+    return -1;
+  }
+  const long index = call_count++;
+  if (is_selected_index(index, "STOPPING_RENAME_INDEX")) (void)raise(SIGSTOP);
+  if (is_selected(new_path, "FAILING_RENAME_PATH") ||
+      is_selected_index(index, "FAILING_RENAME_INDEX")) {
     errno = EPERM;
     return -1;
   }
@@ -71,6 +92,21 @@ int renameat2(int old_directory, const char* old_path, int new_directory, const 
 
 int renameat(int old_directory, const char* old_path, int new_directory, const char* new_path) {
   return renameat2(old_directory, old_path, new_directory, new_path, 0);
+}
+
+int symlinkat(const char* target, int directory, const char* path) {
+  if (!is_unsupported("symlinkat")) return (int)syscall(SYS_symlinkat, target, directory, path);
+  errno = EPERM;
+  return -1;
+}
+
+int linkat(int old_directory, const char* old_path, int new_directory, const char* new_path,
+           int flags) {
+  if (is_unsupported("hard_link")) {
+    errno = EPERM;
+    return -1;
+  }
+  return (int)syscall(SYS_linkat, old_directory, old_path, new_directory, new_path, flags);
 }
 
 int remaining_write_count = 0;  // A test sets it through ctypes.

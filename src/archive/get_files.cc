@@ -5,18 +5,19 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <cstdio>
 #include <tuple>
 
 #include "archive/file_format.h"
 #include "archive/file_io.h"
 #include "archive/temporary_files.h"
+#include "archive/tree_switch.h"
 #include "common/error.h"
 
 namespace epochstore::archive {
 namespace {
 
 namespace fs = std::filesystem;
+using Version = TreeSwitch::Version;
 
 // Returns the entries in ascending order of their paths, each path once.
 Result<FileTree> merge_trees(FileTree entries) {
@@ -97,14 +98,14 @@ ScopedDescriptor open_directory(int parent, const char* name) {
 // the output directory, so neither a stored link nor one that was there before leads out of it.
 class TreeWriter {
  public:
-  TreeWriter(fs::path directory, ScopedDescriptor root, const FileTree& tree,
-             const TemporaryFiles& temporary_files, uint32_t process_count)
+  TreeWriter(fs::path directory, const ScopedDescriptor& root, const FileTree& tree,
+             const TreeSwitch& tree_switch, uint32_t process_count)
       : directory_(std::move(directory)),
-        root_(std::move(root)),
+        root_(root),
         tree_(tree),
-        temporary_files_(temporary_files),
+        tree_switch_(tree_switch),
         process_count_(process_count),
-        renamings_(tree.size()) {}
+        path_states_(tree.size()) {}
 
   Status create_directory(const FileEntry& entry) const {
     const auto create = [&](int parent, const char* name, auto /*temporary*/) {
@@ -180,36 +181,32 @@ class TreeWriter {
     });
   }
 
-  // A replaced file gets the temporary name, if the file system can exchange names.
-  Status rename_temporary_file(const FileEntry& entry) const {
-    Renaming& renaming = renamings_[get_file_index(entry)];
-    return run_in_parent(entry, "replace",
-                         [&](int parent, const char* name, const char* temporary) {
-                           if (::renameat2(parent, temporary, parent, name, RENAME_EXCHANGE) == 0) {
-                             renaming = Renaming::kExchanged;
-                             return true;
-                           }
-                           const bool is_new_name = errno == ENOENT;
-                           if (::renameat(parent, temporary, parent, name) != 0) return false;
-                           if (is_new_name) renaming = Renaming::kCreated;
-                           return true;
-                         });
+  Status redirect_previous_file(const FileEntry& entry) const {
+    return change_path_state(entry, PathState::kLink, &TreeSwitch::redirect_file,
+                             Version::kPrevious);
   }
 
-  Status undo_rename(const FileEntry& entry) const {
-    const Renaming renaming = renamings_[get_file_index(entry)];
-    if (renaming == Renaming::kNothingToUndo) return {};
+  Status install_new_file(const FileEntry& entry) const {
+    return change_path_state(entry, PathState::kNew, &TreeSwitch::install_file, Version::kNew);
+  }
+
+  Status undo_installation(const FileEntry& entry) const {
+    if (path_states_[get_file_index(entry)] != PathState::kNew) return {};
     std::ignore =
-        run_in_parent(entry, "restore", [&](int parent, const char* name, const char* temporary) {
-          return renaming == Renaming::kCreated ? ::unlinkat(parent, name, 0) == 0
-                                                : ::renameat(parent, temporary, parent, name) == 0;
-        });
+        change_path_state(entry, PathState::kLink, &TreeSwitch::redirect_file, Version::kNew);
+    return {};
+  }
+
+  Status undo_redirection(const FileEntry& entry) const {
+    if (path_states_[get_file_index(entry)] == PathState::kPrevious) return {};
+    std::ignore = change_path_state(entry, PathState::kPrevious, &TreeSwitch::install_file,
+                                    Version::kPrevious);
     return {};
   }
 
   Status remove_temporary_file(const FileEntry& entry) const {
-    std::ignore = run_in_parent(entry, "remove", [](int parent, auto, const char* temporary) {
-      return ::unlinkat(parent, temporary, 0) == 0;
+    std::ignore = run_in_parent(entry, "remove", [&](int parent, auto, auto) {
+      return tree_switch_.remove_temporary_entries({parent, entry.path, get_file_index(entry)});
     });
     return {};
   }
@@ -217,7 +214,18 @@ class TreeWriter {
  private:
   using Operation = std::function<bool(int, const char*, const char*)>;
 
-  enum class Renaming : uint8_t { kNothingToUndo, kCreated, kExchanged };
+  enum class PathState : uint8_t { kPrevious, kLink, kNew };
+
+  Status change_path_state(const FileEntry& entry, PathState new_state,
+                           bool (TreeSwitch::*change)(const TreeSwitch::File&, Version) const,
+                           Version version) const {
+    const size_t index = get_file_index(entry);
+    RETURN_IF_ERROR(run_in_parent(entry, "replace", [&](int parent, auto, auto) {
+      return (tree_switch_.*change)({parent, entry.path, index}, version);
+    }));
+    path_states_[index] = new_state;
+    return {};
+  }
 
   size_t get_file_index(const FileEntry& entry) const {
     return static_cast<size_t>(&entry - tree_.data());
@@ -257,7 +265,8 @@ class TreeWriter {
       start = end + 1;
     }
     const std::string temporary =
-        S_ISDIR(entry.mode) ? "" : temporary_files_.get_name(get_file_index(entry));
+        S_ISDIR(entry.mode) ? ""
+                            : tree_switch_.get_temporary_name(get_file_index(entry), Version::kNew);
     if (operation(parent, &entry.path[start], temporary.c_str())) return {};
     error_number = errno;
     return make_system_error(error_number,
@@ -265,11 +274,11 @@ class TreeWriter {
   }
 
   const fs::path directory_;
-  const ScopedDescriptor root_;
+  const ScopedDescriptor& root_;
   const FileTree& tree_;
-  const TemporaryFiles& temporary_files_;
+  const TreeSwitch& tree_switch_;
   const uint32_t process_count_;
-  mutable std::vector<Renaming> renamings_;  // By file index; each has one thread at a time.
+  mutable std::vector<PathState> path_states_;  // By file index; each has one thread at a time.
 };
 
 // A tree without content has no block object, and no task that would open it.
@@ -304,7 +313,8 @@ Result<FileTotals> get_files(const Snapshot& snapshot, const fs::path& directory
   RETURN_IF_ERROR(root);
   const auto temporary_files = TemporaryFiles::create(directory, snapshot.get_epoch(), share);
   RETURN_IF_ERROR(temporary_files);
-  const TreeWriter writer(directory, *std::move(root), *tree, *temporary_files, share.rank_count);
+  TreeSwitch tree_switch(root->get(), temporary_files->get_prefix());
+  const TreeWriter writer(directory, *root, *tree, tree_switch, share.rank_count);
   FileTree directories;
   for (const FileEntry& entry : *tree) {
     if (!S_ISDIR(entry.mode)) continue;
@@ -321,6 +331,7 @@ Result<FileTotals> get_files(const Snapshot& snapshot, const fs::path& directory
   };
   absl::Cleanup remove_files = [&] {
     std::ignore = visit_files(&TreeWriter::remove_temporary_file);
+    tree_switch.remove_selector();
   };
   RETURN_IF_ERROR(visit_files(&TreeWriter::create_temporary_file));
   const FileTasks tasks(*tree);
@@ -335,8 +346,20 @@ Result<FileTotals> get_files(const Snapshot& snapshot, const fs::path& directory
         return copy_blocks(snapshot, tasks.list_blocks(index), writer);
       }));
   RETURN_IF_ERROR(visit_files(&TreeWriter::finish_temporary_file));
-  if (Status status = visit_files(&TreeWriter::rename_temporary_file); !status.is_ok()) {
-    std::ignore = visit_files(&TreeWriter::undo_rename);
+  const auto replace_files = [&]() -> Status {
+    if (tree->size() > 1) {
+      tree_switch.create_selector();
+      RETURN_IF_ERROR(visit_files(&TreeWriter::redirect_previous_file));
+      if (!tree_switch.select_version(Version::kNew)) {
+        return make_system_error(errno, "replace the files of " + directory.native());
+      }
+    }
+    return visit_files(&TreeWriter::install_new_file);
+  };
+  if (Status status = replace_files(); !status.is_ok()) {
+    std::ignore = visit_files(&TreeWriter::undo_installation);
+    tree_switch.select_version(Version::kPrevious);
+    std::ignore = visit_files(&TreeWriter::undo_redirection);
     return status;
   }
   std::move(remove_files).Invoke();

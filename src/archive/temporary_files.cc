@@ -6,9 +6,12 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <charconv>
 #include <climits>
+#include <functional>
 
 #include "archive/file_io.h"
+#include "archive/tree_switch.h"
 #include "common/error.h"
 #include "common/hash.h"
 
@@ -45,34 +48,68 @@ bool lock_if_abandoned(const ScopedDescriptor& lock, std::string_view name,
   return ::flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || (errno != EWOULDBLOCK && !is_other_rank);
 }
 
-// Returns false with errno set. Another process may have restored the directory as read-only.
-bool remove_file(const fs::path& path) {
-  if (::unlink(path.c_str()) == 0) return true;
-  if (errno != EACCES) return errno == ENOENT;
-  const auto parent = open_file(path.parent_path(), O_PATH | O_DIRECTORY | O_NOFOLLOW);
-  if (parent.is_ok()) grant_owner_access(parent->get());
-  return ::unlink(path.c_str()) == 0 || errno == ENOENT;
+// `operation` gets the parent directory of `path`, and returns false with errno set. Another
+// process may have restored that directory as read-only.
+Status run_in_parent(const fs::path& path, std::string_view verb,
+                     const std::function<bool(int)>& operation) {
+  const auto parent = open_file(path.parent_path(), O_PATH | O_DIRECTORY);
+  if (parent.status().code() == ErrorCode::kNotFound) return {};
+  RETURN_IF_ERROR(parent);
+  if (operation(parent->get())) return {};
+  if (errno == EACCES) {
+    grant_owner_access(parent->get());
+    if (operation(parent->get())) return {};
+  }
+  return make_system_error(errno, fmt::format("{} {}", verb, path.native()));
 }
 
-// Removes the temporary files of the sorted `lock_names`. It follows no symbolic link, and skips
-// directories that it cannot list.
+// `path` is a link of a TreeSwitch, relative to `directory`.
+Status recover_file(const fs::path& directory, const fs::path& path, const fs::path& target) {
+  const auto root = open_file(directory, O_PATH | O_DIRECTORY);
+  RETURN_IF_ERROR(root);
+  const TreeSwitch tree_switch(root->get(),
+                               target.parent_path().filename().native().substr(0, kLockNameLength));
+  const std::string index_text = target.filename();
+  size_t index = 0;
+  std::from_chars(index_text.data(), index_text.data() + index_text.size(), index);
+  return run_in_parent(directory / path, "restore", [&](int parent) {
+    return tree_switch.recover_file({parent, path.native(), index});
+  });
+}
+
+// Removes the temporary files of the sorted `lock_names`, once no link leads to them. It follows no
+// symbolic link, and skips directories that it cannot list.
 Status remove_temporary_files(const fs::path& directory, std::span<const std::string> lock_names) {
-  for (std::vector pending{directory}; !pending.empty();) {
+  const auto is_abandoned = [&](const std::string& name) {
+    return name.size() > kLockNameLength &&
+           std::ranges::binary_search(lock_names, name.substr(0, kLockNameLength));
+  };
+  std::vector<std::pair<fs::path, bool>> entries;  // A directory, with true, precedes its entries.
+  for (std::vector pending{fs::path()}; !pending.empty();) {
     const fs::path parent = std::move(pending.back());
     pending.pop_back();
-    const auto names = list_directory(parent);
+    const auto names = list_directory(directory / parent);
     if (!names.is_ok()) continue;
     for (const std::string& name : *names) {
-      const fs::path path = parent / name;
+      const fs::path path = directory / parent / name;
       std::error_code error;
-      if (fs::is_directory(fs::symlink_status(path, error))) {
-        pending.push_back(path);
-      } else if (name.size() > kLockNameLength &&
-                 std::ranges::binary_search(lock_names, name.substr(0, kLockNameLength)) &&
-                 !remove_file(path)) {
-        return make_system_error(errno, "remove " + path.native());
+      const fs::file_status status = fs::symlink_status(path, error);
+      if (fs::is_directory(status)) pending.push_back(parent / name);
+      if (is_abandoned(name) || is_abandoned(parent.filename())) {
+        entries.emplace_back(path, fs::is_directory(status));
+      } else if (fs::is_symlink(status) && !is_temporary_name(name)) {
+        const fs::path target = fs::read_symlink(path, error);
+        if (is_abandoned(target.parent_path().filename())) {
+          RETURN_IF_ERROR(recover_file(directory, parent / name, target));
+        }
       }
     }
+  }
+  for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
+    RETURN_IF_ERROR(run_in_parent(entry->first, "remove", [&](int parent) {
+      const int flags = entry->second ? AT_REMOVEDIR : 0;
+      return ::unlinkat(parent, entry->first.filename().c_str(), flags) == 0 || errno == ENOENT;
+    }));
   }
   return {};
 }
@@ -105,6 +142,10 @@ bool is_temporary_name(std::string_view name) {
          name.find_first_not_of("0123456789abcdef-", kPrefix.size()) == std::string_view::npos;
 }
 
+bool is_temporary_link_target(const fs::path& target) {
+  return is_temporary_name(target.parent_path().filename().native());
+}
+
 Result<TemporaryFiles> TemporaryFiles::create(const fs::path& directory, EpochNumber epoch,
                                               const client::WorkShare& share) {
   RETURN_IF_ERROR(remove_abandoned_files(directory, make_lock_name(epoch, share)));
@@ -122,10 +163,6 @@ TemporaryFiles::~TemporaryFiles() {
   if (!lock_.is_open()) return;
   lock_ = ScopedDescriptor();  // NFS would rename an open file instead of removing it.
   ::unlink(lock_path_.c_str());
-}
-
-std::string TemporaryFiles::get_name(size_t file_index) const {
-  return fmt::format("{}-{}", lock_path_.filename().native(), file_index);
 }
 
 }  // namespace epochstore::archive
