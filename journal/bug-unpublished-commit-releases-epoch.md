@@ -1,11 +1,17 @@
-# An unpublished commit releases a retained epoch
+# An unpublished commit released a retained epoch
 
-- **Status: open.** No fix has been tried yet.
-- **Found by** the history checker of the model tester `ledger`, in three listings among 8,055 commits.
-- **Symptom.** With `retain_count = 3`, only the newest two epochs were listed. The oldest one ends when the next commit is decided,
-  usually milliseconds before readers see that commit. Pins, names and the newest epoch are not affected.
+- **Found by** the history checker of the model tester `ledger`, in three listings among 8,055 commits of 0.6.0.
+- **Symptom.** With `retain_count = 3`, only the newest two epochs were listed. The oldest one ended when the next commit was decided,
+  usually milliseconds before readers saw that commit. Pins, names and the newest epoch were not affected.
 - **Cause.** Since [readers no longer wait](bug-new-leader-forgets-published-commit.md) for a publication, they can observe the state
-  between the two steps. `retain_visible_commit` keeps only the newest published epoch.
-- **Possible fix.** Apply the retention policy at the publication. The quota and the space forecast must then omit those epochs, as they
-  [omit the superseded one](bug-superseded-epoch-exceeds-quota.md).
-- **Expected to fail:** `PublicationTest.KnownIssueUnpublishedCommitReleasesNoEpoch`.
+  between the two steps. `retain_visible_commit` kept only the newest published epoch.
+- **Siblings.** The age rules and a lower `retain_count` released epochs early in the same way. After `loss accept`, a takeover
+  listed a restart candidate that the publication released before the response.
+- **Fix (log format 7).** Whatever the policy drops while a commit is hidden stays retained until that commit's publication. The space
+  forecast and the restart candidates omit those epochs, and the quota [already waits](bug-superseded-epoch-exceeds-quota.md) for it.
+- **Rejected.** Sending the whole container to the servers at each publication caused an election in
+  `PartitionTest.LearnerIsAnnouncedOverASlowLeaderLink`. That directive now has only the retained epochs (wire version 6).
+- **Cost.** One more small directive per server and commit. The oldest epoch's space is freed one log write later.
+- **Tests.** `PublicationTest.UnpublishedCommitReleasesNoEpoch`, and in `StateMachineTest`: `QueuedCommitsKeepTheRetainedSetOfThePublishedOne`,
+  `LowerRetainCountReleasesEpochsAtThePublication`, `TakeoverListsNoCandidateThatThePublicationReleases` and
+  `CommitOfFormat6ReleasesEpochsAtItsDecision`.

@@ -82,7 +82,11 @@ class TestServer {
     const wire::Directive& directive = envelope.message.directive();
     if (directive.has_map()) map = unpack_map(directive.map());
     if (directive.has_map_delta()) apply_map_delta(directive.map_delta(), map);
-    if (!directive.containers().empty()) container = directive.containers(0);
+    if (!directive.containers().empty()) {
+      const wire::ContainerDirective& entry = directive.containers(0);
+      if (!entry.has_only_retained_epochs()) container = entry;
+      *container.mutable_retained_epochs() = entry.retained_epochs();
+    }
     revision_ = directive.revision().number();
     if (directive.has_map() || directive.has_map_delta() || !directive.containers().empty() ||
         directive.requests_revision_record()) {

@@ -80,7 +80,12 @@ void ClusterState::apply_directive(const wire::Directive& directive) {
     next_container_at_complete_directive_ = directive.next_container();
   }
   for (const auto& container : directive.containers()) {
-    containers_[ContainerId(container.container())] = decode_container(container);
+    const ContainerId id(container.container());
+    if (!container.has_only_retained_epochs()) {
+      containers_[id] = decode_container(container);
+    } else if (containers_.contains(id)) {
+      containers_[id].retained_epochs = decode_container(container).retained_epochs;
+    }
   }
   for (const uint64_t container : directive.deleted_containers()) {
     containers_.erase(ContainerId(container));

@@ -179,6 +179,12 @@ void StateRecorder::record_map() {
 
 void StateRecorder::record_container(wire::ContainerDirective container) {
   const ContainerId id(container.container());
+  if (container.has_only_retained_epochs()) {
+    std::optional<wire::ContainerDirective> stored = load_container(id.value);
+    if (!stored) return;
+    stored->mutable_retained_epochs()->Swap(container.mutable_retained_epochs());
+    container = *std::move(stored);
+  }
   container.clear_requests_analysis();
   container.clear_requests_record();
   container.clear_named_snapshots();

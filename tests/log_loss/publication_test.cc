@@ -206,7 +206,7 @@ TEST_F(PublicationTest, KnownIssueInheritedCommitDoesNotDelayOpenContainer) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(elapsed_time, 10s), "elapsed_time");
 }
 
-TEST_F(PublicationTest, KnownIssueUnpublishedCommitReleasesNoEpoch) {
+TEST_F(PublicationTest, UnpublishedCommitReleasesNoEpoch) {
   ASSERT_TRUE(call_leader(parse_text("update_container <container: 1 settings <retain_count: 2>>"))
                   .is_ok());
   ASSERT_EQ(commit_epoch(2).to_string(), "ok");
@@ -214,7 +214,11 @@ TEST_F(PublicationTest, KnownIssueUnpublishedCommitReleasesNoEpoch) {
   ASSERT_TRUE(simulation.run_until([&] { return count_commits() == 3; }));
   set_disk_failure(DiskFailure::kReadOnly);
   EXPECT_EQ(check_snapshot(), "epoch 2");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(check_snapshot({.epoch = 1}), "epoch 1"), "snapshot_released");
+  simulation.run_for(30s);  // Aggregation would have removed epoch 1.
+  EXPECT_EQ(check_snapshot({.epoch = 1}), "epoch 1");
+  const Response response = call_leader(parse_text("get_container <container: 1>"));
+  EXPECT_THAT(response->message.container_info().retained_epochs(), ElementsAre(1, 2));
+  expect_commit_after_disk_recovery(3);
 }
 
 TEST_F(PublicationTest, TakeoverWaitsForTheCommitAndRestartsFromIt) {

@@ -106,8 +106,14 @@ const std::string& ServerSessions::encode_map_delta(uint64_t base_version) {
 
 void ServerSessions::publish_changes(const Changes& changes, bool has_map_changed) {
   map_changes_.record_map(context_.get_membership().get_map());
-  is_after_decision_ |= !changes.decided_epochs.empty();
+  is_after_decision_ |= !changes.decided_epochs.empty() || !changes.trimmed_containers.empty();
   for (const uint64_t container : changes.containers) publish_container(container);
+  for (const uint64_t container : changes.trimmed_containers) {
+    for (auto& [server, session] : sessions_) {
+      session.trimmed_containers.insert(container);
+      request_directive(server);
+    }
+  }
   for (const uint64_t container : changes.snapshot_containers) {
     for (auto& [server, session] : sessions_) session.snapshot_cursors[container].clear();
   }
@@ -195,6 +201,7 @@ void ServerSessions::send_directive(ServerId server) {
       encode_directive_pages(make_directive(server, *session, /*is_complete=*/false)));
   session->map_version = context_.get_membership().get_map().version();
   session->changed_containers.clear();
+  session->trimmed_containers.clear();
   session->revoked_credentials.clear();
   session->needs_report = session->needs_revision_record = false;
 }
@@ -223,6 +230,9 @@ wire::Message ServerSessions::make_directive(ServerId server, const Session& ses
   }
   auto entries = take_snapshot_pages(sessions_.at(server));
   for (const uint64_t id : session.changed_containers) entries.try_emplace(id);
+  for (const uint64_t id : session.trimmed_containers) {
+    if (!entries.contains(id)) entries[id].set_has_only_retained_epochs(true);
+  }
   for (auto& [id, entry] : entries) {
     if (const Container* container = find_or_null(context_.state.get_containers(), id)) {
       fill_container(server, *container, entry);
@@ -262,10 +272,11 @@ std::map<uint64_t, wire::ContainerDirective> ServerSessions::take_snapshot_pages
 void ServerSessions::fill_container(ServerId server, const Container& container,
                                     wire::ContainerDirective& output) {
   output.set_container(container.get_id());
-  output.set_highest_committed_epoch(container.get_committed_epoch());
   for (const EpochNumber epoch : container.get_retention().list_retained_epochs()) {
     output.add_retained_epochs(epoch);
   }
+  if (output.has_only_retained_epochs()) return;
+  output.set_highest_committed_epoch(container.get_committed_epoch());
   for (auto& range : container.get_outcomes().list_aborted_above(container.get_committed_epoch())) {
     *output.add_aborted_epochs() = std::move(range);
   }

@@ -52,6 +52,7 @@ class ServerSessions {
     uint64_t incarnation = 0;
     uint64_t map_version = 0;
     std::set<uint64_t> changed_containers;
+    std::set<uint64_t> trimmed_containers;  // See Changes.
     // By container, the first snapshot name that the server still needs; empty if it needs all.
     std::map<uint64_t, std::string> snapshot_cursors;
     std::vector<uint64_t> revoked_credentials;

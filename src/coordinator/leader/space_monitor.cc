@@ -212,9 +212,8 @@ bool SpaceMonitor::is_active(const Container& container) const {
 void SpaceMonitor::add_to_forecasts(const Container& container,
                                     const std::vector<ServerId>& holders) const {
   const Retention& retention = container.get_retention();
-  std::vector<EpochNumber> retained_epochs = retention.list_retained_epochs();
-  std::erase_if(retained_epochs,
-                [&](EpochNumber epoch) { return container.is_released_by_publication(epoch); });
+  const std::vector<EpochNumber> retained_epochs =
+      container.list_epochs_retained_after_publication();
   const std::vector<EpochNumber> policy_epochs = retention.list_policy_epochs();
   const auto held_count = static_cast<double>(std::ranges::count_if(
       policy_epochs, [&](EpochNumber epoch) { return retention.is_held(epoch); }));

@@ -112,6 +112,7 @@ Container::Container(const stored::Container& saved)
   for (const auto& commit : saved.superseded_commits()) {
     superseded_commits_.push_back(commit);
     retention_.add_reference(commit.epoch());
+    for (const EpochNumber epoch : commit.dropped_epochs()) retention_.add_reference(epoch);
   }
 }
 
@@ -140,7 +141,8 @@ Status Container::update_settings(const wire::ContainerSettings& settings, Apply
   RETURN_IF_ERROR(admit_settings(updated, context));
   *info_.mutable_settings() = std::move(updated);
   if (context.format_version >= 5) retention_.extend_newest_epochs(get_settings().retain_count());
-  retention_.apply_settings(get_settings());
+  retention_.apply_settings(get_settings(),
+                            [&](EpochNumber epoch) { retain_until_publication(epoch, context); });
   if (!get_settings().is_replication_deferred()) retention_.set_replicated_epoch(std::nullopt);
   context.changes.containers.insert(get_id());
   return {};
@@ -416,8 +418,9 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
   info_.set_highest_committed_epoch(command.epoch());
   advance_next_epoch(command.epoch(), context);
   info_.set_commit_unix_ms(context.unix_ms);
-  retention_.add_committed_epoch(command.epoch(), make_commit_time(command.epoch(), context),
-                                 get_settings());
+  retention_.add_committed_epoch(
+      command.epoch(), make_commit_time(command.epoch(), context), get_settings(),
+      [&](EpochNumber dropped_epoch) { retain_until_publication(dropped_epoch, context); });
   wire::EpochInfo info = epoch.describe_epoch();
   info.set_min_copy_count(*min_copy_count);
   record_writes(epoch, command.implicit_creations(), info, context);

@@ -29,6 +29,7 @@ struct Changes {
   std::set<ServerId> servers;     // They joined or left a group.
   std::set<uint64_t> snapshot_containers;  // Those of `containers` whose named snapshots changed.
   std::set<uint64_t> published_containers;
+  std::set<uint64_t> trimmed_containers;  // Their publication released epochs.
   std::vector<EpochId> sealed_epochs;
   std::vector<EpochId> decided_epochs;
   std::vector<OpenEpoch> closed_epochs;  // Their state, so that the caller chooses when to free it.
@@ -137,8 +138,8 @@ class Container {
   // See stored::RecordPublication.
   EpochNumber get_published_epoch() const { return published_epoch_; }
   bool has_unpublished_commit() const { return published_epoch_ < get_committed_epoch(); }
-  // Whether `epoch` is retained only until its successor is published.
-  bool is_released_by_publication(EpochNumber epoch) const;
+  // The retained set once all commits are published. Ascending.
+  std::vector<EpochNumber> list_epochs_retained_after_publication() const;
   // The newest epoch that a reader can pin or name. It is retained, and no client knows of a later
   // commit. It is unpublished only after an upgrade or a rebuild of the log.
   EpochNumber get_visible_epoch() const {
@@ -170,6 +171,8 @@ class Container {
   void retain_replicated_epoch(const OpenEpoch& epoch, const stored::CommitEpoch& command);
   // Precedes a commit.
   void retain_visible_commit(const ApplyContext& context);
+  // Readers of the visible commit keep every epoch that the policy retained at that commit.
+  void retain_until_publication(EpochNumber epoch, const ApplyContext& context);
   // The commits above get_visible_epoch(), ascending.
   std::vector<EpochNumber> list_hidden_epochs() const;
   Status make_aborted_error(EpochNumber epoch) const;

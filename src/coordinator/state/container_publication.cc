@@ -17,6 +17,12 @@ void Container::retain_visible_commit(const ApplyContext& context) {
   retention_.add_reference(commit.epoch());
 }
 
+void Container::retain_until_publication(EpochNumber epoch, const ApplyContext& context) {
+  if (context.format_version < 7 || superseded_commits_.empty()) return;
+  superseded_commits_.back().add_dropped_epochs(epoch);
+  retention_.add_reference(epoch);
+}
+
 std::vector<EpochNumber> Container::list_hidden_epochs() const {
   if (superseded_commits_.empty()) return {};
   std::vector<EpochNumber> epochs;
@@ -27,10 +33,18 @@ std::vector<EpochNumber> Container::list_hidden_epochs() const {
   return epochs;
 }
 
-bool Container::is_released_by_publication(EpochNumber epoch) const {
-  return std::ranges::binary_search(superseded_commits_, epoch, {},
-                                    &stored::SupersededCommit::epoch) &&
-         retention_.get_reference_count(epoch) == 1;
+std::vector<EpochNumber> Container::list_epochs_retained_after_publication() const {
+  std::multiset<EpochNumber> references;
+  for (const stored::SupersededCommit& commit : superseded_commits_) {
+    references.insert(commit.epoch());
+    references.insert(commit.dropped_epochs().begin(), commit.dropped_epochs().end());
+  }
+  std::vector<EpochNumber> epochs = retention_.list_retained_epochs();
+  std::erase_if(epochs, [&](EpochNumber epoch) {
+    const size_t reference_count = references.count(epoch);
+    return reference_count != 0 && reference_count == retention_.get_reference_count(epoch);
+  });
+  return epochs;
 }
 
 Status Container::record_publication(const stored::RecordPublication& command,
@@ -39,10 +53,16 @@ Status Container::record_publication(const stored::RecordPublication& command,
   const size_t retained_count = retention_.get_retained_count();
   for (const EpochNumber epoch : list_hidden_epochs()) {
     if (epoch > published_epoch_) break;
-    retention_.drop_reference(superseded_commits_.front().epoch());
+    const stored::SupersededCommit& commit = superseded_commits_.front();
+    retention_.drop_reference(commit.epoch());
+    for (const EpochNumber dropped_epoch : commit.dropped_epochs()) {
+      retention_.drop_reference(dropped_epoch);
+    }
     superseded_commits_.erase(superseded_commits_.begin());
   }
-  note_retention_change(retained_count, context);
+  if (retention_.get_retained_count() != retained_count) {
+    context.changes.trimmed_containers.insert(get_id());
+  }
   context.changes.published_containers.insert(get_id());
   return {};
 }

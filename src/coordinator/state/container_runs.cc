@@ -125,7 +125,10 @@ void Container::record_lost_epoch(EpochNumber number, const OpenEpoch& epoch,
 }
 
 std::vector<EpochNumber> Container::list_restart_candidates(const ApplyContext& context) const {
-  std::vector<EpochNumber> epochs = retention_.list_retained_epochs();
+  // The response waits for the publication.
+  std::vector<EpochNumber> epochs = context.format_version >= 7
+                                        ? list_epochs_retained_after_publication()
+                                        : retention_.list_retained_epochs();
   EpochNumber oldest = get_committed_epoch();
   bool has_current_loss = false;
   for (const auto& [name, snapshot] : retention_.get_named_snapshots()) {

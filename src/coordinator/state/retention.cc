@@ -41,12 +41,12 @@ stored::Retention Retention::save_state() const {
 
 void Retention::add_committed_epoch(EpochNumber epoch,
                                     const std::optional<stored::CommitTime>& time,
-                                    const wire::ContainerSettings& settings) {
+                                    const wire::ContainerSettings& settings, DropHandler on_drop) {
   newest_epochs_.push_back(epoch);
   ++reference_counts_[epoch];
   if (time) commit_times_.emplace(epoch, *time);
-  update_aged_epochs(settings.retain_by_age(), {epoch});
-  trim_newest_epochs(newest_epochs_.front() == 0 ? 1 : settings.retain_count());
+  update_aged_epochs(settings.retain_by_age(), {epoch}, on_drop);
+  trim_newest_epochs(newest_epochs_.front() == 0 ? 1 : settings.retain_count(), on_drop);
 }
 
 void Retention::extend_newest_epochs(uint32_t retain_count) {
@@ -58,13 +58,13 @@ void Retention::extend_newest_epochs(uint32_t retain_count) {
   }
 }
 
-void Retention::apply_settings(const wire::ContainerSettings& settings) {
-  update_aged_epochs(settings.retain_by_age(), newest_epochs_);
-  trim_newest_epochs(settings.retain_count());
+void Retention::apply_settings(const wire::ContainerSettings& settings, DropHandler on_drop) {
+  update_aged_epochs(settings.retain_by_age(), newest_epochs_, on_drop);
+  trim_newest_epochs(settings.retain_count(), on_drop);
 }
 
 void Retention::update_aged_epochs(const wire::AgeRules& rules,
-                                   const std::deque<EpochNumber>& additions) {
+                                   const std::deque<EpochNumber>& additions, DropHandler on_drop) {
   std::map<EpochNumber, uint64_t> uptimes_ms;
   const auto add_candidate = [&](EpochNumber epoch) {
     const stored::CommitTime* time = find_or_null(commit_times_, epoch);
@@ -74,11 +74,15 @@ void Retention::update_aged_epochs(const wire::AgeRules& rules,
   std::ranges::for_each(additions, add_candidate);
   const auto previous_epochs = std::exchange(aged_epochs_, select_aged_epochs(rules, uptimes_ms));
   for (const EpochNumber epoch : aged_epochs_) ++reference_counts_[epoch];
-  for (const EpochNumber epoch : previous_epochs) drop_reference(epoch);
+  for (const EpochNumber epoch : previous_epochs) {
+    if (!aged_epochs_.contains(epoch)) on_drop(epoch);
+    drop_reference(epoch);
+  }
 }
 
-void Retention::trim_newest_epochs(uint32_t retain_count) {
+void Retention::trim_newest_epochs(uint32_t retain_count, DropHandler on_drop) {
   while (newest_epochs_.size() > retain_count) {
+    on_drop(newest_epochs_.front());
     drop_reference(newest_epochs_.front());
     newest_epochs_.pop_front();
   }

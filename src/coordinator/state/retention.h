@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <map>
 #include <optional>
@@ -26,12 +28,17 @@ class Retention {
   explicit Retention(const stored::Retention& saved);
   stored::Retention save_state() const;
 
+  // Precedes the drop of each reference of the policy, and may call add_reference().
+  using DropHandler = absl::FunctionRef<void(EpochNumber)>;
+  static void ignore_drop(EpochNumber /*epoch*/) {}
+
   // An epoch without a `time` is never retained by age.
   void add_committed_epoch(EpochNumber epoch, const std::optional<stored::CommitTime>& time,
-                           const wire::ContainerSettings& settings);
+                           const wire::ContainerSettings& settings,
+                           DropHandler on_drop = ignore_drop);
   // Counts the newest `retain_count` retained epochs among the newest ones, whatever retains them.
   void extend_newest_epochs(uint32_t retain_count);
-  void apply_settings(const wire::ContainerSettings& settings);
+  void apply_settings(const wire::ContainerSettings& settings, DropHandler on_drop = ignore_drop);
 
   // See wire::ContainerInfo::replicated_epoch. It must be retained or 0, and stays retained.
   void set_replicated_epoch(std::optional<EpochNumber> epoch);
@@ -88,9 +95,10 @@ class Retention {
   // A duplicate acquire that is delayed past this many releases leaks a pin.
   static constexpr size_t kReleasedPinCount = 8192;
 
-  void trim_newest_epochs(uint32_t retain_count);
+  void trim_newest_epochs(uint32_t retain_count, DropHandler on_drop);
   // Replaces aged_epochs_ with what `rules` select from them and from the retained `additions`.
-  void update_aged_epochs(const wire::AgeRules& rules, const std::deque<EpochNumber>& additions);
+  void update_aged_epochs(const wire::AgeRules& rules, const std::deque<EpochNumber>& additions,
+                          DropHandler on_drop);
   void add_holder(EpochNumber epoch);
   void drop_holder(EpochNumber epoch);
 

@@ -147,8 +147,8 @@ void StateMachine::begin_entry(uint32_t format_version, uint64_t unix_ms, Change
 
 void StateMachine::end_entry(uint64_t leadership, const Changes& changes) {
   if (leadership == 0) return;  // An entry of an earlier format.
-  if (!changes.containers.empty() || !changes.revoked_credentials.empty() ||
-      get_revision().log_id() == 0 ||
+  if (!changes.containers.empty() || !changes.trimmed_containers.empty() ||
+      !changes.revoked_credentials.empty() || get_revision().log_id() == 0 ||
       counters_before_entry_ != std::pair(membership_.get_map().version(), next_credential_)) {
     lineage_.add_revision(leadership);
   } else if (changes.has_pin_change && format_version_ >= 5) {

@@ -114,6 +114,12 @@ class StateMachineTest : public ::testing::Test {
     return get_container().get_retention().list_retained_epochs();
   }
 
+  std::vector<EpochNumber> list_visible_epochs() const {
+    wire::ContainerInfo info = get_container().describe_container();
+    get_container().hide_unpublished_commits(info);
+    return {info.retained_epochs().begin(), info.retained_epochs().end()};
+  }
+
   StateMachine state_;
 };
 
@@ -331,6 +337,67 @@ TEST_F(StateMachineTest, PinsFollowThePublicationOfEachQueuedCommit) {
     EXPECT_EQ(apply_request(make_acquire(epoch + 1))->pin_info().epoch(), epoch / 2 * 2);
   }
   EXPECT_THAT(list_retained_epochs(), ElementsAre(0, 2, 6));
+}
+
+TEST_F(StateMachineTest, QueuedCommitsKeepTheRetainedSetOfThePublishedOne) {
+  constexpr EpochNumber kEpochCount = 20;
+  expect_success(
+      parse_text("update_container <container: 1 settings <retain_count: 3 "
+                 "retain_by_age <rules <interval_ms: 4000 duration_ms: 8000>>>>"));
+  const std::string initial_state = state_.save_snapshot();
+  std::map<EpochNumber, std::vector<EpochNumber>> expected_epochs;
+  for (EpochNumber epoch = 1; epoch <= kEpochCount; ++epoch) {
+    state_.advance_uptime(1000 * epoch);
+    commit_epoch(epoch);
+    expected_epochs[epoch] = list_retained_epochs();
+  }
+  ASSERT_THAT(list_retained_epochs(), ElementsAre(12, 16, 18, 19, 20));
+
+  state_ = *StateMachine::restore_snapshot(initial_state);
+  for (EpochNumber epoch = 1; epoch <= kEpochCount; ++epoch) {
+    state_.advance_uptime(1000 * epoch);
+    seal_epoch(epoch);
+    ASSERT_THAT(apply_command(make_commit(epoch)), is_ok());
+  }
+  for (const auto& [epoch, expected] : expected_epochs) {
+    publish_epoch(epoch);
+    state_ = *StateMachine::restore_snapshot(state_.save_snapshot());
+    EXPECT_EQ(list_visible_epochs(), expected);
+    EXPECT_NE(get_container().get_retention().get_commit_unix_ms(expected.front()), 0);
+    EXPECT_EQ(get_container().list_epochs_retained_after_publication(),
+              expected_epochs[kEpochCount]);
+  }
+}
+
+TEST_F(StateMachineTest, LowerRetainCountReleasesEpochsAtThePublication) {
+  expect_success(parse_text("update_container <container: 1 settings <retain_count: 3>>"));
+  for (const EpochNumber epoch : {1, 2, 3}) commit_epoch(epoch);
+  seal_epoch(4);
+  ASSERT_THAT(apply_command(make_commit(4)), is_ok());
+  expect_success(parse_text("update_container <container: 1 settings <retain_count: 2>>"));
+  EXPECT_THAT(list_visible_epochs(), ElementsAre(1, 2, 3));
+  publish_epoch(4);
+  EXPECT_THAT(list_visible_epochs(), ElementsAre(3, 4));
+}
+
+TEST_F(StateMachineTest, TakeoverListsNoCandidateThatThePublicationReleases) {
+  commit_epoch(1);
+  expect_success(
+      parse_text("create_named_snapshot <container: 1 name: 'loss' last_lost_epoch: 4>"));
+  for (const EpochNumber epoch : {2, 3}) commit_epoch(epoch);
+  seal_epoch(4);
+  ASSERT_THAT(apply_command(make_commit(4)), is_ok());
+  const Reply reply = apply_request(parse_text("take_over <container: 1 run_id: 'model' pin: 7>"));
+  EXPECT_THAT(reply->take_over_response().restart_candidates(), ElementsAre(4, 3, 1));
+}
+
+TEST_F(StateMachineTest, CommitOfFormat6ReleasesEpochsAtItsDecision) {
+  Changes changes;
+  state_.begin_entry(6, 1000, changes);
+  for (const EpochNumber epoch : {1, 2}) commit_epoch(epoch);
+  seal_epoch(3);
+  ASSERT_THAT(apply_command(make_commit(3)), is_ok());
+  EXPECT_THAT(list_retained_epochs(), ElementsAre(2, 3));
 }
 
 // A leader of that format answered clients before it logged the publication.
