@@ -1,6 +1,6 @@
 # The engine and the exports disagreed on missing values and packing
 
-Status: fixed for packed values; open in part for missing `cftime` dates and masked `int64`. Found by the model tester `connectors`.
+Status: wrong values are fixed; a time array with a missing `cftime` date stays undecoded. Found by the model tester `connectors`.
 
 | Symptom | Cause | Fix |
 |---|---|---|
@@ -40,7 +40,18 @@ xarray's coder has no way to return a missing `cftime` element, so no metadata c
 
 **Cost.** A packed `int16` array takes 6 bytes per element instead of 2. Time arrays are read once more.
 
-**Limit.** xarray itself rounds masked `int64` values, and invents the missing `cftime` elements of any NetCDF file.
+**The fourth attempt** covers masked `int64` values, and the missing `cftime` elements of a NetCDF export:
 
-**Tests.** `bindings/tests/test_dataset_round_trips.py` and `bindings/tests/test_zarr_decoding.py`.
+- Both exports read their masked 64-bit arrays. If `float64` would change a value and no element is missing, they omit the markers.
+- Otherwise they use that xarray masks in the type of `scale_factor`. In Zarr, the list `[1]` gives exact Python integers and NaN. NetCDF
+  has no such type, so an `int64` 1 makes xarray raise an error for that variable, while netCDF4 reads it exactly. That error does not
+  name the variable, so the export does, in a warning. Refusing the export would break programs that read it correctly.
+- The NetCDF export uses `SINCE` too; UDUNITS-2 accepts it. An attribute lets the import undo the changed `units` and `scale_factor`.
+- An imported variable whose values have the digest of the import keeps its attributes, so that the export reproduces the file.
+
+**Cost.** Both exports and `import_netcdf` read time arrays and masked 64-bit arrays once more, and those with a defect up to three times.
+
+**Limit.** xarray misreads an unchanged imported variable as it misread the imported file.
+
+**Tests.** `bindings/tests/test_dataset_round_trips.py`, `bindings/tests/test_decoding_defects.py` and `bindings/tests/test_zarr_decoding.py`.
 `test_dates_beside_a_missing_cftime_element_are_decoded` is expected to fail.

@@ -9,9 +9,9 @@
 
 #include "archive/archive_reader.h"
 #include "archive/dataset_rules.h"
+#include "archive/decoding_defects.h"
 #include "archive/file_io.h"
 #include "archive/layout.h"
-#include "archive/missing_times.h"
 #include "archive/task_log.h"
 #include "archive/unpacker.h"
 #include "archive/zarr_metadata.h"
@@ -464,11 +464,9 @@ Result<ExportResult> export_snapshot(const Container& container, const Snapshot&
   RETURN_IF_ERROR(recorded);
   if (recorded->count_missing_tasks() > 0) return ExportResult{false, exporter.get_written_bytes()};
   const Layout layout(directory, *manifest);
-  const auto undecodable_times =
-      find_undecodable_times(layout, manifest->plan, *recorded, all_tasks);
-  RETURN_IF_ERROR(undecodable_times);
-  RETURN_IF_ERROR(complete_archive(directory,
-                                   make_zarr_metadata(manifest->plan, layout, *undecodable_times),
+  const auto defects = find_decoding_defects(layout, manifest->plan, *recorded, all_tasks);
+  RETURN_IF_ERROR(defects);
+  RETURN_IF_ERROR(complete_archive(directory, make_zarr_metadata(manifest->plan, layout, *defects),
                                    share.thread_count));
   return ExportResult{true, exporter.get_written_bytes()};
 }

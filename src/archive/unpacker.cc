@@ -114,6 +114,32 @@ std::vector<Float> Unpacker::unpack_elements(std::string_view elements) const {
 
 template std::vector<double> Unpacker::unpack_elements(std::string_view) const;
 
+bool Unpacker::may_round_elements() const {
+  return (data_type_ == DataType::kInt64 || data_type_ == DataType::kUint64) && has_markers() &&
+         !scale_factor_ && !add_offset_;
+}
+
+bool Unpacker::has_rounded_element(std::string_view elements) const {
+  if (!may_round_elements()) return false;
+  const std::vector<double> values = unpack_elements<double>(elements);
+  const auto decode_integer = [&](std::string_view bytes) {
+    return decode_number(data_type_, bytes).real();
+  };
+  for (size_t index = 0; index < values.size(); ++index) {
+    const double value = values[index];
+    if (std::isnan(value) || std::abs(value) < 0x1p53) continue;
+    const auto is_equal_in_float64 = [&](const std::string& marker) {
+      return static_cast<double>(decode_integer(marker)) == value;
+    };
+    if (decode_integer(elements.substr(index * sizeof(int64_t), sizeof(int64_t))) !=
+            static_cast<long double>(value) ||
+        std::ranges::any_of(markers_, is_equal_in_float64)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 std::string Unpacker::encode_float32(std::string_view elements) const {
   const std::vector<float> values = unpack_elements<float>(elements);
   return {reinterpret_cast<const char*>(values.data()), values.size() * sizeof(float)};

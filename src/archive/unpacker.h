@@ -24,6 +24,10 @@ class Unpacker {
   // Computes in `Float`, which is float or double. A missing element becomes NaN.
   template <typename Float>
   std::vector<Float> unpack_elements(std::string_view elements) const;
+  // Whether the array has markers and 64-bit integers that are not packed.
+  bool may_round_elements() const;
+  // Whether float64 rounds an element that is not missing, or a marker to such an element.
+  bool has_rounded_element(std::string_view elements) const;
   // Returns the bytes of unpack_elements<float>(). They are part of the archive format.
   std::string encode_float32(std::string_view elements) const;
 

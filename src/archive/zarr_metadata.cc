@@ -309,6 +309,18 @@ std::map<std::string, Attributes> make_time_overrides(
   return overrides;
 }
 
+// Without markers, xarray keeps the integer type. Otherwise it masks in the Python type of
+// `scale_factor`, and that of a list gives an array of exact Python integers and NaN.
+void prevent_rounding(bool has_missing_element, Json& attributes) {
+  if (has_missing_element) {
+    attributes["scale_factor"] = Json::array({1});
+    return;
+  }
+  for (const char* name : {"scale_factor", kFillValueAttribute, kMissingValueAttribute}) {
+    attributes.erase(name);
+  }
+}
+
 std::string format_document(const Json& document) {
   return document.dump(1, ' ', false, Json::error_handler_t::replace) + '\n';
 }
@@ -351,7 +363,7 @@ std::map<std::string, Attributes> collect_time_attributes(const client::CopyPlan
 }
 
 ZarrMetadata make_zarr_metadata(const client::CopyPlan& plan, const Layout& layout,
-                                const std::set<std::string>& undecodable_times) {
+                                const DecodingDefects& defects) {
   const NodeNames node_names(plan);
   std::vector<ObjectInfo> arrays;
   for (const ObjectInfo& object : plan.objects) {
@@ -360,7 +372,7 @@ ZarrMetadata make_zarr_metadata(const client::CopyPlan& plan, const Layout& layo
   auto dimensions = assign_dimension_names(arrays, /*avoids_scalar_names=*/true);
   node_names.convert_dimension_names(dimensions);
   const auto bounds_names = find_bounds_names(plan);
-  const auto time_overrides = make_time_overrides(plan, bounds_names, undecodable_times);
+  const auto time_overrides = make_time_overrides(plan, bounds_names, defects.undecodable_times);
   ZarrMetadata metadata;
   Json root = {{"zarr_format", 3},
                {"node_type", "group"},
@@ -375,6 +387,10 @@ ZarrMetadata make_zarr_metadata(const client::CopyPlan& plan, const Layout& layo
     Json document = describe_node(object, dimensions[metadata.arrays.size()], node_names);
     if (const auto time = time_overrides.find(object.name); time != time_overrides.end()) {
       document["attributes"].update(encode_attributes(time->second, node_names));
+    }
+    if (const auto rounded = defects.rounded_integers.find(object.name);
+        rounded != defects.rounded_integers.end()) {
+      prevent_rounding(rounded->second, document["attributes"]);
     }
     if (const auto bounds = bounds_names.find(object.name); bounds != bounds_names.end()) {
       document["attributes"]["bounds"] = node_names.convert_name(bounds->second);

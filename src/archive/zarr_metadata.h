@@ -22,9 +22,17 @@ struct ZarrMetadata {
   std::string root_document;  // Includes the arrays' documents, as consolidated metadata.
 };
 
-// `undecodable_times` is the result of find_undecodable_times().
+// The names of the arrays for which xarray would return wrong values with their stored attributes.
+struct DecodingDefects {
+  // Times with a missing element, whose dates datetime64[ns] cannot represent. xarray would decode
+  // that element as the reference date.
+  std::set<std::string> undecodable_times;
+  // Integers that xarray would change by masking them in float64; true if one is missing.
+  std::map<std::string, bool> rounded_integers;
+};
+
 ZarrMetadata make_zarr_metadata(const client::CopyPlan& plan, const Layout& layout,
-                                const std::set<std::string>& undecodable_times);
+                                const DecodingDefects& defects);
 
 // Returns the `units` and `calendar` of each time array, including those that bounds inherit.
 std::map<std::string, Attributes> collect_time_attributes(const client::CopyPlan& plan);

@@ -58,6 +58,18 @@ def cast_scalar(subject: str, value: Any, dtype: np.dtype[Any]) -> NDArray[Any]:
     return values.reshape(())
 
 
+def check_exact_masking(subject: str, values: NDArray[Any], markers: Sequence[Any]) -> None:
+    """xarray masks integers in float64, which must neither round a value nor make it a marker."""
+    valid = values[np.isin(values, markers, invert=True)]
+    numbers = cast_values(subject, valid, np.dtype("float64"))
+    is_marker = np.isin(numbers, np.array(markers, "float64"))
+    if is_marker.any():
+        raise InvalidArgumentError(
+            f"{subject} has dtype float64, in which the value {valid[is_marker][0]} equals its "
+            "marker of missing values"
+        )
+
+
 def create_array(subject: str, value: Any) -> NDArray[Any]:
     """Like numpy.asanyarray(), but keeps the masks and the exact values of a sequence's items.
 

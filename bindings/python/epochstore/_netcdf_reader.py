@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from . import _hdf5
 from . import _libnetcdf as nc
 from ._conversion import decode_key, decode_text, describe_attribute
+from ._decoding_defects import record_imported_defects, undo_attribute_overrides
 from ._netcdf_classic import check_classic_file_size
 from ._schema import (
     MISSING_VALUE_ATTRIBUTES,
@@ -61,7 +62,10 @@ def open_netcdf(path: str, slab_bytes: int) -> Iterator[Schema]:
             if source_path != path:
                 for group, _ in _list_groups("", file_id):
                     _hdf5.check_no_virtual_dataset(hdf5_file, group)
-        yield _SchemaReader(path, file_id, hdf5_file, slab_bytes).read_schema()
+        schema = _SchemaReader(path, file_id, hdf5_file, slab_bytes).read_schema()
+        record_imported_defects(schema, slab_bytes)
+        undo_attribute_overrides(schema)
+        yield schema
 
 
 def _may_have_stale_cache(path: str) -> bool:

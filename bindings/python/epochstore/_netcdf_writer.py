@@ -16,6 +16,7 @@ from . import _hdf5
 from . import _libnetcdf as nc
 from ._casting import cast_scalar
 from ._conversion import describe_attribute, encode_key
+from ._decoding_defects import find_attribute_overrides, warn_of_unreadable_variables
 from ._dimensions import make_unique_name
 from ._schema import (
     AttributeLayout,
@@ -47,13 +48,15 @@ _PENDING_FILL_NAME = "_PendingFV"
 def write_netcdf(path: str, schema: Schema, slab_bytes: int) -> None:
     """Uses the format of the imported file if that can express `schema`, and else NetCDF-4."""
     file_format = schema.groups.get("", {}).get("file_format", nc.NC_FORMAT_NETCDF4)
+    overrides = find_attribute_overrides(schema, slab_bytes)
+    warn_of_unreadable_variables(overrides)
     with nc.translate_errors("cannot write the NetCDF file"):
         try:
-            writer = _FileWriter(path, schema, file_format, slab_bytes)
+            writer = _FileWriter(path, schema, overrides, file_format, slab_bytes)
         except InvalidArgumentError:
             if file_format == nc.NC_FORMAT_NETCDF4:
                 raise
-            writer = _FileWriter(path, schema, nc.NC_FORMAT_NETCDF4, slab_bytes)
+            writer = _FileWriter(path, schema, overrides, nc.NC_FORMAT_NETCDF4, slab_bytes)
         writer.write_values_and_close(slab_bytes)
 
 
@@ -64,10 +67,18 @@ class _FileVariable(NamedTuple):
 
 
 class _FileWriter:
-    def __init__(self, path: str, schema: Schema, file_format: int, slab_bytes: int) -> None:
+    def __init__(
+        self,
+        path: str,
+        schema: Schema,
+        overrides: Mapping[str, dict[str, Any]],
+        file_format: int,
+        slab_bytes: int,
+    ) -> None:
         """Creates the file and defines all of its metadata."""
         self._path = path
         self._schema = schema
+        self._overrides = overrides
         self._slab_bytes = slab_bytes
         self._is_hdf5 = file_format in nc.HDF5_FORMATS
         self._file_id = nc.create_file(path, file_format)
@@ -252,10 +263,7 @@ class _FileWriter:
         # An imported attribute keeps its type, so that the export reproduces the file. Readers do
         # not round it, so it is converted once its variable has changed.
         for key in markers.keys() & imported_names.keys():
-            imported_digest = imported_names[key].get("rounding_digest")
-            if imported_digest is None or variable.compute_rounding_digest(
-                key, self._slab_bytes
-            ) in ("", imported_digest):
+            if self._keeps_imported_marker(variable, key, imported_names[key]):
                 del markers[key]
         attributes.update(markers)
         if "units" not in imported_names and variable.find_missing_values().needs_unit_scale_factor:
@@ -272,7 +280,18 @@ class _FileWriter:
                 # The layouts of release 0.3.0 lack `has_other_type`.
                 if "_FillValue" not in imported_names:
                     raise
-        return attributes
+        attributes |= self._overrides.get(name, {})
+        return {key: value for key, value in attributes.items() if value is not None}
+
+    def _keeps_imported_marker(self, variable: Variable, key: str, layout: AttributeLayout) -> bool:
+        marker = variable.find_rounded_marker(key)
+        if marker is None:
+            return True
+        if (digest := layout.get("rounding_digest")) is not None:
+            return digest == variable.compute_rounding_digest(key, self._slab_bytes)
+        # Imports of 0.5.0 and earlier have no digest, so any missing element may come from an edit.
+        slabs = variable.read_slabs(self._slab_bytes)
+        return not any(np.isin(values, marker).any() for values in slabs)
 
     def _write_attributes(
         self,

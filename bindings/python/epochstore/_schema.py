@@ -13,6 +13,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, NamedTuple, NotRequired, TypeAlias, TypedDict
 
 import numpy as np
+from numpy.typing import NDArray
 
 from . import _core
 from ._conversion import RESERVED_PREFIX, encode_attribute, encode_dtype
@@ -63,6 +64,7 @@ class VariableLayout(TypedDict, total=False):
     is_string: bool  # The elements are NC_STRING values.
     is_single_bytes: bool  # The dtype is S1, but the last dimension does not form strings.
     has_inherited_units: bool  # write_dataset() copied these bounds' units from their times.
+    import_digest: str  # Variable.compute_digest(), if xarray misread the imported file.
     is_global_coordinate: bool  # The container's `coordinates` attribute includes the variable.
 
 
@@ -136,19 +138,31 @@ class Variable:
             }
         return {name: value.tolist() for name, value in markers.items()}
 
-    def compute_rounding_digest(self, attribute_name: str, slab_bytes: int) -> str:
-        """Hashes a marker and all values. The result is empty unless the dtype rounds it."""
+    def read_slabs(self, slab_bytes: int) -> Iterator[NDArray[Any]]:
+        for slab in list_slabs(self.data.shape, self.data.dtype.itemsize, slab_bytes):
+            yield np.asarray(self.data[slab], self.data.dtype)
+
+    def compute_digest(self, slab_bytes: int, prefix: bytes = b"") -> str:
+        digest = hashlib.sha256(prefix)
+        for values in self.read_slabs(slab_bytes):
+            digest.update(values.tobytes())
+        return digest.hexdigest()
+
+    def find_rounded_marker(self, attribute_name: str) -> Any:
+        """Returns the attribute in the variable's dtype if that rounds it, and otherwise None."""
         if self.data.dtype.kind != "f":
-            return ""
+            return None
         marker = self.find_missing_values().attributes.get(attribute_name)
         if marker is None or np.array_equal(
             marker, self.attributes[attribute_name], equal_nan=True
         ):
-            return ""
-        digest = hashlib.sha256(np.asarray(marker).tobytes())
-        for slab in list_slabs(self.data.shape, self.data.dtype.itemsize, slab_bytes):
-            digest.update(np.asarray(self.data[slab], self.data.dtype).tobytes())
-        return digest.hexdigest()
+            return None
+        return marker
+
+    def compute_rounding_digest(self, attribute_name: str, slab_bytes: int) -> str:
+        """Hashes a marker and all values. The result is empty unless the dtype rounds it."""
+        marker = self.find_rounded_marker(attribute_name)
+        return "" if marker is None else self.compute_digest(slab_bytes, marker.tobytes())
 
 
 @dataclasses.dataclass

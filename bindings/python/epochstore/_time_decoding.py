@@ -28,7 +28,7 @@ _STANDARD_CALENDARS = ("standard", "gregorian", "proleptic_gregorian")
 _MAX_SCANNED_ELEMENT_COUNT = 1 << 22
 # The unwritten elements of a NetCDF variable without a _FillValue.
 _NETCDF_FLOAT_FILL_VALUE = np.float64(9.969209968386869e36)
-_NETCDF_INTEGER_FILL_VALUES = {
+NETCDF_INTEGER_FILL_VALUES = {
     "int16": 1 - 2**15,
     "int32": 1 - 2**31,
     "int64": 2 - 2**63,
@@ -50,7 +50,7 @@ def choose_time_coders(name: str, variable: Variable, **options: Any) -> dict[st
     options = {"decode_times": True, "use_cftime": None, "decode_timedelta": None} | options
     attributes, dtype = variable.attributes, variable.data.dtype
     has_default_fill_value = "index" in variable.layout and "_FillValue" not in attributes
-    marker = _NETCDF_INTEGER_FILL_VALUES.get(dtype.name) if has_default_fill_value else None
+    marker = NETCDF_INTEGER_FILL_VALUES.get(dtype.name) if has_default_fill_value else None
     units, coder = attributes.get("units"), options["decode_times"]
     if isinstance(units, str) and not is_date_unit(units):
         sample_attributes = {key: attributes[key] for key in attributes.keys() & {"units", "dtype"}}

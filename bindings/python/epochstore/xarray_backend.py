@@ -20,7 +20,7 @@ from xarray.backends import (
 from xarray.coding.variables import lazy_elemwise_func  # type: ignore[attr-defined]
 from xarray.core import indexing
 
-from ._casting import cast_values
+from ._casting import check_exact_masking
 from ._dataset_lifetime import PinReleaser, attach_snapshot, record_open, tag_dataset
 from ._schema import Schema, Variable, read_snapshot_schema
 from ._time_bounds import _Arrays, find_bounds_parents, link_time_bounds, select_time_attributes
@@ -55,14 +55,7 @@ class _LazyArray(BackendArray):
         values = self._read_selection(key)
         if self._masked_integers:
             subject = f"unless mask_and_scale is False, variable {self._reader.name!r}"
-            is_valid = np.isin(values, self._masked_integers, invert=True)
-            numbers = cast_values(subject, values[is_valid], np.dtype("float64"))
-            is_marker = np.isin(numbers, np.array(self._masked_integers, "float64"))
-            if is_marker.any():
-                raise InvalidArgumentError(
-                    f"{subject} has dtype float64, in which the value "
-                    f"{values[is_valid][is_marker][0]} equals its marker of missing values"
-                )
+            check_exact_masking(subject, values, self._masked_integers)
         return values
 
     async def async_getitem(self, key: indexing.ExplicitIndexer) -> Any:

@@ -1,4 +1,4 @@
-#include "archive/missing_times.h"
+#include "archive/decoding_defects.h"
 
 #include <algorithm>
 #include <atomic>
@@ -10,7 +10,6 @@
 #include "archive/dataset_rules.h"
 #include "archive/elements.h"
 #include "archive/unpacker.h"
-#include "archive/zarr_metadata.h"
 #include "common/error.h"
 
 namespace epochstore::archive {
@@ -64,11 +63,13 @@ Interval compute_datetime64_interval(const Attributes& attributes) {
           std::min(kMaxYear - reference_year, kMaxYearCount) * units_per_year};
 }
 
-// What the blocks of one time array contain. Thread-safe.
-class TimeScan {
+// What the blocks of one array contain. Thread-safe.
+class ArrayScan {
  public:
-  TimeScan(const client::PlannedObject& array, const Attributes& time_attributes)
+  // `time_attributes` is empty unless the array has date units.
+  ArrayScan(const client::PlannedObject& array, const Attributes& time_attributes)
       : unpacker_(array),
+        is_time_(!time_attributes.empty()),
         interval_(compute_datetime64_interval(time_attributes)),
         needs_cftime_(interval_.min_value > interval_.max_value) {}
 
@@ -80,14 +81,30 @@ class TimeScan {
     };
     if (std::ranges::any_of(values, is_missing)) has_missing_element_ = true;
     if (std::ranges::any_of(values, is_out_of_range)) needs_cftime_ = true;
+    if (!has_rounded_element_ && unpacker_.has_rounded_element(elements))
+      has_rounded_element_ = true;
   }
-  bool is_undecodable() const { return has_missing_element_ && needs_cftime_; }
+  // Whether further blocks cannot change the result.
+  bool is_decided() const {
+    return has_missing_element_ && needs_cftime_ &&
+           (has_rounded_element_ || !unpacker_.may_round_elements());
+  }
+  void add_defects(const std::string& name, DecodingDefects& defects) const {
+    if (is_time_) {
+      // xarray masks the times that it decodes in int64.
+      if (!has_missing_element_ || !needs_cftime_) return;
+      defects.undecodable_times.insert(name);
+    }
+    if (has_rounded_element_) defects.rounded_integers[name] = has_missing_element_;
+  }
 
  private:
   const Unpacker unpacker_;
+  const bool is_time_;
   const Interval interval_;
   std::atomic<bool> needs_cftime_;
   std::atomic<bool> has_missing_element_ = false;
+  std::atomic<bool> has_rounded_element_ = false;
 };
 
 bool may_have_missing_elements(const client::PlannedObject& array) {
@@ -96,27 +113,33 @@ bool may_have_missing_elements(const client::PlannedObject& array) {
          (is_float(spec.data_type) || Unpacker(array).has_markers());
 }
 
+bool is_masked_in_float64(const client::PlannedObject& array) {
+  return Unpacker(array).may_round_elements() &&
+         !get_text(array.attributes, "dtype").starts_with("timedelta64");
+}
+
 }  // namespace
 
-Result<std::set<std::string>> find_undecodable_times(const Layout& layout,
-                                                     const client::CopyPlan& plan,
-                                                     const RecordedTasks& tasks,
-                                                     const client::WorkShare& share) {
+Result<DecodingDefects> find_decoding_defects(const Layout& layout, const client::CopyPlan& plan,
+                                              const RecordedTasks& tasks,
+                                              const client::WorkShare& share) {
   const auto time_attributes = collect_time_attributes(plan);
-  std::map<std::string, TimeScan> scans;
+  std::map<std::string, ArrayScan> scans;
   for (const client::PlannedObject& object : plan.objects) {
-    const auto entry = time_attributes.find(object.name);
-    if (entry != time_attributes.end() && may_have_missing_elements(object)) {
+    if (!object.array || !may_have_missing_elements(object)) continue;
+    if (const auto entry = time_attributes.find(object.name); entry != time_attributes.end()) {
       scans.try_emplace(object.name, object, entry->second);
+    } else if (is_masked_in_float64(object)) {
+      scans.try_emplace(object.name, object, Attributes());
     }
   }
-  std::set<std::string> names;
-  if (scans.empty()) return names;
+  DecodingDefects defects;
+  if (scans.empty()) return defects;
   std::vector<client::Block> blocks(share.thread_count);
   const auto scan_block = [&](uint32_t thread_index, uint64_t task_index) -> Status {
     const client::CopyTask task = plan.get_task(task_index);
     const auto scan = scans.find(task.object.name);
-    if (scan == scans.end() || scan->second.is_undecodable()) return {};
+    if (scan == scans.end() || scan->second.is_decided()) return {};
     const TaskRecord record = tasks.find_record(task_index).value();
     if (record.coverage == client::Coverage::kNone) {
       scan->second.add_elements(choose_placeholder(task.object));
@@ -133,10 +156,8 @@ Result<std::set<std::string>> find_undecodable_times(const Layout& layout,
     return {};
   };
   RETURN_IF_ERROR(run_tasks(share, plan.task_count, scan_block));
-  for (const auto& [name, scan] : scans) {
-    if (scan.is_undecodable()) names.insert(name);
-  }
-  return names;
+  for (const auto& [name, scan] : scans) scan.add_defects(name, defects);
+  return defects;
 }
 
 }  // namespace epochstore::archive

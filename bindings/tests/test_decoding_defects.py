@@ -1,0 +1,132 @@
+"""Without the engine, xarray reads no wrong value from an export."""
+
+import cftime
+import netCDF4
+import numpy as np
+import pytest
+import xarray
+from numpy.testing import assert_array_equal
+from test_zarr_decoding import load_export
+
+from epochstore._schema import Variable
+from epochstore.dataset import export_netcdf, import_netcdf
+
+pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning", "ignore::UserWarning")
+
+
+def export_file(container, path):
+    with container.acquire_snapshot() as snapshot:
+        export_netcdf(snapshot, path)
+    return path
+
+
+def import_file(container, path):
+    with container.open_epoch(container.get_next_epoch()) as epoch:
+        import_netcdf(epoch, path)
+
+
+@pytest.fixture(
+    params=[
+        ("i8", -(2**53) - 1, {"_FillValue": -1}),
+        ("i8", 2**60, {"missing_value": 2**60 + 1}),
+        ("i8", 2**60 + 1, {"_FillValue": -1, "units": "nanoseconds"}),
+        ("u8", 2**64 - 3, {"_FillValue": np.uint64(2**64 - 1)}),
+    ]
+)
+def large_integer(request, container):
+    dtype, value, attributes = request.param
+    with container.open_epoch(1) as epoch:
+        for name, values in ("complete", [7, value, 7]), ("partial", [7, value]), ("small", [7]):
+            array = epoch.require_array(name, 3, dtype, chunk_shape=(2,))
+            array.attrs.update(attributes)
+            array[: len(values)] = np.array(values, dtype)
+    return value
+
+
+def test_masked_integers_are_exact_in_zarr(container, output_directory, large_integer):
+    actual = load_export(container, output_directory)
+    assert actual["complete"].values.tolist() == [7, large_integer, 7]
+    assert actual["partial"].values.tolist()[:2] == [7, large_integer]
+    assert actual["partial"].isnull().values.tolist() == [False, False, True]
+    assert_array_equal(actual["small"].values, [7, np.nan, np.nan], strict=True)
+
+
+def test_masked_integers_are_not_rounded_in_netcdf(container, output_directory, large_integer):
+    path = export_file(container, output_directory / "output.nc")
+    with xarray.open_dataset(path) as actual:
+        assert actual["complete"].values.tolist() == [7, large_integer, 7]
+        assert_array_equal(actual["small"], [7, np.nan, np.nan])
+        with pytest.raises(ValueError, match="NaN"):
+            actual["partial"][:2].load()
+    assert xarray.load_dataset(path, mask_and_scale=False)["partial"][1].item() == large_integer
+    with netCDF4.Dataset(path) as file:
+        assert file["partial"][:].tolist() == [7, large_integer, None]
+    expected = xarray.load_dataset(container, mask_and_scale=False)["partial"]
+    import_file(container, path)
+    assert xarray.load_dataset(container, mask_and_scale=False)["partial"].identical(expected)
+    with pytest.warns(UserWarning, match="'partial'.*mask_and_scale"):
+        export_file(container, path)
+
+
+@pytest.mark.parametrize("dtype", ["f8", "i4"])
+@pytest.mark.parametrize(
+    ("calendar", "year", "day_count"),
+    [("noleap", 2000, 180), ("standard", 1, 730_000), ("standard", 2000, 100_000)],
+)
+def test_missing_cftime_element_is_not_a_date_in_netcdf(
+    container, output_directory, dtype, calendar, year, day_count
+):
+    units = f"days since {year:04}-01-01"
+    with container.open_epoch(1) as epoch:
+        for name, count in ("complete", 3), ("partial", 2):
+            array = epoch.require_array(name, 3, dtype, fill_value=-999)
+            array.attrs.update({"units": units, "calendar": calendar, "bounds": f"{name}_bounds"})
+            array[:count] = day_count
+            bounds = epoch.require_array(f"{name}_bounds", (3, 2), dtype, fill_value=-999)
+            bounds[: 5 - count] = day_count
+        array = epoch.require_array("ordinary", 2, dtype, fill_value=-999)
+        array.attrs["units"] = "days since 1850-01-01"
+        array[0] = 60_000
+    expected = xarray.load_dataset(container)
+    for _ in range(2):
+        path = export_file(container, output_directory / "output.nc")
+        actual = xarray.load_dataset(path)
+        for name in "complete", "ordinary":
+            xarray.testing.assert_identical(actual[name], expected[name])
+        for name in "partial", "complete_bounds":
+            array = actual[name]
+            assert_array_equal(array.isnull(), expected[name].isnull())
+            dates = cftime.num2date(array.values[:2], array.units, array.calendar)
+            assert (dates == cftime.num2date(day_count, units, calendar)).all()
+        import_file(container, path)
+        xarray.testing.assert_identical(xarray.load_dataset(container), expected)
+
+
+def test_imported_variable_is_reproduced_until_it_changes(container, output_directory):
+    path = output_directory / "ocean.nc"
+    attributes = {"units": "days since 2000-01-01", "calendar": "noleap"}
+    variable = "x", [1, 2, np.nan], attributes
+    xarray.Dataset({"unchanged": variable, "punched": variable}).to_netcdf(path)
+    expected = xarray.load_dataset(path, decode_cf=False)["unchanged"]
+    import_file(container, path)
+    with container.open_epoch(2) as epoch:
+        epoch.open_array("punched").punch(1)
+    export_file(container, path)
+    assert xarray.load_dataset(path, decode_cf=False)["unchanged"].identical(expected)
+    assert xarray.load_dataset(path)["punched"].isnull().values.tolist() == [False, True, True]
+
+
+def test_rounded_marker_of_an_import_without_a_digest_masks_its_elements(
+    container, output_directory, monkeypatch
+):
+    path = output_directory / "ocean.nc"
+    variable = "x", np.float32([4, 5]), {"missing_value": np.float64(1e20)}, {"_FillValue": None}
+    xarray.Dataset({"complete": variable, "punched": variable}).to_netcdf(path)
+    with monkeypatch.context() as patch:  # Release 0.5.0 stored no digest.
+        patch.setattr(Variable, "compute_rounding_digest", lambda *_: None)
+        import_file(container, path)
+    with container.open_epoch(2) as epoch:
+        epoch.open_array("punched").punch(0)
+    actual = xarray.load_dataset(export_file(container, path))
+    assert_array_equal(actual["punched"], [np.nan, 5])
+    assert actual["complete"].encoding["missing_value"].dtype == "f8"
