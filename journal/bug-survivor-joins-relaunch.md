@@ -23,10 +23,19 @@ cover a rank 0 that never ran. `--restart-count`, which Slurm sets, separates th
 
 **Fixed under `srun` and Open MPI.** Ranks can be started one by one, so a launcher's variables may differ within a valid launch. They
 cannot if the launcher's own rank and size equal `--rank` and `--rank-count`, since it then started all ranks. Rank 0 puts a hash of the
-Slurm step or of `PMIX_NAMESPACE` into its run id, and a process with another hash does not join. MPICH's `mpiexec` exports no such name, and
-ranks that are started by hand have none. Those still need `--restart-count`.
+Slurm step or of `PMIX_NAMESPACE` into its run id, and a process with another hash does not join.
 
-**Tests.** `test_launcher_separates_launches_with_equal_restart_counts`,
+**Fixed under MPICH.** Its `mpiexec` exports no name, but every rank descends from a `hydra_pmi_proxy` whose arguments have that
+`mpiexec`'s host and port. A process reads them from `/proc` at its start. PMI has a name too, but asking for it would use up the
+connection that a model in the same script needs for `MPI_Init`. The launches are not separated if `MPIEXEC_PORT_RANGE` gives them one
+port, a PID namespace hides the proxy, or the proxy was killed before the process started.
+
+**No fix exists for ranks that are started by hand.** Let process A start as rank 1, and later process B as rank 0, with one run id and
+count. If the user means one launch, it must commit, as documented. If A belongs to an abandoned launch, and B's rank 1 has yet to start, it
+must not. Arguments, environments, files and times can be equal in both cases up to the commit, so only the user can tell them apart,
+with `--run-id` or `--restart-count`.
+
+**Tests.** `test_launcher_separates_launches_with_equal_restart_counts`, `test_mpich_separates_launches_with_equal_restart_counts`,
 `test_rank_that_was_suspended_in_its_scan_does_not_join_the_relaunch` and
 `test_rank_that_started_before_rank_0_yields_to_a_later_one` in `bindings/tests/test_relaunch.py`, and
 `test_rank_whose_rank_0_never_ran_does_not_join_the_relaunch`, which is expected to fail.

@@ -222,6 +222,17 @@ def test_failed_import_leaves_no_container(client, container, output_directory):
     assert name not in client.list_containers()
 
 
+def test_failed_import_can_be_repeated(client, container, output_directory):
+    write_field(container)
+    run_cli("export", container.name, output_directory)
+    flip_bit(next(output_directory.glob("_epochstore/masks/*/*")))
+    name = uuid.uuid4().hex
+    run_cli("import", name, output_directory, exit_code=6)
+    run_cli("export", container.name, output_directory)
+    run_cli("import", name, output_directory)
+    assert read_contents(client.open_container(name)) == read_contents(container)
+
+
 def test_cancelled_import_keeps_the_container_of_another_job(client, container, output_directory):
     write_field(container)
     run_cli("export", container.name, output_directory)

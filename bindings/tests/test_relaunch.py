@@ -2,13 +2,14 @@
 
 import contextlib
 import os
+import shlex
 import signal
 import time
 import uuid
 
 import pytest
 from copy_support import collect_results, run_cli, run_ranks, start_rank, write_epoch
-from harness import pause_nodes, wait_until
+from harness import EXECUTABLE, TIMEOUT_SECONDS, pause_nodes, start_process, wait_until
 
 RANK_COUNT = 3
 
@@ -220,6 +221,54 @@ def test_launcher_separates_launches_with_equal_restart_counts(
                 collect_results([first, third])
                 assert read_launches(target) == [b"b"] * RANK_COUNT
                 collect_results([second])
+
+
+def test_mpich_separates_launches_with_equal_restart_counts(client, target, output_directory):
+    old, new = (make_commands("put-files", client, target, output_directory, name) for name in "ab")
+
+    def start_launch(commands, launch):
+        """Each rank waits for allow_start(), and ends once the output directory is removed."""
+        arguments = []
+        for rank, command in enumerate(commands):
+            share = ["--rank", rank, "--rank-count", RANK_COUNT]
+            script = (
+                f"until [ -e {launch}-{rank} ]; do [ -e {launch} ] || exit; sleep 0.05; done; "
+                f"{shlex.join(map(str, [EXECUTABLE, *command, *share]))} || exit"
+            )
+            arguments += [":", "-n", 1, "sh", "-c", script]
+        return start_process("mpiexec.hydra", *arguments[1:], cwd=output_directory)
+
+    def allow_start(launch, rank):
+        (output_directory / f"{launch}-{rank}").touch()
+
+    with start_launch(old, "a"), start_launch(new, "b") as relaunch:
+        allow_start("b", 0)
+        allow_start("b", 2)
+        wait_for_joins(target, 1, 2)
+        allow_start("a", 1)
+        time.sleep(1)  # The survivor would join meanwhile.
+        allow_start("b", 1)
+        wait_until(lambda: target.get_committed_epoch() == 1)
+        assert read_launches(target) == [b"b"] * RANK_COUNT
+        streams = relaunch.communicate(timeout=TIMEOUT_SECONDS)
+        assert relaunch.returncode == 0, streams
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+@pytest.mark.parametrize("command", ["import", "rollback"])
+def test_failed_copy_into_a_new_container_can_be_repeated(
+    client, container, output_directory, command, signal_number
+):
+    name = container.name
+    commands = make_commands(command, client, container, output_directory, "a")
+    client.delete_container(name)
+    with start_rank(commands[0], 0, RANK_COUNT) as process:
+        wait_until(lambda: name in client.list_containers())
+        wait_for_joins(client.open_container(name), 1, 1)
+        process.send_signal(signal_number)
+        collect_results([process], should_succeed=False)
+    run_ranks(commands)
+    assert read_launches(client.open_container(name)) == [b"a"] * RANK_COUNT
 
 
 @pytest.mark.xfail(

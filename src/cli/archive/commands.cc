@@ -61,7 +61,7 @@ Status run_rollback(Session& session, const RollbackArguments& arguments) {
   }
   RETURN_IF_ERROR(check_common_epoch(arguments.write.share, selected));
   const std::string target = arguments.target.value_or(source_name);
-  const auto start = record_process_start(session, target);
+  const auto start = record_process_start(session, target, arguments.write.share);
   RETURN_IF_ERROR(start);
   return read_snapshot(session, arguments.source, [&](const Snapshot& snapshot) -> Status {
     std::atomic<bool> is_plan_cancelled = false;
@@ -102,7 +102,7 @@ Status run_rollback(Session& session, const RollbackArguments& arguments) {
 }
 
 Status run_import(Session& session, const UploadArguments& arguments) {
-  const auto start = record_process_start(session, arguments.container);
+  const auto start = record_process_start(session, arguments.container, arguments.write.share);
   RETURN_IF_ERROR(start);
   const auto reader = archive::ArchiveReader::open(arguments.directory, arguments.write.share);
   RETURN_IF_ERROR(reader);
@@ -180,7 +180,7 @@ Status run_export(Session& session, const DownloadArguments& arguments) {
 }
 
 Status run_put_files(Session& session, const UploadArguments& arguments) {
-  const auto start = record_process_start(session, arguments.container);
+  const auto start = record_process_start(session, arguments.container, arguments.write.share);
   RETURN_IF_ERROR(start);
   const bool is_only_process = arguments.write.share.rank_count == 1;
   const bool is_whole_tree = arguments.is_shared || is_only_process;

@@ -52,9 +52,7 @@ struct RunName {
   uint64_t token = 0;          // Its low half is random, so no two launches share a run_id.
 };
 
-uint64_t make_launch_token(Session& session, const client::WorkShare& share) {
-  const uint64_t launcher_id =
-      client::find_launcher_id(client::read_environment_variable, share.rank, share.rank_count);
+uint64_t make_launch_token(Session& session, uint64_t launcher_id) {
   return launcher_id << 32 | static_cast<uint32_t>(session.generate_token());
 }
 
@@ -88,7 +86,7 @@ class Launcher {
               share.thread_count,
               options.input_fingerprint,
               options.start.unix_us,
-              make_launch_token(session, share)} {}
+              make_launch_token(session, options.start.launcher_id)} {}
 
   Result<Launch> join_launch() {
     RETURN_IF_ERROR(validate_name("--run-id", name_.get_run_id()));
@@ -387,8 +385,11 @@ class Launcher {
 
 }  // namespace
 
-Result<ProcessStart> record_process_start(Session& session, const std::string& container) {
-  ProcessStart start{.unix_us = get_unix_time_us()};
+Result<ProcessStart> record_process_start(Session& session, const std::string& container,
+                                          const client::WorkShare& share) {
+  ProcessStart start{.unix_us = get_unix_time_us(),
+                     .launcher_id = client::find_launcher_id(client::read_environment_variable,
+                                                             share.rank, share.rank_count)};
   const auto info = session.get_container(container);
   if (info.status().code() == ErrorCode::kNotFound) return start;
   RETURN_IF_ERROR(info);

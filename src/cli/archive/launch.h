@@ -21,11 +21,13 @@ namespace epochstore::cli {
 struct ProcessStart {
   EpochNumber next_epoch = 0;  // Of the container, or 0 if that did not exist.
   uint64_t unix_us = 0;
+  uint32_t launcher_id = 0;  // See client::find_launcher_id(). The launcher may be killed later.
   std::chrono::milliseconds stall_timeout{kDefaultStallTimeoutMs};
 };
 
 // Call it before the input is read.
-Result<ProcessStart> record_process_start(Session& session, const std::string& container);
+Result<ProcessStart> record_process_start(Session& session, const std::string& container,
+                                          const client::WorkShare& share);
 
 struct LaunchOptions {
   std::string job_name;  // The command and its --run-id.

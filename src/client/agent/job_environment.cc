@@ -1,10 +1,12 @@
 #include "client/agent/job_environment.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
 #include <cstdlib>
+#include <fstream>
 #include <ranges>
 #include <utility>
 
@@ -67,6 +69,32 @@ std::pair<uint32_t, uint32_t> read_local_ranks(VariableReader read_variable) {
       read_number("SLURM_LOCALID")};
 }
 
+// Returns 0 if /proc shows none.
+uint32_t read_parent_pid(uint32_t pid) {
+  constexpr std::string_view kKey = "PPid:\t";
+  std::ifstream status(fmt::format("/proc/{}/status", pid));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(kKey)) return parse_leading_count(line.substr(kKey.size()));
+  }
+  return 0;
+}
+
+// MPICH's mpiexec exports no name, but each host's ranks descend from a proxy whose arguments have
+// its address. Asking that proxy over PMI_FD would use up the connection that MPI_Init needs.
+std::string find_mpiexec_address() {
+  for (auto pid = static_cast<uint32_t>(::getppid()); pid != 0; pid = read_parent_pid(pid)) {
+    std::ifstream arguments(fmt::format("/proc/{}/cmdline", pid));
+    std::string argument;
+    if (!std::getline(arguments, argument, '\0') || !argument.ends_with("hydra_pmi_proxy"))
+      continue;
+    while (std::getline(arguments, argument, '\0')) {
+      if (argument == "--control-port" && std::getline(arguments, argument, '\0')) return argument;
+    }
+    break;
+  }
+  return "";
+}
+
 }  // namespace
 
 std::string_view read_environment_variable(const char* name) {
@@ -98,9 +126,13 @@ uint32_t find_launcher_id(VariableReader read_variable, uint32_t rank, uint32_t 
            read_variable(count_name) == std::to_string(rank_count);
   };
   std::string name;
-  if (has_rank("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE")) {
+  const bool is_open_mpi = has_rank("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE");
+  if (is_open_mpi) {
     name = read_variable("PMIX_NAMESPACE");
-  } else if (has_rank("SLURM_PROCID", "SLURM_STEP_NUM_TASKS")) {
+  } else if (has_rank("PMI_RANK", "PMI_SIZE")) {
+    name = find_mpiexec_address();
+  }
+  if (name.empty() && !is_open_mpi && has_rank("SLURM_PROCID", "SLURM_STEP_NUM_TASKS")) {
     name = fmt::format("{}.{}", read_variable("SLURM_JOB_ID"), read_variable("SLURM_STEP_ID"));
   }
   return name.empty() ? 0 : static_cast<uint32_t>(compute_hash64(name)) | 1;

@@ -24,8 +24,8 @@ std::string_view read_environment_variable(const char* name);
 JobEnvironment parse_job_environment(VariableReader read_variable, std::string_view cgroups);
 JobEnvironment read_job_environment();
 
-// Identifies the `srun` or Open MPI `mpirun` that started this process as `rank` of `rank_count`,
-// and thus all of those ranks. Returns 0 if there is none.
+// Identifies the `srun` or the Open MPI or MPICH `mpirun` that started this process as `rank` of
+// `rank_count`, and thus all of those ranks. Returns 0 if there is none.
 uint32_t find_launcher_id(VariableReader read_variable, uint32_t rank, uint32_t rank_count);
 
 }  // namespace epochstore::client
