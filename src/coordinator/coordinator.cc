@@ -9,6 +9,7 @@
 #include "coordinator/gateway/loopback_connection.h"
 #include "coordinator/leader.h"
 #include "coordinator/leader_announcer.h"
+#include "coordinator/log_continuity.h"
 #include "coordinator/log_restore/log_installer.h"
 #include "coordinator/peer_links.h"
 #include "protocol/problem.h"
@@ -110,6 +111,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     if (address_table_.merge_replacements(message.sender_replacements()).is_ok() &&
         address_table_.may_receive_consensus(message.sender_replacements())) {
       log_->receive_message(message.consensus());
+      continuity_.record_report(message.continuity(), *log_);
       // A new leader announces itself once it serves requests.
       const std::optional<uint32_t> leader = log_->get_leader();
       if (!leader || leader == options_.index) return;
@@ -241,17 +243,23 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     runtime_.log(LogLevel::kInfo, "{} leadership at log index {}", is_leader ? "gained" : "lost",
                  applied_index_);
     if (leader_) std::exchange(leader_, nullptr)->step_down(make_redirect());
+    continuity_.set_election_uptime(std::nullopt);
     if (!is_leader || has_failed_) return;
+    continuity_.set_election_uptime(state_.get_uptime_ms());
+    continuity_.update_leader_uptime(*log_);
     const bool has_no_predecessor = !has_known_leader_;
     announce_leader(options_.index);
     leader_ = std::make_unique<Leader>(runtime_, options_.cluster, state_, applied_index_,
-                                       connections_, *log_, has_no_predecessor);
+                                       connections_, *log_, continuity_, has_no_predecessor);
   }
 
   bool may_create_log() const override { return creation_.may_create_log(); }
 
   void send_message(uint32_t voter, std::string bytes) override {
-    peers_.send_consensus(voter, std::move(bytes),
+    wire::Message message;
+    message.set_consensus(std::move(bytes));
+    *message.mutable_continuity() = continuity_.make_report();
+    peers_.send_consensus(voter, std::move(message),
                           /*should_test_path=*/leader_ && leader_->has_lost_most_servers());
   }
 
@@ -265,6 +273,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   CreationGuard creation_{static_cast<size_t>(
       std::ranges::count(options_.cluster.initial_servers, false, &ServerLocation::is_removed))};
   LogInstaller installer_;
+  LogContinuity continuity_{options_.index, options_.cluster.coordinator_addresses.size()};
   StateMachine state_;
   DeferredDeleter deleter_{runtime_, options_.cluster.settings.heartbeat_interval};
   uint64_t applied_index_ = 0;

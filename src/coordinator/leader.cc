@@ -40,7 +40,8 @@ wire::Message make_empty_response() {
 
 Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMachine& state,
                const uint64_t& applied_index, ConnectionTable& connections,
-               consensus::ReplicatedLog& log, bool has_no_predecessor)
+               consensus::ReplicatedLog& log, const LogContinuity& continuity,
+               bool has_no_predecessor)
     : context_{runtime,     cluster.settings,
                state,       applied_index,
                connections, Proposer(runtime, log, [this] { return context_.get_uptime_ms(); })},
@@ -55,7 +56,7 @@ Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMa
             directive.set_requests_record(publisher_.is_awaiting_record(container));
           }),
       commits_(context_, verifier_, monitor_, sessions_, quotas_),
-      publisher_(context_, monitor_, sessions_),
+      publisher_(context_, monitor_, sessions_, continuity),
       pruner_(context_, monitor_, sessions_),
       pins_(context_),
       membership_(context_, monitor_),

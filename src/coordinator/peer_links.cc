@@ -30,10 +30,8 @@ PeerLinks::PeerLinks(Runtime& runtime, const ClusterDefinition& cluster,
   ping_peers();
 }
 
-void PeerLinks::send_consensus(uint32_t peer, std::string bytes, bool should_test_path) {
+void PeerLinks::send_consensus(uint32_t peer, wire::Message message, bool should_test_path) {
   if (!address_table_.may_send_consensus()) return;
-  wire::Message message;
-  message.set_consensus(std::move(bytes));
   *message.mutable_sender_replacements() = address_table_.get_stored_replacements();
   PeerConnection& connection = *links_[peer].connection;
   if (links_[peer].address != address_table_.get_address(peer)) connection.disconnect();

@@ -22,7 +22,7 @@ class PeerLinks {
 
   // With `should_test_path`, one message per ping interval is padded too. That is not the default,
   // because a large heartbeat waits longer on a saturated link, and can cause an election.
-  void send_consensus(uint32_t peer, std::string bytes, bool should_test_path);
+  void send_consensus(uint32_t peer, wire::Message message, bool should_test_path);
   void pad_next_message(uint32_t peer) { links_[peer].is_padding_requested = true; }
 
  private:

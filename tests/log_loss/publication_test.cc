@@ -31,13 +31,17 @@ class PublicationTest : public testing::Test, public TestCluster {
     options.min_latency = options.max_latency = latency;
   }
 
-  void stop_leader() {
+  uint32_t find_leader() {
     for (uint32_t index = 0; index < kCoordinatorCount; ++index) {
       const Response status =
           call_node(*coordinator_nodes[index], parse_text("get_node_status <>"));
-      if (status->message.node_status().is_leader()) stop_coordinator(index);
+      if (status->message.node_status().is_leader()) return index;
     }
+    ADD_FAILURE() << "no coordinator leads";
+    return 0;
   }
+
+  void stop_leader() { stop_coordinator(find_leader()); }
 
   void start_epoch(EpochNumber epoch) {
     expected_contents[epoch] = std::string(kChunkCount * kChunkBytes, static_cast<char>(epoch));
@@ -196,9 +200,60 @@ TEST_F(PublicationTest, InheritedCommitDelaysNoPinOfANamedSnapshot) {
   EXPECT_LT(server_nodes[0]->get_time() - start_time, 10s);
 }
 
-// See journal/bug-inherited-commit-blocks-readers.md.
-TEST_F(PublicationTest, KnownIssueInheritedCommitDoesNotDelayOpenContainer) {
+TEST_F(PublicationTest, InheritedCommitDelaysNoReader) {
   stop_leader_during_hung_record();
+  const auto expect_prompt_answers = [this] {
+    const Time start_time = server_nodes[0]->get_time();
+    EXPECT_TRUE(simulation.run_task(make_client()->open_container("ocean")).is_ok());
+    EXPECT_TRUE(call_leader(parse_text("list_containers <>")).is_ok());
+    EXPECT_EQ(check_snapshot(), "epoch 1");
+    EXPECT_LT(server_nodes[0]->get_time() - start_time, 10s);
+  };
+  expect_prompt_answers();
+  start_coordinators();
+  for (uint32_t index = 0; index < kCoordinatorCount; ++index) {  // A rolling restart.
+    stop_coordinator(index);
+    start_coordinators();
+  }
+  expect_prompt_answers();
+  EXPECT_EQ(describe_problems(*server_nodes[1]), "");  // Its drive does not count as failed yet.
+}
+
+TEST_F(PublicationTest, CoordinatorThatOutlivesARestoreHidesNoCommit) {
+  // The publication of epoch 2 then makes no revision.
+  ASSERT_TRUE(name_snapshot("first").is_ok());
+  const uint32_t survivor = (find_leader() + 1) % kCoordinatorCount;
+  const std::array restored_indexes = {(survivor + 1) % kCoordinatorCount,
+                                       (survivor + 2) % kCoordinatorCount};
+  const Images backup = copy_logs();  // The survivor has the longest log, so it will lead.
+  stop_server(2);
+  start_epoch(2);
+  ASSERT_TRUE(simulation.run_until([&] { return count_commits() == 2; }));
+  set_latency(1, 100ms);
+  simulation.run_for(100ms);
+  simulation.isolate_node(*coordinator_nodes[survivor]);
+  ASSERT_TRUE(simulation.run_until([&] { return outcome_ == "ok"; }));
+  for (const uint32_t index : restored_indexes) {
+    stop_coordinator(index);
+    coordinator_nodes[index]->get_disk().restore_image(backup[index]);
+  }
+  stop_servers();
+  simulation.run_for(1min);
+  simulation.get_network().unblock_all_links();
+  for (const uint32_t server : {1, 2}) start_server(server);
+  set_latency(2, 1s);
+  start_coordinators();
+  ASSERT_EQ(find_leader(), survivor);
+  const Response response = call_leader(coordinator::make_acquire(7));
+  ASSERT_EQ(response.status().to_string(), "ok");
+  EXPECT_EQ(response->message.pin_info().epoch(), 2);
+}
+
+// See journal/bug-inherited-commit-blocks-readers.md.
+TEST_F(PublicationTest, KnownIssueRestartOfAllCoordinatorsDoesNotDelayOpenContainer) {
+  stop_leader_during_hung_record();
+  replace_logs(replace_logs({}));
+  start_coordinators();
   const Time start_time = server_nodes[0]->get_time();
   ASSERT_TRUE(simulation.run_task(writer_.open_container("ocean")).is_ok());
   const Duration elapsed_time = server_nodes[0]->get_time() - start_time;

@@ -49,18 +49,16 @@ void refresh_descriptions(const Container& container, wire::Message& response) {
 }  // namespace
 
 CommitPublisher::CommitPublisher(LeaderContext& context, const ServerMonitor& monitor,
-                                 ServerSessions& sessions)
-    : context_(context), monitor_(monitor), sessions_(sessions) {
+                                 ServerSessions& sessions, const LogContinuity& continuity)
+    : context_(context), monitor_(monitor), sessions_(sessions), continuity_(continuity) {
   for (const auto& [id, container] : context.state.get_containers()) {
-    if (!container.has_unpublished_commit()) continue;
-    request_times_[id] = context.get_time();
-    progress_[id].inherited_epoch = container.get_committed_epoch();
+    if (container.has_unpublished_commit()) request_times_[id] = context.get_time();
   }
 }
 
 bool CommitPublisher::may_hide_commits(const Container& container) const {
-  const Progress* progress = find_or_null(progress_, container.get_id());
-  return !progress || progress->inherited_epoch <= container.get_visible_epoch() ||
+  const std::optional<uint64_t> uptime_ms = container.find_hidden_commit_uptime_ms();
+  return !uptime_ms || !continuity_.may_lack_entries_after(*uptime_ms) ||
          monitor_.select_witnesses().size() < kMinCopyCount;
 }
 

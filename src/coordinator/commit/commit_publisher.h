@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "coordinator/leader/server_sessions.h"
+#include "coordinator/log_continuity.h"
 
 namespace epochstore::coordinator {
 
@@ -21,10 +22,11 @@ class CommitPublisher {
   // What a client gets if a publication takes longer than suspect_timeout.
   enum class Fallback : uint8_t { kNone, kPublishedState };
 
-  CommitPublisher(LeaderContext& context, const ServerMonitor& monitor, ServerSessions& sessions);
+  CommitPublisher(LeaderContext& context, const ServerMonitor& monitor, ServerSessions& sessions,
+                  const LogContinuity& continuity);
 
-  // A restored log may lack a publication that clients know of. So a leader hides no commit that it
-  // inherits, while two failure domains can record it.
+  // A restored log may lack a publication that clients know of. So a leader hides no commit from
+  // before a restart of most coordinators, while two failure domains can record it.
   bool may_hide_commits(const Container& container) const;
   // Makes the client repeat its request after the container's publication.
   void defer_request(uint64_t container, const Requester& requester);
@@ -60,8 +62,7 @@ class CommitPublisher {
     EpochNumber recorded_epoch = 0;  // The highest in any other failure domain.
     EpochNumber requested_epoch = 0;
     EpochNumber proposed_epoch = 0;
-    EpochNumber inherited_epoch = 0;  // See may_hide_commits().
-    EpochNumber overdue_epoch = 0;    // No response with a fallback waits for its publication.
+    EpochNumber overdue_epoch = 0;  // No response with a fallback waits for its publication.
   };
 
   std::vector<const Container*> list_awaited_containers(uint64_t container,
@@ -75,6 +76,7 @@ class CommitPublisher {
   LeaderContext& context_;
   const ServerMonitor& monitor_;
   ServerSessions& sessions_;
+  const LogContinuity& continuity_;
   std::map<uint64_t, Progress> progress_;                        // By container.
   std::map<uint64_t, std::deque<HeldResponse>> held_responses_;  // The same; none is empty.
   // By container with an unpublished commit: the time of that commit or of the last request.

@@ -138,6 +138,8 @@ class Container {
   // See stored::RecordPublication.
   EpochNumber get_published_epoch() const { return published_epoch_; }
   bool has_unpublished_commit() const { return published_epoch_ < get_committed_epoch(); }
+  // Of the decision of the first commit above get_visible_epoch(); 0 if the log has forgotten it.
+  std::optional<uint64_t> find_hidden_commit_uptime_ms() const;
   // The retained set once all commits are published. Ascending.
   std::vector<EpochNumber> list_epochs_retained_after_publication() const;
   // The newest epoch that a reader can pin or name. It is retained, and no client knows of a later

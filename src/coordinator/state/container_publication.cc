@@ -33,6 +33,11 @@ std::vector<EpochNumber> Container::list_hidden_epochs() const {
   return epochs;
 }
 
+std::optional<uint64_t> Container::find_hidden_commit_uptime_ms() const {
+  if (superseded_commits_.empty()) return std::nullopt;
+  return outcomes_.describe_epoch(list_hidden_epochs().front()).decision_uptime_ms();
+}
+
 std::vector<EpochNumber> Container::list_epochs_retained_after_publication() const {
   std::multiset<EpochNumber> references;
   for (const stored::SupersededCommit& commit : superseded_commits_) {
