@@ -211,6 +211,7 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
         profiler_.record_join(id);
         wire::JoinEpochResponse& join = *reply->mutable_join_epoch_response();
         lease_timeout = std::chrono::milliseconds(join.writer_timeout_ms());
+        join.set_progress_timeout_ms(leases_.get_progress_timeout_ms(id.container));
         join.set_catalog_epoch(
             catalogs_.get_catalog_epoch(id.container, join.highest_committed_epoch()));
       }

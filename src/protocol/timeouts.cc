@@ -128,6 +128,7 @@ Timeouts::Timeouts(const Settings& settings) {
   isolation = scale(heartbeat, 2, 2, 3);
   max_relay_interruption = scale(suspect, 8, 7, 10);
   server_registration = scale(suspect, 2, 2, 4);
+  min_lease = kSilencesPerLease * suspect;
   client_reconnection = scale(suspect, 6, 6, 8);
   max_third_copy_wait = 3 * lag;
   overload_learner_delay = 6 * lag;

@@ -5,6 +5,10 @@
 
 namespace epochstore {
 
+// A heartbeat is due after a fifth of a lease, and the agent holds it for a tenth. A client gives
+// a silent agent or gateway this fraction of the lease, so two failovers fit into the rest.
+inline constexpr int kSilencesPerLease = 4;
+
 // How a PeerConnection judges its peer, and when it opens a new connection.
 struct PeerTimeouts {
   Duration silence{};          // The peer counts as silent after this.
@@ -63,6 +67,7 @@ struct Timeouts {
   Duration isolation;               // The silence of all servers, or of a gateway, pauses leases.
   Duration max_relay_interruption;  // The longest such pause for a gateway.
   Duration server_registration;     // After an election, until an absent server is suspected.
+  Duration min_lease;               // A live client is heard within this time, despite a failover.
   Duration client_reconnection;     // After an election, inherited timeouts are this much longer.
   Duration max_third_copy_wait;     // Even for a replica that keeps making progress.
   Duration overload_learner_delay;  // While many servers are suspected at once.

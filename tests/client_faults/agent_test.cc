@@ -179,6 +179,16 @@ TEST_F(AgentSessionTest, SuccessorOfARankJoinsWithinItsLeaseDespiteAPausedAgent)
   EXPECT_EQ(commit_epoch().to_string(), "ok");
 }
 
+TEST_F(AgentSessionTest, RankLeavesAPausedAgentWithinAShortStallTimeout) {
+  start_processes(2);
+  call_leader("update_container <container: 1 settings <stall_timeout_ms: 3000>>");
+  join_epoch(1);
+  processes_[0]->writer->finish();
+  simulation_.run_for(100ms);
+  get_agent().pause();
+  EXPECT_EQ(commit_epoch().to_string(), "ok");
+}
+
 TEST_F(AgentSessionTest, ANewProcessReturnsToAnAgentThatWasOnlySlow) {
   start_processes(1);
   get_agent().pause();

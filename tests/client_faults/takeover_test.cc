@@ -83,6 +83,20 @@ TEST_F(TakeoverTest, OwnerIsAliveAfterTheHostOfItsWorkerHasFailed) {
   EXPECT_EQ(run(run_takeover(*container_)).to_string(), "ok");
 }
 
+TEST_F(TakeoverTest, OwnerWithAShortWriterTimeoutIsAliveDuringAFailover) {
+  call_leader("update_container <container: 1 settings <writer_timeout_ms: 300>>");
+  Process& owner = start_process();
+  const auto takeover = run(owner.container->take_over({"first"}));
+  simulation_.get_network().block_link(owner.node.get_host(), coordinator_node_.get_host());
+  Status status;
+  TaskScope tasks;
+  tasks.spawn(store_status(run_takeover(*container_), status));
+  simulation_.run_for(2 * cluster_.settings.suspect_timeout);
+  simulation_.get_network().unblock_all_links();
+  simulation_.run_for(10s);
+  EXPECT_EQ(status.code(), ErrorCode::kConflict);
+}
+
 TEST_F(TakeoverTest, TakeoverWithoutServersTimesOut) {
   Process& owner = start_process();
   const auto takeover = run(owner.container->take_over({"first"}));

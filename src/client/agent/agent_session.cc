@@ -2,14 +2,12 @@
 
 #include <algorithm>
 
+#include "protocol/timeouts.h"
+
 namespace epochstore::client {
 namespace {
 
 using namespace std::chrono_literals;
-
-// A heartbeat is due after a fifth of writer_timeout, and the agent holds it for a tenth. So a
-// direct heartbeat follows a failure with over a third of the lease left.
-constexpr int kSilencesPerLease = 4;
 
 // Whether later calls must follow `request` on its connection, as the deletion of a container must
 // follow the release of its last pin, which nobody waits for.
@@ -128,8 +126,10 @@ void AgentSession::complete_call(CallId id, Response response) {
 
 // A lease starts when the leader logs a join, so the timeout must be known before its response.
 void AgentSession::record_writer_timeout(const wire::Message& message) {
+  const wire::ContainerSettings& settings = message.container_info().settings();
   for (const uint64_t timeout_ms :
-       {message.container_info().settings().writer_timeout_ms(),
+       {settings.writer_timeout_ms(), settings.stall_timeout_ms(), settings.epoch_timeout_ms(),
+        message.join_epoch_response().progress_timeout_ms(),
         message.join_epoch().writer_timeout_ms(), message.join_epoch_response().writer_timeout_ms(),
         message.take_over_response().writer_timeout_ms()}) {
     if (timeout_ms == 0 || std::cmp_greater_equal(timeout_ms, min_writer_timeout_ / 1ms)) continue;

@@ -256,6 +256,10 @@ Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request)
     });
     const std::shared_ptr<EpochSession> session = open_session(*join);
     session->writer_timeout = decode_writer_timeout(body.writer_timeout_ms());
+    if (body.progress_timeout_ms() != 0) {  // Heartbeats report the progress too.
+      session->writer_timeout =
+          std::min(session->writer_timeout, decode_writer_timeout(body.progress_timeout_ms()));
+    }
     session->callers[join->caller] |= join->is_base_explicit;
     if (body.is_active_process()) {
       active_run_timeouts_[join->container->id] = session->writer_timeout;

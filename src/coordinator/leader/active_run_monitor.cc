@@ -31,7 +31,7 @@ void visit_fenced_pins(const Container& container, auto visit) {
 // leader.
 bool ActiveRunMonitor::has_timed_out(const ContactTable::ClientKey& client,
                                      Duration timeout) const {
-  return get_silence(client) >= timeout &&
+  return get_silence(client) >= timeout && !contacts_.may_be_failing_over(client) &&
          context_.extend_timeout(timeout, contacts_.get_time()) == timeout;
 }
 

@@ -20,13 +20,22 @@ ContactTable::ContactTable(LeaderContext& context) : context_(context) {
 
 void ContactTable::record_contact(const Principal& principal, uint64_t client_id) {
   const uint64_t credential = principal.access == Access::kCluster ? 0 : principal.credential_id;
-  contacts_[{credential, client_id}] = {get_time(), context_.runtime.get_time(),
+  contacts_[{credential, client_id}] = {get_time(), context_.get_time(),
+                                        context_.runtime.get_time(),
                                         context_.runtime.get_unix_milliseconds()};
 }
 
 ContactTable::Contact ContactTable::get_contact(const ClientKey& client) const {
   const Contact* contact = find_or_null(contacts_, client);
   return contact ? *contact : Contact();
+}
+
+// A failover continues while get_time() pauses, and only get_time() includes an inherited silence.
+bool ContactTable::may_be_failing_over(const ClientKey& client) const {
+  const Contact contact = get_contact(client);
+  const Duration silence = contact.monotonic_time ? context_.get_time() - contact.active_time
+                                                  : get_time() - contact.time;
+  return silence < context_.timeouts.min_lease;
 }
 
 void ContactTable::collect_silence(const ClientKey& client, Duration timeout,
@@ -36,8 +45,9 @@ void ContactTable::collect_silence(const ClientKey& client, Duration timeout,
   const bool was_heard_in_this_term = contact_time > Duration::zero();
   if (was_heard_in_this_term && silence < timeout / kLoggedSilencesPerTimeout) return;
   // The upper limit ends the log entries for a run that has ended.
+  const Duration max_silence = std::max(2 * timeout, context_.timeouts.min_lease);
   const TimerSet::Key key{stored::Timers::CLIENT_SILENCE, client.first, client.second};
-  timers.set_elapsed(key, std::max(timers.get_elapsed(key), std::min(silence, 2 * timeout)));
+  timers.set_elapsed(key, std::max(timers.get_elapsed(key), std::min(silence, max_silence)));
 }
 
 void ContactTable::handle_tick(bool is_isolated) {

@@ -17,6 +17,7 @@ class ContactTable {
     // On get_time(). Zero if no leader has timed the client's silence, and negative if only the
     // previous one has.
     Duration time{};
+    Duration active_time{};  // On LeaderContext::get_time(), if there is a `monotonic_time`.
     std::optional<Time> monotonic_time;  // Empty unless this leader has heard the client.
     uint64_t unix_ms = 0;
   };
@@ -25,6 +26,8 @@ class ContactTable {
 
   void record_contact(const Principal& principal, uint64_t client_id);
   Contact get_contact(const ClientKey& client) const;
+  // Whether the client has been silent for less than Timeouts::min_lease.
+  bool may_be_failing_over(const ClientKey& client) const;
 
   // Passes the silence of a client that is presumed dead after `timeout` on to the next leader.
   void collect_silence(const ClientKey& client, Duration timeout, TimerSet& timers) const;

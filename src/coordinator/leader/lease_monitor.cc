@@ -34,6 +34,19 @@ bool LeaseMonitor::has_expired(Duration start_time, Duration timeout) const {
   return get_time() - start_time >= context_.extend_timeout(timeout, get_time());
 }
 
+bool LeaseMonitor::has_progress_timed_out(Duration start_time, uint64_t timeout_ms) const {
+  return get_time() - start_time >= context_.timeouts.min_lease &&
+         has_expired(start_time, milliseconds(timeout_ms));
+}
+
+uint64_t LeaseMonitor::get_progress_timeout_ms(uint64_t container) const {
+  const Container* state = find_or_null(context_.state.get_containers(), container);
+  if (!state) return 0;
+  const wire::ContainerSettings& settings = state->get_settings();
+  return std::max<uint64_t>(std::min(settings.stall_timeout_ms(), settings.epoch_timeout_ms()),
+                            context_.timeouts.min_lease / milliseconds(1));
+}
+
 void LeaseMonitor::record_progress(EpochId id, std::optional<Duration> lease_timeout) {
   if (!context_.state.find_open_epoch(id)) return;
   // Later epochs wait for the same rank, and this one may be decided before the next tick.
@@ -155,7 +168,10 @@ std::optional<stored::AbortEpoch> LeaseMonitor::find_silent_writers(EpochId id,
     const Duration start_time = get_start_time(lease);
     const Duration end_time = start_time + lease.timeout;
     watch.lease_check_time = std::min(watch.lease_check_time, end_time);
-    if (now >= end_time && has_expired(start_time, lease.timeout)) expired = &lease;
+    if (now >= end_time && has_expired(start_time, lease.timeout) &&
+        !contacts_.may_be_failing_over(lease.client)) {
+      expired = &lease;
+    }
   }
   if (!expired) return std::nullopt;
   context_.increment_metric("writer_timeouts_total");
@@ -180,17 +196,17 @@ std::optional<stored::AbortEpoch> LeaseMonitor::find_silent_writers(EpochId id,
 std::optional<stored::AbortEpoch> LeaseMonitor::find_timeout(
     const wire::ContainerSettings& settings, const Watch& watch,
     std::optional<EpochNumber> waiting_epoch) const {
-  if (has_expired(watch.stall_start_time, milliseconds(settings.stall_timeout_ms()))) {
+  if (has_progress_timed_out(watch.stall_start_time, settings.stall_timeout_ms())) {
     context_.increment_metric("stall_timeouts_total");
     return make_abort(fmt::format("stall_timeout of {} ms passed without write progress",
                                   settings.stall_timeout_ms()));
   }
-  const milliseconds timeout(settings.epoch_timeout_ms());
-  if (!has_expired(waiting_epoch ? watch.start_time : watch.progress_time, timeout))
+  const uint64_t timeout_ms = settings.epoch_timeout_ms();
+  if (!has_progress_timed_out(waiting_epoch ? watch.start_time : watch.progress_time, timeout_ms))
     return std::nullopt;
   context_.increment_metric("epoch_timeouts_total");
   return make_abort(fmt::format(
-      "epoch_timeout of {} ms passed {}", timeout.count(),
+      "epoch_timeout of {} ms passed {}", timeout_ms,
       waiting_epoch ? fmt::format("with unfinished ranks while epoch {} waits", *waiting_epoch)
                     : "without write progress"));
 }

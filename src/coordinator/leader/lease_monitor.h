@@ -10,7 +10,8 @@
 namespace epochstore::coordinator {
 
 // Applies writer_timeout, stall_timeout and epoch_timeout to the epochs with unfinished ranks. A
-// timer that is inherited from the previous leader has a negative start time.
+// timer that is inherited from the previous leader has a negative start time. None expires before
+// Timeouts::min_lease, since a live process may need that long to reach the leader.
 class LeaseMonitor {
  public:
   LeaseMonitor(LeaderContext& context, const ContactTable& contacts)
@@ -19,6 +20,8 @@ class LeaseMonitor {
   // After a join or a finish. A join starts a lease of `lease_timeout`.
   void record_progress(EpochId id, std::optional<Duration> lease_timeout);
   void record_heartbeat(const Principal& principal, const wire::HeartbeatRequest& heartbeat);
+  // See wire::JoinEpochResponse. Returns 0 if the container does not exist.
+  uint64_t get_progress_timeout_ms(uint64_t container) const;
   void handle_changes(const Changes& changes);
   void handle_tick();
   void collect_timers(TimerSet& timers) const;
@@ -43,6 +46,7 @@ class LeaseMonitor {
   Watch& get_watch(EpochId id);
   void check_epochs(const Container& container);
   bool has_expired(Duration start_time, Duration timeout) const;
+  bool has_progress_timed_out(Duration start_time, uint64_t timeout_ms) const;
   std::vector<Lease> list_leases(EpochId id) const;
   std::optional<stored::AbortEpoch> find_silent_writers(EpochId id, Watch& watch) const;
   std::optional<stored::AbortEpoch> find_timeout(const wire::ContainerSettings& settings,

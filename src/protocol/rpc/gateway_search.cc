@@ -74,14 +74,16 @@ void GatewaySearch::send_call(wire::Message request, Callback<Response> on_respo
 
 // A failover must end well before the timeouts of the containers that the client uses.
 void GatewaySearch::limit_failover_time(const wire::Message& response) {
-  constexpr int kSilencesPerTimeout = 4;
   const auto& settings = response.container_info().settings();
-  for (const uint64_t timeout_ms : {settings.writer_timeout_ms(), settings.stall_timeout_ms(),
-                                    response.join_epoch_response().writer_timeout_ms()}) {
+  for (const uint64_t timeout_ms :
+       {settings.writer_timeout_ms(), settings.stall_timeout_ms(), settings.epoch_timeout_ms(),
+        response.join_epoch_response().progress_timeout_ms(),
+        response.join_epoch_response().writer_timeout_ms()}) {
     if (timeout_ms == 0 || timeout_ms > UINT32_MAX) continue;
-    const Duration silence = std::chrono::milliseconds(timeout_ms / kSilencesPerTimeout);
+    const Duration silence = std::chrono::milliseconds(timeout_ms / kSilencesPerLease);
     connections_[target_]->limit_silence_timeout(silence);
-    max_first_probe_interval_ = std::min(max_first_probe_interval_, silence);
+    max_probe_pass_duration_ =
+        std::min(max_probe_pass_duration_, std::max(silence, timeouts_.client_to_gateway.silence));
   }
 }
 
@@ -150,13 +152,14 @@ void GatewaySearch::probe_next_coordinator() {
   } while (probe_index_ == target_);
   const Duration interval =
       connections_[target_]->get_silence_timeout() * (1 << std::min(probe_count_, 2U));
-  // If a majority runs, one of the first half of the others answers.
-  const bool is_first_half = 2 * (probe_count_ + 1) < connections_.size();
-  next_probe_time_ = runtime_.get_time() +
-                     (is_first_half ? std::min(interval, max_first_probe_interval_) : interval);
+  // A partition may leave the client only the last of the others.
+  const bool is_last = probe_count_ + 1 >= connections_.size();
+  next_probe_time_ =
+      runtime_.get_time() +
+      (is_last ? interval
+               : std::min(interval, max_probe_pass_duration_ / (std::ssize(connections_) - 2)));
   runtime_.get_metrics().increment("leader_probes_total");
   // A refusal of the last probe would leave none open during the backoff, when an election may end.
-  const bool is_last = probe_count_ + 1 >= connections_.size();
   get_connection(probe_index_)
       .call(make_probe(is_last ? interval : Duration::zero()), {},
             [this, index = probe_index_](const Response& response) {

@@ -57,7 +57,7 @@ class GatewaySearch {
   bool has_only_probe_answer_ = false;  // The target has answered a probe, and no call since.
   bool is_awaiting_leader_ = false;     // The target was asked to hold the calls until it has one.
   uint32_t leaderless_count_ = 0;       // Refusals since the last answer from a leader.
-  Duration max_first_probe_interval_ = Duration::max();
+  Duration max_probe_pass_duration_ = Duration::max();  // Until every other one has had a probe.
 
   // These belong to one silence of the target.
   uint32_t probe_count_ = 0;
