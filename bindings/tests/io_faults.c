@@ -9,6 +9,7 @@
 //   SLOW_READ_PATH      pread() takes 100 ms for a path that contains this text
 //   SLOW_STAT_PATH      likewise for lstat()
 //   STOPPING_STAT_PATH  raises SIGSTOP in the first lstat() of such a path
+//   STOPPING_ISATTY     if set, isatty() raises SIGSTOP; a new progress bar calls it
 //   HIDDEN_PATH         lstat() fails for such a path
 //   FILE_SYSTEM_TYPE    fstatfs() reports this number, and every lease is granted
 //   SIGNAL_TRIGGER      raises SIGTERM when the main thread's readv() first returns this text
@@ -32,6 +33,7 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/vfs.h>
+#include <termios.h>
 #include <unistd.h>
 
 enum { kDelayMicroseconds = 100000 };
@@ -136,6 +138,12 @@ int lstat(const char* path, struct stat* status) {
   if (is_selected(path, "SLOW_STAT_PATH")) usleep(kDelayMicroseconds);
   if (is_selected(path, "HIDDEN_PATH")) path = "";
   return fstatat(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);
+}
+
+int isatty(int descriptor) {
+  if (getenv("STOPPING_ISATTY") != NULL) (void)raise(SIGSTOP);
+  struct termios attributes;
+  return tcgetattr(descriptor, &attributes) == 0;
 }
 
 int fstatfs(int descriptor, struct statfs* status) {

@@ -14,16 +14,16 @@ constexpr auto kPollInterval = std::chrono::milliseconds(100);
 // Has every full member of each group read and checksum its view, and compares the digests.
 class Verifier {
  public:
-  Verifier(cluster::AdminClient& admin, wire::ClusterMap map, wire::ReadView view)
-      : admin_(admin), map_(std::move(map)), view_(std::move(view)) {}
+  Verifier(Session& session, wire::ReadView view) : session_(session), view_(std::move(view)) {}
 
   Status verify_groups() {
+    RETURN_IF_ERROR(refresh_map());
     ProgressBar progress("verifying");
     // About three requests per server are in progress at a time.
     const int round_size = map_.servers_size();
     for (int first = 0; first < map_.groups_size(); first += round_size) {
       RETURN_IF_ERROR(check_interrupt());
-      verify_round(first, std::min(first + round_size, map_.groups_size()));
+      RETURN_IF_ERROR(verify_round(first, std::min(first + round_size, map_.groups_size())));
       progress.show_progress(first + round_size, map_.groups_size(),
                              format_bytes(static_cast<double>(verified_bytes_)));
     }
@@ -62,9 +62,46 @@ class Verifier {
   struct Replica {
     int group;
     uint32_t server;
-  };
 
-  void verify_round(int first_group, int end_group) {
+    auto operator<=>(const Replica&) const = default;
+  };
+  using Responses = std::map<Replica, Result<wire::Message>>;
+
+  Status refresh_map() {
+    wire::Message request;
+    request.mutable_get_cluster_map();
+    const auto response = session_.call_leader(std::move(request));
+    RETURN_IF_ERROR(response);
+    map_ = response->cluster_map();
+    return {};
+  }
+
+  bool is_full_member(const Replica& replica) const {
+    return std::ranges::any_of(map_.groups(replica.group).members(), [&](const auto& member) {
+      return member.server() == replica.server && !member.is_learner();
+    });
+  }
+
+  // A replica that could not be read may have moved. Its successor is then verified instead.
+  Status verify_round(int first_group, int end_group) {
+    const auto is_unverified = [](const Responses::value_type& entry) {
+      return !entry.second.is_ok() && entry.second.status().code() != ErrorCode::kCorruption;
+    };
+    Responses responses;
+    while (call_new_members(first_group, end_group, responses) &&
+           std::ranges::any_of(responses, is_unverified)) {
+      RETURN_IF_ERROR(refresh_map());
+      std::erase_if(responses, [&](const Responses::value_type& entry) {
+        return is_unverified(entry) && !is_full_member(entry.first);
+      });
+    }
+    compare_responses(responses);
+    return {};
+  }
+
+  // Returns whether `responses` lacked a member.
+  bool call_new_members(int first_group, int end_group, Responses& responses) {
+    const size_t previous_count = responses.size();
     std::vector<Replica> replicas;
     std::vector<cluster::NodeCall> calls;
     wire::Message request;
@@ -72,29 +109,32 @@ class Verifier {
     for (int group = first_group; group < end_group; ++group) {
       request.mutable_verify()->set_group(static_cast<uint32_t>(group));
       for (const wire::Member& member : map_.groups(group).members()) {
-        if (member.is_learner()) continue;
+        const Replica replica{group, member.server()};
+        if (member.is_learner() || responses.contains(replica)) continue;
         if (member.server() >= static_cast<uint32_t>(map_.servers_size()) ||
             silent_servers_.contains(member.server())) {
-          record_error({group, member.server()}, {ErrorCode::kTimeout, "the server is silent"});
+          responses.emplace(replica, Status(ErrorCode::kTimeout, "the server is silent"));
           continue;
         }
-        replicas.push_back({group, member.server()});
+        replicas.push_back(replica);
         calls.push_back({map_.servers(static_cast<int>(member.server())).address(), request});
       }
     }
-    compare_responses(replicas, admin_.call_nodes(std::move(calls), std::nullopt));
+    auto results = (*session_.get_admin_client())->call_nodes(std::move(calls), std::nullopt);
+    for (size_t index = 0; index < replicas.size(); ++index) {
+      responses.emplace(replicas[index], std::move(results[index]));
+    }
+    return responses.size() != previous_count;
   }
 
-  void compare_responses(const std::vector<Replica>& replicas,
-                         const std::vector<Result<wire::Message>>& responses) {
+  void compare_responses(const Responses& responses) {
     std::map<int, std::pair<uint32_t, std::string>> first_digests;
-    for (size_t index = 0; index < replicas.size(); ++index) {
-      const Replica& replica = replicas[index];
-      if (!responses[index].is_ok()) {
-        record_error(replica, responses[index].status());
+    for (const auto& [replica, result] : responses) {
+      if (!result.is_ok()) {
+        record_error(replica, result.status());
         continue;
       }
-      const wire::VerifyResponse& response = responses[index]->verify_response();
+      const wire::VerifyResponse& response = result->verify_response();
       ++verified_replica_count_;
       has_lost_key_range_ |= response.has_lost_key_range();
       verified_bytes_ += response.byte_count();
@@ -122,8 +162,8 @@ class Verifier {
     problems_.push_back({{"group", replica.group}, {"server", replica.server}, {"detail", detail}});
   }
 
-  cluster::AdminClient& admin_;
-  const wire::ClusterMap map_;
+  Session& session_;
+  wire::ClusterMap map_;
   const wire::ReadView view_;
   std::set<uint32_t> silent_servers_;
   std::set<int> mismatched_groups_;
@@ -160,11 +200,7 @@ Status run_verify(Session& session, const SnapshotSelector& selector) {
     view.set_container(container->id());
     view.set_epoch(snapshot.get_epoch());
     RETURN_IF_ERROR(wait_for_replication(session, view));
-    wire::Message request;
-    request.mutable_get_cluster_map();
-    const auto response = session.call_leader(std::move(request));
-    RETURN_IF_ERROR(response);
-    Verifier verifier(**session.get_admin_client(), response->cluster_map(), view);
+    Verifier verifier(session, view);
     RETURN_IF_ERROR(verifier.verify_groups());
     print_record(verifier.get_report(), session.use_json());
     RETURN_IF_ERROR(verifier.get_verdict());
