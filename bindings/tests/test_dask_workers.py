@@ -158,6 +158,7 @@ def run_lease_round(container, dask_client):
     """Returns whether the pin has ended."""
     _pin_lease._renew_leases()
     dask_client.submit(_pin_lease._renew_leases, pure=False).result(TIMEOUT_SECONDS)
+    dask_client.submit(_pin_lease._renew_scheduler_leases, pure=False).result(TIMEOUT_SECONDS)
     dask_client.run(_pin_lease._expire_leases)
     dask_client.run(gc.collect)
     gc.collect()
@@ -299,14 +300,38 @@ def test_variable_keeps_its_pin_after_its_worker_exits(container, dask_client):
     check_client_holds_the_only_pin(container, variable)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-dask-task-variable-loses-pin.md"
-)
-def test_variable_that_only_the_scheduler_holds_keeps_its_pin(container, dask_client):
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_variable_that_only_the_scheduler_holds_keeps_its_pin(container, dask_client, is_nested):
     commit_values(container, [1])
-    dask_client.publish_dataset(sst=open_variable_in_task(container, dask_client))
-    for _ in range(100 * _pin_lease._LEASE_ROUND_COUNT):
+    dask_client.publish_dataset(
+        number=1, values=np.zeros((1000, 100)), items=[1, {"a": np.ones(3)}]
+    )
+    variable = open_variable_in_task(container, dask_client)
+    dask_client.publish_dataset(sst={"nested": [variable]} if is_nested else variable)
+    del variable
+    for _ in range(2 * _pin_lease._LEASE_ROUND_COUNT):
         assert not run_lease_round(container, dask_client)
+    commit_values(container, [2, 3, 4])
+    variable = dask_client.get_dataset("sst")
+    assert (variable["nested"][0] if is_nested else variable).values.tolist() == [1] * 4
+    del variable
+    dask_client.unpublish_dataset("sst")
+    wait_until(lambda: run_lease_round(container, dask_client))
+
+
+def test_variable_of_a_pending_task_keeps_its_pin(container, dask_client):
+    commit_values(container, [1])
+    blocker = dask_client.submit(lambda: distributed.Event("start").wait(), pure=False)
+    variable = open_variable_in_task(container, dask_client)
+    future = dask_client.submit(lambda item, _: item.compute(scheduler="sync"), variable, blocker)
+    del variable
+    for _ in range(2 * _pin_lease._LEASE_ROUND_COUNT):
+        assert not run_lease_round(container, dask_client)
+    commit_values(container, [2, 3, 4])
+    distributed.Event("start").set()
+    assert future.result(TIMEOUT_SECONDS).values.tolist() == [1] * 4
+    del future
+    wait_until(lambda: run_lease_round(container, dask_client))
 
 
 def test_graph_that_a_task_has_submitted_holds_no_lease(container, dask_client):

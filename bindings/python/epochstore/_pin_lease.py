@@ -2,13 +2,15 @@
 
 Dask discards the task's original, and a variable or a selection of a dataset cannot be closed. The
 worker therefore keeps the snapshot under a lease, which the processes with copies renew. Since the
-worker can exit, a process that receives a result also takes a pin of its own.
+worker can exit, a process that receives a result also takes a pin of its own. The worker itself
+renews the leases of what only the scheduler has: published datasets, and tasks that wait to run.
 """
 
 import contextlib
 import functools
 import multiprocessing.util
 import os
+import re
 import sys
 import threading
 import time
@@ -29,6 +31,7 @@ _leased_snapshots: dict[str, tuple[Snapshot, int]] = {}
 _lock = threading.Lock()  # Guards _leased_snapshots.
 # Unlike a WeakSet, this can be listed atomically while other threads add to it.
 _leases: "weakref.WeakKeyDictionary[_Lease, None]" = weakref.WeakKeyDictionary()
+_scheduler_leases: "weakref.WeakKeyDictionary[_Lease, None]" = weakref.WeakKeyDictionary()
 _threads: dict[int, threading.Thread] = {}  # By process id.
 
 
@@ -65,7 +68,10 @@ class _Lease:
         self.token = token
         self.address = address  # None for a process of a pool, which cannot be reached.
         self._pin_snapshot = pin_snapshot
-        if is_in_scheduler() or is_in_pool_task():
+        if is_in_scheduler():
+            _scheduler_leases[self] = None
+            return
+        if is_in_pool_task():
             return
         if address is not None:
             _leases[self] = None
@@ -99,6 +105,8 @@ def _run_rounds() -> None:
         # The Dask cluster may be unreachable or closed. A read reports a lease that has expired.
         with contextlib.suppress(Exception):
             _renew_leases()
+        with contextlib.suppress(Exception):
+            _renew_scheduler_leases()
 
 
 def _expire_leases() -> None:
@@ -120,11 +128,47 @@ def _renew_leases() -> None:
     if (worker := find_local_worker()) is None:
         distributed.get_client().run(_extend_leases, tokens, on_error="ignore")
         return
-    with distributed.Client(
-        worker.scheduler.address, security=worker.security, set_as_default=False
-    ) as dask_client:
+    with _connect_scheduler(worker) as dask_client:
         workers = list(set(addresses.values()))
         dask_client.run(_extend_leases, tokens, workers=workers, on_error="ignore")
+
+
+def _connect_scheduler(worker: Any) -> Any:
+    return sys.modules["distributed"].Client(
+        worker.scheduler.address, security=worker.security, set_as_default=False
+    )
+
+
+def _renew_scheduler_leases() -> None:
+    # A local function is pickled by value, so the scheduler need not import this package.
+    def find_used_tokens(tokens: list[str], dask_scheduler: Any) -> list[str]:
+        from distributed.protocol.compression import decompress
+
+        found: set[str] = set()
+        for dataset in dask_scheduler.extensions["publish"].datasets.values():
+            header, frames = dataset["data"].header, dataset["data"].frames
+            for frame in decompress(header, frames) if "compression" in header else frames:
+                # A pickled token is the opcode SHORT_BINUNICODE, the length, and the digits.
+                found.update(map(bytes.decode, re.findall(rb"\x8c\x20([0-9a-f]{32})", frame)))
+        # Finding the task of a lease would block the scheduler, so any pending task counts.
+        if (module := sys.modules.get("epochstore._pin_lease")) and any(
+            group.states[state]
+            for group in dask_scheduler.task_groups.values()
+            for state in ("waiting", "queued", "no-worker")
+        ):
+            references = module._scheduler_leases.keyrefs()
+            found.update(lease.token for reference in references if (lease := reference()))
+        return list(found.intersection(tokens))
+
+    with _lock:
+        tokens = [
+            token
+            for token, (_, round_count) in _leased_snapshots.items()
+            if round_count <= _LEASE_ROUND_COUNT // 2  # No process with a copy renews these.
+        ]
+    if tokens and (worker := find_local_worker()) is not None:
+        with _connect_scheduler(worker) as dask_client:
+            _extend_leases(dask_client.run_on_scheduler(find_used_tokens, tokens))
 
 
 def _extend_leases(tokens: list[str]) -> None:
