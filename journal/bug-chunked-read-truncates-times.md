@@ -20,5 +20,8 @@ agree with xarray or with itself, but not with both. An exact default would no l
 or of the exports, and would change times that `write_dataset` has stored and verified with xarray's rounding.
 Rounding like the default would make the exact setting inexact.
 
+**Failed attempt.** The default decoded with `time_unit="s"` and converted the result. Both settings then agreed, but subtracting a NetCDF file
+from its own import silently dropped 10 of 20 times, which no longer aligned. That is worse than the difference.
+
 **Tests.** `test_chunks_keep_the_resolution` and the two after it, in `bindings/tests/test_time_decoding.py`.
 Two cases of `test_time_unit_does_not_change_the_rounding` are expected to fail.

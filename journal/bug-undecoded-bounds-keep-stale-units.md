@@ -19,5 +19,8 @@ Bounds that `write_dataset` encodes get a copy of their times' units, which had 
 **Limit.** The array API and the exports show the copy, as does the engine for bounds that 0.5.0 or earlier wrote. Units that are shown
 must be corrected too.
 
+**Failed attempt.** Omitting equal units from all bounds that were not imported fixed old data. It also removed the `units` that a user had set on
+numeric bounds, so such a dataset no longer read back as written. Earlier releases stored both cases alike.
+
 **Tests.** The two `test_undecoded_bounds_*` in `bindings/tests/test_time_bounds.py`, and
-`test_bounds_that_write_dataset_encoded_follow_corrected_time_units`.
+`test_bounds_that_write_dataset_encoded_follow_corrected_time_units`. The test after that is expected to fail.

@@ -138,3 +138,16 @@ def test_bounds_that_write_dataset_encoded_follow_corrected_time_units(container
     import_groups("/")
     write_dataset(container, xarray.load_dataset(container))
     check_bounds_follow_corrected_units(container)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-undecoded-bounds-keep-stale-units.md"
+)
+def test_bounds_of_earlier_releases_follow_corrected_time_units(container, import_groups):
+    import_groups("/")
+    with container.open_epoch(2) as epoch:  # Up to 0.5.0, the copy of the units had no layout.
+        epoch.delete_object("time_bnds")
+        bounds = epoch.require_array("time_bnds", (1, 2), "f8", dimension_names=("time", "side"))
+        bounds[:] = [[54786, 54817]]
+        bounds.attrs.update(TIME_ATTRIBUTES["/"] | {"calendar": "standard"})
+    check_bounds_follow_corrected_units(container)
