@@ -11,8 +11,15 @@ kind of failure.
 no hook for that, so the engine keeps the call's frame, and later checks whether its last instruction was a return. This replaces the
 separate rules for `open_dataset`, `open_dataarray` and `load_dataset`.
 
-**Cost.** Each such call starts a thread that drops the frame about 5 ms after its end. Until then, the local variables of the call and
-of its callers stay alive. A failed open of an earlier epoch lowers the base.
+**Regression in 0.6.0.** A thread dropped the frame about 5 ms after its end. Until then it kept its callers' local variables alive, so a file
+that a caller had left unclosed could be read short. A hook now drops the frame as it returns or unwinds (`_frame_events.py`):
+`sys.monitoring`, or in Python 3.11 a profile function if none is set. The frame still decides if the hook's notification is lost.
+
+**Cost.** Each such call starts a thread. In Python 3.11, the rest of the call runs under the profile function. A failed open of an earlier
+epoch lowers the base.
+
+**Open.** In Python 3.11, the delay remains under a profiler and with `parallel=True`: a thread has one profile function, which no other
+thread can set for it. Two cases of `test_open_does_not_keep_the_variables_of_its_caller` are expected to fail.
 
 **Failed attempt.** The engine observed the call's return with `sys.setprofile`. The model tester `iterators` showed that a debugger,
 a profiler or a handled signal removes or disables that function. A successful call then set no base, which also lost an update, and

@@ -21,6 +21,11 @@ caller unpickles a task's dataset: an unrelated task would hide a conflict.
 its copies, have written to the same items since. An increment of the result of the user's task aborts once if another run has updated
 the item since the caller's last read or commit.
 
-**Limit.** Plain values that a task reads from an explicitly chosen earlier epoch, or through a client of its own, need `base_epoch`.
+**Open.** Plain values that a task reads from an explicitly chosen earlier epoch, or through a client of its own, need `base_epoch`.
+The caller's library sees the same calls and receives the same bytes whether the task read an earlier epoch, read the newest one, or computed
+the values from nothing. The write must commit in the last two cases, so no rule in the caller can abort only the first. The coordinator could
+link a copy's pins to its original, but a client that connected by itself is, to the cluster, any other reader. Even for a copy it cannot tell
+an increment from a reference state or a plot, so each read of history would abort unrelated writes. That variant was not built.
+`test_plain_values_of_an_earlier_epoch_hide_no_conflict` is expected to fail.
 
 **Tests.** `bindings/tests/test_base_rule_matrix.py`, over five schedulers and three forms of the source.

@@ -32,4 +32,4 @@ machine, unless the row says otherwise. Leads that already had a `bug-*.md` file
 | the quota ends a silent run's pin although that frees nothing (`fences`) | not tried |
 | SIGKILL between the renames of `get-files` leaves files of two checkpoints (`runbook`) | repeated; [fixed](bug-killed-get-files-mixes-checkpoints.md) |
 | a killed `get-files` or `export` keeps its pin until its host prunes it (`runbook`) | read only |
-| `asyncio.wrap_future` marks an abort as observed (`modellers`) | read only |
+| `asyncio.wrap_future` marks an abort as observed (`modellers`) | repeated; [fixed](bug-wrapped-future-hides-abort.md) |

@@ -52,9 +52,9 @@ def test_snapshot_is_the_base_of_the_container_that_is_pickled_with_it(container
             write_total(copy, 1)
 
 
-def test_containers_of_an_unpickled_client_share_a_base(client, container):
+def test_containers_of_an_unpickled_client_share_a_base(container):
     write_total(container, 0)
-    copy = copy_by_pickle(client)
+    copy = copy_by_pickle(epochstore.connect())
     total = read_total(copy.open_container(container.name))
     write_total(container, 100)
     with pytest.raises(epochstore.EpochAbortedError):

@@ -1,23 +1,30 @@
 """However a dataset is opened, a stale increment aborts and a repeated one commits."""
 
+import asyncio
 import contextlib
 import gc
 import itertools
 import multiprocessing
-import weakref
-from concurrent.futures import ProcessPoolExecutor
+import sys
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
 
 import dask
 import distributed
 import pytest
 import xarray
-from harness import wait_until
+from harness import make_python_command, pause_nodes, run_command
 from test_base_rule import copy_by_pickle, open_multiple
 from test_xarray import start_dask_cluster
 
 import epochstore
 from epochstore.dataset import write_dataset
+
+
+@pytest.fixture(autouse=True)
+def extend_bound_timeout(monkeypatch):
+    """A slow answer on a loaded machine would cause a needless abort."""
+    monkeypatch.setattr("epochstore.client._BOUND_TIMEOUT_SECONDS", 120)
 
 
 @pytest.fixture(scope="module", params=["sync", "threads", "processes", "workers", "local_workers"])
@@ -252,61 +259,215 @@ def test_dropped_dataset_does_not_prevent_a_deletion(client, container):
     assert container.name not in client.list_containers()
 
 
-def test_open_does_not_keep_the_variables_of_its_caller(container):
-    def load_values():
-        values = xarray.load_dataset(container)["total"].values
-        return weakref.ref(values)
-
-    add_from_other_run(container.name)
-    gc.disable()
-    try:
-        reference = load_values()
-        wait_until(lambda: reference() is None)
-    finally:
-        gc.enable()
-
-
-EARLIER_EPOCH_BUG = pytest.mark.xfail(
-    strict=True,
-    raises=epochstore.EpochAbortedError,
-    reason="journal/bug-task-epochs-reach-wrong-client.md",
+LATE_FINALIZATION_BUG = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-failed-mfdataset-moves-base.md"
 )
 
 
-@pytest.mark.parametrize("borrows_snapshot", [True, pytest.param(False, marks=EARLIER_EPOCH_BUG)])
-def test_increment_commits_beside_a_result_of_an_earlier_epoch(container, borrows_snapshot):
+@pytest.mark.parametrize(
+    ("has_monitoring", "has_profiler", "is_parallel"),
+    [
+        (True, False, True),
+        (True, True, False),
+        (False, False, False),
+        pytest.param(False, True, False, marks=LATE_FINALIZATION_BUG),
+        pytest.param(False, False, True, marks=LATE_FINALIZATION_BUG),
+    ],
+)
+def test_open_does_not_keep_the_variables_of_its_caller(
+    container, output_directory, has_monitoring, has_profiler, is_parallel
+):
+    """Uses a process of its own, since Dask's sampling profiler also refers to frames."""
+    if has_monitoring and not hasattr(sys, "monitoring"):
+        pytest.skip("sys.monitoring needs Python 3.12")
+    add_from_other_run(container.name)
+    source = f"""
+        import contextlib, gc, os, sys, xarray
+        from epochstore import _xarray_calls
+
+        def write_and_open(open_source, source, **options):
+            file = open("unflushed", "w")
+            file.write("x")
+            with contextlib.suppress(ValueError):
+                open_source(source, engine="epochstore", **options)
+
+        _xarray_calls._POLL_SECONDS = _xarray_calls._HOOK_POLL_SECONDS = 600
+        if not {has_monitoring}:
+            epochstore._frame_events._monitoring = None
+        xarray.open_mfdataset([container], engine="epochstore", parallel=True).load()  # Imports.
+        profiler = (lambda *_: None) if {has_profiler} else None
+        sys.setprofile(profiler)
+        gc.disable()
+        for *arguments, options in [
+            (xarray.open_dataset, container, dict()),
+            (xarray.open_dataset, container, dict(chunks="invalid")),
+            (xarray.load_dataarray, container, dict()),
+            (xarray.open_mfdataset, [container], dict(parallel={is_parallel})),
+        ]:
+            write_and_open(*arguments, **options)
+            print(os.path.getsize("unflushed"))
+        assert sys.getprofile() is profiler
+    """
+    sizes = run_command(*make_python_command(container, source), cwd=output_directory).split()
+    if sizes != ["1"] * 4:
+        pytest.fail(f"the file sizes are {sizes}; expected 1 after each call")
+
+
+def receive_first_epoch(container, **selection):
+    return copy_by_pickle(xarray.load_dataset(copy_by_pickle(container), **selection))
+
+
+@pytest.mark.parametrize("selection", [{"snapshot_name": "first"}, {"epoch": 1}])
+@pytest.mark.parametrize("load_newest", [receive_from_copy, xarray.load_dataset])
+@pytest.mark.parametrize("is_reference_first", [False, True])
+def test_retry_commits_beside_a_result_of_an_earlier_epoch(
+    container, selection, load_newest, is_reference_first
+):
+    def load_operands():
+        if is_reference_first:
+            receive_first_epoch(container, **selection)
+        dataset = load_newest(container)
+        receive_first_epoch(container, **selection)
+        return dataset
+
+    add_two_epochs(container)
+    assert_conflict(container, load_operands())
+    dataset = load_operands()
+    add_from_other_run(container.name)
+    assert_conflict(container, dataset)
+    write_increment(container, load_operands())
+    assert read_total(container) == 301
+    for _ in range(3):
+        assert_conflict(container, receive_first_epoch(container, **selection))
+
+
+def add_two_epochs(container):
     add_from_other_run(container.name)
     container.create_named_snapshot("first")
     add_from_other_run(container.name)
-    copy_by_pickle(xarray.load_dataset(copy_by_pickle(container), snapshot_name="first"))
+
+
+def test_increment_commits_beside_a_result_of_an_earlier_epoch(container):
+    add_two_epochs(container)
+    receive_first_epoch(container, snapshot_name="first")
     dataset = receive_from_copy(container)
-    if borrows_snapshot:
-        container.borrow_snapshot(dataset.encoding["epoch"])
+    container.borrow_snapshot(dataset.encoding["epoch"])
     write_increment(container, dataset)
     assert read_total(container) == 201
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-task-values-hide-conflict.md"
-)
-def test_pickled_client_sets_the_base_of_a_dropped_container(container):
+def test_retry_of_tasks_with_a_reference_state_commits(sources):
+    for container, source in sources:
+        container.create_named_snapshot("first")
+        add_from_other_run(container.name)
+        for write in assert_conflict, write_increment:
+            dataset = run_task(xarray.load_dataset, source)
+            run_task(xarray.load_dataset, source, snapshot_name="first")
+            write(container, dataset)
+        assert read_total(container) == 201
+
+
+def test_cached_result_of_the_aborted_attempt_hides_no_conflict(container):
+    add_from_other_run(container.name)
+    cached = xarray.load_dataset(copy_by_pickle(container))
+    add_from_other_run(container.name)
+    for _ in range(3):
+        receive_from_copy(container)
+        assert_conflict(container, copy_by_pickle(cached))
+
+
+@pytest.mark.parametrize("history", ["dropped", "unopened", "absent"])
+def test_pickled_client_sets_the_base_of_a_container_that_it_opens_later(container, history):
+    client, name = epochstore.connect(), f"{container.name}0"
+    copy = copy_by_pickle(client) if history == "absent" else None
+    (client if history == "dropped" else epochstore.connect()).create_container(name)
+    gc.collect()
+    add_from_other_run(name)
+    dataset = xarray.load_dataset((copy or copy_by_pickle(client)).open_container(name))
+    add_from_other_run(name)
+    copy_by_pickle(client)
+    assert_conflict(client.open_container(name), dataset)
+
+
+def test_pickled_client_replaces_an_item_from_before_the_pickling(container):
     add_from_other_run(container.name)
     client = epochstore.connect()
-    client.open_container(container.name)
-    gc.collect()
-    dataset = xarray.load_dataset(copy_by_pickle(client).open_container(container.name))
-    add_from_other_run(container.name)
-    assert_conflict(client.open_container(container.name), dataset)
+    copy_by_pickle(client)
+    write_increment(client.open_container(container.name), xarray.Dataset({"total": 0}))
+    assert read_total(container) == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-task-values-hide-conflict.md"
-)
-def test_retry_with_an_earlier_copy_hides_no_conflict(container):
+@pytest.mark.parametrize("is_pickled_again", [False, True])
+def test_retry_with_an_earlier_copy_hides_no_conflict(container, is_pickled_again):
     add_from_other_run(container.name)
     copy = copy_by_pickle(container)
     for _ in range(2):
         values = xarray.load_dataset(copy)["total"].values
         add_from_other_run(container.name)
-        copy_by_pickle(xarray.load_dataset(copy))
+        copy_by_pickle(xarray.load_dataset(copy_by_pickle(container) if is_pickled_again else copy))
         assert_conflict(container, {"total": values})
+
+
+def test_abort_that_is_observed_again_hides_no_conflict(container):
+    container.acquire_snapshot().release()
+    add_from_other_run(container.name)
+    epoch = container.open_epoch(container.get_next_epoch())
+    write_increment(epoch, xarray.Dataset({"total": 0}))
+    future = epoch.commit_async()
+    assert future.exception() is not None
+    dataset = xarray.load_dataset(container)
+    add_from_other_run(container.name)
+    assert future.exception() is not None
+    receive_from_copy(container)
+    assert_conflict(container, dataset)
+
+
+def test_copy_that_is_pickled_in_an_event_loop_hides_no_conflict(container):
+    async def load_values():
+        return xarray.load_dataset(copy_by_pickle(copy))["total"].values
+
+    add_from_other_run(container.name)
+    copy = copy_by_pickle(container)
+    values = asyncio.run(load_values())
+    add_from_other_run(container.name)
+    assert_conflict(copy, {"total": values})
+
+
+def test_dask_forwards_a_copy_without_a_request(sources, monkeypatch):
+    calls = []
+    monkeypatch.setattr("epochstore.client.call_with_timeout", lambda *items: calls.append(items))
+    for _, source in sources:
+        assert run_task(epochstore.Container.get_committed_epoch, source) == 1
+    assert not calls
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+@pytest.mark.parametrize("is_client_pickled", [False, True])
+def test_pickling_returns_while_the_coordinators_are_paused(
+    container, monkeypatch, is_client_pickled, is_copy
+):
+    add_from_other_run(container.name)
+    client = epochstore.connect()
+    original = client.open_container(container.name)
+    containers = [client.create_container(f"{container.name}{index}") for index in range(13)]
+    if is_copy:
+        client, original, containers = copy_by_pickle((client, original, containers))
+    monkeypatch.setattr("epochstore.client._BOUND_TIMEOUT_SECONDS", 0.1)
+    with ThreadPoolExecutor(1) as executor, pause_nodes("coordinator"):
+        copy = executor.submit(copy_by_pickle, client if is_client_pickled else original).result(60)
+    dataset = xarray.load_dataset(
+        copy.open_container(container.name) if is_client_pickled else copy
+    )
+    add_from_other_run(container.name)
+    assert_conflict(original, dataset)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-parallel-open-hides-conflict.md"
+)
+@pytest.mark.parametrize("has_own_client", [False, True])
+def test_plain_values_of_an_earlier_epoch_hide_no_conflict(container, has_own_client):
+    add_two_epochs(container)
+    source = container.name if has_own_client else copy_by_pickle(container)
+    dataset = xarray.load_dataset(source, engine="epochstore", snapshot_name="first")
+    assert_conflict(container, {"total": copy_by_pickle(dataset["total"].values)})

@@ -1,5 +1,6 @@
 """The threads behind commit_async()."""
 
+import asyncio
 import concurrent.futures
 import sys
 import threading
@@ -55,6 +56,23 @@ def test_done_callback_may_wait_for_another_commit(container):
     first_rank.commit_async().add_done_callback(commit_next_epoch)
     second_rank.commit()
     assert result.result(TIMEOUT_SECONDS).epoch == 2
+
+
+@pytest.mark.parametrize("is_awaited_late", [False, True])
+def test_wrapped_abort_is_observed_only_once_it_is_awaited(container, is_awaited_late):
+    async def commit_after_abort():
+        first_rank, second_rank = open_ranks(container, 2)
+        wrapper = asyncio.wrap_future(first_rank.commit_async())
+        second_rank.abort()
+        if is_awaited_late:
+            await asyncio.wait([wrapper])
+            with pytest.raises(epochstore.EpochAbortedError, match="has not observed"):
+                container.open_epoch(2, run_id="run").commit()
+        with pytest.raises(epochstore.EpochAbortedError):
+            await wrapper
+        return await asyncio.wrap_future(container.open_epoch(3, run_id="run").commit_async())
+
+    assert asyncio.run(commit_after_abort()).epoch == 3
 
 
 def test_forked_child_completes_its_own_futures_and_exit_runs_callbacks(container):

@@ -1,16 +1,18 @@
 """The xarray back end, Dask, and NetCDF import and export."""
 
 import copy
+import gc
 import math
 import pickle
 import tracemalloc
+import weakref
 from pathlib import Path
 
 import distributed
 import numpy as np
 import pytest
 import xarray
-from harness import list_pins
+from harness import list_pins, wait_until
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from xarray.testing import assert_identical
@@ -272,3 +274,15 @@ def test_multiindex_is_refused_with_advice(container):
         write_dataset(container, dataset)
     write_dataset(container, dataset.reset_index("point"))
     assert_identical(open_dataset(container), dataset.reset_index("point"))
+
+
+@pytest.mark.parametrize("chunks", [None, {}])
+def test_loaded_selection_of_a_closed_dataset_keeps_no_client(container, chunks):
+    commit_dataset(container, xarray.Dataset({"sst": (("y", "x"), [[1, 2]])}))
+    source = epochstore.connect().open_container(container.name)
+    reference = weakref.ref(source._client)
+    with xarray.open_dataset(source, chunks=chunks) as dataset:
+        selection = dataset.isel(y=0).load()
+    del source, dataset
+    wait_until(lambda: gc.collect() >= 0 and reference() is None)
+    assert selection["sst"].values.tolist() == [1, 2]

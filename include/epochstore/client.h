@@ -145,6 +145,9 @@ class Client {
 
   // Differs between clusters, also if one replaces another at the same addresses.
   std::string get_cluster_identity() const;
+  // Each container's highest committed epoch, by Container::get_identity(). For a library between
+  // the client and its callers.
+  Result<std::map<std::string, EpochNumber>> list_committed_epochs() const;
   // This client's counters and gauges, by Prometheus series name.
   Result<std::map<std::string, double>> get_metrics() const;
 

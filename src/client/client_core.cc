@@ -229,6 +229,14 @@ Task<Status> wait_until_cleaned_up(Context& context, Duration timeout) {
                        timeout / std::chrono::milliseconds(1));
 }
 
+// Runs on the caller's side.
+Task<Response> fetch_container_list(Context& context) {
+  wire::Message request;
+  request.mutable_list_containers();
+  co_return co_await context.dispatcher.call(
+      context.monitor.call(std::move(request), wire::Message::kContainerList));
+}
+
 Task<Result<Metrics::Values>> collect_metrics(Context& context) {
   co_return co_await context.transport.collect_metrics();
 }
@@ -399,11 +407,18 @@ Task<Result<ContainerClient>> ClientCore::open_container(std::string name) {
   co_return co_await context_->dispatcher.call(fetch_container(*context_, std::move(request)));
 }
 
+Task<Result<std::map<ContainerId, EpochNumber>>> ClientCore::list_committed_epochs() {
+  const Response response = co_await fetch_container_list(*context_);
+  CO_RETURN_IF_ERROR(response);
+  std::map<ContainerId, EpochNumber> epochs;
+  for (const auto& info : response->message.container_list().containers()) {
+    epochs[ContainerId(info.id())] = info.highest_committed_epoch();
+  }
+  co_return epochs;
+}
+
 Task<Result<std::vector<std::string>>> ClientCore::list_containers() {
-  wire::Message request;
-  request.mutable_list_containers();
-  const Response response = co_await context_->dispatcher.call(
-      context_->monitor.call(std::move(request), wire::Message::kContainerList));
+  const Response response = co_await fetch_container_list(*context_);
   CO_RETURN_IF_ERROR(response);
   std::vector<std::string> names;
   for (const auto& info : response->message.container_list().containers()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -104,6 +105,7 @@ class ClientCore {
   Task<Result<ContainerClient>> create_container(std::string name, ContainerOptions options = {});
   Task<Result<ContainerClient>> open_container(std::string name);
   Task<Result<std::vector<std::string>>> list_containers();
+  Task<Result<std::map<ContainerId, EpochNumber>>> list_committed_epochs();
   Task<Status> delete_container(std::string name, bool force = false);
 
  private:

@@ -3,12 +3,16 @@
 Lowering the base can only cause a conflict, whereas raising it can hide one. Data that may have
 reached the caller therefore lowers the base at once. Only a read that the caller is known to have
 received raises it, and never above an overlapping read.
+
+An unpickled copy of the client can return plain values, which carry no epoch. The base of a write
+that uses copies is therefore at most the highest committed epoch at the start of its attempt: the
+first pickling, the caller's own read, or the abort that the caller retries.
 """
 
 import os
 import threading
 import weakref
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from . import _core
@@ -23,13 +27,23 @@ class _Read(NamedTuple):
 class BaseTracker:
     """The changes of one client's base in one container that its native handle has yet to get.
 
-    The methods are thread-safe and do not block.
+    The methods are thread-safe. They block only in `fetch_epoch`, which returns the highest
+    committed epoch or a lower one.
     """
 
     def __init__(self) -> None:
         self._has_base = False
-        self._retry_epoch: int | None = None  # Of the first copy since the abort.
+        self._has_copies = False
         self._has_aborted = False  # The caller has seen an abort, and has read nothing since.
+        self._retry_epoch: int | None = None  # At the start of the retry. None without copies.
+        self._joined_epoch = 0
+        self._retried_epoch = 0  # Aborts up to this epoch start no further retry.
+        self._newest_read_epoch = 0
+        # The epochs that tasks have selected by number or name, since and before the last join.
+        self._selected_epochs: set[int] = set()
+        self._previous_selected_epochs: set[int] = set()
+        # Those that the aborted attempt read beside a newer epoch, which its retry increments.
+        self._reference_epochs: set[int] = set()
         self._lock = threading.RLock()
         self._reads: list[_Read] = []
         self._min_epoch = 0
@@ -42,25 +56,33 @@ class BaseTracker:
             self._max_epoch = epoch if self._max_epoch is None else min(self._max_epoch, epoch)
             self._has_base = True
 
-    def needs_copy_epoch(self) -> bool:
-        return not self._has_base or (self._has_aborted and self._retry_epoch is None)
-
-    def record_copy(self, epoch: int) -> None:
-        """A copy can return values of `epoch` or a later one, which carry no TaskEpoch."""
+    def record_copy(self, fetch_epoch: Callable[[], int]) -> None:
         with self._lock:
-            self.lower_base(epoch)
-            self._retry_epoch = epoch
+            if self._has_copies or (self._has_base and not self._has_aborted):
+                self._has_copies = True
+                return
+        epoch = fetch_epoch()
+        with self._lock:
+            if not self._has_copies:
+                self.lower_base(epoch)
+                self._retry_epoch, self._has_copies = epoch, True
 
     def record_read(self, epoch: int, calls: Sequence[XarrayCall] = ()) -> None:
         with self._lock:
             self.lower_base(epoch)
+            self._newest_read_epoch = max(self._newest_read_epoch, epoch)
             self._reads.append(_Read(epoch, calls))
 
-    def record_task_result(self, epoch: int) -> None:
+    def record_task_result(self, epoch: int, is_selected: bool) -> None:
         """The task may be unrelated to the next write, unless the caller is retrying that."""
         calls = find_parallel_calls(self._may_be_own_container)
         with self._lock:
+            if is_selected and not calls:
+                self._selected_epochs.add(epoch)
+                if epoch in self._reference_epochs:
+                    return
             self.lower_base(epoch)
+            self._newest_read_epoch = max(self._newest_read_epoch, epoch)
             if calls:
                 self.record_read(epoch, calls)
             elif self._has_aborted:
@@ -68,14 +90,26 @@ class BaseTracker:
                     epoch if self._retry_epoch is None else min(epoch, self._retry_epoch)
                 )
 
-    def record_join(self) -> None:
-        """The caller has opened an epoch or taken the container over."""
-        self._has_base, self._has_aborted = True, False
+    def record_join(self, epoch: int = 0) -> None:
+        """The caller has opened `epoch` or taken the container over."""
+        with self._lock:
+            self._has_base, self._has_aborted = True, False
+            self._joined_epoch = max(self._joined_epoch, epoch)
+            self._reference_epochs = set()
+            if self._selected_epochs:  # Several ranks can join after the same tasks.
+                self._previous_selected_epochs, self._selected_epochs = self._selected_epochs, set()
 
-    def record_abort(self) -> None:
+    def record_abort(self, epoch: int, fetch_epoch: Callable[[], int]) -> None:
+        if epoch <= self._retried_epoch:
+            return
+        retry_epoch = fetch_epoch() if self._has_copies else 0
         with self._lock:
             self._collect_reads()
-            self._has_aborted, self._retry_epoch = True, None
+            self._retry_epoch = retry_epoch if self._has_copies else None
+            self._reference_epochs = {
+                item for item in self._previous_selected_epochs if item < self._newest_read_epoch
+            }
+            self._has_aborted, self._retried_epoch = True, max(epoch, self._joined_epoch)
 
     def update_handle(self, handle: _core.Container) -> None:
         with self._lock:
@@ -105,8 +139,25 @@ class BaseTracker:
 class BaseTrackers(dict[str, BaseTracker]):
     """A client's trackers, by container identity."""
 
+    _copy_epochs: Mapping[str, int] | None = None  # At the client's first pickling; default 0.
+
     def __missing__(self, identity: str) -> BaseTracker:
-        return self.setdefault(identity, BaseTracker())
+        self.setdefault(identity, BaseTracker())
+        self._apply_copy_epoch(identity)
+        return self[identity]
+
+    def record_copy(self, fetch_epochs: Callable[[], Mapping[str, int]]) -> None:
+        """A copy of the client can also read containers that the client opens only later."""
+        if self._copy_epochs is None:
+            epochs = fetch_epochs()
+            if self._copy_epochs is None:  # Another thread's copy may be older than `epochs`.
+                self._copy_epochs = epochs
+        for identity in list(self):
+            self._apply_copy_epoch(identity)
+
+    def _apply_copy_epoch(self, identity: str) -> None:
+        if (epochs := self._copy_epochs) is not None:
+            self[identity].record_copy(lambda: epochs.get(identity, 0))
 
 
 # By client id and process id.
@@ -118,9 +169,10 @@ class TaskEpoch(int):
 
     ancestor_ids: tuple[str, ...]
     identity: str
+    is_selected: bool  # By number or name, and not as the highest committed epoch.
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return report_task_epoch, (int(self), self.ancestor_ids, self.identity)
+        return report_task_epoch, (int(self), self.ancestor_ids, self.identity, self.is_selected)
 
     def __deepcopy__(self, memo: object) -> int:
         return self
@@ -129,20 +181,24 @@ class TaskEpoch(int):
         return self
 
 
-def make_task_epoch(epoch: int, ancestor_ids: tuple[str, ...], identity: str) -> int:
+def make_task_epoch(
+    epoch: int, ancestor_ids: tuple[str, ...], identity: str, is_selected: bool
+) -> int:
     if not ancestor_ids:
         return epoch
     result = TaskEpoch(epoch)
-    result.ancestor_ids, result.identity = ancestor_ids, identity
+    result.ancestor_ids, result.identity, result.is_selected = ancestor_ids, identity, is_selected
     return result
 
 
-def report_task_epoch(epoch: int, ancestor_ids: tuple[str, ...], identity: str) -> int:
+def report_task_epoch(
+    epoch: int, ancestor_ids: tuple[str, ...], identity: str, is_selected: bool = False
+) -> int:
     """The result omits this process's ancestors, so that its further copies do not report again."""
     remaining_ids = []
     for client_id in ancestor_ids:
         if (trackers := client_trackers.get((client_id, os.getpid()))) is None:
             remaining_ids.append(client_id)
         else:
-            trackers[identity].record_task_result(epoch)
-    return make_task_epoch(epoch, tuple(remaining_ids), identity)
+            trackers[identity].record_task_result(epoch, is_selected)
+    return make_task_epoch(epoch, tuple(remaining_ids), identity, is_selected)

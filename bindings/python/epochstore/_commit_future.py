@@ -4,14 +4,17 @@ With a thread per future, all ranks of an epoch would wake at its decision and c
 at a cost that is quadratic in their number.
 """
 
+import asyncio
+import functools
 import os
+import sys
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
 from typing import NamedTuple
 
 from . import _core
-from ._base_tracker import BaseTracker
+from ._call_stack import get_module_name
 from ._lifetime import abort_blocking_epochs, register_handle
 from .errors import EpochAbortedError, InvalidArgumentError
 
@@ -30,12 +33,13 @@ class CommitFuture(Future[CommitResult]):
         handle: _core.CommitFuture,
         container_identity: str,
         epoch: int,
-        base_tracker: BaseTracker,
+        record_abort: Callable[[int], None],
     ) -> None:
         super().__init__()
-        self._base_tracker = base_tracker
+        self._record_abort = functools.partial(record_abort, epoch)
         self._handle = handle
         self._has_callbacks = False
+        self._is_wrapper_finished = False
         self._callback_lock = threading.Lock()
         self.set_running_or_notify_cancel()
         self._pid = os.getpid()
@@ -49,9 +53,13 @@ class CommitFuture(Future[CommitResult]):
     def exception(self, timeout: float | None = None) -> BaseException | None:
         error = super().exception(timeout)
         if self._pid == os.getpid():
-            self._handle.mark_observed()
+            if error is not None and (wrapper := _find_asyncio_wrapper()) is not None:
+                _unawaited_failures[wrapper] = self
+                wrapper.add_done_callback(self._finish_wrapper)
+            else:
+                self._handle.mark_observed()
             if isinstance(error, EpochAbortedError):
-                self._base_tracker.record_abort()
+                self._record_abort()
         return error
 
     def add_done_callback(self, fn: Callable[[Future[CommitResult]], object]) -> None:
@@ -59,8 +67,14 @@ class CommitFuture(Future[CommitResult]):
             self._has_callbacks = True
         super().add_done_callback(fn)
 
+    def _finish_wrapper(self, _wrapper: object) -> None:
+        self._is_wrapper_finished = True
+        mark_awaited_failures()
+
     def _close_at_exit(self) -> None:
         """The exit has already waited for the outcome."""
+        mark_awaited_failures()
+        _unawaited_failures.clear()  # A failure is reported when its future is freed.
 
     def _reset_after_fork(self) -> None:
         # Another thread of the parent may have held either lock.
@@ -88,6 +102,29 @@ class CommitFuture(Future[CommitResult]):
             self.set_exception(error)
         else:
             self.set_result(CommitResult(result.epoch, result.min_copy_count))
+
+
+# By the result of asyncio.wrap_future(), which copies a failure although nobody may await it.
+_unawaited_failures: dict[asyncio.Future[CommitResult], CommitFuture] = {}
+os.register_at_fork(after_in_child=_unawaited_failures.clear)
+
+
+def _find_asyncio_wrapper() -> asyncio.Future[CommitResult] | None:
+    """Returns the future to which the caller of CommitFuture.exception() copies the outcome."""
+    frame = sys._getframe(1).f_back
+    if frame is None or get_module_name(frame) != "asyncio.futures":
+        return None
+    return next(filter(asyncio.isfuture, frame.f_locals.values()), None)
+
+
+def mark_awaited_failures() -> None:
+    """asyncio has no hook for the retrieval of an exception, but records it for its own log."""
+    for wrapper, future in _unawaited_failures.copy().items():
+        # During set_exception(), another thread sees a done future whose flag is not yet set.
+        is_stable = future._is_wrapper_finished or wrapper.get_loop() is asyncio._get_running_loop()
+        if is_stable and wrapper.done() and not wrapper._log_traceback:
+            future._handle.mark_observed()
+            _unawaited_failures.pop(wrapper, None)
 
 
 class _Waiter:

@@ -19,21 +19,22 @@ class PinReleaser:
 
     def __init__(self, snapshot: Snapshot | None = None) -> None:
         self._snapshot = snapshot
+        self._tagged_epoch = None if snapshot is None else snapshot._tagged_epoch
+        self._lease_token = snapshot._token if snapshot and snapshot._lease else None
         self._is_from_task = is_in_dask_task()
 
     def __call__(self) -> None:
-        if self._snapshot is not None:
-            self._snapshot.release()
+        if (snapshot := self._snapshot) is not None:
+            snapshot.release()
+            self._snapshot = None  # Selections share this function, and would keep the client.
 
     def __reduce__(self) -> tuple[Any, ...]:
-        if self._snapshot is None:
-            return PinReleaser, ()
         # open_mfdataset() receives this function even if `preprocess` drops all encodings.
-        state = {"_tagged_epoch": self._snapshot._tagged_epoch}
-        if self._is_from_task:
-            return HeldPinReleaser, (hold_snapshot(self._snapshot),), state
-        if self._snapshot._lease is not None:
-            return HeldPinReleaser, (self._snapshot._token,), state
+        state = {"_tagged_epoch": self._tagged_epoch}
+        if (snapshot := self._snapshot) is not None and self._is_from_task:
+            return HeldPinReleaser, (hold_snapshot(snapshot),), state
+        if self._lease_token is not None:
+            return HeldPinReleaser, (self._lease_token,), state
         return PinReleaser, (), state
 
 
@@ -57,10 +58,10 @@ def tag_dataset(dataset: xarray.Dataset, snapshot: Snapshot) -> None:
 def record_open(snapshot: Snapshot) -> None:
     container, epoch = snapshot._container, snapshot._tagged_epoch
     if (calls := find_own_calls()) is None:
-        container._base_tracker.record_task_result(snapshot.epoch)
+        container._base_tracker.record_task_result(snapshot.epoch, snapshot._is_selected)
     else:
         container._base_tracker.record_read(snapshot.epoch, calls)
     container._update_base()
     if isinstance(epoch, TaskEpoch) and is_in_dask_task():
         # A worker in the original's process returns its results without pickling them.
-        report_task_epoch(snapshot.epoch, epoch.ancestor_ids, epoch.identity)
+        report_task_epoch(snapshot.epoch, epoch.ancestor_ids, epoch.identity, epoch.is_selected)

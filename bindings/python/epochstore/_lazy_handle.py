@@ -14,6 +14,9 @@ class HandleOwner(Generic[_Handle]):
     def __init__(self, handle: _Handle | Callable[[], _Handle]) -> None:
         self._handle_source = handle
 
+    def _has_handle(self) -> bool:
+        return not callable(self._handle_source)
+
     @property
     def _handle(self) -> _Handle:
         # Threads may each open a handle, and all are equivalent. A lock would not survive fork().

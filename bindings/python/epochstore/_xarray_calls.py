@@ -8,14 +8,15 @@ import dis
 import os
 import sys
 import threading
-import time
 import weakref
 from collections.abc import Callable
 from types import FrameType
 
 from ._call_stack import get_module_name, iterate_stack
+from ._frame_events import add_end_callback, remove_end_callback
 
-_POLL_SECONDS = 0.005
+_POLL_SECONDS = 0.005  # Without a hook for the end of a frame.
+_HOOK_POLL_SECONDS = 1.0  # With one, whose notification can be lost.
 
 
 class XarrayCall:
@@ -24,7 +25,12 @@ class XarrayCall:
         self._thread_id = thread_id
         self._lock = threading.RLock()
         self._frame: FrameType | None = frame
-        # The frame keeps its callers' local variables alive, so it must be dropped promptly.
+        self._end_event = threading.Event()
+        # An ended frame keeps its callers' local variables alive, so it is dropped at its end.
+        has_hook = add_end_callback(thread_id, frame, self._record_end)
+        self._poll_seconds = _HOOK_POLL_SECONDS if has_hook else _POLL_SECONDS
+        if not self.is_running():  # Another thread's frame can end before it has the callback.
+            return
         with contextlib.suppress(RuntimeError):
             threading.Thread(target=self._wait_for_end, name="epochstore-call", daemon=True).start()
 
@@ -38,13 +44,19 @@ class XarrayCall:
             return False
         if frame in iterate_stack(sys._current_frames().get(self._thread_id)):
             return True
-        self.has_returned = dis.opname[frame.f_code.co_code[frame.f_lasti]].startswith("RETURN_")
-        self._frame = None
+        self._record_end(dis.opname[frame.f_code.co_code[frame.f_lasti]].startswith("RETURN_"))
         return False
 
+    def _record_end(self, has_returned: bool) -> None:
+        with self._lock:
+            if (frame := self._frame) is not None:
+                remove_end_callback(frame)
+                self.has_returned, self._frame = has_returned, None
+                self._end_event.set()
+
     def _wait_for_end(self) -> None:
-        while self.is_running():
-            time.sleep(_POLL_SECONDS)
+        while self._frame is not None and not self._end_event.wait(self._poll_seconds):
+            self.is_running()
 
 
 _calls = weakref.WeakValueDictionary[int, XarrayCall]()  # By the id of the frame.

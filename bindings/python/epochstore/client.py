@@ -1,6 +1,5 @@
 """Connections and containers. Threads may share both. Timeouts are in seconds."""
 
-import asyncio
 import contextlib
 import copy
 import functools
@@ -14,8 +13,11 @@ from typing import Any, Literal, NamedTuple, Self, cast
 
 from . import _core
 from ._base_tracker import BaseTrackers, client_trackers, make_task_epoch
+from ._commit_future import mark_awaited_failures
 from ._conversion import check_optional_unsigned, check_unsigned
+from ._dask_worker import is_forwarded_by_dask
 from ._lazy_handle import HandleOwner
+from ._timed_call import call_with_timeout
 from ._xarray_calls import drop_ended_frames
 from .checkpointer import Checkpointer
 from .errors import Error, InvalidArgumentError, NotFoundError
@@ -24,8 +26,8 @@ from .reader import Snapshot
 from .retention import AgeRule, Quota, RetainedEpoch, RetentionPolicy
 from .writer import CommitResult, Epoch
 
-# After this time, pickling uses the highest committed epoch that the client already knows.
-_PICKLE_TIMEOUT_SECONDS = 5.0
+# After this time, a bound of the base is the highest committed epoch that the client already knows.
+_BOUND_TIMEOUT_SECONDS = 1.0
 
 
 class Takeover(NamedTuple):
@@ -172,7 +174,7 @@ class Container(HandleOwner[_core.Container]):
             check_optional_unsigned("base_epoch", base_epoch),
             check_unsigned("owner_generation", owner_generation),
         )
-        self._base_tracker.record_join()
+        self._base_tracker.record_join(number)
         return Epoch(self, number, handle, writer_count)
 
     def acquire_snapshot(
@@ -188,7 +190,7 @@ class Container(HandleOwner[_core.Container]):
     def borrow_snapshot(self, epoch: int) -> Snapshot:
         """Returns a snapshot that relies on a pin that another process of the job holds."""
         handle = self._borrow_handle(check_unsigned("epoch", epoch))
-        return self._record_snapshot(Snapshot(self, handle))
+        return self._record_snapshot(Snapshot(self, handle, is_selected=True))
 
     def create_named_snapshot(self, name: str, epoch: int | None = None) -> int:
         """Retains `epoch` (default: the highest committed one) under `name`, and returns it."""
@@ -243,7 +245,8 @@ class Container(HandleOwner[_core.Container]):
         return self._handle.wait_for_epoch(check_unsigned("epoch", epoch), timeout)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        self._record_copy()
+        if self._has_handle() or not is_forwarded_by_dask():
+            self._base_tracker.record_copy(self._fetch_epoch_bound)
         return Container, (self._client._pickler, self.name, self._identity)
 
     def __deepcopy__(self, memo: object) -> Self:
@@ -258,7 +261,8 @@ class Container(HandleOwner[_core.Container]):
         """Like acquire_snapshot(), but leaves the base unchanged."""
         number = check_optional_unsigned("epoch", epoch)
         handle = self._handle.create_separate_handle()
-        return Snapshot(self, handle.acquire_snapshot(number, name, time_to_live))
+        is_selected = epoch is not None or name is not None
+        return Snapshot(self, handle.acquire_snapshot(number, name, time_to_live), is_selected)
 
     def _borrow_handle(self, epoch: int) -> _core.Snapshot:
         return self._handle.create_separate_handle().borrow_snapshot(epoch)
@@ -271,17 +275,26 @@ class Container(HandleOwner[_core.Container]):
 
     def _update_base(self) -> None:
         """Must precede each native call that uses or sets the base."""
+        mark_awaited_failures()
         self._base_tracker.update_handle(self._handle)
 
-    def _tag_epoch(self, epoch: int) -> int:
-        return make_task_epoch(epoch, self._client._ancestor_ids, self._identity)
+    def _tag_epoch(self, epoch: int, is_selected: bool) -> int:
+        return make_task_epoch(epoch, self._client._ancestor_ids, self._identity, is_selected)
 
-    def _record_copy(self) -> None:
-        # Dask's event loop only forwards an unused copy, and must not wait for a connection.
-        is_forwarded = callable(self._handle_source) and asyncio._get_running_loop() is not None
-        if self._base_tracker.needs_copy_epoch() and not is_forwarded:
-            with contextlib.suppress(Error):  # Then this handle cannot write either.
-                self._base_tracker.record_copy(self.wait_for_epoch(0, _PICKLE_TIMEOUT_SECONDS))
+    def _record_abort(self, epoch: int) -> None:
+        self._base_tracker.record_abort(epoch, self._fetch_epoch_bound)
+
+    def _fetch_epoch_bound(self) -> int:
+        """Returns the highest committed epoch, or a lower one if the cluster does not answer."""
+        if not self._has_handle():
+            return call_with_timeout(self.get_committed_epoch, _BOUND_TIMEOUT_SECONDS) or 0
+        return self._get_known_epoch(_BOUND_TIMEOUT_SECONDS)
+
+    def _get_known_epoch(self, refresh_timeout: float) -> int:
+        try:
+            return self.wait_for_epoch(0, refresh_timeout)
+        except Error:
+            return 0
 
     @contextlib.contextmanager
     def _restore_base_on_failure(self) -> Iterator[None]:
@@ -386,9 +399,8 @@ class Client(HandleOwner[_core.Client]):
         return self._handle.get_metrics()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        for reference in self._containers.keyrefs():
-            if (container := reference()) is not None:
-                container._record_copy()
+        if self._has_handle() or not is_forwarded_by_dask():
+            self._base_trackers.record_copy(self._fetch_epoch_bounds)
         return operator.getitem, ((self._pickler,), 0)
 
     def __copy__(self) -> "Client":
@@ -399,6 +411,17 @@ class Client(HandleOwner[_core.Client]):
 
     def __repr__(self) -> str:
         return f"<epochstore.Client {self.config_path!r}>"
+
+    def _fetch_epoch_bounds(self) -> dict[str, int]:
+        """Like Container._fetch_epoch_bound(), for all containers by identity."""
+        epochs = call_with_timeout(
+            lambda: self._handle.list_committed_epochs(), _BOUND_TIMEOUT_SECONDS
+        )
+        return epochs or {
+            container._identity: container._get_known_epoch(0)
+            for reference in self._containers.keyrefs()
+            if (container := reference()) is not None and container._has_handle()
+        }
 
     def _wrap_container(self, name: str, handle: _core.Container) -> Container:
         known_ids = self._key.rebuild_ids if isinstance(self._key.rebuild_ids, tuple) else ()

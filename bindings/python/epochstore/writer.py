@@ -336,14 +336,14 @@ class Epoch:
         try:
             result = self._finish_rank(self._handle.commit)
         except EpochAbortedError:
-            self._container._base_tracker.record_abort()
+            self._container._record_abort(self.number)
             raise
         return CommitResult(result.epoch, result.min_copy_count)
 
     def commit_async(self) -> Future[CommitResult]:
         """Finishes this rank. The interpreter waits for the decision before it exits."""
         handle, container = self._finish_rank(self._handle.commit_async), self._container
-        return CommitFuture(handle, container._identity, self.number, container._base_tracker)
+        return CommitFuture(handle, container._identity, self.number, container._record_abort)
 
     def abort(self, reason: str = "abort() was called") -> None:
         """Aborts the epoch for all ranks. Raises EpochClosedError if it has committed."""

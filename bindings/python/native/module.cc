@@ -609,6 +609,10 @@ void bind_client(nb::module_& module) {
            })
       .def("list_containers",
            [](const Client& self) { return call_blocking([&] { return self.list_containers(); }); })
+      .def("list_committed_epochs",
+           [](const Client& self) {
+             return call_blocking([&] { return self.list_committed_epochs(); });
+           })
       .def("get_metrics",
            [](const Client& self) { return call_blocking([&] { return self.get_metrics(); }); })
       .def("delete_container", [](const Client& self, std::string_view name, bool force) {

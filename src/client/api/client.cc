@@ -20,13 +20,16 @@ Result<Snapshot> wrap_snapshot(const std::shared_ptr<Client::State>& owner,
   return Snapshot(std::make_shared<Snapshot::State>(owner, *std::move(snapshot)));
 }
 
+std::string format_identity(const Client& owner, ContainerId container) {
+  return fmt::format("{}/{}", owner.get_cluster_identity(), container.value);
+}
+
 }  // namespace
 
 const std::string& Container::get_name() const { return state_->container.get_name(); }
 
 std::string Container::get_identity() const {
-  return fmt::format("{}/{}", Client(state_->client).get_cluster_identity(),
-                     state_->container.get_id().value);
+  return format_identity(Client(state_->client), state_->container.get_id());
 }
 
 uint64_t Container::get_rebuild_id() const { return state_->container.get_rebuild_id(); }
@@ -163,6 +166,14 @@ Result<Container> Client::open_container(std::string_view name) const {
 
 Result<std::vector<std::string>> Client::list_containers() const {
   return state_->run(state_->get_core().list_containers());
+}
+
+Result<std::map<std::string, EpochNumber>> Client::list_committed_epochs() const {
+  const auto listed = state_->run(state_->get_core().list_committed_epochs());
+  RETURN_IF_ERROR(listed);
+  std::map<std::string, EpochNumber> epochs;
+  for (const auto& [container, epoch] : *listed) epochs[format_identity(*this, container)] = epoch;
+  return epochs;
 }
 
 Status Client::delete_container(std::string_view name, bool force) const {
