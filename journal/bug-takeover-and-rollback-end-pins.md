@@ -10,6 +10,8 @@
   once it is in the way: the quota would abort an epoch, no further epoch could be pinned, a server is half full, or
   two later fenced holders are silent too. A first version used only the space forecast. The model tester `witnesses` showed that a
   checkpoint above the forecast then aborted forever, and that an excess which the next analysis removes ended the pin.
+- **Third fix:** the quota ended such a pin even if the policy retained its epoch, or if the new epoch aborted without it too (a lead of the
+  model tester `fences`). The leader now ends only the oldest pins whose release makes the epoch fit, by the servers' last analysis.
 - **Cost:** launches that are killed during their restart, on another host, hold up to two epochs per container while there is room. Like
   any leaked pin, these prevent the container's deletion until `snapshot release`.
 - **Limit:** nothing tells a killed process on another host from a paused one, so any bound on the leak ends some paused run's pin.
@@ -19,6 +21,6 @@
 - **Changed tests:** `OwnershipTest.TakeoverEndsOnlyTheRestartPinOfTheRunThatItFences` and the launch checker required the bug. The checker
   now requires that the pin stays. `FencedOwnerKeepsItsRestartSnapshotUntilItIsSilentForEpochTimeout` required the end of a paused holder's
   pin. `OldestOfThreeFencedPinsEndsOnceAllAreSilentForEpochTimeout` has its schedule, with two more fenced holders.
-- **Tests:** that one, `FencedOwnerKeepsItsRestartSnapshotDuringALongPause` and the four `PinOfASilentFencedOwner*` tests of `TakeoverTest`;
+- **Tests:** that one, `FencedOwnerKeepsItsRestartSnapshotDuringALongPause` and the `PinOfASilentFencedOwner*` and `QuotaEndsNoSilentPin*` tests of `TakeoverTest`;
   `OwnershipTest.TakeoverEndsOnlyTheRestartPinOfAnOwnerThatHasExited`; the two `test_rollback_to_*` tests.
 - **Expected to fail:** `test_borrowed_snapshot_is_readable_after_its_holder_is_killed` in `bindings/tests/test_rollback.py`.

@@ -29,7 +29,7 @@ machine, unless the row says otherwise. Leads that already had a `bug-*.md` file
 | different missing files were reported as a loss in 2 of 214 and 3 of 106 cases (`damage`, `repairs`) | not examined; probably [the known remainder](bug-aggregated-epochs-declared-lost.md) |
 | a lost name that one epoch deletes and an overlapping one creates reads as lost (`damage`) | not tried |
 | `loss accept` names a snapshot although its repeated proof repaired everything (`repairs`) | not tried |
-| the quota ends a silent run's pin although that frees nothing (`fences`) | not tried |
+| the quota ends a silent run's pin although that frees nothing (`fences`) | repeated in simulated time; [fixed](bug-takeover-and-rollback-end-pins.md) |
 | SIGKILL between the renames of `get-files` leaves files of two checkpoints (`runbook`) | repeated; [fixed](bug-killed-get-files-mixes-checkpoints.md) |
 | a killed `get-files` or `export` keeps its pin until its host prunes it (`runbook`) | read only |
 | `asyncio.wrap_future` marks an abort as observed (`modellers`) | repeated; [fixed](bug-wrapped-future-hides-abort.md) |

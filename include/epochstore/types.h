@@ -194,6 +194,8 @@ struct TakeoverOptions {
   // If set, the takeover fences this run even if it is alive. It fails with kConflict unless that
   // run is the active one and has opened all undecided epochs.
   std::string replaced_run_id{};
+  // The silence after which this process counts as dead. Default: the container's.
+  std::optional<std::chrono::milliseconds> writer_timeout{};
 };
 
 struct CommitResult {

@@ -51,7 +51,7 @@ class ContainerClient {
   Task<Result<Takeover>> take_over(TakeoverOptions options) const;
   // Takes the container over again, and pins `epoch` instead. Fails with kConflict if another
   // takeover has followed that of `owner_generation`.
-  Task<Result<Takeover>> change_restart_epoch(std::string run_id, uint64_t owner_generation,
+  Task<Result<Takeover>> change_restart_epoch(TakeoverOptions options, uint64_t owner_generation,
                                               EpochNumber epoch) const;
   Task<Status> release_ownership(std::string run_id, uint64_t owner_generation) const;
   // Starts release_ownership() in the background, for a destructor.

@@ -4,6 +4,7 @@
 #include "client/client_core.h"
 #include "client/context.h"
 #include "client/session/active_run.h"
+#include "client/session/validation.h"
 #include "common/error.h"
 #include "protocol/data/catalog.h"
 
@@ -89,6 +90,7 @@ Task<Result<Takeover>> replace_current_owner(Context& context,
   CO_RETURN_IF_ERROR(info);
   wire::TakeOverRequest& body = *request.mutable_take_over();
   body.set_run_id(std::move(options.run_id));
+  body.set_writer_timeout_ms(encode_timeout(options.writer_timeout));
   body.set_expected_generation(info->message.container_info().owner_generation());
   body.set_force(options.force);
   body.set_yields_to_active_run(options.yields_to_active_run);
@@ -101,16 +103,18 @@ Task<Result<Takeover>> replace_current_owner(Context& context,
 
 Task<Result<Takeover>> ContainerClient::take_over(TakeoverOptions options) const {
   CO_RETURN_IF_ERROR(validate_name("run_id", options.run_id));
+  CO_RETURN_IF_ERROR(validate_timeout("writer_timeout", options.writer_timeout));
   co_return co_await context_->dispatcher.call(
       replace_current_owner(*context_, state_, caller_, std::move(options)));
 }
 
-Task<Result<Takeover>> ContainerClient::change_restart_epoch(std::string run_id,
+Task<Result<Takeover>> ContainerClient::change_restart_epoch(TakeoverOptions options,
                                                              uint64_t owner_generation,
                                                              EpochNumber epoch) const {
   wire::Message request;
   wire::TakeOverRequest& body = *request.mutable_take_over();
-  body.set_run_id(std::move(run_id));
+  body.set_run_id(std::move(options.run_id));
+  body.set_writer_timeout_ms(encode_timeout(options.writer_timeout));
   body.set_expected_generation(owner_generation);
   body.set_force(true);
   body.set_restart_epoch(epoch);

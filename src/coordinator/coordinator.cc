@@ -212,6 +212,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     }
     upgrade_entry(entry);
     state_.advance_uptime(entry.uptime_ms());
+    state_.set_outage_ms(entry.outage_ms());
     Changes changes;
     state_.begin_entry(entry.format_version(), entry.unix_ms(), changes);
     std::vector<Reply> replies;

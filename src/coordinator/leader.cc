@@ -42,9 +42,14 @@ Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMa
                const uint64_t& applied_index, ConnectionTable& connections,
                consensus::ReplicatedLog& log, const LogContinuity& continuity,
                bool has_no_predecessor)
-    : context_{runtime,     cluster.settings,
-               state,       applied_index,
-               connections, Proposer(runtime, log, [this] { return context_.get_uptime_ms(); })},
+    : context_{runtime,
+               cluster.settings,
+               state,
+               applied_index,
+               connections,
+               Proposer(
+                   runtime, log, [this] { return context_.get_uptime_ms(); },
+                   std::bind_front(&Leader::get_outage_ms, this))},
       map_version_(state.get_membership().get_map().version()),
       verifier_(context_, has_no_predecessor),
       monitor_(context_),
@@ -434,6 +439,19 @@ bool Leader::update_gateway_pause(Duration elapsed) {
   return true;
 }
 
+uint64_t Leader::get_outage_ms(uint64_t uptime_ms) const {
+  return past_outage_ms_ + uptime_ms - outage_start_uptime_ms_.value_or(uptime_ms);
+}
+
+// Only a state in which no container can commit counts, so the age rules miss no interval.
+void Leader::update_outage() {
+  const uint64_t uptime_ms = context_.get_uptime_ms();
+  past_outage_ms_ = get_outage_ms(uptime_ms);
+  const bool can_commit =
+      verifier_.is_log_current() && monitor_.select_witnesses().size() >= kMinCopyCount;
+  outage_start_uptime_ms_ = can_commit ? std::nullopt : std::optional(uptime_ms);
+}
+
 void Leader::handle_tick() {
   const bool is_waiting_for_gateway = update_gateway_pause(context_.clock.handle_tick());
   monitor_.handle_tick();
@@ -444,13 +462,13 @@ void Leader::handle_tick() {
                         monitor_.get_silence_of_all_servers() > context_.timeouts.isolation ||
                         is_waiting_for_gateway);
   verifier_.handle_tick();
+  update_outage();
   revisions_.handle_tick();
   publisher_.handle_tick();
   if (verifier_.is_log_current()) {
     leases_.handle_tick();
     active_runs_.handle_tick();
-    quotas_.handle_tick(
-        [this](const Container& container) { return active_runs_.expire_silent_pins(container); });
+    quotas_.handle_tick(std::bind_front(&ActiveRunMonitor::expire_silent_pins, &active_runs_));
     pins_.handle_tick();
     pruner_.propose_drops();
     publisher_.request_overdue_records();

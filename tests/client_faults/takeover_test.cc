@@ -97,6 +97,32 @@ TEST_F(TakeoverTest, OwnerWithAShortWriterTimeoutIsAliveDuringAFailover) {
   EXPECT_EQ(status.code(), ErrorCode::kConflict);
 }
 
+TEST_F(TakeoverTest, ResumedOwnerIsAliveAfterAnotherRunHasCommitted) {
+  Process& owner = start_process();
+  const auto takeover = run(owner.container->take_over({"first"}));
+  owner.node.pause();
+  ASSERT_TRUE(run((*run(container_->open_epoch(1, {"put"})))->commit()).is_ok());
+  owner.node.resume();
+  simulation_.run_for(2s);
+  EXPECT_EQ(run(container_->open_epoch(2, {"put"})).status().code(), ErrorCode::kFenced);
+  EXPECT_EQ(run(run_takeover(*container_)).code(), ErrorCode::kConflict);
+  owner.node.pause();
+  EXPECT_EQ(run(run_takeover(*container_)).to_string(), "ok");
+}
+
+TEST_F(TakeoverTest, WriterTimeoutOfATakeoverReplacesThatOfTheContainer) {
+  for (const std::chrono::seconds timeout : {5s, 60s}) {
+    Process& owner = start_process();
+    const auto takeover = run(
+        owner.container->take_over({.run_id = "first", .force = true, .writer_timeout = timeout}));
+    owner.node.pause();
+    const Duration wait_time =
+        measure_duration([&] { EXPECT_TRUE(run(run_takeover(*container_)).is_ok()); });
+    EXPECT_GE(wait_time, timeout - 1s);
+    EXPECT_LT(wait_time, timeout + 5s);
+  }
+}
+
 TEST_F(TakeoverTest, TakeoverWithoutServersTimesOut) {
   Process& owner = start_process();
   const auto takeover = run(owner.container->take_over({"first"}));
@@ -178,6 +204,25 @@ TEST_F(TakeoverTest, PinOfASilentFencedOwnerAbortsNoEpochThroughTheQuota) {
     simulation_.run_for(10s);
   }
   EXPECT_EQ(count_pins(), 0);
+}
+
+TEST_F(TakeoverTest, QuotaEndsNoSilentPinOfAnEpochThatThePolicyRetains) {
+  call_leader(fmt::format("update_container <container: 1 settings <quota_bytes: {}>>",
+                          kArrayBytes * 5 / 2));
+  ASSERT_TRUE(commit_array(1).is_ok());
+  fence_paused_owner();
+  ASSERT_TRUE(commit_array(2).is_ok());
+  simulation_.run_for(11min);
+  EXPECT_THAT(commit_array(3).status().message(), testing::HasSubstr("quota_exceeded"));
+  EXPECT_EQ(count_pins(), 1);
+}
+
+TEST_F(TakeoverTest, QuotaEndsNoSilentPinIfTheEpochAbortsWithoutItToo) {
+  create_silent_pin(/*quota_bytes=*/0, /*is_replication_deferred=*/false);
+  call_leader(fmt::format("update_container <container: 1 settings <quota_bytes: {}>>",
+                          kArrayBytes * 3 / 2));
+  EXPECT_THAT(commit_array(3).status().message(), testing::HasSubstr("quota_exceeded"));
+  EXPECT_EQ(count_pins(), 1);
 }
 
 TEST_F(TakeoverTest, NewLeaderAbortsNoEpochForThePinOfASilentFencedOwner) {

@@ -38,7 +38,7 @@ MUTATIONS: dict[str, list[Edit]] = {
     "age_by_wall_clock": [
         Edit(
             "src/coordinator/state/container.cc",
-            "time.set_uptime_ms(context.uptime_ms);",
+            "time.set_uptime_ms(context.uptime_ms - context.outage_ms);",
             "time.set_uptime_ms(context.unix_ms);",
         )
     ],

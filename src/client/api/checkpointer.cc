@@ -81,7 +81,9 @@ struct Checkpointer::State {
 };
 
 Status Checkpointer::State::take_over(bool force) {
-  Result<client::Restart> restart = client::start_run(core, {options.run_id, force}, communicator);
+  Result<client::Restart> restart = client::start_run(
+      core, {.run_id = options.run_id, .force = force, .writer_timeout = options.writer_timeout},
+      communicator);
   RETURN_IF_ERROR(restart);
   is_owner = communicator.rank == 0;
   restart_pin = std::move(restart->pin);

@@ -66,8 +66,8 @@ class RunStarter {
     const Result<EpochNumber> epoch = find_intact_epoch();
     RETURN_IF_ERROR(epoch);
     if (*epoch != restart_.epoch) {
-      RETURN_IF_ERROR(request_takeover(core_->container.change_restart_epoch(
-          options_.run_id, restart_.owner_generation, *epoch)));
+      RETURN_IF_ERROR(request_takeover(
+          core_->container.change_restart_epoch(options_, restart_.owner_generation, *epoch)));
     }
     if (*epoch == committed_epoch_) return {};
     if (communicator_.rank == 0) {

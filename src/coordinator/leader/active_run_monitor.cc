@@ -84,17 +84,47 @@ void ActiveRunMonitor::propose_expiries(const Container& container,
   }
 }
 
-bool ActiveRunMonitor::expire_silent_pins(const Container& container) {
-  propose_expiries(container, list_silent_pins(container));
-  bool has_silent_holder = false;
-  visit_fenced_pins(container, [&](uint64_t /*pin*/, const auto& holder, Duration timeout) {
-    has_silent_holder |= get_silence(holder) >= timeout;
+bool ActiveRunMonitor::expire_silent_pins(const Container& container, uint64_t max_used_bytes) {
+  const Retention& retention = container.get_retention();
+  std::map<EpochNumber, std::vector<uint64_t>> pins_by_epoch;
+  bool may_reconnect = false;
+  visit_fenced_pins(container, [&](uint64_t pin, const auto& holder, Duration timeout) {
+    if (get_silence(holder) < timeout) return;
+    pins_by_epoch[retention.get_pins().at(pin).info().epoch()].push_back(pin);
+    may_reconnect |= !has_timed_out(holder, timeout);
   });
-  return has_silent_holder;
+  std::set<EpochNumber> released_epochs;
+  std::vector<uint64_t> released_pins;
+  for (const auto& [epoch, pins] : pins_by_epoch) {
+    if (epoch == 0 || retention.count_charged_references(epoch) != pins.size()) continue;
+    released_epochs.insert(epoch);
+    released_pins.insert(released_pins.end(), pins.begin(), pins.end());
+    if (space_.estimate_used_bytes(container.get_id(), released_epochs) > max_used_bytes) continue;
+    if (!may_reconnect) propose_expiries(container, released_pins);
+    return true;
+  }
+  return false;
+}
+
+void ActiveRunMonitor::resume_owner_if_alive(const Container& container) {
+  const Ownership& ownership = container.get_ownership();
+  const stored::Ownership::Process& owner = ownership.get_state().owner_process();
+  const uint64_t id = container.get_id();
+  if (!ownership.has_inactive_owner() || !contacts_.get_contact(get_client(owner)).monotonic_time ||
+      has_timed_out(get_client(owner), milliseconds(owner.timeout_ms())) ||
+      !resuming_containers_.insert(id).second) {
+    return;
+  }
+  stored::Command command;
+  command.mutable_resume_owner()->set_container(id);
+  command.mutable_resume_owner()->set_owner_generation(ownership.get_generation());
+  context_.proposer.propose_command(
+      std::move(command), [this, id](const Reply& /*reply*/) { resuming_containers_.erase(id); });
 }
 
 void ActiveRunMonitor::handle_tick() {
   for (const auto& [id, container] : context_.state.get_containers()) {
+    resume_owner_if_alive(container);
     std::vector<uint64_t> pins = list_silent_pins(container);
     if (pins.empty()) continue;
     if (!needs_space(container))

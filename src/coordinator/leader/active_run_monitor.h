@@ -20,9 +20,10 @@ class ActiveRunMonitor {
   // does not exist yet, so that its retries stay out of the log.
   Status add_verdict(wire::Message& request) const;
   void handle_tick();
-  // Returns false if no fenced owner with a pin has been silent for epoch_timeout. A new leader
-  // returns true, but ends no pin, until such an owner has had time to reconnect.
-  bool expire_silent_pins(const Container& container);
+  // Ends the pins of fenced owners that have been silent for epoch_timeout, from the oldest epoch
+  // on, until the container uses at most `max_used_bytes`. Returns false, and ends none, if they do
+  // not suffice. A new leader returns true, but ends no pin, until they have had time to reconnect.
+  bool expire_silent_pins(const Container& container, uint64_t max_used_bytes);
   void collect_timers(TimerSet& timers) const;
 
  private:
@@ -31,6 +32,7 @@ class ActiveRunMonitor {
   }
   bool has_timed_out(const ContactTable::ClientKey& client, Duration timeout) const;
   void set_verdict(const Ownership& ownership, wire::LivenessCheck& liveness) const;
+  void resume_owner_if_alive(const Container& container);
   bool needs_space(const Container& container) const;
   // Oldest first.
   std::vector<uint64_t> list_silent_pins(const Container& container) const;
@@ -40,6 +42,7 @@ class ActiveRunMonitor {
   const ContactTable& contacts_;
   const SpaceMonitor& space_;
   size_t proposed_expiry_count_ = 0;
+  std::set<uint64_t> resuming_containers_;  // Their stored::ResumeOwner is in flight.
 };
 
 }  // namespace epochstore::coordinator

@@ -60,6 +60,7 @@ void Proposer::submit_batches() {
     entry.set_format_version(kFormatVersion);
     entry.set_leadership(leadership_);
     entry.set_uptime_ms(get_uptime_ms_());
+    entry.set_outage_ms(get_outage_ms_(entry.uptime_ms()));
     next_replication_uptime_ms_ = entry.uptime_ms() + kUptimeReplicationIntervalMs;
     entry.set_unix_ms(runtime_.get_unix_milliseconds());
     runtime_.get_metrics().increment("log_entries_total");

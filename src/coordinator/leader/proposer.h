@@ -13,8 +13,12 @@ namespace epochstore::coordinator {
 // Batches the leader's commands into log entries, and routes their results.
 class Proposer {
  public:
-  Proposer(Runtime& runtime, consensus::ReplicatedLog& log, std::function<uint64_t()> get_uptime_ms)
-      : runtime_(runtime), log_(log), get_uptime_ms_(std::move(get_uptime_ms)) {}
+  Proposer(Runtime& runtime, consensus::ReplicatedLog& log, std::function<uint64_t()> get_uptime_ms,
+           std::function<uint64_t(uint64_t uptime_ms)> get_outage_ms)
+      : runtime_(runtime),
+        log_(log),
+        get_uptime_ms_(std::move(get_uptime_ms)),
+        get_outage_ms_(std::move(get_outage_ms)) {}
 
   // `annotate` may add fields to each command before it is proposed.
   void set_annotator(std::function<void(stored::Command&)> annotate) {
@@ -52,6 +56,7 @@ class Proposer {
   consensus::ReplicatedLog& log_;
   const uint64_t leadership_ = runtime_.generate_random() | 1;  // See wire::LogRevision.
   std::function<uint64_t()> get_uptime_ms_;
+  std::function<uint64_t(uint64_t uptime_ms)> get_outage_ms_;
   std::function<void(stored::Command&)> annotate_;
   uint64_t next_replication_uptime_ms_ = 0;
   std::deque<Batch> batches_;  // The first `in_flight_count_` are submitted.

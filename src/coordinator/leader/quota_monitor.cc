@@ -95,7 +95,8 @@ void QuotaMonitor::check_epoch(const Container& container, EpochNumber epoch,
     sessions_.publish_container(id.container);
   }
   const wire::ContainerSettings& settings = container.get_settings();
-  const bool fits_alone = get_added_bytes(id) <= static_cast<double>(settings.quota_bytes());
+  const double max_used_bytes = static_cast<double>(settings.quota_bytes()) - get_added_bytes(id);
+  const bool fits_alone = max_used_bytes >= 0;
   const bool is_usage_stale = container.has_unpublished_commit() || !space_.is_analyzed(container);
   const bool may_still_fit =
       fits_alone &&
@@ -104,7 +105,8 @@ void QuotaMonitor::check_epoch(const Container& container, EpochNumber epoch,
   // An abort that blames no rank is refused only if the epoch is decided.
   if (watch.is_abort_proposed) return;
   const bool needs_space = !may_still_fit || (!is_usage_stale && is_replication_blocked(container));
-  if (fits_alone && needs_space && release_space(container)) return watch.excess_start_time.reset();
+  if (fits_alone && needs_space && release_space(container, static_cast<uint64_t>(max_used_bytes)))
+    return watch.excess_start_time.reset();
   if (may_still_fit) return;
   watch.is_abort_proposed = true;
   context_.increment_metric("quota_aborts_total");

@@ -28,8 +28,8 @@ class QuotaMonitor {
   // See wire::ContainerDirective::requests_analysis.
   bool is_awaiting_analysis(const Container& container) const;
   // Precedes an abort, or a wait for a server that is down. Returns whether the container is about
-  // to release an epoch.
-  using SpaceReleaser = absl::FunctionRef<bool(const Container&)>;
+  // to release enough epochs to use at most `max_used_bytes`.
+  using SpaceReleaser = absl::FunctionRef<bool(const Container&, uint64_t max_used_bytes)>;
   void handle_tick(SpaceReleaser release_space);
 
  private:

@@ -138,6 +138,30 @@ TEST_F(TimeoutTest, WriterGetsTimeToFindANewLeader) {
   EXPECT_EQ(get_epoch(1).state(), EpochInfo::OPEN);
 }
 
+TEST_F(TimeoutTest, AgeRulesPauseDuringAnOutageOfTheServers) {
+  expect_success(
+      parse_text("update_container <container: 1 settings <retain_count: 1 "
+                 "retain_by_age <rules <interval_ms: 1000 duration_ms: 20000>>>>"));
+  const auto commit_and_count_retained_epochs = [this](EpochNumber epoch) {
+    simulation_.run_for(2s);
+    EXPECT_EQ(commit_epoch(epoch), 3);
+    const Response response = call_leader(parse_text("get_container <container: 1>"));
+    return response->message.container_info().retained_epochs_size();
+  };
+  for (const int epoch : {1, 2, 3}) ASSERT_EQ(commit_and_count_retained_epochs(epoch), epoch);
+  for (const auto& server : servers_) server->stop_process();
+  simulation_.run_for(30s);
+  restart_leader();  // Its successor cannot confirm the log.
+  simulation_.run_for(30s);
+  for (const auto& server : servers_) server->start_process();
+  EXPECT_EQ(commit_and_count_retained_epochs(4), 4);
+  for (uint32_t index = 0; index < kCoordinatorCount; ++index) stop_coordinator(index);
+  for (uint32_t index = 0; index < kCoordinatorCount; ++index) start_coordinator(index);
+  EXPECT_EQ(commit_and_count_retained_epochs(5), 5);
+  simulation_.run_for(21s);
+  EXPECT_EQ(commit_and_count_retained_epochs(6), 1);
+}
+
 TEST_F(TimeoutTest, IdleClusterLogsNoTimers) {
   const double record_count = sum_metric("timer_records_total");
   simulation_.run_for(60s);

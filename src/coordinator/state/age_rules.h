@@ -6,8 +6,9 @@
 #include "epochstore/types.h"
 #include "protocol/schema/coordinator_service.pb.h"
 
-// Retention by age. A rule divides the log's uptime (see stored::LogEntry) into intervals, and
-// retains the first epoch of the current interval and of those that cover its duration.
+// Retention by age. A rule divides the log's uptime without outages (see stored::LogEntry) into
+// intervals, and retains the first epoch of the current interval and of those that cover its
+// duration.
 //
 // The current interval is that of the container's newest commit. Only a commit or a change of the
 // settings therefore releases an epoch: no clock does, and a container that is not written keeps

@@ -71,7 +71,7 @@ std::optional<stored::CommitTime> make_commit_time(EpochNumber epoch, const Appl
   stored::CommitTime time;
   time.set_epoch(epoch);
   time.set_unix_ms(context.unix_ms);
-  time.set_uptime_ms(context.uptime_ms);
+  time.set_uptime_ms(context.uptime_ms - context.outage_ms);
   return time;
 }
 

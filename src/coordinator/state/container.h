@@ -41,6 +41,7 @@ struct ApplyContext {
   uint32_t format_version = 0;  // Of the log entry, which must apply as it did in its release.
   uint64_t unix_ms = 0;
   uint64_t uptime_ms = 0;   // See stored::LogEntry.
+  uint64_t outage_ms = 0;   // Likewise.
   uint64_t leadership = 0;  // Likewise.
   Principal principal;
   bool is_log_unconfirmed = false;  // See stored::Request.
@@ -76,6 +77,7 @@ class Container {
   Result<wire::TakeOverResponse> take_over(const wire::TakeOverRequest& request,
                                            ApplyContext& context);
   void end_run(const wire::EndRunRequest& request) { ownership_.end_run(request); }
+  void resume_owner(const stored::ResumeOwner& command) { ownership_.resume_owner(command); }
 
   // Fails with kFenced if the log was rebuilt after the rebuild with `rebuild_id`.
   Status check_rebuild_id(uint64_t rebuild_id) const;

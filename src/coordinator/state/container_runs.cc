@@ -195,7 +195,7 @@ Status Container::apply_takeover(const wire::TakeOverRequest& request, ApplyCont
   pin.set_epoch(candidates.empty() ? get_committed_epoch() : candidates.back());
   if (request.has_restart_epoch()) pin.set_epoch(request.restart_epoch());
   *pin.mutable_holder() = request.process();
-  RETURN_IF_ERROR(validate_name("run_id", request.run_id()));
+  RETURN_IF_ERROR(validate_takeover(request));
   RETURN_IF_ERROR(validate_acquire(pin));
   RETURN_IF_ERROR(check_rebuild_id(request.rebuild_id()));
   if (ownership_.is_applied(request)) return {};
@@ -217,7 +217,9 @@ Status Container::apply_takeover(const wire::TakeOverRequest& request, ApplyCont
   wire::TakeOverResponse response;
   response.set_restart_epoch(pin.epoch());
   response.set_next_epoch(info_.next_epoch());
-  response.set_writer_timeout_ms(get_settings().writer_timeout_ms());
+  response.set_writer_timeout_ms(request.writer_timeout_ms() != 0
+                                     ? request.writer_timeout_ms()
+                                     : get_settings().writer_timeout_ms());
   ownership_.record_takeover(request, response, context.principal.credential_id,
                              context.format_version);
   // Servers then refuse a restored log that lacks the takeover.

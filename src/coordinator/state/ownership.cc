@@ -192,6 +192,12 @@ void Ownership::end_run(const wire::EndRunRequest& request) {
   }
 }
 
+void Ownership::resume_owner(const stored::ResumeOwner& command) {
+  if (!has_inactive_owner() || command.owner_generation() != get_generation()) return;
+  const stored::Ownership::Process& owner = state_.owner_process();
+  activate_run(state_.owner_run_id(), owner.identity(), owner.timeout_ms(), owner.credential());
+}
+
 void Ownership::record_process_exit(const wire::ProcessIdentity& process) {
   const stored::Ownership::Process owner = state_.owner_process();
   if (is_same_process(owner.identity(), process)) state_.clear_owner_process();

@@ -43,11 +43,16 @@ class Ownership {
   void add_fenced_pin(uint64_t pin, absl::FunctionRef<bool(uint64_t)> is_held);
   void fence_run(const std::string& run_id);
   void end_run(const wire::EndRunRequest& request);
+  void resume_owner(const stored::ResumeOwner& command);
 
   uint64_t get_generation() const { return state_.takeover().owner_generation(); }
   // The restart pin of the current owner, which may have released it. 0 if there is no owner.
   uint64_t get_owner_pin() const {
     return state_.owner_run_id().empty() ? 0 : state_.takeover_pin();
+  }
+  // Whether another run has replaced an owner that was silent, and is not known to have exited.
+  bool has_inactive_owner() const {
+    return state_.has_owner_process() && !state_.active_run().is_owner();
   }
   uint64_t get_active_client() const { return state_.active_run().process().client_id(); }
   // The active run is alive while one of these is. A worker can open an owner's epoch and exit.

@@ -110,9 +110,9 @@ size_t Retention::get_pin_count(uint64_t credential) const {
   return count ? *count : 0;
 }
 
-bool Retention::is_retained_only_for_readers(EpochNumber epoch) const {
+size_t Retention::count_charged_references(EpochNumber epoch) const {
   const size_t* count = find_or_null(read_only_pin_counts_, epoch);
-  return count && *count == reference_counts_.at(epoch);
+  return reference_counts_.at(epoch) - (count ? *count : 0);
 }
 
 void Retention::extend_pin(uint64_t pin, uint64_t expiry_uptime_ms) {

@@ -71,7 +71,11 @@ class Retention {
   const std::map<uint64_t, stored::Pin>& get_pins() const { return pins_; }
   size_t get_pin_count(uint64_t credential) const;
   // Whether only pins of read-only credentials retain `epoch`.
-  bool is_retained_only_for_readers(EpochNumber epoch) const;
+  bool is_retained_only_for_readers(EpochNumber epoch) const {
+    return is_retained(epoch) && count_charged_references(epoch) == 0;
+  }
+  // The other references of a retained epoch, for which it counts toward the quota.
+  size_t count_charged_references(EpochNumber epoch) const;
   const std::map<std::string, wire::PinInfo>& get_named_snapshots() const { return snapshots_; }
   // Of the pins that have a time_to_live: expiry_uptime_ms and the pin id.
   const std::set<std::pair<uint64_t, uint64_t>>& get_expiries() const { return expiries_; }

@@ -99,6 +99,7 @@ Result<StateMachine> StateMachine::restore_snapshot(std::string_view snapshot) {
   for (const auto& credential : saved.credentials())
     state.credentials_[credential.id()] = credential;
   state.uptime_ms_ = saved.uptime_ms();
+  state.set_outage_ms(saved.outage_ms());
   state.next_credential_ = saved.next_credential();
   state.route_fence_.restore_entries(saved);
   state.calls_ = CallTable(saved.calls());
@@ -120,6 +121,7 @@ std::string StateMachine::save_snapshot() const {
   saved.set_next_container(next_container_);
   for (const auto& [id, credential] : credentials_) *saved.add_credentials() = credential;
   saved.set_uptime_ms(uptime_ms_);
+  saved.set_outage_ms(outage_ms_);
   saved.set_next_credential(next_credential_);
   route_fence_.save_entries(saved);
   *saved.mutable_calls() = calls_.save_state();
@@ -161,6 +163,7 @@ Reply StateMachine::apply_command(const stored::Command& command, uint64_t unix_
   ApplyContext context{.format_version = format_version_,
                        .unix_ms = unix_ms,
                        .uptime_ms = uptime_ms_,
+                       .outage_ms = outage_ms_,
                        .leadership = leadership,
                        .membership = membership_,
                        .changes = changes};
@@ -213,6 +216,11 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
                                 [&](Container& target, const auto& body) {
                                   return target.record_publication(body, context);
                                 });
+    case stored::Command::kResumeOwner:
+      return apply_to_container(command.resume_owner(), [](Container& target, const auto& body) {
+        target.resume_owner(body);
+        return Status();
+      });
     case stored::Command::kExpirePin:
       return apply_to_container(command.expire_pin(), [&](Container& target, const auto& body) {
         return target.expire_pin(body, context);

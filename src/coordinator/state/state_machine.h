@@ -39,6 +39,8 @@ class StateMachine {
   // Call with each entry's uptime_ms, before its commands.
   void advance_uptime(uint64_t uptime_ms) { uptime_ms_ = std::max(uptime_ms_, uptime_ms); }
   uint64_t get_uptime_ms() const { return uptime_ms_; }
+  void set_outage_ms(uint64_t outage_ms) { outage_ms_ = std::min(outage_ms, uptime_ms_); }
+  uint64_t get_outage_ms() const { return outage_ms_; }
   Reply apply_command(const stored::Command& command, uint64_t unix_ms, Changes& changes,
                       uint64_t leadership = 0);
   // Follows the commands of each log entry. Adds a revision if servers must record the entry.
@@ -97,6 +99,7 @@ class StateMachine {
   uint64_t min_credential_ = 0;
   uint64_t next_credential_ = 1;
   uint64_t uptime_ms_ = 0;
+  uint64_t outage_ms_ = 0;
   BoundedMap<wire::Message, kTokenResultCount> token_results_;
   RouteFence route_fence_;
   CallTable calls_;

@@ -79,6 +79,11 @@ Status validate_join(const wire::JoinEpochRequest& request) {
   return {};
 }
 
+Status validate_takeover(const wire::TakeOverRequest& request) {
+  RETURN_IF_ERROR(validate_name("run_id", request.run_id()));
+  return check_limit("writer_timeout_ms", request.writer_timeout_ms(), kMaxDurationMs);
+}
+
 Status validate_renewal(const wire::RenewPinRequest& request) {
   return check_limit("time_to_live_ms", request.time_to_live_ms(), kMaxDurationMs);
 }

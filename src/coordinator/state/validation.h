@@ -8,6 +8,7 @@ namespace epochstore::coordinator {
 
 Status validate_settings(const wire::ContainerSettings& settings);
 Status validate_join(const wire::JoinEpochRequest& request);
+Status validate_takeover(const wire::TakeOverRequest& request);
 Status validate_renewal(const wire::RenewPinRequest& request);
 Status validate_acquire(const wire::AcquirePinRequest& request);
 
