@@ -11,7 +11,13 @@
   compaction every 48 MiB, also within a key. No format changed, so a server that stores such a chunk recovers at its next start.
 - **Second fix:** a chunk of 4 million single-byte writes still took 1.6 GiB, because a read and an analysis each held all its
   index entries. `WindowedCursor` now divides such a chunk by offset, and a transfer reads its entries in parts.
-- **Remaining:** a scan holds all entries of one key if the records are wider than 4 KiB, or overlap in one spot.
+- **Third fix:** no window separates writes that overlap, so a loop that rewrote a few elements millions of times still exceeded the
+  budget. A full window now omits the updates that later ones of the same rank and epoch cover. Another rank's update does not count,
+  since that rank's own shrink or clear can remove it again.
+- **Still open:** a scan holds all other entries of one key that are wider than 4 KiB or overlap, such as a million columns of one
+  chunk, written one by one. `ChunkHistoryTest.KnownIssueMoreColumnWritesThanFitIntoMemory` shows it. Two designs were rejected unbuilt:
+  - Windows by runs instead of bounds. A record in several windows is never merged, so the chunk would stay slow for good.
+  - Pages by order key. The liveness scan, `verify` and the salvage would each have to resume within a view.
 - **Cost:** the time for a divided chunk grows with the square of its records until they are merged.
   A write whose visible part has over 2^20 runs is not trimmed. A compressed record of over 32,768 runs is decoded on
   the server. The bytes that a snapshot holds in a partly overwritten chunk assume one compression ratio per chunk.

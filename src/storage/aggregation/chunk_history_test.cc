@@ -1,4 +1,5 @@
 // Chunks with many records, many runs or many retained epochs.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ctime>
@@ -150,6 +151,31 @@ TEST_F(ChunkHistoryTest, MoreRecordsThanFitIntoMemory) {
   constexpr uint32_t kChunkBytes = 1'200'000;
   commit_records(make_single_byte_writes(kChunkBytes));
   check_chunk(make_chunk_key(1), std::string(kChunkBytes, 'a'));
+}
+
+TEST_F(ChunkHistoryTest, MoreOverlappingRecordsThanFitIntoMemory) {
+  if (get_heap_bytes() == 0) GTEST_SKIP() << "a sanitizer replaces the allocator";
+  std::vector<OwnedRecord> records{make_write(0, 0, "abcd")};
+  for (uint32_t index = 0; index < 1'200'000; ++index) {
+    records.push_back(make_write(0, index % 2, index % 2 == 0 ? "xx" : "yy"));
+  }
+  commit_records(std::move(records));
+  check_chunk(make_chunk_key(1), "xyyd");
+}
+
+// See journal/bug-chunk-history-blocks-event-loop.md.
+TEST_F(ChunkHistoryTest, KnownIssueMoreColumnWritesThanFitIntoMemory) {
+  if (get_heap_bytes() == 0) GTEST_SKIP() << "a sanitizer replaces the allocator";
+  constexpr uint32_t kColumnCount = 1'200'000;
+  std::vector<OwnedRecord> records;
+  records.reserve(kColumnCount);
+  for (uint32_t column = 0; column < kColumnCount; ++column) {
+    records.push_back({RecordKind::kWrite, kObject, make_chunk_key(2),
+                       encode_strided_region(column, {2, kColumnCount}), "ab"});
+  }
+  commit_records(std::move(records));
+  const std::shared_ptr<View> view = store_->open_view(kReplica, epoch_);
+  EXPECT_NONFATAL_FAILURE(run_bounded_task(view->compute_summary()), "max_heap_bytes");
 }
 
 TEST_F(ChunkHistoryTest, TransferSendsAllOfManyRecords) {
@@ -306,15 +332,19 @@ TEST_F(ChunkHistoryTest, RegionsOfManyRunsMatchAModel) {
 TEST(WindowedChunkTest, ReadsAndAggregationMatchAStoreWithoutWindows) {
   constexpr uint32_t kChunkBytes = 60'000;
   const std::string key = make_chunk_key(1);
-  for (uint64_t seed = 1; seed <= 6 && !HasFailure(); ++seed) {
+  for (uint64_t seed = 1; seed <= 12 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
+    // Most records then overlap, on both sides of a possible window boundary.
+    const double overlap_probability = seed > 6 ? 0.95 : 0;
     simulation::Simulation simulation(seed);
     simulation::Random& random = simulation.get_random();
     TestStore store(simulation, "server", {.memory_bytes = 512 << 10});
     TestStore reference(simulation, "reference");
     const double wide_probability = random.pick_value({0.0, 0.002, 0.05});
     const auto generate_record = [&]() -> OwnedRecord {
-      const uint64_t begin = random.generate_below(kChunkBytes - 1);
+      const uint64_t begin = overlap_probability != 0 && random.generate_bool(overlap_probability)
+                                 ? random.generate_between(32'000, 32'800)
+                                 : random.generate_below(kChunkBytes - 1);
       const uint64_t max_length = random.generate_bool(wide_probability) ? 9000 : 20;
       const uint64_t end =
           std::min<uint64_t>(kChunkBytes, begin + random.generate_between(1, max_length));

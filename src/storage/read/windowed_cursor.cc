@@ -1,6 +1,7 @@
 #include "storage/read/windowed_cursor.h"
 
 #include "common/error.h"
+#include "storage/read/chunk_overlay.h"
 
 namespace epochstore::storage {
 namespace {
@@ -18,6 +19,55 @@ std::optional<RegionBounds> find_bounds(const Entry& entry, Run range) {
   }
   return *bounds;
 }
+
+// Extends is_superseded_by() to updates whose bytes in a window are covered by several later ones
+// of the same rank and epoch. As there, a kPunch does not supersede a kWrite.
+class SupersededUpdateFilter {
+ public:
+  explicit SupersededUpdateFilter(Run window) : window_(window) {}
+
+  // Returns false if the entries added before supersede `entry`.
+  bool add_entry(const Entry& entry) {
+    if ((entry.kind != RecordKind::kWrite && entry.kind != RecordKind::kPunch) ||
+        estimate_run_count(entry.region) > kMaxRunCount || !decode_region(entry.region, runs_)) {
+      return true;
+    }
+    const OrderKey previous_order = std::exchange(order_, entry.order);
+    if (!coverage_ || order_.epoch != previous_order.epoch || order_.rank != previous_order.rank ||
+        order_.sequence >= previous_order.sequence) {
+      coverage_.emplace(ByteSet(window_), ByteSet(window_));
+    }
+    const bool updates_new_bytes = extend_set(coverage_->updated_bytes);
+    return entry.kind == RecordKind::kWrite ? extend_set(coverage_->written_bytes)
+                                            : updates_new_bytes;
+  }
+
+  // Returns the WorkSlicer cost since the last call.
+  uint64_t take_cost() { return std::exchange(cost_, 0); }
+
+ private:
+  // ChunkOverlay expands a larger region only once, however often it is repeated.
+  static constexpr size_t kMaxRunCount = 512;
+
+  struct Coverage {
+    ByteSet written_bytes;
+    ByteSet updated_bytes;  // Written or punched.
+  };
+
+  // Adds `runs_` to `bytes`, and returns whether the set has grown.
+  bool extend_set(ByteSet& bytes) {
+    const uint64_t previous_byte_count = bytes.get_byte_count();
+    bytes.add_runs(runs_);
+    cost_ += bytes.take_step_count() * kRunWorkCost;
+    return bytes.get_byte_count() != previous_byte_count;
+  }
+
+  const Run window_;
+  OrderKey order_;                    // Of the last update.
+  std::optional<Coverage> coverage_;  // By the updates of that rank and epoch.
+  RunList runs_;
+  uint64_t cost_ = 0;
+};
 
 }  // namespace
 
@@ -79,15 +129,20 @@ Task<Status> WindowedCursor::read_window(KeyVersions& versions) {
   versions.is_incomplete = false;
   VersionCursor cursor(reader_, segments_, {sort_key_, sort_key_, pattern_, skipped_blocks_},
                        epochs_);
+  SupersededUpdateFilter filter(get_window());
   KeyVersions step;
   do {
     CO_RETURN_IF_ERROR(co_await cursor.read_next(step, kStepVersionCount));
     const size_t entry_count = versions.entries.size();
     for (const Entry& entry : step.entries) {
-      if (updates_chunk(entry.kind) ? find_bounds(entry, get_window()).has_value()
-                                    : is_first_window()) {
+      if (updates_chunk(entry.kind) ? !find_bounds(entry, get_window()) : !is_first_window()) {
+        continue;
+      }
+      // No division separates updates that overlap.
+      if (versions.entries.size() < max_version_count_ || filter.add_entry(entry)) {
         versions.entries.push_back(entry);
       }
+      if (slicer_.add_cost(filter.take_cost())) co_await slicer_.start_next_slice();
     }
     if (versions.entries.size() != entry_count) {
       versions.blocks.insert(versions.blocks.end(), step.blocks.begin(), step.blocks.end());

@@ -24,7 +24,8 @@ class WindowedCursor {
         chunk_range_(chunk_range),
         cursor_(reader, segments, std::move(range), epochs) {}
 
-  // A window has the chunk updates that overlap it. A key's other versions are in its first one.
+  // A window has the chunk updates that overlap it, but can omit those that no view shows there. A
+  // key's other versions are in its first one.
   Task<Result<bool>> read_next(KeyVersions& versions);
 
   // These describe the last result.
