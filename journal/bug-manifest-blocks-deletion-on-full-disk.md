@@ -14,8 +14,11 @@
 |---|---|---|
 | If the growth exceeded `RESERVE` too, a released epoch freed nothing. | The payloads of its dead segments are punched before the manifest is written. Their indexes stay, so a restart finds the same versions dead. Segments that an unrecorded compaction, transfer or installation needs are spared. | `ReleasedEpochFreesSpace*`, `RestartFromTheEarlierManifest*`, `InputOfAnUnrecordedCompaction*` |
 | An empty epoch hung, since its seal writes the manifest. The model fixer `storage` showed that on full tmpfs drives with 20 new containers. | That write gets the blocks of `RESERVE`. | `EmptyEpochGives*` |
+| A commit needs the manifest before it releases anything, so deleting an object hung while the growth exceeded `RESERVE`. | Servers report a manifest that needs over a quarter of `RESERVE`. If those of two failure domains do, the log refuses new containers and named snapshots. | in `FullServerTest` |
+| The first manifest file preallocated twice its need from the blocks of `RESERVE`, and left too few for the second. | Without `RESERVE`, a file is preallocated only if both fit with that much to spare. | `OneManifestFile*` |
 
 - **Rejected:** a manifest with the old record of the coordinators' state. `cluster rebuild-log` would then retain an epoch without its data.
 - **Cost:** after a restart, scrubs and transfers of a full server [wait for an analysis](bug-early-holes-damage-replicas.md).
-- **Limit, by reading:** holes need the file system's support. A commit needs the manifest before it releases anything, so while the
-  growth exceeds `RESERVE`, delete a snapshot or container, or lower `retain_count`, before deleting objects.
+- **Cost:** on drives without a free block, creating a container or a named snapshot can fail with `no_space`. The refusal needs log format 7 and wire version 6.
+- **Limits, by reading:** holes need the file system's support. The growth can still exceed `RESERVE` on a single full server, or if
+  hundreds of concurrent calls arrive before the next reports. Deleting those containers or snapshots then lets commits continue.

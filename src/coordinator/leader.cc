@@ -206,6 +206,7 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
   stored::Command command = make_request_command(requester.principal, std::move(request));
   if (deferral) *command.mutable_request()->mutable_deferral() = *std::move(deferral);
   command.mutable_request()->set_is_log_unconfirmed(!verifier_.is_log_current());
+  command.mutable_request()->set_has_full_manifests(monitor_.get_space().has_full_manifests());
   if (space_limit) *command.mutable_request()->mutable_space_limit() = *space_limit;
   context_.proposer.propose_command(std::move(command), [this, requester, id, writing_client, pin,
                                                          fallback, awaits_record](Reply reply) {

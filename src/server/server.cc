@@ -161,6 +161,7 @@ class ServerCore {
     report.set_used_bytes(usage.used_bytes);
     report.set_available_bytes(usage.available_bytes);
     report.set_capacity_bytes(std::max<uint64_t>(usage.capacity_bytes, 1));  // 0 means unknown.
+    report.set_is_manifest_full(usage.is_manifest_full);
     report.set_transferred_bytes(context_.fetched_bytes);
     report.set_remaining_transfer_bytes(reconciler_.get_catch_up().estimate_remaining_bytes());
     report.set_has_failing_learner(reconciler_.get_catch_up().has_failing_learner());

@@ -244,7 +244,7 @@ class SegmentStore final : public Store {
   StoreUsage get_usage() const override {
     return {context_.space.get_used_bytes(), context_.space.get_available_bytes(),
             !aggregator_.is_idle() || !table_.is_idle() || !context_.spare_pool.is_empty(),
-            context_.space.get_usable_bytes()};
+            context_.space.get_usable_bytes(), table_.is_manifest_full()};
   }
 
   void set_metadata(const std::string& key, std::string value) override {

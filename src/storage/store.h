@@ -44,6 +44,8 @@ struct StoreUsage {
   uint64_t available_bytes = 0;      // For new batches, after the reserve for aggregation.
   bool has_background_work = false;  // Aggregation or deletion is under way.
   uint64_t capacity_bytes = 0;       // Without the reserve.
+  // The manifest has outgrown a full disk, and more metadata could block the commit of a deletion.
+  bool is_manifest_full = false;
 };
 
 struct ContainerUsage {

@@ -8,6 +8,7 @@
 #include "common/lookup.h"
 #include "coordinator/state/age_rules.h"
 #include "coordinator/state/request_traits.h"
+#include "protocol/failure_domains.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -37,6 +38,11 @@ void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& repo
   if (report.available_bytes() < report.capacity_bytes() / 2) {
     half_full_end_time_ = context_.get_time() + context_.settings.lag_timeout;
   }
+  if (report.is_manifest_full()) {
+    full_manifest_servers_.insert(server);
+  } else {
+    full_manifest_servers_.erase(server);
+  }
   for (const wire::ContainerReport& container : report.containers()) {
     if (!context_.state.get_containers().contains(container.container())) continue;
     ContainerSpace& entry = space.containers[container.container()];
@@ -58,6 +64,14 @@ void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& repo
     if (entry.replicas != previous_replicas) usage_weights_.erase(container.container());
     update_holders(container.container(), server, entry);
   }
+}
+
+bool SpaceMonitor::has_full_manifests() const {
+  DomainSet domains;
+  for (const ServerId server : full_manifest_servers_) {
+    if (is_up_(server)) domains.add_domain(context_.get_membership().get_domain(server));
+  }
+  return domains.get_count() > kReplicaCount - kMinCopyCount;
 }
 
 void SpaceMonitor::update_holders(uint64_t container, ServerId server,

@@ -46,6 +46,8 @@ class SpaceMonitor {
   const IdVector<ServerId, Forecast>& get_forecasts() const;
   // By its forecast, or by a report within the last lag_timeout, which includes open epochs.
   bool has_half_full_server() const;
+  // Whether servers in so many failure domains report a full manifest that commits depend on them.
+  bool has_full_manifests() const;
   // The number of distinct epochs that the container's pins and named snapshots may hold. Empty
   // until a server has reported.
   std::optional<stored::SpaceLimit> find_held_epoch_limit(const Container& container) const;
@@ -106,6 +108,7 @@ class SpaceMonitor {
   const std::function<bool(ServerId)> is_up_;
   IdVector<ServerId, ServerSpace> spaces_;
   Duration half_full_end_time_{};
+  std::set<ServerId> full_manifest_servers_;
   // By container, the servers that report bytes of it, in ascending order. A forecast visits only
   // these, since one visit per container and server would stall the leader for seconds.
   std::map<uint64_t, std::vector<ServerId>> holders_;

@@ -33,6 +33,11 @@ bool is_refused(const stored::Request& request, const Container* container) {
 }  // namespace
 
 Status check_log_space(const stored::Request& request, const Container* container) {
+  const wire::Message& message = request.message();
+  if (request.has_full_manifests() &&
+      (message.has_create_container() || message.has_create_named_snapshot())) {
+    return {ErrorCode::kNoSpace, "the servers' drives are full"};
+  }
   if (!is_refused(request, container)) return {};
   // The message is short, since the call table stores it for each caller.
   return {ErrorCode::kNoSpace, "the coordinators' drives are full"};

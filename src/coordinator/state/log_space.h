@@ -7,7 +7,7 @@ namespace epochstore::coordinator {
 // Refuses a request that would enlarge the state while the coordinators' drives are full, so that
 // the rest of their reserve remains for reads, and finally for deletions. The refusal is part of
 // applying the request, because an earlier copy of it may have succeeded. `container` is the one
-// that the request names, or null.
+// that the request names, or null. The same applies to the servers' record of the state.
 Status check_log_space(const stored::Request& request, const Container* container);
 
 }  // namespace epochstore::coordinator

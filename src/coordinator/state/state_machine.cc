@@ -38,6 +38,7 @@ uint64_t get_token_key(stored::Request request) {
   // These differ between the retries of one call.
   request.clear_space_limit();
   request.clear_is_log_unconfirmed();
+  request.clear_has_full_manifests();
   request.mutable_message()->clear_route();
   return compute_hash64(request.SerializeAsString());
 }

@@ -139,8 +139,11 @@ Task<Result<disk::Manifest>> ManifestFile::load_manifest(const std::vector<FileI
 
 // Grows a file ahead of need. If that fails, the write may still fit.
 Task<> ManifestFile::reserve_space(size_t file_index, uint64_t byte_count) {
-  if (logs_[file_index].file_bytes >= byte_count + byte_count / 2) co_return;
+  if (logs_[file_index].has_preallocation()) co_return;
   const uint64_t size = round_up(2 * byte_count, kDiskBlockBytes);
+  if (!context_.reserve.can_preallocate(logs_.size() * (size - logs_[file_index].file_bytes))) {
+    co_return;
+  }
   if ((co_await context_.disk.allocate_file(get_file_name(file_index), size)).is_ok()) {
     context_.space.record_resize(std::exchange(logs_[file_index].file_bytes, size), size);
   }
@@ -197,6 +200,15 @@ Task<Status> ManifestFile::write_snapshot(disk::Manifest& snapshot) {
     CO_RETURN_IF_ERROR(co_await write_frame(snapshot));
   }
   co_return Status();
+}
+
+bool ManifestFile::is_full() const {
+  if (std::ranges::all_of(logs_, &Log::has_preallocation)) return false;
+  uint64_t missing_bytes = 0;
+  for (const Log& log : logs_) {
+    missing_bytes += std::max(log.snapshot_bytes, log.file_bytes) - log.file_bytes;
+  }
+  return !context_.reserve.leaves_space_for_deletion(missing_bytes);
 }
 
 Task<bool> ManifestFile::verify_files() {

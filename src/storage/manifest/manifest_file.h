@@ -24,6 +24,9 @@ class ManifestFile {
   // restart finds the previous state or the new one.
   Task<Status> append_edit(const disk::Manifest& edit);
   Task<Status> write_snapshot(disk::Manifest& snapshot);
+  // Whether the last snapshot that was attempted has outgrown the preallocation, and its further
+  // growth would take the blocks that a deletion needs.
+  bool is_full() const;
   // Reads both files back, between updates. If one is damaged or missing, returns false and
   // requires a snapshot, which repairs it.
   Task<bool> verify_files();
@@ -38,6 +41,8 @@ class ManifestFile {
     uint64_t end_offset = 0;  // 0 if the file needs a snapshot.
     uint64_t last_checksum = 0;
     bool needs_new_file = false;  // The file is missing or unreadable.
+
+    bool has_preallocation() const { return file_bytes >= snapshot_bytes + snapshot_bytes / 2; }
   };
 
   Task<Status> prepare_files(const std::vector<FileInfo>& files);

@@ -112,6 +112,7 @@ class ReplicaTable {
   bool is_idle() const {
     return !is_persisting_ && deletable_files_.empty() && undeleted_files_.empty();
   }
+  bool is_manifest_full() const { return manifest_file_.is_full(); }
   // Waits for the next attempt to make the changes so far durable.
   Task<Status> persist_changes();
   // The same, but it writes even if nothing has changed.

@@ -63,6 +63,16 @@ bool SpaceReserve::admit_write(uint64_t byte_count, SpaceUse use) {
   return required_bytes <= space_.get_file_system_bytes() + released_bytes;
 }
 
+bool SpaceReserve::can_preallocate(uint64_t byte_count) const {
+  return file_state_ == FileState::kUnknown || file_state_ == FileState::kPresent ||
+         space_.get_used_bytes() + byte_count + file_bytes_ <= space_.get_file_system_bytes();
+}
+
+bool SpaceReserve::leaves_space_for_deletion(uint64_t byte_count) const {
+  return space_.get_used_bytes() + byte_count + file_bytes_ / 4 * 3 <=
+         space_.get_file_system_bytes() + (has_file() ? file_bytes_ : 0);
+}
+
 void SpaceReserve::release_file() {
   if (file_state_ == FileState::kPresent) tasks_.spawn(remove_file());
 }

@@ -30,6 +30,10 @@ class SpaceReserve {
       : runtime_(runtime), disk_(disk), file_bytes_(options.reserve_file_bytes), space_(space) {}
 
   bool admit_write(uint64_t byte_count, SpaceUse use);
+  // False if that would take the blocks of the released file, which the deletion needs.
+  bool can_preallocate(uint64_t byte_count) const;
+  // Whether three quarters of the file's blocks would be left after a write of `byte_count`.
+  bool leaves_space_for_deletion(uint64_t byte_count) const;
   bool has_file() const {
     return file_state_ == FileState::kPresent || file_state_ == FileState::kRemoving;
   }

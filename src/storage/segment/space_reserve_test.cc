@@ -150,6 +150,12 @@ TEST_F(SpaceReserveTest, EmptyEpochGivesTheReserveFileToTheManifest) {
   EXPECT_EQ(simulation_.run_task(store_->force_manifest_write()).to_string(), "ok");
 }
 
+TEST_F(SpaceReserveTest, OneManifestFileDoesNotPreallocateTheBlocksThatTheOtherNeeds) {
+  fill_disk_and_grow_manifest(28'000);
+  ASSERT_EQ(simulation_.run_task(store_->force_manifest_write()).code(), ErrorCode::kNoSpace);
+  EXPECT_EQ(simulation_.run_task(store_->force_manifest_write()).to_string(), "ok");
+}
+
 TEST_F(SpaceReserveTest, RestartFromTheEarlierManifestNeedsNoReleasedPayload) {
   release_epoch_after_manifest_growth(3 * kMebibyte);
   ASSERT_EQ(simulation_.run_task(store_->flush_all()).code(), ErrorCode::kNoSpace);
