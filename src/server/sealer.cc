@@ -326,6 +326,7 @@ Task<wire::SealReport::Group> Sealer::build_group_report(Seal& seal, GroupId gro
     *report.mutable_digest() = encode_digest(digest);
     report.set_estimated_bytes(
         store.measure_exportable_batches(replica, seal.epoch).estimated_bytes);
+    report.set_data_bytes(store.count_pending_data_bytes(replica, seal.epoch));
   }
   const Status& error = seal.flush_status.is_ok() ? state.store_status : seal.flush_status;
   if (!error.is_ok()) {

@@ -89,6 +89,9 @@ class SegmentStore final : public Store {
   uint64_t count_pending_bytes(ContainerId container, EpochNumber epoch) const override {
     return pending_.count_segment_bytes(container, epoch);
   }
+  uint64_t count_pending_data_bytes(ReplicaId replica, EpochNumber epoch) const override {
+    return pending_.count_data_bytes(replica, epoch);
+  }
   std::map<std::string, std::vector<CatalogUpdate>> get_catalog_updates(
       ReplicaId replica, EpochNumber epoch) const override {
     return pending_.get_catalog_updates(replica, epoch);

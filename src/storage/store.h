@@ -226,6 +226,9 @@ class Store {
   virtual BatchRangePage list_batches(ReplicaId replica, EpochNumber epoch, uint64_t cursor,
                                       size_t max_range_count) const = 0;
   virtual uint64_t count_pending_bytes(ContainerId container, EpochNumber epoch) const = 0;
+  // A lower bound on the size of the pending batches with user data. It omits those from before a
+  // restart or a failed write.
+  virtual uint64_t count_pending_data_bytes(ReplicaId replica, EpochNumber epoch) const = 0;
   // The catalog records of the durable pending batches, by object name. Needs no disk access.
   virtual std::map<std::string, std::vector<CatalogUpdate>> get_catalog_updates(
       ReplicaId replica, EpochNumber epoch) const = 0;

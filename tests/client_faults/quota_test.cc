@@ -1,6 +1,4 @@
 // Quotas with slow coordinators, and with a client that misreports its size.
-#include <gtest/gtest-spi.h>
-
 #include "client/session/sessions.h"
 #include "tests/client_faults/client_fixture.h"
 
@@ -23,8 +21,7 @@ TEST_F(ClientFaultsTest, QueuedEpochAwaitsTheSpaceThatAPublicationFrees) {
   EXPECT_EQ(run(second->commit()).status().to_string(), "ok");
 }
 
-// See journal/bug-modified-client-bypasses-quota.md.
-TEST_F(ClientFaultsTest, KnownIssueQuotaStopsAClientThatReportsNoBytes) {
+TEST_F(ClientFaultsTest, QuotaStopsAClientThatReportsNoBytes) {
   start_cluster(3);
   const ContainerClient container = *run(core_->create_container("small", {.quota_bytes = 1000}));
   const auto commit_elements = [&](EpochNumber epoch, bool reports_bytes) {
@@ -37,8 +34,7 @@ TEST_F(ClientFaultsTest, KnownIssueQuotaStopsAClientThatReportsNoBytes) {
     return run(writer->commit()).status().to_string();
   };
   EXPECT_THAT(commit_elements(1, /*reports_bytes=*/true), testing::HasSubstr("quota_exceeded"));
-  const std::string outcome = commit_elements(2, /*reports_bytes=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, "ok"), "ok");
+  EXPECT_THAT(commit_elements(2, /*reports_bytes=*/false), testing::HasSubstr("quota_exceeded"));
 }
 
 }  // namespace

@@ -31,6 +31,7 @@ class Certifier {
   // Empty while the epoch has to wait.
   std::optional<stored::Command> decide_epoch(bool may_commit);
   std::string describe_wait() const;
+  uint64_t sum_data_bytes() const { return tally_->sum_data_bytes(); }
 
   EpochNumber get_epoch() const { return id_.epoch; }
   Duration get_start_time() const { return start_time_; }

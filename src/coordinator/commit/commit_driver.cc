@@ -6,7 +6,7 @@ namespace epochstore::coordinator {
 
 CommitDriver::CommitDriver(LeaderContext& context, const LogVerifier& verifier,
                            ServerMonitor& monitor, ServerSessions& sessions,
-                           const QuotaMonitor& quotas)
+                           QuotaMonitor& quotas)
     : context_(context),
       verifier_(verifier),
       monitor_(monitor),
@@ -135,9 +135,10 @@ void CommitDriver::evaluate_container(uint64_t container, bool is_tick) {
     sessions_.publish_container(container, server);
   }
   if (std::optional<stored::Command> command = certifier.decide_epoch(may_commit_)) {
-    if (command->has_commit_epoch() &&
-        quotas_.describe_excess({container, certifier.get_epoch()})) {
-      return;
+    if (command->has_commit_epoch()) {
+      const EpochId id{container, certifier.get_epoch()};
+      quotas_.record_certified_bytes(id, certifier.sum_data_bytes());
+      if (quotas_.describe_excess(id)) return;
     }
     certification->is_decision_proposed = true;
     deferral_planner_.record_group_bytes(container,

@@ -18,7 +18,7 @@ namespace epochstore::coordinator {
 class CommitDriver {
  public:
   CommitDriver(LeaderContext& context, const LogVerifier& verifier, ServerMonitor& monitor,
-               ServerSessions& sessions, const QuotaMonitor& quotas);
+               ServerSessions& sessions, QuotaMonitor& quotas);
 
   // Called when a finish arrives. Sealing needs no durable state, so the servers flush while the
   // last finish is being logged.
@@ -63,7 +63,7 @@ class CommitDriver {
   const LogVerifier& verifier_;
   ServerMonitor& monitor_;
   ServerSessions& sessions_;
-  const QuotaMonitor& quotas_;
+  QuotaMonitor& quotas_;
   ReplicationTracker replication_{context_, monitor_};
   DeferralPlanner deferral_planner_{context_, monitor_, replication_};
   std::map<EpochId, EpochProgress> epochs_;

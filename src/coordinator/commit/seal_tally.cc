@@ -47,6 +47,7 @@ void SealTally::add_report(ServerId server, const wire::SealReport& report,
          .is_excluded_from_wait =
              entry.has_error() || is_behind(GroupId(entry.group()), *member, entry.is_complete()),
          .digest = decode_digest(entry.digest()),
+         .data_bytes = entry.data_bytes(),
          .finished_repair_attempt = entry.finished_repair_attempt(),
          .catalog_conflict = entry.catalog_conflict(),
          .implicit_creations = entry.has_implicit_creations()
@@ -130,6 +131,18 @@ bool SealTally::is_base_replicated() const {
   return std::ranges::all_of(groups_, [](const Group& group) {
     return collect_domains(group.replicas, &Replica::is_complete).get_count() >= kReplicaCount;
   });
+}
+
+uint64_t SealTally::sum_data_bytes() const {
+  uint64_t total_bytes = 0;
+  for (const Group& group : groups_) {
+    uint64_t group_bytes = 0;
+    for (const Replica& replica : group.replicas) {
+      if (group.is_copy(replica)) group_bytes = std::max(group_bytes, replica.data_bytes);
+    }
+    total_bytes += group_bytes;
+  }
+  return total_bytes;
 }
 
 void SealTally::add_certificates(stored::CommitEpoch& command) const {

@@ -25,6 +25,7 @@ class SealTally {
     // It failed or is catching up, so a commit that has two copies does not wait for it.
     bool is_excluded_from_wait = false;
     Digest digest;
+    uint64_t data_bytes = 0;
     uint64_t finished_repair_attempt = 0;
     std::string catalog_conflict;
     std::shared_ptr<const wire::WriteSet> implicit_creations;  // Null if there are none.
@@ -72,6 +73,8 @@ class SealTally {
 
   // Whether every group is complete through the base epoch in kReplicaCount failure domains.
   bool is_base_replicated() const;
+  // Of one copy of each group; see wire::SealReport::Group::data_bytes.
+  uint64_t sum_data_bytes() const;
   void add_certificates(stored::CommitEpoch& command) const;
 
  private:

@@ -24,11 +24,17 @@ void QuotaMonitor::record_heartbeat(const Principal& principal,
   }
 }
 
-// Both sums are lower bounds, and the first is exact once all ranks have finished.
+void QuotaMonitor::record_certified_bytes(EpochId id, uint64_t byte_count) {
+  if (context_.state.get_containers().at(id.container).get_settings().quota_bytes() == 0) return;
+  watches_[id].certified_bytes = static_cast<double>(byte_count);
+}
+
+// All sums are lower bounds. The first is exact once all ranks have finished, if they report
+// correctly.
 double QuotaMonitor::get_added_bytes(EpochId id) const {
   const Watch* watch = find_or_null(watches_, id);
   return std::max(static_cast<double>(context_.state.find_open_epoch(id)->get_added_bytes()),
-                  watch ? watch->added_bytes : 0);
+                  watch ? std::max(watch->added_bytes, watch->certified_bytes) : 0);
 }
 
 std::optional<std::string> QuotaMonitor::describe_excess(EpochId id) const {

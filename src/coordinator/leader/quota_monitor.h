@@ -23,6 +23,8 @@ class QuotaMonitor {
       : context_(context), monitor_(monitor), space_(monitor.get_space()), sessions_(sessions) {}
 
   void record_heartbeat(const Principal& principal, const wire::HeartbeatRequest& heartbeat);
+  // The servers' count of the epoch's size, which does not depend on the ranks' reports.
+  void record_certified_bytes(EpochId id, uint64_t byte_count);
   // Returns why the undecided epoch does not fit the quota, or nothing if it does.
   std::optional<std::string> describe_excess(EpochId id) const;
   // See wire::ContainerDirective::requests_analysis.
@@ -36,6 +38,7 @@ class QuotaMonitor {
   struct Watch {
     std::map<uint64_t, uint64_t> added_bytes_by_client;
     double added_bytes = 0;  // Their sum.
+    double certified_bytes = 0;
     std::optional<Duration> excess_start_time;
     bool is_abort_proposed = false;
   };

@@ -48,6 +48,17 @@ SpaceUse classify_batch(const BatchView& batch) {
   return use;
 }
 
+bool has_user_data(const BatchView& batch) {
+  for (RecordReader reader(batch); reader.read_next();) {
+    const Record& record = reader.get_record();
+    if ((record.kind == RecordKind::kWrite || record.kind == RecordKind::kPut) &&
+        classify_record(record) == SpaceUse::kData) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool SpaceReserve::admit_write(uint64_t byte_count, SpaceUse use) {
   if (use != SpaceUse::kObjectDeletion) {
     const uint64_t reserve_bytes = space_.get_reserve_bytes();

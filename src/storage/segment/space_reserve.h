@@ -19,6 +19,8 @@ enum class SpaceUse : uint8_t {
 SpaceUse classify_record(const Record& record);
 // The lowest of its records.
 SpaceUse classify_batch(const BatchView& batch);
+// Whether it writes elements, a value or an attribute, or creates an object.
+bool has_user_data(const BatchView& batch);
 
 // Admits the writes that free space to a full store. Another program can fill the file system, so
 // the store also keeps a preallocated file, which it removes when such a write needs the blocks.

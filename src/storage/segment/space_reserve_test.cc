@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "protocol/data/deleted_object_key.h"
@@ -122,6 +123,35 @@ TEST_F(SpaceReserveTest, OnlyADeclarationThatCreatesNothingUsesTheReserve) {
     const OwnedRecord put{RecordKind::kPut, kCatalogObject, "name", {}, value.SerializeAsString()};
     EXPECT_EQ(commit_record(store_, put).code() == ErrorCode::kNoSpace, is_creation);
   }
+}
+
+TEST_F(SpaceReserveTest, DataBytesOmitDeletionsAndCountARepairedBatchOnce) {
+  const Batch put = make_put_batch(kReplica, 1, 0, "key", std::string(100'000, 'v'));
+  std::vector<OwnedRecord> deletions{{RecordKind::kDeleteKey, kObject, "key"}};
+  const Batch deletion = make_batch({kContainer, 1, kReplica.group, {1, 1, 0}}, deletions);
+  const auto store_batch = [&](const Batch& batch) {
+    EXPECT_TRUE(store_->append_batch(batch).is_ok());
+    return simulation_.run_task(store_->flush_epoch(kContainer, 1));
+  };
+  ASSERT_TRUE(store_batch(deletion).is_ok());
+  EXPECT_EQ(store_->count_pending_data_bytes(kReplica, 1), 0);
+  simulation_.run_for(100ms);
+  store_.get_disk().get_options().capacity_bytes = store_.get_disk().get_used_bytes();
+  ASSERT_EQ(store_batch(put).code(), ErrorCode::kNoSpace);
+  store_.get_disk().get_options().capacity_bytes = 100 * kMebibyte;
+  simulation_.run_for(3s);
+  for (int count = 0; count < 2; ++count) ASSERT_TRUE(store_batch(put).is_ok());
+  EXPECT_EQ(store_->count_pending_data_bytes(kReplica, 1), put.bytes.size());
+}
+
+// See journal/bug-modified-client-bypasses-quota.md.
+TEST_F(SpaceReserveTest, KnownIssueValueMarkedAsMaintenanceCountsAsData) {
+  std::vector<OwnedRecord> records{
+      {RecordKind::kPut, kObject, "key", std::string(kMaintenanceRegion), std::string(9000, 'v')}};
+  ASSERT_TRUE(
+      store_->append_batch(make_batch({kContainer, 1, kReplica.group, {0, 1, 0}}, records)).is_ok());
+  const uint64_t data_bytes = store_->count_pending_data_bytes(kReplica, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(data_bytes, 0), "data_bytes");
 }
 
 TEST_F(SpaceReserveTest, ContainerDeletionFreesSpaceIfTheManifestExceedsTheReserveFile) {

@@ -56,6 +56,11 @@ uint64_t PendingBatches::count_appended_bytes(ReplicaId replica, EpochNumber epo
   return group != nullptr ? group->appended_bytes : 0;
 }
 
+uint64_t PendingBatches::count_data_bytes(ReplicaId replica, EpochNumber epoch) const {
+  const Group* const group = find_group(replica, epoch);
+  return group != nullptr ? group->data_bytes : 0;
+}
+
 Status PendingBatches::append_batch(const Batch& batch) {
   const BatchHeader& header = batch.header;
   const ReplicaId replica{header.container, header.group};
@@ -81,6 +86,7 @@ Status PendingBatches::append_batch(const Batch& batch) {
   context_.last_append_time = context_.runtime.get_time();
   if (group == nullptr) group = &get_or_add_group(replica, header.epoch);
   group->appended_bytes += batch.bytes.size();
+  if (has_user_data(batch)) group->data_bytes += batch.bytes.size();
   const NumberedBatch numbered_batch{batch.get_view(), group->keys.insert_key(header.key)};
   if (!BatchWindow::is_small_batch(batch)) {
     const EpochKey key{header.container, header.epoch};
@@ -228,6 +234,7 @@ void PendingBatches::forget_part(GroupId id, Segment& segment, const BatchSectio
     }
   }
   group->parts.erase(segment.info.id());
+  group->data_bytes = 0;  // A repair appends these batches again, and they must not count twice.
   remove_pending_group(segment);
   if (can_erase_keys) {
     for (const StoredBatch& batch : section->batches) group->keys.erase_key(batch.key);

@@ -35,6 +35,7 @@ class PendingBatches {
   bool has_batch(const BatchHeader& header) const;
   size_t count_batches(ReplicaId replica, EpochNumber epoch) const;
   uint64_t count_appended_bytes(ReplicaId replica, EpochNumber epoch) const;
+  uint64_t count_data_bytes(ReplicaId replica, EpochNumber epoch) const;
   BatchRangePage list_batches(ReplicaId replica, EpochNumber epoch, uint64_t cursor,
                               size_t max_count) const;
   uint64_t count_segment_bytes(ContainerId container, EpochNumber epoch) const;
@@ -74,6 +75,7 @@ class PendingBatches {
     BatchWindow window;
     std::map<uint64_t, Part> parts;  // By segment id.
     uint64_t appended_bytes = 0;     // By this process.
+    uint64_t data_bytes = 0;          // See Store::count_pending_data_bytes.
     bool has_duplicates = false;     // A restart found a batch in two segments.
   };
   struct Epoch {
