@@ -418,11 +418,12 @@ Task<Status> CatchUp::copy_replica(ReplicaId replica, ServerId source) {
     context_.increment_metric("transfers_with_omitted_epochs_total");
   }
 
-  // A backlog holds space, and most replicas need only one transfer.
-  if (!finished_transfer_counts_.contains(replica)) {
-    co_return co_await complete_transfer(replica, source, transfer);
-  }
-  const auto backlog = backlogs_.try_emplace(replica, context_, commit_fetcher_, replica).first;
+  // Most replicas need only one transfer, so its backlog holds no more space than a repetition.
+  const std::optional<uint64_t> max_held_bytes = finished_transfer_counts_.contains(replica)
+                                                     ? std::nullopt
+                                                     : std::optional(transfer.estimated_bytes());
+  const auto backlog =
+      backlogs_.try_emplace(replica, context_, commit_fetcher_, replica, max_held_bytes).first;
   const Status status = co_await backlog->second.run_transfer(
       complete_transfer(replica, source, transfer), transfer.through_epoch());
   backlogs_.erase(backlog);

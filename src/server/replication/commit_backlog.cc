@@ -18,6 +18,13 @@ void CommitBacklog::record_commits() {
     commits_[commit.epoch()] = decode_digest(commit.digest());
   }
   last_epoch_ = container->highest_committed_epoch;
+  if (!max_held_bytes_) return;
+  for (auto commit = commits_.upper_bound(counted_epoch_);
+       commit != commits_.end() && commit->first <= history.digest_floor(); ++commit) {
+    counted_epoch_ = commit->first;
+    held_bytes_ += context_.store.count_pending_bytes(replica_.container, counted_epoch_);
+  }
+  if (held_bytes_ > *max_held_bytes_) abandon_commits();
 }
 
 void CommitBacklog::abandon_commits() {
@@ -28,7 +35,7 @@ void CommitBacklog::abandon_commits() {
 Task<Status> CommitBacklog::run_transfer(Task<Status> transfer, EpochNumber through_epoch) {
   std::vector<Task<>> tasks;
   tasks.push_back(wait_for_transfer(std::move(transfer)));
-  tasks.push_back(fetch_during_transfer(through_epoch));
+  if (!max_held_bytes_) tasks.push_back(fetch_during_transfer(through_epoch));
   co_await wait_for_all(std::move(tasks));
   const Status status = transfer_status_.value_or(Status());
   if (status.is_ok()) co_await install_commits();

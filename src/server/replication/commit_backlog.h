@@ -8,8 +8,11 @@ namespace epochstore::server {
 // replica whose transfers outlast that history would need another transfer after each.
 class CommitBacklog {
  public:
-  CommitBacklog(ServerContext& context, CommitFetcher& fetcher, ReplicaId replica)
-      : context_(context), fetcher_(fetcher), replica_(replica) {
+  // With `max_held_bytes`, it fetches nothing, and ends once the segments of the commits that the
+  // leader no longer lists exceed that size.
+  CommitBacklog(ServerContext& context, CommitFetcher& fetcher, ReplicaId replica,
+                std::optional<uint64_t> max_held_bytes)
+      : context_(context), fetcher_(fetcher), replica_(replica), max_held_bytes_(max_held_bytes) {
     record_commits();
   }
 
@@ -31,6 +34,9 @@ class CommitBacklog {
   ServerContext& context_;
   CommitFetcher& fetcher_;
   const ReplicaId replica_;
+  const std::optional<uint64_t> max_held_bytes_;
+  uint64_t held_bytes_ = 0;  // Of the commits up to `counted_epoch_`.
+  EpochNumber counted_epoch_ = 0;
   storage::CommitDigests commits_;  // All of the group's in (`floor_epoch_`, `last_epoch_`].
   EpochNumber floor_epoch_ = 0;
   EpochNumber last_epoch_ = 0;
