@@ -32,7 +32,8 @@ TEST_F(FullServerTest, NewContainersLeaveSpaceToCommitADeletion) {
   ASSERT_TRUE(run(writer->delete_object("array")).is_ok());
   std::optional<Status> status;
   TaskScope tasks;
-  tasks.spawn(writer->commit(), [&](const Result<CommitResult>& result) { status = result.status(); });
+  tasks.spawn(writer->commit(),
+              [&](const Result<CommitResult>& result) { status = result.status(); });
   ASSERT_TRUE(simulation_.run_until([&] { return status.has_value(); }, 20s));
   EXPECT_EQ(status.value().to_string(), "ok");
   simulation_.run_for(10s);

@@ -5,8 +5,7 @@
 namespace epochstore::coordinator {
 
 CommitDriver::CommitDriver(LeaderContext& context, const LogVerifier& verifier,
-                           ServerMonitor& monitor, ServerSessions& sessions,
-                           QuotaMonitor& quotas)
+                           ServerMonitor& monitor, ServerSessions& sessions, QuotaMonitor& quotas)
     : context_(context),
       verifier_(verifier),
       monitor_(monitor),

@@ -148,8 +148,8 @@ TEST_F(SpaceReserveTest, DataBytesOmitDeletionsAndCountARepairedBatchOnce) {
 TEST_F(SpaceReserveTest, KnownIssueValueMarkedAsMaintenanceCountsAsData) {
   std::vector<OwnedRecord> records{
       {RecordKind::kPut, kObject, "key", std::string(kMaintenanceRegion), std::string(9000, 'v')}};
-  ASSERT_TRUE(
-      store_->append_batch(make_batch({kContainer, 1, kReplica.group, {0, 1, 0}}, records)).is_ok());
+  ASSERT_TRUE(store_->append_batch(make_batch({kContainer, 1, kReplica.group, {0, 1, 0}}, records))
+                  .is_ok());
   const uint64_t data_bytes = store_->count_pending_data_bytes(kReplica, 1);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(data_bytes, 0), "data_bytes");
 }

@@ -75,7 +75,7 @@ class PendingBatches {
     BatchWindow window;
     std::map<uint64_t, Part> parts;  // By segment id.
     uint64_t appended_bytes = 0;     // By this process.
-    uint64_t data_bytes = 0;          // See Store::count_pending_data_bytes.
+    uint64_t data_bytes = 0;         // See Store::count_pending_data_bytes.
     bool has_duplicates = false;     // A restart found a batch in two segments.
   };
   struct Epoch {
