@@ -290,10 +290,12 @@ const IdVector<ServerId, SpaceMonitor::Forecast>& SpaceMonitor::get_forecasts() 
 
 bool SpaceMonitor::has_half_full_server() const {
   return context_.get_time() < half_full_end_time_ ||
-         std::ranges::any_of(get_forecasts(), [](const Forecast& forecast) {
-           return forecast.capacity_bytes != 0 &&
-                  forecast.required_bytes > forecast.capacity_bytes / 2;
-         });
+         std::ranges::any_of(
+             get_forecasts(),
+             [](const Forecast& forecast) {
+               return forecast.capacity_bytes != 0 &&
+                      forecast.required_bytes > forecast.capacity_bytes / 2;
+             });
 }
 
 // The part of its capacity that each server keeps for the replicas of the largest one.
@@ -381,7 +383,7 @@ std::optional<stored::SpaceLimit> SpaceMonitor::find_request_limit(
 }
 
 // Groups differ little in size, so each further one counts with the mean.
-IdVector<ServerId, int> SpaceMonitor::list_max_group_counts(double Forecast::*demand) const {
+IdVector<ServerId, int> SpaceMonitor::list_max_group_counts(double Forecast::* demand) const {
   const IdVector<ServerId, Forecast>& forecasts = get_forecasts();
   IdVector<ServerId, double> replica_counts(forecasts.size());
   for (const wire::GroupEntry& group : context_.get_membership().get_map().groups()) {

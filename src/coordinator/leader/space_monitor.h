@@ -54,7 +54,7 @@ class SpaceMonitor {
   // Empty also if `request` cannot retain a further epoch.
   std::optional<stored::SpaceLimit> find_request_limit(const wire::Message& request) const;
   // For each server, the number of groups with which the `demand` of its forecast still fits.
-  IdVector<ServerId, int> list_max_group_counts(double Forecast::*demand) const;
+  IdVector<ServerId, int> list_max_group_counts(double Forecast::* demand) const;
 
  private:
   struct ReplicaSpace {
