@@ -134,11 +134,9 @@ void CommitDriver::evaluate_container(uint64_t container, bool is_tick) {
     sessions_.publish_container(container, server);
   }
   if (std::optional<stored::Command> command = certifier.decide_epoch(may_commit_)) {
-    if (command->has_commit_epoch()) {
-      const EpochId id{container, certifier.get_epoch()};
-      quotas_.record_certified_bytes(id, certifier.sum_data_bytes());
-      if (quotas_.describe_excess(id)) return;
-    }
+    const EpochId id{container, certifier.get_epoch()};
+    quotas_.record_certified_bytes(id, certifier.sum_data_bytes());
+    if (command->has_commit_epoch() && quotas_.describe_excess(id)) return;
     certification->is_decision_proposed = true;
     deferral_planner_.record_group_bytes(container,
                                          epochs_[{container, certifier.get_epoch()}].reports);
