@@ -35,8 +35,11 @@ class ConnectionTable {
     std::function<wire::LogPosition()> get_log_position;  // May be empty.
   };
 
-  ConnectionTable(Runtime& runtime, const Settings& settings, Handlers handlers)
-      : runtime_(runtime), settings_(settings), handlers_(std::move(handlers)) {}
+  ConnectionTable(Runtime& runtime, const Settings& settings, uint32_t own_index, Handlers handlers)
+      : runtime_(runtime),
+        settings_(settings),
+        own_index_(own_index),
+        handlers_(std::move(handlers)) {}
 
   void add_connection(std::unique_ptr<Connection> connection);
   // `link_id` is an accepted connection from a gateway.
@@ -95,6 +98,7 @@ class ConnectionTable {
   Runtime& runtime_;
   const Settings& settings_;
   const Timeouts timeouts_{settings_};
+  const uint32_t own_index_;
   Handlers handlers_;
   // Every rank of an open epoch pings all the time. 10,000 pings a second saturated coordinators
   // with two cores (journal/flow-control.md).

@@ -27,7 +27,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
         address_table_(runtime, disk, options_,
                        [this] { connections_.set_announcement(describe_replacements()); }),
         peers_(runtime, options_.cluster, address_table_),
-        connections_(runtime, options_.cluster.settings,
+        connections_(runtime, options_.cluster.settings, options_.index,
                      {.on_message =
                           [this](const Requester& requester, wire::Message message) {
                             handle_message(requester, std::move(message));

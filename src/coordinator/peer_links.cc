@@ -25,7 +25,8 @@ PeerLinks::PeerLinks(Runtime& runtime, const ClusterDefinition& cluster,
     };
     links_[peer].connection = std::make_unique<PeerConnection>(
         runtime, cluster.settings, timeouts_.between_coordinators,
-        PeerConnection::Handlers{.connect = connect, .on_message = merge_replacements});
+        PeerConnection::Handlers{
+            .connect = connect, .on_message = merge_replacements, .target_index = peer});
   }
   ping_peers();
 }

@@ -44,5 +44,27 @@ TEST_F(PeerLinksTest, LeaderThatNoLargeRequestReachesIsReplaced) {
   client_.reset();
 }
 
+TEST_F(PeerLinksTest, ConnectionToAnotherCoordinatorIsClosed) {
+  std::optional<wire::Message> observed;
+  start_cluster(3, 1);
+  simulation_.get_network().set_frame_observer(
+      [&](const simulation::Host&, const simulation::Host& target, std::string_view header) {
+        wire::Message message;
+        if (target.index == nodes_[1]->get_host().index &&
+            message.ParseFromString(std::string(header)) && message.has_consensus()) {
+          observed = message;
+        }
+      });
+  simulation_.run_for(2s);
+  simulation_.get_network().set_frame_observer(nullptr);
+  ASSERT_TRUE(observed.has_value());
+  for (const uint32_t index : {1, 2}) {
+    const auto channel = connect_coordinator(index);
+    channel->send(observed.value_or(wire::Message()));
+    simulation_.run_for(1s);
+    EXPECT_EQ(channel->is_closed(), index != 1);
+  }
+}
+
 }  // namespace
 }  // namespace epochstore::coordinator

@@ -107,7 +107,8 @@ PeerClient::Peer& PeerClient::connect_peer(ServerId server) {
       context_.runtime, context_.settings, context_.timeouts.server_to_server,
       PeerConnection::Handlers{
           .connect = connect,
-          .on_close = [this, server](const Status& reason) { close_peer(server, reason); }});
+          .on_close = [this, server](const Status& reason) { close_peer(server, reason); },
+          .target_index = server.value});
   return peer;
 }
 

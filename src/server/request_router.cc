@@ -46,6 +46,7 @@ void RequestRouter::accept_connection(std::unique_ptr<Connection> transport) {
   handlers.on_close = [this, id](const Status& /*reason*/) { close_connection(id); };
   connection->channel = std::make_unique<Channel>(
       context_.runtime, std::move(transport), context_.settings, std::move(handlers), &ping_pacer_);
+  connection->channel->set_node_index(context_.id.value);
   connections_[id] = std::move(connection);
 }
 

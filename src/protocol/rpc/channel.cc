@@ -50,6 +50,7 @@ struct Channel::State : std::enable_shared_from_this<State> {
   // What remains of the time that the peer expects to need for the pending calls.
   Duration announced_delay{};
 
+  std::optional<uint32_t> node_index;
   PingPacer* ping_pacer = nullptr;
   Time caller_contact_time = runtime.get_time();  // In the future while the peer delays its pings.
 
@@ -98,6 +99,9 @@ struct Channel::State : std::enable_shared_from_this<State> {
       close(status);
     } else if (message.is_response()) {
       receive_response(std::move(envelope));
+    } else if (node_index && message.has_target_index() && message.target_index() != *node_index) {
+      close(make_error(ErrorCode::kUnavailable, "node {} received a message for node {}",
+                       *node_index, message.target_index()));
     } else if (message.has_ping()) {
       answer_ping(message);
     } else if (handlers.on_message) {
@@ -253,6 +257,8 @@ void Channel::send_encoded(uint64_t request_id, std::string_view message) {
   header += message;
   state_->connection->send_frame(std::move(header), {});
 }
+
+void Channel::set_node_index(uint32_t index) { state_->node_index = index; }
 
 void Channel::set_bulk(bool is_bulk) {
   if (state_->connection) state_->connection->set_bulk(is_bulk);

@@ -51,6 +51,9 @@ class Channel {
   // Sends a serialized message that has no request id: as a response, or one-way if `request_id` is
   // 0.
   void send_encoded(uint64_t request_id, std::string_view message);
+  // Makes a message whose target_index differs from `index` close the connection. Its sender has
+  // used an outdated address, and looks that up again only for a new connection.
+  void set_node_index(uint32_t index);
   void set_bulk(bool is_bulk);  // See Connection.
   // Closes the connection; `on_close` and the outstanding calls get `reason`.
   void close(const Status& reason);

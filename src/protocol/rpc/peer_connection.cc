@@ -24,7 +24,7 @@ PeerConnection::PeerConnection(Runtime& runtime, const Settings& settings,
 
 void PeerConnection::call(wire::Message request, BufferList payload,
                           Callback<Response> on_response) {
-  if (!channel_) open_channel();
+  if (!channel_) open_channel(request);
   ++call_count_;
   channel_->call(std::move(request), std::move(payload),
                  [this, channel = channel_.get(),
@@ -41,8 +41,13 @@ void PeerConnection::call(wire::Message request, BufferList payload,
 
 bool PeerConnection::send(const wire::Message& message) {
   if (backoff_timer_) return false;
-  if (!channel_) open_channel();
-  channel_->send(message);
+  if (channel_) {
+    channel_->send(message);
+  } else {
+    wire::Message first_message = message;
+    open_channel(first_message);
+    channel_->send(first_message);
+  }
   return true;
 }
 
@@ -71,7 +76,8 @@ PeerHealth PeerConnection::classify_silence(Duration silence) const {
                                                                     : PeerHealth::kHealthy;
 }
 
-void PeerConnection::open_channel() {
+void PeerConnection::open_channel(wire::Message& first_message) {
+  if (handlers_.target_index) first_message.set_target_index(*handlers_.target_index);
   backoff_timer_.reset();
   has_response_ = false;
   silence_ = drain_silence_ = {};

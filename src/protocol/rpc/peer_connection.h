@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "protocol/rpc/adaptive_timeout.h"
 #include "protocol/rpc/channel.h"
@@ -32,6 +33,8 @@ class PeerConnection {
     // The backoff after a close has passed, and no call has opened a connection meanwhile.
     Callback<> on_retry;
     Callback<PeerHealth> on_silence;  // Silence has just made the peer kLagging or kSilent.
+    // Sent with the first message of each connection; see Channel::set_node_index().
+    std::optional<uint32_t> target_index;
   };
 
   PeerConnection(Runtime& runtime, const Settings& settings, const PeerTimeouts& timeouts,
@@ -66,7 +69,7 @@ class PeerConnection {
   size_t get_queued_bytes() const { return channel_ ? channel_->get_queued_bytes() : 0; }
 
  private:
-  void open_channel();
+  void open_channel(wire::Message& first_message);
   PeerHealth classify_silence(Duration silence) const;
   void record_contact();
   void handle_silence(Duration silence);
