@@ -99,3 +99,15 @@ def test_update_copies_a_reused_buffer_before_the_next_read(container):
     with container.open_epoch(1) as epoch:
         epoch.require_key_value("table").update(BufferedMapping(expected))
     assert dict(container.acquire_snapshot().open_key_value("table")) == expected
+
+
+@pytest.mark.parametrize("writer_index", [0, -1])
+def test_clients_that_only_read_do_not_shrink_the_share_of_their_process(container, writer_index):
+    source = f"""
+        containers = [container]
+        containers += [epochstore.connect().open_container(container.name) for _ in range(3)]
+        snapshots = [item.acquire_snapshot() for item in containers]
+        with containers[{writer_index}].open_epoch(1) as epoch:
+            epoch.require_key_value("tiles")["tile"] = bytes(5 << 20)
+    """
+    run_with_budget(container, source)

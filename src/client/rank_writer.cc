@@ -92,7 +92,9 @@ RankWriter::RankWriter(Context& context, std::shared_ptr<RankSession> session)
       session_(std::move(session)),
       buffer_(std::make_shared<RankBuffer>(context.write_buffer, session_)),
       group_count_(context.monitor.get_group_count()),
-      writes_(session_->writer_count) {}
+      writes_(session_->writer_count) {
+  context.write_buffer.claim_budget_share();
+}
 
 RankWriter::~RankWriter() { abandon(); }
 
@@ -106,6 +108,10 @@ EpochNumber RankWriter::get_epoch() const { return session_->epoch->epoch; }
 
 bool RankWriter::is_writable() const {
   return !is_finished_ && (is_abort_deferred_ || !session_->epoch->is_closed);
+}
+
+bool RankWriter::is_discarding_updates() const {
+  return is_abort_deferred_ && !is_finished_ && session_->epoch->is_closed;
 }
 
 Task<Status> RankWriter::get_closed_error() {

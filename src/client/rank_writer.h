@@ -129,6 +129,9 @@ class RankWriter {
   };
 
   bool is_writable() const;
+  // Whether updates succeed without effect. They must not wait for servers then, whose outage may
+  // have caused the abort.
+  bool is_discarding_updates() const;
   // Returns why the rank accepts no more records.
   Task<Status> get_closed_error();
   Task<Result<CommitResult>> observe_outcome();
@@ -138,8 +141,9 @@ class RankWriter {
   Task<Status> wait_for_space();
   void abort_unfinished(std::string reason);
 
-  // Returns the object as this rank sees it, or null. Declares nothing.
-  Task<Result<Object>> find_object(std::string_view name);
+  // Returns the object as this rank sees it, or null. Declares nothing. Unless `needs_spec`, an
+  // object may count as absent if is_discarding_updates().
+  Task<Result<Object>> find_object(std::string_view name, bool needs_spec = false);
   // Returns the name of another object with the data id of `name`; see LegacyIdIndex.
   Task<Result<std::optional<std::string>>> find_colliding_object(std::string_view name,
                                                                  bool is_creation);

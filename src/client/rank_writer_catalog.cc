@@ -26,8 +26,9 @@ std::string make_record_identity(RecordKind kind, std::initializer_list<std::str
 }
 
 // Returns the object's state before this epoch, assuming that the rank's dependencies commit.
-Task<Result<ObjectState>> look_up_object(Context& context, RankSession& rank,
-                                         std::string_view name) {
+// Unless `may_ask_servers`, an unknown object counts as absent.
+Task<Result<ObjectState>> look_up_object(Context& context, RankSession& rank, std::string_view name,
+                                         bool may_ask_servers) {
   EpochSession& session = *rank.epoch;
   const EpochNumber min_epoch = session.container->observed_epoch;
   for (const auto& dependency : std::views::reverse(rank.dependencies)) {
@@ -36,6 +37,9 @@ Task<Result<ObjectState>> look_up_object(Context& context, RankSession& rank,
   }
   CatalogCache& cache = session.container->catalog;
   if (auto cached = cache.find_object(name, min_epoch)) co_return *std::move(cached);
+  if (auto cached = session.catalog_at_abort.find_object(name, min_epoch))
+    co_return *std::move(cached);
+  if (!may_ask_servers) co_return ObjectState();
 
   ++session.server_wait_count;
   const absl::Cleanup end_lookup = [&] { --session.server_wait_count; };
@@ -114,15 +118,20 @@ Status make_missing_object_error(std::string_view name, EpochNumber epoch) {
 
 }  // namespace
 
-Task<Result<RankWriter::Object>> RankWriter::find_object(std::string_view name) {
+Task<Result<RankWriter::Object>> RankWriter::find_object(std::string_view name, bool needs_spec) {
   if (!is_writable()) co_return co_await get_closed_error();
   CO_RETURN_IF_ERROR(validate_name("object name", name));
   if (const auto entry = catalog_.find(name); entry != catalog_.end()) {
     co_return entry->second.object;
   }
   CO_RETURN_IF_ERROR(check_memory_reserve());
-  Result<ObjectState> state = co_await look_up_object(context_, *session_, name);
+  Result<ObjectState> state =
+      co_await look_up_object(context_, *session_, name, needs_spec || !is_discarding_updates());
   if (!is_writable()) co_return co_await get_closed_error();
+  if (!state.is_ok() && state.status().code() != ErrorCode::kInterrupted && !needs_spec &&
+      is_discarding_updates()) {
+    co_return Object();
+  }
   CO_RETURN_IF_ERROR(state);
   if (state->may_have_remains) names_with_remains_.emplace(name);
   co_return state->exists ? make_object(*session_, name, std::move(state->array)) : nullptr;
@@ -130,7 +139,7 @@ Task<Result<RankWriter::Object>> RankWriter::find_object(std::string_view name) 
 
 Task<Result<std::optional<std::string>>> RankWriter::find_colliding_object(std::string_view name,
                                                                            bool is_creation) {
-  if (!is_container_upgraded()) co_return std::optional<std::string>();
+  if (!is_container_upgraded() || is_discarding_updates()) co_return std::optional<std::string>();
   const auto names = co_await context_.dispatcher.call(
       list_colliding_names(context_, *session_, std::string(name), is_creation));
   if (!is_writable()) co_return co_await get_closed_error();
@@ -191,6 +200,7 @@ Task<Status> RankWriter::redefine_lost_object(const Object& object) {
 // The tombstones would also erase what an overlapping epoch writes under `name`, so they are sent
 // only if a loss requires them, and that epoch then makes this one abort.
 Task<Status> RankWriter::erase_remaining_records(std::string_view name) {
+  if (is_discarding_updates()) co_return Status();
   if (!names_with_remains_.contains(name)) {
     if (!session_->epoch->container->has_accepted_loss) co_return Status();
     const Status status = co_await context_.dispatcher.call(
@@ -243,7 +253,7 @@ Task<Result<RankWriter::Object>> RankWriter::require_key_value(std::string_view 
 }
 
 Task<Result<RankWriter::Object>> RankWriter::open_array(std::string_view name) {
-  Result<Object> object = co_await find_object(name);
+  Result<Object> object = co_await find_object(name, /*needs_spec=*/true);
   CO_RETURN_IF_ERROR(object);
   if (!*object) co_return make_missing_object_error(name, get_epoch());
   if (!(*object)->array) {
@@ -380,6 +390,7 @@ Task<Status> RankWriter::update_attribute(std::string_view object_name, Record r
   if (!object_name.empty()) {
     const Result<Object> object = co_await find_object(object_name);
     CO_RETURN_IF_ERROR(object);
+    if (!*object && is_discarding_updates()) co_return Status();
     if (!*object) co_return make_missing_object_error(object_name, get_epoch());
     add_catalog_entry(*object);
     declare_object(**object);

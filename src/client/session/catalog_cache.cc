@@ -1,6 +1,7 @@
 #include "client/session/catalog_cache.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "client/array/object_metadata.h"
 #include "common/error.h"
@@ -64,9 +65,17 @@ void CatalogCache::set_unchanged_range(EpochNumber first_epoch, EpochNumber last
 }
 
 void CatalogCache::clear_entries() {
-  const std::scoped_lock lock(mutex_);
-  entries_.clear();
-  listing_ = nullptr;
+  CatalogCache discarded;
+  move_entries_to(discarded);
+}
+
+void CatalogCache::move_entries_to(CatalogCache& target) {
+  const std::scoped_lock lock(mutex_, target.mutex_);
+  target.entries_ = std::exchange(entries_, {});
+  target.listing_ = std::exchange(listing_, nullptr);
+  target.listing_epoch_ = listing_epoch_;
+  target.first_unchanged_epoch_ = first_unchanged_epoch_;
+  target.last_unchanged_epoch_ = last_unchanged_epoch_;
 }
 
 }  // namespace epochstore::client

@@ -55,6 +55,8 @@ class CatalogCache {
   // The catalog is the same at all epochs from `first_epoch` to `last_epoch`.
   void set_unchanged_range(EpochNumber first_epoch, EpochNumber last_epoch);
   void clear_entries();
+  // The same, but `target` gets them.
+  void move_entries_to(CatalogCache& target);
 
  private:
   struct Entry {

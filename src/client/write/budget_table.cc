@@ -75,7 +75,8 @@ struct BudgetTable::Counters {
   std::atomic<uint64_t> max_record_bytes;
   std::atomic<int64_t> reclaim_nanoseconds;
   std::array<std::atomic<bool>, kSlotCount> has_rank;
-  // 0 if free, or else the process's bytes plus 1. Only the holder of a slot's lock changes it.
+  // 0 if free or inactive, or else the process's bytes plus 1. Only the holder of a slot's lock
+  // changes it.
   std::array<std::atomic<uint64_t>, kSlotCount> slots;
   std::array<std::atomic<int64_t>, kSlotCount> heartbeat_nanoseconds;
 };
@@ -155,6 +156,8 @@ Status BudgetTable::claim_slot() {
 void BudgetTable::set_used_bytes(size_t byte_count) {
   get_counters().slots[slot_].store(byte_count + 1, std::memory_order_relaxed);
 }
+
+void BudgetTable::deactivate_slot() { get_counters().slots[slot_] = 0; }
 
 BudgetTable::Usage BudgetTable::get_usage() const {
   Usage usage;

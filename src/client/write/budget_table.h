@@ -30,6 +30,8 @@ class BudgetTable {
   ~BudgetTable();
 
   void set_used_bytes(size_t byte_count);
+  // Keeps the slot, but excludes it from `process_count` until the next set_used_bytes().
+  void deactivate_slot();
   // Sums the slots. A separate total would stay wrong if a process exited between two updates.
   Usage get_usage() const;
   // Records that this process is running, so that it will free what exceeds its share.

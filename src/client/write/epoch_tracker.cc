@@ -455,7 +455,7 @@ void EpochTracker::record_outcome(EpochSession& session, Result<CommitResult> ou
     }
   } else {
     // The cause may be a lost catalog entry, which no commit announces.
-    container.catalog.clear_entries();
+    container.catalog.move_entries_to(session.catalog_at_abort);
   }
   session.outcome = std::move(outcome);
   session.is_closed = true;

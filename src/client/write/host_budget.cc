@@ -1,6 +1,8 @@
 #include "client/write/host_budget.h"
 
 #include <algorithm>
+#include <atomic>
+#include <set>
 #include <utility>
 
 #include "client/api/process_identity.h"
@@ -28,6 +30,22 @@ void remove_unused_tables(std::string_view prefix) {
   }
 }
 
+struct ProcessBudgets {
+  const pid_t pid = ::getpid();
+  std::mutex mutex;  // Acquired before that of a HostBudget.
+  std::set<HostBudget*> writers;
+  HostBudget* placeholder = nullptr;  // Holds a share although its client has not written.
+};
+
+// A forked child gets new state, since its copy of the mutex may be locked.
+ProcessBudgets& get_process_budgets() {
+  static std::atomic<ProcessBudgets*> current = nullptr;
+  ProcessBudgets* budgets = current;
+  if (budgets != nullptr && budgets->pid == ::getpid()) return *budgets;
+  auto created = std::make_unique<ProcessBudgets>();
+  return current.compare_exchange_strong(budgets, created.get()) ? *created.release() : *budgets;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<HostBudget>> HostBudget::create(Runtime& runtime, size_t budget_bytes,
@@ -42,8 +60,13 @@ Result<std::unique_ptr<HostBudget>> HostBudget::create(Runtime& runtime, size_t 
   } else if ((*table)->get_usage().process_count == 1) {
     remove_unused_tables(prefix);
   }
-  return std::make_unique<HostBudget>(runtime, budget_bytes, job, may_be_isolated,
-                                      *std::move(table));
+  auto budget =
+      std::make_unique<HostBudget>(runtime, budget_bytes, job, may_be_isolated, *std::move(table));
+  ProcessBudgets& budgets = get_process_budgets();
+  const std::scoped_lock lock(budgets.mutex);
+  if (budgets.placeholder == nullptr && budgets.writers.empty()) budgets.placeholder = budget.get();
+  budget->set_active(budgets.placeholder == budget.get());
+  return budget;
 }
 
 HostBudget::HostBudget(Runtime& runtime, size_t budget_bytes, const JobEnvironment& job,
@@ -56,6 +79,36 @@ HostBudget::HostBudget(Runtime& runtime, size_t budget_bytes, const JobEnvironme
   table_->add_rank(local_rank_);
 }
 
+HostBudget::~HostBudget() {
+  ProcessBudgets& budgets = get_process_budgets();
+  const std::scoped_lock lock(budgets.mutex);
+  budgets.writers.erase(this);
+  if (budgets.placeholder == this) budgets.placeholder = nullptr;
+}
+
+void HostBudget::claim_share() {
+  ProcessBudgets& budgets = get_process_budgets();
+  const std::scoped_lock lock(budgets.mutex);
+  if (!budgets.writers.insert(this).second) return;
+  HostBudget* const placeholder = std::exchange(budgets.placeholder, nullptr);
+  if (placeholder != nullptr && placeholder != this) placeholder->set_active(false);
+  set_active(true);
+}
+
+void HostBudget::set_active(bool is_active) {
+  const std::scoped_lock lock(mutex_);
+  is_active_ = is_active;
+  update_slot();
+}
+
+void HostBudget::update_slot() {
+  if (is_active_) {
+    table_->set_used_bytes(reported_bytes_);
+  } else {
+    table_->deactivate_slot();
+  }
+}
+
 size_t HostBudget::compute_table_bytes() const {
   const uint32_t rank_count = table_->get_rank_count();
   return rank_count < isolated_rank_count_ ? budget_bytes_ / isolated_rank_count_ * rank_count
@@ -65,7 +118,8 @@ size_t HostBudget::compute_table_bytes() const {
 bool HostBudget::check_full(size_t used_bytes, size_t free_bytes, size_t record_bytes) {
   const std::scoped_lock lock(mutex_);
   reported_bytes_ = used_bytes + free_bytes;
-  table_->set_used_bytes(reported_bytes_);
+  is_active_ |= reported_bytes_ + record_bytes != 0;
+  update_slot();
   const auto [host_bytes, process_count] = table_->get_usage();
   const size_t table_bytes = compute_table_bytes();
   const size_t part_bytes = table_bytes / kPartCount;
@@ -152,8 +206,8 @@ Status HostBudget::move_to_table(ScopedDescriptor descriptor) {
   RETURN_IF_ERROR(table);
   const std::scoped_lock lock(mutex_);
   (*table)->add_rank(local_rank_);
-  (*table)->set_used_bytes(reported_bytes_);
   table_ = *std::move(table);
+  update_slot();
   return {};
 }
 

@@ -20,7 +20,11 @@ class HostBudget {
   // then divided in proportion to the ranks that did.
   HostBudget(Runtime& runtime, size_t budget_bytes, const JobEnvironment& job, bool may_be_isolated,
              std::unique_ptr<BudgetTable> table);
+  ~HostBudget();
 
+  // Precedes a client's writes. Each client that writes counts as a process. If none has, the first
+  // client of the operating system's process holds a share, which passes to the first that does.
+  void claim_share();
   // Records that this process buffers `used_bytes` and keeps `free_bytes` of pages for reuse.
   // Returns whether it must wait. If not, it may add up to `record_bytes` before it asks again.
   bool check_full(size_t used_bytes, size_t free_bytes, size_t record_bytes);
@@ -47,7 +51,9 @@ class HostBudget {
   Status move_to_table(ScopedDescriptor descriptor);
 
  private:
-  // These four need `mutex_`.
+  void set_active(bool is_active);
+  // These five need `mutex_`.
+  void update_slot();
   // The part of the budget that the table's processes share.
   size_t compute_table_bytes() const;
   // Records a record's size, and returns the bytes that the budget reserves for each process.
@@ -61,6 +67,7 @@ class HostBudget {
   const uint32_t local_rank_;
   mutable std::mutex mutex_;
   std::unique_ptr<BudgetTable> table_;
+  bool is_active_ = true;
   size_t reported_bytes_ = 0;
   uint64_t last_wait_count_ = 0;
 };

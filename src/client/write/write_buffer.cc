@@ -41,6 +41,10 @@ size_t WriteBuffer::get_capacity_bytes() const {
   return memory_ != nullptr ? memory_->get_capacity_bytes() : capacity_bytes_;
 }
 
+void WriteBuffer::claim_budget_share() {
+  if (host_budget_ != nullptr) host_budget_->claim_share();
+}
+
 Status WriteBuffer::validate_record(size_t field_bytes) const {
   if (host_budget_ == nullptr) return {};
   const size_t charged_bytes = compute_record_charge(field_bytes);

@@ -28,6 +28,8 @@ class WriteBuffer {
               Callback<std::vector<OutgoingBatch>> on_batches);
 
   bool has_host_budget() const { return host_budget_ != nullptr; }
+  // Thread-safe; see HostBudget::claim_share().
+  void claim_budget_share();
   // These two are thread-safe. `field_bytes` counts a record's key, region and payload.
   // Returns kLimitExceeded if the host budget has no room for such a record in every process.
   Status validate_record(size_t field_bytes) const;

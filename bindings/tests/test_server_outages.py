@@ -1,0 +1,75 @@
+"""Running clients while all servers are down, or come back at each other's addresses."""
+
+import re
+import signal
+import time
+import tomllib
+
+from copy_support import run_cli
+from harness import (
+    EXECUTABLE,
+    TIMEOUT_SECONDS,
+    make_python_command,
+    pause_nodes,
+    run_command,
+    start_cluster,
+    start_process,
+)
+
+import epochstore
+
+
+def test_updates_of_an_aborted_checkpoint_need_no_server(ocean):
+    container = epochstore.connect(unreachable_timeout=5).open_container(ocean.name)
+    with container.start_checkpointer() as checkpointer:
+        with checkpointer.open_checkpoint() as epoch:
+            for name in "temperature", "salinity", "ice":
+                epoch.require_array(name, 4)[:] = 1
+        assert not checkpointer.wait_for_checkpoint().is_aborted
+        epoch = checkpointer.open_checkpoint()
+        run_cli("epoch", "abort", container.name, epoch.number)
+        with pause_nodes("server"), epoch:
+            epoch.require_key_value("notes")["key"] = b"value"
+            epoch.require_array("temperature", 4)[:] = 2
+            assert epoch.open_array("salinity").shape == (4,)
+            epoch.open_array("ice").attrs["step"] = 2
+            epoch.delete_object("unknown")
+        assert checkpointer.wait_for_checkpoint().is_aborted
+    assert ocean.acquire_snapshot().open_array("temperature")[:].tolist() == [1] * 4
+
+
+def test_reader_follows_servers_that_swapped_addresses(output_directory, monkeypatch):
+    source = """
+        client = epochstore.connect(unreachable_timeout=60)
+        array = client.open_container(container.name).acquire_snapshot().open_array("state")
+        print(array[:].sum(), flush=True)
+        input()
+        print(array[:].sum())
+    """
+    with start_cluster(output_directory, server_count=6) as config_path:
+        monkeypatch.setenv("EPOCHSTORE_CONFIG", str(config_path))
+        monkeypatch.setenv("EPOCHSTORE_AGENT", "off")
+        container = epochstore.connect().create_container("ocean")
+        with container.open_epoch(1) as epoch:
+            epoch.require_array("state", 200, "i4", chunk_shape=(1,))[:] = 1
+        config = config_path.read_text()
+        addresses = [server["address"] for server in tomllib.loads(config)["servers"]]
+
+        def move_servers(new_addresses):
+            replacements = dict(zip(addresses, new_addresses, strict=True))
+            run_command(EXECUTABLE, "cluster", "down", "--directory", output_directory)
+            pattern = "|".join(map(re.escape, addresses))
+            config_path.write_text(re.sub(pattern, lambda match: replacements[match[0]], config))
+            run_command(EXECUTABLE, "cluster", "up", "--directory", output_directory)
+
+        with start_process(*make_python_command(container, source)) as reader:
+            assert reader.stdout.readline() == "200\n"
+            reader.send_signal(signal.SIGSTOP)
+            move_servers([address.replace("127.0.0.1", "127.0.0.2") for address in addresses])
+            move_servers(addresses[3:] + addresses[:3])
+            with pause_nodes("coordinator"):
+                reader.send_signal(signal.SIGCONT)
+                print(file=reader.stdin, flush=True)
+                time.sleep(1)  # The reader connects to the addresses of its stale map.
+            output, error = reader.communicate(timeout=TIMEOUT_SECONDS)
+        assert output == "200\n", error

@@ -1,0 +1,11 @@
+# `require_array` failed in a checkpoint that a server outage had aborted
+
+- **Found by** the model tester `analysts`.
+- **Symptom:** the call blocked for `unreachable_timeout` and raised an error, although the remaining writes should succeed without effect.
+- **Cause:** the abort cleared the catalog cache, so the next lookup asked the servers.
+- **Fix:** the aborted epoch takes over the cache's entries. Its updates treat any other object as absent, also if a lookup that began
+  before the abort fails. Such a rank declares nothing, so that guess is never stored.
+- **Limit:** calls that return stored state still need servers: listings, and `open_array` of an array that the client does not know.
+  A lookup that began before the abort still waits for its timeout.
+- **Cost:** none.
+- **Test:** `test_updates_of_an_aborted_checkpoint_need_no_server` in `bindings/tests/test_server_outages.py`.
