@@ -15,5 +15,7 @@
   until it is complete again; heartbeats, commits and aborts continue. A copy starts only the threads whose address space is free.
   Python's listings also crashed in nanobind, which does not check a new tuple.
 - **Limit:** the process still ends if the application itself takes the freed reserve, or one step of the library needs more than it.
+  Python calls raise `MemoryError` then, but the next allocation on the library's thread is fatal. Letting that thread wait for memory
+  would hang a caller that waits for it.
 - **Cost:** 32 MiB of untouched address space per process, and two atomic loads per record or item.
-- **Tests:** `bindings/tests/test_memory_limits.py`.
+- **Tests:** `bindings/tests/test_memory_limits.py`. `test_process_continues_after_the_application_took_the_reserve` is expected to fail.

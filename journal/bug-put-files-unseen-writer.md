@@ -24,6 +24,9 @@ an older process that the caller cannot inspect would refuse the input files of 
 A second review confirmed that no fix exists on the reader's side. NFSv3 has no open state, so even the server cannot tell a
 paused writer's file from a complete one with the same bytes and times. A check would have to refuse both or neither.
 
+For another user's sleeping process on this host, an unprivileged probe got equal answers with the file open and closed. `F_SETLEASE`
+and that process's `fd`, `fdinfo`, `maps` and `io` in `/proc` gave `EACCES`, `F_GETLEASE` gave `F_UNLCK`, and an exclusive `flock` succeeded.
+
 **Cost.** Two walks of `/proc` and two lock queries per file, except on ext4, XFS and Btrfs with the caller's own files.
 There, a complete HDF5 file of a killed writer is refused until `h5clear -s`.
 

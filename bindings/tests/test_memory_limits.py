@@ -1,8 +1,10 @@
 """A call whose data exceeds the process's address space limit fails, and the process continues."""
 
+import subprocess
+
 import numpy as np
 import pytest
-from harness import make_python_command, run_command
+from harness import TIMEOUT_SECONDS, make_python_command, run_command
 
 PREAMBLE = """
 import resource
@@ -159,3 +161,40 @@ resource.setrlimit(*unlimited_arguments)
 epoch.commit()
 """
     run_script(container, source)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bug-failed-allocation-aborts-process.md",
+)
+def test_process_continues_after_the_application_took_the_reserve(container, monkeypatch):
+    monkeypatch.setenv("EPOCHSTORE_AGENT", "off")
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.arena_max=1:glibc.malloc.tcache_count=0")
+    source = """
+import ctypes, os, time
+
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+malloc = ctypes.CDLL(None).malloc
+malloc.restype = ctypes.c_void_p
+epoch = container.open_epoch(1)
+limit_address_space(1 << 20)
+for _ in range(200):  # The reserve has 129 parts.
+    try:
+        while malloc(16 << 10) or malloc(16):
+            pass
+        container.get_committed_epoch()
+    except (epochstore.IoError, MemoryError):
+        pass
+time.sleep(60)  # The library's thread allocates for the next heartbeat.
+os._exit(0)
+"""
+    result = subprocess.run(
+        make_python_command(container, PREAMBLE + source),
+        capture_output=True,
+        text=True,
+        timeout=TIMEOUT_SECONDS,
+    )
+    if result.returncode < 0 or "ABORT" in result.stderr:
+        pytest.fail(f"returncode is {result.returncode}: {result.stderr}")
+    assert result.returncode == 0, result.stderr
