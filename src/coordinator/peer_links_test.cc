@@ -50,12 +50,14 @@ TEST_F(PeerLinksTest, ConnectionToAnotherCoordinatorIsClosed) {
   simulation_.get_network().set_frame_observer(
       [&](const simulation::Host&, const simulation::Host& target, std::string_view header) {
         wire::Message message;
-        if (target.index == nodes_[1]->get_host().index &&
+        if (!observed && target.index == nodes_[1]->get_host().index &&
             message.ParseFromString(std::string(header)) && message.has_consensus()) {
           observed = message;
         }
       });
-  simulation_.run_for(2s);
+  stop_coordinator(1);
+  start_coordinator(1);
+  simulation_.run_for(5s);
   simulation_.get_network().set_frame_observer(nullptr);
   ASSERT_TRUE(observed.has_value());
   for (const uint32_t index : {1, 2}) {
