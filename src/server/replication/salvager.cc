@@ -102,14 +102,16 @@ Task<Result<Salvager::Copy>> Salvager::salvage_replica(ReplicaId replica) {
     }
     // Gaps can overlap although each record has an intact copy. Any member's digests may prove
     // that. A proof that ends with an error has decided nothing, so no loss follows from it.
-    for (size_t index = 0; attempt.loss.has_gaps && index <= attempt.streams.size(); ++index) {
-      Attempt proof{replica, index, /*omits_payloads=*/true};
+    for (std::deque proofs = storage::list_full_proofs(attempt.streams.size() + 1);
+         attempt.loss.has_gaps && !proofs.empty(); proofs.pop_front()) {
+      Attempt proof{replica, proofs.front(), /*omits_payloads=*/true};
       Result<Copy> index_copy = co_await run_attempt(proof);
       CO_RETURN_IF_ERROR(index_copy);
       if (index_copy->import) {
         index_copy->import.reset();
-        co_return co_await copy_proven_union(replica, index);
+        co_return co_await copy_proven_union(replica, proofs.front());
       }
+      std::ranges::copy(proof.partial_proofs, std::back_inserter(proofs));
       if (awaited_servers.empty()) awaited_servers = proof.awaited_servers;
     }
     if (awaited_servers.empty()) awaited_servers = attempt.awaited_servers;
@@ -117,9 +119,9 @@ Task<Result<Salvager::Copy>> Salvager::salvage_replica(ReplicaId replica) {
 }
 
 Task<Result<Salvager::Copy>> Salvager::copy_proven_union(ReplicaId replica,
-                                                         size_t reference_index) {
+                                                         storage::ProofSources sources) {
   context_.missing_data.erase(replica);
-  Attempt attempt{replica, reference_index};
+  Attempt attempt{replica, sources};
   Result<Copy> copy = co_await run_attempt(attempt);
   if (copy.status().code() == ErrorCode::kNoSpace) {
     co_return make_error(ErrorCode::kNoSpace, "the damaged copies together have all data, but: {}",
@@ -137,7 +139,7 @@ Task<Result<Salvager::Copy>> Salvager::run_attempt(Attempt& attempt) {
   }
   attempt.epochs = list_distinct_views(*container, replica.group);
   const std::vector<EpochNumber>& epochs = attempt.epochs;
-  const bool is_record_stream = attempt.reference_index.has_value();
+  const bool is_record_stream = attempt.proof_sources.has_value();
   auto local_stream = open_salvage_stream(context_, replica, epochs, is_record_stream);
   CO_RETURN_IF_ERROR(local_stream);
   attempt.local_stream = *std::move(local_stream);
@@ -153,8 +155,8 @@ Task<Result<Salvager::Copy>> Salvager::run_attempt(Attempt& attempt) {
   for (const Stream& stream : attempt.streams) {
     tasks.spawn(keep_stream_open(context_, peers_, stream.server, stream.transfer_id));
   }
-  Task<Result<Copy>> merge = attempt.reference_index
-                                 ? merge_record_streams(attempt, *attempt.reference_index)
+  Task<Result<Copy>> merge = attempt.proof_sources
+                                 ? merge_record_streams(attempt, *attempt.proof_sources)
                                  : merge_streams(attempt);
   Result<Copy> copy = co_await merge;
   attempt.local_stream.reset();
@@ -233,18 +235,20 @@ std::vector<storage::SalvageMerger::PartReader> Salvager::make_readers(Attempt& 
 }
 
 Task<Result<Salvager::Copy>> Salvager::merge_record_streams(Attempt& attempt,
-                                                            size_t reference_index) {
+                                                            storage::ProofSources sources) {
   std::vector<storage::SalvageMerger::PartReader> readers = make_readers(attempt);
-  if (reference_index >= readers.size()) co_return Copy();
-  std::swap(readers.front(), readers[reference_index]);
-  storage::RecordMerger merger(attempt.replica.group, attempt.epochs, std::move(readers));
+  if (sources.reference_index >= readers.size()) co_return Copy();
+  storage::RecordMerger merger(attempt.replica.group, attempt.epochs, std::move(readers), sources);
   const storage::TransferRange range = attempt.local_stream->get_range();
   Copy copy{context_.store.open_import(attempt.replica, range), range.through_epoch};
   if (attempt.omits_payloads) copy.import->omit_payloads();
   const Result<bool> is_complete =
       co_await merger.import_records(*copy.import, context_.limits.part_bytes);
   CO_RETURN_IF_ERROR(is_complete);
-  if (!*is_complete) co_return Copy();
+  if (!*is_complete) {
+    attempt.partial_proofs = merger.list_partial_proofs();
+    co_return Copy();
+  }
   if (!attempt.omits_payloads) context_.increment_metric("salvages_by_digest_total");
   co_return copy;
 }

@@ -22,11 +22,30 @@ bool RecordMerger::Source::is_complete(EpochRange epochs) const {
   });
 }
 
+std::deque<ProofSources> list_full_proofs(size_t source_count) {
+  std::deque<ProofSources> proofs;
+  for (size_t index = 0; index < source_count; ++index) proofs.push_back({index});
+  return proofs;
+}
+
 RecordMerger::RecordMerger(GroupId group, std::vector<EpochNumber> epochs,
-                           std::vector<SalvageMerger::PartReader> readers)
-    : group_(group), epochs_(std::move(epochs)) {
-  EPOCHSTORE_CHECK(!readers.empty() && !epochs_.empty());
-  for (SalvageMerger::PartReader& reader : readers) sources_.push_back({std::move(reader)});
+                           std::vector<SalvageMerger::PartReader> readers,
+                           const ProofSources& roles)
+    : group_(group), epochs_(std::move(epochs)), roles_(roles) {
+  EPOCHSTORE_CHECK(roles.reference_index < readers.size() && !epochs_.empty());
+  for (size_t offset = 0; offset < readers.size(); ++offset) {
+    const size_t index = (roles.reference_index + offset) % readers.size();
+    if (index != roles.omitted_index) sources_.push_back({std::move(readers[index])});
+  }
+}
+
+std::vector<ProofSources> RecordMerger::list_partial_proofs() const {
+  if (roles_.omitted_index || !may_succeed_with_fewer_sources_) return {};
+  std::vector<ProofSources> proofs;
+  for (size_t index = 0; index < sources_.size(); ++index) {
+    if (index != roles_.reference_index) proofs.push_back({roles_.reference_index, index});
+  }
+  return proofs;
 }
 
 EpochRange RecordMerger::get_interval(EpochNumber epoch) const {
@@ -285,7 +304,10 @@ Task<Result<bool>> RecordMerger::import_records(Import& target, size_t part_byte
     CO_RETURN_IF_ERROR(co_await load_record(source));
     view_epochs_ = decode_epoch_runs(sources_.front().state.view_digest().epoch_runs());
     last_view_epoch_ = view_epochs_.empty() ? 0 : *view_epochs_.rbegin();
-    if (!has_usable_digests()) co_return false;
+    if (!has_usable_digests()) {
+      may_succeed_with_fewer_sources_ = &source != &sources_.front();
+      co_return false;
+    }
   }
   for (std::vector<Source*> holders; !(holders = find_next_holders()).empty();) {
     if (std::ranges::any_of(holders, &Source::is_damaged)) {
@@ -316,8 +338,9 @@ Task<Result<bool>> RecordMerger::verify_import(Import& target) {
   CO_RETURN_IF_ERROR(digest);
   const bool has_proof_by_provenance =
       may_trust_provenance_ && digest->provenance == expected.view_digest().provenance();
-  co_return digest->visibility == expected.view_digest().visibility() &&
-      (has_proof_by_gaps_ || has_proof_by_provenance);
+  const bool has_same_visibility = digest->visibility == expected.view_digest().visibility();
+  may_succeed_with_fewer_sources_ = has_same_visibility;
+  co_return has_same_visibility && (has_proof_by_gaps_ || has_proof_by_provenance);
 }
 
 }  // namespace epochstore::storage

@@ -1,12 +1,23 @@
 #pragma once
 
+#include <deque>
+
 #include "storage/read/version_cursor.h"
 #include "storage/salvage/salvage_merger.h"
 
 namespace epochstore::storage {
 
+// The roles of the record streams in one proof, by their indexes.
+struct ProofSources {
+  size_t reference_index = 0;
+  std::optional<size_t> omitted_index;  // Not the reference.
+};
+
+// Returns one proof per reference, each with all `source_count` sources.
+std::deque<ProofSources> list_full_proofs(size_t source_count);
+
 // Unites record streams (record_export.h) into a full transfer, and proves it complete with the
-// digests that the manifest of the first source, the reference, has of its replica.
+// digests that the manifest of one source, the reference, has of its replica.
 //
 // Records above the reference's last view must match its record digest, unless the gaps of
 // those epochs do not overlap. Below, the views must match its ViewDigest::visibility. That leaves
@@ -16,11 +27,14 @@ class RecordMerger {
  public:
   // `epochs` are those of the SalvageRequest.
   RecordMerger(GroupId group, std::vector<EpochNumber> epochs,
-               std::vector<SalvageMerger::PartReader> readers);
+               std::vector<SalvageMerger::PartReader> readers, const ProofSources& roles);
 
   // Adds parts of about `part_bytes` to `target`. Returns whether it provably has the committed
   // views; otherwise it must not be installed. Call it once.
   Task<Result<bool>> import_records(Import& target, size_t part_bytes);
+  // After a failed proof with all sources: those without one source, if another source's merges or
+  // tombstone horizon can be the cause.
+  std::vector<ProofSources> list_partial_proofs() const;
 
  private:
   struct SourceGap {
@@ -76,7 +90,9 @@ class RecordMerger {
 
   const GroupId group_;
   const std::vector<EpochNumber> epochs_;
-  std::vector<Source> sources_;
+  const ProofSources roles_;
+  std::vector<Source> sources_;  // The reference is first.
+  bool may_succeed_with_fewer_sources_ = false;
   bool has_read_headers_ = false;
   std::set<EpochNumber> view_epochs_;  // Those that the reference lists.
   EpochNumber last_view_epoch_ = 0;    // Of the reference.

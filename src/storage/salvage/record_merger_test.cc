@@ -186,9 +186,10 @@ void commit_merged_bytes(Group& group, uint32_t byte_count) {
   ASSERT_GT(group.stores[0].get_metric("storage_merged_chunks_total"), 0);
 }
 
-// Commits `record`, and has only the first store digest it. Each store then loses another segment
+// Commits `record`, and has only the first store digest it. Each store then loses other segments
 // of that epoch, and the first one also its merged record.
-void commit_and_damage_epoch(Group& group, const OwnedRecord& record) {
+void commit_and_damage_epoch(Group& group, const OwnedRecord& record,
+                             size_t lost_segment_count = 1) {
   const std::vector records{record, make_filler(group), make_filler(group), make_filler(group)};
   group.commit_records(records);
   group.commit_records({{RecordKind::kDeleteKey, kPutObject, "absent"}});
@@ -196,23 +197,44 @@ void commit_and_damage_epoch(Group& group, const OwnedRecord& record) {
   ASSERT_GT(group.stores[0].get_metric("storage_tombstone_drops_total"), 0);
   group.truncate_segments(0, 0);
   for (size_t index = 0; index < 3; ++index) {
-    truncate_segments_with(group, index, records[index + 1].key);
+    for (size_t offset = 0; offset < lost_segment_count; ++offset)
+      truncate_segments_with(group, index, records[(index + offset) % 3 + 1].key);
   }
 }
 
 TEST(RecordMergerTest, ProvenanceOfAMergedRecordMatchesItsInputs) {
   Group group(1, /*segment_bytes=*/1 << 20);
   commit_merged_bytes(group, 8);
-  commit_and_damage_epoch(group, make_write(8, "b"));
+  commit_and_damage_epoch(group, make_write(8, "b"), /*lost_segment_count=*/2);
   EXPECT_TRUE(group.salvage_stores().extents.empty());
   EXPECT_EQ(group.read_array(group.epoch, {0, 10}), "aaaaaaaabf");
 }
 
-// See journal/bug-aggregated-epochs-declared-lost.md.
-TEST(RecordMergerTest, KnownIssueDifferentlyMergedOverwritesCountAsLost) {
+TEST(RecordMergerTest, OmitsTheSourceThatMergedOverwrittenBytes) {
   Group group(1, /*segment_bytes=*/1 << 20);
   commit_merged_bytes(group, 8);
   commit_and_damage_epoch(group, make_write(7, "b"));
+  EXPECT_TRUE(group.salvage_stores().extents.empty());
+  EXPECT_EQ(group.read_array(group.epoch, {0, 9}), "aaaaaaabf");
+}
+
+// See journal/bug-aggregated-epochs-declared-lost.md. Each store has the only copy of a value, so
+// none can be omitted.
+TEST(RecordMergerTest, KnownIssueDifferentlyMergedOverwritesCountAsLost) {
+  Group group(1, /*segment_bytes=*/1 << 20);
+  commit_merged_bytes(group, 8);
+  commit_and_damage_epoch(group, make_write(7, "b"), /*lost_segment_count=*/2);
+  const bool is_complete = group.salvage_stores().extents.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete), "is_complete");
+}
+
+// See the same file. No store has analyzed an epoch, so none knows that the lost value is obsolete.
+TEST(RecordMergerTest, KnownIssueOverwrittenRecordWithoutACopyCountsAsLost) {
+  Group group(1, /*segment_bytes=*/1 << 20);
+  for (const char* value : {"old", "new"})
+    group.commit_records({{RecordKind::kPut, kPutObject, "key", {}, value}});
+  group.retained_epochs = {2};
+  for (size_t index = 0; index < 3; ++index) group.truncate_segments(index, 1);
   const bool is_complete = group.salvage_stores().extents.empty();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete), "is_complete");
 }

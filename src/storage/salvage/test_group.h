@@ -112,13 +112,22 @@ class Group {
       EXPECT_EQ(simulation.run_task(import->add_part(part)).to_string(), "ok");
     }
     SalvageLoss loss = merger.get_loss();
-    for (int index = 0; index < 3 && !loss.extents.empty(); ++index) {
-      auto readers = open_streams(part_bytes, /*is_record_stream=*/true);
-      std::ranges::rotate(readers, readers.begin() + index);
-      RecordMerger record_merger(kReplica.group, retained_epochs, std::move(readers));
-      std::unique_ptr<Import> candidate = open_import();
-      if (!*simulation.run_task(record_merger.import_records(*candidate, part_bytes))) continue;
-      import = std::move(candidate);
+    for (std::deque proofs = list_full_proofs(stores.size());
+         !proofs.empty() && !loss.extents.empty(); proofs.pop_front()) {
+      RecordMerger record_merger(kReplica.group, retained_epochs,
+                                 open_streams(part_bytes, /*is_record_stream=*/true),
+                                 proofs.front());
+      const std::unique_ptr<Import> candidate = open_import();
+      candidate->omit_payloads();
+      if (!*simulation.run_task(record_merger.import_records(*candidate, part_bytes))) {
+        std::ranges::copy(record_merger.list_partial_proofs(), std::back_inserter(proofs));
+        continue;
+      }
+      import = open_import();
+      RecordMerger payload_merger(kReplica.group, retained_epochs,
+                                  open_streams(part_bytes, /*is_record_stream=*/true),
+                                  proofs.front());
+      EXPECT_TRUE(*simulation.run_task(payload_merger.import_records(*import, part_bytes)));
       loss = {};
       ++proof_count;
     }
