@@ -50,12 +50,33 @@ The first version had four flaws. The model tester `damage` found all but the th
 | A peer that ended its own salvage during a proof made it fail, and `data_lost` showed for some seconds. | The first merge is repeated after the proofs. | `ConcurrentSalvageTest` |
 | A proof without space hid a real loss, so `loss accept` was refused. | A proof [stores only the indexes](bug-unproven-loss-is-accepted.md). | `ProofWithoutSpaceDoesNotHideTheLoss` |
 
+## Attempts on the remainder
+
+The model fixer `salvage` examined the 31 of those 828 cases. In 21 only `provenance` differed, in 9 the record digest, and in one `visibility`.
+Forcing the first 30 gave the right contents, but the same change gave wrong ones within the first seeds of the test.
+
+| Attempt, each one built | Unproven, of 828 | Verdict |
+|---|---|---|
+| none | 31 | |
+| **repeat a failed proof without one other member** | 23 | Kept. It adds no rule: a proof already runs this way while a member is down. |
+| ignore gaps above records that the union hides | 30 | Not kept. It needs memory per record. |
+| that, and each compaction stores the views in which its output was live | 25, or 18 with the first | Not kept. It adds a stored field and a rule, and a flaw in that rule would restore overwritten data. |
+| no merges, so that each byte keeps its order key | 10, of 849 | Not kept. Small writes take 1.46 times their size, above the promised 1.2, and a year of appends scans 33 million entries, with a limit of 7 million. |
+
+- **Cost:** if `visibility` matches or a peer's tombstone horizon prevents the comparison, a real loss reads each copy up to 16 times instead of 8.
+- **Tests:** `OmitsTheSourceThatMergedOverwrittenBytes`. 50,000 seeds gave no wrong answer, and left 99 of 4,191 complete unions unproven.
+- **On real processes,** before this change, the testers' script lost 1 of 379 cases with another missing file on each member. All three
+  files were compaction outputs, and only `provenance` differed.
+
+No exact check exists for the stored data. A merged record's weight is a sum over inputs that every member may have dropped since. If
+the record itself is lost, that weight is unknown, and some value of it makes `provenance` match any union, complete or not.
+
 ## Still open
 
 Each case needs gaps that overlap on all three members, and then reports the whole overlap as lost.
 
-- No member's `provenance` matches, because merged writes were later overwritten in part, and the union has other merges of them.
-  Salvaged records and the merges of earlier releases differ even without an overwrite. The test is
-  `RecordMergerTest.KnownIssueDifferentlyMergedOverwritesCountAsLost`. A fix needs the order key of each run of a merged record.
-- An overwritten record of an epoch above all durable view digests has no copy left. Nothing then shows that it was overwritten.
-- No member has digests, since none has analyzed its replica after a transfer or an upgrade.
+| Case | Test in `RecordMergerTest` |
+|---|---|
+| No member's `provenance` matches, because merged writes were later overwritten in part, and the union has other merges of them. Salvaged records and the merges of earlier releases differ even without an overwrite. | `KnownIssueDifferentlyMergedOverwritesCountAsLost` |
+| An overwritten record of an epoch above all durable view digests has no copy left. Nothing then shows its key, or that it was overwritten. | `KnownIssueOverwrittenRecordWithoutACopyCountsAsLost` |
+| No member has digests, since none has analyzed its replica after a transfer or an upgrade. | `KnownIssueUnionWithoutDigestsCountsAsLost` |

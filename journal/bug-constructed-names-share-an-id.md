@@ -15,7 +15,11 @@ Known from [the design](object-ids.md). The model fixer `storage` constructed tw
 An `independent` epoch that deletes one name of a constructed pair erases the other, if an undecided epoch of another process creates that one.
 `test_deletion_spares_a_colliding_name_of_an_overlapping_epoch` is expected to fail.
 
-| Option, none built | Verdict |
+The model fixer `salvage` built a fix: deleting an absent name erases no data, and the seal aborts that epoch if the name exists by then.
+The test passed, but an ordinary pipelined job aborted, in which one process creates a name and another deletes it in the next epoch. That is
+worse than a bug that needs constructed names, so the fix was not kept.
+
+| Other options, not built | Verdict |
 |---|---|
 | SHA-256 ids for new objects, with the scheme in the catalog entry | ranks that re-create an old object without a barrier disagree, so ordinary epochs abort |
 | a hidden catalog entry per id, which the seal checks | every listing, the salvage and the conflict check would have to skip it, and existing objects have none |

@@ -32,7 +32,8 @@ hashes instead of names, and no record of the empty objects that 0.4.0 created; 
 **Containers from 0.2.0.** Their attributes still omitted the names of an earlier lost epoch, since `LegacyView` bypassed the check.
 Every epoch of such a container now checks the legacy attribute id for a loss, at one more round trip. The new test,
 `check_attributes_report_the_loss_of_an_old_epoch` in `test_upgrade.py`, also showed that a `loss discard` kept the lost values
-if it was the first epoch after the upgrade; it now reads them under their legacy id.
+if it was the first epoch after the upgrade; it now reads them under their legacy id. Without the fix, that test fails only on the error's
+text, since its lost epoch also hides known values. `test_attributes_omit_no_name_that_a_lost_epoch_created` then gets an incomplete dictionary.
 
 **Test.** `bindings/tests/test_lost_names.py`. `test_checkpoints_continue_after_a_whole_group_is_lost` in
 `tests/cli/test_disk_failures.py` expected the incomplete listing; it now expects the error, and the same listing after `loss discard`.

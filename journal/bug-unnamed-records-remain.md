@@ -29,9 +29,27 @@ the catalog entries, which are in other groups.
   loss once or twice per name.
 - **Tests:** the first test above without a replacement, and `test_overlapping_epochs_create_names_after_a_loss`.
 
+## Before `loss accept`
+
+A name that was declared between the lost epoch and `loss accept` had no marker to erase yet, and so read as lost, even if it was new.
+
+- **Fix:** `loss accept` lists the catalog at exactly the first retained epoch of each lost key range, in the groups without any loss. The salvage
+  adds a tombstone after the marker of each object that is absent there. Containers from 0.2.0 are excluded, since two names can share an id.
+- **Cost:** one more listing per such epoch, and a field in `AcceptLossRequest`.
+- **Test:** `test_name_that_was_created_before_the_acceptance_is_not_lost`.
+
+## Beside an overlapping deletion
+
+The model tester `damage` suspected this, and the model fixer `salvage` repeated it. One epoch deleted a lost name, while a later, overlapping one
+declared it. That rank had found the name lost, so its marker made the new object's unwritten parts read as lost.
+
+- **Fix:** the seal aborts an epoch with such a marker if the name is no longer lost. Its repetition creates an empty object.
+- **Test:** `test_declaration_does_not_undo_an_overlapping_deletion`.
+
 ## Still open
 
 | Symptom | Remedy | Expected failure |
 |---|---|---|
 | The later of two concurrent epochs that create such a name aborts with a conflict. | Repeat the epoch. | `test_concurrent_epochs_create_a_discarded_name` |
-| The name reads as lost if it was declared again before `loss accept`, or if 0.4.0 accepted the loss. | Delete it once more. | none |
+| The unwritten parts of a name read as lost if it was created after the lost epoch, and no retained epoch between the two is left at `loss accept`. No record then shows that the lost epoch did not write them. The same holds for any name created before `loss accept` in a container from 0.2.0. | Delete it once more. | `test_name_that_was_created_after_a_released_lost_epoch_is_not_lost` |
+| A deleted name reads as lost when it is created again, if 0.4.0 accepted the loss. Known only from reading. | The same. | none |

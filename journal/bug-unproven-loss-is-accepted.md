@@ -14,6 +14,6 @@ had returned between the report and the acceptance.
 - **Cause:** a proof wrote the whole union before it compared the digests, and its `no_space` counted as a failed comparison.
 - **Fix:** a proof stores only the indexes (`Import::omit_payloads`), and is repeated with the payloads if it succeeds. A proof that ends
   with an error reports no loss, and one that succeeds withdraws the report. Every acceptance follows new proofs.
-- **Cost:** a proven union reads each copy twice more, and an acceptance up to seven times more. A group whose complete union does not fit
+- **Cost:** a proven union reads each copy twice more, and an acceptance up to 15 times more. A group whose complete union does not fit
   stays unavailable, as `repair_failed`, until a member has the space. So does a real loss while not even the indexes fit.
 - **Tests:** the three of `UnprovenLossTest` fail without the fix.

@@ -26,10 +26,10 @@ machine, unless the row says otherwise. Leads that already had a `bug-*.md` file
 |---|---|
 | a leader of 0.5.0 that was paused 2 s after `key retire` was gone, without a log line (`runbook`) | did not repeat in 323 faults of that driver on 0.6.0; an outside signal is not excluded |
 | one server exited in a full-disk run, whose log was lost (`repairs`) | did not repeat in 44 runs |
-| different missing files were reported as a loss in 2 of 214 and 3 of 106 cases (`damage`, `repairs`) | not examined; probably [the known remainder](bug-aggregated-epochs-declared-lost.md) |
-| a lost name that one epoch deletes and an overlapping one creates reads as lost (`damage`) | not tried |
-| `loss accept` names a snapshot although its repeated proof repaired everything (`repairs`) | not tried |
 | the quota ends a silent run's pin although that frees nothing (`fences`) | repeated in simulated time; [fixed](bug-takeover-and-rollback-end-pins.md) |
+| different missing files were reported as a loss in 2 of 214 and 3 of 106 cases (`damage`, `repairs`) | 1 of 379 in a new run, which was [the known remainder](bug-aggregated-epochs-declared-lost.md) |
+| a lost name that one epoch deletes and an overlapping one creates reads as lost (`damage`) | repeated; [fixed](bug-unnamed-records-remain.md) |
+| `loss accept` names a snapshot although its repeated proof repaired everything (`repairs`) | a restart then discards intact epochs; [fixed in part](bug-recovered-loss-keeps-snapshot.md) |
 | SIGKILL between the renames of `get-files` leaves files of two checkpoints (`runbook`) | repeated; [fixed](bug-killed-get-files-mixes-checkpoints.md) |
 | a killed `get-files` or `export` keeps its pin until its host prunes it (`runbook`) | read only |
 | `asyncio.wrap_future` marks an abort as observed (`modellers`) | repeated; [fixed](bug-wrapped-future-hides-abort.md) |

@@ -295,3 +295,50 @@ def test_creation_after_a_loss_does_not_erase_an_undecided_epoch(ocean, output_d
     with pytest.raises(epochstore.EpochAbortedError, match="has since created it"):
         second.commit()
     assert_objects_have_only(ocean, "new", 4)
+
+
+KEEPS_EXISTING_SNAPSHOT = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-recovered-loss-keeps-snapshot.md"
+)
+
+
+@pytest.mark.parametrize("has_snapshot", [False, pytest.param(True, marks=KEEPS_EXISTING_SNAPSHOT)])
+def test_acceptance_of_a_loss_that_has_ended_keeps_no_snapshot(
+    ocean, output_directory, has_snapshot
+):
+    for step in 1, 2:
+        with ocean.open_epoch(step) as epoch:
+            epoch.require_array("state", (40_000,), np.uint8)[...] = make_block(step)
+    if has_snapshot:
+        ocean.create_named_snapshot("before-loss-1", epoch=1)
+    run_command(EXECUTABLE, "verify", "ocean")
+    run_command(EXECUTABLE, "cluster", "down")
+    files = {path: path.read_bytes() for path in output_directory.rglob("*-2.segment")}
+
+    def overwrite_files(is_intact):
+        for path, contents in files.items():
+            with path.open("r+b") as file:
+                file.write(contents if is_intact else bytes(len(contents)))
+
+    def are_all_losses_listed():
+        result = subprocess.run([EXECUTABLE, "verify", "ocean", "--json"], capture_output=True)
+        replica_count = json.loads(result.stdout or "{}").get("verified_replica_count")
+        result = subprocess.run(
+            [EXECUTABLE, "loss", "show", "ocean", "--json"], capture_output=True
+        )
+        groups = json.loads(result.stdout or "{}").get("groups")
+        return groups and replica_count == 3 * (16 - len(groups))
+
+    overwrite_files(is_intact=False)
+    run_command(EXECUTABLE, "cluster", "up", "--no-wait")
+    wait_until(are_all_losses_listed)
+    overwrite_files(is_intact=True)
+    result = subprocess.run([EXECUTABLE, "loss", "accept", "ocean", "--json"], capture_output=True)
+    if b"no server reports lost data" in result.stderr:
+        pytest.skip("a periodic salvage has ended the loss first")
+    assert result.returncode == 0, result.stderr
+    wait_until(lambda: subprocess.run([EXECUTABLE, "verify", "ocean"]).returncode == 0)
+    with ocean.take_over(force=True).snapshot as snapshot:
+        if snapshot.epoch != 2:
+            pytest.fail(f"the restart epoch is {snapshot.epoch}, although epoch 2 is intact")
+    assert not json.loads(result.stdout)["objects"] and not ocean.list_named_snapshots()

@@ -1,5 +1,7 @@
 """Reads and writes after the loss of a whole epoch, which may have created unknown names."""
 
+import contextlib
+import json
 import os
 import subprocess
 
@@ -75,6 +77,21 @@ def test_declaration_does_not_mark_an_overlapping_commit_as_lost(ocean, output_d
     with ocean.acquire_snapshot() as snapshot:
         results = snapshot.open_key_value("results")
         assert [results["first"], results["second"]] == [b"1", b"2"]
+
+
+def test_declaration_does_not_undo_an_overlapping_deletion(ocean, output_directory):
+    ocean = lose_creation(ocean, output_directory)
+    first, second = (ocean.open_epoch(number, independent=True) for number in (3, 4))
+    first.delete_object("table")
+    second.require_key_value("table")["new"] = b""
+    first.commit()
+    try:
+        second.commit()
+    except epochstore.EpochAbortedError:
+        with ocean.open_epoch(5, independent=True) as epoch:
+            epoch.require_key_value("table")["new"] = b""
+    with ocean.acquire_snapshot() as snapshot:
+        assert list(snapshot.open_key_value("table")) == ["new"]
 
 
 @pytest.mark.parametrize("deleting_rank", [0, 1])
@@ -231,11 +248,17 @@ REPLACEMENTS = {
     "rollback": ("container", "rollback", "ocean", "--snapshot", "before-loss-2", "--force"),
 }
 TABLE_NAMES = [f"table-{index}" for index in range(16)]
+LOST_TABLE_NAMES = [f"lost-{name}" for name in TABLE_NAMES]
 
 
 def fill_tables(epoch):
     for name in TABLE_NAMES:
         epoch.require_key_value(name).update((str(key), os.urandom(2000)) for key in range(100))
+
+
+def delete_objects(epoch, names):
+    for name in names:
+        epoch.delete_object(name)
 
 
 def fill_log(epoch):
@@ -266,17 +289,16 @@ def lose_epoch_after_deletion(container, directory):
     with container.open_epoch(1) as epoch:
         fill_tables(epoch)
     with container.open_epoch(2) as epoch:
-        for name in TABLE_NAMES:
-            epoch.delete_object(name)
+        delete_objects(epoch, TABLE_NAMES)
     lose_some_groups(container, directory, fill_log)
     release_old_epochs(epochstore.connect().open_container("ocean"))
     return epochstore.connect().open_container("ocean")
 
 
-def list_absent_names(container, names):
+def list_absent_names(container, names, epoch=None):
     """Omits the names whose catalog group is lost."""
     absent_names = []
-    with container.acquire_snapshot() as snapshot:
+    with container.acquire_snapshot(epoch=epoch) as snapshot:
         for name in names:
             with pytest.raises((epochstore.NotFoundError, epochstore.DataLostError)) as error:
                 snapshot.open_key_value(name)
@@ -299,8 +321,70 @@ def test_name_that_was_deleted_before_a_loss_is_created_empty(ocean, output_dire
         assert not any(list(snapshot.open_key_value(name)) for name in absent_names)
 
 
+def create_names_before_the_acceptance(container, directory, deleted_names=()):
+    """Loses epoch 3 in some groups, after epoch 4 has created TABLE_NAMES."""
+    with container.open_epoch(3) as epoch:
+        delete_objects(epoch, deleted_names)
+        for name in LOST_TABLE_NAMES:
+            epoch.require_key_value(name).update((str(key), os.urandom(2000)) for key in range(100))
+    with container.open_epoch(4) as epoch:
+        for name in TABLE_NAMES:
+            epoch.require_key_value(name)["new"] = b""
+    run_command(EXECUTABLE, "verify", "ocean")
+    run_command(EXECUTABLE, "cluster", "down")
+    for path in directory.glob("cluster/data/server-[012]/*-3.segment"):
+        path.unlink()
+    run_command(EXECUTABLE, "cluster", "up", "--no-wait")
+
+    def is_loss_accepted():
+        get_exit_code("loss", "accept", "ocean")
+        report = subprocess.run([EXECUTABLE, "verify", "ocean", "--json"], capture_output=True)
+        return json.loads(report.stdout or "{}").get("verified_replica_count") == 3 * 16
+
+    wait_until(is_loss_accepted)
+
+
+def list_readable_tables(container, names):
+    """Returns the keys by name."""
+    tables = {}
+    with container.acquire_snapshot() as snapshot:
+        for name in names:
+            with contextlib.suppress(epochstore.DataLostError):
+                tables[name] = list(snapshot.open_key_value(name))
+    return tables
+
+
+def test_name_that_was_created_before_the_acceptance_is_not_lost(ocean, output_directory):
+    with ocean.open_epoch(1) as epoch:
+        fill_tables(epoch)
+    with ocean.open_epoch(2) as epoch:
+        delete_objects(epoch, TABLE_NAMES[:8])
+    create_names_before_the_acceptance(ocean, output_directory, deleted_names=TABLE_NAMES[8:])
+    with ocean.acquire_snapshot(epoch=1) as snapshot:
+        assert {len(snapshot.open_key_value(name)) for name in TABLE_NAMES} == {100}
+    absent_names = list_absent_names(ocean, TABLE_NAMES, epoch=3)
+    assert absent_names
+    assert list_readable_tables(ocean, TABLE_NAMES) == {name: ["new"] for name in absent_names}
+    assert not list_readable_tables(ocean, LOST_TABLE_NAMES)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-unnamed-records-remain.md"
+)
+def test_name_that_was_created_after_a_released_lost_epoch_is_not_lost(ocean, output_directory):
+    run_command(EXECUTABLE, "container", "set", "ocean", "--retain-count", 1)
+    create_names_before_the_acceptance(ocean, output_directory)
+    if not list_readable_tables(ocean, TABLE_NAMES):
+        pytest.fail("every table that epoch 4 created reads as lost")
+
+
 def test_overlapping_epochs_create_names_after_a_loss(ocean, output_directory):
-    ocean = lose_epoch_after_deletion(ocean, output_directory)
+    # No retained epoch has the deleted names, so `loss accept` cannot end their markers.
+    run_command(EXECUTABLE, "container", "set", "ocean", "--retain-count", 1)
+    with ocean.open_epoch(2) as epoch:
+        fill_tables(epoch)
+    lose_some_groups(ocean, output_directory, lambda epoch: delete_objects(epoch, TABLE_NAMES))
+    ocean = epochstore.connect().open_container("ocean")
     deleted_name = list_absent_names(ocean, TABLE_NAMES)[0]
     new_name = list_absent_names(ocean, [f"new-{index}" for index in range(64)])[0]
 

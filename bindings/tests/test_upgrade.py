@@ -184,7 +184,7 @@ def check_objects_with_one_id_are_unreadable(directory):
     assert read_table(container, COLLIDING_NAMES[0]) == {}
 
 
-def accept_loss(directory, container_name, *verify_arguments):
+def accept_loss(directory, container_name, *verify_arguments, expects_lost_extents=True):
     """Starts the cluster, which becomes healthy only afterwards."""
 
     def run_step(*arguments):
@@ -194,7 +194,8 @@ def accept_loss(directory, container_name, *verify_arguments):
     def is_loss_accepted():
         run_step("loss", "accept", container_name)
         counts = json.loads(run_step("verify", container_name, "--json", *verify_arguments) or "{}")
-        return counts.get("data_lost_group_count") and counts["verified_replica_count"] == 12
+        has_extents = counts.get("data_lost_group_count") or not expects_lost_extents
+        return has_extents and counts.get("verified_replica_count") == 12
 
     run_command(EXECUTABLE, "cluster", "up", "--no-wait", "--directory", directory)
     wait_until(is_loss_accepted)
@@ -342,6 +343,23 @@ def test_deletion_spares_a_colliding_name_of_an_overlapping_epoch(directory):
         first.commit()
         second.commit()
         assert read_table(client.open_container("concurrent"), COLLIDING_NAMES[0])["key"]
+
+
+def test_attributes_omit_no_name_that_a_lost_epoch_created(directory):
+    # The first epoch, since a later one also loses the values of the known names.
+    for path in directory.glob("data/*/*-5-1.segment"):
+        path.unlink()
+    try:
+        accept_loss(directory, "concurrent", "--epoch=2", expects_lost_extents=False)
+        container = epochstore.connect(directory / "cluster.toml").open_container("concurrent")
+        for epoch in (2, 4):
+            with (
+                container.acquire_snapshot(epoch=epoch) as snapshot,
+                pytest.raises(epochstore.DataLostError),
+            ):
+                dict(snapshot.attrs)
+    finally:
+        run_command(EXECUTABLE, "cluster", "down", "--directory", directory)
 
 
 def test_interrupted_upgrade(directory, output_directory):

@@ -54,10 +54,12 @@ std::map<uint64_t, LaterLosses> find_epochs_before_losses(const wire::ContainerI
   return epochs;
 }
 
+std::string make_snapshot_name(uint64_t epoch) { return fmt::format("before-loss-{}", epoch); }
+
 // Later epochs would release the epoch from which the affected objects can be restored.
 Result<std::string> keep_epoch(Session& session, const wire::ContainerInfo& container,
                                uint64_t epoch, const LaterLosses& losses) {
-  const std::string name = fmt::format("before-loss-{}", epoch);
+  const std::string name = make_snapshot_name(epoch);
   wire::Message request;
   auto& body = *request.mutable_create_named_snapshot();
   body.set_container(container.id());
@@ -96,6 +98,7 @@ Status accept_losses(Session& session, const wire::ContainerInfo& container,
       request.set_group(group);
       request.set_fingerprint(loss.report.fingerprint());
       for (std::string& id : survey.list_object_ids(group)) request.add_objects(std::move(id));
+      survey.add_absences(request);
     }
     for (const auto& response :
          (*session.get_admin_client())->call_nodes(std::move(calls), std::nullopt)) {
@@ -108,46 +111,87 @@ Status accept_losses(Session& session, const wire::ContainerInfo& container,
   }
 }
 
+// A salvage that finds the data ignores the acceptance. A restart must then not skip the epochs
+// after the `new_snapshot_epochs` that precede no other loss, so this deletes their snapshots.
+Status delete_obsolete_snapshots(Session& session, const wire::ContainerInfo& container,
+                                 const std::set<uint64_t>& new_snapshot_epochs,
+                                 const std::map<uint64_t, LaterLosses>& earlier_epochs) {
+  for (const uint64_t epoch : new_snapshot_epochs) {
+    if (earlier_epochs.contains(epoch)) continue;
+    wire::Message request;
+    auto& body = *request.mutable_delete_named_snapshot();
+    body.set_container(container.id());
+    body.set_name(make_snapshot_name(epoch));
+    body.set_token(session.generate_token());
+    const Status status = session.call_leader(request).status();
+    if (status.is_ok() || status.code() == ErrorCode::kNotFound) continue;
+    return make_error(
+        status.code(),
+        "the data after snapshot {} was recovered; delete that snapshot before a restart: {}",
+        body.name(), status.message());
+  }
+  return {};
+}
+
+// Removes the groups that were repaired without a loss from `losses`, which `survey` describes.
+Status keep_epochs_and_accept(Session& session, const LossArguments& arguments,
+                              const wire::ContainerInfo& container, GroupLosses& losses,
+                              const LossSurvey& survey) {
+  if (losses.empty()) {
+    return {ErrorCode::kNotFound,
+            "no server reports lost data of this container; `cluster status` "
+            "names the servers that may still have missing data"};
+  }
+  // An object that the servers do not learn of would read as unwritten.
+  if (const auto& groups = survey.get_unlisted_groups(); !groups.empty()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the object list of {} groups, such as {}, is neither readable nor "
+                      "reported as lost; follow `cluster status`, and try again",
+                      groups.size(), *groups.begin());
+  }
+  const auto pins = session.list_pins(container.id());
+  RETURN_IF_ERROR(pins);
+  std::set<uint64_t> new_snapshot_epochs;
+  for (const auto& [epoch, later_losses] : find_epochs_before_losses(container, losses, survey)) {
+    if (epoch == 0 || arguments.skip_snapshot) continue;
+    const Result<std::string> name = keep_epoch(session, container, epoch, later_losses);
+    RETURN_IF_ERROR(name);
+    if (std::ranges::count(pins->pins(), *name, &wire::PinInfo::name) == 0)
+      new_snapshot_epochs.insert(epoch);
+  }
+  wire::Message request;
+  request.mutable_update_container()->set_container(container.id());
+  request.mutable_update_container()->set_has_accepted_loss(true);
+  request.mutable_update_container()->set_token(session.generate_token());
+  RETURN_IF_ERROR(session.call_leader(std::move(request)));
+  RETURN_IF_ERROR(accept_losses(session, container, losses, survey));
+  std::erase_if(losses, [&](const auto& entry) {
+    return survey.is_group_intact(**session.get_admin_client(), entry.first);
+  });
+  return delete_obsolete_snapshots(session, container, new_snapshot_epochs,
+                                   find_epochs_before_losses(container, losses, survey));
+}
+
 Status run_command(Session& session, const LossArguments& arguments, bool should_accept) {
   const auto container = session.get_container(arguments.container);
   RETURN_IF_ERROR(container);
-  const auto losses = list_losses(session, *container);
+  auto losses = list_losses(session, *container);
   RETURN_IF_ERROR(losses);
   const auto survey = LossSurvey::create(session, *container, *losses);
   RETURN_IF_ERROR(survey);
+  if (should_accept)
+    RETURN_IF_ERROR(keep_epochs_and_accept(session, arguments, *container, *losses, *survey));
   Json record = describe_losses(*container, *losses, *survey);
   auto earlier_epochs = find_epochs_before_losses(*container, *losses, *survey);
   const bool has_intact_epoch = earlier_epochs.erase(0) == 0 && !earlier_epochs.empty();
   if (has_intact_epoch) record["last_intact_epoch"] = earlier_epochs.begin()->first;
-  if (should_accept) {
-    if (losses->empty()) {
-      return {ErrorCode::kNotFound,
-              "no server reports lost data of this container; `cluster status` "
-              "names the servers that may still have missing data"};
+  if (!should_accept || arguments.skip_snapshot) earlier_epochs.clear();
+  for (const uint64_t epoch : std::views::keys(earlier_epochs)) {
+    if (record["last_intact_epoch"] == epoch) {
+      record["snapshot"] = make_snapshot_name(epoch);
+    } else {
+      record["later_snapshots"].push_back(make_snapshot_name(epoch));
     }
-    // An object that the servers do not learn of would read as unwritten.
-    if (const auto& groups = survey->get_unlisted_groups(); !groups.empty()) {
-      return make_error(ErrorCode::kUnavailable,
-                        "the object list of {} groups, such as {}, is neither readable nor "
-                        "reported as lost; follow `cluster status`, and try again",
-                        groups.size(), *groups.begin());
-    }
-    if (arguments.skip_snapshot) earlier_epochs.clear();
-    for (const auto& [epoch, later_losses] : earlier_epochs) {
-      const Result<std::string> name = keep_epoch(session, *container, epoch, later_losses);
-      RETURN_IF_ERROR(name);
-      if (record["last_intact_epoch"] == epoch) {
-        record["snapshot"] = *name;
-      } else {
-        record["later_snapshots"].push_back(*name);
-      }
-    }
-    wire::Message request;
-    request.mutable_update_container()->set_container(container->id());
-    request.mutable_update_container()->set_has_accepted_loss(true);
-    request.mutable_update_container()->set_token(session.generate_token());
-    RETURN_IF_ERROR(session.call_leader(std::move(request)));
-    RETURN_IF_ERROR(accept_losses(session, *container, *losses, *survey));
   }
   print_record(record, session.use_json());
   return {};

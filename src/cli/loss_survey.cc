@@ -1,6 +1,7 @@
 #include "cli/loss_survey.h"
 
 #include "common/coding.h"
+#include "common/lookup.h"
 #include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"
 #include "protocol/data/stored_object.h"
@@ -11,6 +12,8 @@ namespace {
 using cluster::AdminClient;
 
 constexpr uint32_t kPageEntryCount = 1024;
+// Bounds the size of a request. Further absent objects stay marked as lost.
+constexpr size_t kMaxAbsenceCount = size_t{1} << 18;
 
 // An unknown definition counts as that of a key-value object, which can have data in any group.
 std::optional<ArraySpec> decode_array(std::string_view definition) {
@@ -44,6 +47,12 @@ Result<GroupLosses> list_losses(Session& session, const wire::ContainerInfo& con
   return losses;
 }
 
+uint64_t find_affected_epoch(const wire::ContainerInfo& container,
+                             const wire::LossReport::Extent& extent) {
+  const auto epoch = std::ranges::lower_bound(container.retained_epochs(), extent.epoch());
+  return epoch != container.retained_epochs().end() ? *epoch : 0;
+}
+
 Result<LossSurvey> LossSurvey::create(Session& session, const wire::ContainerInfo& container,
                                       const GroupLosses& losses) {
   LossSurvey survey(container, losses);
@@ -64,11 +73,34 @@ Result<LossSurvey> LossSurvey::create(Session& session, const wire::ContainerInf
     while (!queries.empty())
       queries = survey.read_pages(**session.get_admin_client(), epoch, std::move(queries));
   }
+  // In an upgraded container, an absent name can have the id of an existing one.
+  if (container.last_legacy_epoch() != 0) return survey;
+  for (const auto& [group, loss] : losses) {
+    for (const auto& extent : loss.report.extents()) {
+      if (extent.is_key_range())
+        survey.read_exact_listing(**session.get_admin_client(),
+                                  find_affected_epoch(container, extent));
+    }
+  }
   return survey;
 }
 
+void LossSurvey::read_exact_listing(AdminClient& admin, uint64_t epoch) {
+  if (epoch == 0 || exact_listings_.contains(epoch)) return;
+  ExactListing& listing = exact_listings_[epoch];
+  std::vector<PageQuery> queries;
+  for (uint32_t group = 0; group < static_cast<uint32_t>(map_.groups_size()); ++group) {
+    if (losses_.contains(group) || unlisted_groups_.contains(group)) continue;
+    listing.complete_groups.insert(group);
+    queries.push_back({group});
+  }
+  while (!queries.empty()) queries = read_pages(admin, epoch, std::move(queries), &listing);
+}
+
 std::vector<LossSurvey::PageQuery> LossSurvey::read_pages(AdminClient& admin, uint64_t epoch,
-                                                          std::vector<PageQuery> queries) {
+                                                          std::vector<PageQuery> queries,
+                                                          ExactListing* exact_listing) {
+  const bool is_exact = exact_listing != nullptr;
   std::vector<cluster::NodeCall> calls;
   for (const PageQuery& query : queries) {
     const wire::Member& member =
@@ -77,25 +109,29 @@ std::vector<LossSurvey::PageQuery> LossSurvey::read_pages(AdminClient& admin, ui
     wire::ListRequest& request = *calls.back().request.mutable_list();
     request.mutable_view()->set_container(container_.id());
     request.mutable_view()->set_epoch(epoch);
-    request.mutable_view()->set_is_lower_bound(epoch == container_.highest_committed_epoch());
+    request.mutable_view()->set_is_lower_bound(!is_exact &&
+                                               epoch == container_.highest_committed_epoch());
     request.set_object_high(kCatalogObject.high);
     request.set_object_low(kCatalogObject.low);
     request.add_groups(query.group);
     request.set_start_key(query.start_key);
     request.set_limit(kPageEntryCount);
     request.set_include_values(true);
-    request.set_may_omit_lost_keys(true);
+    request.set_may_omit_lost_keys(!is_exact);
+    if (is_exact) request.set_min_lost_name_epoch(1);
   }
   const std::vector<Response> responses = admin.exchange_with_nodes(std::move(calls), std::nullopt);
   std::vector<PageQuery> remaining_queries;
   for (size_t index = 0; index < queries.size(); ++index) {
     PageQuery& query = queries[index];
     const Response& response = responses[index];
-    if (response.status().code() == ErrorCode::kSnapshotReleased) continue;
+    if (!is_exact && response.status().code() == ErrorCode::kSnapshotReleased) continue;
     if (!response.is_ok() || compute_hash64(response->payload.view()) !=
                                  response->message.list_response().payload_checksum()) {
       if (++query.member_index < map_.groups(static_cast<int>(query.group)).members_size()) {
         remaining_queries.push_back(std::move(query));
+      } else if (is_exact) {
+        exact_listing->complete_groups.erase(query.group);
       } else if (!losses_.contains(query.group)) {
         unlisted_groups_.insert(query.group);
       }
@@ -104,6 +140,7 @@ std::vector<LossSurvey::PageQuery> LossSurvey::read_pages(AdminClient& admin, ui
     const wire::ListResponse& page = response->message.list_response();
     ByteReader values(response->payload.view());
     for (const auto& entry : page.entries()) {
+      if (is_exact) exact_listing->names.insert(entry.key());
       add_object(entry.key(), values.read_bytes(entry.value_bytes()));
       query.start_key = entry.key() + '\0';
     }
@@ -138,11 +175,62 @@ std::vector<std::string> LossSurvey::list_object_ids(uint32_t group) const {
   return ids;
 }
 
+void LossSurvey::add_absences(wire::AcceptLossRequest& request) const {
+  std::set<uint64_t> epochs;
+  size_t absence_count = 0;
+  for (const auto& extent : losses_.at(request.group()).report.extents()) {
+    const ExactListing* const listing =
+        find_or_null(exact_listings_, find_affected_epoch(container_, extent));
+    if (!extent.is_key_range() || listing == nullptr || !epochs.insert(extent.epoch()).second)
+      continue;
+    wire::AcceptLossRequest::Absence& absence = *request.add_absences();
+    absence.set_epoch(extent.epoch());
+    for (const auto& [id, part] : parts_.at(request.group())) {
+      const GroupId catalog_group =
+          get_catalog_group(part.name, static_cast<uint32_t>(map_.groups_size()));
+      if (!part.name.empty() && listing->complete_groups.contains(catalog_group.value) &&
+          !listing->names.contains(part.name)) {
+        absence.add_objects(id);
+        if (++absence_count == kMaxAbsenceCount) return;
+      }
+    }
+  }
+}
+
 bool LossSurvey::can_hide_names(uint32_t group, const wire::LossReport::Extent& extent) const {
   return extent.is_key_range() && std::ranges::any_of(parts_.at(group), [&](const auto& entry) {
            const auto& [id, part] = entry;
            return part.name.empty() && extent.first_object() <= id && id <= extent.last_object();
          });
+}
+
+bool LossSurvey::is_group_intact(AdminClient& admin, uint32_t group) const {
+  const auto& extents = losses_.at(group).report.extents();
+  // A loss is accepted as a whole, and the marker of a key range shows in every later view. That
+  // matters since commits may have resumed, and released the affected epochs.
+  const bool has_key_range = std::ranges::any_of(extents, &wire::LossReport::Extent::is_key_range);
+  std::set<uint64_t> epochs;
+  for (const auto& extent : extents) epochs.insert(find_affected_epoch(container_, extent));
+  for (const uint64_t epoch : epochs) {
+    if (epoch == 0) return false;
+    wire::Message request;
+    request.mutable_verify()->set_group(group);
+    wire::ReadView& view = *request.mutable_verify()->mutable_view();
+    view.set_container(container_.id());
+    view.set_epoch(epoch);
+    view.set_is_lower_bound(has_key_range);
+    bool has_intact_replica = false;
+    for (const wire::Member& member : map_.groups(static_cast<int>(group)).members()) {
+      const std::string& address = map_.servers(static_cast<int>(member.server())).address();
+      const auto responses = admin.call_nodes({{address, request}}, std::nullopt);
+      if (!responses.front().is_ok()) continue;
+      const wire::VerifyResponse& summary = responses.front()->verify_response();
+      if (summary.has_lost_key_range() || summary.lost_extent_count() != 0) return false;
+      has_intact_replica = true;
+    }
+    if (!has_intact_replica) return false;
+  }
+  return true;
 }
 
 Json LossSurvey::describe_objects() const {

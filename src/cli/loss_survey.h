@@ -17,6 +17,10 @@ using GroupLosses = std::map<uint32_t, GroupLoss>;  // By group.
 // Asks every server that is up for the losses that wait for the operator.
 Result<GroupLosses> list_losses(Session& session, const wire::ContainerInfo& container);
 
+// Returns the first retained epoch whose reads need `extent`, or 0 if there is none.
+uint64_t find_affected_epoch(const wire::ContainerInfo& container,
+                             const wire::LossReport::Extent& extent);
+
 // Relates the object ids of losses to object names. Servers know only the ids, and cannot tell
 // which objects a lost epoch has written.
 class LossSurvey {
@@ -29,9 +33,14 @@ class LossSurvey {
   Json describe_objects() const;
   // The big-endian ids of the objects that can have data in `group`.
   std::vector<std::string> list_object_ids(uint32_t group) const;
+  // Adds the objects whose names provably do not exist at the lost key ranges of the request's
+  // group.
+  void add_absences(wire::AcceptLossRequest& request) const;
   // Whether `extent` of `group` can have created objects or container attributes that no listing of
   // a later epoch shows.
   bool can_hide_names(uint32_t group, const wire::LossReport::Extent& extent) const;
+  // After the acceptance: whether `group` has provably recovered all data of its loss.
+  bool is_group_intact(cluster::AdminClient& admin, uint32_t group) const;
   // Groups without a reported loss whose part of the catalog no server could list.
   const std::set<uint32_t>& get_unlisted_groups() const { return unlisted_groups_; }
 
@@ -47,13 +56,21 @@ class LossSurvey {
     std::string start_key;
     int member_index = 0;
   };
+  // The catalog at exactly one epoch.
+  struct ExactListing {
+    std::set<uint32_t> complete_groups;
+    std::set<std::string> names;
+  };
 
   LossSurvey(const wire::ContainerInfo& container, const GroupLosses& losses)
       : container_(container), losses_(losses) {}
 
-  // Returns the queries that remain after one request for each of `queries`.
+  // Returns the queries that remain after one request for each of `queries`. Unless `exact_listing`
+  // is null, the names also go there, and a group that fails or has any loss is removed from it.
   std::vector<PageQuery> read_pages(cluster::AdminClient& admin, uint64_t epoch,
-                                    std::vector<PageQuery> queries);
+                                    std::vector<PageQuery> queries,
+                                    ExactListing* exact_listing = nullptr);
+  void read_exact_listing(cluster::AdminClient& admin, uint64_t epoch);
   // `definition` is an encoded CatalogValue, or empty if that is unknown.
   void add_object(const std::string& name, std::string_view definition);
 
@@ -64,6 +81,7 @@ class LossSurvey {
   // Per group with a loss, by big-endian id.
   std::map<uint32_t, std::set<std::pair<std::string, ObjectPart>>> parts_;
   std::set<uint32_t> unlisted_groups_;
+  std::map<uint64_t, ExactListing> exact_listings_;  // By retained epoch.
 };
 
 }  // namespace epochstore::cli

@@ -26,6 +26,17 @@ bool declares_found_object(const CatalogUpdate& update) {
   return value.ParseFromString(update.value) && value.has_spec() && !value.is_creation();
 }
 
+// Whether the epoch marks the object's data as lost, since a rank found its name lost. A deletion
+// in the same epoch ends that marker.
+bool redefines_lost_object(std::span<const CatalogUpdate> updates) {
+  bool expects_no_object = false;
+  for (wire::CatalogValue value; const CatalogUpdate& update : updates) {
+    if (!value.ParseFromString(update.value) || !value.has_spec()) return false;
+    expects_no_object |= value.expects_no_object();
+  }
+  return expects_no_object;
+}
+
 // A set above `max_bytes` becomes that of all objects.
 wire::WriteSet encode_creations(std::span<const uint64_t> objects, EpochNumber epoch,
                                 size_t max_bytes) {
@@ -54,6 +65,13 @@ Task<Result<CatalogCheck>> check_name(storage::View& base,
   if (value.status().code() != ErrorCode::kDataLost) {
     CO_RETURN_IF_ERROR(value);
     if (value->has_value()) previous.emplace((*value)->view());
+    if (!previous && redefines_lost_object(updates)) {
+      co_return CatalogCheck{
+          fmt::format(
+              "a rank declared the lost object {}, but an earlier epoch has since deleted it",
+              quote_text(name)),
+          /*has_change=*/true};
+    }
   } else if (!std::ranges::all_of(updates, replaces_any_base)) {
     co_return CatalogCheck{
         fmt::format("the definition of object {} was lost after a rank had looked it up",

@@ -120,14 +120,16 @@ Task<Result<Salvager::Copy>> Salvager::salvage_replica(ReplicaId replica) {
 
 Task<Result<Salvager::Copy>> Salvager::copy_proven_union(ReplicaId replica,
                                                          storage::ProofSources sources) {
-  context_.missing_data.erase(replica);
   Attempt attempt{replica, sources};
   Result<Copy> copy = co_await run_attempt(attempt);
+  // `loss accept` waits for the end of a report, so that follows the installation if there is one.
+  if (copy.is_ok() && copy->import) co_return copy;
+  context_.missing_data.erase(replica);
   if (copy.status().code() == ErrorCode::kNoSpace) {
     co_return make_error(ErrorCode::kNoSpace, "the damaged copies together have all data, but: {}",
                          copy.status().message());
   }
-  if (!copy.is_ok() || copy->import) co_return copy;
+  CO_RETURN_IF_ERROR(copy);
   co_return Status(ErrorCode::kUnavailable, "a member's copy changed during the salvage");
 }
 
@@ -262,6 +264,12 @@ Task<Result<Salvager::Copy>> Salvager::merge_streams(Attempt& attempt) {
   if (acceptance) objects.insert(acceptance->objects().begin(), acceptance->objects().end());
 
   storage::SalvageMerger merger(replica.group, make_readers(attempt), std::move(objects));
+  if (acceptance) {
+    for (const auto& absence : acceptance->absences()) {
+      for (const std::string& object : absence.objects())
+        merger.add_absent_object(absence.epoch(), object);
+    }
+  }
   const storage::SalvageLoss& loss = merger.get_loss();
   const storage::TransferRange range = attempt.local_stream->get_range();
   Copy copy{context_.store.open_import(replica, range), range.through_epoch};

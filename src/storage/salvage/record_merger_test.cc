@@ -269,6 +269,19 @@ void commit_and_lose_different_segments(Group& group) {
     truncate_segments_with(group, index, records[index].key);
 }
 
+// See journal/bug-aggregated-epochs-declared-lost.md. A transfer removes a store's digests.
+TEST(RecordMergerTest, KnownIssueUnionWithoutDigestsCountsAsLost) {
+  Group group(1, /*segment_bytes=*/1 << 20);
+  group.commit_records({make_write(0, "a")});
+  for (size_t index = 0; index < 3; ++index) {
+    ASSERT_TRUE(
+        group.stores[index].import_replica(group.stores[(index + 1) % 3], kReplica, 0).is_ok());
+  }
+  commit_and_lose_different_segments(group);
+  const bool is_complete = group.salvage_stores().extents.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete), "is_complete");
+}
+
 TEST(RecordMergerTest, CombinesTheIntactPiecesOfARecord) {
   Group group(1, /*segment_bytes=*/1 << 20);
   const std::string data = generate_bytes(group.random, kChunkBytes);

@@ -285,10 +285,17 @@ void SalvageMerger::add_lost_keys(const std::string& object) {
       add_loss(gaps.last_epoch, encode_key_range("", std::nullopt));
       continue;
     }
+    bool has_loss = false;
     for (const SortKeyRange& range : gaps.ranges) {
       if (object < get_object(range.first) || object > get_object(range.last)) continue;
       add_loss(gaps.last_epoch,
                encode_key_range(get_key(range.first).value_or(""), get_key(range.last)));
+      has_loss = true;
+    }
+    // Omitting the marker would reveal the object's earlier records if its deletion is lost.
+    if (has_loss && absent_objects_.contains({epoch, object})) {
+      part_.add_record(prefix,
+                       {.kind = RecordKind::kEraseObject, .order = {epoch, 0, kUpdateSequence}});
     }
   }
 }

@@ -43,6 +43,12 @@ class SalvageMerger {
   // source mentions, that it overlaps.
   SalvageMerger(GroupId group, std::vector<PartReader> readers, std::set<std::string> objects);
 
+  // Precedes the first part. `object` does not exist at the requested `epoch`, so its kLostKeys
+  // records end there.
+  void add_absent_object(EpochNumber epoch, std::string object) {
+    absent_objects_.emplace(epoch, std::move(object));
+  }
+
   // Returns the next part, of about `max_bytes`; an empty one at the end. One call at a time.
   Task<Result<Buffer>> read_part(size_t max_bytes);
   // Covers the parts returned so far.
@@ -101,6 +107,7 @@ class SalvageMerger {
   const GroupId group_;
   std::vector<Source> sources_;
   std::set<std::string> objects_;  // Those that add_lost_keys() has yet to see.
+  std::set<std::pair<EpochNumber, std::string>> absent_objects_;
   bool has_read_gaps_ = false;
   bool has_read_changes_ = false;
   Gaps common_gaps_;
