@@ -3,14 +3,12 @@
 //   FAILING_SYNC_PATH   fsync() fails with EIO for a path that contains this text
 //   FULL_DISK_PATH      write() to such a path fails with ENOSPC once remaining_write_count is 0
 //   FAILING_RENAME_PATH renameat() and renameat2() to such a name fail with EPERM
-//   FAILING_RENAME_INDEX  likewise for the call with this index
-//   STOPPING_RENAME_INDEX raises SIGSTOP before the call with this index
-//   UNSUPPORTED_CALLS   may contain "renameat2" for its flags, "symlinkat" and "hard_link"
-//   SLOW_READ_PATH      pread() takes 100 ms for a path that contains this text
-//   SLOW_STAT_PATH      likewise for lstat()
-//   STOPPING_STAT_PATH  raises SIGSTOP in the first lstat() of such a path
-//   STOPPING_ISATTY     if set, isatty() raises SIGSTOP; a new progress bar calls it
-//   HIDDEN_PATH         lstat() fails for such a path
+//   FAILING_RENAME_INDEX  likewise for the call with this index; with the suffix "+", also later
+//   ones STOPPING_RENAME_INDEX raises SIGSTOP before the call with this index UNSUPPORTED_CALLS may
+//   contain "renameat2" for its flags, and "hard_link" SLOW_READ_PATH      pread() takes 100 ms for
+//   a path that contains this text SLOW_STAT_PATH      likewise for lstat() STOPPING_STAT_PATH
+//   raises SIGSTOP in the first lstat() of such a path STOPPING_ISATTY     if set, isatty() raises
+//   SIGSTOP; a new progress bar calls it HIDDEN_PATH         lstat() fails for such a path
 //   FILE_SYSTEM_TYPE    fstatfs() reports this number, and every lease is granted
 //   SIGNAL_TRIGGER      raises SIGTERM when the main thread's readv() first returns this text
 //   ONLY_THREAD_INDEX   pthread_create() fails with EAGAIN, except in the call with this index
@@ -52,7 +50,10 @@ static bool is_selected(const char* path, const char* variable) {
 
 static bool is_selected_index(long index, const char* variable) {
   const char* text = getenv(variable);
-  return text != NULL && index == strtol(text, NULL, 0);
+  if (text == NULL) return false;
+  char* suffix = NULL;
+  const long first_index = strtol(text, &suffix, 0);
+  return *suffix == '+' ? index >= first_index : index == first_index;
 }
 
 static bool is_unsupported(const char* name) {
@@ -94,12 +95,6 @@ int renameat2(int old_directory, const char* old_path, int new_directory, const 
 
 int renameat(int old_directory, const char* old_path, int new_directory, const char* new_path) {
   return renameat2(old_directory, old_path, new_directory, new_path, 0);
-}
-
-int symlinkat(const char* target, int directory, const char* path) {
-  if (!is_unsupported("symlinkat")) return (int)syscall(SYS_symlinkat, target, directory, path);
-  errno = EPERM;
-  return -1;
 }
 
 int linkat(int old_directory, const char* old_path, int new_directory, const char* new_path,

@@ -70,15 +70,14 @@ Result<LeaseResult> check_no_writer(const fs::path& path) {
   return lease;
 }
 
-Status make_unfinished_download_error(const fs::path& path) {
-  return make_error(ErrorCode::kConflict, "{} belongs to an unfinished get-files: repeat that",
-                    path.native());
-}
-
 Status add_entry(const fs::path& directory, const std::string& relative_path, DirectoryScan& scan,
                  WriterSearch& writer_search) {
   const fs::path path = directory / relative_path;
-  if (is_temporary_name(path.filename().native())) return make_unfinished_download_error(path);
+  if (is_temporary_name(path.filename().native())) {
+    return make_error(ErrorCode::kConflict,
+                      "{} belongs to an unfinished get-files: repeat that, or delete the file",
+                      path.native());
+  }
   const time_t scan_time = std::time(nullptr);
   struct stat status{};
   if (::lstat(path.c_str(), &status) != 0) return make_system_error(errno, "stat " + path.native());
@@ -100,7 +99,6 @@ Status add_entry(const fs::path& directory, const std::string& relative_path, Di
     std::error_code error;
     entry.link_target = fs::read_symlink(path, error);
     if (error) return make_system_error(error.value(), "read link " + path.native());
-    if (is_temporary_link_target(entry.link_target)) return make_unfinished_download_error(path);
   } else if (!S_ISDIR(entry.mode)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} is not a regular file, a directory or a symbolic link", path.native());

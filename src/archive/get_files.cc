@@ -5,19 +5,19 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <cstdio>
+#include <set>
 #include <tuple>
 
 #include "archive/file_format.h"
 #include "archive/file_io.h"
 #include "archive/temporary_files.h"
-#include "archive/tree_switch.h"
 #include "common/error.h"
 
 namespace epochstore::archive {
 namespace {
 
 namespace fs = std::filesystem;
-using Version = TreeSwitch::Version;
 
 // Returns the entries in ascending order of their paths, each path once.
 Result<FileTree> merge_trees(FileTree entries) {
@@ -98,14 +98,15 @@ ScopedDescriptor open_directory(int parent, const char* name) {
 // the output directory, so neither a stored link nor one that was there before leads out of it.
 class TreeWriter {
  public:
-  TreeWriter(fs::path directory, const ScopedDescriptor& root, const FileTree& tree,
-             const TreeSwitch& tree_switch, uint32_t process_count)
+  TreeWriter(fs::path directory, ScopedDescriptor root, const FileTree& tree,
+             const TemporaryFiles& temporary_files, uint32_t process_count)
       : directory_(std::move(directory)),
-        root_(root),
+        root_(std::move(root)),
         tree_(tree),
-        tree_switch_(tree_switch),
+        temporary_files_(temporary_files),
         process_count_(process_count),
-        path_states_(tree.size()) {}
+        backup_name_(temporary_files.get_backup_directory_name()),
+        renamings_(tree.size()) {}
 
   Status create_directory(const FileEntry& entry) const {
     const auto create = [&](int parent, const char* name, auto /*temporary*/) {
@@ -181,32 +182,64 @@ class TreeWriter {
     });
   }
 
-  Status redirect_previous_file(const FileEntry& entry) const {
-    return change_path_state(entry, PathState::kLink, &TreeSwitch::redirect_file,
-                             Version::kPrevious);
+  Status back_up_previous_file(const FileEntry& entry) const {
+    return run_in_parent(entry, "replace", [&](int parent, const char* name, auto) {
+      struct stat status{};
+      if (::fstatat(parent, name, &status, AT_SYMLINK_NOFOLLOW) != 0) return errno == ENOENT;
+      if (::mkdirat(parent, backup_name_.c_str(), 0770) != 0 && errno != EEXIST) return false;
+      const ScopedDescriptor backup = open_directory(parent, backup_name_.c_str());
+      if (!backup.is_open()) return false;
+      if (::renameat(parent, name, backup.get(), name) != 0) return errno == ENOENT;
+      renamings_[get_file_index(entry)].has_backup = true;
+      return true;
+    });
   }
 
-  Status install_new_file(const FileEntry& entry) const {
-    return change_path_state(entry, PathState::kNew, &TreeSwitch::install_file, Version::kNew);
+  Status rename_temporary_file(const FileEntry& entry) const {
+    return run_in_parent(
+        entry, "replace", [&](int parent, const char* name, const char* temporary) {
+          // ext4 writes a file to the disk when it replaces another, but not in an exchange.
+          return renamings_[get_file_index(entry)].is_installed =
+                     ::renameat2(parent, temporary, parent, name, RENAME_EXCHANGE) == 0 ||
+                     ::renameat(parent, temporary, parent, name) == 0;
+        });
   }
 
-  Status undo_installation(const FileEntry& entry) const {
-    if (path_states_[get_file_index(entry)] != PathState::kNew) return {};
-    std::ignore =
-        change_path_state(entry, PathState::kLink, &TreeSwitch::redirect_file, Version::kNew);
+  Status undo_rename(const FileEntry& entry) const {
+    if (!renamings_[get_file_index(entry)].is_installed) return {};
+    std::ignore = run_in_parent(entry, "remove", [](int parent, const char* name, auto) {
+      return ::unlinkat(parent, name, 0) == 0;
+    });
     return {};
   }
 
-  Status undo_redirection(const FileEntry& entry) const {
-    if (path_states_[get_file_index(entry)] == PathState::kPrevious) return {};
-    std::ignore = change_path_state(entry, PathState::kPrevious, &TreeSwitch::install_file,
-                                    Version::kPrevious);
+  Status restore_previous_file(const FileEntry& entry) const {
+    release_backup(entry, /*should_restore=*/true);
     return {};
+  }
+
+  Status remove_previous_file(const FileEntry& entry) const {
+    release_backup(entry, /*should_restore=*/false);
+    return {};
+  }
+
+  // Returns whether all are gone. One that still has files stays.
+  bool remove_backup_directories() const {
+    std::set<std::string> parent_paths;
+    bool are_removed = true;
+    for (const FileEntry& entry : tree_) {
+      if (!parent_paths.insert(entry.path.substr(0, entry.path.rfind('/') + 1)).second) continue;
+      const Status status = run_in_parent(entry, "remove", [&](int parent, auto, auto) {
+        return ::unlinkat(parent, backup_name_.c_str(), AT_REMOVEDIR) == 0 || errno == ENOENT;
+      });
+      are_removed &= status.is_ok();
+    }
+    return are_removed;
   }
 
   Status remove_temporary_file(const FileEntry& entry) const {
-    std::ignore = run_in_parent(entry, "remove", [&](int parent, auto, auto) {
-      return tree_switch_.remove_temporary_entries({parent, entry.path, get_file_index(entry)});
+    std::ignore = run_in_parent(entry, "remove", [](int parent, auto, const char* temporary) {
+      return ::unlinkat(parent, temporary, 0) == 0;
     });
     return {};
   }
@@ -214,17 +247,18 @@ class TreeWriter {
  private:
   using Operation = std::function<bool(int, const char*, const char*)>;
 
-  enum class PathState : uint8_t { kPrevious, kLink, kNew };
+  struct Renaming {
+    bool has_backup = false;
+    bool is_installed = false;
+  };
 
-  Status change_path_state(const FileEntry& entry, PathState new_state,
-                           bool (TreeSwitch::*change)(const TreeSwitch::File&, Version) const,
-                           Version version) const {
-    const size_t index = get_file_index(entry);
-    RETURN_IF_ERROR(run_in_parent(entry, "replace", [&](int parent, auto, auto) {
-      return (tree_switch_.*change)({parent, entry.path, index}, version);
-    }));
-    path_states_[index] = new_state;
-    return {};
+  void release_backup(const FileEntry& entry, bool should_restore) const {
+    if (!renamings_[get_file_index(entry)].has_backup) return;
+    std::ignore = run_in_parent(entry, "restore", [&](int parent, const char* name, auto) {
+      const ScopedDescriptor backup = open_directory(parent, backup_name_.c_str());
+      return backup.is_open() && (should_restore ? ::renameat(backup.get(), name, parent, name)
+                                                 : ::unlinkat(backup.get(), name, 0)) == 0;
+    });
   }
 
   size_t get_file_index(const FileEntry& entry) const {
@@ -265,8 +299,7 @@ class TreeWriter {
       start = end + 1;
     }
     const std::string temporary =
-        S_ISDIR(entry.mode) ? ""
-                            : tree_switch_.get_temporary_name(get_file_index(entry), Version::kNew);
+        S_ISDIR(entry.mode) ? "" : temporary_files_.get_name(get_file_index(entry));
     if (operation(parent, &entry.path[start], temporary.c_str())) return {};
     error_number = errno;
     return make_system_error(error_number,
@@ -274,11 +307,12 @@ class TreeWriter {
   }
 
   const fs::path directory_;
-  const ScopedDescriptor& root_;
+  const ScopedDescriptor root_;
   const FileTree& tree_;
-  const TreeSwitch& tree_switch_;
+  const TemporaryFiles& temporary_files_;
   const uint32_t process_count_;
-  mutable std::vector<PathState> path_states_;  // By file index; each has one thread at a time.
+  const std::string backup_name_;
+  mutable std::vector<Renaming> renamings_;  // By file index; each has one thread at a time.
 };
 
 // A tree without content has no block object, and no task that would open it.
@@ -311,10 +345,9 @@ Result<FileTotals> get_files(const Snapshot& snapshot, const fs::path& directory
   RETURN_IF_ERROR(ensure_directory(directory));
   auto root = open_file(directory, O_PATH | O_DIRECTORY);
   RETURN_IF_ERROR(root);
-  const auto temporary_files = TemporaryFiles::create(directory, snapshot.get_epoch(), share);
+  auto temporary_files = TemporaryFiles::create(directory, snapshot.get_epoch(), share);
   RETURN_IF_ERROR(temporary_files);
-  TreeSwitch tree_switch(root->get(), temporary_files->get_prefix());
-  const TreeWriter writer(directory, *root, *tree, tree_switch, share.rank_count);
+  const TreeWriter writer(directory, *std::move(root), *tree, *temporary_files, share.rank_count);
   FileTree directories;
   for (const FileEntry& entry : *tree) {
     if (!S_ISDIR(entry.mode)) continue;
@@ -331,7 +364,6 @@ Result<FileTotals> get_files(const Snapshot& snapshot, const fs::path& directory
   };
   absl::Cleanup remove_files = [&] {
     std::ignore = visit_files(&TreeWriter::remove_temporary_file);
-    tree_switch.remove_selector();
   };
   RETURN_IF_ERROR(visit_files(&TreeWriter::create_temporary_file));
   const FileTasks tasks(*tree);
@@ -346,23 +378,22 @@ Result<FileTotals> get_files(const Snapshot& snapshot, const fs::path& directory
         return copy_blocks(snapshot, tasks.list_blocks(index), writer);
       }));
   RETURN_IF_ERROR(visit_files(&TreeWriter::finish_temporary_file));
-  const auto replace_files = [&]() -> Status {
-    if (tree->size() > 1) {
-      tree_switch.create_selector();
-      RETURN_IF_ERROR(visit_files(&TreeWriter::redirect_previous_file));
-      if (!tree_switch.select_version(Version::kNew)) {
-        return make_system_error(errno, "replace the files of " + directory.native());
-      }
-    }
-    return visit_files(&TreeWriter::install_new_file);
-  };
-  if (Status status = replace_files(); !status.is_ok()) {
-    std::ignore = visit_files(&TreeWriter::undo_installation);
-    tree_switch.select_version(Version::kPrevious);
-    std::ignore = visit_files(&TreeWriter::undo_redirection);
-    return status;
-  }
+  // All previous files leave before the first new one arrives, so a kill cannot mix them.
+  Status status = tree->size() > 1 ? visit_files(&TreeWriter::back_up_previous_file) : Status();
+  if (status.is_ok()) status = visit_files(&TreeWriter::rename_temporary_file);
+  if (!status.is_ok()) std::ignore = visit_files(&TreeWriter::undo_rename);
   std::move(remove_files).Invoke();
+  std::ignore = visit_files(status.is_ok() ? &TreeWriter::remove_previous_file
+                                           : &TreeWriter::restore_previous_file);
+  if (!writer.remove_backup_directories()) {
+    temporary_files->abandon_files();
+    if (!status.is_ok()) {
+      return make_error(status.code(), "{}; previous files remain in the directories named {}",
+                        status.message(), temporary_files->get_backup_directory_name());
+    }
+  }
+  RETURN_IF_ERROR(status);
+  temporary_files->restore_abandoned_backups();
   for (auto entry = directories.rbegin(); entry != directories.rend(); ++entry) {
     RETURN_IF_ERROR(writer.set_directory_mode(*entry, /*added_bits=*/0));
   }

@@ -6,12 +6,11 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <charconv>
 #include <climits>
-#include <functional>
+#include <cstdio>
+#include <set>
 
 #include "archive/file_io.h"
-#include "archive/tree_switch.h"
 #include "common/error.h"
 #include "common/hash.h"
 
@@ -25,6 +24,7 @@ constexpr std::string_view kPrefix = ".epochstore-";
 enum class Field : uint8_t { kLaunch, kRank, kHost, kRandom };
 constexpr size_t kFieldLength = 16;
 constexpr size_t kLockNameLength = kPrefix.size() + 4 * kFieldLength;
+constexpr std::string_view kBackupSuffix = "-a";
 
 std::string make_lock_name(EpochNumber epoch, const client::WorkShare& share) {
   std::array<char, HOST_NAME_MAX + 1> host{};
@@ -48,76 +48,78 @@ bool lock_if_abandoned(const ScopedDescriptor& lock, std::string_view name,
   return ::flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || (errno != EWOULDBLOCK && !is_other_rank);
 }
 
-// `operation` gets the parent directory of `path`, and returns false with errno set. Another
-// process may have restored that directory as read-only.
-Status run_in_parent(const fs::path& path, std::string_view verb,
-                     const std::function<bool(int)>& operation) {
-  const auto parent = open_file(path.parent_path(), O_PATH | O_DIRECTORY);
-  if (parent.status().code() == ErrorCode::kNotFound) return {};
-  RETURN_IF_ERROR(parent);
-  if (operation(parent->get())) return {};
-  if (errno == EACCES) {
-    grant_owner_access(parent->get());
-    if (operation(parent->get())) return {};
-  }
-  return make_system_error(errno, fmt::format("{} {}", verb, path.native()));
+// Another process may have restored the directory as read-only.
+void grant_parent_access(const fs::path& path) {
+  const auto parent = open_file(path.parent_path(), O_PATH | O_DIRECTORY | O_NOFOLLOW);
+  if (parent.is_ok()) grant_owner_access(parent->get());
 }
 
-// `path` is a link of a TreeSwitch, relative to `directory`.
-Status recover_file(const fs::path& directory, const fs::path& path, const fs::path& target) {
-  const auto root = open_file(directory, O_PATH | O_DIRECTORY);
-  RETURN_IF_ERROR(root);
-  const TreeSwitch tree_switch(root->get(),
-                               target.parent_path().filename().native().substr(0, kLockNameLength));
-  const std::string index_text = target.filename();
-  size_t index = 0;
-  std::from_chars(index_text.data(), index_text.data() + index_text.size(), index);
-  return run_in_parent(directory / path, "restore", [&](int parent) {
-    return tree_switch.recover_file({parent, path.native(), index});
-  });
+// Returns false with errno set.
+bool remove_file(const fs::path& path) {
+  if (::unlink(path.c_str()) == 0) return true;
+  if (errno != EACCES) return errno == ENOENT;
+  grant_parent_access(path);
+  return ::unlink(path.c_str()) == 0 || errno == ENOENT;
 }
 
-// Removes the temporary files of the sorted `lock_names`, once no link leads to them. It follows no
+// Returns the temporary files and backup directories of the sorted `lock_names`. It follows no
 // symbolic link, and skips directories that it cannot list.
-Status remove_temporary_files(const fs::path& directory, std::span<const std::string> lock_names) {
-  const auto is_abandoned = [&](const std::string& name) {
-    return name.size() > kLockNameLength &&
-           std::ranges::binary_search(lock_names, name.substr(0, kLockNameLength));
-  };
-  std::vector<std::pair<fs::path, bool>> entries;  // A directory, with true, precedes its entries.
-  for (std::vector pending{fs::path()}; !pending.empty();) {
+std::vector<fs::path> list_temporary_paths(const fs::path& directory,
+                                           std::span<const std::string> lock_names) {
+  std::vector<fs::path> paths;
+  for (std::vector pending{directory}; !pending.empty();) {
     const fs::path parent = std::move(pending.back());
     pending.pop_back();
-    const auto names = list_directory(directory / parent);
+    const auto names = list_directory(parent);
     if (!names.is_ok()) continue;
     for (const std::string& name : *names) {
-      const fs::path path = directory / parent / name;
+      const fs::path path = parent / name;
       std::error_code error;
-      const fs::file_status status = fs::symlink_status(path, error);
-      if (fs::is_directory(status)) pending.push_back(parent / name);
-      if (is_abandoned(name) || is_abandoned(parent.filename())) {
-        entries.emplace_back(path, fs::is_directory(status));
-      } else if (fs::is_symlink(status) && !is_temporary_name(name)) {
-        const fs::path target = fs::read_symlink(path, error);
-        if (is_abandoned(target.parent_path().filename())) {
-          RETURN_IF_ERROR(recover_file(directory, parent / name, target));
-        }
+      const bool is_directory = fs::is_directory(fs::symlink_status(path, error));
+      if (name.size() > kLockNameLength && is_directory == name.ends_with(kBackupSuffix) &&
+          std::ranges::binary_search(lock_names, name.substr(0, kLockNameLength))) {
+        paths.push_back(path);
+      } else if (is_directory) {
+        pending.push_back(path);
       }
     }
   }
-  for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
-    RETURN_IF_ERROR(run_in_parent(entry->first, "remove", [&](int parent) {
-      const int flags = entry->second ? AT_REMOVEDIR : 0;
-      return ::unlinkat(parent, entry->first.filename().c_str(), flags) == 0 || errno == ENOENT;
-    }));
-  }
-  return {};
+  return paths;
 }
 
-Status remove_abandoned_files(const fs::path& directory, std::string_view own_name) {
+std::string get_lock_name(const fs::path& temporary_path) {
+  return temporary_path.filename().native().substr(0, kLockNameLength);
+}
+
+// Removes `source` only if `target` exists. NFS supports no flag of renameat2().
+void move_unless_replaced(const fs::path& source, const fs::path& target) {
+  if (::renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), RENAME_NOREPLACE) == 0)
+    return;
+  struct stat status{};
+  if (::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), 0) == 0 ||
+      ::lstat(target.c_str(), &status) == 0) {
+    ::unlink(source.c_str());
+  } else if (errno == ENOENT) {
+    ::renameat(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str());
+  }
+}
+
+// Returns whether the directory is gone.
+bool restore_backup_directory(const fs::path& path) {
+  if (const auto names = list_directory(path); names.is_ok()) {
+    for (const std::string& name : *names)
+      move_unless_replaced(path / name, path.parent_path() / name);
+  }
+  return ::rmdir(path.c_str()) == 0 || errno == ENOENT;
+}
+
+// Returns the sorted names of the lock files that stay, because they have backup directories.
+Result<std::vector<std::string>> remove_abandoned_files(const fs::path& directory,
+                                                        std::string_view own_name) {
   constexpr size_t kMaxOpenLockCount = 256;
   const auto names = list_directory(directory);
   RETURN_IF_ERROR(names);
+  std::set<std::string> kept_names;
   for (auto name = names->begin(); name != names->end();) {
     std::vector<std::string> lock_names;
     std::vector<ScopedDescriptor> locks;
@@ -129,10 +131,18 @@ Status remove_abandoned_files(const fs::path& directory, std::string_view own_na
       locks.push_back(*std::move(lock));
     }
     if (locks.empty()) break;
-    RETURN_IF_ERROR(remove_temporary_files(directory, lock_names));
-    for (const std::string& lock_name : lock_names) ::unlink((directory / lock_name).c_str());
+    for (const fs::path& path : list_temporary_paths(directory, lock_names)) {
+      if (path.native().ends_with(kBackupSuffix)) {
+        kept_names.insert(get_lock_name(path));
+      } else if (!remove_file(path)) {
+        return make_system_error(errno, "remove " + path.native());
+      }
+    }
+    for (const std::string& lock_name : lock_names) {
+      if (!kept_names.contains(lock_name)) ::unlink((directory / lock_name).c_str());
+    }
   }
-  return {};
+  return std::vector(kept_names.begin(), kept_names.end());
 }
 
 }  // namespace
@@ -142,20 +152,18 @@ bool is_temporary_name(std::string_view name) {
          name.find_first_not_of("0123456789abcdef-", kPrefix.size()) == std::string_view::npos;
 }
 
-bool is_temporary_link_target(const fs::path& target) {
-  return is_temporary_name(target.parent_path().filename().native());
-}
-
 Result<TemporaryFiles> TemporaryFiles::create(const fs::path& directory, EpochNumber epoch,
                                               const client::WorkShare& share) {
-  RETURN_IF_ERROR(remove_abandoned_files(directory, make_lock_name(epoch, share)));
+  const auto abandoned_locks = remove_abandoned_files(directory, make_lock_name(epoch, share));
+  RETURN_IF_ERROR(abandoned_locks);
   while (true) {
     fs::path path = directory / make_lock_name(epoch, share);
     auto lock = open_file(path, O_RDWR | O_CREAT | O_EXCL, 0666);
     RETURN_IF_ERROR(lock);
     // Another process can take the file for an abandoned one until it is locked, and removes it.
     if (::flock(lock->get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) continue;
-    if (does_path_exist(path)) return TemporaryFiles(std::move(path), *std::move(lock));
+    if (does_path_exist(path))
+      return TemporaryFiles(std::move(path), *std::move(lock), *abandoned_locks);
   }
 }
 
@@ -163,6 +171,26 @@ TemporaryFiles::~TemporaryFiles() {
   if (!lock_.is_open()) return;
   lock_ = ScopedDescriptor();  // NFS would rename an open file instead of removing it.
   ::unlink(lock_path_.c_str());
+}
+
+std::string TemporaryFiles::get_name(size_t file_index) const {
+  return fmt::format("{}-{}", lock_path_.filename().native(), file_index);
+}
+
+std::string TemporaryFiles::get_backup_directory_name() const {
+  return fmt::format("{}{}", lock_path_.filename().native(), kBackupSuffix);
+}
+
+void TemporaryFiles::restore_abandoned_backups() const {
+  if (abandoned_locks_.empty()) return;
+  const fs::path directory = lock_path_.parent_path();
+  std::vector<std::string> unused_locks = abandoned_locks_;
+  for (const fs::path& path : list_temporary_paths(directory, abandoned_locks_)) {
+    if (restore_backup_directory(path)) continue;
+    grant_parent_access(path);
+    if (!restore_backup_directory(path)) std::erase(unused_locks, get_lock_name(path));
+  }
+  for (const std::string& lock_name : unused_locks) ::unlink((directory / lock_name).c_str());
 }
 
 }  // namespace epochstore::archive
