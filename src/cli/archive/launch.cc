@@ -313,8 +313,7 @@ class Launcher {
       return make_error(ErrorCode::kConflict, "it has --restart-count {} and --rank-count {}",
                         active.restart_count, active.rank_count);
     }
-    if (active.get_launcher_id() != 0 && name_.get_launcher_id() != 0 &&
-        active.get_launcher_id() != name_.get_launcher_id()) {
+    if (client::are_launchers_distinct(active.get_launcher_id(), name_.get_launcher_id())) {
       return Status(ErrorCode::kConflict, "another srun or mpirun command started it");
     }
     is_final = true;

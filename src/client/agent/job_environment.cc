@@ -17,6 +17,10 @@ namespace epochstore::client {
 namespace {
 
 constexpr size_t kMaxCgroupFileBytes = size_t{64} << 10;
+// The low bits of a launcher id.
+constexpr uint32_t kIdFromName = 1;
+constexpr uint32_t kIdFromAddress = 2;
+constexpr uint32_t kIdKindMask = 3;
 
 // Returns 0 unless `text` starts with a number.
 uint32_t parse_leading_count(std::string_view text) {
@@ -125,17 +129,24 @@ uint32_t find_launcher_id(VariableReader read_variable, uint32_t rank, uint32_t 
     return read_variable(rank_name) == std::to_string(rank) &&
            read_variable(count_name) == std::to_string(rank_count);
   };
-  std::string name;
-  const bool is_open_mpi = has_rank("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE");
-  if (is_open_mpi) {
-    name = read_variable("PMIX_NAMESPACE");
-  } else if (has_rank("PMI_RANK", "PMI_SIZE")) {
-    name = find_mpiexec_address();
+  const auto make_id = [](std::string_view name, uint32_t kind) {
+    return name.empty() ? 0 : (static_cast<uint32_t>(compute_hash64(name)) & ~kIdKindMask) | kind;
+  };
+  if (has_rank("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE")) {
+    return make_id(read_variable("PMIX_NAMESPACE"), kIdFromName);
   }
-  if (name.empty() && !is_open_mpi && has_rank("SLURM_PROCID", "SLURM_STEP_NUM_TASKS")) {
-    name = fmt::format("{}.{}", read_variable("SLURM_JOB_ID"), read_variable("SLURM_STEP_ID"));
+  if (has_rank("SLURM_PROCID", "SLURM_STEP_NUM_TASKS")) {
+    return make_id(
+        fmt::format("{}.{}", read_variable("SLURM_JOB_ID"), read_variable("SLURM_STEP_ID")),
+        kIdFromName);
   }
-  return name.empty() ? 0 : static_cast<uint32_t>(compute_hash64(name)) | 1;
+  return has_rank("PMI_RANK", "PMI_SIZE") ? make_id(find_mpiexec_address(), kIdFromAddress) : 0;
+}
+
+// Under MPICH, Slurm's task numbers may equal only some of the ranks, so one launch can have both
+// kinds.
+bool are_launchers_distinct(uint32_t first_id, uint32_t second_id) {
+  return (first_id & kIdKindMask) == (second_id & kIdKindMask) && first_id != second_id;
 }
 
 }  // namespace epochstore::client

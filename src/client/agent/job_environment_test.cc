@@ -56,6 +56,13 @@ TEST(JobEnvironmentTest, OnlyTheLauncherOfAllRanksIdentifiesALaunch) {
   EXPECT_EQ(find_id("0", "1", "2"), 0);
 }
 
+TEST(JobEnvironmentTest, OnlyLauncherIdsOfOneKindAreCompared) {
+  EXPECT_TRUE(are_launchers_distinct(0x101, 0x201));
+  EXPECT_FALSE(are_launchers_distinct(0x101, 0x101));
+  EXPECT_FALSE(are_launchers_distinct(0x101, 0x202));
+  EXPECT_FALSE(are_launchers_distinct(0x101, 0));
+}
+
 TEST(JobEnvironmentTest, WithoutASchedulerEachCgroupIsAJob) {
   EXPECT_NE(parse_job({}, "0::/a.service\n").job_key, parse_job({}, "0::/b.service\n").job_key);
 }
