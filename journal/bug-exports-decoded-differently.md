@@ -44,9 +44,10 @@ xarray's coder has no way to return a missing `cftime` element, so no metadata c
 
 - Both exports read their masked 64-bit arrays. If `float64` would change a value and no element is missing, they omit the markers.
 - Otherwise they use that xarray masks in the type of `scale_factor`. In Zarr, the list `[1]` gives exact Python integers and NaN. NetCDF
-  has no such type, so an `int64` 1 makes xarray raise an error for that variable, while netCDF4 reads it exactly. That error does not
-  name the variable, so the export does, in a warning. Refusing the export would break programs that read it correctly.
-- The NetCDF export uses `SINCE` too; UDUNITS-2 accepts it. An attribute lets the import undo the changed `units` and `scale_factor`.
+  has no such type, so `export_netcdf` refuses that variable. xarray cannot save the Zarr variable with its encoding.
+- An `int64` factor of 1 in NetCDF was reverted. xarray 2026.9 raised an error for it, but 2025.1.2 returned missing elements as numbers.
+- The NetCDF export uses `SINCE` too; UDUNITS-2 accepts it. Private attributes let the import undo each change. The first
+  version lost omitted markers and the inheritance of bounds, as the model tester `archives` found.
 - An imported variable whose values have the digest of the import keeps its attributes, so that the export reproduces the file.
 
 **Cost.** Both exports and `import_netcdf` read time arrays and masked 64-bit arrays once more, and those with a defect up to three times.

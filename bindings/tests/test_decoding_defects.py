@@ -8,15 +8,16 @@ import xarray
 from numpy.testing import assert_array_equal
 from test_zarr_decoding import load_export
 
+from epochstore import InvalidArgumentError
 from epochstore._schema import Variable
 from epochstore.dataset import export_netcdf, import_netcdf
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning", "ignore::UserWarning")
 
 
-def export_file(container, path):
+def export_file(container, path, **options):
     with container.acquire_snapshot() as snapshot:
-        export_netcdf(snapshot, path)
+        export_netcdf(snapshot, path, **options)
     return path
 
 
@@ -52,20 +53,21 @@ def test_masked_integers_are_exact_in_zarr(container, output_directory, large_in
 
 
 def test_masked_integers_are_not_rounded_in_netcdf(container, output_directory, large_integer):
-    path = export_file(container, output_directory / "output.nc")
-    with xarray.open_dataset(path) as actual:
-        assert actual["complete"].values.tolist() == [7, large_integer, 7]
-        assert_array_equal(actual["small"], [7, np.nan, np.nan])
-        with pytest.raises(ValueError, match="NaN"):
-            actual["partial"][:2].load()
-    assert xarray.load_dataset(path, mask_and_scale=False)["partial"][1].item() == large_integer
-    with netCDF4.Dataset(path) as file:
-        assert file["partial"][:].tolist() == [7, large_integer, None]
-    expected = xarray.load_dataset(container, mask_and_scale=False)["partial"]
-    import_file(container, path)
-    assert xarray.load_dataset(container, mask_and_scale=False)["partial"].identical(expected)
-    with pytest.warns(UserWarning, match="'partial'.*mask_and_scale"):
+    path = output_directory / "output.nc"
+    with pytest.raises(InvalidArgumentError, match="'partial'.*scale_factor"):
         export_file(container, path)
+    actual = xarray.load_dataset(export_file(container, path, drop_variables="partial"))
+    assert actual["complete"].values.tolist() == [7, large_integer, 7]
+    assert_array_equal(actual["small"], [7, np.nan, np.nan])
+    expected = xarray.load_dataset(container, mask_and_scale=False)["complete"]
+    import_file(container, path)
+    assert xarray.load_dataset(container, mask_and_scale=False)["complete"].identical(expected)
+    with container.open_epoch(3) as epoch:
+        assert epoch.open_array("complete").fill_value != 0
+        epoch.open_array("partial").attrs["scale_factor"] = 1.0
+    with netCDF4.Dataset(export_file(container, path)) as file:
+        assert file["partial"][:].tolist() == [7, large_integer, None]
+    assert xarray.load_dataset(path)["complete"].values.tolist() == [7, large_integer, 7]
 
 
 @pytest.mark.parametrize("dtype", ["f8", "i4"])
@@ -100,6 +102,7 @@ def test_missing_cftime_element_is_not_a_date_in_netcdf(
             assert (dates == cftime.num2date(day_count, units, calendar)).all()
         import_file(container, path)
         xarray.testing.assert_identical(xarray.load_dataset(container), expected)
+        assert "units" not in container.acquire_snapshot().open_array("complete_bounds").attrs
 
 
 def test_imported_variable_is_reproduced_until_it_changes(container, output_directory):

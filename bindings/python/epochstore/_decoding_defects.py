@@ -5,8 +5,7 @@ export changes attributes of such variables without changing their meaning in th
 """
 
 import contextlib
-import warnings
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -14,12 +13,14 @@ from xarray.coding.times import decode_cf_datetime
 
 from ._casting import check_exact_masking
 from ._schema import MISSING_VALUE_ATTRIBUTES, Schema, Variable
-from ._time_bounds import find_bounds_parents, select_time_attributes
-from ._time_decoding import NETCDF_INTEGER_FILL_VALUES, decode_values, is_date_unit
+from ._time_bounds import find_bounds_parents
+from ._time_decoding import NETCDF_INTEGER_FILL_VALUES, TIME_KEYS, decode_values, is_date_unit
 from .errors import InvalidArgumentError
 
-# Lists the changed attributes, for the import.
+# These let the import undo the changes. The first lists the attributes that bounds had inherited.
 _OVERRIDE_ATTRIBUTE = "_epochstore_overrides"
+_UPPER_CASE_FLAG = "SINCE"
+_UNUSED_MARKER_PREFIX = "_epochstore_unused_"
 _PACKING_KEYS = ("scale_factor", "add_offset")
 # Malformed attributes give a reader the same error, and must not prevent the conversion.
 _DECODING_ERRORS = (AttributeError, KeyError, OverflowError, TypeError, ValueError)
@@ -27,56 +28,76 @@ _DECODING_ERRORS = (AttributeError, KeyError, OverflowError, TypeError, ValueErr
 
 def find_attribute_overrides(schema: Schema, slab_bytes: int) -> dict[str, dict[str, Any]]:
     """Returns the attributes to replace, by variable name. None removes an attribute."""
-    variables = schema.variables
-    parents = find_bounds_parents(
-        {name: (item.dimensions, item.attributes) for name, item in variables.items()}
-    )
     result = {}
-    for name, variable in variables.items():
-        inherited = variables[parents[name]].attributes if name in parents else {}
-        time_attributes = select_time_attributes(inherited | variable.attributes)
-        overrides = {}
-        is_decoded = is_date_unit(time_attributes.get("units"))
-        if is_decoded and _has_missing_cftime(name, variable, time_attributes, slab_bytes):
-            # xarray decodes only lower case, whereas cftime and UDUNITS accept any.
-            units = time_attributes["units"].replace("since", "SINCE")
-            overrides, is_decoded = time_attributes | {"units": units}, False
-        if not is_decoded:
-            overrides |= _find_masking_overrides(name, variable, slab_bytes)
-        if names := [key for key in ("units", "scale_factor") if overrides.get(key)]:
-            overrides[_OVERRIDE_ATTRIBUTE] = " ".join(names)
+    for name, overrides in _list_defects(schema, slab_bytes):
+        variable = schema.variables[name]
         digest = variable.layout.get("import_digest")
-        if overrides and (digest is None or digest != variable.compute_digest(slab_bytes)):
-            result[name] = overrides
-    return result
-
-
-def warn_of_unreadable_variables(overrides: Mapping[str, Mapping[str, Any]]) -> None:
-    """xarray's error for such a variable does not name it."""
-    for name, attributes in overrides.items():
-        if attributes.get("scale_factor"):
-            warnings.warn(
-                f"variable {name!r} has missing values beside integers that float64 rounds, so "
-                "xarray reads it from the NetCDF file only with mask_and_scale=False",
-                stacklevel=4,
+        if digest is not None and digest == variable.compute_digest(slab_bytes):
+            continue
+        if overrides is None:
+            raise InvalidArgumentError(
+                f"cannot export variable {name!r}: xarray would round its 64-bit integers to mask "
+                "the missing ones; pass drop_variables, use `epochstore export`, or accept the "
+                "rounding by setting its attribute scale_factor to 1.0"
             )
+        result[name] = overrides
+    return result
 
 
 def record_imported_defects(schema: Schema, slab_bytes: int) -> None:
     """Lets an export reproduce each variable of an imported file while its values are unchanged."""
-    for name in find_attribute_overrides(schema, slab_bytes):
+    for name, _ in _list_defects(schema, slab_bytes):
         variable = schema.variables[name]
         variable.layout["import_digest"] = variable.compute_digest(slab_bytes)
 
 
 def undo_attribute_overrides(schema: Schema) -> None:
-    for variable in schema.variables.values():
+    variables = schema.variables
+    flags = {
+        name: str(variable.attributes.pop(_OVERRIDE_ATTRIBUTE, "")).split()
+        for name, variable in variables.items()
+    }
+    for name, variable in variables.items():
         attributes = variable.attributes
-        names = str(attributes.pop(_OVERRIDE_ATTRIBUTE, "")).split()
-        if "units" in names and isinstance(attributes.get("units"), str):
+        if _UPPER_CASE_FLAG in flags[name] and isinstance(attributes.get("units"), str):
             attributes["units"] = attributes["units"].replace("SINCE", "since")
-        if "scale_factor" in names and np.array_equal(attributes.get("scale_factor", 0), 1):
-            del attributes["scale_factor"]
+        for key in MISSING_VALUE_ATTRIBUTES:
+            if _UNUSED_MARKER_PREFIX + key in attributes:
+                attributes.setdefault(key, attributes.pop(_UNUSED_MARKER_PREFIX + key))
+    for name, parent_name in _find_parents(schema).items():
+        attributes, inherited = variables[name].attributes, variables[parent_name].attributes
+        for key in attributes.keys() & flags[name]:
+            if np.array_equal(attributes[key], inherited.get(key, ())):
+                del attributes[key]
+
+
+def _find_parents(schema: Schema) -> dict[str, str]:
+    variables = schema.variables.items()
+    return find_bounds_parents(
+        {name: (item.dimensions, item.attributes) for name, item in variables}
+    )
+
+
+def _list_defects(schema: Schema, slab_bytes: int) -> Iterator[tuple[str, dict[str, Any] | None]]:
+    """Yields each variable that xarray would misread, with its overrides, or None if none help."""
+    parents = _find_parents(schema)
+    for name, variable in schema.variables.items():
+        inherited = schema.variables[parents[name]].attributes if name in parents else {}
+        attributes = inherited | variable.attributes
+        time_attributes = {key: attributes[key] for key in TIME_KEYS if key in attributes}
+        overrides = {}
+        if is_date_unit(time_attributes.get("units")):
+            if not _has_missing_cftime(name, variable, time_attributes, slab_bytes):
+                continue
+            flags = [_UPPER_CASE_FLAG, *sorted(time_attributes.keys() - variable.attributes.keys())]
+            # xarray decodes only lower case, whereas cftime and UDUNITS accept any.
+            units = time_attributes["units"].replace("since", "SINCE")
+            overrides = time_attributes | {"units": units, _OVERRIDE_ATTRIBUTE: " ".join(flags)}
+        masking = _find_masking_overrides(name, variable, slab_bytes)
+        if masking is None:
+            yield name, None
+        elif overrides or masking:
+            yield name, overrides | masking
 
 
 def _has_missing_cftime(
@@ -108,7 +129,9 @@ def _list_markers(variable: Variable) -> list[Any]:
     return [item for value in variable.convert_markers().values() for item in np.ravel(value)]
 
 
-def _find_masking_overrides(name: str, variable: Variable, slab_bytes: int) -> dict[str, Any]:
+def _find_masking_overrides(
+    name: str, variable: Variable, slab_bytes: int
+) -> dict[str, Any] | None:
     attributes, dtype = variable.attributes, variable.data.dtype
     if (
         dtype not in ("int64", "uint64")
@@ -125,7 +148,8 @@ def _find_masking_overrides(name: str, variable: Variable, slab_bytes: int) -> d
     except InvalidArgumentError:
         markers.append(dtype.type(NETCDF_INTEGER_FILL_VALUES[dtype.name]))  # The default marker.
         if any(np.isin(values, markers).any() for values in variable.read_slabs(slab_bytes)):
-            # xarray masks in the type of this attribute, and raises an error for NaN in integers.
-            return {"scale_factor": dtype.type(1)}
-        return dict.fromkeys((*MISSING_VALUE_ATTRIBUTES, "scale_factor"))
+            return None
+        stored = variable.convert_markers().items()
+        removed = dict.fromkeys((*MISSING_VALUE_ATTRIBUTES, "scale_factor"))
+        return removed | {_UNUSED_MARKER_PREFIX + key: value for key, value in stored}
     return {}

@@ -16,7 +16,7 @@ from . import _hdf5
 from . import _libnetcdf as nc
 from ._casting import cast_scalar
 from ._conversion import describe_attribute, encode_key
-from ._decoding_defects import find_attribute_overrides, warn_of_unreadable_variables
+from ._decoding_defects import find_attribute_overrides
 from ._dimensions import make_unique_name
 from ._schema import (
     AttributeLayout,
@@ -49,7 +49,6 @@ def write_netcdf(path: str, schema: Schema, slab_bytes: int) -> None:
     """Uses the format of the imported file if that can express `schema`, and else NetCDF-4."""
     file_format = schema.groups.get("", {}).get("file_format", nc.NC_FORMAT_NETCDF4)
     overrides = find_attribute_overrides(schema, slab_bytes)
-    warn_of_unreadable_variables(overrides)
     with nc.translate_errors("cannot write the NetCDF file"):
         try:
             writer = _FileWriter(path, schema, overrides, file_format, slab_bytes)
