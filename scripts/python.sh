@@ -4,11 +4,12 @@
 #        python.sh --print-executable    Prints the path of the interpreter, and builds nothing.
 # The environment is created on first use, under EPOCHSTORE_CACHE_DIRECTORY (default
 # ~/.cache/epochstore), and is shared by all checkouts that have the same package list.
+# EPOCHSTORE_REQUIREMENTS names another such list.
 set -euo pipefail
 
 repository=$(cd "$(dirname "$0")/.." && pwd)
 readonly repository
-readonly requirements=$repository/bindings/python/requirements-test.txt
+readonly requirements=${EPOCHSTORE_REQUIREMENTS:-$repository/bindings/python/requirements-test.txt}
 readonly conda_python=python=3.12
 readonly cache_directory=${EPOCHSTORE_CACHE_DIRECTORY:-${XDG_CACHE_HOME:-$HOME/.cache}/epochstore}
 readonly build_directory=$repository/build/release

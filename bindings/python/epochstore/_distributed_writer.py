@@ -161,8 +161,10 @@ class _Attempt:
     def _make_tasks(self, array: ArrayWriter, data: Any) -> Any:
         keys = ("shape", "dtype", "chunk_shape", "fill_value", "dimension_names")
         spec = {key: getattr(array, key) for key in keys}
-        write = functools.partial(_write_block, self._id, array.name, spec)
-        return data.map_blocks(write, ArraySliceDep(data.chunks), meta=np.empty((0,) * data.ndim))
+        # As an argument of map_blocks(), the slabs would reach the task as a token in Dask 2025.1.
+        slabs = ArraySliceDep(data.chunks)
+        write = functools.partial(_write_block, self._id, array.name, spec, slabs)
+        return data.map_blocks(write, meta=np.empty((0,) * data.ndim))
 
 
 async def _call_in_thread(
@@ -206,9 +208,15 @@ def _join_epoch(
 
 
 def _write_block(
-    attempt_id: str, name: str, spec: Mapping[str, Any], values: Any, slab: Slab
+    attempt_id: str,
+    name: str,
+    spec: Mapping[str, Any],
+    slabs: ArraySliceDep,
+    values: Any,
+    block_id: tuple[int, ...],
 ) -> tuple[str, Slab, Any] | None:
     """A worker that started after the epoch opened has no rank, and returns the block to rank 0."""
+    slab = slabs[block_id]
     rank = _worker_ranks.get((attempt_id, distributed.get_worker().id))
     if rank is None:
         return name, slab, values
