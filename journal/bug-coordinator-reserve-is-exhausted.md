@@ -17,11 +17,17 @@
      fit pauses, and retries every second.
 - **Rejected.** A refusal before the log, since an earlier copy of the request may have succeeded. A refusal for one full drive,
   since one fault must not stop commits.
-- **Limit.** The call table stores each refusal for its caller, and epochs that have all their ranks still commit. So many thousands
-  of refused processes, or one burst of requests larger than the reserve, can still pause a majority until space is freed.
+- **Second fix.** In 0.6.0, a burst of requests or thousands of refused processes still paused a majority until space was freed.
+  1. The leader marked a request when it arrived, so a whole queue passed. It now marks each entry when it submits it.
+  2. The shortage shows about four entries late. An entry now holds at most 32 KiB of new pins, names, containers and credentials, which
+     is about 250 pins. With 128 KiB, the burst of names still exhausted the reserve.
+  3. The call table stored each refusal for 15 minutes. While pins are refused, it keeps only the last 4,096 callers (log format 7). An older
+     call then fails with `timeout`, and does not run.
+- **Limit.** The finish of an epoch that has all its ranks is never refused, so write sets above the remaining reserve could still pause a majority.
+  This was not tried.
 - **Cost.** Two file syncs at each start. While its reserve is below half, a coordinator writes one block per second, and compacts up
   to once per second.
 - **Tests.** `FullDriveTest`, `AddressTableTest.PeersStoreAReplacementAndRestartOnFullDrives` and
   `ReplicatedLogTest.VotersResumeAfterAnEntryHasExceededTheReserve`.
-- **Expected to fail:** `FullDriveTest.KnownIssueRefusedCallersDoNotPauseTheCoordinators` and
-  `FullDriveTest.KnownIssueBurstAboveTheReserveDoesNotPauseTheCoordinators`.
+- **Changed test.** The callers of `RefusedCallersDoNotPauseTheCoordinators` send a recent log position, as clients do. It also requires that the last
+  caller gets `no_space`.

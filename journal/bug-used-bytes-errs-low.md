@@ -20,3 +20,7 @@ Known from the design in [quotas.md](quotas.md), and repeated on four real serve
 - **Tests:** `QuotaMonitorTest.HoldsWhileGroupsMove` and `FullDiskTest.LiveBytesOfASharedSegmentBelongToTheirGroups`.
 - **Changed test:** in `LostServerWithoutDataDoesNotRaiseTheUsage`, the empty groups are now empty on all replicas, not on one. Its limits
   are the same. The model tester `fences` checked the change.
+- **Open:** a server reports the bytes of each retained epoch only as a sum over its groups. While their copy counts differ, the leader
+  subtracts the bytes of read-only pins as if all were in the group with the fewest copies. The mean weight would err upwards for uneven groups,
+  so a reader's pin could abort a writer's epoch. An exact figure needs an analysis by group and epoch, which was not built.
+- **Expected to fail:** `QuotaMonitorTest.KnownIssueOutageDoesNotLowerTheUsageBesideAReadOnlyPin`.

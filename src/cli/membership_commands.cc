@@ -136,8 +136,15 @@ Status run_drain(Session& session, const ServerOptions& options) {
 Status drain_if_up(AdminClient& admin, const ServerOptions& options) {
   const auto status = admin.get_cluster_status(AdminClient::kCallTimeout);
   RETURN_IF_ERROR(status);
-  const auto server = find_server(*status, options.id);
+  auto server = find_server(*status, options.id);
   RETURN_IF_ERROR(server);
+  if (server->may_be_registering()) {
+    RETURN_IF_ERROR(wait_for_server(admin, options.id, options.wait, "registration",
+                                    [&](const auto& /*cluster*/, const ServerStatus& current) {
+                                      *server = current;
+                                      return !current.may_be_registering();
+                                    }));
+  }
   if (!server->is_up() || server->entry().state() == wire::ServerEntry::REMOVED) return {};
   RETURN_IF_ERROR(set_server_state(admin, options.id, wire::ServerEntry::DRAINING));
   return wait_for_server(admin, options.id, options.wait, "draining", is_server_empty);

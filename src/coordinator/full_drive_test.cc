@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "coordinator/test_cluster.h"
 
 namespace epochstore::coordinator {
@@ -68,9 +66,9 @@ class FullDriveTest : public ClusterTest {
     return {success_count, Status()};
   }
 
-  void expect_pause_until_space_is_freed() {
+  void expect_deletion_and_later_commit() {
     const Status status = call_with_timeout(make_snapshot_deletion(1));
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status.to_string(), "ok"), "timeout");
+    EXPECT_EQ(status.to_string(), "ok");
 
     for (uint32_t index = 0; index < kCoordinatorCount; ++index) set_drive_full(index, false);
     simulation_.run_for(10s);
@@ -147,8 +145,7 @@ TEST_F(FullDriveTest, CoordinatorWhoseLogOutgrowsItsDriveWaitsForSpace) {
   EXPECT_EQ(commit_epoch(3), 3);
 }
 
-// See journal/bug-coordinator-reserve-is-exhausted.md.
-TEST_F(FullDriveTest, KnownIssueRefusedCallersDoNotPauseTheCoordinators) {
+TEST_F(FullDriveTest, RefusedCallersDoNotPauseTheCoordinators) {
   for (uint32_t index = 0; index < kCoordinatorCount; ++index) set_drive_full(index, true);
   ASSERT_THAT(call_until_failure(5000, make_snapshot_creation).second,
               has_code(ErrorCode::kNoSpace));
@@ -156,26 +153,42 @@ TEST_F(FullDriveTest, KnownIssueRefusedCallersDoNotPauseTheCoordinators) {
   ErrorCode last_code = ErrorCode::kNoSpace;
   for (int caller = 0; caller < 20'000 && last_code == ErrorCode::kNoSpace;) {
     std::vector<Completion<Response>> calls;
+    const int call_count = caller;
     while (calls.size() < 200) {
       wire::Message request = make_pin_acquisition(10'000 + ++caller);
       *request.mutable_call() = parse_text<wire::CallIdentity>(
-          "caller: {} sequence: 1 first_pending_sequence: 1 position <>", caller);
+          "caller: {} sequence: 1 first_pending_sequence: 1 position <call_count: {}>", caller,
+          call_count);
       calls.push_back(start_call_with_timeout(std::move(request)));
     }
     for (auto& call : calls) last_code = simulation_.run_task(std::move(call)).status().code();
   }
-  expect_pause_until_space_is_freed();
+  EXPECT_EQ(last_code, ErrorCode::kNoSpace);
+  expect_deletion_and_later_commit();
 }
 
-// See journal/bug-coordinator-reserve-is-exhausted.md.
-TEST_F(FullDriveTest, KnownIssueBurstAboveTheReserveDoesNotPauseTheCoordinators) {
+TEST_F(FullDriveTest, BurstAboveTheReserveDoesNotPauseTheCoordinators) {
   for (uint32_t index = 0; index < kCoordinatorCount; ++index) set_drive_full(index, true);
   ASSERT_THAT(call_with_timeout(make_snapshot_creation(1)), is_ok());
   std::vector<Completion<Response>> calls;
   for (int number = 2; number <= 3000; ++number)
     calls.push_back(start_call_with_timeout(make_snapshot_creation(number)));
   simulation_.run_for(15s);
-  expect_pause_until_space_is_freed();
+  expect_deletion_and_later_commit();
+}
+
+TEST_F(FullDriveTest, LaunchAboveTheReserveDoesNotPauseTheCoordinators) {
+  constexpr uint32_t kRankCount = 20'000;
+  for (uint32_t index = 0; index < kCoordinatorCount; ++index) set_drive_full(index, true);
+  ASSERT_THAT(call_with_timeout(make_snapshot_creation(1)), is_ok());
+  std::vector<Completion<Response>> calls;
+  for (uint32_t rank = 0; rank < kRankCount; ++rank) {
+    wire::Message join = make_join(5, rank, kRankCount);
+    join.mutable_join_epoch()->mutable_process()->set_host(fmt::format("{:0100}", rank));
+    calls.push_back(start_call_with_timeout(std::move(join)));
+  }
+  simulation_.run_for(15s);
+  expect_deletion_and_later_commit();
 }
 
 }  // namespace

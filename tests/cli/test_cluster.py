@@ -106,6 +106,20 @@ class ClusterTest(CliTestCase):
         self.assertIn("failure domain", self.run_command("node", "remove", 2, exit_code=None))
         self.run_command("node", "remove", 9, exit_code=3)
 
+    def test_remove_waits_until_a_server_has_had_time_to_find_a_new_leader(self):
+        self.start_cluster(4)
+        self.run_command("cluster", "down")
+        path = self.directory / "cluster/cluster.toml"
+        config = path.read_text().replace("[settings]", "")
+        path.write_text(config + "\n[settings]\nsuspect_timeout_ms = 600000\n")
+        self.start_command("coordinator", "--id", 0)
+
+        def find_wait_error():
+            error = self.run_command("node", "remove", 3, "--timeout-seconds", 1, exit_code=None)
+            return error if "continues after" in error else None
+
+        self.assertIn("registration continues", wait_until(find_wait_error))
+
     def test_rolling_restart_under_load_loses_no_commit(self):
         self.start_cluster(4, 3)
         self.run_command("container", "create", "ocean")

@@ -12,17 +12,30 @@ constexpr size_t kTargetBatchBytes = size_t{512} << 10;
 constexpr size_t kMaxBatchCount = 64;
 constexpr size_t kRequestOverheadBytes = 256;
 constexpr uint64_t kUptimeReplicationIntervalMs = 1000;
+// The entries in flight must not use up the reserve of a full drive before the leader learns of it.
+constexpr size_t kRepeatedStorageWeight = 16;
+
+// The state keeps the contents of these requests, and their responses for retries.
+bool is_stored_repeatedly(const wire::Message& request) {
+  return request.has_create_named_snapshot() || request.has_acquire_pin() ||
+         request.has_create_container() || request.has_issue_credential();
+}
+
+void mark_space_shortage(consensus::wire::SpaceShortage shortage, stored::LogEntry& entry) {
+  for (stored::Command& command : *entry.mutable_commands()) {
+    if (!command.has_request()) continue;
+    command.mutable_request()->set_refuses_growth(shortage >= consensus::wire::BELOW_HALF);
+    command.mutable_request()->set_refuses_pins(shortage >= consensus::wire::BELOW_QUARTER);
+  }
+}
 
 }  // namespace
 
 void Proposer::propose_command(stored::Command command, Callback<Reply> on_reply) {
   if (annotate_) annotate_(command);
-  if (command.has_request()) {
-    const auto shortage = log_.get_majority_space_shortage();
-    command.mutable_request()->set_refuses_growth(shortage >= consensus::wire::BELOW_HALF);
-    command.mutable_request()->set_refuses_pins(shortage >= consensus::wire::BELOW_QUARTER);
-  }
-  Batch& batch = add_to_batch(command.ByteSizeLong());
+  const size_t weight =
+      is_stored_repeatedly(command.request().message()) ? kRepeatedStorageWeight : 1;
+  Batch& batch = add_to_batch(command.ByteSizeLong(), weight);
   *batch.entry.add_commands() = std::move(command);
   batch.reply_callbacks.push_back(std::move(on_reply));
 }
@@ -35,18 +48,25 @@ void Proposer::replicate_uptime() {
   if (batches_.empty() && get_uptime_ms_() >= next_replication_uptime_ms_) add_to_batch(0);
 }
 
-Proposer::Batch& Proposer::add_to_batch(size_t byte_count) {
-  if (batches_.size() == in_flight_count_ || batches_.back().byte_count >= kTargetBatchBytes) {
+Proposer::Batch& Proposer::add_to_batch(size_t byte_count, size_t weight) {
+  if (batches_.size() == in_flight_count_ ||
+      batches_.back().weighted_byte_count >= kTargetBatchBytes) {
     batches_.emplace_back();
   }
   batches_.back().byte_count += byte_count + kRequestOverheadBytes;
+  batches_.back().weighted_byte_count += weight * byte_count + kRequestOverheadBytes;
   schedule_submission();
   return batches_.back();
 }
 
 bool Proposer::is_congested() const { return batches_.size() > kMaxInFlightCount + 1; }
 
-bool Proposer::is_overloaded() const { return batches_.size() >= kMaxBatchCount; }
+bool Proposer::is_overloaded() const {
+  if (batches_.size() < kMaxBatchCount) return false;
+  size_t byte_count = 0;
+  for (const Batch& batch : batches_) byte_count += batch.byte_count;
+  return byte_count >= kMaxBatchCount * kTargetBatchBytes;
+}
 
 void Proposer::schedule_submission() {
   if (timer_ || in_flight_count_ >= std::min(batches_.size(), kMaxInFlightCount)) return;
@@ -57,6 +77,7 @@ void Proposer::submit_batches() {
   timer_.reset();
   while (in_flight_count_ < std::min(batches_.size(), kMaxInFlightCount)) {
     stored::LogEntry entry = std::move(batches_[in_flight_count_++].entry);
+    mark_space_shortage(log_.get_majority_space_shortage(), entry);
     entry.set_format_version(kFormatVersion);
     entry.set_leadership(leadership_);
     entry.set_uptime_ms(get_uptime_ms_());

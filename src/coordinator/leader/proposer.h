@@ -44,11 +44,12 @@ class Proposer {
   struct Batch {
     stored::LogEntry entry;
     size_t byte_count = 0;
+    size_t weighted_byte_count = 0;  // Limits the batch.
     std::vector<Callback<Reply>> reply_callbacks;
     std::vector<Callback<Status>> read_callbacks;
   };
 
-  Batch& add_to_batch(size_t byte_count);
+  Batch& add_to_batch(size_t byte_count, size_t weight = 1);
   void schedule_submission();
   void submit_batches();
 

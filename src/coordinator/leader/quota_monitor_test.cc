@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "coordinator/test_cluster.h"
 
 namespace epochstore::coordinator {
@@ -99,6 +101,27 @@ TEST_F(QuotaMonitorTest, LostServerWithoutDataDoesNotRaiseTheUsage) {
   simulation_.run_for(3s);
   EXPECT_TRUE(try_commit(1, 520));
   EXPECT_FALSE(try_commit(2, 521));
+}
+
+// See journal/bug-used-bytes-errs-low.md.
+TEST_F(QuotaMonitorTest, KnownIssueOutageDoesNotLowerTheUsageBesideAReadOnlyPin) {
+  set_quota(0);
+  set_used_bytes(30'000);  // Three retained epochs.
+  ASSERT_TRUE(try_commit(1, 0));
+  const auto reader = connect_client({Access::kReadOnly, ContainerId(1), 1});
+  ASSERT_THAT(simulation_.run_task(start_call(*reader, make_acquire(7))), is_ok());
+  for (const EpochNumber epoch : {2, 3}) ASSERT_TRUE(try_commit(epoch, 0));
+  const auto fetch_used_bytes = [this] {
+    simulation_.run_for(3s);
+    return call_leader(parse_text("get_container <container: 1 include_usage: true>"))
+        ->message.container_info()
+        .used_bytes();
+  };
+  ASSERT_EQ(fetch_used_bytes(), 20'000);
+  servers_[0]->stop_process();
+  const uint64_t used_bytes = fetch_used_bytes();
+  EXPECT_LE(used_bytes, 20'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(used_bytes, 20'000), "used_bytes");
 }
 
 TEST_F(QuotaMonitorTest, CopiesOfMovingGroupsDoNotCount) {

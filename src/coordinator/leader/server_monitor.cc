@@ -408,6 +408,7 @@ wire::ClusterStatus ServerMonitor::describe_cluster() const {
     auto& server = *status.add_servers();
     *server.mutable_entry() = membership.get_server(id);
     server.set_is_up(is_up(id));
+    server.set_may_be_registering(!is_up(id) && !is_suspected(id));
     server.set_is_slow(slow_server_detector_.is_slow(id));
     server.set_pid(membership.get_process(id).pid());
     server.set_weight_bytes(membership.get_process(id).weight_bytes());

@@ -39,6 +39,8 @@ class CallTable {
   // Precedes each request with a call. Returns the reply if the call has ended or has a result.
   std::optional<Reply> admit_call(uint64_t credential, const wire::CallIdentity& call,
                                   uint64_t uptime_ms);
+  // Forgets all but the kMinCallerCount latest callers, for a state that must not grow.
+  void evict_surplus_callers() { evict_callers(UINT64_MAX); }
   // For the caller that was admitted last.
   void record_result(uint64_t sequence, const Reply& reply);
 

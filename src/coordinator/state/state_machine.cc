@@ -294,6 +294,7 @@ Reply StateMachine::apply_request(const stored::Request& request, ApplyContext& 
   RETURN_IF_ERROR(authorize_request(context.principal, request.message()));
   RETURN_IF_ERROR(
       route_fence_.admit_request(context.principal.credential_id, request.message().route()));
+  if (format_version_ >= 7 && request.refuses_pins()) calls_.evict_surplus_callers();
   if (std::optional<Reply> reply = admit_call(request.message(), context)) return *std::move(reply);
   const RequestTraits traits = *get_request_traits(request.message());
   if (traits.token != 0) {
