@@ -20,8 +20,8 @@ A process with only closed workers no longer counts as a worker, which had let i
 
 **Copies on the scheduler.** The pin also ended after 6 minutes if the only copy was a published pickle, or the argument of a pending task.
 Before a lease expires, its worker now asks the scheduler. That searches the published pickles for the token, and reports the leases that it has
-unpickled while any task is pending. It cannot simply pin those, since its logs keep tasks that have ended. A cluster that always has a pending
-task therefore keeps such a pin until those logs drop the task. The worker is the only holder, so its exit ends the pin.
+unpickled with [a graph that is unfinished](bug-pending-task-keeps-unrelated-pin.md). It cannot simply pin those, since its logs keep tasks
+that have ended. The worker is the only holder, so its exit ends the pin.
 
 **Tests.** `test_variable_that_a_task_returns_keeps_its_pin`, and `test_published_variable_keeps_its_pin` and the six after it, in
 `bindings/tests/test_dask_workers.py`.

@@ -12,12 +12,9 @@ Found by the model tester `increments`, in the unreleased [fix of task results](
 
 The second and fourth fixes were [incomplete](bug-task-values-hide-conflict.md) and [could block](bug-pickling-blocks-on-paused-nodes.md), and have been replaced.
 
-**A retry never committed** if each attempt's tasks also returned an earlier epoch, such as a reference state. The library cannot tell which
-result a write increments, so the first attempt still aborts. The retry ignores an epoch that a task selected by number or name, if the
-aborted attempt did so too and the caller has received a newer one. A cached result of the formerly newest epoch still lowers the base.
+**Open.** If each attempt's tasks also return an earlier epoch, such as a reference state, each attempt aborts: the library cannot tell which
+result the write increments. The manual gives the remedy. Without it, `test_increment_commits_beside_a_result_of_an_earlier_epoch` is expected to fail.
 
-**Cost.** One abort per such increment. A retry that increments the reference state itself commits, as it does if the caller opens that epoch
-and then the newest.
+**Failed attempt.** A retry ignored such an epoch, which [lost an update](bug-retry-of-selected-epoch-loses-update.md).
 
-**Tests.** `test_copy_that_uses_dask_loses_no_update` and the four after it, and `test_retry_commits_beside_a_result_of_an_earlier_epoch` and the
-three after it, in `bindings/tests/test_base_rule_matrix.py`.
+**Tests.** `test_copy_that_uses_dask_loses_no_update` and the four after it, in `bindings/tests/test_base_rule_matrix.py`.

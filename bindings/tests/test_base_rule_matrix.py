@@ -313,31 +313,43 @@ def test_open_does_not_keep_the_variables_of_its_caller(
         pytest.fail(f"the file sizes are {sizes}; expected 1 after each call")
 
 
+def test_interrupted_open_does_not_keep_the_variables_of_its_caller(container):
+    add_from_other_run(container.name)
+    source = """
+        import contextlib, gc, weakref, xarray
+        from epochstore import _frame_events
+
+        require_tool_id, snapshots = _frame_events._require_tool_id, weakref.WeakSet()
+
+        def interrupt_once():
+            _frame_events._require_tool_id = require_tool_id
+            raise KeyboardInterrupt
+
+        def load_beside_snapshot():
+            snapshots.add(snapshot := container.acquire_snapshot())
+            xarray.load_dataset(container, engine="epochstore")
+
+        _frame_events._require_tool_id = interrupt_once
+        with contextlib.suppress(KeyboardInterrupt):
+            load_beside_snapshot()
+        gc.collect()
+        assert _frame_events._require_tool_id is require_tool_id and not snapshots
+    """
+    run_command(*make_python_command(container, source))
+
+
 def receive_first_epoch(container, **selection):
     return copy_by_pickle(xarray.load_dataset(copy_by_pickle(container), **selection))
 
 
 @pytest.mark.parametrize("selection", [{"snapshot_name": "first"}, {"epoch": 1}])
 @pytest.mark.parametrize("load_newest", [receive_from_copy, xarray.load_dataset])
-@pytest.mark.parametrize("is_reference_first", [False, True])
-def test_retry_commits_beside_a_result_of_an_earlier_epoch(
-    container, selection, load_newest, is_reference_first
+def test_retry_that_selects_an_earlier_epoch_again_hides_no_conflict(
+    container, selection, load_newest
 ):
-    def load_operands():
-        if is_reference_first:
-            receive_first_epoch(container, **selection)
-        dataset = load_newest(container)
-        receive_first_epoch(container, **selection)
-        return dataset
-
     add_two_epochs(container)
-    assert_conflict(container, load_operands())
-    dataset = load_operands()
-    add_from_other_run(container.name)
-    assert_conflict(container, dataset)
-    write_increment(container, load_operands())
-    assert read_total(container) == 301
     for _ in range(3):
+        load_newest(container)
         assert_conflict(container, receive_first_epoch(container, **selection))
 
 
@@ -347,24 +359,22 @@ def add_two_epochs(container):
     add_from_other_run(container.name)
 
 
-def test_increment_commits_beside_a_result_of_an_earlier_epoch(container):
+EARLIER_EPOCH_BUG = pytest.mark.xfail(
+    strict=True,
+    raises=epochstore.EpochAbortedError,
+    reason="journal/bug-task-epochs-reach-wrong-client.md",
+)
+
+
+@pytest.mark.parametrize("borrows_snapshot", [True, pytest.param(False, marks=EARLIER_EPOCH_BUG)])
+def test_increment_commits_beside_a_result_of_an_earlier_epoch(container, borrows_snapshot):
     add_two_epochs(container)
     receive_first_epoch(container, snapshot_name="first")
     dataset = receive_from_copy(container)
-    container.borrow_snapshot(dataset.encoding["epoch"])
+    if borrows_snapshot:
+        container.borrow_snapshot(dataset.encoding["epoch"])
     write_increment(container, dataset)
     assert read_total(container) == 201
-
-
-def test_retry_of_tasks_with_a_reference_state_commits(sources):
-    for container, source in sources:
-        container.create_named_snapshot("first")
-        add_from_other_run(container.name)
-        for write in assert_conflict, write_increment:
-            dataset = run_task(xarray.load_dataset, source)
-            run_task(xarray.load_dataset, source, snapshot_name="first")
-            write(container, dataset)
-        assert read_total(container) == 201
 
 
 def test_cached_result_of_the_aborted_attempt_hides_no_conflict(container):

@@ -2,8 +2,11 @@
 
 import asyncio
 import concurrent.futures
+import gc
+import pickle
 import sys
 import threading
+import weakref
 
 import pytest
 from harness import run_command, wait_until
@@ -116,3 +119,33 @@ def test_child_of_a_daemon_thread_keeps_its_unfinished_rank(container):
     """
     run_command(sys.executable, "-W", "ignore", "-c", source, container.name)
     assert container.get_committed_epoch() == 1
+
+
+@pytest.mark.parametrize("should_abort", [False, True])
+def test_finished_future_keeps_no_client(container, should_abort):
+    client = epochstore.connect()
+    reference = weakref.ref(client)
+    ranks = open_ranks(client.open_container(container.name), 2)
+    future = ranks[0].commit_async()
+    (ranks[1].abort if should_abort else ranks[1].commit)()
+    del client, ranks
+    wait_until(lambda: gc.collect() >= 0 and reference() is None)
+    assert isinstance(future.exception(), epochstore.EpochAbortedError) == should_abort
+
+
+def test_abort_of_a_dropped_container_starts_a_retry(container, monkeypatch):
+    def commit_step(source):
+        epoch = source.open_epoch(source.get_next_epoch())
+        epoch.attrs["step"] = epoch.number
+        return epoch.commit_async()
+
+    monkeypatch.setattr("epochstore.client._BOUND_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
+    client = epochstore.connect()
+    copy = pickle.loads(pickle.dumps(client.open_container(container.name)))
+    commit_step(container).result()
+    future = commit_step(client.open_container(container.name))
+    gc.collect()
+    assert isinstance(future.exception(), epochstore.EpochAbortedError)
+    with copy.acquire_snapshot() as snapshot:
+        pickle.loads(pickle.dumps(snapshot))
+    assert commit_step(client.open_container(container.name)).result().epoch == 3

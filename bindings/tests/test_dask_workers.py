@@ -250,6 +250,53 @@ def test_variable_that_a_task_returns_moves_the_base_of_the_caller(container, da
         write_dataset(container, (variable + 1).to_dataset())
 
 
+CACHED_RESULT_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-repeated-submit-loses-update.md"
+)
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        "container",
+        "client",
+        "closure",
+        "client_closure",
+        pytest.param("scattered", marks=CACHED_RESULT_BUG),
+    ],
+)
+def test_repeated_submit_loses_no_update(container, dask_client, form):
+    def load_values(source):
+        return xarray.load_dataset(source, engine="epochstore")["sst"].values
+
+    client, name = epochstore.connect(), container.name
+    original = client.open_container(name)
+    task = {
+        "container": (load_values, original),
+        "client": (lambda item: load_values(item.open_container(name)), client),
+        "closure": (lambda: load_values(original),),
+        "client_closure": (lambda: load_values(client.open_container(name)),),
+        "scattered": (load_values, dask_client.scatter(original)),
+    }[form]
+    futures = []  # Dask keeps their results.
+    for value in 0, 100:
+        commit_values(epochstore.connect().open_container(name), [value])
+        original.acquire_snapshot().release()
+        for _ in range(2):
+            futures.append(dask_client.submit(*task))
+            commit_values(original, [futures[-1].result(TIMEOUT_SECONDS)[0] + 1])
+        assert load_values(name).tolist() == [value + 2] * 4
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_commit_changes_the_dask_token(container, is_async):
+    epoch = container.open_epoch(1)
+    token = dask.base.tokenize(container)
+    assert dask.base.tokenize(container) == token
+    assert (epoch.commit_async().result() if is_async else epoch.commit()).epoch == 1
+    assert dask.base.tokenize(container) != token
+
+
 def test_published_variable_keeps_its_pin(container, dask_client):
     commit_values(container, [1])
     dask_client.publish_dataset(sst=open_variable_in_task(container, dask_client))
@@ -332,6 +379,17 @@ def test_variable_of_a_pending_task_keeps_its_pin(container, dask_client):
     assert future.result(TIMEOUT_SECONDS).values.tolist() == [1] * 4
     del future
     wait_until(lambda: run_lease_round(container, dask_client))
+
+
+def test_unrelated_pending_task_keeps_no_pin(container, dask_client):
+    commit_values(container, [1])
+    future = dask_client.submit(int, resources={"absent": 1})
+    variable = open_variable_in_task(container, dask_client)
+    assert dask_client.submit(len, variable).result(TIMEOUT_SECONDS) == 4
+    assert variable.sum().compute() == 4
+    del variable
+    wait_until(lambda: run_lease_round(container, dask_client))
+    assert not future.done()
 
 
 def test_graph_that_a_task_has_submitted_holds_no_lease(container, dask_client):

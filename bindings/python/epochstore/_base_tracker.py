@@ -32,22 +32,25 @@ class BaseTracker:
     """
 
     def __init__(self) -> None:
+        self.version = 0
         self._has_base = False
         self._has_copies = False
         self._has_aborted = False  # The caller has seen an abort, and has read nothing since.
         self._retry_epoch: int | None = None  # At the start of the retry. None without copies.
         self._joined_epoch = 0
         self._retried_epoch = 0  # Aborts up to this epoch start no further retry.
-        self._newest_read_epoch = 0
-        # The epochs that tasks have selected by number or name, since and before the last join.
-        self._selected_epochs: set[int] = set()
-        self._previous_selected_epochs: set[int] = set()
-        # Those that the aborted attempt read beside a newer epoch, which its retry increments.
-        self._reference_epochs: set[int] = set()
         self._lock = threading.RLock()
         self._reads: list[_Read] = []
         self._min_epoch = 0
         self._max_epoch: int | None = None
+
+    def change_version(self) -> None:
+        """Call this whenever the base can rise.
+
+        Pickles include `version`, so that Dask does not reuse the result of an earlier, equal task.
+        """
+        with self._lock:
+            self.version += 1
 
     def lower_base(self, epoch: int) -> None:
         with self._lock:
@@ -70,19 +73,14 @@ class BaseTracker:
     def record_read(self, epoch: int, calls: Sequence[XarrayCall] = ()) -> None:
         with self._lock:
             self.lower_base(epoch)
-            self._newest_read_epoch = max(self._newest_read_epoch, epoch)
+            self.change_version()
             self._reads.append(_Read(epoch, calls))
 
-    def record_task_result(self, epoch: int, is_selected: bool) -> None:
+    def record_task_result(self, epoch: int) -> None:
         """The task may be unrelated to the next write, unless the caller is retrying that."""
         calls = find_parallel_calls(self._may_be_own_container)
         with self._lock:
-            if is_selected and not calls:
-                self._selected_epochs.add(epoch)
-                if epoch in self._reference_epochs:
-                    return
             self.lower_base(epoch)
-            self._newest_read_epoch = max(self._newest_read_epoch, epoch)
             if calls:
                 self.record_read(epoch, calls)
             elif self._has_aborted:
@@ -95,9 +93,6 @@ class BaseTracker:
         with self._lock:
             self._has_base, self._has_aborted = True, False
             self._joined_epoch = max(self._joined_epoch, epoch)
-            self._reference_epochs = set()
-            if self._selected_epochs:  # Several ranks can join after the same tasks.
-                self._previous_selected_epochs, self._selected_epochs = self._selected_epochs, set()
 
     def record_abort(self, epoch: int, fetch_epoch: Callable[[], int]) -> None:
         if epoch <= self._retried_epoch:
@@ -106,14 +101,13 @@ class BaseTracker:
         with self._lock:
             self._collect_reads()
             self._retry_epoch = retry_epoch if self._has_copies else None
-            self._reference_epochs = {
-                item for item in self._previous_selected_epochs if item < self._newest_read_epoch
-            }
+            self.change_version()
             self._has_aborted, self._retried_epoch = True, max(epoch, self._joined_epoch)
 
     def update_handle(self, handle: _core.Container) -> None:
         with self._lock:
             self._collect_reads()
+            self.change_version()
             if self._min_epoch == self._max_epoch:
                 handle.record_snapshot(self._min_epoch)
             else:
@@ -155,6 +149,9 @@ class BaseTrackers(dict[str, BaseTracker]):
         for identity in list(self):
             self._apply_copy_epoch(identity)
 
+    def sum_versions(self) -> int:
+        return sum(tracker.version for tracker in self.copy().values())
+
     def _apply_copy_epoch(self, identity: str) -> None:
         if (epochs := self._copy_epochs) is not None:
             self[identity].record_copy(lambda: epochs.get(identity, 0))
@@ -169,10 +166,9 @@ class TaskEpoch(int):
 
     ancestor_ids: tuple[str, ...]
     identity: str
-    is_selected: bool  # By number or name, and not as the highest committed epoch.
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return report_task_epoch, (int(self), self.ancestor_ids, self.identity, self.is_selected)
+        return report_task_epoch, (int(self), self.ancestor_ids, self.identity)
 
     def __deepcopy__(self, memo: object) -> int:
         return self
@@ -181,24 +177,20 @@ class TaskEpoch(int):
         return self
 
 
-def make_task_epoch(
-    epoch: int, ancestor_ids: tuple[str, ...], identity: str, is_selected: bool
-) -> int:
+def make_task_epoch(epoch: int, ancestor_ids: tuple[str, ...], identity: str) -> int:
     if not ancestor_ids:
         return epoch
     result = TaskEpoch(epoch)
-    result.ancestor_ids, result.identity, result.is_selected = ancestor_ids, identity, is_selected
+    result.ancestor_ids, result.identity = ancestor_ids, identity
     return result
 
 
-def report_task_epoch(
-    epoch: int, ancestor_ids: tuple[str, ...], identity: str, is_selected: bool = False
-) -> int:
+def report_task_epoch(epoch: int, ancestor_ids: tuple[str, ...], identity: str) -> int:
     """The result omits this process's ancestors, so that its further copies do not report again."""
     remaining_ids = []
     for client_id in ancestor_ids:
         if (trackers := client_trackers.get((client_id, os.getpid()))) is None:
             remaining_ids.append(client_id)
         else:
-            trackers[identity].record_task_result(epoch, is_selected)
-    return make_task_epoch(epoch, tuple(remaining_ids), identity, is_selected)
+            trackers[identity].record_task_result(epoch)
+    return make_task_epoch(epoch, tuple(remaining_ids), identity)

@@ -14,6 +14,7 @@ from concurrent.futures import Future
 from typing import NamedTuple
 
 from . import _core
+from ._base_tracker import BaseTracker
 from ._call_stack import get_module_name
 from ._lifetime import abort_blocking_epochs, register_handle
 from .errors import EpochAbortedError, InvalidArgumentError
@@ -33,10 +34,12 @@ class CommitFuture(Future[CommitResult]):
         handle: _core.CommitFuture,
         container_identity: str,
         epoch: int,
-        record_abort: Callable[[int], None],
+        base_tracker: BaseTracker,
+        fetch_epoch: Callable[[], int],
     ) -> None:
         super().__init__()
-        self._record_abort = functools.partial(record_abort, epoch)
+        self._base_tracker = base_tracker
+        self._record_abort = functools.partial(base_tracker.record_abort, epoch, fetch_epoch)
         self._handle = handle
         self._has_callbacks = False
         self._is_wrapper_finished = False
@@ -101,6 +104,7 @@ class CommitFuture(Future[CommitResult]):
         except Exception as error:
             self.set_exception(error)
         else:
+            self._base_tracker.change_version()
             self.set_result(CommitResult(result.epoch, result.min_copy_count))
 
 

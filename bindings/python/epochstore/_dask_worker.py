@@ -5,6 +5,7 @@ import itertools
 import multiprocessing
 import sys
 import threading
+from collections.abc import Collection
 from typing import Any
 
 from ._call_stack import get_module_name, iterate_stack
@@ -50,6 +51,14 @@ def is_in_scheduler() -> bool:
     """A local cluster's scheduler shares its process and its thread with the client."""
     # Reading a frame's f_locals would keep its present message, and thus a lease, alive.
     return "distributed.scheduler" in map(get_module_name, iterate_stack(sys._getframe(1)))
+
+
+def find_graph_keys() -> Collection[object]:
+    """Returns the output keys of the graph that the scheduler is unpickling."""
+    for frame in iterate_stack(sys._getframe(1)):
+        if frame.f_code.co_qualname == "Scheduler.update_graph":
+            return frame.f_locals.get("keys") or ()
+    return ()
 
 
 def is_forwarded_by_dask() -> bool:

@@ -58,10 +58,10 @@ def tag_dataset(dataset: xarray.Dataset, snapshot: Snapshot) -> None:
 def record_open(snapshot: Snapshot) -> None:
     container, epoch = snapshot._container, snapshot._tagged_epoch
     if (calls := find_own_calls()) is None:
-        container._base_tracker.record_task_result(snapshot.epoch, snapshot._is_selected)
+        container._base_tracker.record_task_result(snapshot.epoch)
     else:
         container._base_tracker.record_read(snapshot.epoch, calls)
     container._update_base()
     if isinstance(epoch, TaskEpoch) and is_in_dask_task():
         # A worker in the original's process returns its results without pickling them.
-        report_task_epoch(snapshot.epoch, epoch.ancestor_ids, epoch.identity, epoch.is_selected)
+        report_task_epoch(snapshot.epoch, epoch.ancestor_ids, epoch.identity)

@@ -19,7 +19,7 @@ from collections.abc import Callable
 from typing import Any
 
 from ._copy_pin import require_copy_pin
-from ._dask_worker import find_local_worker, is_in_pool_task, is_in_scheduler
+from ._dask_worker import find_graph_keys, find_local_worker, is_in_pool_task, is_in_scheduler
 from .reader import Snapshot
 
 _ROUND_SECONDS = 60
@@ -69,6 +69,7 @@ class _Lease:
         self.address = address  # None for a process of a pool, which cannot be reached.
         self._pin_snapshot = pin_snapshot
         if is_in_scheduler():
+            self.graph_keys = find_graph_keys()
             _scheduler_leases[self] = None
             return
         if is_in_pool_task():
@@ -150,14 +151,14 @@ def _renew_scheduler_leases() -> None:
             for frame in decompress(header, frames) if "compression" in header else frames:
                 # A pickled token is the opcode SHORT_BINUNICODE, the length, and the digits.
                 found.update(map(bytes.decode, re.findall(rb"\x8c\x20([0-9a-f]{32})", frame)))
-        # Finding the task of a lease would block the scheduler, so any pending task counts.
-        if (module := sys.modules.get("epochstore._pin_lease")) and any(
-            group.states[state]
-            for group in dask_scheduler.task_groups.values()
-            for state in ("waiting", "queued", "no-worker")
-        ):
-            references = module._scheduler_leases.keyrefs()
-            found.update(lease.token for reference in references if (lease := reference()))
+        # Finding the task of a lease would block the scheduler, so its whole graph counts.
+        module, tasks = sys.modules.get("epochstore._pin_lease"), dask_scheduler.tasks
+        pending_states = "waiting", "queued", "no-worker", "processing"
+        for reference in module._scheduler_leases.keyrefs() if module else ():
+            if (lease := reference()) is None or lease.token in found or lease.token not in tokens:
+                continue
+            if any(tasks[key].state in pending_states for key in lease.graph_keys if key in tasks):
+                found.add(lease.token)
         return list(found.intersection(tokens))
 
     with _lock:

@@ -26,8 +26,15 @@ class XarrayCall:
         self._lock = threading.RLock()
         self._frame: FrameType | None = frame
         self._end_event = threading.Event()
+        try:
+            self._observe_end(frame)
+        except BaseException:  # A signal handler has raised, possibly before the hook was enabled.
+            self._record_end(False)
+            raise
+
+    def _observe_end(self, frame: FrameType) -> None:
         # An ended frame keeps its callers' local variables alive, so it is dropped at its end.
-        has_hook = add_end_callback(thread_id, frame, self._record_end)
+        has_hook = add_end_callback(self._thread_id, frame, self._record_end)
         self._poll_seconds = _HOOK_POLL_SECONDS if has_hook else _POLL_SECONDS
         if not self.is_running():  # Another thread's frame can end before it has the callback.
             return

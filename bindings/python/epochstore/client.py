@@ -190,7 +190,7 @@ class Container(HandleOwner[_core.Container]):
     def borrow_snapshot(self, epoch: int) -> Snapshot:
         """Returns a snapshot that relies on a pin that another process of the job holds."""
         handle = self._borrow_handle(check_unsigned("epoch", epoch))
-        return self._record_snapshot(Snapshot(self, handle, is_selected=True))
+        return self._record_snapshot(Snapshot(self, handle))
 
     def create_named_snapshot(self, name: str, epoch: int | None = None) -> int:
         """Retains `epoch` (default: the highest committed one) under `name`, and returns it."""
@@ -247,7 +247,12 @@ class Container(HandleOwner[_core.Container]):
     def __reduce__(self) -> tuple[Any, ...]:
         if self._has_handle() or not is_forwarded_by_dask():
             self._base_tracker.record_copy(self._fetch_epoch_bound)
-        return Container, (self._client._pickler, self.name, self._identity)
+        state = {"_original_version": self._base_tracker.version}
+        return Container, (self._client._pickler, self.name, self._identity), state
+
+    def __dask_tokenize__(self) -> tuple[object, ...]:
+        # Dask's default compares two pickles, between which another thread can change the version.
+        return self._client._origin_id, self._identity, self._base_tracker.version
 
     def __deepcopy__(self, memo: object) -> Self:
         return self
@@ -261,8 +266,7 @@ class Container(HandleOwner[_core.Container]):
         """Like acquire_snapshot(), but leaves the base unchanged."""
         number = check_optional_unsigned("epoch", epoch)
         handle = self._handle.create_separate_handle()
-        is_selected = epoch is not None or name is not None
-        return Snapshot(self, handle.acquire_snapshot(number, name, time_to_live), is_selected)
+        return Snapshot(self, handle.acquire_snapshot(number, name, time_to_live))
 
     def _borrow_handle(self, epoch: int) -> _core.Snapshot:
         return self._handle.create_separate_handle().borrow_snapshot(epoch)
@@ -278,11 +282,18 @@ class Container(HandleOwner[_core.Container]):
         mark_awaited_failures()
         self._base_tracker.update_handle(self._handle)
 
-    def _tag_epoch(self, epoch: int, is_selected: bool) -> int:
-        return make_task_epoch(epoch, self._client._ancestor_ids, self._identity, is_selected)
+    def _tag_epoch(self, epoch: int) -> int:
+        return make_task_epoch(epoch, self._client._ancestor_ids, self._identity)
 
-    def _record_abort(self, epoch: int) -> None:
-        self._base_tracker.record_abort(epoch, self._fetch_epoch_bound)
+    def _make_bound_fetcher(self) -> Callable[[], int]:
+        """Returns a _fetch_epoch_bound() that does not keep the client and its descriptors."""
+        reference, name, identity = weakref.ref(self._client), self.name, self._identity
+
+        def fetch_bound() -> int:
+            client = reference()
+            return Container(client, name, identity)._fetch_epoch_bound() if client else 0
+
+        return fetch_bound
 
     def _fetch_epoch_bound(self) -> int:
         """Returns the highest committed epoch, or a lower one if the cluster does not answer."""
@@ -401,7 +412,10 @@ class Client(HandleOwner[_core.Client]):
     def __reduce__(self) -> tuple[Any, ...]:
         if self._has_handle() or not is_forwarded_by_dask():
             self._base_trackers.record_copy(self._fetch_epoch_bounds)
-        return operator.getitem, ((self._pickler,), 0)
+        return operator.getitem, ((self._pickler, self._base_trackers.sum_versions()), 0)
+
+    def __dask_tokenize__(self) -> tuple[object, ...]:
+        return self._origin_id, self._base_trackers.sum_versions()
 
     def __copy__(self) -> "Client":
         return cast(Client, copy.copy(self._pickler))

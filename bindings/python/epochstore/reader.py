@@ -194,10 +194,7 @@ class Snapshot(HandleOwner[_core.Snapshot]):
     the original's pin.
     """
 
-    def __init__(
-        self, container: "Container", source: _core.Snapshot | int, is_selected: bool = False
-    ) -> None:
-        self._is_selected = is_selected  # See TaskEpoch.
+    def __init__(self, container: "Container", source: _core.Snapshot | int) -> None:
         self._container = container
         self._lease: object = None  # See _pin_lease.py.
         if isinstance(source, int):
@@ -208,7 +205,7 @@ class Snapshot(HandleOwner[_core.Snapshot]):
         else:
             super().__init__(source)
             self.epoch = source.get_epoch()
-            self._tagged_epoch = container._tag_epoch(self.epoch, is_selected)
+            self._tagged_epoch = container._tag_epoch(self.epoch)
             register_handle(self)
 
     @property

@@ -333,17 +333,25 @@ class Epoch:
         EpochAbortedError is definite. After TimeoutError or KeyboardInterrupt the outcome is
         unknown, and another call waits for it again.
         """
+        base_tracker = self._container._base_tracker
         try:
             result = self._finish_rank(self._handle.commit)
         except EpochAbortedError:
-            self._container._record_abort(self.number)
+            base_tracker.record_abort(self.number, self._container._fetch_epoch_bound)
             raise
+        base_tracker.change_version()
         return CommitResult(result.epoch, result.min_copy_count)
 
     def commit_async(self) -> Future[CommitResult]:
         """Finishes this rank. The interpreter waits for the decision before it exits."""
         handle, container = self._finish_rank(self._handle.commit_async), self._container
-        return CommitFuture(handle, container._identity, self.number, container._record_abort)
+        return CommitFuture(
+            handle,
+            container._identity,
+            self.number,
+            container._base_tracker,
+            container._make_bound_fetcher(),
+        )
 
     def abort(self, reason: str = "abort() was called") -> None:
         """Aborts the epoch for all ranks. Raises EpochClosedError if it has committed."""
