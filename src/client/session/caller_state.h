@@ -16,7 +16,7 @@ struct RankSession;
 // See EpochOptions::independent and JoinEpochRequest.Run.
 struct Base {
   std::optional<EpochNumber> epoch;
-  EpochNumber read_epoch = 0;  // The caller has seen all updates of other runs up to this epoch.
+  EpochNumber read_epoch = 0;  // The caller has read or joined every update up to this epoch.
   EpochNumber queried_epoch = 0;
   uint64_t takeover_count = 0;  // Up to the last takeover whose result the caller has received.
 };

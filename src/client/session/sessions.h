@@ -102,6 +102,7 @@ struct RankSession {
   // The remaining fields belong to the loop.
   uint64_t takeover_count = 0;  // Its caller's, at the join.
   size_t pending_batch_count = 0;
+  size_t late_dependency_count = 0;    // Undecided ones that its join did not name.
   std::optional<Digest> final_digest;  // Set once the rank has submitted its last batch.
   bool is_finished = false;            // Its finish has been, or will be, sent.
   Time acknowledgement_time;

@@ -94,7 +94,7 @@ void advance_base(const EpochSession& session, const wire::EpochInfo& info) {
     caller->update_base([&, is_explicit = is_base_explicit](Base& base) {
       base.epoch = std::max(base.epoch.value_or(0), session.epoch);
       if (is_explicit ||
-          (info.has_other_run_epoch() && info.other_run_epoch() <= base.read_epoch)) {
+          (info.has_previous_update_epoch() && info.previous_update_epoch() <= base.read_epoch)) {
         base.read_epoch = std::max(base.read_epoch, session.epoch);
       }
     });
@@ -273,7 +273,9 @@ Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request)
     for (const auto& rank : join->ranks) {
       rank->epoch = session;
       session->ranks.push_back(rank);
-      join->caller->rank_histories[rank->rank].push_back(rank);
+      Ranks& history = join->caller->rank_histories[rank->rank];
+      add_late_dependencies(rank, prune_history(history));
+      history.push_back(rank);
     }
     update_lease_timeout();
     join->on_result(Status());
@@ -303,6 +305,37 @@ std::shared_ptr<EpochSession> EpochTracker::open_session(const Join& join) {
   tasks_.spawn(request_decision(session, std::move(request)));
   monitor_.request_refresh();
   return session;
+}
+
+// A join names only the lower epochs that were open before it began.
+void EpochTracker::add_late_dependencies(const std::shared_ptr<RankSession>& joined,
+                                         const Ranks& history) {
+  for (const auto& other : history) {
+    const auto [lower, higher] =
+        std::ranges::minmax(joined, other, {}, [](const auto& rank) { return rank->epoch->epoch; });
+    if (lower->epoch->epoch == higher->epoch->epoch || higher->is_independent ||
+        higher->is_commit_called || lower->takeover_count != higher->takeover_count ||
+        std::ranges::binary_search(higher->dependencies, lower->epoch->epoch, {},
+                                   [](const auto& session) { return session->epoch; })) {
+      continue;
+    }
+    tasks_.spawn(wait_for_dependency(higher, lower->epoch));
+  }
+}
+
+// The coordinator does not know this dependency, so the rank's finish waits for its commit.
+Task<> EpochTracker::wait_for_dependency(std::shared_ptr<RankSession> rank,
+                                         std::shared_ptr<EpochSession> dependency) {
+  ++rank->late_dependency_count;
+  ++rank->epoch->server_wait_count;
+  while (!dependency->outcome) co_await dependency->on_change.wait();
+  --rank->epoch->server_wait_count;
+  if (!is_committed(*dependency)) {
+    abort_epoch(*rank,
+                fmt::format("it depends on epoch {}, which has not committed", dependency->epoch));
+  } else if (--rank->late_dependency_count == 0 && rank->pending_batch_count == 0) {
+    queue_finish(*rank);
+  }
 }
 
 void EpochTracker::finish_rank(RankSession& rank, const Digest& digest, const RankWrites& writes) {
@@ -341,6 +374,7 @@ void EpochTracker::handle_batch_done(const OutgoingBatch& batch, const Status& s
 void EpochTracker::queue_finish(RankSession& rank) {
   const std::shared_ptr<EpochSession>& session = rank.epoch;
   if (session->is_closed || !rank.final_digest) return;
+  if (rank.late_dependency_count != 0) return;
   // The servers hold every batch of the digest, and the epoch counts this rank once.
   EPOCHSTORE_CHECK(rank.pending_batch_count == 0 && !rank.is_finished);
   rank.is_finished = true;

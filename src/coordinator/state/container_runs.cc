@@ -100,7 +100,11 @@ void Container::record_writes(const OpenEpoch& epoch, const wire::WriteSet& impl
   const EpochNumber number = info.epoch();
   if (const std::optional<EpochWrites>& writes = epoch.get_writes()) {
     const Author author = epoch.get_author();
-    info.set_other_run_epoch(write_history_.get_epoch_of_others(author.run));
+    if (context.format_version >= 7) {
+      info.set_previous_update_epoch(write_history_.get_last_update_epoch());
+    } else {
+      info.set_other_run_epoch(write_history_.get_epoch_of_others(author.run));
+    }
     write_history_.add_commit(number, author, writes->writes,
                               /*distrusts_widening=*/context.format_version >= 5);
     WriteSet creations;

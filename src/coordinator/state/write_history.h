@@ -71,6 +71,7 @@ class WriteHistory {
   EpochNumber get_epoch_of_others(uint64_t run) const {
     return any_object_.get_epoch_of_others(run);
   }
+  EpochNumber get_last_update_epoch() const { return any_object_.epoch; }
   // A widened `writes` covers items that the epoch has not updated, and that the run's other
   // clients may not have read. With `distrusts_widening`, the epoch does not become their base.
   void add_commit(EpochNumber epoch, Author author, const WriteSet& writes,

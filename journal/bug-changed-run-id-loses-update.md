@@ -1,0 +1,14 @@
+# A stale increment committed after its client had changed its `run_id`
+
+- **Status:** fixed, except for an update by another rank of the client's own epoch.
+- **Found by** the model tester `elections`.
+- **Symptom:** A read a counter, B incremented it, and A committed another key, both as one run. A's increment of the stale value then
+  committed as a second run.
+- **Cause:** A's commit raised its `read_epoch`, because no *other run* had updated anything. That holds only for later epochs of the same run.
+- **Fix:** a commit raises `read_epoch` only if no epoch at all has updated anything in between. The outcome has `previous_update_epoch` for
+  that, since log format 7.
+- **Open:** an epoch that the client joined still counts as read, including the updates of its other ranks. The log does not record which rank
+  wrote an item. By reading, excluding such epochs would abort a repeated `write_dataset` whose set of Dask workers has changed; that was not built.
+- **Cost:** none.
+- **Tests:** `test_commit_in_a_shared_run_hides_no_conflict_from_a_later_run` in `bindings/tests/test_epoch_order.py`.
+  `test_update_by_another_rank_conflicts_with_a_later_run` is expected to fail.
