@@ -12,7 +12,7 @@
 ## Still open
 
 Without evidence of the recovery, the snapshot stays, and a restart goes back as the acceptance announced. That happens if the command is
-interrupted, if the group has an earlier loss, or if no member has space for the repair. The snapshot also stays if it existed before, as after an
+interrupted, if the group has an earlier loss, or if no member has space for the repair, which the command reports as an error. The snapshot also stays if it existed before, as after an
 interrupted attempt, since an earlier loss can need it; the test's second case is expected to fail for that. Deleting the snapshot is the remedy.
 
 Marking the snapshot only after the acceptance was not built: an interruption would then let a job restart without the lost objects.

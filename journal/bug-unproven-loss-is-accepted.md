@@ -15,5 +15,11 @@ had returned between the report and the acceptance.
 - **Fix:** a proof stores only the indexes (`Import::omit_payloads`), and is repeated with the payloads if it succeeds. A proof that ends
   with an error reports no loss, and one that succeeds withdraws the report. Every acceptance follows new proofs.
 - **Cost:** a proven union reads each copy twice more, and an acceptance up to 15 times more. A group whose complete union does not fit
-  stays unavailable, as `repair_failed`, until a member has the space. So does a real loss while not even the indexes fit.
+  stays unavailable, as `repair_failed`, until a member has the space.
 - **Tests:** the three of `UnprovenLossTest` fail without the fix.
+
+## A regression of that fix
+
+The model tester `unions` showed that a real loss could no longer be accepted beside 38 MB of released 32-byte values, since indexes contain such values.
+A proof now digests and frees its indexes in steps of an eighth of the available space, at one sync per step. Only an object with an earlier loss is not divided.
+The test is `RecordMergerTest.ProofFitsInLessSpaceThanTheIndexes`.

@@ -14,6 +14,8 @@ namespace epochstore::cli {
 namespace {
 
 constexpr auto kPollInterval = std::chrono::milliseconds(500);
+// Consecutive listings in which a group is neither reported as lost nor rebuilt.
+constexpr int kMaxUnreportedPollCount = 20;
 
 struct LossArguments {
   std::string container;
@@ -76,15 +78,28 @@ Result<std::string> keep_epoch(Session& session, const wire::ContainerInfo& cont
       status.message());
 }
 
-// Repeats the acceptance, which a server forgets at a restart, until no server reports a loss.
+// Repeats the acceptance, which a server forgets at a restart, until each group is rebuilt.
 Status accept_losses(Session& session, const wire::ContainerInfo& container,
                      const GroupLosses& losses, const LossSurvey& survey) {
   ProgressBar progress("rebuilding");
-  for (Result<GroupLosses> remaining = losses;; remaining = list_losses(session, container)) {
-    RETURN_IF_ERROR(remaining);
-    if (remaining->empty()) return {};
+  int unreported_poll_count = 0;
+  for (Result<LossListing> listing = LossListing{losses};;
+       listing = list_losses(session, container)) {
+    RETURN_IF_ERROR(listing);
+    const GroupLosses& remaining = listing->losses;
+    const auto unfinished = std::ranges::find_if(
+        losses, [&](const auto& entry) { return !listing->is_rebuilt(entry.second.report); });
+    if (remaining.empty() && unfinished == losses.end()) return {};
+    unreported_poll_count = remaining.empty() ? unreported_poll_count + 1 : 0;
+    if (unreported_poll_count == kMaxUnreportedPollCount) {
+      return make_error(
+          ErrorCode::kUnavailable,
+          "group {} is neither rebuilt nor reported as lost; follow `cluster status`, and accept "
+          "any loss again. If `verify` succeeds instead, delete the new before-loss snapshots",
+          unfinished->first);
+    }
     std::vector<cluster::NodeCall> calls;
-    for (const auto& [group, loss] : *remaining) {
+    for (const auto& [group, loss] : remaining) {
       if (!losses.contains(group) ||
           losses.at(group).report.fingerprint() != loss.report.fingerprint()) {
         return make_error(ErrorCode::kConflict,
@@ -105,7 +120,7 @@ Status accept_losses(Session& session, const wire::ContainerInfo& container,
       // The next listing shows whether the loss has ended or changed.
       if (response.status().code() != ErrorCode::kConflict) RETURN_IF_ERROR(response);
     }
-    progress.show_progress(static_cast<double>(losses.size() - remaining->size()),
+    progress.show_progress(static_cast<double>(losses.size() - remaining.size()),
                            static_cast<double>(losses.size()));
     std::this_thread::sleep_for(kPollInterval);
   }
@@ -175,14 +190,15 @@ Status keep_epochs_and_accept(Session& session, const LossArguments& arguments,
 Status run_command(Session& session, const LossArguments& arguments, bool should_accept) {
   const auto container = session.get_container(arguments.container);
   RETURN_IF_ERROR(container);
-  auto losses = list_losses(session, *container);
-  RETURN_IF_ERROR(losses);
-  const auto survey = LossSurvey::create(session, *container, *losses);
+  auto listing = list_losses(session, *container);
+  RETURN_IF_ERROR(listing);
+  GroupLosses& losses = listing->losses;
+  const auto survey = LossSurvey::create(session, *container, losses);
   RETURN_IF_ERROR(survey);
   if (should_accept)
-    RETURN_IF_ERROR(keep_epochs_and_accept(session, arguments, *container, *losses, *survey));
-  Json record = describe_losses(*container, *losses, *survey);
-  auto earlier_epochs = find_epochs_before_losses(*container, *losses, *survey);
+    RETURN_IF_ERROR(keep_epochs_and_accept(session, arguments, *container, losses, *survey));
+  Json record = describe_losses(*container, losses, *survey);
+  auto earlier_epochs = find_epochs_before_losses(*container, losses, *survey);
   const bool has_intact_epoch = earlier_epochs.erase(0) == 0 && !earlier_epochs.empty();
   if (has_intact_epoch) record["last_intact_epoch"] = earlier_epochs.begin()->first;
   if (!should_accept || arguments.skip_snapshot) earlier_epochs.clear();

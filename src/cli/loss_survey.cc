@@ -25,7 +25,14 @@ std::optional<ArraySpec> decode_array(std::string_view definition) {
 
 }  // namespace
 
-Result<GroupLosses> list_losses(Session& session, const wire::ContainerInfo& container) {
+bool LossListing::is_rebuilt(const wire::LossReport& report) const {
+  const uint64_t* const epoch = find_or_null(installed_epochs, report.group());
+  return epoch != nullptr && std::ranges::all_of(report.extents(), [&](const auto& extent) {
+           return extent.epoch() <= *epoch;
+         });
+}
+
+Result<LossListing> list_losses(Session& session, const wire::ContainerInfo& container) {
   const auto admin = session.get_admin_client();
   RETURN_IF_ERROR(admin);
   const auto status = (*admin)->get_cluster_status(AdminClient::kCallTimeout);
@@ -37,14 +44,24 @@ Result<GroupLosses> list_losses(Session& session, const wire::ContainerInfo& con
     if (server.is_up()) calls.push_back({server.entry().address(), request});
   }
   const auto responses = (*admin)->call_nodes(calls, AdminClient::kCallTimeout);
-  GroupLosses losses;
+  LossListing listing;
   for (size_t index = 0; index < calls.size(); ++index) {
     RETURN_IF_ERROR(responses[index]);
     for (const wire::LossReport& report : responses[index]->loss_list().reports()) {
-      losses.try_emplace(report.group(), calls[index].address, report);
+      GroupLoss& loss = listing.losses[report.group()];
+      if (loss.server_address.empty() || loss.report.has_repair_error())
+        loss = {calls[index].address, report};
+    }
+    for (const auto& replica : responses[index]->loss_list().undamaged_replicas()) {
+      uint64_t& epoch = listing.installed_epochs[replica.group()];
+      epoch = std::max(epoch, replica.installed_through());
     }
   }
-  return losses;
+  // Such a member only fails to copy the rebuilt replica.
+  std::erase_if(listing.losses, [&](const auto& entry) {
+    return entry.second.report.has_repair_error() && listing.is_rebuilt(entry.second.report);
+  });
+  return listing;
 }
 
 uint64_t find_affected_epoch(const wire::ContainerInfo& container,

@@ -9,13 +9,21 @@
 namespace epochstore::cli {
 
 struct GroupLoss {
-  std::string server_address;  // Of one server that reports it.
+  std::string server_address;  // Of one server that reports it, if possible without a repair error.
   wire::LossReport report;
 };
 using GroupLosses = std::map<uint32_t, GroupLoss>;  // By group.
 
+struct LossListing {
+  GroupLosses losses;
+  std::map<uint32_t, uint64_t> installed_epochs;  // By group, the highest of an undamaged replica.
+
+  // Whether a member has the epochs of `report` again, with or without their lost data.
+  bool is_rebuilt(const wire::LossReport& report) const;
+};
+
 // Asks every server that is up for the losses that wait for the operator.
-Result<GroupLosses> list_losses(Session& session, const wire::ContainerInfo& container);
+Result<LossListing> list_losses(Session& session, const wire::ContainerInfo& container);
 
 // Returns the first retained epoch whose reads need `extent`, or 0 if there is none.
 uint64_t find_affected_epoch(const wire::ContainerInfo& container,

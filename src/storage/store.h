@@ -169,12 +169,14 @@ class Import {
  public:
   virtual ~Import() = default;
 
-  // Stores only the indexes, which suffice for compute_view_digest(). It precedes the first part,
-  // and install() must not follow.
+  // Stores only the indexes, which suffice for compute_view_digest(), and frees them once they are
+  // digested. It precedes the first part. The sort keys must ascend, and install() must not follow.
   virtual void omit_payloads() = 0;
+  // Selects the views of compute_view_digest(). `epochs` ascend. It precedes the first part.
+  virtual void set_view_epochs(std::vector<EpochNumber> epochs) = 0;
   virtual Task<Status> add_part(Buffer part) = 0;
-  // Of the views at the ascending `epochs` that a full copy would have. It follows the last part.
-  virtual Task<Result<ViewDigest>> compute_view_digest(std::vector<EpochNumber> epochs) = 0;
+  // Of the views that a full copy would have. Call it once, after the last part.
+  virtual Task<Result<ViewDigest>> compute_view_digest() = 0;
   // Makes the parts durable, then atomically replaces the replica's versions and pending batches
   // in the range. Fails with kConflict if the replica was dropped meanwhile, if its
   // `installed_through` no longer fits the range, or if it has lost batches of an omitted epoch.

@@ -144,20 +144,14 @@ class ReplicaImport final : public Import {
     co_return status_;
   }
 
-  Task<Result<ViewDigest>> compute_view_digest(std::vector<EpochNumber> epochs) override {
-    if (status_.is_ok()) status_ = co_await sink_.finish();
+  void set_view_epochs(std::vector<EpochNumber> epochs) override {
+    view_epochs_ = std::move(epochs);
+  }
+
+  Task<Result<ViewDigest>> compute_view_digest() override {
+    if (status_.is_ok()) status_ = co_await digest_segments();
     CO_RETURN_IF_ERROR(status_);
-    WorkSlicer slicer(context_.runtime);
-    LivenessScan scan(reader_, slicer, sink_.get_segments()[id_.group], id_.group,
-                      std::move(epochs));
-    for (LiveKey key;;) {
-      const Result<bool> has_key = co_await scan.read_next(key);
-      CO_RETURN_IF_ERROR(has_key);
-      if (!*has_key) co_return scan.get_view_digest();
-      if (slicer.add_cost((1 + key.versions.size()) * WorkSlicer::kEntryCost)) {
-        co_await slicer.start_next_slice();
-      }
-    }
+    co_return digest_.get_digest();
   }
 
   Task<Status> install() override {
@@ -189,6 +183,67 @@ class ReplicaImport final : public Import {
   }
 
  private:
+  struct RangeTombstone {
+    RecordKind kind;
+    OrderKey order;
+    std::string region;
+  };
+
+  Task<Status> digest_segments() {
+    CO_RETURN_IF_ERROR(co_await sink_.finish());
+    WorkSlicer slicer(context_.runtime);
+    LivenessScan scan(reader_, slicer, sink_.get_segments()[id_.group], id_.group, view_epochs_);
+    for (LiveKey key;;) {
+      const Result<bool> has_key = co_await scan.read_next(key);
+      CO_RETURN_IF_ERROR(has_key);
+      if (!*has_key) break;
+      if (slicer.add_cost((1 + key.versions.size()) * WorkSlicer::kEntryCost)) {
+        co_await slicer.start_next_slice();
+      }
+    }
+    digest_.add_digest(scan.get_view_digest());
+    co_return Status();
+  }
+
+  // Indexes contain the small values, so even they may not fit at once. A digest is a sum over the
+  // keys, except that in an object with a loss it also covers the tombstones that any key needs.
+  bool should_release_indexes(std::string_view next_sort_key) const {
+    return omits_payloads_ && !has_lost_keys_ && next_sort_key != sort_key_ &&
+           index_bytes_ >
+               std::min(context_.options.segment_bytes, context_.space.get_available_bytes() / 8);
+  }
+
+  Task<Status> release_indexes() {
+    CO_RETURN_IF_ERROR(co_await digest_segments());
+    sink_.get_segments().clear();
+    index_bytes_ = 0;
+    // They also apply to the object's remaining keys.
+    for (const auto& [kind, order, region] : range_tombstones_) {
+      sink_.add_record(id_.group, sort_key_.substr(0, kObjectPrefixBytes),
+                       {.kind = kind, .order = order, .region = region});
+    }
+    co_return Status();
+  }
+
+  void track_index_entry(std::string_view sort_key, const Record& record) {
+    if (!sort_key_.starts_with(sort_key.substr(0, kObjectPrefixBytes))) {
+      range_tombstones_.clear();
+      has_lost_keys_ = false;
+    }
+    sort_key_ = sort_key;
+    if (erases_object(record.kind))
+      range_tombstones_.push_back({record.kind, record.order, std::string(record.region)});
+    has_lost_keys_ |= record.kind == RecordKind::kLostKeys;
+    index_bytes_ += estimate_stored_bytes(record);
+  }
+
+  uint64_t estimate_stored_bytes(const Record& record) const {
+    const size_t payload_bytes = record.payload.size();
+    return kObjectPrefixBytes + record.key.size() + record.region.size() +
+           (omits_payloads_ && !is_inline_size(payload_bytes) ? get_checksum_bytes(payload_bytes)
+                                                              : payload_bytes);
+  }
+
   Result<SegmentList> find_omitted_segments() const {
     SegmentList segments;
     for (const auto& [epoch, digest] : own_commits_) {
@@ -205,10 +260,7 @@ class ReplicaImport final : public Import {
   }
 
   Task<Status> admit_record(const Record& record) {
-    const size_t payload_bytes = record.payload.size();
-    const uint64_t byte_count =
-        kObjectPrefixBytes + record.key.size() + record.region.size() +
-        (omits_payloads_ ? get_checksum_bytes(payload_bytes) : payload_bytes);
+    const uint64_t byte_count = estimate_stored_bytes(record);
     const bool is_new_replica = table_.get_replica(id_).state.installed_through == 0;
     const SpaceUse min_use = is_new_replica ? SpaceUse::kData : SpaceUse::kCatchUp;
     if (!context_.reserve.admit_write(byte_count, std::max(min_use, classify_record(record)))) {
@@ -241,6 +293,10 @@ class ReplicaImport final : public Import {
         co_return make_error(ErrorCode::kCorruption, "transfer of group {} has an invalid record",
                              id_.group);
       }
+      if (form != RecordForm::kFragment) {
+        if (should_release_indexes(sort_key)) CO_RETURN_IF_ERROR(co_await release_indexes());
+        if (omits_payloads_) track_index_entry(sort_key, record);
+      }
       if (!has_space) CO_RETURN_IF_ERROR(co_await admit_record(record));
       sink_.add_record(id_.group, sort_key, record, form, omits_payloads_);
       if (sink_.should_wait()) CO_RETURN_IF_ERROR(co_await sink_.wait_for_capacity());
@@ -258,7 +314,14 @@ class ReplicaImport final : public Import {
   const uint64_t generation_;
   Callback<> schedule_aggregation_;
   RecordSink sink_;
+  std::vector<EpochNumber> view_epochs_;
+  ViewDigestBuilder digest_;
   bool omits_payloads_ = false;
+  // Only with `omits_payloads_`:
+  uint64_t index_bytes_ = 0;                      // Since the last release_indexes().
+  std::string sort_key_;                          // Of the last record.
+  std::vector<RangeTombstone> range_tombstones_;  // Of its object.
+  bool has_lost_keys_ = false;                    // One of those is a kLostKeys.
   Status status_;
 };
 

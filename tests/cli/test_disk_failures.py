@@ -107,6 +107,44 @@ class DiskFailureTest(CliTestCase):
         parts = {loss["part"] for loss in objects if loss["object"] == "state"}
         self.assertEqual(parts, {"data", "definition", "attributes"})
 
+    def remove_last_epoch(self):
+        """Leaves a stopped cluster with 8 MiB in epoch 1, and no copy of epoch 2."""
+        self.stop_cluster_on_cleanup("cluster")
+        options = ["--servers", 3, "--coordinators", 1, "--group-count", 1]
+        self.run_command("cluster", "up", "--directory", "cluster", *options)
+        self.run_command("container", "create", "ocean")
+        for name, byte_count in ("mesh", 8 << 20), ("state", PIECE_BYTES):
+            data = random.Random(name).randbytes(byte_count)
+            self.run_command("put", "ocean", name, stdin=encode_bytes(data))
+        self.run_command("verify", "ocean")
+        self.run_command("cluster", "down")
+        for path in self.directory.glob("cluster/data/*/*-2.segment"):
+            path.unlink()
+
+    def test_acceptance_fails_while_a_member_is_down(self):
+        self.remove_last_epoch()
+        self.start_command("coordinator", "--id", 0)
+        servers = [self.start_command("server", "--id", index) for index in range(3)]
+        self.wait_for_problem("data_lost")
+        servers[2].kill()
+        wait_until(lambda: self.get_nodes()["server-2"]["state"] != "up")
+        self.assertNotEqual(self.start_command("loss", "accept", "ocean").wait(TIMEOUT_SECONDS), 0)
+
+    def test_acceptance_skips_a_member_without_space(self):
+        self.remove_last_epoch()
+        config_text = (self.directory / "cluster/cluster.toml").read_text()
+        full_config_path = self.directory / "cluster/full.toml"
+        full_config_path.write_text(
+            config_text.replace("[settings]", f"[settings]\nserver_capacity_bytes = {12 << 20}")
+        )
+        self.start_command("coordinator", "--id", 0)
+        self.start_command("server", "--id", 0, "--config", full_config_path)
+        for index in 1, 2:
+            self.start_command("server", "--id", index)
+        self.wait_for_problem("data_lost")
+        self.assertEqual(self.run_json("loss", "accept", "ocean")["snapshot"], "before-loss-1")
+        self.run_command("put", "ocean", "log", "step", 3, "--replace")
+
     def test_replicated_epoch_survives_two_losses_after_a_deferred_commit(self):
         directories = self.create_container(3, 1)
         settings = ["--replication", "deferred", "--retain-count", 1]

@@ -294,6 +294,9 @@ void CatchUp::record_repair_error(ReplicaId replica, const Status& status) {
                          replica.group, replica.container, status.to_string());
   }
   error = is_disk_error ? status : Status();
+  if (MissingData* const missing = find_or_null(context_.missing_data, replica)) {
+    missing->report.set_has_repair_error(is_disk_error);
+  }
 }
 
 Status CatchUp::get_repair_error(ReplicaId replica) const {

@@ -67,6 +67,11 @@ void ViewDigestBuilder::add_tombstone(const Entry& tombstone) {
   add_product(digest_.visibility, compute_hash64(tombstone.region, seed), 1);
 }
 
+void ViewDigestBuilder::add_digest(const ViewDigest& other_keys) {
+  add_product(digest_.visibility, other_keys.visibility, 1);
+  add_product(digest_.provenance, other_keys.provenance, 1);
+}
+
 OrderKey ViewDigestBuilder::make_merged_order(EpochNumber last_epoch, const RunList& runs) const {
   return {last_epoch, kMergedRank, divide_modulo_prime(digest_.provenance, hash_runs(runs))};
 }

@@ -30,6 +30,7 @@ class ViewDigestBuilder {
   // `view_epoch` hides `hidden_count` chunk bytes, or deletes that many values, of the view before.
   void add_hidden_count(EpochNumber view_epoch, uint64_t hidden_count);
   void add_tombstone(const Entry& tombstone);
+  void add_digest(const ViewDigest& other_keys);
 
   // Returns the order key of a merge of all chunk bytes added so far, which are `runs`.
   OrderKey make_merged_order(EpochNumber last_epoch, const RunList& runs) const;

@@ -309,6 +309,9 @@ Task<Result<bool>> RecordMerger::import_records(Import& target, size_t part_byte
       co_return false;
     }
   }
+  std::set<EpochNumber> views(epochs_.begin(), std::ranges::upper_bound(epochs_, last_view_epoch_));
+  views.insert(view_epochs_.begin(), view_epochs_.end());
+  target.set_view_epochs({views.begin(), views.end()});
   for (std::vector<Source*> holders; !(holders = find_next_holders()).empty();) {
     if (std::ranges::any_of(holders, &Source::is_damaged)) {
       std::erase_if(holders, [](const Source* source) { return !source->is_damaged; });
@@ -331,10 +334,7 @@ Task<Result<bool>> RecordMerger::verify_import(Import& target) {
       has_common_gap_at_any_key({last_view_epoch_ + 1, epochs_.back()})) {
     co_return false;
   }
-  std::set<EpochNumber> views(epochs_.begin(), std::ranges::upper_bound(epochs_, last_view_epoch_));
-  views.insert(view_epochs_.begin(), view_epochs_.end());
-  const Result<ViewDigest> digest =
-      co_await target.compute_view_digest({views.begin(), views.end()});
+  const Result<ViewDigest> digest = co_await target.compute_view_digest();
   CO_RETURN_IF_ERROR(digest);
   const bool has_proof_by_provenance =
       may_trust_provenance_ && digest->provenance == expected.view_digest().provenance();

@@ -299,6 +299,28 @@ TEST(RecordMergerTest, CombinesTheIntactPiecesOfARecord) {
   EXPECT_TRUE(group.read_value("key") == value);
 }
 
+TEST(RecordMergerTest, ProofFitsInLessSpaceThanTheIndexes) {
+  Group group(1, /*segment_bytes=*/1 << 20);
+  for (int epoch_count = 0; epoch_count < 20; ++epoch_count) {
+    std::vector<OwnedRecord> records{{RecordKind::kEraseObject, kPutObject}};
+    for (int index = epoch_count; index < 2000; ++index) {
+      records.push_back({RecordKind::kPut,
+                         kPutObject,
+                         std::to_string(index),
+                         {},
+                         generate_bytes(group.random, 32)});
+    }
+    group.commit_records(std::move(records));
+  }
+  group.stores[0]->set_retained_epochs(kContainer, group.epoch, group.retained_epochs);
+  group.simulation.run_for(30s);
+  group.commit_records({make_write(0, "a")});  // Makes the new digests durable.
+  simulation::SimulatedDisk& disk = group.stores[0].get_disk();
+  disk.get_options().capacity_bytes = disk.get_used_bytes() + (1 << 20);
+  group.truncate_segments(0, kMaxEpoch);  // The restart measures the capacity.
+  EXPECT_EQ(group.run_index_proof().to_string(), "ok");
+}
+
 TEST(RecordMergerTest, DigestsOutliveTheReleaseOfTheOldestOfManyViews) {
   Group group(1, /*segment_bytes=*/1 << 20);
   for (uint32_t offset = 0; offset < 40; ++offset) group.commit_records({make_write(offset, "a")});

@@ -137,6 +137,19 @@ class Group {
     return loss;
   }
 
+  // The union must be complete. Returns the error that prevents the first store from proving that.
+  Status run_index_proof() {
+    constexpr size_t kPartBytes = 64 << 10;
+    RecordMerger merger(kReplica.group, retained_epochs,
+                        open_streams(kPartBytes, /*is_record_stream=*/true), {});
+    const std::unique_ptr<Import> import = open_import();
+    import->omit_payloads();
+    const Result<bool> is_complete =
+        simulation.run_task(merger.import_records(*import, kPartBytes));
+    EXPECT_TRUE(!is_complete.is_ok() || *is_complete);
+    return is_complete.status();
+  }
+
   // Returns the bytes or the name of the error.
   std::string read_array(EpochNumber view_epoch, Run run) {
     const auto view = stores[2]->open_view(kReplica, view_epoch);
