@@ -60,3 +60,21 @@ The same method, for `3a6abfe` and `d949c36`.
 
 A commit now also waits until its [publication is in the log](bug-new-leader-forgets-published-commit.md), and a pin until
 [servers have recorded it](bug-restored-log-is-served.md).
+
+### Many containers and groups
+
+Eight threads created 120 containers on three servers with 4,096 groups, and committed one epoch in each that replaces an object.
+`639bbf7` (0.5.0) and `d9264a4` ran side by side, three times, on a machine with a load average near 50.
+
+| | 0.5.0 | 0.6.0 |
+|---|---|---|
+| time, s | 32 (27-32) | 48 (43-73) |
+| CPU time of a server, s | 25 (22-26) | 42 (37-64) |
+| its resident memory, MiB | 442 (388-447) | 508 (502-788) |
+| a manifest file, MB | 56 (47-58) | 80 (77-81) |
+| bytes that it wrote, MB | 236 (215-237) | 393 (390-396) |
+
+The [replica digests](bug-aggregated-epochs-declared-lost.md) enlarge the manifest. Most of the CPU time went into directives.
+
+A one-key commit writes 24 kB per server, against 14 kB in 0.4.0, also beside 200 other containers. A measurement of 2 to 3 MB had included
+the single compaction of those containers, which starts 3 s after the last write. On one core, 0.4.0 showed 0.8 MB in the same way.

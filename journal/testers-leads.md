@@ -25,7 +25,7 @@ machine, unless the row says otherwise. Leads that already had a `bug-*.md` file
 | Lead | Result |
 |---|---|
 | a leader of 0.5.0 that was paused 2 s after `key retire` was gone, without a log line (`runbook`) | did not repeat in 323 faults of that driver on 0.6.0; an outside signal is not excluded |
-| one server exited in a full-disk run, whose log was lost (`repairs`) | did not repeat in 44 runs |
+| one server exited in a run with damaged files, pauses and restarts, and its log was lost (`repairs`) | The disk had 58 GB free. It did not repeat in 44 runs, nor under AddressSanitizer in 21 such runs and 18 on full disks. A reading of the full-disk paths found no cause. |
 | the quota ends a silent run's pin although that frees nothing (`fences`) | repeated in simulated time; [fixed](bug-takeover-and-rollback-end-pins.md) |
 | different missing files were reported as a loss in 2 of 214 and 3 of 106 cases (`damage`, `repairs`) | 1 of 379 in a new run, which was [the known remainder](bug-aggregated-epochs-declared-lost.md) |
 | a lost name that one epoch deletes and an overlapping one creates reads as lost (`damage`) | repeated; [fixed](bug-unnamed-records-remain.md) |
