@@ -74,7 +74,7 @@ Eight threads created 120 containers on three servers with 4,096 groups, and com
 | a manifest file, MB | 56 (47-58) | 80 (77-81) |
 | bytes that it wrote, MB | 236 (215-237) | 393 (390-396) |
 
-The [replica digests](bug-aggregated-epochs-declared-lost.md) enlarge the manifest. Most of the CPU time went into directives.
+The [replica digests](bug-aggregated-epochs-declared-lost.md) enlarge the manifest. The longer time was [a bug](bug-record-requests-delay-busy-servers.md).
 
 A one-key commit writes 24 kB per server, against 14 kB in 0.4.0, also beside 200 other containers. A measurement of 2 to 3 MB had included
 the single compaction of those containers, which starts 3 s after the last write. On one core, 0.4.0 showed 0.8 MB in the same way.

@@ -48,6 +48,17 @@ TEST_F(ClientFaultsTest, SlowReadsOfACopyAreNotAStall) {
   EXPECT_EQ(run(copying_rank->commit()).status().to_string(), "ok");
 }
 
+TEST_F(ClientFaultsTest, SlowServersGetOneRecordRequestPerSuspectTimeout) {
+  start_cluster(3);
+  for (SimulatedNode* node : server_nodes_) {
+    auto& disk = node->get_disk().get_options();
+    disk.min_latency = disk.max_latency = 250ms;  // A manifest update takes 1 s.
+  }
+  const auto writer = open_epoch(1);
+  ASSERT_EQ(run(writer->commit()).status().to_string(), "ok");
+  EXPECT_LE(coordinator_node_.get_metrics().get_series("record_requests_total"), 4);
+}
+
 TEST_F(ClientFaultsTest, WriterWaitsForAQuorumBesideAServerWithAWrongKey) {
   start_cluster(3);
   server_nodes_[0]->set_wrong_key(true);

@@ -148,9 +148,12 @@ void CommitPublisher::request_record(const Container& container) {
 void CommitPublisher::request_overdue_records() {
   for (const auto& [id, time] : request_times_) {
     const Container& container = context_.state.get_containers().at(id);
-    const Duration interval = held_responses_.contains(id)
-                                  ? Duration(context_.settings.heartbeat_interval)
-                                  : context_.timeouts.idle_report_interval;
+    // A repetition helps only after a failed write, and its directive delays a busy server further.
+    const Duration awaited_interval = is_awaiting_record(container)
+                                          ? context_.settings.suspect_timeout
+                                          : context_.settings.heartbeat_interval;
+    const Duration interval =
+        held_responses_.contains(id) ? awaited_interval : context_.timeouts.idle_report_interval;
     if (context_.get_time() - time >= interval &&
         progress_[id].recorded_epoch < container.get_committed_epoch()) {
       request_record(container);
