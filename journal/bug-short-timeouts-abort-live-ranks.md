@@ -16,6 +16,8 @@
   leader applied a timeout that was shorter than any failover, also in its verdict on an owner.
 - **Fix.** A join returns the shorter of `stall_timeout` and `epoch_timeout`, which the client treats like its lease. It probes all coordinators within a
   quarter of the lease. The leader blames no process before four `suspect_timeout`s. The same trials at 0.1, 0.9, 2.4 and 3 s had no abort.
+- **Second fix.** The model tester `elections` showed that an `epoch_timeout` of up to 3 s still aborted a finished epoch while the servers moved their
+  sessions to a follower. A certification, and the quota's wait for an analysis, now last at least 5.8 s at the default settings.
 - **Cost.** With a timeout below 2.4 s at the default settings, a lost writer is detected after 2.4 s. With five coordinators, a client
   whose gateway is silent probes the next one after at most 2.5 s.
 - **Limit.** A rank that is itself paused or idle for most of a timeout has only the rest for a failover. The leader receives the same

@@ -11,6 +11,9 @@
   forecast and the restart candidates omit those epochs, and the quota [already waits](bug-superseded-epoch-exceeds-quota.md) for it.
 - **Rejected.** Sending the whole container to the servers at each publication caused an election in
   `PartitionTest.LearnerIsAnnouncedOverASlowLeaderLink`. That directive now has only the retained epochs (wire version 6).
+- **Second fix.** That directive did not repeat the quota's request for an analysis, as the model tester `elections` showed. With 1.5 million keys,
+  a queued epoch waited for `stall_timeout` and aborted. While an epoch awaits an analysis, the leader now sends the whole container
+  (`ClientFaultsTest.QueuedEpochRequestsAnAnalysisAfterThePublication`).
 - **Cost.** One more small directive per server and commit. The oldest epoch's space is freed one log write later.
 - **Tests.** `PublicationTest.UnpublishedCommitReleasesNoEpoch`, and in `StateMachineTest`: `QueuedCommitsKeepTheRetainedSetOfThePublishedOne`,
   `LowerRetainCountReleasesEpochsAtThePublication`, `TakeoverListsNoCandidateThatThePublicationReleases` and

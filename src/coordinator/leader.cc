@@ -368,6 +368,7 @@ void Leader::handle_entry(std::vector<Reply> replies, const Changes& changes) {
   publisher_.handle_changes(changes);
   queries_.handle_changes(changes);
   sessions_.publish_changes(changes, has_map_changed);
+  quotas_.handle_changes(changes);
   if (changes.has_pin_change) publish_pin_revision();
   commits_.handle_changes(changes, has_map_changed);
   leases_.handle_changes(changes);

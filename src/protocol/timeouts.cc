@@ -129,6 +129,7 @@ Timeouts::Timeouts(const Settings& settings) {
   max_relay_interruption = scale(suspect, 8, 7, 10);
   server_registration = scale(suspect, 2, 2, 4);
   min_lease = kSilencesPerLease * suspect;
+  server_failover = idle_report_interval + server_to_leader.reconnect + min_lease;
   client_reconnection = scale(suspect, 6, 6, 8);
   max_third_copy_wait = 3 * lag;
   overload_learner_delay = 6 * lag;

@@ -67,6 +67,7 @@ struct Timeouts {
   Duration isolation;               // The silence of all servers, or of a gateway, pauses leases.
   Duration max_relay_interruption;  // The longest such pause for a gateway.
   Duration server_registration;     // After an election, until an absent server is suspected.
+  Duration server_failover;         // A live server reports within this time, also via a follower.
   Duration min_lease;               // A live client is heard within this time, despite a failover.
   Duration client_reconnection;     // After an election, inherited timeouts are this much longer.
   Duration max_third_copy_wait;     // Even for a replica that keeps making progress.

@@ -21,6 +21,35 @@ TEST_F(ClientFaultsTest, QueuedEpochAwaitsTheSpaceThatAPublicationFrees) {
   EXPECT_EQ(run(second->commit()).status().to_string(), "ok");
 }
 
+// A server with millions of entries would otherwise start that analysis only after minutes.
+TEST_F(ClientFaultsTest, QueuedEpochRequestsAnAnalysisAfterThePublication) {
+  start_cluster(3);
+  call_leader(fmt::format("update_container <container: 1 settings <quota_bytes: {}>>",
+                          kArrayBytes * 7 / 2));
+  for (const EpochNumber epoch : {1, 2}) ASSERT_TRUE(commit_array(epoch).is_ok());
+  const auto first = open_epoch(3);
+  const auto second = open_epoch(4);
+  for (RankWriter* writer : {first.get(), second.get()}) ASSERT_TRUE(write_array(*writer).is_ok());
+  std::vector<EpochNumber> requested_epochs;
+  simulation_.get_network().set_frame_observer(
+      [&](const auto& /*source*/, const auto& /*target*/, std::string_view header) {
+        wire::Message message;
+        message.ParseFromString(std::string(header));
+        for (const wire::ContainerDirective& entry : message.directive().containers()) {
+          if (!entry.requests_analysis()) continue;
+          requested_epochs.assign(entry.retained_epochs().begin(), entry.retained_epochs().end());
+        }
+      });
+  auto& disk = coordinator_node_.get_disk().get_options();
+  disk.min_latency = disk.max_latency = 120ms;
+  server_nodes_[2]->pause();  // So no drop of digests causes a further directive.
+  second->finish();
+  first->finish();
+  EXPECT_EQ(run(second->commit()).status().to_string(), "ok");
+  simulation_.get_network().set_frame_observer({});
+  EXPECT_THAT(requested_epochs, testing::ElementsAre(2, 3));
+}
+
 TEST_F(ClientFaultsTest, QuotaStopsAClientThatReportsNoBytes) {
   start_cluster(3);
   const ContainerClient container = *run(core_->create_container("small", {.quota_bytes = 1000}));

@@ -71,6 +71,21 @@ TEST_P(ShortTimeoutTest, LiveRankCommitsThroughTheOnlyCoordinatorThatItReaches) 
   }
 }
 
+TEST_P(ShortTimeoutTest, FinishedEpochCommitsWhileTheServersMoveToAFollower) {
+  ContainerOptions options;
+  options.*GetParam() = 100ms;
+  ASSERT_TRUE(simulation.run_task(job_.create_container("ocean", options)).is_ok());
+  for (EpochNumber epoch = 0; const simulation::SimulatedNode* coordinator : coordinator_nodes) {
+    for (const simulation::SimulatedNode* server : server_nodes) {
+      simulation.get_network().block_link(coordinator->get_host(), server->get_host());
+      simulation.get_network().block_link(server->get_host(), coordinator->get_host());
+    }
+    EXPECT_EQ(commit_epoch(++epoch).to_string(), "ok");
+    simulation.get_network().unblock_all_links();
+    simulation.run_for(10s);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Timeouts, ShortTimeoutTest,
                          testing::Values(&ContainerOptions::writer_timeout,
                                          &ContainerOptions::stall_timeout,

@@ -300,8 +300,9 @@ std::optional<std::string> Certifier::find_abort_reason() {
     return loss;
   }
   const uint64_t timeout_ms = get_container().get_settings().epoch_timeout_ms();
-  if (get_total_duration() < context_.extend_timeout(std::chrono::milliseconds(timeout_ms), now))
-    return std::nullopt;
+  const Duration timeout =
+      std::max<Duration>(std::chrono::milliseconds(timeout_ms), context_.timeouts.server_failover);
+  if (get_total_duration() < context_.extend_timeout(timeout, now)) return std::nullopt;
   context_.increment_metric("certification_timeout_aborts_total");
   return fmt::format("epoch_timeout of {} ms passed while it {}", timeout_ms, describe_wait());
 }

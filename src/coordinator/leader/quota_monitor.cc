@@ -76,6 +76,14 @@ bool QuotaMonitor::is_awaiting_analysis(const Container& container) const {
   return watch && watch->excess_start_time;
 }
 
+// Only a whole directive requests an analysis, and the last one included the released epochs.
+void QuotaMonitor::handle_changes(const Changes& changes) {
+  for (const uint64_t id : changes.trimmed_containers) {
+    const Container* container = find_or_null(context_.state.get_containers(), id);
+    if (container && is_awaiting_analysis(*container)) sessions_.publish_container(id);
+  }
+}
+
 bool QuotaMonitor::is_replication_blocked(const Container& container) const {
   const EpochNumber replicated_epoch =
       container.get_retention().get_replicated_epoch().value_or(kMaxEpoch);
@@ -104,10 +112,10 @@ void QuotaMonitor::check_epoch(const Container& container, EpochNumber epoch,
   const double max_used_bytes = static_cast<double>(settings.quota_bytes()) - get_added_bytes(id);
   const bool fits_alone = max_used_bytes >= 0;
   const bool is_usage_stale = container.has_unpublished_commit() || !space_.is_analyzed(container);
-  const bool may_still_fit =
-      fits_alone &&
-      now - *watch.excess_start_time < std::chrono::milliseconds(settings.stall_timeout_ms()) &&
-      (is_usage_stale || container.get_retention().get_replicated_epoch());
+  const Duration timeout = std::max<Duration>(
+      std::chrono::milliseconds(settings.stall_timeout_ms()), context_.timeouts.server_failover);
+  const bool may_still_fit = fits_alone && now - *watch.excess_start_time < timeout &&
+                             (is_usage_stale || container.get_retention().get_replicated_epoch());
   // An abort that blames no rank is refused only if the epoch is decided.
   if (watch.is_abort_proposed) return;
   const bool needs_space = !may_still_fit || (!is_usage_stale && is_replication_blocked(container));

@@ -29,6 +29,7 @@ class QuotaMonitor {
   std::optional<std::string> describe_excess(EpochId id) const;
   // See wire::ContainerDirective::requests_analysis.
   bool is_awaiting_analysis(const Container& container) const;
+  void handle_changes(const Changes& changes);
   // Precedes an abort, or a wait for a server that is down. Returns whether the container is about
   // to release enough epochs to use at most `max_used_bytes`.
   using SpaceReleaser = absl::FunctionRef<bool(const Container&, uint64_t max_used_bytes)>;
