@@ -10,8 +10,10 @@
   once it is in the way: the quota would abort an epoch, no further epoch could be pinned, a server is half full, or
   two later fenced holders are silent too. A first version used only the space forecast. The model tester `witnesses` showed that a
   checkpoint above the forecast then aborted forever, and that an excess which the next analysis removes ended the pin.
-- **Third fix:** the quota ended such a pin even if the policy retained its epoch, or if the new epoch aborted without it too (a lead of the
-  model tester `fences`). The leader now ends only the oldest pins whose release makes the epoch fit, by the servers' last analysis.
+- **Third fix:** the quota ended all such pins, even if the policy retained their epochs (a lead of the model tester `fences`). The leader now
+  releases one epoch at a time, and only one that nothing else charges to the quota. The new epoch may still abort afterwards
+  (`KnownIssueQuotaEndsNoSilentPinIfTheEpochAbortsWithoutItToo`). A version that predicted this from the servers' sizes by epoch blocked a container
+  of small values for good, as the model tester `peers` showed: those sizes omit the keys and the index.
 - **Cost:** launches that are killed during their restart, on another host, hold up to two epochs per container while there is room. Like
   any leaked pin, these prevent the container's deletion until `snapshot release`.
 - **Limit:** nothing tells a killed process on another host from a paused one, so any bound on the leak ends some paused run's pin.

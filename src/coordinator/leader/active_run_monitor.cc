@@ -84,7 +84,7 @@ void ActiveRunMonitor::propose_expiries(const Container& container,
   }
 }
 
-bool ActiveRunMonitor::expire_silent_pins(const Container& container, uint64_t max_used_bytes) {
+bool ActiveRunMonitor::expire_silent_pins(const Container& container) {
   const Retention& retention = container.get_retention();
   std::map<EpochNumber, std::vector<uint64_t>> pins_by_epoch;
   bool may_reconnect = false;
@@ -93,14 +93,9 @@ bool ActiveRunMonitor::expire_silent_pins(const Container& container, uint64_t m
     pins_by_epoch[retention.get_pins().at(pin).info().epoch()].push_back(pin);
     may_reconnect |= !has_timed_out(holder, timeout);
   });
-  std::set<EpochNumber> released_epochs;
-  std::vector<uint64_t> released_pins;
   for (const auto& [epoch, pins] : pins_by_epoch) {
     if (epoch == 0 || retention.count_charged_references(epoch) != pins.size()) continue;
-    released_epochs.insert(epoch);
-    released_pins.insert(released_pins.end(), pins.begin(), pins.end());
-    if (space_.estimate_used_bytes(container.get_id(), released_epochs) > max_used_bytes) continue;
-    if (!may_reconnect) propose_expiries(container, released_pins);
+    if (!may_reconnect) propose_expiries(container, pins);
     return true;
   }
   return false;

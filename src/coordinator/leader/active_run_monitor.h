@@ -20,10 +20,10 @@ class ActiveRunMonitor {
   // does not exist yet, so that its retries stay out of the log.
   Status add_verdict(wire::Message& request) const;
   void handle_tick();
-  // Ends the pins of fenced owners that have been silent for epoch_timeout, from the oldest epoch
-  // on, until the container uses at most `max_used_bytes`. Returns false, and ends none, if they do
-  // not suffice. A new leader returns true, but ends no pin, until they have had time to reconnect.
-  bool expire_silent_pins(const Container& container, uint64_t max_used_bytes);
+  // Ends the pins of the oldest epoch that counts toward the quota only for fenced owners that have
+  // been silent for epoch_timeout. Returns false if there is none. A new leader returns true, but
+  // ends no pin, until those owners have had time to reconnect.
+  bool expire_silent_pins(const Container& container);
   void collect_timers(TimerSet& timers) const;
 
  private:

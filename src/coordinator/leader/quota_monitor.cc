@@ -109,8 +109,7 @@ void QuotaMonitor::check_epoch(const Container& container, EpochNumber epoch,
     sessions_.publish_container(id.container);
   }
   const wire::ContainerSettings& settings = container.get_settings();
-  const double max_used_bytes = static_cast<double>(settings.quota_bytes()) - get_added_bytes(id);
-  const bool fits_alone = max_used_bytes >= 0;
+  const bool fits_alone = get_added_bytes(id) <= static_cast<double>(settings.quota_bytes());
   const bool is_usage_stale = container.has_unpublished_commit() || !space_.is_analyzed(container);
   const Duration timeout = std::max<Duration>(
       std::chrono::milliseconds(settings.stall_timeout_ms()), context_.timeouts.server_failover);
@@ -119,8 +118,7 @@ void QuotaMonitor::check_epoch(const Container& container, EpochNumber epoch,
   // An abort that blames no rank is refused only if the epoch is decided.
   if (watch.is_abort_proposed) return;
   const bool needs_space = !may_still_fit || (!is_usage_stale && is_replication_blocked(container));
-  if (fits_alone && needs_space && release_space(container, static_cast<uint64_t>(max_used_bytes)))
-    return watch.excess_start_time.reset();
+  if (fits_alone && needs_space && release_space(container)) return watch.excess_start_time.reset();
   if (may_still_fit) return;
   watch.is_abort_proposed = true;
   context_.increment_metric("quota_aborts_total");

@@ -31,8 +31,8 @@ class QuotaMonitor {
   bool is_awaiting_analysis(const Container& container) const;
   void handle_changes(const Changes& changes);
   // Precedes an abort, or a wait for a server that is down. Returns whether the container is about
-  // to release enough epochs to use at most `max_used_bytes`.
-  using SpaceReleaser = absl::FunctionRef<bool(const Container&, uint64_t max_used_bytes)>;
+  // to release an epoch.
+  using SpaceReleaser = absl::FunctionRef<bool(const Container&)>;
   void handle_tick(SpaceReleaser release_space);
 
  private:

@@ -105,13 +105,13 @@ std::map<EpochNumber, uint64_t> SpaceMonitor::sum_retained_bytes(uint64_t contai
 
 // A read-only user must not abort the writer's epochs through the quota. The size of the newest
 // analyzed epoch includes what later epochs still show, so it stays charged.
-uint64_t SpaceMonitor::count_uncharged_bytes(const ContainerSpace& space, uint64_t container,
-                                             const std::set<EpochNumber>& released_epochs) const {
+uint64_t SpaceMonitor::count_uncharged_bytes(const ContainerSpace& space,
+                                             uint64_t container) const {
   const Retention& retention = context_.state.get_containers().at(container).get_retention();
   uint64_t byte_count = 0;
   for (const auto& [epoch, size] : space.retained_bytes) {
     if (epoch != space.retained_bytes.back().first &&
-        (retention.is_retained_only_for_readers(epoch) || released_epochs.contains(epoch))) {
+        retention.is_retained_only_for_readers(epoch)) {
       byte_count += size;
     }
   }
@@ -163,13 +163,12 @@ const SpaceMonitor::UsageWeights& SpaceMonitor::get_usage_weights(uint64_t conta
   return position->second;
 }
 
-uint64_t SpaceMonitor::estimate_used_bytes(uint64_t container,
-                                           const std::set<EpochNumber>& released_epochs) const {
+uint64_t SpaceMonitor::estimate_used_bytes(uint64_t container) const {
   double used_bytes = 0;
   for (const UsageWeights::Server& server : get_usage_weights(container).servers) {
     // These are not reported by group, so they may be in the one with the highest weight.
-    const auto uncharged_bytes = static_cast<double>(count_uncharged_bytes(
-        spaces_[server.id].containers.at(container), container, released_epochs));
+    const auto uncharged_bytes = static_cast<double>(
+        count_uncharged_bytes(spaces_[server.id].containers.at(container), container));
     used_bytes += std::max(server.weighted_bytes - server.max_weight * uncharged_bytes, 0.0);
   }
   return static_cast<uint64_t>(

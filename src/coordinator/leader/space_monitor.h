@@ -3,7 +3,6 @@
 #include <functional>
 #include <map>
 #include <optional>
-#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -34,9 +33,8 @@ class SpaceMonitor {
 
   // By retained epoch, summed over the servers that are up.
   std::map<EpochNumber, uint64_t> sum_retained_bytes(uint64_t container) const;
-  // See wire::ContainerInfo::used_bytes. With `released_epochs`, a lower bound after their release.
-  uint64_t estimate_used_bytes(uint64_t container,
-                               const std::set<EpochNumber>& released_epochs = {}) const;
+  // See wire::ContainerInfo::used_bytes.
+  uint64_t estimate_used_bytes(uint64_t container) const;
   // Whether every server that is up has analyzed the container's current retained epochs and
   // replicas.
   bool is_analyzed(const Container& container) const;
@@ -96,8 +94,7 @@ class SpaceMonitor {
   void update_holders(uint64_t container, ServerId server, const ContainerSpace& space);
   static double estimate_stored_bytes(const ContainerSpace& space,
                                       const std::vector<EpochNumber>& retained_epochs);
-  uint64_t count_uncharged_bytes(const ContainerSpace& space, uint64_t container,
-                                 const std::set<EpochNumber>& released_epochs) const;
+  uint64_t count_uncharged_bytes(const ContainerSpace& space, uint64_t container) const;
   double compute_rebuild_fraction() const;
   bool is_active(const Container& container) const;
   void add_to_forecasts(const Container& container, const std::vector<ServerId>& holders) const;
