@@ -1,4 +1,6 @@
 // Quotas with slow coordinators, and with a client that misreports its size.
+#include <gtest/gtest-spi.h>
+
 #include "client/session/sessions.h"
 #include "tests/client_faults/client_fixture.h"
 
@@ -48,6 +50,29 @@ TEST_F(ClientFaultsTest, QueuedEpochRequestsAnAnalysisAfterThePublication) {
   EXPECT_EQ(run(second->commit()).status().to_string(), "ok");
   simulation_.get_network().set_frame_observer({});
   EXPECT_THAT(requested_epochs, testing::ElementsAre(2, 3));
+}
+
+// See journal/bug-used-bytes-errs-low.md.
+TEST_F(ClientFaultsTest, KnownIssueKeysOfAReadOnlyPinUseNoQuota) {
+  start_cluster(3);
+  call_leader("update_container <container: 1 settings <retain_count: 1>>");
+  const auto commit_keys_and_fetch_used_bytes = [this](EpochNumber epoch) {
+    const auto writer = open_epoch(epoch);
+    const auto table = *run(writer->require_key_value("table"));
+    for (int index = 0; index < 5000; ++index) {
+      EXPECT_TRUE(run(writer->put(*table, std::to_string(index), "value")).is_ok());
+    }
+    EXPECT_TRUE(run(writer->commit()).is_ok());
+    simulation_.run_for(1min);
+    return run(container_->get_quota())->used_bytes;
+  };
+  const uint64_t epoch_bytes = commit_keys_and_fetch_used_bytes(1);
+  ClientCore reader(simulation_.add_node("reader", {Access::kReadOnly, ContainerId(1), 1}),
+                    cluster_, {});
+  const auto snapshot = run(run(reader.open_container("test"))->acquire_snapshot({}));
+  ASSERT_TRUE(snapshot.is_ok());
+  const uint64_t used_bytes = commit_keys_and_fetch_used_bytes(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(used_bytes, epoch_bytes * 5 / 4), "used_bytes");
 }
 
 TEST_F(ClientFaultsTest, QuotaStopsAClientThatReportsNoBytes) {
