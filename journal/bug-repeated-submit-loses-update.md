@@ -10,7 +10,8 @@ snapshot had raised the base.
 **Fix.** The Dask token and the pickle of a container or client include a version, which changes at each read, join, commit and abort.
 The pickle matters for a closure, which Dask identifies by its bytes.
 
-**Cost.** Dask no longer merges equal tasks that have such a call between them.
+**Cost.** Dask no longer merges equal tasks that have such a call between them. While other threads make such calls, the token of a closure
+over the container can raise `TokenizationError` where Dask requires determinism, as `dask.dataframe` does: 1 of 500 calls beside four reading threads.
 
 **Rejected.** A random token: Dask expects equal tokens from consecutive calls, and could merge no tasks.
 
