@@ -34,3 +34,4 @@ machine, unless the row says otherwise. Leads that already had a `bug-*.md` file
 | a killed `get-files` or `export` keeps its pin until its host prunes it (`runbook`) | read only |
 | `asyncio.wrap_future` marks an abort as observed (`modellers`) | repeated; [fixed](bug-wrapped-future-hides-abort.md) |
 | a removed server with a later state still makes the log stale (`operators`) | by reading, intended: it proves a later history, and the refusal ends `lag_timeout` after it stops |
+| with the `threads` or `sync` scheduler, a task raises the base of its caller (`workers`) | repeated; the base rule for one client, on which a task that reads and writes relies. The manual wrongly said that such a task opens a copy |

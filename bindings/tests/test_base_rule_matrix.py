@@ -7,6 +7,7 @@ import itertools
 import multiprocessing
 import sys
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from copy import copy as copy_shallowly
 from functools import partial
 
 import dask
@@ -384,6 +385,28 @@ def test_cached_result_of_the_aborted_attempt_hides_no_conflict(container):
     for _ in range(3):
         receive_from_copy(container)
         assert_conflict(container, copy_by_pickle(cached))
+
+
+@pytest.mark.parametrize("scheduler_name", ["sync", "threads"])
+def test_task_in_the_calling_process_shares_the_base(container, scheduler_name):
+    add_from_other_run(container.name)
+    earlier = xarray.load_dataset(container)
+    add_from_other_run(container.name)
+    newest = dask.delayed(load_variable)(container).compute(scheduler=scheduler_name)
+    with (
+        pytest.raises(epochstore.EpochAbortedError, match="conflict"),
+        container.open_epoch(3, base_epoch=earlier.encoding["epoch"]) as epoch,
+    ):
+        write_increment(epoch, earlier)
+    write_increment(container, newest)
+    assert read_total(container) == 201
+
+
+def test_shallow_copy_of_a_container_shares_the_base(container):
+    add_from_other_run(container.name)
+    dataset = xarray.load_dataset(container)
+    add_from_other_run(container.name)
+    assert_conflict(copy_shallowly(container), dataset)
 
 
 @pytest.mark.parametrize("history", ["dropped", "unopened", "absent"])

@@ -257,6 +257,9 @@ class Container(HandleOwner[_core.Container]):
     def __deepcopy__(self, memo: object) -> Self:
         return self
 
+    def __copy__(self) -> Self:
+        return self
+
     def __repr__(self) -> str:
         return f"<epochstore.Container {self.name!r}>"
 
