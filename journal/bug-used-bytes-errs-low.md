@@ -23,7 +23,4 @@ Known from the design in [quotas.md](quotas.md), and repeated on four real serve
 - **Open:** a server reports the bytes of each retained epoch only as a sum over its groups. While their copy counts differ, the leader
   subtracts the bytes of read-only pins as if all were in the group with the fewest copies. The mean weight would err upwards for uneven groups,
   so a reader's pin could abort a writer's epoch. An exact figure needs an analysis by group and epoch, which was not built.
-- **Also open:** those sums omit keys and the index, as the model tester `peers` read. That part of an epoch stays charged while only a read-only pin
-  retains it, so such a pin of many small values can abort a writer's epoch.
-- **Expected to fail:** `QuotaMonitorTest.KnownIssueOutageDoesNotLowerTheUsageBesideAReadOnlyPin` and
-  `ClientFaultsTest.KnownIssueKeysOfAReadOnlyPinUseNoQuota`.
+- **Expected to fail:** `QuotaMonitorTest.KnownIssueOutageDoesNotLowerTheUsageBesideAReadOnlyPin`.

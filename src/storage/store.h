@@ -51,7 +51,8 @@ struct StoreUsage {
 struct ContainerUsage {
   uint64_t checkpoint_bytes = 0;  // See CheckpointEstimator.
   uint64_t max_checkpoint_bytes = 0;
-  uint64_t index_bytes = 0;    // Live bytes beyond get_retained_bytes(), as aggregation last found.
+  // Live bytes beyond get_retained_bytes(), by the same epochs, as aggregation last found.
+  std::map<EpochNumber, uint64_t> index_bytes;
   uint64_t stored_bytes = 0;   // Of the installed segments.
   uint64_t logical_bytes = 0;  // The same without compression.
   // The part of stored_bytes that the last analysis has not found to be dead.

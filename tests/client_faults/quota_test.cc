@@ -1,6 +1,4 @@
 // Quotas with slow coordinators, and with a client that misreports its size.
-#include <gtest/gtest-spi.h>
-
 #include "client/session/sessions.h"
 #include "tests/client_faults/client_fixture.h"
 
@@ -52,27 +50,72 @@ TEST_F(ClientFaultsTest, QueuedEpochRequestsAnAnalysisAfterThePublication) {
   EXPECT_THAT(requested_epochs, testing::ElementsAre(2, 3));
 }
 
-// See journal/bug-used-bytes-errs-low.md.
-TEST_F(ClientFaultsTest, KnownIssueKeysOfAReadOnlyPinUseNoQuota) {
-  start_cluster(3);
-  call_leader("update_container <container: 1 settings <retain_count: 1>>");
-  const auto commit_keys_and_fetch_used_bytes = [this](EpochNumber epoch) {
-    const auto writer = open_epoch(epoch);
-    const auto table = *run(writer->require_key_value("table"));
-    for (int index = 0; index < 5000; ++index) {
-      EXPECT_TRUE(run(writer->put(*table, std::to_string(index), "value")).is_ok());
+class ReadOnlyPinTest : public ClientFaultsTest {
+ protected:
+  // `write_epoch` replaces the previous epoch's data with data of the same size.
+  void expect_pin_uses_no_quota(auto write_epoch) {
+    start_cluster(3);
+    call_leader("update_container <container: 1 settings <retain_count: 1>>");
+    const auto commit_and_fetch_used_bytes = [&](EpochNumber epoch) {
+      const auto writer = open_epoch(epoch);
+      write_epoch(*writer, epoch);
+      EXPECT_TRUE(run(writer->commit()).is_ok());
+      simulation_.run_for(1min);
+      return run(container_->get_quota())->used_bytes;
+    };
+    const uint64_t epoch_bytes = commit_and_fetch_used_bytes(1);
+    ClientCore reader(simulation_.add_node("reader", {Access::kReadOnly, ContainerId(1), 1}),
+                      cluster_, {});
+    const auto snapshot = run(run(reader.open_container("test"))->acquire_snapshot({}));
+    ASSERT_TRUE(snapshot.is_ok());
+    const uint64_t used_bytes = commit_and_fetch_used_bytes(2);
+    EXPECT_LT(used_bytes, epoch_bytes * 5 / 4);
+    EXPECT_GT(used_bytes, epoch_bytes * 3 / 4);
+  }
+
+  void put_keys(RankWriter& writer, std::string_view value, int first_index = 0) {
+    const auto table = *run(writer.require_key_value("table"));
+    for (int index = first_index; index < first_index + 5000; ++index) {
+      EXPECT_TRUE(run(writer.put(*table, std::to_string(index), value)).is_ok());
     }
-    EXPECT_TRUE(run(writer->commit()).is_ok());
-    simulation_.run_for(1min);
-    return run(container_->get_quota())->used_bytes;
-  };
-  const uint64_t epoch_bytes = commit_keys_and_fetch_used_bytes(1);
-  ClientCore reader(simulation_.add_node("reader", {Access::kReadOnly, ContainerId(1), 1}),
-                    cluster_, {});
-  const auto snapshot = run(run(reader.open_container("test"))->acquire_snapshot({}));
-  ASSERT_TRUE(snapshot.is_ok());
-  const uint64_t used_bytes = commit_keys_and_fetch_used_bytes(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(used_bytes, epoch_bytes * 5 / 4), "used_bytes");
+  }
+};
+
+TEST_F(ReadOnlyPinTest, OverwrittenKeysUseNoQuota) {
+  expect_pin_uses_no_quota([this](RankWriter& writer, EpochNumber) { put_keys(writer, "value"); });
+}
+
+TEST_F(ReadOnlyPinTest, SmallChunksUseNoQuota) {
+  expect_pin_uses_no_quota([this](RankWriter& writer, EpochNumber epoch) {
+    const std::string bytes(20'000, static_cast<char>(epoch));
+    const auto array = *run(writer.require_array(
+        "array", {.data_type = DataType::kUint8, .shape = {bytes.size()}, .chunk_shape = {4}}));
+    if (epoch == 2) {
+      EXPECT_TRUE(run(writer.clear(*array)).is_ok());
+    }
+    EXPECT_TRUE(
+        run(writer.write(*array, Hyperslab{{0}, {bytes.size()}}, {bytes.data(), bytes.size()}))
+            .is_ok());
+  });
+}
+
+TEST_F(ReadOnlyPinTest, KeysOfADeletedObjectUseNoQuota) {
+  expect_pin_uses_no_quota([this](RankWriter& writer, EpochNumber epoch) {
+    if (epoch == 2) {
+      EXPECT_TRUE(run(writer.delete_object("table")).is_ok());
+    }
+    put_keys(writer, "");
+  });
+}
+
+TEST_F(ReadOnlyPinTest, DeletedKeysAndTheirTombstonesUseNoQuota) {
+  expect_pin_uses_no_quota([this](RankWriter& writer, EpochNumber epoch) {
+    put_keys(writer, "", static_cast<int>(epoch) * 10'000);
+    const auto table = *run(writer.require_key_value("table"));
+    for (int index = 10'000; epoch == 2 && index < 15'000; ++index) {
+      EXPECT_TRUE(run(writer.delete_keys(*table, std::vector{std::to_string(index)})).is_ok());
+    }
+  });
 }
 
 TEST_F(ClientFaultsTest, QuotaStopsAClientThatReportsNoBytes) {

@@ -234,7 +234,7 @@ wire::ContainerReport Reconciler::build_report(ContainerId id) const {
   report.set_live_bytes(usage.live_bytes);
   report.set_counts_dropped_replica(usage.counts_dropped_replica);
   auto retained_bytes = context_.store.get_retained_bytes(id);
-  if (!retained_bytes.empty()) retained_bytes.rbegin()->second += usage.index_bytes;
+  for (const auto& [epoch, byte_count] : usage.index_bytes) retained_bytes[epoch] += byte_count;
   for (const auto& [epoch, byte_count] : retained_bytes) {
     auto& entry = *report.add_retained_bytes();
     entry.set_epoch(epoch);

@@ -30,7 +30,7 @@ struct ContainerState {
   LiveSpaceMap live_spaces;
   KeySizeHistogram key_sizes;
   std::map<EpochNumber, uint64_t> retained_bytes;
-  uint64_t index_bytes = 0;
+  std::map<EpochNumber, uint64_t> index_bytes;
   // Each group's live bytes, plus what it has installed since. Only their ratios are used.
   std::map<GroupId, double> group_bytes;
 };

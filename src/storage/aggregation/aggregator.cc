@@ -90,9 +90,10 @@ std::map<EpochNumber, uint64_t> Aggregator::get_retained_bytes(ContainerId conta
                                        : std::map<EpochNumber, uint64_t>();
 }
 
-uint64_t Aggregator::get_index_bytes(ContainerId container) const {
+std::map<EpochNumber, uint64_t> Aggregator::get_index_bytes(ContainerId container) const {
   const auto position = containers_.find(container);
-  return position != containers_.end() ? position->second.index_bytes : 0;
+  return position != containers_.end() ? position->second.index_bytes
+                                       : std::map<EpochNumber, uint64_t>();
 }
 
 bool Aggregator::counts_dropped_replica(ContainerId container) const {
@@ -344,6 +345,7 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
   LiveSpaceCounter counter;
   bool has_tombstones = false;
   std::map<EpochNumber, uint64_t> retained_bytes;
+  std::map<EpochNumber, double> held_index_bytes;
   uint64_t last_view_bytes = 0;
   std::map<ReplicaId, std::set<uint64_t>> scanned_ids;
   std::map<GroupId, double> group_byte_changes;  // A replica can install epochs meanwhile.
@@ -370,6 +372,7 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
     has_tombstones |= scan.has_live_tombstones();
     for (size_t index = 0; index + 1 < views.size(); ++index) {
       retained_bytes[views[index]] += scan.get_held_bytes()[index];
+      held_index_bytes[views[index]] += counter.get_held_index_bytes(id.group, index);
     }
     last_view_bytes += scan.get_held_bytes().back();
   }
@@ -407,14 +410,19 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
     if (!state.group_bytes.contains(group)) continue;  // It was dropped after its scan.
     state.group_bytes[group] = std::max(state.group_bytes[group] + change, 0.0);
   }
-  state.index_bytes = 0;
-  for (const auto& [id, live] : state.live_spaces) state.index_bytes += live.rewritten_bytes;
-  for (const auto& [epoch, bytes] : retained_bytes)
-    state.index_bytes -= std::min(state.index_bytes, bytes);
+  uint64_t index_bytes = 0;
+  for (const auto& [id, live] : state.live_spaces) index_bytes += live.rewritten_bytes;
+  for (const auto& [epoch, bytes] : retained_bytes) index_bytes -= std::min(index_bytes, bytes);
   for (const SegmentUsage& usage : usages) {
     const uint64_t size = usage.segment->get_size();
-    state.index_bytes += size - std::min(size, usage.segment->get_end_offset());  // Padding.
+    index_bytes += size - std::min(size, usage.segment->get_end_offset());  // Padding.
   }
+  state.index_bytes.clear();
+  for (const auto& [epoch, bytes] : held_index_bytes) {
+    state.index_bytes[epoch] = std::min(index_bytes, static_cast<uint64_t>(std::max(bytes, 0.0)));
+    index_bytes -= state.index_bytes[epoch];
+  }
+  if (!retained_bytes.empty()) state.index_bytes[retained_bytes.rbegin()->first] += index_bytes;
   const bool has_freed_segment = usages.size() < segment_count;
   state.unproductive_analysis_count = has_freed_segment ? 0 : state.unproductive_analysis_count + 1;
   state.has_tombstones = has_tombstones;

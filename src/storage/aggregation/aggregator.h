@@ -21,7 +21,7 @@ class Aggregator {
   // Call after a drop. Forgets the container if that was its last replica.
   void release_container(ContainerId container);
   std::map<EpochNumber, uint64_t> get_retained_bytes(ContainerId container) const;
-  uint64_t get_index_bytes(ContainerId container) const;
+  std::map<EpochNumber, uint64_t> get_index_bytes(ContainerId container) const;
   void request_analysis(ContainerId container);
   bool was_analyzed(ContainerId container) const;
   // See ContainerUsage::live_bytes.

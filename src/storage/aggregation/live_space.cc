@@ -44,9 +44,37 @@ LiveSpaceCounter::Counts& LiveSpaceCounter::keep_payload(const Entry& entry) {
   return position->second;
 }
 
+void LiveSpaceCounter::add_index_bytes(const LiveKey& key, const LiveVersion& version,
+                                       double byte_count) {
+  if (version.view_index < 0) return;
+  const RecordKind kind = version.entry->kind;
+  // A tombstone is freed together with the data that it hides.
+  const bool is_tombstone =
+      kind == RecordKind::kDeleteKey || kind == RecordKind::kEraseKey || kind == RecordKind::kPunch;
+  const auto overwrite = std::ranges::lower_bound(
+      key.overwrites, version.view_index + (is_tombstone ? 0 : 1), {}, &Overwrite::view_index);
+  if (overwrite == key.overwrites.end()) return;
+  added_index_bytes_[overwrite - key.overwrites.begin()] += byte_count;
+}
+
+void LiveSpaceCounter::attribute_index_bytes(const LiveKey& key) {
+  double visible_bytes = 0;
+  for (size_t index = 0; index < key.overwrites.size(); ++index) {
+    const auto [view_index, fraction] = key.overwrites[index];
+    if (std::ssize(held_index_bytes_) < view_index) held_index_bytes_.resize(view_index);
+    visible_bytes += added_index_bytes_[index];
+    held_index_bytes_[view_index - 1] += fraction * visible_bytes;
+    visible_bytes *= 1 - fraction;
+  }
+}
+
 void LiveSpaceCounter::add_key(GroupId group, const LiveKey& key) {
   ++key_count_;
-  if (std::exchange(group_, group) != group) group_bytes_ = 0;
+  if (std::exchange(group_, group) != group) {
+    group_bytes_ = 0;
+    held_index_bytes_.clear();
+  }
+  added_index_bytes_.assign(key.overwrites.size(), 0);
   uint64_t key_bytes = 0;
   for (const LiveVersion& version : key.versions) {
     const Entry& entry = *version.entry;
@@ -55,9 +83,10 @@ void LiveSpaceCounter::add_key(GroupId group, const LiveKey& key) {
     const std::pair merge(key_count_, version.view_index);
     const bool is_merged =
         is_mergeable(key, version) && std::exchange(counts.last_merge, merge) == merge;
+    double version_bytes = 0;
     if (!is_merged) {
       ++counts.entry_count;
-      group_bytes_ += counts.index_bytes_per_entry;
+      version_bytes += counts.index_bytes_per_entry;
     }
     const uint64_t payload_bytes = version.get_payload_bytes();
     key_bytes += payload_bytes;
@@ -66,9 +95,12 @@ void LiveSpaceCounter::add_key(GroupId group, const LiveKey& key) {
       counts.user_bytes += key.sort_key.size() - kObjectPrefixBytes;
     if (is_merged || entry.inline_payload.empty()) {
       counts.external_payload_bytes += payload_bytes;
-      group_bytes_ += static_cast<double>(payload_bytes);
+      version_bytes += static_cast<double>(payload_bytes);
     }
+    group_bytes_ += version_bytes;
+    add_index_bytes(key, version, version_bytes - static_cast<double>(payload_bytes));
   }
+  attribute_index_bytes(key);
   key_sizes_.add_key(key_bytes);
   // A hole must not remove a tombstone, since it does not raise the tombstone horizon.
   for (const Entry* const tombstone : key.dead_tombstones) keep_payload(*tombstone);

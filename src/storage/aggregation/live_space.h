@@ -40,6 +40,12 @@ class LiveSpaceCounter {
   // For both, `group` is the one that was scanned last.
   bool has_live_versions(const Segment& segment, GroupId group) const;
   double get_group_bytes(GroupId group) const { return group == group_ ? group_bytes_ : 0; }
+  // The same for the index bytes of the view's LivenessScan::get_held_bytes(), unless it is the
+  // last.
+  double get_held_index_bytes(GroupId group, size_t view_index) const {
+    return group == group_ && view_index < held_index_bytes_.size() ? held_index_bytes_[view_index]
+                                                                    : 0;
+  }
   LiveSpace get_live_space(const Segment& segment) const;
   const KeySizeHistogram& get_key_sizes() const { return key_sizes_; }
 
@@ -55,9 +61,14 @@ class LiveSpaceCounter {
   };
 
   Counts& keep_payload(const Entry& entry);
+  void add_index_bytes(const LiveKey& key, const LiveVersion& version, double byte_count);
+  void attribute_index_bytes(const LiveKey& key);
 
   std::optional<GroupId> group_;
   double group_bytes_ = 0;  // The part of all rewritten_bytes that belongs to `group_`.
+  std::vector<double> held_index_bytes_;  // By view of `group_`.
+  // Per overwrite of the current key: the index bytes of the versions since the previous one.
+  std::vector<double> added_index_bytes_;
   uint64_t key_count_ = 0;
   KeySizeHistogram key_sizes_;
   boost::unordered_flat_map<uint64_t, Counts> counts_;  // By segment id; never iterated.

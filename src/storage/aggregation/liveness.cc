@@ -55,6 +55,7 @@ Task<Result<bool>> LivenessScan::read_next(LiveKey& key) {
   }
   key.versions.clear();
   key.dead_tombstones.clear();
+  key.overwrites.clear();
   if (!object_versions_.is_empty() &&
       (!has_unevaluated_key_ ||
        versions_.get_object_prefix() != object_versions_.get_versions().sort_key)) {
@@ -180,8 +181,11 @@ void LivenessScan::evaluate_replacements(size_t entry_count, LiveKey& key) {
       held_bytes_[newer_view_index - 1] += entry.payload_bytes;
       if (entry.kind == RecordKind::kPut) digest_.add_value(entry);
     }
-    if (view_index >= 0) newer_view_index = view_index;
+    if (view_index < 0) continue;
+    if (newer_view_index < std::ssize(views_)) key.overwrites.push_back({newer_view_index});
+    newer_view_index = view_index;
   }
+  std::ranges::reverse(key.overwrites);
 }
 
 // `key` is the result of evaluate_replacements(). Each replacement hides the next one in it.
@@ -280,10 +284,15 @@ Task<> LivenessScan::evaluate_history(LiveKey& key) {
         std::exchange(value, evaluate_value(view_index, new_entries, value, key));
     if (value != previous_value) {
       value != nullptr ? digest_.add_value(*value) : digest_.add_hidden_count(epochs.last, 1);
+      if (previous_value != nullptr) key.overwrites.push_back({view_index});
     }
     if (chunk) {
+      const auto visible_bytes = static_cast<double>(chunk->get_visible_payload_bytes());
       const uint64_t hidden_bytes = co_await chunk->evaluate_view(view_index, epochs, new_entries);
-      if (hidden_bytes != 0) held_bytes_[view_index - 1] += hidden_bytes;
+      if (hidden_bytes != 0) {
+        held_bytes_[view_index - 1] += hidden_bytes;
+        key.overwrites.push_back({view_index, static_cast<double>(hidden_bytes) / visible_bytes});
+      }
     }
     std::optional<EpochNumber> next_epoch;
     if (value != nullptr || (chunk && chunk->has_visible_data())) {

@@ -8,11 +8,18 @@
 
 namespace epochstore::storage {
 
+// A view hides `fraction` of the data that the previous view shows of a key.
+struct Overwrite {
+  int view_index = 0;
+  double fraction = 1;
+};
+
 struct LiveKey {
   std::string sort_key;
   // The entries are valid until the scan's next result.
   std::vector<LiveVersion> versions;
   std::vector<const Entry*> dead_tombstones;  // Those that hide nothing.
+  std::vector<Overwrite> overwrites;          // By ascending view.
   // The live chunk updates may be merged: no erasing record could treat them differently.
   bool can_merge = false;
 };
