@@ -40,6 +40,12 @@ TEST_F(FullServerTest, NewContainersLeaveSpaceToCommitADeletion) {
   EXPECT_EQ(run(core_->create_container("next")).status().to_string(), "ok");
 }
 
+TEST_F(FullServerTest, CreatingAnExistingContainerReportsThatItExists) {
+  fill_drives(3);
+  ASSERT_EQ(create_containers().code(), ErrorCode::kNoSpace);
+  EXPECT_EQ(run(core_->create_container("test")).status().code(), ErrorCode::kAlreadyExists);
+}
+
 TEST_F(FullServerTest, OneFullServerRefusesNoContainer) {
   fill_drives(1);
   EXPECT_EQ(create_containers().to_string(), "ok");

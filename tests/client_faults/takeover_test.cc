@@ -50,6 +50,22 @@ class TakeoverTest : public ClientFaultsTest {
     ASSERT_EQ(count_pins(), 1);
   }
 
+  // Returns an owner during whose pause run "second" of `writer` has committed epoch 1.
+  Process& start_resumed_owner(Process& writer) {
+    Process& owner = start_process();
+    EXPECT_TRUE(run(owner.container->take_over({"first"})).is_ok());
+    owner.node.pause();
+    EXPECT_TRUE(run((*run(writer.container->open_epoch(1, {"second"})))->commit()).is_ok());
+    owner.node.resume();
+    simulation_.run_for(2s);
+    return owner;
+  }
+
+  Status run_yielding_takeover() {
+    return run(container_->take_over({.run_id = "rollback", .yields_to_active_run = true}))
+        .status();
+  }
+
   static Task<Status> run_takeover(ContainerClient container) {
     co_return (co_await container.take_over({"relaunch"})).status();
   }
@@ -114,6 +130,29 @@ TEST_F(TakeoverTest, ResumedOwnerIsAliveAfterAnotherRunHasCommitted) {
   EXPECT_EQ(run(run_takeover(*container_)).code(), ErrorCode::kConflict);
   owner.node.pause();
   EXPECT_EQ(run(run_takeover(*container_)).to_string(), "ok");
+}
+
+TEST_F(TakeoverTest, DisplacedRunIsActiveAfterTheResumedOwnerEnds) {
+  Process& writer = start_process();
+  Process& owner = start_resumed_owner(writer);
+  restart_coordinator();
+  ASSERT_TRUE(run(owner.container->release_ownership("first", 1)).is_ok());
+  EXPECT_THAT(run_yielding_takeover().to_string(), testing::StartsWith("conflict: run \"second\""));
+  writer.node.pause();
+  EXPECT_EQ(run_yielding_takeover().to_string(), "ok");
+}
+
+TEST_F(TakeoverTest, DisplacedRunIsActiveWhileTheResumedOwnerIsSilent) {
+  Process& writer = start_process();
+  Process& owner = start_resumed_owner(writer);
+  owner.node.pause();
+  EXPECT_THAT(run_yielding_takeover().to_string(), testing::StartsWith("conflict: run \"second\""));
+  owner.node.resume();
+  simulation_.run_for(2s);
+  EXPECT_THAT(run_yielding_takeover().to_string(), testing::StartsWith("conflict: run \"first\""));
+  owner.node.pause();
+  writer.node.pause();
+  EXPECT_LT(measure_duration([&] { EXPECT_EQ(run_yielding_takeover().to_string(), "ok"); }), 35s);
 }
 
 TEST_F(TakeoverTest, WriterTimeoutOfATakeoverReplacesThatOfTheContainer) {

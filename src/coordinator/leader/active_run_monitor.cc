@@ -42,7 +42,8 @@ void ActiveRunMonitor::set_verdict(const Ownership& ownership,
     return (context_.runtime.get_time() - time + context_.settings.suspect_timeout) /
            milliseconds(1);
   };
-  bool is_dead = true;
+  // After a silent owner's suspension, the displaced run gets a verdict of its own.
+  bool is_dead = !ownership.get_state().has_displaced_run();
   liveness.set_is_alive(false);
   for (const stored::Ownership::Process& process : ownership.list_active_processes()) {
     if (has_timed_out(get_client(process), milliseconds(process.timeout_ms()))) continue;
@@ -106,20 +107,39 @@ void ActiveRunMonitor::resume_owner_if_alive(const Container& container) {
   const stored::Ownership::Process& owner = ownership.get_state().owner_process();
   const uint64_t id = container.get_id();
   if (!ownership.has_inactive_owner() || !contacts_.get_contact(get_client(owner)).monotonic_time ||
-      has_timed_out(get_client(owner), milliseconds(owner.timeout_ms())) ||
-      !resuming_containers_.insert(id).second) {
+      has_timed_out(get_client(owner), milliseconds(owner.timeout_ms()))) {
     return;
   }
   stored::Command command;
   command.mutable_resume_owner()->set_container(id);
   command.mutable_resume_owner()->set_owner_generation(ownership.get_generation());
-  context_.proposer.propose_command(
-      std::move(command), [this, id](const Reply& /*reply*/) { resuming_containers_.erase(id); });
+  propose_run_change(id, std::move(command));
+}
+
+void ActiveRunMonitor::suspend_owner_if_silent(const Container& container) {
+  const Ownership& ownership = container.get_ownership();
+  const stored::Ownership::Process& owner = ownership.get_state().owner_process();
+  if (!ownership.get_state().has_displaced_run() ||
+      !has_timed_out(get_client(owner), milliseconds(owner.timeout_ms()))) {
+    return;
+  }
+  stored::Command command;
+  command.mutable_suspend_owner()->set_container(container.get_id());
+  command.mutable_suspend_owner()->set_owner_generation(ownership.get_generation());
+  propose_run_change(container.get_id(), std::move(command));
+}
+
+void ActiveRunMonitor::propose_run_change(uint64_t container, stored::Command command) {
+  if (!changing_containers_.insert(container).second) return;
+  context_.proposer.propose_command(std::move(command), [this, container](const Reply& /*reply*/) {
+    changing_containers_.erase(container);
+  });
 }
 
 void ActiveRunMonitor::handle_tick() {
   for (const auto& [id, container] : context_.state.get_containers()) {
     resume_owner_if_alive(container);
+    suspend_owner_if_silent(container);
     std::vector<uint64_t> pins = list_silent_pins(container);
     if (pins.empty()) continue;
     if (!needs_space(container))
@@ -130,7 +150,7 @@ void ActiveRunMonitor::handle_tick() {
 
 void ActiveRunMonitor::collect_timers(TimerSet& timers) const {
   for (const auto& [id, container] : context_.state.get_containers()) {
-    for (const auto& process : container.get_ownership().list_active_processes()) {
+    for (const auto& process : container.get_ownership().list_monitored_processes()) {
       contacts_.collect_silence(get_client(process), milliseconds(process.timeout_ms()), timers);
     }
     visit_fenced_pins(container, [&](uint64_t /*pin*/, const auto& holder, Duration timeout) {

@@ -33,6 +33,8 @@ class ActiveRunMonitor {
   bool has_timed_out(const ContactTable::ClientKey& client, Duration timeout) const;
   void set_verdict(const Ownership& ownership, wire::LivenessCheck& liveness) const;
   void resume_owner_if_alive(const Container& container);
+  void suspend_owner_if_silent(const Container& container);
+  void propose_run_change(uint64_t container, stored::Command command);
   bool needs_space(const Container& container) const;
   // Oldest first.
   std::vector<uint64_t> list_silent_pins(const Container& container) const;
@@ -42,7 +44,7 @@ class ActiveRunMonitor {
   const ContactTable& contacts_;
   const SpaceMonitor& space_;
   size_t proposed_expiry_count_ = 0;
-  std::set<uint64_t> resuming_containers_;  // Their stored::ResumeOwner is in flight.
+  std::set<uint64_t> changing_containers_;  // Their ResumeOwner or SuspendOwner is in flight.
 };
 
 }  // namespace epochstore::coordinator

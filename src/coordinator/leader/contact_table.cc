@@ -66,7 +66,8 @@ void ContactTable::erase_unused_entries() {
   };
   for (const auto& [id, container] : context_.state.get_containers()) {
     const stored::Ownership& ownership = container.get_ownership().get_state();
-    keep_contact(ownership.active_credential(), ownership.active_run().process().client_id());
+    for (const auto& process : container.get_ownership().list_monitored_processes())
+      keep_contact(process.credential(), process.identity().client_id());
     keep_contact(ownership.owner_process().credential(),
                  ownership.owner_process().identity().client_id());
     for (const auto& [pin_id, pin] : container.get_retention().get_pins())

@@ -78,6 +78,7 @@ class Container {
                                            ApplyContext& context);
   void end_run(const wire::EndRunRequest& request) { ownership_.end_run(request); }
   void resume_owner(const stored::ResumeOwner& command) { ownership_.resume_owner(command); }
+  void suspend_owner(const stored::SuspendOwner& command) { ownership_.suspend_owner(command); }
 
   // Fails with kFenced if the log was rebuilt after the rebuild with `rebuild_id`.
   Status check_rebuild_id(uint64_t rebuild_id) const;

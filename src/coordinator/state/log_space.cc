@@ -32,15 +32,19 @@ bool is_refused(const stored::Request& request, const Container* container) {
 
 }  // namespace
 
-Status check_log_space(const stored::Request& request, const Container* container) {
+Status check_log_space(const stored::Request& request, const Container* container,
+                       bool has_existing_name) {
   const wire::Message& message = request.message();
-  if (request.has_full_manifests() &&
-      (message.has_create_container() || message.has_create_named_snapshot())) {
-    return {ErrorCode::kNoSpace, "the servers' drives are full"};
-  }
-  if (!is_refused(request, container)) return {};
-  // The message is short, since the call table stores it for each caller.
-  return {ErrorCode::kNoSpace, "the coordinators' drives are full"};
+  const bool lacks_manifest_space =
+      request.has_full_manifests() &&
+      (message.has_create_container() || message.has_create_named_snapshot());
+  if (!lacks_manifest_space && !is_refused(request, container)) return {};
+  // `loss accept` only marks the existing snapshot.
+  if (has_existing_name && message.create_named_snapshot().last_lost_epoch() != 0) return {};
+  // The messages are short, since the call table stores one for each caller.
+  if (has_existing_name) return {ErrorCode::kAlreadyExists, "the name already exists"};
+  return {ErrorCode::kNoSpace, lacks_manifest_space ? "the servers' drives are full"
+                                                    : "the coordinators' drives are full"};
 }
 
 }  // namespace epochstore::coordinator

@@ -8,6 +8,8 @@ namespace epochstore::coordinator {
 // the rest of their reserve remains for reads, and finally for deletions. The refusal is part of
 // applying the request, because an earlier copy of it may have succeeded. `container` is the one
 // that the request names, or null. The same applies to the servers' record of the state.
-Status check_log_space(const stored::Request& request, const Container* container);
+// `has_existing_name`: it creates a container or a named snapshot that exists.
+Status check_log_space(const stored::Request& request, const Container* container,
+                       bool has_existing_name);
 
 }  // namespace epochstore::coordinator

@@ -114,6 +114,14 @@ void Ownership::activate_run(const std::string& run_id, const wire::ProcessIdent
   active.set_is_owner(run_id == state_.owner_run_id());
   state_.set_active_credential(credential);
   state_.set_active_timeout_ms(writer_timeout_ms);
+  state_.clear_displaced_run();
+}
+
+void Ownership::deactivate_run() {
+  if (!state_.has_displaced_run()) return state_.clear_active_run();
+  const stored::Ownership::Run run = state_.displaced_run();
+  const stored::Ownership::Process& process = run.process();
+  activate_run(run.run_id(), process.identity(), process.timeout_ms(), process.credential());
 }
 
 void Ownership::erase_lost_epoch(const std::string& run_id) {
@@ -185,7 +193,8 @@ void Ownership::end_run(const wire::EndRunRequest& request) {
   if (request.owner_generation() != get_generation()) return;
   if (request.takeover_pin() != 0 && request.takeover_pin() != state_.takeover_pin()) return;
   if (request.has_exited_process()) return record_process_exit(request.exited_process());
-  if (request.run_id() == state_.active_run().run_id()) state_.clear_active_run();
+  if (request.run_id() == state_.displaced_run().run_id()) state_.clear_displaced_run();
+  if (request.run_id() == state_.active_run().run_id()) deactivate_run();
   if (request.run_id() == state_.owner_run_id() && !request.is_process_exit()) {
     state_.clear_owner_run_id();
     state_.clear_owner_process();
@@ -194,8 +203,19 @@ void Ownership::end_run(const wire::EndRunRequest& request) {
 
 void Ownership::resume_owner(const stored::ResumeOwner& command) {
   if (!has_inactive_owner() || command.owner_generation() != get_generation()) return;
+  std::optional<stored::Ownership::Run> displaced_run;
+  if (state_.has_active_run()) {
+    displaced_run.emplace().set_run_id(state_.active_run().run_id());
+    *displaced_run->mutable_process() = list_active_processes().front();
+  }
   const stored::Ownership::Process& owner = state_.owner_process();
   activate_run(state_.owner_run_id(), owner.identity(), owner.timeout_ms(), owner.credential());
+  if (displaced_run) *state_.mutable_displaced_run() = *std::move(displaced_run);
+}
+
+void Ownership::suspend_owner(const stored::SuspendOwner& command) {
+  if (state_.has_displaced_run() && command.owner_generation() == get_generation())
+    deactivate_run();
 }
 
 void Ownership::record_process_exit(const wire::ProcessIdentity& process) {
@@ -205,7 +225,7 @@ void Ownership::record_process_exit(const wire::ProcessIdentity& process) {
   if (state_.active_run().is_owner() && state_.has_owner_process()) {
     activate_run(state_.owner_run_id(), owner.identity(), owner.timeout_ms(), owner.credential());
   } else {
-    state_.clear_active_run();
+    deactivate_run();
   }
 }
 
@@ -222,6 +242,12 @@ std::vector<stored::Ownership::Process> Ownership::list_active_processes() const
   return processes;
 }
 
+std::vector<stored::Ownership::Process> Ownership::list_monitored_processes() const {
+  std::vector<stored::Ownership::Process> processes = list_active_processes();
+  if (state_.has_displaced_run()) processes.push_back(state_.displaced_run().process());
+  return processes;
+}
+
 bool Ownership::is_active_client(uint64_t client_id) const {
   return client_id == get_active_client() ||
          (state_.active_run().is_owner() && state_.has_owner_process() &&
@@ -233,7 +259,7 @@ void Ownership::describe_ownership(wire::ContainerInfo& info) const {
   if (!state_.has_active_run()) return;
   *info.mutable_active_run() = state_.active_run();
   info.mutable_active_run()->set_writer_timeout_ms(
-      std::ranges::max(list_active_processes(), {}, &stored::Ownership::Process::timeout_ms)
+      std::ranges::max(list_monitored_processes(), {}, &stored::Ownership::Process::timeout_ms)
           .timeout_ms());
   // Holders of one credential tell their pins apart by client_id.
   info.mutable_active_run()->mutable_process()->clear_client_id();

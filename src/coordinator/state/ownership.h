@@ -44,6 +44,7 @@ class Ownership {
   void fence_run(const std::string& run_id);
   void end_run(const wire::EndRunRequest& request);
   void resume_owner(const stored::ResumeOwner& command);
+  void suspend_owner(const stored::SuspendOwner& command);
 
   uint64_t get_generation() const { return state_.takeover().owner_generation(); }
   // The restart pin of the current owner, which may have released it. 0 if there is no owner.
@@ -57,6 +58,8 @@ class Ownership {
   uint64_t get_active_client() const { return state_.active_run().process().client_id(); }
   // The active run is alive while one of these is. A worker can open an owner's epoch and exit.
   std::vector<stored::Ownership::Process> list_active_processes() const;
+  // Those, and the process of the displaced run.
+  std::vector<stored::Ownership::Process> list_monitored_processes() const;
   bool is_active_client(uint64_t client_id) const;
   void describe_ownership(wire::ContainerInfo& info) const;
 
@@ -69,6 +72,8 @@ class Ownership {
                           std::string_view consequence) const;
   void activate_run(const std::string& run_id, const wire::ProcessIdentity& process,
                     uint64_t writer_timeout_ms, uint64_t credential);
+  // The displaced run, if any, becomes the active one.
+  void deactivate_run();
   void erase_lost_epoch(const std::string& run_id);
   void record_process_exit(const wire::ProcessIdentity& process);
 

@@ -40,6 +40,16 @@ class OwnershipTest : public ::testing::Test {
                                          generation, pid)),
                 is_ok());
   }
+  // Run 1 owns the container, and displaces run 2.
+  void displace_run() {
+    ASSERT_THAT(take_over(1, 0), is_ok());
+    ASSERT_THAT(join_epoch(2, 1, make_verdict(1, false)), is_ok());
+    ASSERT_THAT(apply_request(make_abort(1)), is_ok());
+    Changes changes;
+    const auto command =
+        parse_text<stored::Command>("resume_owner <container: 1 owner_generation: 1>");
+    ASSERT_THAT(state_.apply_command(command, 1000, changes), is_ok());
+  }
   static std::string make_verdict(int run, bool is_alive) {
     return fmt::format("liveness <client_id: {} is_alive: {}> ", run, is_alive);
   }
@@ -94,6 +104,22 @@ TEST_F(OwnershipTest, OwnerOutlivesTheWorkerThatOpenedItsEpoch) {
   EXPECT_THAT(join_epoch(2, 2, make_verdict(1, true)), has_code(kFenced));
   report_exit(1, /*pid=*/1);
   EXPECT_THAT(take_over(2, 1), is_ok());
+}
+
+TEST_F(OwnershipTest, DisplacedRunIsActiveAfterTheOwnerExits) {
+  displace_run();
+  for (int count = 0; count < 2; ++count) report_exit(1, /*pid=*/1);
+  EXPECT_THAT(take_over(3, 1, "yields_to_active_run: true " + make_verdict(2, true)),
+              has_code(kConflict));
+  report_exit(1, /*pid=*/2);
+  EXPECT_THAT(take_over(3, 1, "yields_to_active_run: true"), is_ok());
+}
+
+TEST_F(OwnershipTest, NewEpochOfTheOwnerReplacesTheDisplacedRun) {
+  displace_run();
+  ASSERT_THAT(join_epoch(1, 2), is_ok());
+  report_exit(1, /*pid=*/1);
+  EXPECT_FALSE(get_container().describe_container().has_active_run());
 }
 
 TEST_F(OwnershipTest, YieldingTakeoverFencesNoLiveRun) {

@@ -222,6 +222,11 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
         target.resume_owner(body);
         return Status();
       });
+    case stored::Command::kSuspendOwner:
+      return apply_to_container(command.suspend_owner(), [](Container& target, const auto& body) {
+        target.suspend_owner(body);
+        return Status();
+      });
     case stored::Command::kExpirePin:
       return apply_to_container(command.expire_pin(), [&](Container& target, const auto& body) {
         return target.expire_pin(body, context);
@@ -282,6 +287,15 @@ Status StateMachine::authorize_request(const Principal& principal, const Message
   return refuse_request(fmt::format("is valid only for container {}", principal.container));
 }
 
+bool StateMachine::creates_existing_name(const Message& request) const {
+  if (request.has_create_container())
+    return container_ids_.contains(request.create_container().name());
+  if (!request.has_create_named_snapshot()) return false;
+  const wire::CreateNamedSnapshotRequest& snapshot = request.create_named_snapshot();
+  const Container* container = find_or_null(containers_, snapshot.container());
+  return container && container->get_retention().get_named_snapshots().contains(snapshot.name());
+}
+
 Reply StateMachine::apply_request(const stored::Request& request, ApplyContext& context) {
   if (request.access() != static_cast<uint32_t>(Access::kCluster)) {
     const bool can_write = request.access() == static_cast<uint32_t>(Access::kReadWrite);
@@ -301,7 +315,8 @@ Reply StateMachine::apply_request(const stored::Request& request, ApplyContext& 
     if (const Message* earlier = token_results_.find_value(get_token_key(request))) return *earlier;
   }
   const Status space = check_log_space(
-      request, traits.container ? find_or_null(containers_, *traits.container) : nullptr);
+      request, traits.container ? find_or_null(containers_, *traits.container) : nullptr,
+      format_version_ >= 7 && creates_existing_name(request.message()));
   Reply reply = !space.is_ok()     ? Reply(space)
                 : traits.container ? apply_container_request(request.message(), context)
                                    : apply_cluster_request(request.message(), context);

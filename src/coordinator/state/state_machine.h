@@ -70,6 +70,7 @@ class StateMachine {
  private:
   static constexpr size_t kTokenResultCount = 4096;
 
+  bool creates_existing_name(const wire::Message& request) const;
   Reply apply_request(const stored::Request& request, ApplyContext& context);
   // Returns the reply to a request whose call must not apply.
   std::optional<Reply> admit_call(const wire::Message& request, const ApplyContext& context);
