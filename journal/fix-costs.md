@@ -78,3 +78,27 @@ The [replica digests](bug-aggregated-epochs-declared-lost.md) enlarge the manife
 
 A one-key commit writes 24 kB per server, against 14 kB in 0.4.0, also beside 200 other containers. A measurement of 2 to 3 MB had included
 the single compaction of those containers, which starts 3 s after the last write. On one core, 0.4.0 showed 0.8 MB in the same way.
+
+## 0.7.0
+
+The same method with four runs each, for `3a6abfe` and `5a429c9`.
+
+| Pattern | Version | Checkpoint, ms | Commit, ms | Read p99, ms | Restart, ms | Server CPU, s/GB |
+|---|---|---|---|---|---|---|
+| `tiles` | 0.4.0 | 541 (526-698) | 26 (25-35) | 14 (13-17) | 430 (396-610) | 3.0 (2.9-4.5) |
+| `tiles` | 0.7.0 | 596 (559-664) | 34 (30-41) | 13 (12-14) | 474 (398-561) | 3.4 (3.1-3.7) |
+| `blocks` | 0.4.0 | 566 (506-603) | 24 (18-30) | 12 (11-13) | 243 (233-286) | 2.5 (2.2-3.0) |
+| `blocks` | 0.7.0 | 586 (552-623) | 25 (22-43) | 11 (11-12) | 244 (242-249) | 2.4 (2.4-2.8) |
+| `keys` | 0.4.0 | 310 (295-363) | 154 (125-161) | 150 (132-164) | 355 (336-433) | 22.0 (21.8-26.0) |
+| `keys` | 0.7.0 | 342 (317-355) | 161 (148-177) | 155 (126-174) | 374 (351-420) | 24.8 (24.1-27.6) |
+| `scatter` | 0.4.0 | 509 (496-599) | 100 (87-111) | 65 (56-86) | 250 (229-292) | 20.5 (20.1-23.9) |
+| `scatter` | 0.7.0 | 554 (537-581) | 130 (93-140) | 67 (60-77) | 331 (296-353) | 23.3 (22.2-25.5) |
+| `partial` | 0.4.0 | 66 (65-70) | 37 (35-42) | 18 (17-19) | 279 (267-293) | 4.8 (4.7-5.2) |
+| `partial` | 0.7.0 | 78 (76-81) | 46 (42-48) | 18 (16-19) | 301 (274-371) | 5.9 (5.8-6.6) |
+
+| One Python process, three servers | 0.4.0 | 0.7.0 |
+|---|---|---|
+| put of one byte, µs of CPU | 1.0 (0.9-1.6) | 2.9 (2.6-4.5) |
+| assignment of one element, µs of CPU | 2.9 (2.8-3.0) | 5.9 (5.5-9.1) |
+| epoch with one attribute, ms | 5.6 (5.4-6.4) | 9.4 (8.2-10.0) |
+| pin, ms | 1.0 (0.8-1.1) | 2.4 (2.2-2.8) |
