@@ -18,7 +18,8 @@ struct Base {
   std::optional<EpochNumber> epoch;
   EpochNumber read_epoch = 0;  // The caller has read or joined every update up to this epoch.
   EpochNumber queried_epoch = 0;
-  uint64_t takeover_count = 0;  // Up to the last takeover whose result the caller has received.
+  uint64_t takeover_count = 0;   // Up to the last takeover whose result the caller has received.
+  EpochNumber missed_epoch = 0;  // It has read or joined every later update, up to `epoch`.
 };
 
 // What one caller has read from and written to a container. A client's handles share it, except

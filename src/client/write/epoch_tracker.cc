@@ -67,7 +67,10 @@ wire::JoinEpochRequest::Run encode_run(const Base& caller_base,
     const EpochNumber base = rank.base_epoch.value_or(caller_base.epoch.value_or(kMaxEpoch));
     run.set_base_epoch(run.has_base_epoch() ? std::min(run.base_epoch(), base) : base);
     if (rank.base_epoch) run.set_is_base_explicit(true);
-    if (!rank.base_epoch && caller_base.epoch) run.set_read_epoch(caller_base.read_epoch);
+    if (!rank.base_epoch && caller_base.epoch) {
+      run.set_read_epoch(caller_base.read_epoch);
+      run.set_missed_epoch(caller_base.missed_epoch);
+    }
   }
   return run;
 }
@@ -92,6 +95,10 @@ void advance_base(const EpochSession& session, const wire::EpochInfo& info) {
     const std::shared_ptr<CallerState> caller = weak_caller.lock();
     if (!caller) continue;
     caller->update_base([&, is_explicit = is_base_explicit](Base& base) {
+      const EpochNumber previous_epoch =
+          info.has_previous_update_epoch() ? info.previous_update_epoch() : session.epoch - 1;
+      if (previous_epoch > base.epoch)
+        base.missed_epoch = std::max(base.missed_epoch, previous_epoch);
       base.epoch = std::max(base.epoch.value_or(0), session.epoch);
       if (is_explicit ||
           (info.has_previous_update_epoch() && info.previous_update_epoch() <= base.read_epoch)) {

@@ -25,6 +25,7 @@ uint64_t hash_run_id(std::string_view run_id) {
 EpochWrites::EpochWrites(const stored::EpochWrites& saved)
     : is_base_explicit(saved.is_base_explicit()), read_epoch(saved.read_epoch()) {
   if (saved.has_base_epoch()) base_epoch = saved.base_epoch();
+  if (saved.has_missed_epoch()) missed_epoch = saved.missed_epoch();
   writes.add_writes(saved.writes());
 }
 
@@ -33,6 +34,7 @@ stored::EpochWrites EpochWrites::save_state() const {
   if (base_epoch) saved.set_base_epoch(*base_epoch);
   saved.set_is_base_explicit(is_base_explicit);
   saved.set_read_epoch(read_epoch);
+  if (missed_epoch) saved.set_missed_epoch(*missed_epoch);
   *saved.mutable_writes() = writes.encode_writes();
   return saved;
 }
@@ -47,6 +49,7 @@ void EpochWrites::add_base(const wire::JoinEpochRequest::Run& run,
   base_epoch = std::min(base, base_epoch.value_or(base));
   is_base_explicit |= run.is_base_explicit();
   if (run.has_read_epoch()) read_epoch = std::min(read_epoch, run.read_epoch());
+  if (run.has_missed_epoch()) missed_epoch = std::max(missed_epoch.value_or(0), run.missed_epoch());
 }
 
 WriteHistory::LastWrites WriteHistory::LastWrites::restore_state(
@@ -67,8 +70,10 @@ EpochNumber WriteHistory::LastWrites::get_epoch_of_others(uint64_t own_run) cons
   return own_run == run ? other_run_epoch : epoch;
 }
 
-EpochNumber WriteHistory::LastWrites::get_own_epoch(Author author) const {
-  return client != 0 && (run == author.run || client == author.client) ? epoch : 0;
+EpochNumber WriteHistory::LastWrites::get_own_epoch(Author author,
+                                                    const EpochWrites& epoch_writes) const {
+  const bool matches_run = run == author.run && !epoch_writes.may_have_missed(epoch);
+  return client != 0 && (matches_run || client == author.client) ? epoch : 0;
 }
 
 void WriteHistory::LastWrites::merge_writes(const LastWrites& other) {
@@ -167,7 +172,7 @@ std::optional<WriteConflict> WriteHistory::find_conflict(const EpochWrites& epoc
     return (last.client == 0 || &last == &any_object_) && unrelated_epoch > conflict.base_epoch;
   };
   const WriteSet& writes = epoch_writes.writes;
-  const EpochNumber own_container_epoch = all_objects_.get_own_epoch(author);
+  const EpochNumber own_container_epoch = all_objects_.get_own_epoch(author, epoch_writes);
   if ((epoch_writes.is_base_explicit && is_conflict(any_object_, max_base)) ||
       (writes.has_all_objects() && is_conflict(any_object_, own_container_epoch))) {
     return conflict;
@@ -180,8 +185,9 @@ std::optional<WriteConflict> WriteHistory::find_conflict(const EpochWrites& epoc
       continue;
     }
     const auto is_part_conflict = [&](const LastWrites& part) {
-      const EpochNumber own_epoch = std::max(
-          {own_container_epoch, object->whole.get_own_epoch(author), part.get_own_epoch(author)});
+      const EpochNumber own_epoch =
+          std::max({own_container_epoch, object->whole.get_own_epoch(author, epoch_writes),
+                    part.get_own_epoch(author, epoch_writes)});
       return is_conflict(all_objects_, own_epoch) || is_conflict(object->whole, own_epoch) ||
              is_conflict(part, own_epoch);
     };

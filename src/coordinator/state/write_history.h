@@ -23,7 +23,7 @@ namespace epochstore::coordinator {
 uint64_t hash_run_id(std::string_view run_id);
 
 // An update counts as the author's own if either field matches, since a job can change its run_id
-// with each epoch.
+// with each epoch. The run matches only if no rank has missed that update.
 struct Author {
   uint64_t run = 0;
   uint64_t client = 0;  // Identifies the set of all ranks' callers; 0 if unknown.
@@ -36,11 +36,17 @@ struct EpochWrites {
   stored::EpochWrites save_state() const;
 
   void add_base(const wire::JoinEpochRequest::Run& run, EpochNumber highest_committed_epoch);
+  // Whether some rank may have neither read nor joined `epoch`. False before format version 7.
+  bool may_have_missed(EpochNumber epoch) const {
+    return missed_epoch && (epoch <= *missed_epoch || epoch > base_epoch);
+  }
 
   std::optional<EpochNumber> base_epoch;  // The lowest of the ranks that are not independent.
   bool is_base_explicit = false;          // Any write of another run conflicts.
   EpochNumber read_epoch = kMaxEpoch;     // If lower, the base of items without a later own update.
   WriteSet writes;                        // Of the finished ranks.
+  // Every rank has read or joined the updates above this epoch, up to `base_epoch`.
+  std::optional<EpochNumber> missed_epoch;
 };
 
 struct WriteConflict {
@@ -89,7 +95,7 @@ class WriteHistory {
     stored::WriteHistory::LastWrites save_state() const;
     EpochNumber get_epoch_of_others(uint64_t own_run) const;
     // The last update if it is the author's, or else 0.
-    EpochNumber get_own_epoch(Author author) const;
+    EpochNumber get_own_epoch(Author author, const EpochWrites& epoch_writes) const;
     void merge_writes(const LastWrites& other);
     // For updates of only a part of this item, which never count as an own update of all of it.
     void merge_partial_writes(LastWrites other);
