@@ -23,8 +23,8 @@
      is about 250 pins. With 128 KiB, the burst of names still exhausted the reserve.
   3. The call table stored each refusal for 15 minutes. While pins are refused, it keeps only the last 4,096 callers (log format 7). An older
      call then fails with `timeout`, and does not run.
-- **Limit.** The finish of an epoch that has all its ranks is never refused, so write sets above the remaining reserve could still pause a majority.
-  This was not tried.
+- **Limit.** The finish of an epoch that has all its ranks is never refused, so write sets above the remaining reserve
+  [still pause a majority](bug-write-sets-pause-full-coordinators.md).
 - **Cost.** Two file syncs at each start. While its reserve is below half, a coordinator writes one block per second, and compacts up
   to once per second.
 - **Tests.** `FullDriveTest`, `AddressTableTest.PeersStoreAReplacementAndRestartOnFullDrives` and
