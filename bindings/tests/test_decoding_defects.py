@@ -70,6 +70,28 @@ def test_masked_integers_are_not_rounded_in_netcdf(container, output_directory, 
     assert xarray.load_dataset(path)["complete"].values.tolist() == [7, large_integer, 7]
 
 
+@pytest.mark.parametrize("dtype", ["i8", "u8"])
+@pytest.mark.parametrize("key", ["_FillValue", "missing_value"])
+@pytest.mark.parametrize("element", [None, 9], ids=["masked", "omitted_marker"])
+def test_edited_export_keeps_its_mask(container, output_directory, dtype, key, element):
+    with container.open_epoch(1) as epoch:
+        array = epoch.require_array("original", 2, dtype)
+        array.attrs[key] = 9
+        array[:] = np.array([2**60 + 1, 7], dtype)
+    path = export_file(container, output_directory / "output.nc")
+    with netCDF4.Dataset(path, "a") as file:
+        file["original"][1] = np.ma.masked if element is None else element
+        file.renameVariable("original", "edited")
+    import_file(container, path)
+    expected = [2**60 + 1, element]
+    with container.acquire_snapshot() as snapshot:
+        array = snapshot.open_array("edited")
+        assert np.ma.masked_equal(array[:], array.fill_value).tolist() == expected
+    with netCDF4.Dataset(export_file(container, path)) as file:
+        assert file["edited"][:].tolist() == expected
+    assert xarray.load_dataset(path)["edited"][0].item() == expected[0]
+
+
 @pytest.mark.parametrize("dtype", ["f8", "i4"])
 @pytest.mark.parametrize(
     ("calendar", "year", "day_count"),

@@ -33,6 +33,9 @@ def find_attribute_overrides(schema: Schema, slab_bytes: int) -> dict[str, dict[
         variable = schema.variables[name]
         digest = variable.layout.get("import_digest")
         if digest is not None and digest == variable.compute_digest(slab_bytes):
+            is_implicit = variable.layout.get("has_implicit_marker")
+            if is_implicit and _list_markers(variable) == [_get_default_marker(variable)]:
+                result[name] = overrides or _omit_markers(variable)
             continue
         if overrides is None:
             raise InvalidArgumentError(
@@ -51,7 +54,7 @@ def record_imported_defects(schema: Schema, slab_bytes: int) -> None:
         variable.layout["import_digest"] = variable.compute_digest(slab_bytes)
 
 
-def undo_attribute_overrides(schema: Schema) -> None:
+def undo_attribute_overrides(schema: Schema, slab_bytes: int) -> None:
     variables = schema.variables
     flags = {
         name: str(variable.attributes.pop(_OVERRIDE_ATTRIBUTE, "")).split()
@@ -61,14 +64,49 @@ def undo_attribute_overrides(schema: Schema) -> None:
         attributes = variable.attributes
         if _UPPER_CASE_FLAG in flags[name] and isinstance(attributes.get("units"), str):
             attributes["units"] = attributes["units"].replace("SINCE", "since")
-        for key in MISSING_VALUE_ATTRIBUTES:
-            if _UNUSED_MARKER_PREFIX + key in attributes:
-                attributes.setdefault(key, attributes.pop(_UNUSED_MARKER_PREFIX + key))
+        _restore_markers(variable, slab_bytes)
     for name, parent_name in _find_parents(schema).items():
         attributes, inherited = variables[name].attributes, variables[parent_name].attributes
         for key in attributes.keys() & flags[name]:
             if np.array_equal(attributes[key], inherited.get(key, ())):
                 del attributes[key]
+
+
+def _restore_markers(variable: Variable, slab_bytes: int) -> None:
+    """In an edited export, the default marker is missing, and an omitted one is a valid value."""
+    attributes, dtype = variable.attributes, variable.data.dtype
+    omitted_markers = {
+        key: attributes.pop(_UNUSED_MARKER_PREFIX + key)
+        for key in MISSING_VALUE_ATTRIBUTES
+        if _UNUSED_MARKER_PREFIX + key in attributes
+    }
+    if not omitted_markers or dtype not in ("int64", "uint64"):
+        return
+    default_marker = _get_default_marker(variable)
+    if "_FillValue" not in attributes and _has_element(variable, default_marker, slab_bytes):
+        attributes["_FillValue"] = default_marker
+        if not is_date_unit(attributes.get("units")):  # Dates need their other overrides again.
+            variable.layout["has_implicit_marker"] = True
+            variable.layout["import_digest"] = variable.compute_digest(slab_bytes)
+        return
+    for key, marker in omitted_markers.items():
+        if np.asarray(marker).dtype == dtype and not _has_element(variable, marker, slab_bytes):
+            attributes.setdefault(key, marker)
+
+
+def _get_default_marker(variable: Variable) -> Any:
+    dtype = variable.data.dtype
+    return dtype.type(NETCDF_INTEGER_FILL_VALUES[dtype.name])
+
+
+def _has_element(variable: Variable, candidates: Any, slab_bytes: int) -> bool:
+    return any(np.isin(values, candidates).any() for values in variable.read_slabs(slab_bytes))
+
+
+def _omit_markers(variable: Variable) -> dict[str, Any]:
+    stored = variable.convert_markers().items()
+    removed = dict.fromkeys((*MISSING_VALUE_ATTRIBUTES, "scale_factor"))
+    return removed | {_UNUSED_MARKER_PREFIX + key: value for key, value in stored}
 
 
 def _find_parents(schema: Schema) -> dict[str, str]:
@@ -146,10 +184,7 @@ def _find_masking_overrides(
         for values in variable.read_slabs(slab_bytes):
             check_exact_masking(name, values, markers)
     except InvalidArgumentError:
-        markers.append(dtype.type(NETCDF_INTEGER_FILL_VALUES[dtype.name]))  # The default marker.
-        if any(np.isin(values, markers).any() for values in variable.read_slabs(slab_bytes)):
+        if _has_element(variable, [*markers, _get_default_marker(variable)], slab_bytes):
             return None
-        stored = variable.convert_markers().items()
-        removed = dict.fromkeys((*MISSING_VALUE_ATTRIBUTES, "scale_factor"))
-        return removed | {_UNUSED_MARKER_PREFIX + key: value for key, value in stored}
+        return _omit_markers(variable)
     return {}

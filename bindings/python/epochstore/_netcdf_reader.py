@@ -64,7 +64,7 @@ def open_netcdf(path: str, slab_bytes: int) -> Iterator[Schema]:
                     _hdf5.check_no_virtual_dataset(hdf5_file, group)
         schema = _SchemaReader(path, file_id, hdf5_file, slab_bytes).read_schema()
         record_imported_defects(schema, slab_bytes)
-        undo_attribute_overrides(schema)
+        undo_attribute_overrides(schema, slab_bytes)
         yield schema
 
 

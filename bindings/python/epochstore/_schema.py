@@ -64,6 +64,7 @@ class VariableLayout(TypedDict, total=False):
     is_string: bool  # The elements are NC_STRING values.
     is_single_bytes: bool  # The dtype is S1, but the last dimension does not form strings.
     has_inherited_units: bool  # write_dataset() copied these bounds' units from their times.
+    has_implicit_marker: bool  # The import added NetCDF's default _FillValue to an edited export.
     import_digest: str  # Variable.compute_digest(), if xarray misread the imported file.
     is_global_coordinate: bool  # The container's `coordinates` attribute includes the variable.
 
