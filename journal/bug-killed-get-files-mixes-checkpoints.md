@@ -3,13 +3,14 @@
 - **Found by** the model tester `runbook`, from reading. It repeated with SIGKILL before the second rename.
 - **Symptom:** some restart files were new and the others old, and a model could start from them.
 - **Cause:** each file was replaced by its own rename.
-- **Fix:** all previous files first move to backup directories beside them, so a kill leaves a subset of one checkpoint. No cleanup deletes
-  a previous file whose path is absent. A [failed rename](bug-get-files-fails-between-renames.md) is now undone on NFS too.
-- **Reverted:** commit 6ad357b switched all paths with one rename, through temporary symbolic links. The model tester `archives` showed that
+- **Open.** Two fixes were built and reverted, so the renames are those of 0.6.0. On NFS, a
+  [failed rename](bug-get-files-fails-between-renames.md) leaves the same mixture.
+- **First attempt:** one rename switched all paths, through temporary symbolic links. The model tester `archives` showed that
   its cleanup lost files that a user had moved, copied or written through a killed process's links. Its hard links exposed the files of
   private directories, and on a full disk its undo deleted previous files. It was also about four times slower for small files.
+- **Second attempt:** all previous files moved to backup directories before the first new one arrived. That
+  [hid files without any fault](bug-concurrent-get-files-hides-files.md), [needed more space](bug-repeated-get-files-lacks-space.md), and
+  [still mixed checkpoints](bug-get-files-cleanup-mixes-checkpoints.md).
 - **Rejected:** exchanging the whole directory fails for a mount point, a working directory and `--shared`.
-- **Open:** files can be absent after a kill. The processes of one launch are independent, so one that fails or never starts leaves its
-  files old. No rename is synced.
-- **Cost:** one more rename per replaced file, and one temporary directory beside them.
-- **Tests:** `bindings/tests/test_interrupted_downloads.py`. `test_killed_download_leaves_a_complete_checkpoint` is expected to fail.
+- **Mitigation:** [a marker file](bug-get-files-cleanup-mixes-checkpoints.md) keeps `put-files` from storing the mixture.
+- **Test:** `test_interrupted_download_leaves_one_checkpoint` in `bindings/tests/test_interrupted_downloads.py` is expected to fail.

@@ -30,7 +30,7 @@ machine, unless the row says otherwise. Leads that already had a `bug-*.md` file
 | different missing files were reported as a loss in 2 of 214 and 3 of 106 cases (`damage`, `repairs`) | 1 of 379 in a new run, which was [the known remainder](bug-aggregated-epochs-declared-lost.md) |
 | a lost name that one epoch deletes and an overlapping one creates reads as lost (`damage`) | repeated; [fixed](bug-unnamed-records-remain.md) |
 | `loss accept` names a snapshot although its repeated proof repaired everything (`repairs`) | a restart then discards intact epochs; [fixed in part](bug-recovered-loss-keeps-snapshot.md) |
-| SIGKILL between the renames of `get-files` leaves files of two checkpoints (`runbook`) | repeated; [fixed](bug-killed-get-files-mixes-checkpoints.md) |
+| SIGKILL between the renames of `get-files` leaves files of two checkpoints (`runbook`) | repeated; [open](bug-killed-get-files-mixes-checkpoints.md) |
 | a killed `get-files` or `export` keeps its pin until its host prunes it (`runbook`) | read only |
 | `asyncio.wrap_future` marks an abort as observed (`modellers`) | repeated; [fixed](bug-wrapped-future-hides-abort.md) |
 | a removed server with a later state still makes the log stale (`operators`) | by reading, intended: it proves a later history, and the refusal ends `lag_timeout` after it stops |

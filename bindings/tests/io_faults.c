@@ -1,18 +1,20 @@
 // Preloaded into a command under test. Environment variables select what it does:
-//   SYNC_LOG_PATH       appends the path of each successful fsync() to this file
-//   FAILING_SYNC_PATH   fsync() fails with EIO for a path that contains this text
-//   FULL_DISK_PATH      write() to such a path fails with ENOSPC once remaining_write_count is 0
-//   FAILING_RENAME_PATH renameat() and renameat2() to such a name fail with EPERM
-//   FAILING_RENAME_INDEX  likewise for the call with this index; with the suffix "+", also later
-//   ones STOPPING_RENAME_INDEX raises SIGSTOP before the call with this index UNSUPPORTED_CALLS may
-//   contain "renameat2" for its flags, and "hard_link" SLOW_READ_PATH      pread() takes 100 ms for
-//   a path that contains this text SLOW_STAT_PATH      likewise for lstat() STOPPING_STAT_PATH
-//   raises SIGSTOP in the first lstat() of such a path STOPPING_ISATTY     if set, isatty() raises
-//   SIGSTOP; a new progress bar calls it HIDDEN_PATH         lstat() fails for such a path
-//   FILE_SYSTEM_TYPE    fstatfs() reports this number, and every lease is granted
-//   SIGNAL_TRIGGER      raises SIGTERM when the main thread's readv() first returns this text
-//   ONLY_THREAD_INDEX   pthread_create() fails with EAGAIN, except in the call with this index
-//   FAILING_EPOLL_PATH  every other EPOLL_CTL_ADD of such a descriptor fails with ENOSPC
+// - SYNC_LOG_PATH: appends the path of each successful fsync() to this file.
+// - FAILING_SYNC_PATH: fsync() fails with EIO for a path that contains this text.
+// - FULL_DISK_PATH: write() to such a path fails with ENOSPC once remaining_write_count is 0.
+// - FAILING_RENAME_PATH: renameat() and renameat2() to such a name fail with EPERM.
+// - FAILING_RENAME_INDEX: likewise for the call with this index; a suffix "+" adds all later ones.
+// - STOPPING_RENAME_INDEX: raises SIGSTOP before the call with this index.
+// - UNSUPPORTED_CALLS: if it contains "renameat2", that call fails with EINVAL for any flag.
+// - SLOW_READ_PATH: pread() takes 100 ms for a path that contains this text.
+// - SLOW_STAT_PATH: likewise for lstat().
+// - STOPPING_STAT_PATH: raises SIGSTOP in the first lstat() of such a path.
+// - HIDDEN_PATH: lstat() fails for such a path.
+// - STOPPING_ISATTY: if set, isatty() raises SIGSTOP; a new progress bar calls it.
+// - FILE_SYSTEM_TYPE: fstatfs() reports this number, and every lease is granted.
+// - SIGNAL_TRIGGER: raises SIGTERM when the main thread's readv() first returns this text.
+// - ONLY_THREAD_INDEX: pthread_create() fails with EAGAIN, except in the call with this index.
+// - FAILING_EPOLL_PATH: every other EPOLL_CTL_ADD of such a descriptor fails with ENOSPC.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -95,15 +97,6 @@ int renameat2(int old_directory, const char* old_path, int new_directory, const 
 
 int renameat(int old_directory, const char* old_path, int new_directory, const char* new_path) {
   return renameat2(old_directory, old_path, new_directory, new_path, 0);
-}
-
-int linkat(int old_directory, const char* old_path, int new_directory, const char* new_path,
-           int flags) {
-  if (is_unsupported("hard_link")) {
-    errno = EPERM;
-    return -1;
-  }
-  return (int)syscall(SYS_linkat, old_directory, old_path, new_directory, new_path, flags);
 }
 
 int remaining_write_count = 0;  // A test sets it through ctypes.

@@ -33,24 +33,29 @@ def check_regular_files(directory, expected):
 
 
 @pytest.fixture(autouse=True)
-def store_trees(container, output_directory):
-    """A download of epoch 2 changes no file, so it only cleans up after a killed one."""
-    for epoch, files in enumerate([STORED_FILES, {"unrelated": "kept"}], 1):
-        run_cli(
-            "put-files", container.name, write_files(output_directory / f"epoch-{epoch}", files)
-        )
+def store_tree(container, output_directory):
+    run_cli("put-files", container.name, write_files(output_directory / "source", STORED_FILES))
+
+
+@pytest.fixture
+def other_container_name(container, output_directory):
+    """A download of this container changes no file, so it only cleans up after a killed one."""
+    name = f"{container.name}-other"
+    run_cli("container", "create", name)
+    run_cli("put-files", name, write_files(output_directory / "other", {"unrelated": "kept"}))
+    return name
 
 
 @pytest.fixture
 def stop_download(container, make_fault_environment):
     @contextlib.contextmanager
-    def stop_at_rename(target, index, *options, epoch=1, unsupported_calls=""):
+    def stop_at_rename(target, index, unsupported_calls=""):
         """Yields the process, and then kills it. Yields None if it has no rename `index`."""
         environment = make_fault_environment(
             STOPPING_RENAME_INDEX=str(index), UNSUPPORTED_CALLS=unsupported_calls
         )
-        command = ["get-files", container.name, target, "--epoch", epoch, "--threads", 1, "--json"]
-        with start_process(EXECUTABLE, *command, *options, env=environment) as process:
+        command = ["get-files", container.name, target, "--threads", 1, "--json"]
+        with start_process(EXECUTABLE, *command, env=environment) as process:
             event = os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
             if event.si_code != os.CLD_STOPPED:
                 collect_results([process])
@@ -59,68 +64,61 @@ def stop_download(container, make_fault_environment):
     return stop_at_rename
 
 
-@pytest.mark.parametrize("unsupported_calls", ["", "renameat2", "renameat2 hard_link"])
-def test_killed_download_mixes_no_checkpoints(
-    container, output_directory, stop_download, make_fault_environment, unsupported_calls
+@pytest.mark.parametrize("unsupported_calls", ["", "renameat2"])
+def test_killed_download_cannot_be_stored_until_it_is_repeated(
+    container, other_container_name, output_directory, stop_download, unsupported_calls
 ):
     for index in itertools.count():
         target = write_files(output_directory / str(index), PREVIOUS_FILES)
         with stop_download(target, index, unsupported_calls=unsupported_calls) as process:
             if process is None:
                 break
-        files = read_files(target)
-        assert files.items() <= PREVIOUS_FILES.items() or files.items() <= NEW_FILES.items()
-        with stop_download(target, 0):  # The cleanup at its start must not mix the files either.
-            assert read_files(target) == files
-        environment = make_fault_environment(UNSUPPORTED_CALLS=unsupported_calls)
-        run_cli("get-files", container.name, target, env=environment)
-        check_regular_files(target, PREVIOUS_FILES | files)
+        run_cli("get-files", other_container_name, target)
+        assert "unfinished get-files" in run_cli("put-files", container.name, target, exit_code=1)
+        run_cli("get-files", container.name, target)
+        check_regular_files(target, NEW_FILES)
     assert index >= len(STORED_FILES)
     check_regular_files(target, NEW_FILES)
 
 
-def test_failed_rename_is_undone_without_an_exchange_of_names(
-    container, output_directory, stop_download, make_fault_environment
-):
+def test_concurrent_download_hides_no_file(container, output_directory, stop_download):
     for index in itertools.count():
-        target = write_files(output_directory / f"stopped-{index}", PREVIOUS_FILES)
-        with stop_download(target, index, unsupported_calls="renameat2") as process:
+        target = write_files(output_directory / str(index), NEW_FILES)
+        with stop_download(target, index) as process:
             if process is None:
                 break
-        target = write_files(output_directory / str(index), PREVIOUS_FILES)
-        environment = make_fault_environment(
-            FAILING_RENAME_INDEX=str(index), UNSUPPORTED_CALLS="renameat2"
-        )
-        run_cli("get-files", container.name, target, "--epoch", 1, exit_code=1, env=environment)
-        check_regular_files(target, PREVIOUS_FILES)
-    assert index >= len(STORED_FILES)
-
-
-def test_paused_cleanup_keeps_the_files_of_a_later_download(
-    container, output_directory, stop_download
-):
-    for index in itertools.count():
-        target = write_files(output_directory / str(index), PREVIOUS_FILES)
-        with stop_download(target, 2):
-            assert read_files(target) == {"unrelated": "kept"}
-        with stop_download(target, index, epoch=2) as process:
-            if process is None:
-                break
-            run_cli("get-files", container.name, target, "--epoch", 1)
+            assert read_files(target) == NEW_FILES
+            run_cli("get-files", container.name, target)
             process.send_signal(signal.SIGCONT)
             collect_results([process])
         check_regular_files(target, NEW_FILES)
     assert index >= len(STORED_FILES)
 
 
-def test_failed_undo_deletes_no_previous_file(container, output_directory, make_fault_environment):
+def test_repeated_download_first_frees_the_space_of_a_killed_one(output_directory, stop_download):
     target = write_files(output_directory / "target", PREVIOUS_FILES)
-    environment = make_fault_environment(FAILING_RENAME_INDEX="2+")
-    error = run_cli("get-files", container.name, target, "--epoch", 1, exit_code=1, env=environment)
-    assert "previous files remain" in error
-    assert "unfinished get-files" in run_cli("put-files", container.name, target, exit_code=1)
-    run_cli("get-files", container.name, target, "--epoch", 2)
-    check_regular_files(target, PREVIOUS_FILES)
+    with stop_download(target, 1):
+        paths = {path for path in target.rglob("*") if path.is_file() and path.stat().st_size}
+    temporary_paths = paths - {target / name for name in NEW_FILES}
+    assert temporary_paths
+    with stop_download(target, 0):
+        assert not any(path.exists() for path in temporary_paths)
+
+
+@pytest.mark.parametrize(("failing_index", "unsupported_calls"), [("1+", ""), ("1", "renameat2")])
+def test_download_with_an_incomplete_undo_cannot_be_stored(
+    container, output_directory, make_fault_environment, failing_index, unsupported_calls
+):
+    target = write_files(output_directory / "target", PREVIOUS_FILES)
+    for index in failing_index, "0+":  # The second download renames nothing.
+        environment = make_fault_environment(
+            FAILING_RENAME_INDEX=index, UNSUPPORTED_CALLS=unsupported_calls
+        )
+        run_cli("get-files", container.name, target, "--threads", 1, exit_code=1, env=environment)
+        assert read_files(target).keys() >= PREVIOUS_FILES.keys()
+        assert "unfinished get-files" in run_cli("put-files", container.name, target, exit_code=1)
+    run_cli("get-files", container.name, target)
+    check_regular_files(target, NEW_FILES)
 
 
 @pytest.mark.xfail(
@@ -128,9 +126,18 @@ def test_failed_undo_deletes_no_previous_file(container, output_directory, make_
     raises=pytest.fail.Exception,
     reason="journal/bug-killed-get-files-mixes-checkpoints.md",
 )
-def test_killed_download_leaves_a_complete_checkpoint(output_directory, stop_download):
+@pytest.mark.parametrize("fault", ["sigkill", "failed_rename_without_exchange"])
+def test_interrupted_download_leaves_one_checkpoint(
+    container, output_directory, stop_download, make_fault_environment, fault
+):
     target = write_files(output_directory / "target", PREVIOUS_FILES)
-    with stop_download(target, 1) as process:
-        assert process is not None
+    if fault == "sigkill":
+        with stop_download(target, 1) as process:
+            assert process is not None
+    else:
+        environment = make_fault_environment(
+            FAILING_RENAME_INDEX="1", UNSUPPORTED_CALLS="renameat2"
+        )
+        run_cli("get-files", container.name, target, "--threads", 1, exit_code=1, env=environment)
     if (files := read_files(target)) not in (PREVIOUS_FILES, NEW_FILES):
         pytest.fail(f"the directory has {files}")

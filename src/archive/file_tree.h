@@ -43,8 +43,9 @@ uint64_t compute_fingerprint(const FileTree& tree);
 // Restores the union of the stored trees; if `is_shared`, the processes divide its files.
 // Otherwise, with as many processes as trees, each restores the tree of its rank. No file of
 // `directory` is replaced before all of this process's files are written. Returns their totals.
-Result<FileTotals> get_files(const Snapshot& snapshot, const std::filesystem::path& directory,
-                             bool is_shared, const client::WorkShare& share);
+Result<FileTotals> get_files(const Snapshot& snapshot, std::string_view container_name,
+                             const std::filesystem::path& directory, bool is_shared,
+                             const client::WorkShare& share);
 
 struct DirectoryScan;
 

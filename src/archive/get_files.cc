@@ -6,7 +6,6 @@
 #include <array>
 #include <cerrno>
 #include <cstdio>
-#include <set>
 #include <tuple>
 
 #include "archive/file_format.h"
@@ -105,7 +104,6 @@ class TreeWriter {
         tree_(tree),
         temporary_files_(temporary_files),
         process_count_(process_count),
-        backup_name_(temporary_files.get_backup_directory_name()),
         renamings_(tree.size()) {}
 
   Status create_directory(const FileEntry& entry) const {
@@ -182,59 +180,37 @@ class TreeWriter {
     });
   }
 
-  Status back_up_previous_file(const FileEntry& entry) const {
-    return run_in_parent(entry, "replace", [&](int parent, const char* name, auto) {
-      struct stat status{};
-      if (::fstatat(parent, name, &status, AT_SYMLINK_NOFOLLOW) != 0) return errno == ENOENT;
-      if (::mkdirat(parent, backup_name_.c_str(), 0770) != 0 && errno != EEXIST) return false;
-      const ScopedDescriptor backup = open_directory(parent, backup_name_.c_str());
-      if (!backup.is_open()) return false;
-      if (::renameat(parent, name, backup.get(), name) != 0) return errno == ENOENT;
-      renamings_[get_file_index(entry)].has_backup = true;
-      return true;
-    });
-  }
-
+  // A replaced file gets the temporary name, if the file system can exchange names.
   Status rename_temporary_file(const FileEntry& entry) const {
-    return run_in_parent(
-        entry, "replace", [&](int parent, const char* name, const char* temporary) {
-          // ext4 writes a file to the disk when it replaces another, but not in an exchange.
-          return renamings_[get_file_index(entry)].is_installed =
-                     ::renameat2(parent, temporary, parent, name, RENAME_EXCHANGE) == 0 ||
-                     ::renameat(parent, temporary, parent, name) == 0;
-        });
+    Renaming& renaming = renamings_[get_file_index(entry)];
+    return run_in_parent(entry, "replace",
+                         [&](int parent, const char* name, const char* temporary) {
+                           if (::renameat2(parent, temporary, parent, name, RENAME_EXCHANGE) == 0) {
+                             renaming = Renaming::kExchanged;
+                             return true;
+                           }
+                           const bool is_new_name = errno == ENOENT;
+                           if (::renameat(parent, temporary, parent, name) != 0) return false;
+                           renaming = is_new_name ? Renaming::kCreated : Renaming::kIrreversible;
+                           return true;
+                         });
   }
 
   Status undo_rename(const FileEntry& entry) const {
-    if (!renamings_[get_file_index(entry)].is_installed) return {};
-    std::ignore = run_in_parent(entry, "remove", [](int parent, const char* name, auto) {
-      return ::unlinkat(parent, name, 0) == 0;
-    });
+    Renaming& renaming = renamings_[get_file_index(entry)];
+    if (renaming != Renaming::kCreated && renaming != Renaming::kExchanged) return {};
+    const Status status =
+        run_in_parent(entry, "restore", [&](int parent, const char* name, const char* temporary) {
+          return renaming == Renaming::kCreated ? ::unlinkat(parent, name, 0) == 0
+                                                : ::renameat(parent, temporary, parent, name) == 0;
+        });
+    if (status.is_ok()) renaming = Renaming::kNothingToUndo;
     return {};
   }
 
-  Status restore_previous_file(const FileEntry& entry) const {
-    release_backup(entry, /*should_restore=*/true);
-    return {};
-  }
-
-  Status remove_previous_file(const FileEntry& entry) const {
-    release_backup(entry, /*should_restore=*/false);
-    return {};
-  }
-
-  // Returns whether all are gone. One that still has files stays.
-  bool remove_backup_directories() const {
-    std::set<std::string> parent_paths;
-    bool are_removed = true;
-    for (const FileEntry& entry : tree_) {
-      if (!parent_paths.insert(entry.path.substr(0, entry.path.rfind('/') + 1)).second) continue;
-      const Status status = run_in_parent(entry, "remove", [&](int parent, auto, auto) {
-        return ::unlinkat(parent, backup_name_.c_str(), AT_REMOVEDIR) == 0 || errno == ENOENT;
-      });
-      are_removed &= status.is_ok();
-    }
-    return are_removed;
+  bool has_renamed_file() const {
+    return std::ranges::any_of(
+        renamings_, [](Renaming renaming) { return renaming != Renaming::kNothingToUndo; });
   }
 
   Status remove_temporary_file(const FileEntry& entry) const {
@@ -247,19 +223,7 @@ class TreeWriter {
  private:
   using Operation = std::function<bool(int, const char*, const char*)>;
 
-  struct Renaming {
-    bool has_backup = false;
-    bool is_installed = false;
-  };
-
-  void release_backup(const FileEntry& entry, bool should_restore) const {
-    if (!renamings_[get_file_index(entry)].has_backup) return;
-    std::ignore = run_in_parent(entry, "restore", [&](int parent, const char* name, auto) {
-      const ScopedDescriptor backup = open_directory(parent, backup_name_.c_str());
-      return backup.is_open() && (should_restore ? ::renameat(backup.get(), name, parent, name)
-                                                 : ::unlinkat(backup.get(), name, 0)) == 0;
-    });
-  }
+  enum class Renaming : uint8_t { kNothingToUndo, kCreated, kExchanged, kIrreversible };
 
   size_t get_file_index(const FileEntry& entry) const {
     return static_cast<size_t>(&entry - tree_.data());
@@ -311,7 +275,6 @@ class TreeWriter {
   const FileTree& tree_;
   const TemporaryFiles& temporary_files_;
   const uint32_t process_count_;
-  const std::string backup_name_;
   mutable std::vector<Renaming> renamings_;  // By file index; each has one thread at a time.
 };
 
@@ -338,14 +301,15 @@ Status copy_blocks(const Snapshot& snapshot, const std::vector<FileBlock>& block
 
 }  // namespace
 
-Result<FileTotals> get_files(const Snapshot& snapshot, const fs::path& directory, bool is_shared,
+Result<FileTotals> get_files(const Snapshot& snapshot, std::string_view container_name,
+                             const fs::path& directory, bool is_shared,
                              const client::WorkShare& share) {
   auto tree = read_own_entries(snapshot, is_shared, share);
   RETURN_IF_ERROR(tree);
   RETURN_IF_ERROR(ensure_directory(directory));
   auto root = open_file(directory, O_PATH | O_DIRECTORY);
   RETURN_IF_ERROR(root);
-  auto temporary_files = TemporaryFiles::create(directory, snapshot.get_epoch(), share);
+  const auto temporary_files = TemporaryFiles::create(directory, snapshot.get_epoch(), share);
   RETURN_IF_ERROR(temporary_files);
   const TreeWriter writer(directory, *std::move(root), *tree, *temporary_files, share.rank_count);
   FileTree directories;
@@ -378,22 +342,16 @@ Result<FileTotals> get_files(const Snapshot& snapshot, const fs::path& directory
         return copy_blocks(snapshot, tasks.list_blocks(index), writer);
       }));
   RETURN_IF_ERROR(visit_files(&TreeWriter::finish_temporary_file));
-  // All previous files leave before the first new one arrives, so a kill cannot mix them.
-  Status status = tree->size() > 1 ? visit_files(&TreeWriter::back_up_previous_file) : Status();
-  if (status.is_ok()) status = visit_files(&TreeWriter::rename_temporary_file);
-  if (!status.is_ok()) std::ignore = visit_files(&TreeWriter::undo_rename);
-  std::move(remove_files).Invoke();
-  std::ignore = visit_files(status.is_ok() ? &TreeWriter::remove_previous_file
-                                           : &TreeWriter::restore_previous_file);
-  if (!writer.remove_backup_directories()) {
-    temporary_files->abandon_files();
-    if (!status.is_ok()) {
-      return make_error(status.code(), "{}; previous files remain in the directories named {}",
-                        status.message(), temporary_files->get_backup_directory_name());
-    }
+  // The marker can exist already. A lack of space for it does not fail the download.
+  const fs::path marker_path = directory / make_rename_marker_name(container_name);
+  const bool is_marker_new = open_file(marker_path, O_WRONLY | O_CREAT | O_EXCL, 0666).is_ok();
+  if (Status status = visit_files(&TreeWriter::rename_temporary_file); !status.is_ok()) {
+    std::ignore = visit_files(&TreeWriter::undo_rename);
+    if (is_marker_new && !writer.has_renamed_file()) ::unlink(marker_path.c_str());
+    return status;
   }
-  RETURN_IF_ERROR(status);
-  temporary_files->restore_abandoned_backups();
+  ::unlink(marker_path.c_str());
+  std::move(remove_files).Invoke();
   for (auto entry = directories.rbegin(); entry != directories.rend(); ++entry) {
     RETURN_IF_ERROR(writer.set_directory_mode(*entry, /*added_bits=*/0));
   }

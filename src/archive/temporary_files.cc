@@ -7,8 +7,6 @@
 #include <array>
 #include <cerrno>
 #include <climits>
-#include <cstdio>
-#include <set>
 
 #include "archive/file_io.h"
 #include "common/error.h"
@@ -24,7 +22,6 @@ constexpr std::string_view kPrefix = ".epochstore-";
 enum class Field : uint8_t { kLaunch, kRank, kHost, kRandom };
 constexpr size_t kFieldLength = 16;
 constexpr size_t kLockNameLength = kPrefix.size() + 4 * kFieldLength;
-constexpr std::string_view kBackupSuffix = "-a";
 
 std::string make_lock_name(EpochNumber epoch, const client::WorkShare& share) {
   std::array<char, HOST_NAME_MAX + 1> host{};
@@ -48,25 +45,18 @@ bool lock_if_abandoned(const ScopedDescriptor& lock, std::string_view name,
   return ::flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || (errno != EWOULDBLOCK && !is_other_rank);
 }
 
-// Another process may have restored the directory as read-only.
-void grant_parent_access(const fs::path& path) {
-  const auto parent = open_file(path.parent_path(), O_PATH | O_DIRECTORY | O_NOFOLLOW);
-  if (parent.is_ok()) grant_owner_access(parent->get());
-}
-
-// Returns false with errno set.
+// Returns false with errno set. Another process may have restored the directory as read-only.
 bool remove_file(const fs::path& path) {
   if (::unlink(path.c_str()) == 0) return true;
   if (errno != EACCES) return errno == ENOENT;
-  grant_parent_access(path);
+  const auto parent = open_file(path.parent_path(), O_PATH | O_DIRECTORY | O_NOFOLLOW);
+  if (parent.is_ok()) grant_owner_access(parent->get());
   return ::unlink(path.c_str()) == 0 || errno == ENOENT;
 }
 
-// Returns the temporary files and backup directories of the sorted `lock_names`. It follows no
-// symbolic link, and skips directories that it cannot list.
-std::vector<fs::path> list_temporary_paths(const fs::path& directory,
-                                           std::span<const std::string> lock_names) {
-  std::vector<fs::path> paths;
+// Removes the temporary files of the sorted `lock_names`. It follows no symbolic link, and skips
+// directories that it cannot list.
+Status remove_temporary_files(const fs::path& directory, std::span<const std::string> lock_names) {
   for (std::vector pending{directory}; !pending.empty();) {
     const fs::path parent = std::move(pending.back());
     pending.pop_back();
@@ -75,51 +65,22 @@ std::vector<fs::path> list_temporary_paths(const fs::path& directory,
     for (const std::string& name : *names) {
       const fs::path path = parent / name;
       std::error_code error;
-      const bool is_directory = fs::is_directory(fs::symlink_status(path, error));
-      if (name.size() > kLockNameLength && is_directory == name.ends_with(kBackupSuffix) &&
-          std::ranges::binary_search(lock_names, name.substr(0, kLockNameLength))) {
-        paths.push_back(path);
-      } else if (is_directory) {
+      if (fs::is_directory(fs::symlink_status(path, error))) {
         pending.push_back(path);
+      } else if (name.size() > kLockNameLength &&
+                 std::ranges::binary_search(lock_names, name.substr(0, kLockNameLength)) &&
+                 !remove_file(path)) {
+        return make_system_error(errno, "remove " + path.native());
       }
     }
   }
-  return paths;
+  return {};
 }
 
-std::string get_lock_name(const fs::path& temporary_path) {
-  return temporary_path.filename().native().substr(0, kLockNameLength);
-}
-
-// Removes `source` only if `target` exists. NFS supports no flag of renameat2().
-void move_unless_replaced(const fs::path& source, const fs::path& target) {
-  if (::renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), RENAME_NOREPLACE) == 0)
-    return;
-  struct stat status{};
-  if (::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), 0) == 0 ||
-      ::lstat(target.c_str(), &status) == 0) {
-    ::unlink(source.c_str());
-  } else if (errno == ENOENT) {
-    ::renameat(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str());
-  }
-}
-
-// Returns whether the directory is gone.
-bool restore_backup_directory(const fs::path& path) {
-  if (const auto names = list_directory(path); names.is_ok()) {
-    for (const std::string& name : *names)
-      move_unless_replaced(path / name, path.parent_path() / name);
-  }
-  return ::rmdir(path.c_str()) == 0 || errno == ENOENT;
-}
-
-// Returns the sorted names of the lock files that stay, because they have backup directories.
-Result<std::vector<std::string>> remove_abandoned_files(const fs::path& directory,
-                                                        std::string_view own_name) {
+Status remove_abandoned_files(const fs::path& directory, std::string_view own_name) {
   constexpr size_t kMaxOpenLockCount = 256;
   const auto names = list_directory(directory);
   RETURN_IF_ERROR(names);
-  std::set<std::string> kept_names;
   for (auto name = names->begin(); name != names->end();) {
     std::vector<std::string> lock_names;
     std::vector<ScopedDescriptor> locks;
@@ -131,18 +92,10 @@ Result<std::vector<std::string>> remove_abandoned_files(const fs::path& director
       locks.push_back(*std::move(lock));
     }
     if (locks.empty()) break;
-    for (const fs::path& path : list_temporary_paths(directory, lock_names)) {
-      if (path.native().ends_with(kBackupSuffix)) {
-        kept_names.insert(get_lock_name(path));
-      } else if (!remove_file(path)) {
-        return make_system_error(errno, "remove " + path.native());
-      }
-    }
-    for (const std::string& lock_name : lock_names) {
-      if (!kept_names.contains(lock_name)) ::unlink((directory / lock_name).c_str());
-    }
+    RETURN_IF_ERROR(remove_temporary_files(directory, lock_names));
+    for (const std::string& lock_name : lock_names) ::unlink((directory / lock_name).c_str());
   }
-  return std::vector(kept_names.begin(), kept_names.end());
+  return {};
 }
 
 }  // namespace
@@ -152,18 +105,21 @@ bool is_temporary_name(std::string_view name) {
          name.find_first_not_of("0123456789abcdef-", kPrefix.size()) == std::string_view::npos;
 }
 
+std::string make_rename_marker_name(std::string_view container_name) {
+  return fmt::format("{}{:0{}x}-0", kPrefix, compute_hash64(container_name),
+                     kLockNameLength - kPrefix.size());
+}
+
 Result<TemporaryFiles> TemporaryFiles::create(const fs::path& directory, EpochNumber epoch,
                                               const client::WorkShare& share) {
-  const auto abandoned_locks = remove_abandoned_files(directory, make_lock_name(epoch, share));
-  RETURN_IF_ERROR(abandoned_locks);
+  RETURN_IF_ERROR(remove_abandoned_files(directory, make_lock_name(epoch, share)));
   while (true) {
     fs::path path = directory / make_lock_name(epoch, share);
     auto lock = open_file(path, O_RDWR | O_CREAT | O_EXCL, 0666);
     RETURN_IF_ERROR(lock);
     // Another process can take the file for an abandoned one until it is locked, and removes it.
     if (::flock(lock->get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) continue;
-    if (does_path_exist(path))
-      return TemporaryFiles(std::move(path), *std::move(lock), *abandoned_locks);
+    if (does_path_exist(path)) return TemporaryFiles(std::move(path), *std::move(lock));
   }
 }
 
@@ -175,22 +131,6 @@ TemporaryFiles::~TemporaryFiles() {
 
 std::string TemporaryFiles::get_name(size_t file_index) const {
   return fmt::format("{}-{}", lock_path_.filename().native(), file_index);
-}
-
-std::string TemporaryFiles::get_backup_directory_name() const {
-  return fmt::format("{}{}", lock_path_.filename().native(), kBackupSuffix);
-}
-
-void TemporaryFiles::restore_abandoned_backups() const {
-  if (abandoned_locks_.empty()) return;
-  const fs::path directory = lock_path_.parent_path();
-  std::vector<std::string> unused_locks = abandoned_locks_;
-  for (const fs::path& path : list_temporary_paths(directory, abandoned_locks_)) {
-    if (restore_backup_directory(path)) continue;
-    grant_parent_access(path);
-    if (!restore_backup_directory(path)) std::erase(unused_locks, get_lock_name(path));
-  }
-  for (const std::string& lock_name : unused_locks) ::unlink((directory / lock_name).c_str());
 }
 
 }  // namespace epochstore::archive

@@ -222,8 +222,8 @@ Status run_get_files(Session& session, const DownloadArguments& arguments) {
   archive::FileTotals totals;
   RETURN_IF_ERROR(run_download(
       session, arguments.source, arguments.share, [&](const auto& snapshot, const auto& share) {
-        const auto restored =
-            archive::get_files(snapshot, arguments.directory, arguments.is_shared, share);
+        const auto restored = archive::get_files(snapshot, arguments.source.container,
+                                                 arguments.directory, arguments.is_shared, share);
         epoch = snapshot.get_epoch();
         if (restored.is_ok()) totals = *restored;
         return restored.status();
