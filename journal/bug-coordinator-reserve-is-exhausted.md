@@ -29,5 +29,5 @@
   to once per second.
 - **Tests.** `FullDriveTest`, `AddressTableTest.PeersStoreAReplacementAndRestartOnFullDrives` and
   `ReplicatedLogTest.VotersResumeAfterAnEntryHasExceededTheReserve`.
-- **Changed test.** The callers of `RefusedCallersDoNotPauseTheCoordinators` send a recent log position, as clients do. It also requires that the last
+- **Changed test.** The callers of `RefusedCallersDoNotPauseTheCoordinators` send a recent log position in a second case, as clients do. That also requires that the last
   caller gets `no_space`.

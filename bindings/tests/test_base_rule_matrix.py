@@ -302,6 +302,7 @@ def test_open_does_not_keep_the_variables_of_its_caller(
         for *arguments, options in [
             (xarray.open_dataset, container, dict()),
             (xarray.open_dataset, container, dict(chunks="invalid")),
+            (xarray.load_dataset, container, dict()),
             (xarray.load_dataarray, container, dict()),
             (xarray.open_mfdataset, [container], dict(parallel={is_parallel})),
         ]:
@@ -310,7 +311,7 @@ def test_open_does_not_keep_the_variables_of_its_caller(
         assert sys.getprofile() is profiler
     """
     sizes = run_command(*make_python_command(container, source), cwd=output_directory).split()
-    if sizes != ["1"] * 4:
+    if sizes != ["1"] * 5:
         pytest.fail(f"the file sizes are {sizes}; expected 1 after each call")
 
 

@@ -378,6 +378,17 @@ def test_name_that_was_created_after_a_released_lost_epoch_is_not_lost(ocean, ou
         pytest.fail("every table that epoch 4 created reads as lost")
 
 
+def test_overlapping_epochs_create_a_name_deleted_before_a_loss(ocean, output_directory):
+    ocean = lose_epoch_after_deletion(ocean, output_directory)
+    name = list_absent_names(ocean, TABLE_NAMES)[0]
+    epochs = [ocean.open_epoch(number, independent=True) for number in (20, 21)]
+    for epoch in epochs:
+        epoch.require_key_value(name)[str(epoch.number)] = b""
+    for epoch in epochs:
+        epoch.commit()
+    assert list_readable_tables(ocean, [name]) == {name: ["20", "21"]}
+
+
 def test_overlapping_epochs_create_names_after_a_loss(ocean, output_directory):
     # No retained epoch has the deleted names, so `loss accept` cannot end their markers.
     run_command(EXECUTABLE, "container", "set", "ocean", "--retain-count", 1)

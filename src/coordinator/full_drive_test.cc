@@ -147,7 +147,12 @@ TEST_F(FullDriveTest, CoordinatorWhoseLogOutgrowsItsDriveWaitsForSpace) {
   EXPECT_EQ(commit_epoch(3), 3);
 }
 
-TEST_F(FullDriveTest, RefusedCallersDoNotPauseTheCoordinators) {
+// The parameter selects a recent log position for each caller, instead of position 0.
+class RefusedCallerTest : public FullDriveTest, public ::testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(HasRecentPosition, RefusedCallerTest, ::testing::Bool());
+
+TEST_P(RefusedCallerTest, RefusedCallersDoNotPauseTheCoordinators) {
   for (uint32_t index = 0; index < kCoordinatorCount; ++index) set_drive_full(index, true);
   ASSERT_THAT(call_until_failure(5000, make_snapshot_creation).second,
               has_code(ErrorCode::kNoSpace));
@@ -155,7 +160,7 @@ TEST_F(FullDriveTest, RefusedCallersDoNotPauseTheCoordinators) {
   ErrorCode last_code = ErrorCode::kNoSpace;
   for (int caller = 0; caller < 20'000 && last_code == ErrorCode::kNoSpace;) {
     std::vector<Completion<Response>> calls;
-    const int call_count = caller;
+    const int call_count = GetParam() ? caller : 0;
     while (calls.size() < 200) {
       wire::Message request = make_pin_acquisition(10'000 + ++caller);
       *request.mutable_call() = parse_text<wire::CallIdentity>(
@@ -165,7 +170,9 @@ TEST_F(FullDriveTest, RefusedCallersDoNotPauseTheCoordinators) {
     }
     for (auto& call : calls) last_code = simulation_.run_task(std::move(call)).status().code();
   }
-  EXPECT_EQ(last_code, ErrorCode::kNoSpace);
+  if (GetParam()) {
+    EXPECT_EQ(last_code, ErrorCode::kNoSpace);
+  }
   expect_deletion_and_later_commit();
 }
 

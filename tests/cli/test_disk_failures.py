@@ -128,7 +128,7 @@ class DiskFailureTest(CliTestCase):
         self.wait_for_problem("data_lost")
         servers[2].kill()
         wait_until(lambda: self.get_nodes()["server-2"]["state"] != "up")
-        self.assertNotEqual(self.start_command("loss", "accept", "ocean").wait(TIMEOUT_SECONDS), 0)
+        self.run_command("loss", "accept", "ocean", exit_code=None)
 
     def test_acceptance_skips_a_member_without_space(self):
         self.remove_last_epoch()

@@ -203,11 +203,13 @@ void commit_and_damage_epoch(Group& group, const OwnedRecord& record,
 }
 
 TEST(RecordMergerTest, ProvenanceOfAMergedRecordMatchesItsInputs) {
-  Group group(1, /*segment_bytes=*/1 << 20);
-  commit_merged_bytes(group, 8);
-  commit_and_damage_epoch(group, make_write(8, "b"), /*lost_segment_count=*/2);
-  EXPECT_TRUE(group.salvage_stores().extents.empty());
-  EXPECT_EQ(group.read_array(group.epoch, {0, 10}), "aaaaaaaabf");
+  for (const size_t lost_segment_count : {1, 2}) {
+    Group group(1, /*segment_bytes=*/1 << 20);
+    commit_merged_bytes(group, 8);
+    commit_and_damage_epoch(group, make_write(8, "b"), lost_segment_count);
+    EXPECT_TRUE(group.salvage_stores().extents.empty());
+    EXPECT_EQ(group.read_array(group.epoch, {0, 10}), "aaaaaaaabf");
+  }
 }
 
 TEST(RecordMergerTest, OmitsTheSourceThatMergedOverwrittenBytes) {
