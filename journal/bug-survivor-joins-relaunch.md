@@ -28,7 +28,7 @@ Slurm step or of `PMIX_NAMESPACE` into its run id, and a process with another ha
 **Fixed under MPICH.** Its `mpiexec` exports no name, but every rank descends from a `hydra_pmi_proxy` whose arguments have that
 `mpiexec`'s host and port. A process reads them from `/proc` at its start. PMI has a name too, but asking for it would use up the
 connection that a model in the same script needs for `MPI_Init`. The launches are not separated if `MPIEXEC_PORT_RANGE` gives them one
-port, a PID namespace hides the proxy, or the proxy was killed before the process started. The Slurm step has precedence where its task
+port, a PID namespace hides the proxy, or the proxy was killed before the process started. The Slurm step also counts where its task
 numbers are the ranks; the model tester `archives` found that the first version ignored it.
 
 **No fix exists for ranks that are started by hand.** Let process A start as rank 1, and later process B as rank 0, with one run id and

@@ -66,10 +66,11 @@ def wait_until(get_value, interval_seconds=0.05):
 
 
 @contextlib.contextmanager
-def start_cluster(directory, executable=EXECUTABLE, server_count=3):
+def start_cluster(directory, executable=EXECUTABLE, server_count=3, coordinator_count=1):
     """Yields the config path of a local cluster."""
     try:
-        counts = ["--servers", server_count, "--coordinators", 1, "--group-count", 16]
+        counts = ["--servers", server_count, "--coordinators", coordinator_count]
+        counts += ["--group-count", 16]
         run_command(executable, "cluster", "up", "--directory", directory, *counts)
         yield Path(directory) / "cluster.toml"
     finally:

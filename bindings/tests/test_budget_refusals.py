@@ -111,3 +111,23 @@ def test_clients_that_only_read_do_not_shrink_the_share_of_their_process(contain
             epoch.require_key_value("tiles")["tile"] = bytes(5 << 20)
     """
     run_with_budget(container, source)
+
+
+@pytest.mark.parametrize("has_written", [False, True])
+def test_process_keeps_its_share_after_its_first_client_closes(container, has_written):
+    refused_source = """
+        import pytest
+        with container.open_epoch(2) as epoch, pytest.raises(epochstore.LimitExceededError):
+            epoch.require_key_value("tiles")["tile"] = bytes(5 << 20)
+    """
+    command = list(map(str, make_python_command(container, refused_source)))
+    source = f"""
+        import gc, subprocess
+        other_client = epochstore.connect()
+        if {has_written}:
+            container.open_epoch(1).commit()
+        del client, container
+        gc.collect()
+        subprocess.run({command!r}, check=True)
+    """
+    run_with_budget(container, source)

@@ -223,7 +223,14 @@ def test_launcher_separates_launches_with_equal_restart_counts(
                 collect_results([second])
 
 
-def test_mpich_separates_launches_with_equal_restart_counts(client, target, output_directory):
+@pytest.mark.parametrize(
+    "inherited_variables",
+    ["", "SLURM_JOB_ID=5 SLURM_STEP_ID=0 SLURM_PROCID=0 SLURM_STEP_NUM_TASKS=$PMI_SIZE"],
+    ids=["no_step", "inherited_step"],
+)
+def test_mpich_separates_launches_with_equal_restart_counts(
+    client, target, output_directory, inherited_variables
+):
     old, new = (make_commands("put-files", client, target, output_directory, name) for name in "ab")
 
     def start_launch(commands, launch):
@@ -233,6 +240,7 @@ def test_mpich_separates_launches_with_equal_restart_counts(client, target, outp
             share = ["--rank", rank, "--rank-count", RANK_COUNT]
             script = (
                 f"until [ -e {launch}-{rank} ]; do [ -e {launch} ] || exit; sleep 0.05; done; "
+                f"{inherited_variables} "
                 f"{shlex.join(map(str, [EXECUTABLE, *command, *share]))} || exit"
             )
             arguments += [":", "-n", 1, "sh", "-c", script]

@@ -38,6 +38,25 @@ def test_updates_of_an_aborted_checkpoint_need_no_server(ocean):
     assert ocean.acquire_snapshot().open_array("temperature")[:].tolist() == [1] * 4
 
 
+def test_client_skips_a_server_at_the_address_of_a_coordinator(output_directory):
+    with start_cluster(output_directory, coordinator_count=3) as config_path:
+        config = tomllib.loads(config_path.read_text())
+        epochstore.connect(config_path).create_container("ocean")
+        stale_config = config_path.read_text()
+        for coordinator, server in zip(
+            config["coordinators"][:-1], config["servers"], strict=False
+        ):
+            first, second = (node["address"] for node in (coordinator, server))
+            stale_config = first.join(
+                part.replace(first, second) for part in stale_config.split(second)
+            )
+        assert stale_config != config_path.read_text()
+        stale_path = config_path.with_name("stale.toml")
+        stale_path.write_text(stale_config)
+        for _ in range(10):  # Each client starts with a random coordinator.
+            assert epochstore.connect(stale_path).list_containers() == ["ocean"]
+
+
 def test_reader_follows_servers_that_swapped_addresses(output_directory, monkeypatch):
     source = """
         client = epochstore.connect(unreachable_timeout=60)

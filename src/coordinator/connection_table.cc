@@ -2,6 +2,7 @@
 
 #include "common/error.h"
 #include "common/lookup.h"
+#include "protocol/rpc/target_index.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -43,7 +44,7 @@ void ConnectionTable::add_connection(std::unique_ptr<Connection> connection) {
       .on_close = [this, id](const Status& /*reason*/) { handle_close(id); }};
   channels_[id] = std::make_unique<Channel>(runtime_, std::move(connection), settings_,
                                             std::move(handlers), &ping_pacer_);
-  channels_[id]->set_node_index(own_index_);
+  channels_[id]->set_node_index(make_coordinator_target(own_index_));
   if (announcement_) channels_[id]->send(*announcement_);
 }
 

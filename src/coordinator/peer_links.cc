@@ -1,5 +1,7 @@
 #include "coordinator/peer_links.h"
 
+#include "protocol/rpc/target_index.h"
+
 namespace epochstore::coordinator {
 namespace {
 
@@ -25,8 +27,9 @@ PeerLinks::PeerLinks(Runtime& runtime, const ClusterDefinition& cluster,
     };
     links_[peer].connection = std::make_unique<PeerConnection>(
         runtime, cluster.settings, timeouts_.between_coordinators,
-        PeerConnection::Handlers{
-            .connect = connect, .on_message = merge_replacements, .target_index = peer});
+        PeerConnection::Handlers{.connect = connect,
+                                 .on_message = merge_replacements,
+                                 .target_index = make_coordinator_target(peer)});
   }
   ping_peers();
 }

@@ -21,6 +21,9 @@ constexpr size_t kMaxCgroupFileBytes = size_t{64} << 10;
 constexpr uint32_t kIdFromName = 1;
 constexpr uint32_t kIdFromAddress = 2;
 constexpr uint32_t kIdKindMask = 3;
+constexpr uint32_t kIdKindBitCount = 2;
+// An id of both kinds has only this many bits of each hash: the name's, then the address's.
+constexpr uint32_t kShortHashBitCount = 15;
 
 // Returns 0 unless `text` starts with a number.
 uint32_t parse_leading_count(std::string_view text) {
@@ -99,6 +102,30 @@ std::string find_mpiexec_address() {
   return "";
 }
 
+// The trailing number, such as a step or a port, is added to the hash, so that nearby numbers
+// cannot collide in a short hash.
+uint32_t make_launcher_id(std::string_view text, uint32_t kind) {
+  if (text.empty()) return 0;
+  constexpr size_t kMaxDigitCount = 5;
+  const size_t number_offset = std::max(text.find_last_not_of("0123456789") + 1,
+                                        text.size() - std::min(text.size(), kMaxDigitCount));
+  const auto hash = static_cast<uint32_t>(compute_hash64(text.substr(0, number_offset)));
+  return (hash + parse_leading_count(text.substr(number_offset))) << kIdKindBitCount | kind;
+}
+
+uint32_t get_short_hash(uint32_t id, uint32_t kind) {
+  const bool is_upper = kind == kIdFromAddress && (id & kIdFromName) != 0;
+  return (id >> (kIdKindBitCount + (is_upper ? kShortHashBitCount : 0))) %
+         (1U << kShortHashBitCount);
+}
+
+uint32_t combine_launcher_ids(uint32_t name_id, uint32_t address_id) {
+  if (name_id == 0 || address_id == 0) return name_id | address_id;
+  const uint32_t hashes = get_short_hash(address_id, kIdFromAddress) << kShortHashBitCount |
+                          get_short_hash(name_id, kIdFromName);
+  return hashes << kIdKindBitCount | kIdFromName | kIdFromAddress;
+}
+
 }  // namespace
 
 std::string_view read_environment_variable(const char* name) {
@@ -129,24 +156,24 @@ uint32_t find_launcher_id(VariableReader read_variable, uint32_t rank, uint32_t 
     return read_variable(rank_name) == std::to_string(rank) &&
            read_variable(count_name) == std::to_string(rank_count);
   };
-  const auto make_id = [](std::string_view name, uint32_t kind) {
-    return name.empty() ? 0 : (static_cast<uint32_t>(compute_hash64(name)) & ~kIdKindMask) | kind;
-  };
   if (has_rank("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE")) {
-    return make_id(read_variable("PMIX_NAMESPACE"), kIdFromName);
+    return make_launcher_id(read_variable("PMIX_NAMESPACE"), kIdFromName);
   }
-  if (has_rank("SLURM_PROCID", "SLURM_STEP_NUM_TASKS")) {
-    return make_id(
-        fmt::format("{}.{}", read_variable("SLURM_JOB_ID"), read_variable("SLURM_STEP_ID")),
-        kIdFromName);
-  }
-  return has_rank("PMI_RANK", "PMI_SIZE") ? make_id(find_mpiexec_address(), kIdFromAddress) : 0;
+  const std::string step =
+      has_rank("SLURM_PROCID", "SLURM_STEP_NUM_TASKS")
+          ? fmt::format("{}.{}", read_variable("SLURM_JOB_ID"), read_variable("SLURM_STEP_ID"))
+          : "";
+  const std::string address = has_rank("PMI_RANK", "PMI_SIZE") ? find_mpiexec_address() : "";
+  return combine_launcher_ids(make_launcher_id(step, kIdFromName),
+                              make_launcher_id(address, kIdFromAddress));
 }
 
-// Under MPICH, Slurm's task numbers may equal only some of the ranks, so one launch can have both
-// kinds.
+// Under MPICH, Slurm's task numbers may equal only some of the ranks, so only the kinds that both
+// ids have are compared.
 bool are_launchers_distinct(uint32_t first_id, uint32_t second_id) {
-  return (first_id & kIdKindMask) == (second_id & kIdKindMask) && first_id != second_id;
+  if ((first_id & kIdKindMask) == (second_id & kIdKindMask)) return first_id != second_id;
+  const uint32_t kind = first_id & second_id & kIdKindMask;
+  return kind != 0 && get_short_hash(first_id, kind) != get_short_hash(second_id, kind);
 }
 
 }  // namespace epochstore::client

@@ -32,7 +32,8 @@ void remove_unused_tables(std::string_view prefix) {
 
 struct ProcessBudgets {
   const pid_t pid = ::getpid();
-  std::mutex mutex;  // Acquired before that of a HostBudget.
+  std::mutex mutex;               // Acquired before that of a HostBudget.
+  std::set<HostBudget*> members;  // If there are any, at least one holds a share.
   std::set<HostBudget*> writers;
   HostBudget* placeholder = nullptr;  // Holds a share although its client has not written.
 };
@@ -64,6 +65,7 @@ Result<std::unique_ptr<HostBudget>> HostBudget::create(Runtime& runtime, size_t 
       std::make_unique<HostBudget>(runtime, budget_bytes, job, may_be_isolated, *std::move(table));
   ProcessBudgets& budgets = get_process_budgets();
   const std::scoped_lock lock(budgets.mutex);
+  budgets.members.insert(budget.get());
   if (budgets.placeholder == nullptr && budgets.writers.empty()) budgets.placeholder = budget.get();
   budget->set_active(budgets.placeholder == budget.get());
   return budget;
@@ -83,7 +85,11 @@ HostBudget::~HostBudget() {
   ProcessBudgets& budgets = get_process_budgets();
   const std::scoped_lock lock(budgets.mutex);
   budgets.writers.erase(this);
+  budgets.members.erase(this);
   if (budgets.placeholder == this) budgets.placeholder = nullptr;
+  if (budgets.placeholder != nullptr || !budgets.writers.empty() || budgets.members.empty()) return;
+  budgets.placeholder = *budgets.members.begin();
+  budgets.placeholder->set_active(true);
 }
 
 void HostBudget::claim_share() {

@@ -1,6 +1,7 @@
 #include "coordinator/gateway/leader_link.h"
 
 #include "common/error.h"
+#include "protocol/rpc/target_index.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -28,7 +29,8 @@ LeaderLink::LeaderLink(Runtime& runtime, const Settings& settings, Connector con
                          handle_responses(*envelope.message.mutable_relay_responses());
                        },
                    .on_close = [this](const Status& /*reason*/) { reset_link(); },
-                   .on_retry = [this] { send_batch(/*is_heartbeat=*/true); }}),
+                   .on_retry = [this] { send_batch(/*is_heartbeat=*/true); },
+                   .target_index = kAnyCoordinatorTarget}),
       clock_(runtime, settings.heartbeat_interval) {}
 
 void LeaderLink::set_leader(uint32_t coordinator) {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/error.h"
+#include "protocol/rpc/target_index.h"
 #include "runtime/active_clock.h"
 
 namespace epochstore {
@@ -99,12 +100,14 @@ struct Channel::State : std::enable_shared_from_this<State> {
       close(status);
     } else if (message.is_response()) {
       receive_response(std::move(envelope));
-    } else if (node_index && message.has_target_index() && message.target_index() != *node_index) {
+    } else if (node_index && message.has_target_index() &&
+               !matches_target(*node_index, message.target_index())) {
       close(make_error(ErrorCode::kUnavailable, "node {} received a message for node {}",
                        *node_index, message.target_index()));
     } else if (message.has_ping()) {
       answer_ping(message);
     } else if (handlers.on_message) {
+      message.clear_target_index();  // A relay must not forward it.
       handlers.on_message(std::move(envelope));
     }
   }

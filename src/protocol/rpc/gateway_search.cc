@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/rpc/target_index.h"
+
 namespace epochstore {
 namespace {
 
@@ -39,7 +41,8 @@ PeerConnection& GatewaySearch::get_connection(size_t index) {
               [this](const Envelope& envelope) {
                 coordinators_.update_addresses(envelope.message);
               },
-          .on_close = [this, index](const Status& reason) { handle_close(index, reason); }});
+          .on_close = [this, index](const Status& reason) { handle_close(index, reason); },
+          .target_index = kAnyCoordinatorTarget});
   return *connection;
 }
 

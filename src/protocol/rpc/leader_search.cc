@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/rpc/target_index.h"
+
 namespace epochstore {
 namespace {
 
@@ -29,7 +31,8 @@ LeaderSearch::LeaderSearch(Runtime& runtime, const ClusterDefinition& cluster, H
                            runtime_.get_metrics().increment("leader_probes_total");
                            request_announcement(index);
                          }
-                       }}),
+                       },
+                   .target_index = kAnyCoordinatorTarget}),
       watches_(coordinators_.get_count() > 1 ? coordinators_.get_count() : 0) {
   for (size_t index = 0; index < watches_.size(); ++index) start_watch(index);
 }
@@ -131,7 +134,8 @@ void LeaderSearch::start_watch(size_t index) {
                   handle_announcement(index, envelope.message.leader_announcement());
               },
           .on_close = [this, index](const Status& /*reason*/) { watches_[index].term.reset(); },
-          .on_retry = [this, index] { request_announcement(index); }});
+          .on_retry = [this, index] { request_announcement(index); },
+          .target_index = kAnyCoordinatorTarget});
   request_announcement(index);
 }
 
