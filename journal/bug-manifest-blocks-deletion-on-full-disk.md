@@ -22,3 +22,5 @@
 - **Cost:** on drives without a free block, creating a container or a named snapshot can fail with `no_space`. The refusal needs log format 7 and wire version 6.
 - **Limits, by reading:** holes need the file system's support. The growth can still exceed `RESERVE` on a single full server, or if
   hundreds of concurrent calls arrive before the next reports. Deleting those containers or snapshots then lets commits continue.
+- **Changed test:** the simulator's readers already accepted `no_space` for a new name on full disks, but only with the earlier message.
+  They now accept this refusal of a name too.

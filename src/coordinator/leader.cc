@@ -49,7 +49,11 @@ Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMa
                connections,
                Proposer(
                    runtime, log, [this] { return context_.get_uptime_ms(); },
-                   std::bind_front(&Leader::get_outage_ms, this))},
+                   [this](uint64_t uptime_ms) {
+                     // An outage that lasted until the next tick would include commits.
+                     if (outage_start_uptime_ms_) update_outage(uptime_ms);
+                     return outage_ms_;
+                   })},
       map_version_(state.get_membership().get_map().version()),
       verifier_(context_, has_no_predecessor),
       monitor_(context_),
@@ -441,14 +445,9 @@ bool Leader::update_gateway_pause(Duration elapsed) {
   return true;
 }
 
-uint64_t Leader::get_outage_ms(uint64_t uptime_ms) const {
-  return past_outage_ms_ + uptime_ms - outage_start_uptime_ms_.value_or(uptime_ms);
-}
-
 // Only a state in which no container can commit counts, so the age rules miss no interval.
-void Leader::update_outage() {
-  const uint64_t uptime_ms = context_.get_uptime_ms();
-  past_outage_ms_ = get_outage_ms(uptime_ms);
+void Leader::update_outage(uint64_t uptime_ms) {
+  outage_ms_ += uptime_ms - outage_start_uptime_ms_.value_or(uptime_ms);
   const bool can_commit =
       verifier_.is_log_current() && monitor_.select_witnesses().size() >= kMinCopyCount;
   outage_start_uptime_ms_ = can_commit ? std::nullopt : std::optional(uptime_ms);
@@ -464,7 +463,7 @@ void Leader::handle_tick() {
                         monitor_.get_silence_of_all_servers() > context_.timeouts.isolation ||
                         is_waiting_for_gateway);
   verifier_.handle_tick();
-  update_outage();
+  update_outage(context_.get_uptime_ms());
   revisions_.handle_tick();
   publisher_.handle_tick();
   if (verifier_.is_log_current()) {

@@ -65,8 +65,7 @@ class Leader {
   void record_decision(EpochId id);
   bool update_gateway_pause(Duration elapsed);
   // See stored::LogEntry. `uptime_ms` is the current one.
-  uint64_t get_outage_ms(uint64_t uptime_ms) const;
-  void update_outage();
+  void update_outage(uint64_t uptime_ms);
   void handle_tick();
 
   LeaderContext context_;
@@ -95,9 +94,9 @@ class Leader {
   std::deque<HeldRequest> held_requests_;  // Until the servers confirm the log.
   size_t held_byte_count_ = 0;
   Duration next_pin_revision_time_{};
-  Duration gateway_pause_time_{};                             // Not yet repaid.
-  uint64_t past_outage_ms_ = context_.state.get_outage_ms();  // Until the last tick.
-  std::optional<uint64_t> outage_start_uptime_ms_;            // Of that tick, during an outage.
+  Duration gateway_pause_time_{};                        // Not yet repaid.
+  uint64_t outage_ms_ = context_.state.get_outage_ms();  // Until the last update.
+  std::optional<uint64_t> outage_start_uptime_ms_;       // Of that update, during an outage.
   std::unique_ptr<Timer> tick_timer_;
 };
 

@@ -136,6 +136,10 @@ Task<Status> ReaderWorkload::read_named_snapshot(SimulatedNode& node, const Cont
   const std::string name = fmt::format("snapshot-{}", ++named_snapshot_count_);
   const EpochNumber lower_bound = history_.get_observed_epoch(container.get_id());
   const auto epoch = co_await container.create_named_snapshot(name, std::nullopt);
+  if (environment_.has_filled_disks && epoch.status().code() == ErrorCode::kNoSpace &&
+      epoch.status().message() == "the servers' drives are full") {
+    co_return Status();  // Their manifests have no room for the name.
+  }
   CO_RETURN_IF_ERROR(epoch);
   history_.record_highest_committed_epoch({container.get_id(), *epoch}, lower_bound);
   co_await node.sleep_for(random_.generate_duration({}, 3s));
