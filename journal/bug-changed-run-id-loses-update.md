@@ -11,6 +11,6 @@
   wrote an item.
 - **Tried:** raising `read_epoch` only if the client held all ranks. That closes the case, and repeated Dask writes still commit. But it equally
   aborts a rank that overwrites its *own* item of a job's epoch in another run, which the base rule of 0.4.0 allows, so it was not kept.
-- **Cost:** none.
+- **Cost:** a rank that missed an update [needs a snapshot before it changes its run](bug-single-rank-epoch-conflicts-with-next-run.md).
 - **Tests:** `test_commit_in_a_shared_run_hides_no_conflict_from_a_later_run` in `bindings/tests/test_epoch_order.py`.
   `test_update_by_another_rank_conflicts_with_a_later_run` is expected to fail.

@@ -31,7 +31,8 @@ Task<Result<ObjectState>> look_up_object(Context& context, RankSession& rank, st
                                          bool may_ask_servers) {
   EpochSession& session = *rank.epoch;
   const EpochNumber min_epoch = session.container->observed_epoch;
-  for (const auto& dependency : std::views::reverse(rank.dependencies)) {
+  const auto dependencies = rank.dependencies.list_epochs();
+  for (const auto& dependency : std::views::reverse(dependencies)) {
     if (dependency->epoch <= min_epoch) break;
     if (auto declared = dependency->catalog.find_declared(name)) co_return *std::move(declared);
   }
@@ -98,7 +99,7 @@ Task<Result<std::vector<std::string>>> list_colliding_names(Context& context, Ra
                                session.epoch};
   auto names = co_await session.legacy_ids.list_colliding_names(context, version, name);
   CO_RETURN_IF_ERROR(names);
-  for (const auto& dependency : rank.dependencies) {
+  for (const auto& dependency : rank.dependencies.list_epochs()) {
     std::ranges::move(dependency->legacy_ids.find_colliding_names(name),
                       std::back_inserter(*names));
   }

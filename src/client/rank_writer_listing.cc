@@ -116,7 +116,7 @@ Task<Result<std::vector<ObjectInfo>>> RankWriter::list_objects() {
   if (!is_writable()) co_return co_await get_closed_error();
   CO_RETURN_IF_ERROR(states);
 
-  for (const auto& dependency : session_->dependencies) {
+  for (const auto& dependency : session_->dependencies.list_epochs()) {
     if (dependency->epoch <= min_epoch) continue;
     for (const auto& [name, state] : dependency->catalog.list_declared()) (*states)[name] = state;
   }

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -70,8 +71,8 @@ struct EpochSession : BatchEpoch {
 
   // The remaining fields belong to the loop.
   wire::EpochOrigin origin;
-  // The callers that have joined, and whether each gave an explicit base_epoch.
-  std::map<std::weak_ptr<CallerState>, bool, std::owner_less<>> callers;
+  // The callers that have joined, and the lowest explicit base_epoch of each.
+  std::map<std::weak_ptr<CallerState>, std::optional<EpochNumber>, std::owner_less<>> callers;
   Duration writer_timeout{};
   std::vector<std::weak_ptr<RankSession>> ranks;
   std::optional<std::vector<GroupId>> groups_with_lost_keys;  // Listed at the first creation.
@@ -86,14 +87,36 @@ struct EpochSession : BatchEpoch {
   Notifier on_change;  // Of `outcome` or `last_unreachable_error`.
 };
 
+// The epochs that a rank depends on. Thread-safe: the loop adds late ones while the rank writes.
+class DependencyList {
+ public:
+  // Returns false if `session` is already in the list.
+  bool add_epoch(const std::shared_ptr<EpochSession>& session) {
+    const std::scoped_lock lock(mutex_);
+    const auto matches = std::ranges::equal_range(sessions_, session->epoch, {},
+                                                  [](const auto& entry) { return entry->epoch; });
+    if (std::ranges::find(matches, session) != matches.end()) return false;
+    sessions_.insert(matches.end(), session);
+    return true;
+  }
+  // In ascending order.
+  std::vector<std::shared_ptr<EpochSession>> list_epochs() const {
+    const std::scoped_lock lock(mutex_);
+    return sessions_;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::vector<std::shared_ptr<EpochSession>> sessions_;
+};
+
 struct RankSession {
   const uint32_t rank;
   const uint64_t id;
   const bool is_independent;
   const uint32_t writer_count = 1;
-  // These two are set by the join, before a caller sees the session.
-  std::shared_ptr<EpochSession> epoch;
-  std::vector<std::shared_ptr<EpochSession>> dependencies;  // Ascending.
+  std::shared_ptr<EpochSession> epoch;  // Set by the join, before a caller sees the session.
+  DependencyList dependencies;
   std::atomic<bool> is_commit_called = false;
   std::atomic<bool> is_outcome_observed = false;
   uint64_t logical_bytes = 0;  // Belongs to the rank's task until it finishes, then to the loop.
@@ -102,7 +125,7 @@ struct RankSession {
   // The remaining fields belong to the loop.
   uint64_t takeover_count = 0;  // Its caller's, at the join.
   size_t pending_batch_count = 0;
-  size_t late_dependency_count = 0;    // Undecided ones that its join did not name.
+  std::vector<wire::FinishEpochRequest::Dependency> late_dependencies;
   std::optional<Digest> final_digest;  // Set once the rank has submitted its last batch.
   bool is_finished = false;            // Its finish has been, or will be, sent.
   Time acknowledgement_time;

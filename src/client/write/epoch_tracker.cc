@@ -91,17 +91,18 @@ Result<CommitResult> decode_outcome(const EpochSession& session, const Response&
 void advance_base(const EpochSession& session, const wire::EpochInfo& info) {
   if (info.state() != wire::EpochInfo::COMMITTED) return;
   session.container->observe_epoch(session.epoch);
-  for (const auto& [weak_caller, is_base_explicit] : session.callers) {
+  for (const auto& [weak_caller, explicit_base] : session.callers) {
     const std::shared_ptr<CallerState> caller = weak_caller.lock();
     if (!caller) continue;
-    caller->update_base([&, is_explicit = is_base_explicit](Base& base) {
+    caller->update_base([&, declared_epoch = explicit_base](Base& base) {
       const EpochNumber previous_epoch =
           info.has_previous_update_epoch() ? info.previous_update_epoch() : session.epoch - 1;
       if (previous_epoch > base.epoch)
         base.missed_epoch = std::max(base.missed_epoch, previous_epoch);
       base.epoch = std::max(base.epoch.value_or(0), session.epoch);
-      if (is_explicit ||
-          (info.has_previous_update_epoch() && info.previous_update_epoch() <= base.read_epoch)) {
+      // An explicit base excludes later updates of other runs only, not those of the same run.
+      base.read_epoch = std::max(base.read_epoch, declared_epoch.value_or(0));
+      if (info.has_previous_update_epoch() && info.previous_update_epoch() <= base.read_epoch) {
         base.read_epoch = std::max(base.read_epoch, session.epoch);
       }
     });
@@ -125,11 +126,28 @@ const EpochTracker::Ranks& prune_history(EpochTracker::Ranks& history) {
   return history;
 }
 
+// A join names only the lower epochs that were open before it began. The finish names the others.
+void add_late_dependencies(const std::shared_ptr<RankSession>& joined,
+                           const EpochTracker::Ranks& history) {
+  for (const auto& other : history) {
+    const auto [lower, higher] =
+        std::ranges::minmax(joined, other, {}, [](const auto& rank) { return rank->epoch->epoch; });
+    if (lower->epoch->epoch == higher->epoch->epoch || higher->is_independent ||
+        higher->is_commit_called || lower->takeover_count != higher->takeover_count) {
+      continue;
+    }
+    if (!higher->dependencies.add_epoch(lower->epoch)) continue;
+    wire::FinishEpochRequest::Dependency& dependency = higher->late_dependencies.emplace_back();
+    dependency.set_epoch(lower->epoch->epoch);
+    *dependency.mutable_origin() = lower->epoch->origin;
+  }
+}
+
 // The dependency is not cleared here: a retry loop would then commit on the base that vanished.
 Status explain_join_error(const Status& error, const EpochTracker::Ranks& ranks) {
   if (error.code() != ErrorCode::kEpochAborted) return error;
   for (const auto& rank : ranks) {
-    for (const auto& dependency : rank->dependencies) {
+    for (const auto& dependency : rank->dependencies.list_epochs()) {
       if (!dependency->outcome || dependency->outcome->is_ok()) continue;
       return make_error(error.code(),
                         "{}; rank {} has not observed the outcome of epoch {}: wait for the result "
@@ -173,7 +191,7 @@ struct EpochTracker::Join {
   Ranks ranks;
   Callback<Status> on_result;
   wire::EpochOrigin origin;
-  bool is_base_explicit = false;
+  std::optional<EpochNumber> explicit_base;
   bool is_abandoned = false;  // The caller has stopped waiting.
 };
 
@@ -217,7 +235,7 @@ wire::Message EpochTracker::prepare_join(Join& join, std::span<const EpochOption
   *body.mutable_run() = encode_run(caller_base, options);
   if (join.caller->number == 0) join.caller->number = ++caller_count_;
   body.mutable_run()->set_caller_number(join.caller->number);
-  join.is_base_explicit = body.run().is_base_explicit();
+  if (body.run().is_base_explicit()) join.explicit_base = body.run().base_epoch();
 
   for (const EpochOptions& rank_options : options) {
     const auto rank =
@@ -237,7 +255,7 @@ wire::Message EpochTracker::prepare_join(Join& join, std::span<const EpochOption
       if (rank->is_independent || earlier->epoch->epoch >= join.epoch) break;
       entry.add_dependencies(earlier->epoch->epoch);
       entry.add_dependency_open_unix_ms(earlier->epoch->origin.open_unix_ms());
-      rank->dependencies.push_back(earlier->epoch);
+      rank->dependencies.add_epoch(earlier->epoch);
     }
     join.ranks.push_back(rank);
   }
@@ -267,7 +285,8 @@ Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request)
       session->writer_timeout =
           std::min(session->writer_timeout, decode_writer_timeout(body.progress_timeout_ms()));
     }
-    session->callers[join->caller] |= join->is_base_explicit;
+    std::optional<EpochNumber>& min_base = session->callers[join->caller];
+    if (const auto base = join->explicit_base) min_base = std::min(*base, min_base.value_or(*base));
     if (body.is_active_process()) {
       active_run_timeouts_[join->container->id] = session->writer_timeout;
     } else {
@@ -314,37 +333,6 @@ std::shared_ptr<EpochSession> EpochTracker::open_session(const Join& join) {
   return session;
 }
 
-// A join names only the lower epochs that were open before it began.
-void EpochTracker::add_late_dependencies(const std::shared_ptr<RankSession>& joined,
-                                         const Ranks& history) {
-  for (const auto& other : history) {
-    const auto [lower, higher] =
-        std::ranges::minmax(joined, other, {}, [](const auto& rank) { return rank->epoch->epoch; });
-    if (lower->epoch->epoch == higher->epoch->epoch || higher->is_independent ||
-        higher->is_commit_called || lower->takeover_count != higher->takeover_count ||
-        std::ranges::binary_search(higher->dependencies, lower->epoch->epoch, {},
-                                   [](const auto& session) { return session->epoch; })) {
-      continue;
-    }
-    tasks_.spawn(wait_for_dependency(higher, lower->epoch));
-  }
-}
-
-// The coordinator does not know this dependency, so the rank's finish waits for its commit.
-Task<> EpochTracker::wait_for_dependency(std::shared_ptr<RankSession> rank,
-                                         std::shared_ptr<EpochSession> dependency) {
-  ++rank->late_dependency_count;
-  ++rank->epoch->server_wait_count;
-  while (!dependency->outcome) co_await dependency->on_change.wait();
-  --rank->epoch->server_wait_count;
-  if (!is_committed(*dependency)) {
-    abort_epoch(*rank,
-                fmt::format("it depends on epoch {}, which has not committed", dependency->epoch));
-  } else if (--rank->late_dependency_count == 0 && rank->pending_batch_count == 0) {
-    queue_finish(*rank);
-  }
-}
-
 void EpochTracker::finish_rank(RankSession& rank, const Digest& digest, const RankWrites& writes) {
   buffer_.forward_batches();
   rank.epoch->unsent_writes.add_writes(writes);
@@ -381,7 +369,6 @@ void EpochTracker::handle_batch_done(const OutgoingBatch& batch, const Status& s
 void EpochTracker::queue_finish(RankSession& rank) {
   const std::shared_ptr<EpochSession>& session = rank.epoch;
   if (session->is_closed || !rank.final_digest) return;
-  if (rank.late_dependency_count != 0) return;
   // The servers hold every batch of the digest, and the epoch counts this rank once.
   EPOCHSTORE_CHECK(rank.pending_batch_count == 0 && !rank.is_finished);
   rank.is_finished = true;
@@ -395,6 +382,8 @@ void EpochTracker::queue_finish(RankSession& rank) {
   *finish.mutable_digest() = encode_digest(*rank.final_digest);
   *finish.mutable_cost() = encode_cost(rank);
   finish.set_added_bytes(rank.added_bytes);
+  finish.mutable_late_dependencies()->Add(rank.late_dependencies.begin(),
+                                          rank.late_dependencies.end());
 
   const bool is_last = --session->unfinished_rank_count == 0;
   if (!is_last && session->unsent_finishes.size() > 1) return;

@@ -60,9 +60,6 @@ class EpochTracker {
   wire::Message prepare_join(Join& join, std::span<const EpochOptions> options);
   Task<> run_join(std::shared_ptr<Join> join, wire::Message request);
   std::shared_ptr<EpochSession> open_session(const Join& join);
-  void add_late_dependencies(const std::shared_ptr<RankSession>& joined, const Ranks& history);
-  Task<> wait_for_dependency(std::shared_ptr<RankSession> rank,
-                             std::shared_ptr<EpochSession> dependency);
 
   void queue_finish(RankSession& rank);
   Task<Response> send_finish_request(wire::Message request);

@@ -262,6 +262,22 @@ Status Container::add_dependencies(const wire::JoinEpochRequest& request, ApplyC
   return {};
 }
 
+Status Container::add_late_dependencies(const wire::FinishEpochRequest& request,
+                                        ApplyContext& context) {
+  for (const auto& finish : request.ranks()) {
+    for (const auto& dependency : finish.late_dependencies()) {
+      const EpochNumber number = dependency.epoch();
+      const bool is_undecided = open_epochs_.contains(number);
+      if (number >= request.epoch() || describe_lost_epoch(number, dependency.origin()) ||
+          (!is_undecided && outcomes_.get_state(number) != wire::EpochInfo::COMMITTED)) {
+        return abort_for_dependency(request.epoch(), number, context);
+      }
+      if (is_undecided) open_epochs_.at(request.epoch()).add_late_dependency(number);
+    }
+  }
+  return {};
+}
+
 Status Container::abort_for_dependency(EpochNumber epoch, EpochNumber dependency,
                                        ApplyContext& context) {
   wire::EpochInfo info = open_epochs_.at(epoch).describe_epoch();
@@ -286,6 +302,7 @@ Status Container::finish_epoch(const wire::FinishEpochRequest& request, ApplyCon
   if (std::optional<EpochWrites>& writes = epoch->get_writes()) {
     RETURN_IF_ERROR(write_history_.collect_writes(request, writes->writes));
   }
+  if (!add_late_dependencies(request, context).is_ok()) return {};  // The epoch has aborted.
   epoch->finish_ranks(request, context.unix_ms);
   if (epoch->is_sealed()) context.changes.sealed_epochs.push_back({get_id(), request.epoch()});
   return {};
@@ -355,7 +372,7 @@ void Container::abort_with_dependents(wire::EpochInfo info, ApplyContext& contex
   // Dependencies point to lower epochs, so one ascending pass finds the transitive ones.
   for (auto next = open_epochs_.upper_bound(*aborted.begin()); next != open_epochs_.end();) {
     const OpenEpoch& epoch = (next++)->second;
-    const auto& dependencies = epoch.get_dependencies();
+    const auto dependencies = epoch.list_all_dependencies();
     const auto cause = std::ranges::find_if(
         dependencies, [&](EpochNumber base) { return aborted.contains(base); });
     if (cause == dependencies.end()) continue;
@@ -399,7 +416,7 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
     return make_error(ErrorCode::kConflict, "base_epoch is {}, but highest_committed_epoch is {}",
                       command.base_epoch(), get_committed_epoch());
   }
-  for (const EpochNumber dependency : epoch.get_dependencies()) {
+  for (const EpochNumber dependency : epoch.list_all_dependencies()) {
     if (outcomes_.get_state(dependency) == wire::EpochInfo::COMMITTED) continue;
     return abort_for_dependency(command.epoch(), dependency, context);
   }

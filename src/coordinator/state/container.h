@@ -158,6 +158,7 @@ class Container {
   Status check_epoch_is_joinable(const wire::JoinEpochRequest& request) const;
   void advance_next_epoch(EpochNumber used_epoch, const ApplyContext& context);
   Status add_dependencies(const wire::JoinEpochRequest& request, ApplyContext& context);
+  Status add_late_dependencies(const wire::FinishEpochRequest& request, ApplyContext& context);
   // Aborts `epoch`, the lowest undecided one, if it conflicts with another run's.
   Status apply_base_rule(const OpenEpoch& epoch, ApplyContext& context);
   // Sets other_run_epoch in `info`, which describes `epoch`.

@@ -37,7 +37,8 @@ OpenEpoch::OpenEpoch(const stored::OpenEpoch& saved)
       open_map_version_(saved.open_map_version()),
       digest_(decode_digest(saved.digest())),
       added_bytes_(saved.added_bytes()),
-      dependencies_(saved.dependencies().begin(), saved.dependencies().end()) {
+      dependencies_(saved.dependencies().begin(), saved.dependencies().end()),
+      late_dependencies_(saved.late_dependencies().begin(), saved.late_dependencies().end()) {
   if (saved.has_open_uptime_ms()) open_uptime_ms_ = saved.open_uptime_ms();
   if (saved.has_deferral()) deferral_ = saved.deferral();
   if (saved.has_writes()) writes_.emplace(saved.writes());
@@ -64,6 +65,7 @@ stored::OpenEpoch OpenEpoch::save_state() const {
   *saved.mutable_digest() = encode_digest(digest_);
   saved.set_added_bytes(added_bytes_);
   saved.mutable_dependencies()->Add(dependencies_.begin(), dependencies_.end());
+  saved.mutable_late_dependencies()->Add(late_dependencies_.begin(), late_dependencies_.end());
   if (deferral_) *saved.mutable_deferral() = *deferral_;
   if (writes_) *saved.mutable_writes() = writes_->save_state();
   if (timeline_) *saved.mutable_timeline() = timeline_->save_state();
@@ -120,6 +122,12 @@ uint64_t OpenEpoch::join_ranks(const wire::JoinEpochRequest& request, uint64_t w
   }
   const Process* process = find_or_null(processes_, client_id);
   return process ? process->record.writer_timeout_ms() : writer_timeout_ms;
+}
+
+std::set<EpochNumber> OpenEpoch::list_all_dependencies() const {
+  std::set<EpochNumber> epochs = dependencies_;
+  epochs.insert(late_dependencies_.begin(), late_dependencies_.end());
+  return epochs;
 }
 
 Author OpenEpoch::get_author() const {

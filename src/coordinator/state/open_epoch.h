@@ -36,6 +36,7 @@ class OpenEpoch {
   // Requires check_finish().
   void finish_ranks(const wire::FinishEpochRequest& request, uint64_t unix_ms);
   void add_dependency(EpochNumber epoch) { dependencies_.insert(epoch); }
+  void add_late_dependency(EpochNumber epoch) { late_dependencies_.insert(epoch); }
 
   void set_deferral(wire::Deferral deferral) { deferral_ = std::move(deferral); }
 
@@ -67,6 +68,8 @@ class OpenEpoch {
   // The sum over the finished ranks; see wire::FinishEpochRequest::Rank.
   uint64_t get_added_bytes() const { return added_bytes_; }
   const std::set<EpochNumber>& get_dependencies() const { return dependencies_; }
+  // Includes the late ones. The base rule does not exempt those: the rank may have written first.
+  std::set<EpochNumber> list_all_dependencies() const;
   const std::string& get_run_id() const { return run_id_; }
   // Requires is_sealed().
   Author get_author() const;
@@ -98,6 +101,7 @@ class OpenEpoch {
   Digest digest_;
   uint64_t added_bytes_ = 0;
   std::set<EpochNumber> dependencies_;
+  std::set<EpochNumber> late_dependencies_;
   std::optional<EpochWrites> writes_;
   std::map<uint64_t, Process> processes_;
   std::map<uint32_t, Rank> ranks_;
