@@ -10,4 +10,4 @@
 - **Rejected.** Omitting the time in which most servers are down. Commits can continue then, and the rules would retain none of them.
 - **Limit.** While two failure domains are up but some group has no quorum, a container ages like one whose job is idle.
 - **Cost.** A few bytes per log entry.
-- **Test.** `TimeoutTest.AgeRulesPauseDuringAnOutageOfTheServers`.
+- **Tests.** `TimeoutTest.AgeRulesPauseDuringAnOutageOfTheServers` and `AgeRulesResumeWithTheFirstCommitAfterAnOutage`.

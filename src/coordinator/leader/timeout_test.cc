@@ -162,6 +162,22 @@ TEST_F(TimeoutTest, AgeRulesPauseDuringAnOutageOfTheServers) {
   EXPECT_EQ(commit_and_count_retained_epochs(6), 1);
 }
 
+TEST_F(TimeoutTest, AgeRulesResumeWithTheFirstCommitAfterAnOutage) {
+  expect_success(
+      parse_text("update_container <container: 1 settings <retain_count: 1 "
+                 "retain_by_age <rules <interval_ms: 1 duration_ms: 100>>>>"));
+  for (const auto& server : servers_) server->stop_process();
+  restart_leader();
+  simulation_.run_for(5s);
+  for (const auto& server : servers_) server->start_process();
+  for (const int epoch : {1, 2, 3}) {
+    ASSERT_GE(commit_epoch(epoch), 2);
+    simulation_.run_for(1ms);
+  }
+  const Response response = call_leader(parse_text("get_container <container: 1>"));
+  EXPECT_EQ(response->message.container_info().retained_epochs_size(), 3);
+}
+
 TEST_F(TimeoutTest, IdleClusterLogsNoTimers) {
   const double record_count = sum_metric("timer_records_total");
   simulation_.run_for(60s);
