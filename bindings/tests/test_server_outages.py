@@ -1,10 +1,13 @@
 """Running clients while all servers are down, or come back at each other's addresses."""
 
+import contextlib
 import re
 import signal
 import time
 import tomllib
 
+import numpy as np
+import pytest
 from copy_support import run_cli
 from harness import (
     EXECUTABLE,
@@ -36,6 +39,42 @@ def test_updates_of_an_aborted_checkpoint_need_no_server(ocean):
             epoch.delete_object("unknown")
         assert checkpointer.wait_for_checkpoint().is_aborted
     assert ocean.acquire_snapshot().open_array("temperature")[:].tolist() == [1] * 4
+
+
+@pytest.mark.parametrize(
+    ("is_cached", "has_outage"),
+    [
+        (True, False),
+        (True, True),
+        pytest.param(
+            False,
+            True,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=epochstore.InvalidArgumentError,
+                reason="journal/bug-aborted-checkpoint-guesses-array-spec.md",
+            ),
+        ),
+    ],
+)
+def test_consecutive_aborted_checkpoints_accept_the_stored_spec(ocean, is_cached, has_outage):
+    with ocean.start_checkpointer() as checkpointer, checkpointer.open_checkpoint() as epoch:
+        epoch.require_array("masked", 100, chunk_shape=(10,), fill_value=-999.0)
+    container = epochstore.connect().open_container(ocean.name)
+    with container.start_checkpointer() as checkpointer:
+        if is_cached:
+            with checkpointer.open_restart() as snapshot:
+                snapshot.open_array("masked")
+        for _ in range(2):
+            epoch = checkpointer.open_checkpoint()
+            run_cli("epoch", "abort", container.name, epoch.number)
+            time.sleep(0.5)  # A heartbeat reports the abort before the first lookup.
+            with pause_nodes("server") if has_outage else contextlib.nullcontext(), epoch:
+                array = epoch.require_array("masked", 100)
+                array[:] = np.ma.masked_less(np.arange(100.0), 10)
+                assert not is_cached or array.chunk_shape == (10,)
+                assert epoch.require_array("masked", 100, chunk_shape=(10,)).chunk_shape == (10,)
+            assert checkpointer.wait_for_checkpoint().is_aborted
 
 
 def test_client_skips_a_server_at_the_address_of_a_coordinator(output_directory):

@@ -35,26 +35,34 @@ std::optional<ObjectState> find_listed_object(const CatalogListing& listing,
 
 std::optional<ObjectState> CatalogCache::find_object(std::string_view name,
                                                      EpochNumber min_epoch) const {
+  return search_contents(current_, name, min_epoch);
+}
+
+std::optional<ObjectState> CatalogCache::search_contents(const Contents& contents,
+                                                         std::string_view name,
+                                                         EpochNumber min_epoch) const {
   const std::scoped_lock lock(mutex_);
   if (min_epoch <= last_unchanged_epoch_) min_epoch = std::min(min_epoch, first_unchanged_epoch_);
   if (min_epoch == 0) return ObjectState();
-  const auto entry = entries_.find(name);
-  if (entry != entries_.end() && entry->second.epoch >= min_epoch) return entry->second.state;
-  return listing_epoch_ >= min_epoch ? find_listed_object(listing_, name) : std::nullopt;
+  const auto entry = contents.entries.find(name);
+  if (entry != contents.entries.end() && entry->second.epoch >= min_epoch)
+    return entry->second.state;
+  return contents.listing_epoch >= min_epoch ? find_listed_object(contents.listing, name)
+                                             : std::nullopt;
 }
 
 void CatalogCache::add_object(std::string_view name, EpochNumber epoch, ObjectState state) {
   const std::scoped_lock lock(mutex_);
-  if (entries_.size() == kMaxEntryCount) entries_.clear();
-  Entry& entry = entries_[std::string(name)];
+  if (current_.entries.size() == kMaxEntryCount) current_.entries.clear();
+  Entry& entry = current_.entries[std::string(name)];
   if (epoch >= entry.epoch) entry = {epoch, std::move(state)};
 }
 
 void CatalogCache::add_listing(EpochNumber epoch, CatalogListing listing) {
   const std::scoped_lock lock(mutex_);
-  if (epoch < listing_epoch_) return;
-  listing_epoch_ = epoch;
-  listing_ = std::move(listing);
+  if (epoch < current_.listing_epoch) return;
+  current_.listing_epoch = epoch;
+  current_.listing = std::move(listing);
 }
 
 void CatalogCache::set_unchanged_range(EpochNumber first_epoch, EpochNumber last_epoch) {
@@ -65,15 +73,19 @@ void CatalogCache::set_unchanged_range(EpochNumber first_epoch, EpochNumber last
 }
 
 void CatalogCache::clear_entries() {
-  CatalogCache discarded;
-  move_entries_to(discarded);
+  const std::scoped_lock lock(mutex_);
+  Contents previous = std::exchange(cleared_, std::exchange(current_, {}));
+  if (previous.entries.size() <= kMaxEntryCount) cleared_.entries.merge(previous.entries);
+  if (previous.listing_epoch > cleared_.listing_epoch) {
+    cleared_.listing = std::move(previous.listing);
+    cleared_.listing_epoch = previous.listing_epoch;
+  }
 }
 
 void CatalogCache::move_entries_to(CatalogCache& target) {
+  clear_entries();
   const std::scoped_lock lock(mutex_, target.mutex_);
-  target.entries_ = std::exchange(entries_, {});
-  target.listing_ = std::exchange(listing_, nullptr);
-  target.listing_epoch_ = listing_epoch_;
+  target.current_ = cleared_;
   target.first_unchanged_epoch_ = first_unchanged_epoch_;
   target.last_unchanged_epoch_ = last_unchanged_epoch_;
 }

@@ -55,7 +55,8 @@ class CatalogCache {
   // The catalog is the same at all epochs from `first_epoch` to `last_epoch`.
   void set_unchanged_range(EpochNumber first_epoch, EpochNumber last_epoch);
   void clear_entries();
-  // The same, but `target` gets them.
+  // The same, but `target` gets them and those cleared before. A loss may have outdated them, so
+  // only an aborted epoch may use them.
   void move_entries_to(CatalogCache& target);
 
  private:
@@ -64,10 +65,18 @@ class CatalogCache {
     ObjectState state;
   };
 
+  struct Contents {
+    std::map<std::string, Entry, std::less<>> entries;
+    CatalogListing listing;
+    EpochNumber listing_epoch = 0;
+  };
+
+  std::optional<ObjectState> search_contents(const Contents& contents, std::string_view name,
+                                             EpochNumber min_epoch) const;
+
   mutable std::mutex mutex_;
-  std::map<std::string, Entry, std::less<>> entries_;
-  CatalogListing listing_;
-  EpochNumber listing_epoch_ = 0;
+  Contents current_;
+  Contents cleared_;
   EpochNumber first_unchanged_epoch_ = 0;
   EpochNumber last_unchanged_epoch_ = 0;
 };
