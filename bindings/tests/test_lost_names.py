@@ -321,18 +321,18 @@ def test_name_that_was_deleted_before_a_loss_is_created_empty(ocean, output_dire
         assert not any(list(snapshot.open_key_value(name)) for name in absent_names)
 
 
-def create_names_before_the_acceptance(container, directory, deleted_names=()):
-    """Loses epoch 3 in some groups, after epoch 4 has created TABLE_NAMES."""
-    with container.open_epoch(3) as epoch:
+def create_names_before_the_acceptance(container, directory, deleted_names=(), lost_epoch=3):
+    """Loses `lost_epoch` in some groups, after the next epoch has created TABLE_NAMES."""
+    with container.open_epoch(lost_epoch) as epoch:
         delete_objects(epoch, deleted_names)
         for name in LOST_TABLE_NAMES:
             epoch.require_key_value(name).update((str(key), os.urandom(2000)) for key in range(100))
-    with container.open_epoch(4) as epoch:
+    with container.open_epoch(lost_epoch + 1) as epoch:
         for name in TABLE_NAMES:
             epoch.require_key_value(name)["new"] = b""
     run_command(EXECUTABLE, "verify", "ocean")
     run_command(EXECUTABLE, "cluster", "down")
-    for path in directory.glob("cluster/data/server-[012]/*-3.segment"):
+    for path in directory.glob(f"cluster/data/server-[012]/*-{lost_epoch}.segment"):
         path.unlink()
     run_command(EXECUTABLE, "cluster", "up", "--no-wait")
 
@@ -376,6 +376,23 @@ def test_name_that_was_created_after_a_released_lost_epoch_is_not_lost(ocean, ou
     create_names_before_the_acceptance(ocean, output_directory)
     if not list_readable_tables(ocean, TABLE_NAMES):
         pytest.fail("every table that epoch 4 created reads as lost")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-second-loss-marks-later-names.md"
+)
+def test_name_that_was_created_after_a_second_loss_is_not_lost(ocean, output_directory):
+    lose_creation(ocean, output_directory)
+    run_command(EXECUTABLE, "container", "rollback", "ocean", "--epoch", 1, "--force")
+    ocean = epochstore.connect().open_container("ocean")
+    first_epoch = ocean.get_next_epoch()
+    ocean.open_epoch(first_epoch, independent=True).commit()
+    lost_epoch = first_epoch + 1
+    create_names_before_the_acceptance(ocean, output_directory, lost_epoch=lost_epoch)
+    absent_names = list_absent_names(ocean, TABLE_NAMES, epoch=lost_epoch)
+    assert absent_names
+    if lost_names := set(absent_names) - list_readable_tables(ocean, absent_names).keys():
+        pytest.fail(f"{sorted(lost_names)} are absent at epoch {lost_epoch}, but read as lost")
 
 
 def test_overlapping_epochs_create_a_name_deleted_before_a_loss(ocean, output_directory):

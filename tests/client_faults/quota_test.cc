@@ -1,4 +1,6 @@
 // Quotas with slow coordinators, and with a client that misreports its size.
+#include <gtest/gtest-spi.h>
+
 #include "client/session/sessions.h"
 #include "tests/client_faults/client_fixture.h"
 
@@ -116,6 +118,38 @@ TEST_F(ReadOnlyPinTest, DeletedKeysAndTheirTombstonesUseNoQuota) {
       EXPECT_TRUE(run(writer.delete_keys(*table, std::vector{std::to_string(index)})).is_ok());
     }
   });
+}
+
+// See journal/bug-read-only-pin-charges-object-tombstones.md.
+TEST_F(ReadOnlyPinTest, KnownIssueTombstonesOfDeletedObjectsUseNoQuota) {
+  start_cluster(3);
+  call_leader("update_container <container: 1 settings <retain_count: 1>>");
+  const auto replace_tables = [this](EpochNumber epoch) {
+    const auto writer = open_epoch(epoch);
+    for (int index = 0; index < 50; ++index) {
+      EXPECT_TRUE(run(writer->delete_object(fmt::format("{}-{}", epoch - 1, index))).is_ok());
+      const auto table = *run(writer->require_key_value(fmt::format("{}-{}", epoch, index)));
+      for (int key = 0; key < 8; ++key) {
+        EXPECT_TRUE(run(writer->put(*table, std::to_string(key), "value")).is_ok());
+      }
+    }
+    EXPECT_TRUE(run(writer->commit()).is_ok());
+    simulation_.run_for(1min);
+  };
+  for (EpochNumber epoch = 1; epoch <= 12; ++epoch) replace_tables(epoch);
+  const uint64_t bytes_without_pins = run(container_->get_quota())->used_bytes;
+
+  ClientCore reader(simulation_.add_node("reader", {Access::kReadOnly, ContainerId(1), 1}),
+                    cluster_, {});
+  const auto container = *run(reader.open_container("test"));
+  std::vector<decltype(run(container.acquire_snapshot({})))> snapshots;
+  for (EpochNumber epoch = 13; epoch <= 24; ++epoch) {
+    ASSERT_TRUE(snapshots.emplace_back(run(container.acquire_snapshot({}))).is_ok());
+    replace_tables(epoch);
+  }
+  const uint64_t bytes_with_pins = run(container_->get_quota())->used_bytes;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(bytes_with_pins, bytes_without_pins * 5 / 4),
+                          "bytes_with_pins");
 }
 
 TEST_F(ClientFaultsTest, QuotaStopsAClientThatReportsNoBytes) {
