@@ -40,3 +40,6 @@ machine, unless the row says otherwise. Leads that already had a `bug-*.md` file
 | `container rollback --force` lost a race of takeovers, and advised `--force` (`operators`) | seen once |
 | with timeouts of up to 3 s, a client that reached one of three coordinators lost two epochs (`elections`) | seen once on a loaded machine; did not repeat in 60 partitions |
 | more than 4,096 callers make releases of pins time out on full coordinator drives (`downloads`) | read only |
+| if one group recovers and another is lost, their snapshot keeps the first one's `has_lost_names`, so a restart skips intact epochs (`acceptance`) | read only |
+| `loss accept` waits while a catch-up's flush keeps failing (`acceptance`) | read only |
+| `test_interrupted_upgrade` timed out once in `loss accept` | did not repeat in 397 runs of that step; a conflict over its fixed ports is not excluded |

@@ -208,7 +208,7 @@ class ReplicaImport final : public Import {
   // Indexes contain the small values, so even they may not fit at once. A digest is a sum over the
   // keys, except that in an object with a loss it also covers the tombstones that any key needs.
   bool should_release_indexes(std::string_view next_sort_key) const {
-    return omits_payloads_ && !has_lost_keys_ && next_sort_key != sort_key_ &&
+    return !has_lost_keys_ && next_sort_key != sort_key_ &&
            index_bytes_ >
                std::min(context_.options.segment_bytes, context_.space.get_available_bytes() / 8);
   }
@@ -225,11 +225,13 @@ class ReplicaImport final : public Import {
     co_return Status();
   }
 
+  void track_object(std::string_view next_sort_key) {
+    if (sort_key_.starts_with(next_sort_key.substr(0, kObjectPrefixBytes))) return;
+    range_tombstones_.clear();
+    has_lost_keys_ = false;
+  }
+
   void track_index_entry(std::string_view sort_key, const Record& record) {
-    if (!sort_key_.starts_with(sort_key.substr(0, kObjectPrefixBytes))) {
-      range_tombstones_.clear();
-      has_lost_keys_ = false;
-    }
     sort_key_ = sort_key;
     if (erases_object(record.kind))
       range_tombstones_.push_back({record.kind, record.order, std::string(record.region)});
@@ -293,9 +295,10 @@ class ReplicaImport final : public Import {
         co_return make_error(ErrorCode::kCorruption, "transfer of group {} has an invalid record",
                              id_.group);
       }
-      if (form != RecordForm::kFragment) {
+      if (omits_payloads_ && form != RecordForm::kFragment) {
+        track_object(sort_key);
         if (should_release_indexes(sort_key)) CO_RETURN_IF_ERROR(co_await release_indexes());
-        if (omits_payloads_) track_index_entry(sort_key, record);
+        track_index_entry(sort_key, record);
       }
       if (!has_space) CO_RETURN_IF_ERROR(co_await admit_record(record));
       sink_.add_record(id_.group, sort_key, record, form, omits_payloads_);

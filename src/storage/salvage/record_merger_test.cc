@@ -301,6 +301,16 @@ TEST(RecordMergerTest, CombinesTheIntactPiecesOfARecord) {
   EXPECT_TRUE(group.read_value("key") == value);
 }
 
+void expect_proof_on_a_full_disk(Group& group) {
+  group.stores[0]->set_retained_epochs(kContainer, group.epoch, group.retained_epochs);
+  group.simulation.run_for(30s);
+  group.commit_records({make_write(0, "a")});  // Makes the new digests durable.
+  simulation::SimulatedDisk& disk = group.stores[0].get_disk();
+  disk.get_options().capacity_bytes = disk.get_used_bytes() + (1 << 20);
+  group.truncate_segments(0, kMaxEpoch);  // The restart measures the capacity.
+  EXPECT_EQ(group.run_index_proof().to_string(), "ok");
+}
+
 TEST(RecordMergerTest, ProofFitsInLessSpaceThanTheIndexes) {
   Group group(1, /*segment_bytes=*/1 << 20);
   for (int epoch_count = 0; epoch_count < 20; ++epoch_count) {
@@ -314,13 +324,21 @@ TEST(RecordMergerTest, ProofFitsInLessSpaceThanTheIndexes) {
     }
     group.commit_records(std::move(records));
   }
-  group.stores[0]->set_retained_epochs(kContainer, group.epoch, group.retained_epochs);
-  group.simulation.run_for(30s);
-  group.commit_records({make_write(0, "a")});  // Makes the new digests durable.
-  simulation::SimulatedDisk& disk = group.stores[0].get_disk();
-  disk.get_options().capacity_bytes = disk.get_used_bytes() + (1 << 20);
-  group.truncate_segments(0, kMaxEpoch);  // The restart measures the capacity.
-  EXPECT_EQ(group.run_index_proof().to_string(), "ok");
+  expect_proof_on_a_full_disk(group);
+}
+
+TEST(RecordMergerTest, ProofReleasesIndexesBetweenObjectsWithALoss) {
+  Group group(1, /*segment_bytes=*/1 << 20);
+  for (uint64_t object_index = 1; object_index <= 40; ++object_index) {
+    const ObjectId object{object_index, 1000};
+    std::vector<OwnedRecord> records{{RecordKind::kLostKeys, object}};
+    for (int index = 0; index < 1000; ++index) {
+      records.push_back(
+          {RecordKind::kPut, object, std::to_string(index), {}, generate_bytes(group.random, 32)});
+    }
+    group.commit_records(std::move(records));
+  }
+  expect_proof_on_a_full_disk(group);
 }
 
 TEST(RecordMergerTest, DigestsOutliveTheReleaseOfTheOldestOfManyViews) {

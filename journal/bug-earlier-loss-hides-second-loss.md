@@ -1,0 +1,9 @@
+# An earlier loss kept a nearly full group from reporting a second one
+
+- **Found by** the model tester `acceptance`, in an unreleased [fix](bug-aggregated-epochs-declared-lost.md).
+- **Symptom:** with 36 MB of small values and 11 MB of free space, every repair failed with `no_space`, and `loss accept` found no loss.
+- **Cause:** a proof keeps the indexes of an object with a loss marker until that object ends. It noticed the end only after the next
+  object's first record, which was a marker too.
+- **Fix:** it ends an object before it decides whether to release the indexes. No cost.
+- **Limit:** one object with an earlier loss still needs space for all of its indexes; 0.6.0 accepted a loss without a proof then.
+- **Test:** `RecordMergerTest.ProofReleasesIndexesBetweenObjectsWithALoss`.
