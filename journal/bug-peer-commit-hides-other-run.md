@@ -8,5 +8,5 @@
   set of clients is a base only if it is above that epoch for every rank, and not above the epoch's base.
 - **Cost.** The history has only an item's last update. Suppose that a client replaces another run's unread update in an independent epoch,
   and then misses an epoch or has not yet observed a commit. If the item's last update has another set of clients, its increments of that
-  item abort until it opens a snapshot.
+  item abort until it opens a snapshot. A rank with a stale base that writes nothing can cause the same abort, without an independent epoch.
 - **Tests.** `SharedRunTest.*`.

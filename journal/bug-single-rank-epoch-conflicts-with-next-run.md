@@ -10,3 +10,5 @@
 - **Remedy:** each rank opens a snapshot after the change of `run_id`.
 - **Test:** `test_rank_that_missed_an_epoch_needs_a_snapshot_in_a_later_run` in `bindings/tests/test_epoch_order.py` shows the abort of such a stale
   value, and the remedy.
+- **Open:** the model tester `counters` found that the abort is wider than needed. A rank that missed one unrelated epoch conflicts in a later
+  run with its own subsequent writes. `test_rank_that_missed_an_unrelated_epoch_updates_its_own_item` is expected to fail; no fix has been tried.

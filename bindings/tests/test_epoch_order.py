@@ -125,3 +125,47 @@ def test_rank_that_missed_an_epoch_needs_a_snapshot_in_a_later_run(container, ot
         commit_total(4, "second", stale_total + 1)
     commit_total(5, "second", read_total(other) + 1)
     assert read_total(container) == 11
+
+
+def open_ranks(containers, number):
+    return [
+        item.open_epoch(number, run_id="job", rank=rank, writer_count=len(containers))
+        for rank, item in enumerate(containers)
+    ]
+
+
+def commit_ranks(ranks):
+    """Returns the epoch's error, or None."""
+    commits = [rank.commit_async() for rank in ranks]
+    return [commit.exception() for commit in commits][-1]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-peer-dependency-hides-conflict.md"
+)
+def test_dependency_of_another_rank_hides_no_conflict(container, other):
+    stale_total = read_total(other)
+    epoch = container.open_epoch(2)
+    epoch.attrs["total"] = 10
+    ranks = open_ranks([container, other], 3)
+    epoch.commit()
+    ranks[1].attrs["total"] = stale_total + 1
+    commit_ranks(ranks)
+    assert read_total(container) == 10
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bug-single-rank-epoch-conflicts-with-next-run.md",
+)
+def test_rank_that_missed_an_unrelated_epoch_updates_its_own_item(container, other):
+    read_total(other)
+    with container.open_epoch(2, run_id="job") as epoch:
+        epoch.attrs["unrelated"] = 1
+    ranks = open_ranks([container, other], 3)
+    ranks[1].attrs["total"] = 1
+    commit_ranks(ranks)
+    epoch = other.open_epoch(4)
+    epoch.attrs["total"] = 2
+    assert commit_ranks([epoch]) is None
