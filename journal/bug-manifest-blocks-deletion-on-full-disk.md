@@ -20,7 +20,9 @@
 - **Rejected:** a manifest with the old record of the coordinators' state. `cluster rebuild-log` would then retain an epoch without its data.
 - **Cost:** after a restart, scrubs and transfers of a full server [wait for an analysis](bug-early-holes-damage-replicas.md).
 - **Cost:** on drives without a free block, creating a container or a named snapshot can fail with `no_space`. The refusal needs log format 7 and wire version 6.
-- **Limits, by reading:** holes need the file system's support. The growth can still exceed `RESERVE` on a single full server, or if
+- **Still open:** holes need the file system's support. The growth can still exceed `RESERVE` on a single full server, or if
   hundreds of concurrent calls arrive before the next reports. Deleting those containers or snapshots then lets commits continue.
+  `FullServerTest.KnownIssueConcurrentNewContainersLeaveSpaceToCommitADeletion` shows the concurrent case. A fix needs a manifest
+  budget that the leader charges for each call before the servers report; that was not built.
 - **Changed test:** the simulator's readers already accepted `no_space` for a new name on full disks, but only with the earlier message.
   They now accept this refusal of a name too.

@@ -1,4 +1,6 @@
 // Servers whose drives another program has filled.
+#include <gtest/gtest-spi.h>
+
 #include "tests/client_faults/client_fixture.h"
 
 namespace epochstore::client {
@@ -16,28 +18,47 @@ class FullServerTest : public ClientFaultsTest {
     }
   }
 
-  // Their records exceed the file `RESERVE`.
+  static constexpr int kContainerCount = 700;  // Their records exceed the file `RESERVE`.
+
+  static std::string make_container_name(int index) { return fmt::format("{:0200}", index); }
+
   Status create_containers() {
-    for (int index = 0; index < 700; ++index) {
-      RETURN_IF_ERROR(run(core_->create_container(fmt::format("{:0200}", index))));
+    for (int index = 0; index < kContainerCount; ++index) {
+      RETURN_IF_ERROR(run(core_->create_container(make_container_name(index))));
     }
     return {};
+  }
+
+  Status commit_deletion() {
+    const auto writer = open_epoch(2);
+    RETURN_IF_ERROR(run(writer->delete_object("array")));
+    std::optional<Status> status;
+    TaskScope tasks;
+    tasks.spawn(writer->commit(),
+                [&](const Result<CommitResult>& result) { status = result.status(); });
+    std::ignore = simulation_.run_until([&] { return status.has_value(); }, 20s);
+    return status.value_or(Status(ErrorCode::kTimeout, "the commit did not return within 20 s"));
   }
 };
 
 TEST_F(FullServerTest, NewContainersLeaveSpaceToCommitADeletion) {
   fill_drives(3);
   EXPECT_EQ(create_containers().to_string(), "no_space: the servers' drives are full");
-  const auto writer = open_epoch(2);
-  ASSERT_TRUE(run(writer->delete_object("array")).is_ok());
-  std::optional<Status> status;
-  TaskScope tasks;
-  tasks.spawn(writer->commit(),
-              [&](const Result<CommitResult>& result) { status = result.status(); });
-  ASSERT_TRUE(simulation_.run_until([&] { return status.has_value(); }, 20s));
-  EXPECT_EQ(status.value().to_string(), "ok");
+  EXPECT_EQ(commit_deletion().to_string(), "ok");
   simulation_.run_for(10s);
   EXPECT_EQ(run(core_->create_container("next")).status().to_string(), "ok");
+}
+
+// See journal/bug-manifest-blocks-deletion-on-full-disk.md.
+TEST_F(FullServerTest, KnownIssueConcurrentNewContainersLeaveSpaceToCommitADeletion) {
+  fill_drives(3);
+  TaskScope tasks;
+  for (int index = 0; index < kContainerCount; ++index) {
+    tasks.spawn(core_->create_container(make_container_name(index)), [](const auto& /*result*/) {});
+  }
+  simulation_.run_for(5s);
+  const std::string deletion_status = commit_deletion().to_string();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(deletion_status, "ok"), "did not return");
 }
 
 TEST_F(FullServerTest, CreatingAnExistingContainerReportsThatItExists) {
