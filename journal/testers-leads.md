@@ -36,7 +36,7 @@ machine, unless the row says otherwise. Leads that already had a `bug-*.md` file
 | a removed server with a later state still makes the log stale (`operators`) | by reading, intended: it proves a later history, and the refusal ends `lag_timeout` after it stops |
 | with the `threads` or `sync` scheduler, a task raises the base of its caller (`workers`) | repeated; the base rule for one client, on which a task that reads and writes relies. The manual wrongly said that such a task opens a copy |
 | a deposed leader shows a returned commit as `sealing` (`chronicle`) | did not repeat in 180 queries; a gateway failover between the two requests of `epoch show` was not tried |
-| `CommitBacklog` reports commits before its manifest is durable (`chronicle`) | read only; a loss would need a power cut and further faults |
+| `CommitBacklog` reports commits before its manifest is durable (`chronicle`) | repeated in simulated time; [fixed](bug-certificate-precedes-durable-backlog.md) |
 | `container rollback --force` lost a race of takeovers, and advised `--force` (`operators`) | seen once |
 | with timeouts of up to 3 s, a client that reached one of three coordinators lost two epochs (`elections`) | seen once on a loaded machine; did not repeat in 60 partitions |
 | more than 4,096 callers make releases of pins time out on full coordinator drives (`downloads`) | read only |

@@ -352,8 +352,11 @@ Task<wire::SealReport::Group> Sealer::build_group_report(Seal& seal, GroupId gro
   } else if (state.has_only_failed_sources) {
     *report.mutable_error() = encode_error({ErrorCode::kUnavailable, "no repair source answers"});
   }
-  // A transfer becomes visible before it is durable.
-  if (store.get_replica_state(replica).is_damaged || catch_up_.is_transferring(replica) ||
+  // A transfer becomes visible before it is durable. So does an installation, which a restart can
+  // repeat only while the leader lists its digest.
+  const storage::ReplicaState replica_state = store.get_replica_state(replica);
+  if (replica_state.is_damaged || catch_up_.is_transferring(replica) ||
+      replica_state.durable_through < container.get_history(group).digest_floor() ||
       !context_.is_replica_complete(container, replica, base_epoch)) {
     state.verdict.reset();  // The repair can replace definitions by loss markers.
     co_return report;

@@ -341,6 +341,29 @@ TEST_F(CatchUpTest, RemovalDuringATransferLeavesNoData) {
   EXPECT_LT(get_data_bytes(get_node(3)), 10'000);
 }
 
+// After the power loss, no directive has the digest that server 2 needs to install epoch 2 again.
+TEST_F(CatchUpTest, CertificateAfterABacklogSurvivesAPowerLoss) {
+  crash_server(2);
+  commit_large_epoch(1, {0, 1});
+  drop_digests();
+  set_disk_latency(kMembers, 20ms);
+  start_server(2);
+  ASSERT_TRUE(wait_for_metric(2, "transferred_bytes_total"));
+  write_to_servers(kMembers, make_put(2, "key", "second"));
+  commit_epoch(2);
+  drop_digests();
+  write_to_servers(kMembers, make_put(3, "other", "third"));
+  seal_epoch(3);
+  ASSERT_TRUE(wait_for_certificate(2, 3));
+  ASSERT_EQ(get_metric(2, "backlog_commits_total"), 1);
+  for (const uint32_t server : kMembers) crash_server(server);
+  commit_epoch(3);
+  start_server(2);
+  simulation.run_for(1s);
+  EXPECT_EQ(read_value(2, 3, "key"), "second");
+  EXPECT_EQ(read_value(2, 3, "other"), "third");
+}
+
 class WaitingReplicaTest : public CatchUpTest {
  protected:
   // Server 2 misses epoch 1, and reaches no source.
