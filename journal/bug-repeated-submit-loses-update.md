@@ -15,7 +15,13 @@ over the container can raise `TokenizationError` where Dask requires determinism
 
 **Rejected.** A random token: Dask expects equal tokens from consecutive calls, and could merge no tasks.
 
-**Open.** If the argument is the future of a scattered container, Dask derives the key from that future alone and calls no code of the library.
-Such a task needs `pure=False`. The case `scattered` of the first test is expected to fail.
+**Futures.** In 0.7.0 the bug remained if the argument was the future of a scattered container: Dask derives the key from that future alone. The library now
+registers a tokenizer for futures with `dask.base.normalize_token`. It adds a version of the whole process if the future's type is `Container`, `Client`,
+or that of an argument of a `scatter` that has pickled or tokenized one. Tasks on futures of those types are recomputed after any snapshot or write of the process.
 
-**Tests.** `test_repeated_submit_loses_no_update` and `test_commit_changes_the_dask_token` in `bindings/tests/test_dask_workers.py`.
+**Rejected.** A version in every future's token: it would repeat the tasks of programs that never send a container to Dask.
+
+**Limit.** Dask shows only the type of a future. If a task returns another object that holds a container, a task on that result needs `pure=False`,
+like one that opens a container by name. So does one on such an object above 10 MB that was scattered with `hash=False`, which Dask pickles in another thread.
+
+**Tests.** `test_repeated_submit_loses_no_update` and the two after it, in `bindings/tests/test_dask_workers.py`.

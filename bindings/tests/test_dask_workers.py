@@ -250,11 +250,6 @@ def test_variable_that_a_task_returns_moves_the_base_of_the_caller(container, da
         write_dataset(container, (variable + 1).to_dataset())
 
 
-CACHED_RESULT_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-repeated-submit-loses-update.md"
-)
-
-
 @pytest.mark.parametrize(
     "form",
     [
@@ -262,22 +257,44 @@ CACHED_RESULT_BUG = pytest.mark.xfail(
         "client",
         "closure",
         "client_closure",
-        pytest.param("scattered", marks=CACHED_RESULT_BUG),
+        "scattered",
+        "scattered_client",
+        "scattered_attribute",
+        "scattered_without_hash",
+        "task_result",
     ],
 )
 def test_repeated_submit_loses_no_update(container, dask_client, form):
     def load_values(source):
         return xarray.load_dataset(source, engine="epochstore")["sst"].values
 
+    def load_from_client(source):
+        return load_values(source.open_container(name))
+
+    def load_attribute(settings):
+        return load_values(settings.source)
+
+    class Settings:
+        def __init__(self, source):
+            self.source = source
+
     client, name = epochstore.connect(), container.name
     original = client.open_container(name)
-    task = {
-        "container": (load_values, original),
-        "client": (lambda item: load_values(item.open_container(name)), client),
-        "closure": (lambda: load_values(original),),
-        "client_closure": (lambda: load_values(client.open_container(name)),),
-        "scattered": (load_values, dask_client.scatter(original)),
+    function, make_argument = {
+        "container": (load_values, lambda: original),
+        "client": (load_from_client, lambda: client),
+        "closure": (lambda _: load_values(original), int),
+        "client_closure": (lambda _: load_from_client(client), int),
+        "scattered": (load_values, lambda: dask_client.scatter(original)),
+        "scattered_client": (load_from_client, lambda: dask_client.scatter(client)),
+        "scattered_attribute": (load_attribute, lambda: dask_client.scatter(Settings(original))),
+        "scattered_without_hash": (
+            load_attribute,
+            lambda: dask_client.scatter(Settings(original), hash=False),
+        ),
+        "task_result": (load_values, lambda: dask_client.submit(lambda: original)),
     }[form]
+    task = function, make_argument()
     futures = []  # Dask keeps their results.
     for value in 0, 100:
         commit_values(epochstore.connect().open_container(name), [value])
@@ -286,6 +303,15 @@ def test_repeated_submit_loses_no_update(container, dask_client, form):
             futures.append(dask_client.submit(*task))
             commit_values(original, [futures[-1].result(TIMEOUT_SECONDS)[0] + 1])
         assert load_values(name).tolist() == [value + 2] * 4
+
+
+def test_only_the_future_of_a_container_changes_its_token(container, dask_client):
+    futures = [dask_client.scatter(container), dask_client.scatter(np.zeros(1))]
+    tokens = [dask.base.tokenize(future) for future in futures]
+    assert [dask.base.tokenize(future) for future in futures] == tokens
+    container.acquire_snapshot().release()
+    assert dask.base.tokenize(futures[0]) != tokens[0]
+    assert dask.base.tokenize(futures[1]) == tokens[1]
 
 
 @pytest.mark.parametrize("is_async", [False, True])

@@ -16,6 +16,7 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from . import _core
+from ._dask_futures import change_future_tokens
 from ._xarray_calls import XarrayCall, find_parallel_calls
 
 
@@ -51,6 +52,7 @@ class BaseTracker:
         """
         with self._lock:
             self.version += 1
+        change_future_tokens()
 
     def lower_base(self, epoch: int) -> None:
         with self._lock:

@@ -15,6 +15,7 @@ from . import _core
 from ._base_tracker import BaseTrackers, client_trackers, make_task_epoch
 from ._commit_future import mark_awaited_failures
 from ._conversion import check_optional_unsigned, check_unsigned
+from ._dask_futures import record_scattered_types, versioned_types
 from ._dask_worker import is_forwarded_by_dask
 from ._lazy_handle import HandleOwner
 from ._timed_call import call_with_timeout
@@ -245,12 +246,14 @@ class Container(HandleOwner[_core.Container]):
         return self._handle.wait_for_epoch(check_unsigned("epoch", epoch), timeout)
 
     def __reduce__(self) -> tuple[Any, ...]:
+        record_scattered_types()
         if self._has_handle() or not is_forwarded_by_dask():
             self._base_tracker.record_copy(self._fetch_epoch_bound)
         state = {"_original_version": self._base_tracker.version}
         return Container, (self._client._pickler, self.name, self._identity), state
 
     def __dask_tokenize__(self) -> tuple[object, ...]:
+        record_scattered_types()
         # Dask's default compares two pickles, between which another thread can change the version.
         return self._client._origin_id, self._identity, self._base_tracker.version
 
@@ -413,11 +416,13 @@ class Client(HandleOwner[_core.Client]):
         return self._handle.get_metrics()
 
     def __reduce__(self) -> tuple[Any, ...]:
+        record_scattered_types()
         if self._has_handle() or not is_forwarded_by_dask():
             self._base_trackers.record_copy(self._fetch_epoch_bounds)
         return operator.getitem, ((self._pickler, self._base_trackers.sum_versions()), 0)
 
     def __dask_tokenize__(self) -> tuple[object, ...]:
+        record_scattered_types()
         return self._origin_id, self._base_trackers.sum_versions()
 
     def __copy__(self) -> "Client":
@@ -462,6 +467,8 @@ class Client(HandleOwner[_core.Client]):
         identity, handle = handle.get_identity(), handle.create_separate_handle()
         return self._container_handles.setdefault(identity, handle)
 
+
+versioned_types.update((Container, Client))
 
 _Options = tuple[int | None, float | None, float | None]
 
