@@ -24,8 +24,12 @@ the item since the caller's last read or commit.
 **Open.** Plain values that a task reads from an explicitly chosen earlier epoch, or through a client of its own, need `base_epoch`.
 The caller's library sees the same calls and receives the same bytes whether the task read an earlier epoch, read the newest one, or computed
 the values from nothing. The write must commit in the last two cases, so no rule in the caller can abort only the first. The coordinator could
-link a copy's pins to its original, but a client that connected by itself is, to the cluster, any other reader. Even for a copy it cannot tell
-an increment from a reference state or a plot, so each read of history would abort unrelated writes. That variant was not built.
+link a copy's pins to its original, but a client that connected by itself is, to the cluster, any other reader.
 `test_plain_values_of_an_earlier_epoch_hide_no_conflict` is expected to fail.
+
+**Failed attempt.** Each open by a copy lowered the original's base directly. The prototype covered copies in the caller's process; others would need that link.
+The stale increment aborted. So did a write that relaxes the newest values toward a reference state from a task, which has always committed, and
+a retry reads that state again. Both programs read and write the same array, so a base per item would not separate them either.
+`test_plain_values_of_a_reference_state_cause_no_conflict` fails with the attempt.
 
 **Tests.** `bindings/tests/test_base_rule_matrix.py`, over five schedulers and three forms of the source.

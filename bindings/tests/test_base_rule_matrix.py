@@ -505,3 +505,13 @@ def test_plain_values_of_an_earlier_epoch_hide_no_conflict(container, has_own_cl
     source = container.name if has_own_client else copy_by_pickle(container)
     dataset = xarray.load_dataset(source, engine="epochstore", snapshot_name="first")
     assert_conflict(container, {"total": copy_by_pickle(dataset["total"].values)})
+
+
+def test_plain_values_of_a_reference_state_cause_no_conflict(container):
+    """The copy makes the same calls as in the previous test, but the write is not stale."""
+    add_two_epochs(container)
+    newest = xarray.load_dataset(container)["total"].values
+    dataset = xarray.load_dataset(copy_by_pickle(container), snapshot_name="first")
+    reference = copy_by_pickle(dataset["total"].values)
+    write_dataset(container, xarray.Dataset({"total": ("x", (newest + reference) // 2)}))
+    assert read_total(container) == 150
