@@ -52,7 +52,17 @@ xarray's coder has no way to return a missing `cftime` element, so no metadata c
 
 **Cost.** Both exports and `import_netcdf` read time arrays and masked 64-bit arrays once more, and those with a defect up to three times.
 
+**Saving those integers** has no fix in the export. xarray's decoder gives exact integers beside NaN only with a `scale_factor`, which stays in the
+encoding, and its encoder divides by it in floating point. The `TypeError` thus replaces the rounded values that 0.6.0 let it save. With xarray 2026.9 and 2**60 + 1:
+
+| Representation | Read | Saved |
+|---|---|---|
+| `scale_factor = [1]`, as exported | exact | `TypeError`; rounded after `drop_encoding()`; exact if opened with `mask_and_scale=False` |
+| none, `scale_factor = null`, or `add_offset = [0]` | rounded | rounded |
+| `scale_factor = 1` | `ValueError` | |
+| decimal strings with a `missing_value` | text, not numbers | text; NetCDF loses the mask |
+
 **Limit.** xarray misreads an unchanged imported variable as it misread the imported file.
 
 **Tests.** `bindings/tests/test_dataset_round_trips.py`, `bindings/tests/test_decoding_defects.py` and `bindings/tests/test_zarr_decoding.py`.
-`test_dates_beside_a_missing_cftime_element_are_decoded` is expected to fail.
+`test_dates_beside_a_missing_cftime_element_are_decoded` is expected to fail, as is `test_masked_integers_of_zarr_are_saved_exactly` with masking.

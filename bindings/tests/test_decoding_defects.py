@@ -52,6 +52,22 @@ def test_masked_integers_are_exact_in_zarr(container, output_directory, large_in
     assert_array_equal(actual["small"].values, [7, np.nan, np.nan], strict=True)
 
 
+SAVING_BUG = pytest.mark.xfail(
+    strict=True, raises=TypeError, reason="journal/bug-exports-decoded-differently.md"
+)
+
+
+@pytest.mark.parametrize("mask_and_scale", [False, pytest.param(True, marks=SAVING_BUG)])
+def test_masked_integers_of_zarr_are_saved_exactly(
+    container, output_directory, large_integer, mask_and_scale
+):
+    path = output_directory / "saved.zarr"
+    load_export(container, output_directory, mask_and_scale=mask_and_scale).to_zarr(path)
+    actual = xarray.open_zarr(path)["partial"]
+    assert actual.values.tolist()[:2] == [7, large_integer]
+    assert actual.isnull().values.tolist() == [False, False, True]
+
+
 def test_masked_integers_are_not_rounded_in_netcdf(container, output_directory, large_integer):
     path = output_directory / "output.nc"
     with pytest.raises(InvalidArgumentError, match="'partial'.*scale_factor"):

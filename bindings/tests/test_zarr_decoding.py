@@ -15,9 +15,9 @@ pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning", "ignore::UserW
 PACKING = {"scale_factor": np.float32(0.01), "add_offset": np.float32(273.15)}
 
 
-def load_export(container, path):
+def load_export(container, path, **options):
     run_cli("export", container.name, path)
-    return xarray.open_zarr(path, chunks=None).load()
+    return xarray.open_zarr(path, chunks=None, **options).load()
 
 
 def test_packed_values_equal_those_of_the_engine_and_import_exactly(
