@@ -21,5 +21,5 @@ had returned between the report and the acceptance.
 ## A regression of that fix
 
 The model tester `unions` showed that a real loss could no longer be accepted beside 38 MB of released 32-byte values, since indexes contain such values.
-A proof now digests and frees its indexes in steps of an eighth of the available space, at one sync per step. Only an object with an earlier loss is not divided.
+A proof now digests and frees its indexes in steps of an eighth of the available space, at one sync per step.
 The test is `RecordMergerTest.ProofFitsInLessSpaceThanTheIndexes`.

@@ -193,6 +193,7 @@ class ReplicaImport final : public Import {
     CO_RETURN_IF_ERROR(co_await sink_.finish());
     WorkSlicer slicer(context_.runtime);
     LivenessScan scan(reader_, slicer, sink_.get_segments()[id_.group], id_.group, view_epochs_);
+    if (omits_payloads_) scan.share_range_tombstones(kept_range_tombstones_);
     for (LiveKey key;;) {
       const Result<bool> has_key = co_await scan.read_next(key);
       CO_RETURN_IF_ERROR(has_key);
@@ -206,9 +207,9 @@ class ReplicaImport final : public Import {
   }
 
   // Indexes contain the small values, so even they may not fit at once. A digest is a sum over the
-  // keys, except that in an object with a loss it also covers the tombstones that any key needs.
+  // keys and the erasing records.
   bool should_release_indexes(std::string_view next_sort_key) const {
-    return !has_lost_keys_ && next_sort_key != sort_key_ &&
+    return next_sort_key != sort_key_ &&
            index_bytes_ >
                std::min(context_.options.segment_bytes, context_.space.get_available_bytes() / 8);
   }
@@ -226,16 +227,14 @@ class ReplicaImport final : public Import {
   }
 
   void track_object(std::string_view next_sort_key) {
-    if (sort_key_.starts_with(next_sort_key.substr(0, kObjectPrefixBytes))) return;
-    range_tombstones_.clear();
-    has_lost_keys_ = false;
+    if (!sort_key_.starts_with(next_sort_key.substr(0, kObjectPrefixBytes)))
+      range_tombstones_.clear();
   }
 
   void track_index_entry(std::string_view sort_key, const Record& record) {
     sort_key_ = sort_key;
     if (erases_object(record.kind))
       range_tombstones_.push_back({record.kind, record.order, std::string(record.region)});
-    has_lost_keys_ |= record.kind == RecordKind::kLostKeys;
     index_bytes_ += estimate_stored_bytes(record);
   }
 
@@ -324,7 +323,7 @@ class ReplicaImport final : public Import {
   uint64_t index_bytes_ = 0;                      // Since the last release_indexes().
   std::string sort_key_;                          // Of the last record.
   std::vector<RangeTombstone> range_tombstones_;  // Of its object.
-  bool has_lost_keys_ = false;                    // One of those is a kLostKeys.
+  KeptRangeTombstones kept_range_tombstones_;
   Status status_;
 };
 

@@ -98,6 +98,16 @@ bool LivenessScan::is_live_loss(const Entry& range_tombstone) const {
   return view_index >= 0 && is_loss_visible(range_tombstone, object_versions_, views_[view_index]);
 }
 
+// Returns false if the scan of an earlier part of the current object has kept `range_tombstone`.
+bool LivenessScan::claim_range_tombstone(const Entry& range_tombstone) {
+  if (kept_range_tombstones_ == nullptr) return true;
+  const std::string& sort_key = object_versions_.get_versions().sort_key;
+  if (kept_range_tombstones_->sort_key != sort_key) *kept_range_tombstones_ = {sort_key};
+  return kept_range_tombstones_->records
+      .emplace(range_tombstone.kind, range_tombstone.order, range_tombstone.region)
+      .second;
+}
+
 void LivenessScan::finish_object(LiveKey& key) {
   const std::vector<Entry>& entries = object_versions_.get_versions().entries;
   key.sort_key = object_versions_.get_versions().sort_key;
@@ -120,8 +130,9 @@ void LivenessScan::finish_object(LiveKey& key) {
     const Entry& entry = entries[index];
     const bool is_first_loss =
         is_live_loss(entry) && losses.emplace(entry.order.epoch, entry.region).second;
+    const bool is_needed = is_range_tombstone_needed_[index] || is_first_loss;
     keep_or_drop_tombstone(LiveVersion::keep_whole(entry, get_view_index(entry.order.epoch)),
-                           is_range_tombstone_needed_[index] || is_first_loss, key);
+                           is_needed && claim_range_tombstone(entry), key);
   }
   finished_object_versions_ = std::exchange(object_versions_, {});
   has_lost_keys_ = false;

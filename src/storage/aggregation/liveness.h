@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "storage/aggregation/chunk_liveness.h"
 #include "storage/read/visibility.h"
@@ -46,6 +47,12 @@ class DisjointRegionCache {
   std::vector<uint64_t> hashes_;  // Direct-mapped; allocated at the first use.
 };
 
+// The erasing records of one object that the scans of its earlier keys have kept.
+struct KeptRangeTombstones {
+  std::string sort_key;
+  std::set<std::tuple<RecordKind, OrderKey, std::string /*region*/>> records;
+};
+
 // Scans one replica and decides which versions the preserved views need.
 //
 // A version that is hidden in the first view at or after its epoch is hidden in every later one. A
@@ -60,6 +67,11 @@ class LivenessScan {
   LivenessScan(SegmentReader& reader, WorkSlicer& slicer, const SegmentList& segments,
                GroupId group, std::vector<EpochNumber> views,
                DisjointRegionCache* region_cache = nullptr);
+
+  // For a replica that is scanned in consecutive parts, each with all erasing records of its
+  // objects. `kept` passes from one scan to the next, so that their digests add up to the
+  // replica's.
+  void share_range_tombstones(KeptRangeTombstones& kept) { kept_range_tombstones_ = &kept; }
 
   // Replaces `key` with the next result, which may have no versions. An object's erasing records
   // follow its other keys, and a chunk with many versions has several results. Returns false at the
@@ -87,6 +99,7 @@ class LivenessScan {
   void keep_range_tombstone(const Entry& range_tombstone);
   void keep_or_drop_tombstone(LiveVersion version, bool is_needed, LiveKey& key);
   bool is_live_loss(const Entry& range_tombstone) const;
+  bool claim_range_tombstone(const Entry& range_tombstone);
   void finish_object(LiveKey& key);
 
   WorkSlicer& slicer_;
@@ -103,6 +116,7 @@ class LivenessScan {
   // The object has a kLostKeys record, so each tombstone may turn lost data into absent data.
   bool has_lost_keys_ = false;
   std::vector<bool> is_range_tombstone_needed_;  // Parallel to the entries of `object_versions_`.
+  KeptRangeTombstones* kept_range_tombstones_ = nullptr;
   bool has_live_tombstones_ = false;
   uint64_t entry_count_ = 0;
   std::map<uint64_t, EpochNumber> tombstone_epochs_;

@@ -341,6 +341,27 @@ TEST(RecordMergerTest, ProofReleasesIndexesBetweenObjectsWithALoss) {
   expect_proof_on_a_full_disk(group);
 }
 
+TEST(RecordMergerTest, ProofReleasesIndexesWithinAnObjectWithALoss) {
+  Group group(1, /*segment_bytes=*/1 << 20);
+  for (int epoch_count = 0; epoch_count < 20; ++epoch_count) {
+    std::vector<OwnedRecord> records;
+    // The first erasure stays for the keys that it hides, and the second for the loss before it.
+    if (epoch_count == 1 || epoch_count == 4)
+      records.push_back({RecordKind::kEraseObject, kPutObject});
+    if (epoch_count == 2 || epoch_count == 6)
+      records.push_back({RecordKind::kLostKeys, kPutObject});
+    for (int index = 0; index < 2000; ++index) {
+      records.push_back({RecordKind::kPut,
+                         kPutObject,
+                         std::to_string(index * 20 + epoch_count),
+                         {},
+                         generate_bytes(group.random, 32)});
+    }
+    group.commit_records(std::move(records));
+  }
+  expect_proof_on_a_full_disk(group);
+}
+
 TEST(RecordMergerTest, DigestsOutliveTheReleaseOfTheOldestOfManyViews) {
   Group group(1, /*segment_bytes=*/1 << 20);
   for (uint32_t offset = 0; offset < 40; ++offset) group.commit_records({make_write(offset, "a")});
