@@ -195,6 +195,22 @@ def test_restart_skips_the_epoch_of_a_discard(ocean, output_directory):
         assert dict(snapshot.open_key_value("log").items()) == {"step": b"1"}
 
 
+def test_restart_skips_a_discard_whose_lost_epoch_is_released(ocean, output_directory):
+    source = """
+        checkpointer = container.start_checkpointer()
+        with checkpointer.open_checkpoint() as epoch:
+            epoch.require_key_value("log")["step"] = b"1"
+        checkpointer.finish_run()
+    """
+    run_command(*make_python_command(ocean, source))
+    with lose_epoch(output_directory, 2):
+        run_command(EXECUTABLE, "put", "ocean", "table", "key", "value")
+    run_command(EXECUTABLE, "container", "set", "ocean", "--retain-count", 1)
+    run_command(EXECUTABLE, "loss", "discard", "ocean", "--no-snapshot")
+    with epochstore.connect().open_container("ocean").take_over().snapshot as snapshot:
+        assert snapshot.epoch == 1
+
+
 @pytest.mark.parametrize("lengths", [[1], [8, 1]], ids=["small", "shrunk"])
 def test_deletion_ends_the_loss_of_an_array_that_was_declared_again(
     ocean, output_directory, lengths
@@ -321,7 +337,9 @@ def test_name_that_was_deleted_before_a_loss_is_created_empty(ocean, output_dire
         assert not any(list(snapshot.open_key_value(name)) for name in absent_names)
 
 
-def create_names_before_the_acceptance(container, directory, deleted_names=(), lost_epoch=3):
+def create_names_before_the_acceptance(
+    container, directory, deleted_names=(), lost_epoch=3, damaged_blocks=None
+):
     """Loses `lost_epoch` in some groups, after the next epoch has created TABLE_NAMES."""
     with container.open_epoch(lost_epoch) as epoch:
         delete_objects(epoch, deleted_names)
@@ -331,10 +349,20 @@ def create_names_before_the_acceptance(container, directory, deleted_names=(), l
         for name in TABLE_NAMES:
             epoch.require_key_value(name)["new"] = b""
     run_command(EXECUTABLE, "verify", "ocean")
-    run_command(EXECUTABLE, "cluster", "down")
+    damage_blocks(directory, damaged_blocks or {})
     for path in directory.glob(f"cluster/data/server-[012]/*-{lost_epoch}.segment"):
         path.unlink()
     run_command(EXECUTABLE, "cluster", "up", "--no-wait")
+
+    def are_all_losses_listed():
+        get_exit_code("verify", "ocean")
+        report = subprocess.run(
+            [EXECUTABLE, "loss", "show", "ocean", "--json"], capture_output=True
+        )
+        return len(json.loads(report.stdout or "{}").get("groups", [])) == 16
+
+    if damaged_blocks:
+        wait_until(are_all_losses_listed)
 
     def is_loss_accepted():
         get_exit_code("loss", "accept", "ocean")
@@ -378,12 +406,15 @@ def test_name_that_was_created_after_a_released_lost_epoch_is_not_lost(ocean, ou
         pytest.fail("every table that epoch 4 created reads as lost")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-second-loss-marks-later-names.md"
-)
-def test_name_that_was_created_after_a_second_loss_is_not_lost(ocean, output_directory):
+@pytest.mark.parametrize("replacement", REPLACEMENTS)
+def test_name_that_was_created_after_a_second_loss_is_not_lost(
+    ocean, output_directory, replacement
+):
     lose_creation(ocean, output_directory)
-    run_command(EXECUTABLE, "container", "rollback", "ocean", "--epoch", 1, "--force")
+    if replacement == "rollback":
+        run_command(EXECUTABLE, "container", "rollback", "ocean", "--epoch", 1, "--force")
+    else:
+        run_replacement(replacement)
     ocean = epochstore.connect().open_container("ocean")
     first_epoch = ocean.get_next_epoch()
     ocean.open_epoch(first_epoch, independent=True).commit()
@@ -391,8 +422,17 @@ def test_name_that_was_created_after_a_second_loss_is_not_lost(ocean, output_dir
     create_names_before_the_acceptance(ocean, output_directory, lost_epoch=lost_epoch)
     absent_names = list_absent_names(ocean, TABLE_NAMES, epoch=lost_epoch)
     assert absent_names
-    if lost_names := set(absent_names) - list_readable_tables(ocean, absent_names).keys():
-        pytest.fail(f"{sorted(lost_names)} are absent at epoch {lost_epoch}, but read as lost")
+    assert list_readable_tables(ocean, TABLE_NAMES) == {name: ["new"] for name in absent_names}
+    assert not list_readable_tables(ocean, LOST_TABLE_NAMES)
+
+
+def test_lost_value_in_a_catalog_group_does_not_mark_later_names(ocean, output_directory):
+    with ocean.open_epoch(2) as epoch:
+        epoch.require_key_value("blocks").update((str(key), make_block(2)) for key in range(200))
+    create_names_before_the_acceptance(ocean, output_directory, damaged_blocks={2: 2})
+    absent_names = list_absent_names(ocean, TABLE_NAMES, epoch=3)
+    assert absent_names
+    assert list_readable_tables(ocean, TABLE_NAMES) == {name: ["new"] for name in absent_names}
 
 
 def test_overlapping_epochs_create_a_name_deleted_before_a_loss(ocean, output_directory):

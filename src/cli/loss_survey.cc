@@ -1,5 +1,8 @@
 #include "cli/loss_survey.h"
 
+#include <ranges>
+
+#include "client/read/lost_names.h"
 #include "common/coding.h"
 #include "common/lookup.h"
 #include "protocol/data/catalog.h"
@@ -21,6 +24,18 @@ std::optional<ArraySpec> decode_array(std::string_view definition) {
   if (!value.ParseFromArray(definition.data(), static_cast<int>(definition.size()))) return {};
   const auto array = decode_object_spec(value.spec());
   return array.is_ok() ? *array : std::nullopt;
+}
+
+bool is_intact_page(const Response& response) {
+  return response.is_ok() && compute_hash64(response->payload.view()) ==
+                                 response->message.list_response().payload_checksum();
+}
+
+bool has_catalog_extent(const wire::LossReport& report) {
+  const std::string id = encode_object_id(kCatalogObject);
+  return std::ranges::any_of(report.extents(), [&](const auto& extent) {
+    return extent.first_object() <= id && id <= extent.last_object();
+  });
 }
 
 }  // namespace
@@ -105,13 +120,51 @@ Result<LossSurvey> LossSurvey::create(Session& session, const wire::ContainerInf
 void LossSurvey::read_exact_listing(AdminClient& admin, uint64_t epoch) {
   if (epoch == 0 || exact_listings_.contains(epoch)) return;
   ExactListing& listing = exact_listings_[epoch];
+  listing.min_lost_name_epoch = std::max<uint64_t>(find_replacement_epoch(admin, epoch), 1);
   std::vector<PageQuery> queries;
   for (uint32_t group = 0; group < static_cast<uint32_t>(map_.groups_size()); ++group) {
-    if (losses_.contains(group) || unlisted_groups_.contains(group)) continue;
+    const GroupLoss* const loss = find_or_null(losses_, group);
+    if (loss != nullptr ? has_catalog_extent(loss->report) : unlisted_groups_.contains(group))
+      continue;
     listing.complete_groups.insert(group);
     queries.push_back({group});
   }
   while (!queries.empty()) queries = read_pages(admin, epoch, std::move(queries), &listing);
+}
+
+// The record's own group can have the new loss, which earlier epochs precede.
+uint64_t LossSurvey::find_replacement_epoch(AdminClient& admin, uint64_t epoch) const {
+  const ObjectId object = client::get_replacement_object_id();
+  const GroupId group =
+      get_group(object, client::kReplacementKey, static_cast<uint32_t>(map_.groups_size()));
+  const int member_count = map_.groups(static_cast<int>(group.value)).members_size();
+  for (const uint64_t view_epoch : std::views::reverse(container_.retained_epochs())) {
+    if (view_epoch > epoch || view_epoch == 0) continue;
+    for (PageQuery query{group.value}; query.member_index < member_count; ++query.member_index) {
+      cluster::NodeCall call = make_list_call(query, view_epoch, object);
+      call.request.mutable_list()->set_may_omit_lost_keys(true);
+      const Response response = admin.exchange_with_nodes({std::move(call)}, std::nullopt).front();
+      if (is_intact_page(response)) return ByteReader(response->payload.view()).read_varint();
+    }
+  }
+  return 0;
+}
+
+cluster::NodeCall LossSurvey::make_list_call(const PageQuery& query, uint64_t epoch,
+                                             const ObjectId& object) const {
+  const wire::Member& member =
+      map_.groups(static_cast<int>(query.group)).members(query.member_index);
+  cluster::NodeCall call{map_.servers(static_cast<int>(member.server())).address()};
+  wire::ListRequest& request = *call.request.mutable_list();
+  request.mutable_view()->set_container(container_.id());
+  request.mutable_view()->set_epoch(epoch);
+  request.set_object_high(object.high);
+  request.set_object_low(object.low);
+  request.add_groups(query.group);
+  request.set_start_key(query.start_key);
+  request.set_limit(kPageEntryCount);
+  request.set_include_values(true);
+  return call;
 }
 
 std::vector<LossSurvey::PageQuery> LossSurvey::read_pages(AdminClient& admin, uint64_t epoch,
@@ -120,22 +173,12 @@ std::vector<LossSurvey::PageQuery> LossSurvey::read_pages(AdminClient& admin, ui
   const bool is_exact = exact_listing != nullptr;
   std::vector<cluster::NodeCall> calls;
   for (const PageQuery& query : queries) {
-    const wire::Member& member =
-        map_.groups(static_cast<int>(query.group)).members(query.member_index);
-    calls.push_back({map_.servers(static_cast<int>(member.server())).address()});
-    wire::ListRequest& request = *calls.back().request.mutable_list();
-    request.mutable_view()->set_container(container_.id());
-    request.mutable_view()->set_epoch(epoch);
+    wire::ListRequest& request =
+        *calls.emplace_back(make_list_call(query, epoch, kCatalogObject)).request.mutable_list();
     request.mutable_view()->set_is_lower_bound(!is_exact &&
                                                epoch == container_.highest_committed_epoch());
-    request.set_object_high(kCatalogObject.high);
-    request.set_object_low(kCatalogObject.low);
-    request.add_groups(query.group);
-    request.set_start_key(query.start_key);
-    request.set_limit(kPageEntryCount);
-    request.set_include_values(true);
     request.set_may_omit_lost_keys(!is_exact);
-    if (is_exact) request.set_min_lost_name_epoch(1);
+    if (is_exact) request.set_min_lost_name_epoch(exact_listing->min_lost_name_epoch);
   }
   const std::vector<Response> responses = admin.exchange_with_nodes(std::move(calls), std::nullopt);
   std::vector<PageQuery> remaining_queries;
@@ -143,8 +186,7 @@ std::vector<LossSurvey::PageQuery> LossSurvey::read_pages(AdminClient& admin, ui
     PageQuery& query = queries[index];
     const Response& response = responses[index];
     if (!is_exact && response.status().code() == ErrorCode::kSnapshotReleased) continue;
-    if (!response.is_ok() || compute_hash64(response->payload.view()) !=
-                                 response->message.list_response().payload_checksum()) {
+    if (!is_intact_page(response)) {
       if (++query.member_index < map_.groups(static_cast<int>(query.group)).members_size()) {
         remaining_queries.push_back(std::move(query));
       } else if (is_exact) {

@@ -5,6 +5,7 @@
 
 #include "cli/output.h"
 #include "cli/session.h"
+#include "protocol/data/object_id.h"
 
 namespace epochstore::cli {
 
@@ -66,6 +67,7 @@ class LossSurvey {
   };
   // The catalog at exactly one epoch.
   struct ExactListing {
+    uint64_t min_lost_name_epoch = 1;  // A replacement has ended the losses before this epoch.
     std::set<uint32_t> complete_groups;
     std::set<std::string> names;
   };
@@ -73,12 +75,16 @@ class LossSurvey {
   LossSurvey(const wire::ContainerInfo& container, const GroupLosses& losses)
       : container_(container), losses_(losses) {}
 
+  cluster::NodeCall make_list_call(const PageQuery& query, uint64_t epoch,
+                                   const ObjectId& object) const;
   // Returns the queries that remain after one request for each of `queries`. Unless `exact_listing`
-  // is null, the names also go there, and a group that fails or has any loss is removed from it.
+  // is null, the names also go there, and a group that fails or may lack a name is removed from it.
   std::vector<PageQuery> read_pages(cluster::AdminClient& admin, uint64_t epoch,
                                     std::vector<PageQuery> queries,
                                     ExactListing* exact_listing = nullptr);
   void read_exact_listing(cluster::AdminClient& admin, uint64_t epoch);
+  // Returns the last replacement of lost names that any retained epoch up to `epoch` shows, or 0.
+  uint64_t find_replacement_epoch(cluster::AdminClient& admin, uint64_t epoch) const;
   // `definition` is an encoded CatalogValue, or empty if that is unknown.
   void add_object(const std::string& name, std::string_view definition);
 
