@@ -9,10 +9,19 @@
 - **Cost:** one more read of a group with a loss, and one of each copy of a recovered group per affected epoch.
 - **Test:** `test_acceptance_of_a_loss_that_has_ended_keeps_no_snapshot` in `bindings/tests/test_losses.py`.
 
-## Still open
+## A snapshot that stays
 
-Without evidence of the recovery, the snapshot stays, and a restart goes back as the acceptance announced. That happens if the command is
-interrupted, if the group has an earlier loss, or if no member has space for the repair, which the command reports as an error. The snapshot also stays if it existed before, as after an
-interrupted attempt, since an earlier loss can need it; the test's second case is expected to fail for that. Deleting the snapshot is the remedy.
+The snapshot stayed if the command was interrupted, if it existed before, if the group had an earlier loss, or if no member had space for the
+repair. If one group recovered and another was lost, their snapshot also kept the first one's `has_lost_names` (a lead of the model tester `acceptance`).
+
+- **Cause:** the takeover skipped the epochs after such a snapshot without any read.
+- **Fix:** rank 0 adds each skipped epoch to the candidates if the one before it is a candidate that lists all names, and no replacement
+  lies between them. That excludes a `loss discard`, whose own listing is complete. The ranks then read the added epoch without omitting lost
+  names, so an acceptance during the takeover cannot make an incomplete epoch look intact.
+- **Cost:** one or two more listings after a real loss of names, and one per retained epoch after a recovered one.
+- **Limit:** if an earlier, real loss of names was never ended by a rollback, import, restart or discard, no epoch lists all names, and the
+  snapshot counts as before.
+- **Tests:** the second case of the test above, `test_restart_uses_the_newest_epoch_if_only_the_names_were_recovered`, and for the
+  discard `test_restart_skips_a_discard_whose_lost_epoch_is_released`.
 
 Marking the snapshot only after the acceptance was not built: an interruption would then let a job restart without the lost objects.

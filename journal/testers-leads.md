@@ -29,7 +29,7 @@ machine, unless the row says otherwise. Leads that already had a `bug-*.md` file
 | the quota ends a silent run's pin although that frees nothing (`fences`) | repeated in simulated time; [fixed](bug-takeover-and-rollback-end-pins.md) |
 | different missing files were reported as a loss in 2 of 214 and 3 of 106 cases (`damage`, `repairs`) | 1 of 379 in a new run, which was [the known remainder](bug-aggregated-epochs-declared-lost.md) |
 | a lost name that one epoch deletes and an overlapping one creates reads as lost (`damage`) | repeated; [fixed](bug-unnamed-records-remain.md) |
-| `loss accept` names a snapshot although its repeated proof repaired everything (`repairs`) | a restart then discards intact epochs; [fixed in part](bug-recovered-loss-keeps-snapshot.md) |
+| `loss accept` names a snapshot although its repeated proof repaired everything (`repairs`) | a restart then discards intact epochs; [fixed](bug-recovered-loss-keeps-snapshot.md) |
 | SIGKILL between the renames of `get-files` leaves files of two checkpoints (`runbook`) | repeated; [open](bug-killed-get-files-mixes-checkpoints.md) |
 | a killed `get-files` or `export` keeps its pin until its host prunes it (`runbook`) | read only |
 | `asyncio.wrap_future` marks an abort as observed (`modellers`) | repeated; [fixed](bug-wrapped-future-hides-abort.md) |
@@ -40,6 +40,6 @@ machine, unless the row says otherwise. Leads that already had a `bug-*.md` file
 | `container rollback --force` lost a race of takeovers, and advised `--force` (`operators`) | seen once |
 | with timeouts of up to 3 s, a client that reached one of three coordinators lost two epochs (`elections`) | seen once on a loaded machine; did not repeat in 60 partitions |
 | more than 4,096 callers make releases of pins time out on full coordinator drives (`downloads`) | read only |
-| if one group recovers and another is lost, their snapshot keeps the first one's `has_lost_names`, so a restart skips intact epochs (`acceptance`) | read only |
+| if one group recovers and another is lost, their snapshot keeps the first one's `has_lost_names`, so a restart skips intact epochs (`acceptance`) | repeated; [fixed](bug-recovered-loss-keeps-snapshot.md) |
 | `loss accept` waits while a catch-up's flush keeps failing (`acceptance`) | read only |
 | `test_interrupted_upgrade` timed out once in `loss accept` | did not repeat in 397 runs of that step; a conflict over its fixed ports is not excluded |

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from harness import EXECUTABLE, list_pins, run_command, wait_until
+from harness import EXECUTABLE, list_pins, make_python_command, run_command, wait_until
 
 import epochstore
 
@@ -297,23 +297,9 @@ def test_creation_after_a_loss_does_not_erase_an_undecided_epoch(ocean, output_d
     assert_objects_have_only(ocean, "new", 4)
 
 
-KEEPS_EXISTING_SNAPSHOT = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-recovered-loss-keeps-snapshot.md"
-)
-
-
-@pytest.mark.parametrize("has_snapshot", [False, pytest.param(True, marks=KEEPS_EXISTING_SNAPSHOT)])
-def test_acceptance_of_a_loss_that_has_ended_keeps_no_snapshot(
-    ocean, output_directory, has_snapshot
-):
-    for step in 1, 2:
-        with ocean.open_epoch(step) as epoch:
-            epoch.require_array("state", (40_000,), np.uint8)[...] = make_block(step)
-    if has_snapshot:
-        ocean.create_named_snapshot("before-loss-1", epoch=1)
-    run_command(EXECUTABLE, "verify", "ocean")
-    run_command(EXECUTABLE, "cluster", "down")
-    files = {path: path.read_bytes() for path in output_directory.rglob("*-2.segment")}
+def report_recoverable_loss(directory):
+    """The servers report the files of epoch 2 as lost, which then get their contents back."""
+    files = {path: path.read_bytes() for path in directory.rglob("*-2.segment")}
 
     def overwrite_files(is_intact):
         for path, contents in files.items():
@@ -321,7 +307,8 @@ def test_acceptance_of_a_loss_that_has_ended_keeps_no_snapshot(
                 file.write(contents if is_intact else bytes(len(contents)))
 
     def are_all_losses_listed():
-        result = subprocess.run([EXECUTABLE, "verify", "ocean", "--json"], capture_output=True)
+        command = [EXECUTABLE, "verify", "ocean", "--epoch", "2", "--json"]
+        result = subprocess.run(command, capture_output=True)
         replica_count = json.loads(result.stdout or "{}").get("verified_replica_count")
         result = subprocess.run(
             [EXECUTABLE, "loss", "show", "ocean", "--json"], capture_output=True
@@ -333,12 +320,41 @@ def test_acceptance_of_a_loss_that_has_ended_keeps_no_snapshot(
     run_command(EXECUTABLE, "cluster", "up", "--no-wait")
     wait_until(are_all_losses_listed)
     overwrite_files(is_intact=True)
+
+
+@pytest.mark.parametrize("has_snapshot", [False, True])
+def test_acceptance_of_a_loss_that_has_ended_keeps_no_snapshot(
+    ocean, output_directory, has_snapshot
+):
+    for step in 1, 2:
+        with ocean.open_epoch(step) as epoch:
+            epoch.require_array("state", (40_000,), np.uint8)[...] = make_block(step)
+    if has_snapshot:
+        ocean.create_named_snapshot("before-loss-1", epoch=1)
+    run_command(EXECUTABLE, "verify", "ocean")
+    run_command(EXECUTABLE, "cluster", "down")
+    report_recoverable_loss(output_directory)
     result = subprocess.run([EXECUTABLE, "loss", "accept", "ocean", "--json"], capture_output=True)
     if b"no server reports lost data" in result.stderr:
         pytest.skip("a periodic salvage has ended the loss first")
     assert result.returncode == 0, result.stderr
     wait_until(lambda: subprocess.run([EXECUTABLE, "verify", "ocean"]).returncode == 0)
     with ocean.take_over(force=True).snapshot as snapshot:
-        if snapshot.epoch != 2:
-            pytest.fail(f"the restart epoch is {snapshot.epoch}, although epoch 2 is intact")
-    assert not json.loads(result.stdout)["objects"] and not ocean.list_named_snapshots()
+        assert snapshot.epoch == 2
+    assert not json.loads(result.stdout)["objects"]
+    assert len(ocean.list_named_snapshots()) == has_snapshot
+
+
+def test_restart_uses_the_newest_epoch_if_only_the_names_were_recovered(ocean, output_directory):
+    with ocean.start_checkpointer() as checkpointer:
+        for step in range(1, 5):
+            write_state(checkpointer, step)
+    damage_blocks(output_directory, {2: 2})
+    report_recoverable_loss(output_directory)
+    accept_loss(2)
+    source = """
+        from mpi4py import MPI
+        with container.start_checkpointer(MPI.COMM_WORLD) as checkpointer:
+            assert checkpointer.restart_epoch == container.get_committed_epoch() == 4
+    """
+    run_command(MPIEXEC, "-n", 3, *make_python_command(ocean, source))

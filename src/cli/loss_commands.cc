@@ -126,8 +126,8 @@ Status accept_losses(Session& session, const wire::ContainerInfo& container,
   }
 }
 
-// A salvage that finds the data ignores the acceptance. A restart must then not skip the epochs
-// after the `new_snapshot_epochs` that precede no other loss, so this deletes their snapshots.
+// A salvage that finds the data ignores the acceptance. This deletes the snapshots of the
+// `new_snapshot_epochs` that then precede no loss.
 Status delete_obsolete_snapshots(Session& session, const wire::ContainerInfo& container,
                                  const std::set<uint64_t>& new_snapshot_epochs,
                                  const std::map<uint64_t, LaterLosses>& earlier_epochs) {
@@ -142,7 +142,7 @@ Status delete_obsolete_snapshots(Session& session, const wire::ContainerInfo& co
     if (status.is_ok() || status.code() == ErrorCode::kNotFound) continue;
     return make_error(
         status.code(),
-        "the data after snapshot {} was recovered; delete that snapshot before a restart: {}",
+        "the data after snapshot {} was recovered, but that snapshot was not deleted: {}",
         body.name(), status.message());
   }
   return {};

@@ -270,6 +270,10 @@ Task<Result<Attributes>> SnapshotReader::get_attributes(std::string_view object_
   co_return make_allocation_error();
 }
 
+Task<Result<EpochNumber>> SnapshotReader::read_replacement_epoch() const {
+  return client::read_replacement_epoch(context_, context_.dispatcher, make_target({}));
+}
+
 Task<Status> SnapshotReader::read(const ReadableObject& array, const Selection& selection,
                                   const MutableMemoryView& destination) const {
   const auto read = [&](const ReadTarget& target) {

@@ -55,6 +55,8 @@ class SnapshotReader {
                                               bool may_omit_lost_names = false) const;
   Task<Result<Attributes>> get_attributes(std::string_view object_name,
                                           bool may_omit_lost_names = false) const;
+  // The last epoch that replaced lost names, or 0; see read/lost_names.h.
+  Task<Result<EpochNumber>> read_replacement_epoch() const;
 
   Task<Status> read(const ReadableObject& array, const Selection& selection,
                     const MutableMemoryView& destination) const;
