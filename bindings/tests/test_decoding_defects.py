@@ -10,7 +10,7 @@ from test_zarr_decoding import load_export
 
 from epochstore import InvalidArgumentError
 from epochstore._schema import Variable
-from epochstore.dataset import export_netcdf, import_netcdf
+from epochstore.dataset import export_netcdf, import_netcdf, write_dataset
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning", "ignore::UserWarning")
 
@@ -171,3 +171,57 @@ def test_rounded_marker_of_an_import_without_a_digest_masks_its_elements(
     actual = xarray.load_dataset(export_file(container, path))
     assert_array_equal(actual["punched"], [np.nan, 5])
     assert actual["complete"].encoding["missing_value"].dtype == "f8"
+
+
+@pytest.mark.parametrize("reader", ["engine", "netcdf", "zarr"])
+def test_integer_scale_factor_changes_no_value(container, output_directory, reader):
+    cases = {
+        "fraction": (np.float64([0.25, 35.125]), np.int32(1), None, [0.25, 35.125]),
+        "masked_fraction": (np.float32([0.25, -9]), 2, -9, [0.5, np.nan]),
+        "masked": (np.int16([35, -9]), np.int16(10000), -9, [350000, np.nan]),
+        "overflow": (np.int16([35, -35]), np.int16(10000), None, np.int64([350000, -350000])),
+        "narrower": (np.int64([2**60 + 1, 0]), np.int32(1), None, np.int64([2**60 + 1, 0])),
+        "unsigned": (np.uint8([200, 0]), np.int8(1), None, np.int64([200, 0])),
+    }
+    with container.open_epoch(1) as epoch:
+        for name, (values, factor, marker, _) in cases.items():
+            array = epoch.require_array(name, 2, values.dtype, fill_value=marker)
+            array.attrs["scale_factor"] = factor
+            array[:] = values
+    if reader == "zarr":
+        actual = load_export(container, output_directory)
+    elif reader == "netcdf":
+        actual = xarray.load_dataset(export_file(container, output_directory / "output.nc"))
+    else:
+        actual = xarray.load_dataset(container)
+        write_dataset(container, actual[["fraction", "masked_fraction", "masked"]])
+        assert xarray.load_dataset(container).identical(actual)
+    for name, (*_, expected) in cases.items():
+        assert_array_equal(actual[name].values, expected, name, strict=True)
+
+
+def test_integer_scale_factor_that_holds_all_products_keeps_its_type(container):
+    with container.open_epoch(1) as epoch:
+        for name, factor in ("equal", np.int16(1)), ("wider", np.int32(10)):
+            epoch.require_array(name, 1, "i2").attrs["scale_factor"] = factor
+    actual = xarray.load_dataset(container)
+    assert (actual["equal"].dtype, actual["wider"].dtype) == ("i2", "i4")
+
+
+@pytest.mark.parametrize("dtype", ["c8", "c16"])
+@pytest.mark.parametrize("marker", [np.nan, complex(np.nan, np.nan), -999])
+@pytest.mark.parametrize("key", ["fill_value", "_FillValue", "missing_value"])
+def test_masked_complex_numbers_open_from_netcdf(container, output_directory, dtype, marker, key):
+    with container.open_epoch(1) as epoch:
+        array = epoch.require_array(
+            "tide", 2, dtype, fill_value=marker if key == "fill_value" else None
+        )
+        if key != "fill_value":
+            array.attrs[key] = np.dtype(dtype).type(marker)
+        array[0] = 1 + 2j
+    for _ in range(2):
+        path = export_file(container, output_directory / "output.nc")
+        for dataset in xarray.load_dataset(container), xarray.load_dataset(path, auto_complex=True):
+            assert dataset["tide"][0].item() == 1 + 2j
+            assert dataset["tide"].isnull().values.tolist() == [False, True]
+        import_file(container, path)

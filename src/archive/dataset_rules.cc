@@ -187,11 +187,23 @@ MissingValues find_missing_values(const ArraySpec& spec, const Attributes& attri
 bool needs_unit_scale_factor(const ArraySpec& spec, const Attributes& attributes) {
   constexpr std::array kDurationUnits{"days",         "hours",        "minutes",    "seconds",
                                       "milliseconds", "microseconds", "nanoseconds"};
-  const bool is_integer = spec.data_type >= DataType::kInt8 && spec.data_type <= DataType::kUint64;
-  return is_integer && std::ranges::count(kDurationUnits, get_text(attributes, "units")) > 0 &&
+  return is_integer(spec.data_type) &&
+         std::ranges::count(kDurationUnits, get_text(attributes, "units")) > 0 &&
          !get_text(attributes, "dtype").starts_with("timedelta64") &&
          !attributes.contains("scale_factor") && !attributes.contains("add_offset") &&
          find_missing_values(spec, attributes).marker.has_value();
+}
+
+bool needs_float_scale_factor(const ArraySpec& spec, const Attributes& attributes) {
+  const auto factor = attributes.find("scale_factor");
+  if (factor == attributes.end() || !factor->second.is_scalar ||
+      !is_integer(factor->second.data_type.value_or(DataType::kBytes)) ||
+      attributes.contains("add_offset")) {
+    return false;
+  }
+  return is_float(spec.data_type) ||
+         (is_integer(spec.data_type) && get_data_type_info(spec.data_type).element_bytes < 8 &&
+          find_missing_values(spec, attributes).marker.has_value());
 }
 
 std::vector<std::string> split_attribute(const Attribute& attribute) {

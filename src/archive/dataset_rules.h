@@ -60,6 +60,11 @@ MissingValues find_missing_values(const ArraySpec& spec, const Attributes& attri
 // durations.
 bool needs_unit_scale_factor(const ArraySpec& spec, const Attributes& attributes);
 
+// Whether readers must get an integer `scale_factor` as float64. xarray unpacks in its type, which
+// has neither fractions nor NaN. Masked 64-bit integers keep xarray's error, since float64 would
+// round them.
+bool needs_float_scale_factor(const ArraySpec& spec, const Attributes& attributes);
+
 // With `_Unsigned`, signed elements stand for the unsigned numbers with the same bits, or the
 // reverse.
 DataType apply_unsigned_attribute(DataType type, const Attributes& attributes);

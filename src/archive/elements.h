@@ -14,6 +14,9 @@ namespace epochstore::archive {
 using Number = std::complex<long double>;
 
 inline bool is_signed(DataType type) { return type >= DataType::kInt8 && type <= DataType::kInt64; }
+inline bool is_integer(DataType type) {
+  return type >= DataType::kInt8 && type <= DataType::kUint64;
+}
 inline bool is_float(DataType type) {
   return type >= DataType::kFloat16 && type <= DataType::kFloat64;
 }

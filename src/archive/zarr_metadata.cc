@@ -210,6 +210,8 @@ Json encode_array_attributes(const PlannedObject& array, const NodeNames& node_n
   }
   if (needs_unit_scale_factor(array.array.value(), array.attributes))
     attributes["scale_factor"] = 1.0;
+  if (needs_float_scale_factor(array.array.value(), array.attributes))
+    attributes["scale_factor"] = attributes["scale_factor"].get<double>();
   return attributes;
 }
 

@@ -19,6 +19,7 @@ from ._conversion import describe_attribute, encode_key
 from ._decoding_defects import find_attribute_overrides
 from ._dimensions import make_unique_name
 from ._schema import (
+    MISSING_VALUE_ATTRIBUTES,
     AttributeLayout,
     KeyValueObject,
     Schema,
@@ -265,6 +266,10 @@ class _FileWriter:
             if self._keeps_imported_marker(variable, key, imported_names[key]):
                 del markers[key]
         attributes.update(markers)
+        if "scale_factor" not in imported_names:
+            attributes.update(variable.convert_scale_factor())
+        if dtype.kind == "c" and imported_names.keys().isdisjoint(MISSING_VALUE_ATTRIBUTES):
+            _replace_complex_markers(attributes, markers)
         if "units" not in imported_names and variable.find_missing_values().needs_unit_scale_factor:
             attributes["scale_factor"] = np.promote_types(dtype, "f4").type(1)
         # Readers return a `char` attribute as text, which matches no element, except for this one.
@@ -361,6 +366,15 @@ def _check_name(subject: str, name: str) -> None:
         or name.startswith(nc.NON_COORDINATE_PREFIX)
     ):
         raise InvalidArgumentError(f"cannot export {subject}: {name!r} is not a valid NetCDF name")
+
+
+def _replace_complex_markers(attributes: dict[str, Any], markers: Mapping[str, Any]) -> None:
+    """xarray cannot open a file that has a marker of a compound type, but masks with a real one."""
+    values = np.array([item for value in markers.values() for item in np.ravel(value)])
+    is_nan = np.isnan(values)
+    if values.size and np.all(is_nan | (values.imag == 0)):
+        attributes.pop("_FillValue", None)
+        attributes["missing_value"] = np.where(is_nan, np.nan, values.real)
 
 
 def _is_valid_fill_value(ids: tuple[int, int], type_id: int, length: int) -> bool:

@@ -89,6 +89,7 @@ class MissingValues(NamedTuple):
     is_fill_value_implied: bool
     marker: Any  # The element that stands for a missing value, or None.
     needs_unit_scale_factor: bool
+    needs_float_scale_factor: bool
 
 
 @dataclasses.dataclass
@@ -107,7 +108,7 @@ class Variable:
     def find_missing_values(self, fill_value: Any = None) -> MissingValues:
         """`fill_value` is that of the stored array."""
         data_type, dtype = encode_dtype("a variable", self.data.dtype)
-        fill_values, missing_values, is_implied, marker, needs_scale = _core.find_missing_values(
+        fill_values, missing_values, is_implied, marker, *scale_flags = _core.find_missing_values(
             data_type,
             dtype.itemsize,
             b"" if fill_value is None else np.array(fill_value, dtype).tobytes(),
@@ -122,7 +123,7 @@ class Variable:
                 values = np.frombuffer(data, dtype).copy()
                 attributes[name] = values if np.ndim(self.attributes.get(name, 0)) else values[0]
         element = np.frombuffer(marker, dtype)[0] if marker else None
-        return MissingValues(attributes, is_implied, element, needs_scale)
+        return MissingValues(attributes, is_implied, element, *scale_flags)
 
     def convert_markers(self) -> dict[str, Any]:
         """Returns the MISSING_VALUE_ATTRIBUTES such that they equal the elements that they mark.
@@ -138,6 +139,25 @@ class Variable:
                 for name, value in markers.items()
             }
         return {name: value.tolist() for name, value in markers.items()}
+
+    def convert_scale_factor(self) -> dict[str, Any]:
+        """Returns a wider `scale_factor` if xarray cannot unpack exactly in its integer type."""
+        factor: Any = self.attributes.get("scale_factor")
+        if not isinstance(factor, int | np.integer) or "add_offset" in self.attributes:
+            return {}
+        if self.find_missing_values().needs_float_scale_factor:
+            return {"scale_factor": np.float64(factor)}
+        dtype = self.data.dtype
+        if dtype.kind not in "iu" or not isinstance(factor, np.integer):
+            return {}
+        kinds = "iu" if "_Unsigned" in self.attributes else dtype.kind
+        ranges = [np.iinfo(f"{kind}{dtype.itemsize}") for kind in kinds]
+        products = [int(factor) * limit for item in ranges for limit in (item.min, item.max)]
+        factor_range = np.iinfo(factor.dtype)
+        if factor_range.min <= min(products) and max(products) <= factor_range.max:
+            return {}
+        wide_type = np.uint64 if min(products) >= 0 and max(products) >= 2**63 else np.int64
+        return {"scale_factor": factor.astype(wide_type)}
 
     def read_slabs(self, slab_bytes: int) -> Iterator[NDArray[Any]]:
         for slab in list_slabs(self.data.shape, self.data.dtype.itemsize, slab_bytes):

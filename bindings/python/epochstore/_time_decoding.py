@@ -77,10 +77,11 @@ def decode_values(
     name: str, attributes: Mapping[str, Any], encoded: NDArray[Any], **options: Any
 ) -> NDArray[Any]:
     """Decodes a one-dimensional array with xarray's `options`."""
-    markers = Variable(("index",), encoded, dict(attributes), {}).convert_markers()
+    stored = Variable(("index",), encoded, dict(attributes), {})
+    markers, factor = stored.convert_markers(), stored.convert_scale_factor()
     # xarray scales floating-point durations in place.
     data = encoded.copy() if "units" in attributes else encoded
-    variable = xarray.Variable("index", data, {**attributes, **markers})
+    variable = xarray.Variable("index", data, {**attributes, **markers, **factor})
     decoded = decode_cf_variable(name, variable, stack_char_dim=False, **options)
     if not is_masking_inexact(encoded.dtype, decoded):
         return decoded.values

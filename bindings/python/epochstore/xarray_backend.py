@@ -142,7 +142,7 @@ def _open_variable(variable: Variable, array: _LazyArray) -> xarray.Variable:
     encoding: dict[str, Any] = {
         "preferred_chunks": dict(zip(dimensions, _choose_dask_chunk_shape(reader), strict=True))
     }
-    attributes = attributes | variable.convert_markers()
+    attributes = attributes | variable.convert_markers() | variable.convert_scale_factor()
     user_type = variable.layout.get("user_type")
     if user_type is not None and "members" in user_type:
         metadata = {"enum": user_type["members"], "enum_name": user_type["name"]}

@@ -64,7 +64,8 @@ nb::tuple find_missing_values(uint8_t data_type, uint32_t element_bytes,
   const archive::MissingValues values = archive::find_missing_values(spec, attributes);
   return nb::make_tuple(join_elements(values.fill_values), join_elements(values.missing_values),
                         values.is_fill_value_implied, join_elements({values.marker.value_or("")}),
-                        archive::needs_unit_scale_factor(spec, attributes));
+                        archive::needs_unit_scale_factor(spec, attributes),
+                        archive::needs_float_scale_factor(spec, attributes));
 }
 
 }  // namespace

@@ -1,0 +1,18 @@
+# An integer `scale_factor` truncated values
+
+Found by the model tester `forecasters`.
+
+**Symptom.** With an `int32` factor of 1, the `float64` values 0.25 and 35.125 read as 0 and 35. An `int16` 35 with an `int16` factor of 10,000 read
+as 22,320. A masked array raised `ValueError`. xarray did the same with the exports.
+
+**Cause.** Without an `add_offset`, xarray unpacks in the type of the factor.
+
+**Fix.** The engine, the verification of `write_dataset` and both exports pass a factor of a type that holds the results: `float64` for
+floating-point or masked arrays, and otherwise a 64-bit integer if the factor's own type is too narrow for the array's range.
+
+**Cost.** Such a variable has a wider dtype than before, even if its products happened to fit.
+
+**Limit.** Masked 64-bit integers still raise xarray's error, since `float64` would round them in the exports. A product beyond 64 bits wraps, and
+in a Zarr export one beyond `int64`. A NetCDF export keeps an imported factor, so xarray reads it as it reads the imported file.
+
+**Tests.** `test_integer_scale_factor_changes_no_value` and the next one, in `bindings/tests/test_decoding_defects.py`.
