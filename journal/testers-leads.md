@@ -42,4 +42,4 @@ machine, unless the row says otherwise. Leads that already had a `bug-*.md` file
 | more than 4,096 callers make releases of pins time out on full coordinator drives (`downloads`) | read only |
 | if one group recovers and another is lost, their snapshot keeps the first one's `has_lost_names`, so a restart skips intact epochs (`acceptance`) | repeated; [fixed](bug-recovered-loss-keeps-snapshot.md) |
 | `loss accept` waits while a catch-up's flush keeps failing (`acceptance`) | read only |
-| `test_interrupted_upgrade` timed out once in `loss accept` | did not repeat in 397 runs of that step; a conflict over its fixed ports is not excluded |
+| `test_interrupted_upgrade` timed out once in `loss accept` | did not repeat in 397 runs of that step, or in 24 of the whole test under load. A cluster of another checkout on its fixed ports gives exactly that timeout, so the tests now lock the addresses instead of the archive |

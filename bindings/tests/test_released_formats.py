@@ -5,11 +5,14 @@ Never change an existing archive. Each holds a throwaway cluster key and its exp
 """
 
 import contextlib
+import errno
 import json
 import shutil
+import socket
 import sys
 import tarfile
 import tempfile
+import time
 from pathlib import Path
 
 import numpy as np
@@ -23,6 +26,22 @@ import epochstore
 ARCHIVES = sorted((Path(__file__).parent / "released_formats").glob("*.tar.xz"))
 ARCHIVES_WITHOUT_JOB = ["0.1.0.tar.xz", "storage-4-log-2.tar.xz"]
 EPOCH_COUNT = 24
+
+
+@contextlib.contextmanager
+def lock_archived_addresses(host):
+    """Serializes the tests of all checkouts whose cluster has fixed addresses on `host`."""
+    # Nodes listen on TCP only. Unlike a file lock, a UDP port has the scope of their addresses.
+    with socket.socket(type=socket.SOCK_DGRAM) as lock:
+        while True:
+            try:
+                lock.bind((host, 7400))
+                break
+            except OSError as error:
+                if error.errno != errno.EADDRINUSE:
+                    raise
+            time.sleep(0.1)
+        yield
 
 
 @contextlib.contextmanager
@@ -113,6 +132,7 @@ def test_an_archive_exists():
     assert ARCHIVES
 
 
+@lock_archived_addresses("127.83.1.1")
 def test_released_data_opens_whole(output_directory):
     # One test for all archives, since their clusters share addresses.
     for archive_path in ARCHIVES:

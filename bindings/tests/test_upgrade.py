@@ -1,7 +1,6 @@
 """Upgrades a stopped cluster of release 0.2.0, which check_upgrade.py --create-archive wrote."""
 
 import copy
-import fcntl
 import json
 import random
 import shutil
@@ -13,7 +12,7 @@ from pathlib import Path
 import pytest
 from check_upgrade import check_filled_cluster, crash_during_start, read_expected
 from harness import EXECUTABLE, run_command, wait_until
-from test_released_formats import run_cluster
+from test_released_formats import lock_archived_addresses, run_cluster
 from upgrade_model import (
     ATTRIBUTE_NAMES,
     DAMAGED_TEXT,
@@ -324,10 +323,8 @@ def check_full_servers_admit_the_migration_and_deletions(original_directory):
 
 @pytest.fixture(name="directory")
 def extract_cluster(output_directory):
-    # The archive's cluster has fixed addresses, so the lock serializes its tests.
-    with ARCHIVE.open("rb") as file:
-        fcntl.flock(file, fcntl.LOCK_EX)
-        with tarfile.open(fileobj=file) as archive:
+    with lock_archived_addresses("127.83.2.1"):
+        with tarfile.open(ARCHIVE) as archive:
             archive.extractall(output_directory / "cluster", filter="data")
         yield output_directory / "cluster"
 
