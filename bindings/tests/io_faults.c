@@ -2,7 +2,7 @@
 // - SYNC_LOG_PATH: appends the path of each successful fsync() to this file.
 // - FAILING_SYNC_PATH: fsync() fails with EIO for a path that contains this text.
 // - FULL_DISK_PATH: write() to such a path fails with ENOSPC once remaining_write_count is 0.
-// - FAILING_RENAME_PATH: renameat() and renameat2() to such a name fail with EPERM.
+// - FAILING_RENAME_PATH: rename() and its variants to such a name fail with EPERM.
 // - FAILING_RENAME_INDEX: likewise for the call with this index; a suffix "+" adds all later ones.
 // - STOPPING_RENAME_INDEX: raises SIGSTOP before the call with this index.
 // - UNSUPPORTED_CALLS: if it contains "renameat2", that call fails with EINVAL for any flag.
@@ -97,6 +97,10 @@ int renameat2(int old_directory, const char* old_path, int new_directory, const 
 
 int renameat(int old_directory, const char* old_path, int new_directory, const char* new_path) {
   return renameat2(old_directory, old_path, new_directory, new_path, 0);
+}
+
+int rename(const char* old_path, const char* new_path) {
+  return renameat2(AT_FDCWD, old_path, AT_FDCWD, new_path, 0);
 }
 
 int remaining_write_count = 0;  // A test sets it through ctypes.

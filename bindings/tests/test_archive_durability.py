@@ -3,7 +3,9 @@
 import ctypes
 import json
 import mmap
+import os
 import shutil
+import signal
 import struct
 import tempfile
 from pathlib import Path
@@ -11,7 +13,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import xarray
-from copy_support import read_contents, run_cli, write_epoch
+from copy_support import collect_results, read_contents, run_cli, start_rank, write_epoch
 from harness import EXECUTABLE, run_command, start_cluster
 from test_archives import read_data_files, write_field
 
@@ -167,6 +169,25 @@ def test_last_rank_repairs_damage_that_keeps_the_file_times(container, memory_di
     expected = corrupt_silently(memory_directory / "field/c/0/0")
     run_cli(*export, "--rank", 1)
     assert (memory_directory / "field/c/0/0").read_bytes() == expected
+
+
+def test_rank_completes_the_failed_repair_of_another_rank(
+    container, memory_directory, make_fault_environment
+):
+    write_field(container)
+    export = ["export", container.name, memory_directory, "--epoch", 1]
+    run_cli(*export)
+    expected = read_data_files(memory_directory)
+    corrupt_silently(memory_directory / "field/c/0/1")
+    # The only rename publishes zarr.json.
+    with start_rank(export, 0, 2, env=make_fault_environment(STOPPING_RENAME_INDEX="0")) as first:
+        event = os.waitid(os.P_PID, first.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        assert event.si_code == os.CLD_STOPPED
+        environment = make_fault_environment(FULL_DISK_PATH="field/c/0/1")
+        run_cli(*export, "--rank", 1, "--rank-count", 2, exit_code=1, env=environment)
+        first.send_signal(signal.SIGCONT)
+        assert collect_results([first])[0]["is_complete"]
+    assert read_data_files(memory_directory) == expected
 
 
 def test_export_into_a_copied_archive_needs_none_of_its_unsynced_files(

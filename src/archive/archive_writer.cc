@@ -12,6 +12,7 @@
 #include "archive/decoding_defects.h"
 #include "archive/file_io.h"
 #include "archive/layout.h"
+#include "archive/repair_markers.h"
 #include "archive/task_log.h"
 #include "archive/unpacker.h"
 #include "archive/zarr_metadata.h"
@@ -248,6 +249,20 @@ class TaskExporter {
     return status.is_ok() ? flush_status : status;
   }
 
+  // Checks and repairs the marked tasks, whose processes may have failed. `recorded` has all tasks.
+  Status finish_repairs(const RecordedTasks& recorded) {
+    const auto indexes = list_repair_markers(directory_, manifest_.plan.task_count);
+    RETURN_IF_ERROR(indexes);
+    Block block;
+    for (const uint64_t index : *indexes) {
+      const CopyTask task = manifest_.plan.get_task(index);
+      RETURN_IF_ERROR(client::add_object_name(export_task(task, block, recorded, Check::kChecksum),
+                                              task.object.name));
+      RETURN_IF_ERROR(remove_repair_marker(directory_, index));
+    }
+    return log_.flush_records();
+  }
+
  private:
   Status export_task(const CopyTask& task, Block& block, const RecordedTasks& recorded,
                      Check check) {
@@ -259,12 +274,15 @@ class TaskExporter {
       const Result<bool> is_reused = reuse_files(task, block, *earlier_record, recorded, check);
       if (!is_reused.is_ok() || *is_reused) return is_reused.status();
       // If the repair fails, the archive must not look complete.
+      const Status marker_status = create_repair_marker(directory_, task.index);
       RETURN_IF_ERROR(withdraw_metadata(directory_));
       if (task.object.array) RETURN_IF_ERROR(withdraw_metadata(layout_.get_node_path(task)));
+      RETURN_IF_ERROR(marker_status);
     }
     const auto record = task.object.array ? export_block(task, block) : export_pairs(task);
     RETURN_IF_ERROR(record);
-    return record_task(task, *record, list_paths(task, block, *record));
+    RETURN_IF_ERROR(record_task(task, *record, list_paths(task, block, *record)));
+    return earlier_record ? remove_repair_marker(directory_, task.index) : Status();
   }
 
   // Returns false if the files of `record` must be exported again.
@@ -460,15 +478,23 @@ Result<ExportResult> export_snapshot(const Container& container, const Snapshot&
     recorded = RecordedTasks::read_logs(directory, *manifest, all_tasks, initial_sizes);
   RETURN_IF_ERROR(recorded);
   RETURN_IF_ERROR(exporter.export_share(all_tasks, *recorded, Check::kVersion));
-  recorded = RecordedTasks::read_logs(directory, *manifest, all_tasks);  // A repair adds records.
-  RETURN_IF_ERROR(recorded);
-  if (recorded->count_missing_tasks() > 0) return ExportResult{false, exporter.get_written_bytes()};
   const Layout layout(directory, *manifest);
-  const auto defects = find_decoding_defects(layout, manifest->plan, *recorded, all_tasks);
-  RETURN_IF_ERROR(defects);
-  RETURN_IF_ERROR(complete_archive(directory, make_zarr_metadata(manifest->plan, layout, *defects),
-                                   share.thread_count));
-  return ExportResult{true, exporter.get_written_bytes()};
+  while (true) {
+    RETURN_IF_ERROR(exporter.finish_repairs(*recorded));
+    recorded = RecordedTasks::read_logs(directory, *manifest, all_tasks);  // A repair adds records.
+    RETURN_IF_ERROR(recorded);
+    if (recorded->count_missing_tasks() > 0)
+      return ExportResult{false, exporter.get_written_bytes()};
+    const auto defects = find_decoding_defects(layout, manifest->plan, *recorded, all_tasks);
+    RETURN_IF_ERROR(defects);
+    RETURN_IF_ERROR(complete_archive(
+        directory, make_zarr_metadata(manifest->plan, layout, *defects), share.thread_count));
+    // A process that creates its marker after this listing removes zarr.json itself.
+    const auto markers = list_repair_markers(directory, manifest->plan.task_count);
+    if (markers.is_ok() && markers->empty())
+      return ExportResult{true, exporter.get_written_bytes()};
+    RETURN_IF_ERROR(withdraw_metadata(directory));
+  }
 }
 
 std::optional<EpochNumber> find_unfinished_export(const fs::path& directory,
