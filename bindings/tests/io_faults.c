@@ -5,7 +5,8 @@
 // - FAILING_RENAME_PATH: rename() and its variants to such a name fail with EPERM.
 // - FAILING_RENAME_INDEX: likewise for the call with this index; a suffix "+" adds all later ones.
 // - STOPPING_RENAME_INDEX: raises SIGSTOP before the call with this index.
-// - UNSUPPORTED_CALLS: if it contains "renameat2", that call fails with EINVAL for any flag.
+// - UNSUPPORTED_CALLS: if it contains "renameat2", that call fails with EINVAL for any flag. If it
+//   contains "linkat", that call fails with EPERM.
 // - SLOW_READ_PATH: pread() takes 100 ms for a path that contains this text.
 // - SLOW_STAT_PATH: likewise for lstat().
 // - STOPPING_STAT_PATH: raises SIGSTOP in the first lstat() of such a path.
@@ -101,6 +102,15 @@ int renameat(int old_directory, const char* old_path, int new_directory, const c
 
 int rename(const char* old_path, const char* new_path) {
   return renameat2(AT_FDCWD, old_path, AT_FDCWD, new_path, 0);
+}
+
+int linkat(int old_directory, const char* old_path, int new_directory, const char* new_path,
+           int flags) {
+  if (is_unsupported("linkat")) {
+    errno = EPERM;
+    return -1;
+  }
+  return (int)syscall(SYS_linkat, old_directory, old_path, new_directory, new_path, flags);
 }
 
 int remaining_write_count = 0;  // A test sets it through ctypes.

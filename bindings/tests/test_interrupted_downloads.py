@@ -105,7 +105,10 @@ def test_repeated_download_first_frees_the_space_of_a_killed_one(output_director
         assert not any(path.exists() for path in temporary_paths)
 
 
-@pytest.mark.parametrize(("failing_index", "unsupported_calls"), [("1+", ""), ("1", "renameat2")])
+@pytest.mark.parametrize(
+    ("failing_index", "unsupported_calls"),
+    [("1+", ""), ("1+", "renameat2"), ("1", "renameat2,linkat")],
+)
 def test_download_with_an_incomplete_undo_cannot_be_stored(
     container, output_directory, make_fault_environment, failing_index, unsupported_calls
 ):
@@ -121,23 +124,26 @@ def test_download_with_an_incomplete_undo_cannot_be_stored(
     check_regular_files(target, NEW_FILES)
 
 
+@pytest.mark.parametrize("failing_index", range(len(STORED_FILES)))
+def test_failed_rename_is_undone_without_an_exchange(
+    container, output_directory, make_fault_environment, failing_index
+):
+    target = write_files(output_directory / "target", PREVIOUS_FILES)
+    environment = make_fault_environment(
+        FAILING_RENAME_INDEX=str(failing_index), UNSUPPORTED_CALLS="renameat2"
+    )
+    run_cli("get-files", container.name, target, "--threads", 1, exit_code=1, env=environment)
+    check_regular_files(target, PREVIOUS_FILES)
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=pytest.fail.Exception,
     reason="journal/bug-killed-get-files-mixes-checkpoints.md",
 )
-@pytest.mark.parametrize("fault", ["sigkill", "failed_rename_without_exchange"])
-def test_interrupted_download_leaves_one_checkpoint(
-    container, output_directory, stop_download, make_fault_environment, fault
-):
+def test_interrupted_download_leaves_one_checkpoint(output_directory, stop_download):
     target = write_files(output_directory / "target", PREVIOUS_FILES)
-    if fault == "sigkill":
-        with stop_download(target, 1) as process:
-            assert process is not None
-    else:
-        environment = make_fault_environment(
-            FAILING_RENAME_INDEX="1", UNSUPPORTED_CALLS="renameat2"
-        )
-        run_cli("get-files", container.name, target, "--threads", 1, exit_code=1, env=environment)
+    with stop_download(target, 1) as process:
+        assert process is not None
     if (files := read_files(target)) not in (PREVIOUS_FILES, NEW_FILES):
         pytest.fail(f"the directory has {files}")

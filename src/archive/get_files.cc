@@ -93,6 +93,23 @@ ScopedDescriptor open_directory(int parent, const char* name) {
   return ScopedDescriptor(::openat(parent, name, O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
 }
 
+// It is a temporary name too, so the cleanup after a killed process covers it.
+std::string make_backup_name(std::string_view temporary) { return fmt::format("{}-0", temporary); }
+
+// Returns false with errno set, which is ENOENT if `name` does not exist.
+bool link_backup(int parent, const char* name, const char* temporary) {
+  struct stat status{};
+  struct stat parent_status{};
+  if (::fstatat(parent, name, &status, AT_SYMLINK_NOFOLLOW) != 0 ||
+      ::fstat(parent, &parent_status) != 0) {
+    return false;
+  }
+  // A link to another user's file could not be removed from a sticky directory.
+  errno = EPERM;
+  if ((parent_status.st_mode & S_ISVTX) != 0 && status.st_uid != ::geteuid()) return false;
+  return ::linkat(parent, name, parent, make_backup_name(temporary).c_str(), 0) == 0;
+}
+
 // Writes the files under temporary names, and then renames them. It follows no symbolic link below
 // the output directory, so neither a stored link nor one that was there before leads out of it.
 class TreeWriter {
@@ -180,29 +197,34 @@ class TreeWriter {
     });
   }
 
-  // A replaced file gets the temporary name, if the file system can exchange names.
+  // A replaced file gets the temporary name, if the file system can exchange names, and otherwise
+  // the backup name. Its own name exists throughout.
   Status rename_temporary_file(const FileEntry& entry) const {
     Renaming& renaming = renamings_[get_file_index(entry)];
-    return run_in_parent(entry, "replace",
-                         [&](int parent, const char* name, const char* temporary) {
-                           if (::renameat2(parent, temporary, parent, name, RENAME_EXCHANGE) == 0) {
-                             renaming = Renaming::kExchanged;
-                             return true;
-                           }
-                           const bool is_new_name = errno == ENOENT;
-                           if (::renameat(parent, temporary, parent, name) != 0) return false;
-                           renaming = is_new_name ? Renaming::kCreated : Renaming::kIrreversible;
-                           return true;
-                         });
+    const auto replace = [&](int parent, const char* name, const char* temporary) {
+      if (::renameat2(parent, temporary, parent, name, RENAME_EXCHANGE) == 0) {
+        renaming = Renaming::kExchanged;
+        return true;
+      }
+      const bool has_backup = errno != ENOENT && link_backup(parent, name, temporary);
+      const bool is_new_name = !has_backup && errno == ENOENT;
+      if (::renameat(parent, temporary, parent, name) != 0) return false;
+      renaming = is_new_name ? Renaming::kCreated : Renaming::kIrreversible;
+      if (has_backup) renaming = Renaming::kLinked;
+      return true;
+    };
+    return run_in_parent(entry, "replace", replace);
   }
 
   Status undo_rename(const FileEntry& entry) const {
     Renaming& renaming = renamings_[get_file_index(entry)];
-    if (renaming != Renaming::kCreated && renaming != Renaming::kExchanged) return {};
+    if (renaming == Renaming::kNothingToUndo || renaming == Renaming::kIrreversible) return {};
     const Status status =
         run_in_parent(entry, "restore", [&](int parent, const char* name, const char* temporary) {
-          return renaming == Renaming::kCreated ? ::unlinkat(parent, name, 0) == 0
-                                                : ::renameat(parent, temporary, parent, name) == 0;
+          if (renaming == Renaming::kCreated) return ::unlinkat(parent, name, 0) == 0;
+          const std::string previous =
+              renaming == Renaming::kLinked ? make_backup_name(temporary) : temporary;
+          return ::renameat(parent, previous.c_str(), parent, name) == 0;
         });
     if (status.is_ok()) renaming = Renaming::kNothingToUndo;
     return {};
@@ -215,6 +237,7 @@ class TreeWriter {
 
   Status remove_temporary_file(const FileEntry& entry) const {
     std::ignore = run_in_parent(entry, "remove", [](int parent, auto, const char* temporary) {
+      ::unlinkat(parent, make_backup_name(temporary).c_str(), 0);
       return ::unlinkat(parent, temporary, 0) == 0;
     });
     return {};
@@ -223,7 +246,7 @@ class TreeWriter {
  private:
   using Operation = std::function<bool(int, const char*, const char*)>;
 
-  enum class Renaming : uint8_t { kNothingToUndo, kCreated, kExchanged, kIrreversible };
+  enum class Renaming : uint8_t { kNothingToUndo, kCreated, kExchanged, kLinked, kIrreversible };
 
   size_t get_file_index(const FileEntry& entry) const {
     return static_cast<size_t>(&entry - tree_.data());
