@@ -17,11 +17,14 @@ TIMEOUT_SECONDS = 1500
 
 
 @contextlib.contextmanager
-def start_process(*arguments, **options):
-    """Yields the process, and finally kills it with its process group."""
+def start_process(*arguments, stdin=subprocess.PIPE, **options):
+    """Yields the process, and finally kills it with its process group.
+
+    MPICH's mpiexec needs `stdin=DEVNULL`: it fails if its input ends just as its ranks exit.
+    """
     with subprocess.Popen(
         list(map(str, arguments)),
-        stdin=subprocess.PIPE,
+        stdin=stdin,
         stdout=subprocess.PIPE,
         stderr=subprocess.PIPE,
         text=True,

@@ -171,7 +171,13 @@ def test_hdf5_type_that_netcdf_lacks_is_refused(
             file[attribute_owner].attrs["sst"] = np.ones(8, dtype)
         else:
             file.create_dataset("sst", data=np.ones(8, dtype), fillvalue=np.nan)
-    check_import_is_refused(container, path, "sst")
+    if dtype == "f2" and attribute_owner and not netCDF4.__hdf5libversion__.startswith("1."):
+        commit_file(container, path)  # HDF5 2 presents the attribute as float32.
+        dataset = xarray.load_dataset(container)
+        owner = dataset if attribute_owner == "/" else dataset[attribute_owner]
+        assert_array_equal(owner.attrs["sst"], np.ones(8, "f4"), strict=True)
+    else:
+        check_import_is_refused(container, path, "sst")
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")

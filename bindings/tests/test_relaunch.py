@@ -6,6 +6,7 @@ import shlex
 import signal
 import time
 import uuid
+from subprocess import DEVNULL
 
 import pytest
 from copy_support import collect_results, run_cli, run_ranks, start_rank, write_epoch
@@ -244,7 +245,7 @@ def test_mpich_separates_launches_with_equal_restart_counts(
                 f"{shlex.join(map(str, [EXECUTABLE, *command, *share]))} || exit"
             )
             arguments += [":", "-n", 1, "sh", "-c", script]
-        return start_process("mpiexec.hydra", *arguments[1:], cwd=output_directory)
+        return start_process("mpiexec.hydra", *arguments[1:], stdin=DEVNULL, cwd=output_directory)
 
     def allow_start(launch, rank):
         (output_directory / f"{launch}-{rank}").touch()

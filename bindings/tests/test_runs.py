@@ -6,6 +6,7 @@ import sys
 import textwrap
 import uuid
 from pathlib import Path
+from subprocess import DEVNULL
 
 import numpy as np
 import pytest
@@ -195,7 +196,8 @@ def test_job_continues_with_a_full_checkpoint_after_a_rank_was_paused(container)
                 assert outcome.is_aborted == (step == 2) == ("rank 1" in outcome.abort_reason)
     """
     python, *arguments = make_python_command(container, source)
-    with start_process(MPIEXEC, "-n", 2, python, "-m", "mpi4py", *arguments) as process:
+    command = MPIEXEC, "-n", 2, python, "-m", "mpi4py", *arguments
+    with start_process(*command, stdin=DEVNULL) as process:
         paused_pid = int(process.stdout.readline())
         wait_until(lambda: "aborted" in run_command(EXECUTABLE, "epoch", "list", container.name))
         os.kill(paused_pid, signal.SIGCONT)
