@@ -21,7 +21,7 @@ or that of an argument of a `scatter` that has pickled or tokenized one. Tasks o
 
 **Rejected.** A version in every future's token: it would repeat the tasks of programs that never send a container to Dask.
 
-**Limit.** Dask shows only the type of a future. If a task returns another object that holds a container, a task on that result needs `pure=False`,
+**Open.** Dask shows only the type of a future. If a task returns another object that holds a container, a task on that result needs `pure=False`,
 like one that opens a container by name. So does one on such an object above 10 MB that was scattered with `hash=False`, which Dask pickles in another thread.
 
-**Tests.** `test_repeated_submit_loses_no_update` and the two after it, in `bindings/tests/test_dask_workers.py`.
+**Tests.** `test_repeated_submit_loses_no_update` and the two after it, in `bindings/tests/test_dask_workers.py`. The case `task_attribute` is expected to fail.

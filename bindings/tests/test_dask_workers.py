@@ -250,6 +250,11 @@ def test_variable_that_a_task_returns_moves_the_base_of_the_caller(container, da
         write_dataset(container, (variable + 1).to_dataset())
 
 
+CACHED_RESULT_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-repeated-submit-loses-update.md"
+)
+
+
 @pytest.mark.parametrize(
     "form",
     [
@@ -262,6 +267,7 @@ def test_variable_that_a_task_returns_moves_the_base_of_the_caller(container, da
         "scattered_attribute",
         "scattered_without_hash",
         "task_result",
+        pytest.param("task_attribute", marks=CACHED_RESULT_BUG),
     ],
 )
 def test_repeated_submit_loses_no_update(container, dask_client, form):
@@ -293,6 +299,7 @@ def test_repeated_submit_loses_no_update(container, dask_client, form):
             lambda: dask_client.scatter(Settings(original), hash=False),
         ),
         "task_result": (load_values, lambda: dask_client.submit(lambda: original)),
+        "task_attribute": (load_attribute, lambda: dask_client.submit(Settings, original)),
     }[form]
     task = function, make_argument()
     futures = []  # Dask keeps their results.
