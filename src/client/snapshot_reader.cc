@@ -137,6 +137,19 @@ Task<Status> SnapshotReader::check_id_is_unique(std::string_view name) const {
                        quote_text(name), quote_text(names->front()), epoch_);
 }
 
+Task<Status> SnapshotReader::check_legacy_epoch_has_objects() const {
+  // The last legacy epoch was the highest one, which no server has released.
+  if (!legacy_view_ || epoch_ == container_->last_legacy_epoch) co_return Status();
+  const Result<bool> has_objects =
+      co_await context_.dispatcher.call(legacy_ids_->has_names(context_, {container_->id, epoch_}));
+  CO_RETURN_IF_ERROR(has_objects);
+  if (*has_objects) co_return Status();
+  co_return make_error(ErrorCode::kSnapshotReleased,
+                       "epoch {}, from version 0.2.0 or earlier, has no objects: either it was "
+                       "empty, or it was released and the coordinators' log is an older backup",
+                       epoch_);
+}
+
 Task<Result<ReadableObject>> SnapshotReader::open_object(std::string_view name) const {
   CO_RETURN_IF_ERROR(check_held());
   CO_RETURN_IF_ERROR(validate_name("object name", name));
@@ -150,6 +163,7 @@ Task<Result<ReadableObject>> SnapshotReader::open_object(std::string_view name) 
                                std::string(name)};
     }
   }
+  CO_RETURN_IF_ERROR(co_await check_legacy_epoch_has_objects());
   co_return make_error(ErrorCode::kNotFound, "object {} does not exist at epoch {}",
                        quote_text(name), epoch_);
 }
@@ -194,6 +208,7 @@ Task<Result<Page<ObjectInfo>>> SnapshotReader::list_objects(ListOptions options,
   auto entries =
       co_await list_page(make_target(kCatalogObject), std::move(options), may_omit_lost_names);
   CO_RETURN_IF_ERROR(entries);
+  if (entries->entries.empty()) CO_RETURN_IF_ERROR(co_await check_legacy_epoch_has_objects());
   Page<ObjectInfo> page{.next_start_key = std::move(entries->next_start_key)};
   for (KeyValuePair& entry : entries->entries) {
     CO_RETURN_IF_ERROR(check_memory_reserve());

@@ -57,31 +57,67 @@ TEST_F(RefusalTest, EmptyCoordinatorsCreateNoLog) {
   EXPECT_EQ(check_snapshot(), "epoch 3");
 }
 
+// The first start after 0.2.0, on a log that still has the deleted snapshot "old".
+class LegacyBackupTest : public RefusalTest {
+ protected:
+  void upgrade_with_released_snapshot() {
+    ASSERT_TRUE(name_snapshot("old").is_ok());
+    commit_epochs(5, 7);
+    coordinator::RebuiltLog backup = *rebuild_log();
+    backup.snapshot.mutable_containers(0)->mutable_info()->set_last_legacy_epoch(7);
+    {
+      const auto client = make_client();
+      const auto container = *simulation.run_task(client->open_container("ocean"));
+      ASSERT_TRUE(simulation.run_task(container.delete_named_snapshot("old")).is_ok());
+    }
+    simulation.run_for(20s);
+    stop_servers();
+    for (simulation::SimulatedNode* node : server_nodes) {  // Version 0.2.0 stored no metadata.
+      node->restart();
+      const auto store = *simulation.run_task(storage::Store::open(*node, node->get_disk(), {}));
+      for (const auto& [key, value] : storage::Metadata(store->get_metadata())) {
+        store->set_metadata(key, {});
+      }
+      ASSERT_TRUE(simulation.run_task(store->flush_all()).is_ok());
+      node->crash(simulation::CrashKind::kProcess);
+    }
+    replace_logs({});
+    start_nodes();
+    ASSERT_TRUE(install_log(backup).is_ok());
+  }
+
+  // Returns the names, or an error.
+  std::string list_objects(const SnapshotOptions& options) {
+    const auto client = make_client();
+    const auto container = *simulation.run_task(client->open_container("ocean"));
+    const auto snapshot = *simulation.run_task(container.acquire_snapshot(options));
+    const auto page = simulation.run_task(snapshot->list_objects({}));
+    if (!page.is_ok()) return page.status().to_string();
+    std::string names;
+    for (const ObjectInfo& object : page->entries) names += object.name + ";";
+    return names;
+  }
+};
+
+TEST_F(LegacyBackupTest, EpochWhoseObjectsWereAllOverwrittenReadsAsReleased) {
+  upgrade_with_released_snapshot();
+  EXPECT_THAT(check_snapshot({.name = "old"}), StartsWith("snapshot_released"));
+  EXPECT_THAT(list_objects({.name = "old"}), StartsWith("snapshot_released"));
+  EXPECT_EQ(list_objects({.epoch = 6}), "temperature;");
+}
+
 // See journal/bug-upgrade-accepts-log-with-released-snapshot.md.
-TEST_F(RefusalTest, KnownIssueServersWithoutARecordRefuseABackupWithAReleasedSnapshot) {
-  ASSERT_TRUE(name_snapshot("third").is_ok());
-  commit_epochs(4, 6);
-  const Images backup = copy_logs();
+TEST_F(LegacyBackupTest, KnownIssueEpochWithAnUnchangedObjectReadsAsReleased) {
   {
     const auto client = make_client();
     const auto container = *simulation.run_task(client->open_container("ocean"));
-    ASSERT_TRUE(simulation.run_task(container.delete_named_snapshot("third")).is_ok());
+    const auto writer = *simulation.run_task(container.open_epoch(4, {.run_id = "run"}));
+    ASSERT_TRUE(simulation.run_task(writer->require_key_value("grid")).is_ok());
+    ASSERT_TRUE(simulation.run_task(writer->commit()).is_ok());
   }
-  simulation.run_for(20s);
-  stop_servers();
-  for (simulation::SimulatedNode* node : server_nodes) {  // Version 0.2.0 stored no metadata.
-    node->restart();
-    const auto store = *simulation.run_task(storage::Store::open(*node, node->get_disk(), {}));
-    for (const auto& [key, value] : storage::Metadata(store->get_metadata())) {
-      store->set_metadata(key, {});
-    }
-    ASSERT_TRUE(simulation.run_task(store->flush_all()).is_ok());
-    node->crash(simulation::CrashKind::kProcess);
-  }
-  replace_logs(backup);
-  start_nodes();
-  const std::string outcome = check_snapshot({.name = "third"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome, StartsWith("unavailable")), "not_found");
+  upgrade_with_released_snapshot();
+  const std::string outcome = list_objects({.name = "old"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome, StartsWith("snapshot_released")), "\"grid;\"");
 }
 
 TEST_F(RefusalTest, OneIntactLogRestoresTwoEmptyCoordinators) {

@@ -16,9 +16,13 @@ constexpr size_t kMaxCachedIndexCount = 4;
 Task<Result<std::vector<std::string>>> LegacyIdIndex::list_colliding_names(ClusterContext& context,
                                                                            CatalogVersion version,
                                                                            std::string name) {
-  if (!has_catalog_names_) CO_RETURN_IF_ERROR(co_await add_catalog_names(context, version));
-  has_catalog_names_ = true;
+  CO_RETURN_IF_ERROR(co_await add_catalog_names(context, version));
   co_return find_colliding_names(name);
+}
+
+Task<Result<bool>> LegacyIdIndex::has_names(ClusterContext& context, CatalogVersion version) {
+  CO_RETURN_IF_ERROR(co_await add_catalog_names(context, version));
+  co_return !names_.empty();
 }
 
 std::vector<std::string> LegacyIdIndex::find_colliding_names(std::string_view name) const {
@@ -38,6 +42,7 @@ void LegacyIdIndex::add_name(std::string_view name) {
 }
 
 Task<Status> LegacyIdIndex::add_catalog_names(ClusterContext& context, CatalogVersion version) {
+  if (has_catalog_names_) co_return Status();
   // The processes of a host share the first page.
   std::optional<std::string> start_key = "";
   if (const CatalogListing listing = co_await context.catalogs.wait_for_listing(version)) {
@@ -56,6 +61,7 @@ Task<Status> LegacyIdIndex::add_catalog_names(ClusterContext& context, CatalogVe
     for (const KeyValuePair& entry : page->entries) add_name(entry.key);
     start_key = std::move(page->next_start_key);
   }
+  has_catalog_names_ = true;
   co_return Status();
 }
 

@@ -27,6 +27,8 @@ class LegacyIdIndex {
   // The same among the names that the index already has.
   std::vector<std::string> find_colliding_names(std::string_view name) const;
   void add_name(std::string_view name);
+  // Whether there is any name. The first call lists the catalog `version`.
+  Task<Result<bool>> has_names(ClusterContext& context, CatalogVersion version);
 
  private:
   Task<Status> add_catalog_names(ClusterContext& context, CatalogVersion version);
