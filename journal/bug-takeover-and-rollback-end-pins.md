@@ -14,15 +14,17 @@
   releases one epoch at a time, and only one that nothing else charges to the quota. The new epoch may still abort afterwards
   (`KnownIssueQuotaEndsNoSilentPinIfTheEpochAbortsWithoutItToo`). A version that predicted this from the servers' sizes by epoch blocked a container
   of small values for good, as the model tester `peers` showed: those sizes omit the keys and the index.
-- **Cost:** launches that are killed during their restart, on another host, hold up to two epochs per container while there is room. Like
+- **Fourth fix:** two later silent holders ended a paused run's pin although there was room. The other conditions already bound the space, so that one is gone.
+- **Cost:** each launch that is killed during its restart, on another host, holds its epoch until space is needed or that host prunes the pin. Like
   any leaked pin, these prevent the container's deletion until `snapshot release`.
-- **Limit:** nothing tells a killed process on another host from a paused one, so any bound on the leak ends some paused run's pin.
+- **Limit:** nothing tells a killed process on another host from a paused one. Once space is short, either the pin ends or a killed launch stops all checkpoints.
 - **Open:** a borrower has no pin, so it depends on the holder's process. That is the documented contract of `borrow_snapshot`: its reads
   must fail once the holder has released the epoch, and a killed worker must leak nothing. A process that has to outlive the holder calls
   `acquire_snapshot` with the epoch.
 - **Changed tests:** `OwnershipTest.TakeoverEndsOnlyTheRestartPinOfTheRunThatItFences` and the launch checker required the bug. The checker
   now requires that the pin stays. `FencedOwnerKeepsItsRestartSnapshotUntilItIsSilentForEpochTimeout` required the end of a paused holder's
-  pin. `OldestOfThreeFencedPinsEndsOnceAllAreSilentForEpochTimeout` has its schedule, with two more fenced holders.
-- **Tests:** that one, `FencedOwnerKeepsItsRestartSnapshotDuringALongPause` and the `PinOfASilentFencedOwner*` and `QuotaEndsNoSilentPin*` tests of `TakeoverTest`;
+  pin. `FencedPinOnHalfFullServersEndsOnceItsHolderIsSilentForEpochTimeout` has its schedule. It replaces
+  `OldestOfThreeFencedPinsEndsOnceAllAreSilentForEpochTimeout`, which required the bug of the fourth fix.
+- **Tests:** that one, `FencedOwnerKeepsItsRestartSnapshotDuringALongPause`, `PausedFencedOwnerKeepsItsRestartSnapshotWhileLaterOwnersAreSilentToo` and the `PinOfASilentFencedOwner*` and `QuotaEndsNoSilentPin*` tests of `TakeoverTest`;
   `OwnershipTest.TakeoverEndsOnlyTheRestartPinOfAnOwnerThatHasExited`; the two `test_rollback_to_*` tests.
 - **Expected to fail:** `test_borrowed_snapshot_is_readable_after_its_holder_is_killed` in `bindings/tests/test_rollback.py`.

@@ -213,28 +213,42 @@ TEST_F(TakeoverTest, FencedOwnerKeepsItsRestartSnapshotDuringALongPause) {
   EXPECT_EQ(run(takeover->snapshot->open_array("array")).status().to_string(), "ok");
 }
 
-TEST_F(TakeoverTest, OldestOfThreeFencedPinsEndsOnceAllAreSilentForEpochTimeout) {
+TEST_F(TakeoverTest, PausedFencedOwnerKeepsItsRestartSnapshotWhileLaterOwnersAreSilentToo) {
   ASSERT_TRUE(commit_array(1).is_ok());
   Process& owner = start_process();
   const auto takeover = run(owner.container->take_over({"first"}));
-  const uint64_t oldest_pin = list_pins().pins().at(0).pin();
-  for (int count = 0; count < 2; ++count) fence_paused_owner();
+  owner.node.pause();
+  ASSERT_TRUE(run(container_->take_over({"run", /*force=*/true})).is_ok());
+  for (EpochNumber epoch = 2; epoch <= 6; ++epoch) {
+    ASSERT_TRUE(commit_array(epoch).is_ok());
+    fence_paused_owner();
+  }
+  simulation_.run_for(12min);
+  owner.node.resume();
+  EXPECT_EQ(run(takeover->snapshot->open_array("array")).status().to_string(), "ok");
+}
+
+TEST_F(TakeoverTest, FencedPinOnHalfFullServersEndsOnceItsHolderIsSilentForEpochTimeout) {
+  ASSERT_TRUE(commit_array(1).is_ok());
+  Process& owner = start_process();
+  const auto takeover = run(owner.container->take_over({"first"}));
+  ASSERT_TRUE(run(container_->take_over({"run", /*force=*/true})).is_ok());
   for (const EpochNumber epoch : {2, 3, 4}) ASSERT_TRUE(commit_array(epoch).is_ok());
+  for (SimulatedNode* node : server_nodes_)
+    node->get_disk().get_options().capacity_bytes = 5 * kArrayBytes;
   simulation_.run_for(11min);
   owner.node.pause();
   simulation_.run_for(9min);
   owner.node.resume();
-  EXPECT_EQ(count_pins(), 3);
+  EXPECT_EQ(count_pins(), 1);
   EXPECT_EQ(run(takeover->snapshot->open_array("array")).status().to_string(), "ok");
   simulation_.run_for(10s);
   owner.node.pause();
   simulation_.run_for(6min);
   restart_coordinator();
-  EXPECT_EQ(count_pins(), 3);
+  EXPECT_EQ(count_pins(), 1);
   simulation_.run_for(6min);
-  EXPECT_EQ(count_pins(), 2);
-  const wire::PinList remaining = list_pins();
-  for (const wire::PinInfo& pin : remaining.pins()) EXPECT_NE(pin.pin(), oldest_pin);
+  EXPECT_EQ(count_pins(), 0);
 }
 
 TEST_F(TakeoverTest, PinOfASilentFencedOwnerAbortsNoEpochThroughTheQuota) {

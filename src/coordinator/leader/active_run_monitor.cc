@@ -1,15 +1,11 @@
 #include "coordinator/leader/active_run_monitor.h"
 
-#include <algorithm>
-
 #include "common/lookup.h"
 
 namespace epochstore::coordinator {
 namespace {
 
 using std::chrono::milliseconds;
-
-constexpr size_t kMaxSilentPinCount = 2;  // Per container. Each may hold a whole checkpoint.
 
 ContactTable::ClientKey get_client(const stored::Ownership::Process& process) {
   return {process.credential(), process.identity().client_id()};
@@ -140,11 +136,8 @@ void ActiveRunMonitor::handle_tick() {
   for (const auto& [id, container] : context_.state.get_containers()) {
     resume_owner_if_alive(container);
     suspend_owner_if_silent(container);
-    std::vector<uint64_t> pins = list_silent_pins(container);
-    if (pins.empty()) continue;
-    if (!needs_space(container))
-      pins.resize(pins.size() - std::min(pins.size(), kMaxSilentPinCount));
-    propose_expiries(container, pins);
+    const std::vector<uint64_t> pins = list_silent_pins(container);
+    if (!pins.empty() && needs_space(container)) propose_expiries(container, pins);
   }
 }
 

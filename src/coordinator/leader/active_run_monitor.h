@@ -10,7 +10,7 @@ namespace epochstore::coordinator {
 // killed never counts as alive. It is dead once they have been silent for their writer_timeout.
 //
 // A fenced owner that has been silent for epoch_timeout may be killed or paused. Its restart pin
-// ends only if its space may be needed, or if the container has too many such pins.
+// ends only if its space may be needed.
 class ActiveRunMonitor {
  public:
   ActiveRunMonitor(LeaderContext& context, const ContactTable& contacts, const SpaceMonitor& space)
@@ -36,7 +36,6 @@ class ActiveRunMonitor {
   void suspend_owner_if_silent(const Container& container);
   void propose_run_change(uint64_t container, stored::Command command);
   bool needs_space(const Container& container) const;
-  // Oldest first.
   std::vector<uint64_t> list_silent_pins(const Container& container) const;
   void propose_expiries(const Container& container, const std::vector<uint64_t>& pins);
 
