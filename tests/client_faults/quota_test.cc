@@ -1,6 +1,4 @@
 // Quotas with slow coordinators, and with a client that misreports its size.
-#include <gtest/gtest-spi.h>
-
 #include "client/session/sessions.h"
 #include "tests/client_faults/client_fixture.h"
 
@@ -120,8 +118,7 @@ TEST_F(ReadOnlyPinTest, DeletedKeysAndTheirTombstonesUseNoQuota) {
   });
 }
 
-// See journal/bug-read-only-pin-charges-object-tombstones.md.
-TEST_F(ReadOnlyPinTest, KnownIssueTombstonesOfDeletedObjectsUseNoQuota) {
+TEST_F(ReadOnlyPinTest, TombstonesOfDeletedObjectsUseNoQuota) {
   start_cluster(3);
   call_leader("update_container <container: 1 settings <retain_count: 1>>");
   const auto replace_tables = [this](EpochNumber epoch) {
@@ -136,7 +133,9 @@ TEST_F(ReadOnlyPinTest, KnownIssueTombstonesOfDeletedObjectsUseNoQuota) {
     EXPECT_TRUE(run(writer->commit()).is_ok());
     simulation_.run_for(1min);
   };
-  for (EpochNumber epoch = 1; epoch <= 12; ++epoch) replace_tables(epoch);
+  replace_tables(1);
+  const uint64_t first_epoch_bytes = run(container_->get_quota())->used_bytes;
+  for (EpochNumber epoch = 2; epoch <= 12; ++epoch) replace_tables(epoch);
   const uint64_t bytes_without_pins = run(container_->get_quota())->used_bytes;
 
   ClientCore reader(simulation_.add_node("reader", {Access::kReadOnly, ContainerId(1), 1}),
@@ -148,8 +147,8 @@ TEST_F(ReadOnlyPinTest, KnownIssueTombstonesOfDeletedObjectsUseNoQuota) {
     replace_tables(epoch);
   }
   const uint64_t bytes_with_pins = run(container_->get_quota())->used_bytes;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(bytes_with_pins, bytes_without_pins * 5 / 4),
-                          "bytes_with_pins");
+  EXPECT_LT(bytes_with_pins, bytes_without_pins * 5 / 4);
+  EXPECT_GT(bytes_with_pins, first_epoch_bytes * 3 / 4);
 }
 
 TEST_F(ClientFaultsTest, QuotaStopsAClientThatReportsNoBytes) {

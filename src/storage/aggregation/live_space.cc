@@ -48,7 +48,12 @@ void LiveSpaceCounter::add_index_bytes(const LiveKey& key, const LiveVersion& ve
                                        double byte_count) {
   if (version.view_index < 0) return;
   const RecordKind kind = version.entry->kind;
-  // A tombstone is freed together with the data that it hides.
+  // A tombstone is freed together with the data that it hides. That of an object hides other keys,
+  // which the previous view shows.
+  if (erases_object(kind) && kind != RecordKind::kLostKeys) {
+    if (version.view_index > 0) add_held_index_bytes(version.view_index - 1, byte_count);
+    return;
+  }
   const bool is_tombstone =
       kind == RecordKind::kDeleteKey || kind == RecordKind::kEraseKey || kind == RecordKind::kPunch;
   const auto overwrite = std::ranges::lower_bound(
@@ -57,13 +62,17 @@ void LiveSpaceCounter::add_index_bytes(const LiveKey& key, const LiveVersion& ve
   added_index_bytes_[overwrite - key.overwrites.begin()] += byte_count;
 }
 
+void LiveSpaceCounter::add_held_index_bytes(int view_index, double byte_count) {
+  if (std::ssize(held_index_bytes_) <= view_index) held_index_bytes_.resize(view_index + 1);
+  held_index_bytes_[view_index] += byte_count;
+}
+
 void LiveSpaceCounter::attribute_index_bytes(const LiveKey& key) {
   double visible_bytes = 0;
   for (size_t index = 0; index < key.overwrites.size(); ++index) {
     const auto [view_index, fraction] = key.overwrites[index];
-    if (std::ssize(held_index_bytes_) < view_index) held_index_bytes_.resize(view_index);
     visible_bytes += added_index_bytes_[index];
-    held_index_bytes_[view_index - 1] += fraction * visible_bytes;
+    add_held_index_bytes(view_index - 1, fraction * visible_bytes);
     visible_bytes *= 1 - fraction;
   }
 }

@@ -62,6 +62,7 @@ class LiveSpaceCounter {
 
   Counts& keep_payload(const Entry& entry);
   void add_index_bytes(const LiveKey& key, const LiveVersion& version, double byte_count);
+  void add_held_index_bytes(int view_index, double byte_count);
   void attribute_index_bytes(const LiveKey& key);
 
   std::optional<GroupId> group_;
