@@ -21,6 +21,8 @@
 - **Cost.** With a timeout below 2.4 s at the default settings, a lost writer is detected after 2.4 s. With five coordinators, a client
   whose gateway is silent probes the next one after at most 2.5 s.
 - **Limit.** A rank that is itself paused or idle for most of a timeout has only the rest for a failover. The leader receives the same
-  messages as from a rank that stays paused, whose epoch it must abort.
-- **Tests.** `ShortTimeoutTest`, `AgentSessionTest.RankLeavesAPausedAgentWithinAShortStallTimeout` and
+  messages as from a rank that stays paused, whose epoch it must abort. With a `writer_timeout` of 10 or 30 s and a paused coordinator, no pause of up to
+  90% of it led to an abort. With each of the three timeouts at 10 s and two unreachable coordinators, none of up to 70% did, and 2 of 6 of 80%. That takes two faults, and
+  the abort is the one that the fourth promise allows.
+- **Tests.** `ShortTimeoutTest`, `AgentSessionTest.RankLeavesAPausedAgentWithinAShortStallTimeout`, `RankThatWasPausedForHalfOfWriterTimeoutLeavesAPausedAgentInTime` and
   `TakeoverTest.OwnerWithAShortWriterTimeoutIsAliveDuringAFailover`.

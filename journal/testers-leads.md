@@ -6,7 +6,7 @@ machine, unless the row says otherwise. Leads that already had a `bug-*.md` file
 | Lead | Result |
 |---|---|
 | a cached seal result after `loss accept` | a wrong answer; [fixed](bug-seal-verdict-outlives-loss.md) |
-| `rebuild-log` counts a rolled-back server | omits a commit; [open](bug-rebuild-trusts-rolled-back-server.md) |
+| `rebuild-log` counts a rolled-back server | omits a commit; [fixed](bug-rebuild-trusts-rolled-back-server.md) |
 | a restored log, with an empty server instead of an old one | did not repeat: clients get `unavailable` |
 | two copies in one domain, with deferred replication and a writer's partition | not tried; [that fix](bug-copies-in-one-failure-domain.md) includes deferral |
 | the memory of a salvage of 64 MiB values | [fixed](bug-large-values-exceed-memory-in-salvage.md) |

@@ -189,6 +189,17 @@ TEST_F(AgentSessionTest, RankLeavesAPausedAgentWithinAShortStallTimeout) {
   EXPECT_EQ(commit_epoch().to_string(), "ok");
 }
 
+TEST_F(AgentSessionTest, RankThatWasPausedForHalfOfWriterTimeoutLeavesAPausedAgentInTime) {
+  start_processes(2);
+  join_epoch(1, 10s);
+  processes_[1]->node.pause();
+  simulation_.run_for(5s);
+  get_agent().pause();
+  processes_[1]->node.resume();
+  simulation_.run_for(20s);
+  EXPECT_EQ(commit_epoch().to_string(), "ok");
+}
+
 TEST_F(AgentSessionTest, ANewProcessReturnsToAnAgentThatWasOnlySlow) {
   start_processes(1);
   get_agent().pause();

@@ -71,6 +71,29 @@ TEST_P(ShortTimeoutTest, LiveRankCommitsThroughTheOnlyCoordinatorThatItReaches) 
   }
 }
 
+TEST_P(ShortTimeoutTest, RankThatWasPausedForPartOfATimeoutCommitsAfterAFailover) {
+  const auto pause_rank = [&] {
+    job_node_.pause();
+    simulation.run_for(6s);
+    job_node_.resume();
+  };
+  for (simulation::SimulatedNode* node : coordinator_nodes) {
+    const auto pause_coordinator = [&] {
+      pause_rank();
+      node->pause();
+    };
+    EXPECT_EQ(commit_despite_fault(10s, pause_coordinator), "ok");
+    node->resume();
+    simulation.run_for(10s);
+    const auto block_links = [&] {
+      pause_rank();
+      block_coordinators_except(node);
+    };
+    EXPECT_EQ(commit_despite_fault(10s, block_links), "ok");
+    simulation.get_network().unblock_all_links();
+  }
+}
+
 TEST_P(ShortTimeoutTest, FinishedEpochCommitsWhileTheServersMoveToAFollower) {
   ContainerOptions options;
   options.*GetParam() = 100ms;
