@@ -15,13 +15,11 @@ The snapshot stayed if the command was interrupted, if it existed before, if the
 repair. If one group recovered and another was lost, their snapshot also kept the first one's `has_lost_names` (a lead of the model tester `acceptance`).
 
 - **Cause:** the takeover skipped the epochs after such a snapshot without any read.
-- **Fix:** rank 0 adds each skipped epoch to the candidates if the one before it is a candidate that lists all names, and no replacement
-  lies between them. That excludes a `loss discard`, whose own listing is complete. The ranks then read the added epoch without omitting lost
-  names, so an acceptance during the takeover cannot make an incomplete epoch look intact.
-- **Cost:** one or two more listings after a real loss of names, and one per retained epoch after a recovered one.
-- **Limit:** if an earlier, real loss of names was never ended by a rollback, import, restart or discard, no epoch lists all names, and the
-  snapshot counts as before.
-- **Tests:** the second case of the test above, `test_restart_uses_the_newest_epoch_if_only_the_names_were_recovered`, and for the
-  discard `test_restart_skips_a_discard_whose_lost_epoch_is_released`.
+- **Fix:** rank 0 lists the objects and container attributes of each skipped epoch, from the oldest, and adds it to the candidates until a listing
+  shows a loss. Markers from before the preceding candidate are ignored. A `loss discard` lists completely, but it retains the epoch before it, which does not.
+- **Rejected:** asking only for markers. During an acceptance, a damaged replica has none yet, whereas its listing fails.
+- **Cost:** two more listings after a real loss of names, and one per retained epoch after a recovered one.
+- **Tests:** the second case of the test above, `test_restart_uses_the_newest_epoch_if_only_the_names_were_recovered`,
+  `test_earlier_loss_of_names_does_not_hide_a_recovered_epoch`, and `test_restart_skips_a_discard_whose_lost_epoch_is_released`.
 
 Marking the snapshot only after the acceptance was not built: an interruption would then let a job restart without the lost objects.

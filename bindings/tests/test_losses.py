@@ -297,9 +297,9 @@ def test_creation_after_a_loss_does_not_erase_an_undecided_epoch(ocean, output_d
     assert_objects_have_only(ocean, "new", 4)
 
 
-def report_recoverable_loss(directory):
-    """The servers report the files of epoch 2 as lost, which then get their contents back."""
-    files = {path: path.read_bytes() for path in directory.rglob("*-2.segment")}
+def report_recoverable_loss(directory, epoch=2):
+    """The servers report the files of `epoch` as lost, which then get their contents back."""
+    files = {path: path.read_bytes() for path in directory.rglob(f"*-{epoch}.segment")}
 
     def overwrite_files(is_intact):
         for path, contents in files.items():
@@ -307,7 +307,7 @@ def report_recoverable_loss(directory):
                 file.write(contents if is_intact else bytes(len(contents)))
 
     def are_all_losses_listed():
-        command = [EXECUTABLE, "verify", "ocean", "--epoch", "2", "--json"]
+        command = [EXECUTABLE, "verify", "ocean", "--epoch", str(epoch), "--json"]
         result = subprocess.run(command, capture_output=True)
         replica_count = json.loads(result.stdout or "{}").get("verified_replica_count")
         result = subprocess.run(
@@ -358,3 +358,26 @@ def test_restart_uses_the_newest_epoch_if_only_the_names_were_recovered(ocean, o
             assert checkpointer.restart_epoch == container.get_committed_epoch() == 4
     """
     run_command(MPIEXEC, "-n", 3, *make_python_command(ocean, source))
+
+
+def test_earlier_loss_of_names_does_not_hide_a_recovered_epoch(ocean, output_directory):
+    ocean.open_epoch(1).commit()
+    with lose_epoch(output_directory, 2), ocean.open_epoch(2) as epoch:
+        write_objects(epoch, "lost", 2)
+    ocean = epochstore.connect().open_container("ocean")
+    for step in 3, 4:
+        with ocean.open_epoch(step, independent=True) as epoch:
+            epoch.delete_object("state")
+            epoch.require_array("state", (40_000,), np.uint8)[...] = make_block(step)
+
+    def are_all_replicas_verified():
+        result = subprocess.run([EXECUTABLE, "verify", "ocean", "--json"], capture_output=True)
+        return json.loads(result.stdout or "{}").get("verified_replica_count") == 3 * 16
+
+    wait_until(are_all_replicas_verified)
+    run_command(EXECUTABLE, "cluster", "down")
+    report_recoverable_loss(output_directory, epoch=4)
+    subprocess.run([EXECUTABLE, "loss", "accept", "ocean"], capture_output=True)
+    wait_until(are_all_replicas_verified)
+    with ocean.take_over(force=True).snapshot as snapshot:
+        assert snapshot.epoch == 4

@@ -285,8 +285,17 @@ Task<Result<Attributes>> SnapshotReader::get_attributes(std::string_view object_
   co_return make_allocation_error();
 }
 
-Task<Result<EpochNumber>> SnapshotReader::read_replacement_epoch() const {
-  return client::read_replacement_epoch(context_, context_.dispatcher, make_target({}));
+Task<Status> SnapshotReader::check_names(EpochNumber min_lost_name_epoch) const {
+  ReadTarget target = make_target(kCatalogObject);
+  target.min_lost_name_epoch = min_lost_name_epoch;
+  for (std::optional<std::string> start_key = ""; start_key;) {
+    const ListOptions options{.start_key = *start_key, .include_values = true};
+    auto page = co_await list_page(target, options, /*may_omit_lost_names=*/true);
+    CO_RETURN_IF_ERROR(page);
+    start_key = std::move(page->next_start_key);
+  }
+  target.object = get_attribute_object_id("");
+  co_return get_status(co_await read_attributes(target, "", /*may_omit_lost_names=*/true));
 }
 
 Task<Status> SnapshotReader::read(const ReadableObject& array, const Selection& selection,

@@ -55,8 +55,9 @@ class SnapshotReader {
                                               bool may_omit_lost_names = false) const;
   Task<Result<Attributes>> get_attributes(std::string_view object_name,
                                           bool may_omit_lost_names = false) const;
-  // The last epoch that replaced lost names, or 0; see read/lost_names.h.
-  Task<Result<EpochNumber>> read_replacement_epoch() const;
+  // Lists the objects and the container's attributes. Fails with kDataLost if one of them is lost,
+  // or if an epoch from `min_lost_name_epoch` on has lost names, even before a replacement.
+  Task<Status> check_names(EpochNumber min_lost_name_epoch) const;
 
   Task<Status> read(const ReadableObject& array, const Selection& selection,
                     const MutableMemoryView& destination) const;

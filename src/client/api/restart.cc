@@ -1,8 +1,9 @@
 #include "client/api/restart.h"
 
+#include <algorithm>
 #include <array>
 #include <atomic>
-#include <map>
+#include <set>
 
 #include "client/api/collective.h"
 #include "client/api/collective_copy.h"
@@ -31,7 +32,7 @@ class RunStarter {
  private:
   Result<Restart> take_over_and_recover() {
     RETURN_IF_ERROR(request_takeover(core_->container.take_over(options_)));
-    if (options_.replaces_contents || candidate_count_ == 0) return restart_;
+    if (options_.replaces_contents || candidates_.empty()) return restart_;
     const Status status = recover_from_loss();
     if (status.is_ok()) return restart_;
     return make_error(status.code(), "the restart after a loss failed: {}", status.message());
@@ -47,8 +48,7 @@ class RunStarter {
       if (status.is_ok()) {
         granted_generation_ = takeover->owner_generation;
         restart_.pin.emplace(std::make_shared<Snapshot::State>(core_->client, takeover->snapshot));
-        for (const EpochNumber epoch : takeover->restart_candidates)
-          candidates_[epoch] = {.may_omit_lost_names = true};
+        candidates_ = std::move(takeover->restart_candidates);
         values = {static_cast<int64_t>(restart_.pin->get_epoch()),
                   static_cast<int64_t>(takeover->next_epoch),
                   static_cast<int64_t>(takeover->owner_generation),
@@ -60,14 +60,15 @@ class RunStarter {
     restart_.next_epoch = static_cast<EpochNumber>(values[1]);
     restart_.owner_generation = static_cast<uint64_t>(values[2]);
     committed_epoch_ = static_cast<EpochNumber>(values[3]);
-    candidate_count_ = values[4];
+    candidates_.resize(static_cast<size_t>(values[4]));
     return {};
   }
 
   Status recover_from_loss() {
     const Status status = communicator_.rank == 0 ? add_omitted_candidates() : Status();
-    candidate_count_ = std::ssize(candidates_);
-    RETURN_IF_ERROR(share_error(communicator_, status, {&candidate_count_, 1}));
+    int64_t candidate_count = std::ssize(candidates_);
+    RETURN_IF_ERROR(share_error(communicator_, status, {&candidate_count, 1}));
+    candidates_.resize(static_cast<size_t>(candidate_count));
     const Result<EpochNumber> epoch = find_intact_epoch();
     RETURN_IF_ERROR(epoch);
     if (*epoch != restart_.epoch) {
@@ -80,7 +81,7 @@ class RunStarter {
           "restarting from epoch {}, because epoch {} has lost data; epoch {} becomes a copy of it",
           *epoch, committed_epoch_, restart_.next_epoch));
     }
-    const Result<Source> source = open_source(*epoch, /*may_omit_lost_names=*/true);
+    const Result<Source> source = open_source(*epoch);
     RETURN_IF_ERROR(source);
     return commit_copy(container_, restart_.next_epoch++, options_.run_id,
                        restart_.owner_generation, source->snapshot, source->plan, communicator_,
@@ -94,60 +95,42 @@ class RunStarter {
   Status add_omitted_candidates() {
     const auto retained_epochs = core_->client->run(core_->container.list_retained_epochs());
     RETURN_IF_ERROR(retained_epochs);
-    std::optional<EpochNumber> previous_candidate;
+    const std::set initial_candidates(candidates_.begin(), candidates_.end());
+    std::optional<EpochNumber> base_epoch;  // The last candidate, unless names were lost since.
     for (const RetainedEpoch& retained : *retained_epochs) {
       const EpochNumber epoch = retained.epoch;
-      if (epoch > committed_epoch_) break;
-      if (previous_candidate && !candidates_.contains(epoch)) {
-        const Status status = check_names_were_kept(*previous_candidate, epoch);
+      if (initial_candidates.contains(epoch)) {
+        base_epoch = epoch;
+      } else if (base_epoch && epoch <= committed_epoch_) {
+        // The epoch of `loss discard` lists completely, but follows a retained one that does not.
+        Status status;
+        if (initial_candidates.contains(*base_epoch))
+          status = check_names(*base_epoch, *base_epoch);
+        if (status.is_ok() || status.code() == ErrorCode::kSnapshotReleased)
+          status = check_names(epoch, *base_epoch + 1);
         if (status.code() == ErrorCode::kSnapshotReleased) continue;
         if (status.code() != ErrorCode::kDataLost) RETURN_IF_ERROR(status);
-        if (status.is_ok()) candidates_[epoch] = {.may_omit_lost_names = false};
+        base_epoch = status.is_ok() ? std::optional(epoch) : std::nullopt;
+        if (status.is_ok()) candidates_.push_back(epoch);
       }
-      previous_candidate = candidates_.contains(epoch) ? std::optional(epoch) : std::nullopt;
     }
+    std::ranges::sort(candidates_, std::greater());
     return {};
   }
 
-  Status check_names_are_complete(EpochNumber epoch) const {
+  Status check_names(EpochNumber epoch, EpochNumber min_lost_name_epoch) const {
     const Result<Snapshot> snapshot = container_.borrow_snapshot(epoch);
     RETURN_IF_ERROR(snapshot);
-    for (std::optional<std::string> start_key = ""; start_key;) {
-      auto page = snapshot->list_objects({.start_key = *start_key});
-      RETURN_IF_ERROR(page);
-      start_key = std::move(page->next_start_key);
-    }
-    return snapshot->get_attributes("").status();
-  }
-
-  // Fails with kDataLost if `loss discard` can have deleted objects after `previous_epoch`, which
-  // no listing of `epoch` would show. A discard retains the epoch before it, whose listing fails.
-  Status check_names_were_kept(EpochNumber previous_epoch, EpochNumber epoch) const {
-    const Status status = check_names_are_complete(previous_epoch);
-    if (status.code() != ErrorCode::kSnapshotReleased) RETURN_IF_ERROR(status);
-    const Result<Snapshot> snapshot = container_.borrow_snapshot(epoch);
-    RETURN_IF_ERROR(snapshot);
-    const Result<EpochNumber> replacement_epoch =
-        core_->client->run(snapshot->get_state().object->read_replacement_epoch());
-    RETURN_IF_ERROR(replacement_epoch);
-    if (*replacement_epoch <= previous_epoch) return {};
-    return make_error(ErrorCode::kDataLost, "epoch {} has discarded lost names",
-                      *replacement_epoch);
+    return core_->client->run(snapshot->get_state().object->check_names(min_lost_name_epoch));
   }
 
   // If no candidate is intact, the job may still find all that it needs in the newest epoch.
   Result<EpochNumber> find_intact_epoch() {
-    auto candidate = candidates_.rbegin();
-    for (int64_t index = 0; index < candidate_count_; ++index) {
-      std::array<int64_t, 2> values{};
-      if (communicator_.rank == 0) {
-        values = {static_cast<int64_t>(candidate->first), candidate->second.may_omit_lost_names};
-        ++candidate;
-      }
-      RETURN_IF_ERROR(share_error(communicator_, {}, values));
-      const auto epoch = static_cast<EpochNumber>(values[0]);
-      const Status status = read_epoch(epoch, /*may_omit_lost_names=*/values[1] != 0);
-      if (status.is_ok()) return epoch;
+    for (const EpochNumber own_value : candidates_) {
+      auto candidate = static_cast<int64_t>(own_value);
+      RETURN_IF_ERROR(share_error(communicator_, {}, {&candidate, 1}));
+      const Status status = read_epoch(static_cast<EpochNumber>(candidate));
+      if (status.is_ok()) return static_cast<EpochNumber>(candidate);
       // A reader's pin may have been all that retained the candidate.
       if (status.code() != ErrorCode::kDataLost && status.code() != ErrorCode::kSnapshotReleased) {
         return status;
@@ -156,29 +139,24 @@ class RunStarter {
     return committed_epoch_;
   }
 
-  struct Candidate {
-    // Holds for the coordinator's candidates: a full checkpoint has followed any loss of their
-    // names, so the job needs none of those.
-    bool may_omit_lost_names = false;
-  };
-
   struct Source {
     Snapshot snapshot;
     CopyPlan plan;
   };
 
-  Result<Source> open_source(EpochNumber epoch, bool may_omit_lost_names) const {
+  Result<Source> open_source(EpochNumber epoch) const {
     const Result<Snapshot> snapshot = container_.borrow_snapshot(epoch);
     Result<CopyPlan> plan = snapshot.is_ok() ? plan_copy(*snapshot) : snapshot.status();
-    if (may_omit_lost_names && snapshot.is_ok() && plan.status().code() == ErrorCode::kDataLost) {
+    // A candidate with lost names has a full checkpoint after their loss, so the job needs none.
+    if (snapshot.is_ok() && plan.status().code() == ErrorCode::kDataLost) {
       plan = plan_copy(*snapshot, /*may_omit_lost_names=*/true);
     }
     RETURN_IF_ERROR(share_error(communicator_, plan.status()));
     return Source{*snapshot, *std::move(plan)};
   }
 
-  Status read_epoch(EpochNumber epoch, bool may_omit_lost_names) {
-    const Result<Source> source = open_source(epoch, may_omit_lost_names);
+  Status read_epoch(EpochNumber epoch) {
+    const Result<Source> source = open_source(epoch);
     RETURN_IF_ERROR(source);
     const SnapshotSource reader(source->snapshot);
     std::vector<Block> blocks(share_.thread_count);
@@ -204,8 +182,7 @@ class RunStarter {
   Restart restart_;
   std::optional<uint64_t> granted_generation_;  // Only on rank 0.
   EpochNumber committed_epoch_ = 0;
-  std::map<EpochNumber, Candidate> candidates_;  // Only on rank 0.
-  int64_t candidate_count_ = 0;
+  std::vector<EpochNumber> candidates_;  // Ranks other than 0 have one zero for each.
   std::atomic<uint64_t> failed_task_index_ = kMaxCopyTaskCount;
 };
 
