@@ -1,16 +1,20 @@
 # A stale increment committed after its client had changed its `run_id`
 
-- **Status:** fixed, except for an update by another rank of the client's own epoch.
 - **Found by** the model tester `elections`.
 - **Symptom:** A read a counter, B incremented it, and A committed another key, both as one run. A's increment of the stale value then
   committed as a second run.
 - **Cause:** A's commit raised its `read_epoch`, because no *other run* had updated anything. That holds only for later epochs of the same run.
-- **Fix:** a commit raises `read_epoch` only if no epoch at all has updated anything in between. The outcome has `previous_update_epoch` for
-  that, since log format 7.
-- **Open:** an epoch that the client joined still counts as read, including the updates of its other ranks. The log does not record which rank
-  wrote an item.
-- **Tried:** raising `read_epoch` only if the client held all ranks. That closes the case, and repeated Dask writes still commit. But it equally
-  aborts a rank that overwrites its *own* item of a job's epoch in another run, which the base rule of 0.4.0 allows, so it was not kept.
-- **Cost:** a rank that missed an update [needs a snapshot before it changes its run](bug-single-rank-epoch-conflicts-with-next-run.md).
-- **Tests:** `test_commit_in_a_shared_run_hides_no_conflict_from_a_later_run` in `bindings/tests/test_epoch_order.py`.
-  `test_update_by_another_rank_conflicts_with_a_later_run` is expected to fail.
+- **First fix (log format 7):** a commit raises `read_epoch` only if no epoch at all has updated anything in between. An epoch that the client
+  joined still counted as read, including the updates of its other ranks.
+- **Tried:** raising `read_epoch` only if the client held all ranks. That equally aborts a rank that overwrites its *own* item of a job's
+  epoch in another run, which the base rule of 0.4.0 allows.
+- **Second fix (log format 8, wire version 7):** the client remembers which items it updated itself (`OwnUpdates`). After it has shared an epoch
+  of another run, its finish lists the items that it has neither updated nor read since. The epoch aborts if the last update of such an item
+  had several clients, another run and another set of clients. A job that changes its `run_id` and keeps its clients is not affected, nor is
+  an item that the client has never read or updated.
+- **Rejected:** recording each item's writer in the coordinator. An array has thousands, which share one cached write set.
+- **Cost:** a client that has opened a snapshot needs a new one before it overwrites or deletes another rank's item in another run, even if it
+  does not use the old value. It keeps up to 131,072 items (about 5 MB) per container, and each finish inserts its write set into a B-tree.
+- **Limit:** a client that never opens a snapshot is not checked for an item beyond that limit, or in a widened write set.
+- **Tests:** in `bindings/tests/test_epoch_order.py`, `test_commit_in_a_shared_run_hides_no_conflict_from_a_later_run`,
+  `test_update_by_another_rank_conflicts_with_a_later_run`, and the last four.

@@ -33,9 +33,6 @@ def test_commit_in_a_shared_run_hides_no_conflict_from_a_later_run(container, ot
         epoch.attrs["total"] = total + 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-changed-run-id-loses-update.md"
-)
 def test_update_by_another_rank_conflicts_with_a_later_run(container, other):
     total = read_total(container)
     commit = container.open_epoch(2, run_id="first", writer_count=2).commit_async()
@@ -127,9 +124,9 @@ def test_rank_that_missed_an_epoch_needs_a_snapshot_in_a_later_run(container, ot
     assert read_total(container) == 11
 
 
-def open_ranks(containers, number):
+def open_ranks(containers, number, run_id="job"):
     return [
-        item.open_epoch(number, run_id="job", rank=rank, writer_count=len(containers))
+        item.open_epoch(number, run_id=run_id, rank=rank, writer_count=len(containers))
         for rank, item in enumerate(containers)
     ]
 
@@ -140,9 +137,6 @@ def commit_ranks(ranks):
     return [commit.exception() for commit in commits][-1]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-peer-dependency-hides-conflict.md"
-)
 def test_dependency_of_another_rank_hides_no_conflict(container, other):
     stale_total = read_total(other)
     epoch = container.open_epoch(2)
@@ -154,18 +148,119 @@ def test_dependency_of_another_rank_hides_no_conflict(container, other):
     assert read_total(container) == 10
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bug-single-rank-epoch-conflicts-with-next-run.md",
-)
-def test_rank_that_missed_an_unrelated_epoch_updates_its_own_item(container, other):
+@pytest.mark.parametrize("read_time", ["never", "before_commit", "after_commit"])
+def test_dependency_conflicts_with_a_new_client_only_after_a_stale_read(
+    container, other, read_time
+):
+    epoch = container.open_epoch(2)
+    epoch.attrs["total"] = 10
+    ranks = open_ranks([container, other], 3)
+    total = read_total(other) if read_time == "before_commit" else 10
+    epoch.commit()
+    total = read_total(other) if read_time == "after_commit" else total
+    ranks[1].attrs["total"] = total + 1
+    commit_ranks(ranks)
+    assert read_total(container) == (10 if read_time == "before_commit" else 11)
+
+
+def test_dependency_that_all_ranks_joined_is_no_conflict(container, other):
+    read_total(other)
+    epochs = [open_ranks([container, other], number, f"run-{number}") for number in (2, 4, 6)]
+    commits = []
+    for index, ranks in enumerate(epochs):
+        ranks[index % 2].attrs["total"] = index
+        commits += [rank.commit_async() for rank in ranks]
+    assert [commit.exception() for commit in commits] == [None] * 6
+
+
+@pytest.mark.parametrize("misses_later_epoch", [False, True])
+def test_rank_that_missed_an_unrelated_epoch_updates_its_own_item(
+    container, other, misses_later_epoch
+):
     read_total(other)
     with container.open_epoch(2, run_id="job") as epoch:
         epoch.attrs["unrelated"] = 1
     ranks = open_ranks([container, other], 3)
     ranks[1].attrs["total"] = 1
     commit_ranks(ranks)
-    epoch = other.open_epoch(4)
+    if misses_later_epoch:
+        with container.open_epoch(4, run_id="job") as epoch:
+            epoch.attrs["unrelated"] = 2
+        commit_ranks(open_ranks([container, other], 5))
+    epoch = other.open_epoch(6)
     epoch.attrs["total"] = 2
     assert commit_ranks([epoch]) is None
+
+
+@pytest.mark.parametrize("is_pipelined", [False, True])
+@pytest.mark.parametrize("is_deletion", [False, True])
+@pytest.mark.parametrize("name", ["own", "common", "peer"])
+def test_later_run_may_replace_what_its_client_wrote_in_a_shared_epoch(
+    container, other, name, is_deletion, is_pipelined
+):
+    read_total(container)
+    ranks = open_ranks([container, other], 2)
+    for index, (rank, own_name) in enumerate(zip(ranks, ["own", "peer"], strict=True)):
+        for array_name in ("own", "common", "peer"):
+            array = rank.require_array(array_name, 2)
+            if array_name in (own_name, "common"):
+                array[index] = 1
+    commit = ranks[0].commit_async()
+    if not is_pipelined:
+        ranks[1].commit()
+        commit.result()
+    epoch = container.open_epoch(3, run_id="second")
+    if is_deletion:
+        epoch.delete_object(name)
+    else:
+        epoch.open_array(name)[0] = 2
+    commit = epoch.commit_async()
+    if is_pipelined:
+        ranks[1].commit()
+    assert isinstance(commit.exception(), epochstore.EpochAbortedError) == (name == "peer")
+
+
+@pytest.mark.parametrize("is_rewrite_aborted", [False, True])
+def test_earlier_own_update_hides_no_update_by_another_rank(container, other, is_rewrite_aborted):
+    for number in (2, 3):
+        ranks = open_ranks([container, other], number)
+        ranks[number % 2].attrs["total"] = number
+        commit_ranks(ranks)
+    if is_rewrite_aborted:
+        ranks = open_ranks([container, other], 4)
+        ranks[0].attrs["total"] = 3
+        commit = ranks[0].commit_async()
+        ranks[1].abort()
+        assert commit.exception()
+    epoch = container.open_epoch(5, run_id="second")
+    epoch.attrs["total"] = 3
+    assert "conflict" in str(commit_ranks([epoch]))
+
+
+@pytest.mark.parametrize("key_count", [1, 20_000])
+@pytest.mark.parametrize("is_peer_replaced", [False, True])
+def test_only_the_same_clients_may_exchange_keys_in_a_later_run(
+    container, other, is_peer_replaced, key_count
+):
+    def commit_keys(containers, number):
+        ranks = open_ranks(containers, number, f"run-{number}")
+        for index, rank in enumerate(ranks):
+            keys = (f"{(index + number) % 2}-{key}" for key in range(key_count))
+            rank.require_key_value("table").update((key, b"") for key in keys)
+        return commit_ranks(ranks)
+
+    read_total(container)
+    assert commit_keys([container, other], 2) is None
+    peer = epochstore.connect().open_container(container.name) if is_peer_replaced else other
+    assert ("conflict" in str(commit_keys([container, peer], 3))) == is_peer_replaced
+
+
+def test_rank_overwrites_an_item_of_another_rank_if_it_has_no_stale_value(container, other):
+    ranks = open_ranks([container, other], 2)
+    ranks[0].attrs.update({"total": 10, "step": 1})
+    commit_ranks(ranks)
+    with other.open_epoch(3, run_id="second") as epoch:
+        epoch.attrs["step"] = 2
+    with other.open_epoch(4, run_id="second") as epoch:
+        epoch.attrs["total"] = read_total(other) + 1
+    assert read_total(container) == 11

@@ -276,6 +276,9 @@ Task<Status> RankWriter::delete_keys(WritableObject& object,
 void RankWriter::finish() {
   session_->is_commit_called = true;
   if (std::exchange(is_finished_, true) || session_->epoch->is_closed) return;
+  if (const auto caller = session_->join_base->caller.lock()) {
+    session_->snapshot_epoch = caller->get_base().snapshot_epoch;
+  }
   declare_and_finish(context_,
                      {session_, buffer_, list_declarations(), std::exchange(writes_, {})});
 }

@@ -7,7 +7,9 @@
 #include <optional>
 #include <vector>
 
+#include "client/session/own_updates.h"
 #include "epochstore/types.h"
+#include "protocol/data/epoch_ranges.h"
 
 namespace epochstore::client {
 
@@ -18,8 +20,10 @@ struct Base {
   std::optional<EpochNumber> epoch;
   EpochNumber read_epoch = 0;  // The caller has read or joined every update up to this epoch.
   EpochNumber queried_epoch = 0;
-  uint64_t takeover_count = 0;   // Up to the last takeover whose result the caller has received.
-  EpochNumber missed_epoch = 0;  // It has read or joined every later update, up to `epoch`.
+  uint64_t takeover_count = 0;  // Up to the last takeover whose result the caller has received.
+  // The last epoch whose state the caller has read, including what other ranks wrote.
+  std::optional<EpochNumber> snapshot_epoch;
+  EpochRanges missed_epochs;  // It has read or joined all other updates up to `epoch`.
 };
 
 // What one caller has read from and written to a container. A client's handles share it, except
@@ -40,7 +44,7 @@ class CallerState {
   // The caller receives a snapshot of `epoch`.
   void record_snapshot(EpochNumber epoch, EpochNumber observed_epoch) {
     update_base([&](Base& base) {
-      base = {epoch, epoch, std::max(epoch, observed_epoch), base.takeover_count};
+      base = {epoch, epoch, std::max(epoch, observed_epoch), base.takeover_count, epoch};
     });
   }
 
@@ -49,11 +53,14 @@ class CallerState {
       if (max_epoch) {
         base.read_epoch = base.epoch ? std::min(base.read_epoch, *max_epoch) : *max_epoch;
         base.epoch = std::min(base.epoch.value_or(*max_epoch), *max_epoch);
+        base.snapshot_epoch = std::min(base.snapshot_epoch.value_or(*max_epoch), *max_epoch);
       }
       if (!base.epoch) return;
       base.epoch = std::max(*base.epoch, min_epoch);
       base.read_epoch = std::max(base.read_epoch, min_epoch);
       base.queried_epoch = std::max(base.queried_epoch, min_epoch);
+      if (min_epoch != 0)
+        base.snapshot_epoch = std::max(base.snapshot_epoch.value_or(0), min_epoch);
     });
   }
 
@@ -70,6 +77,8 @@ class CallerState {
   std::map<uint32_t, std::vector<std::shared_ptr<RankSession>>> rank_histories;
   uint64_t takeover_count = 0;  // Belongs to the loop.
   uint64_t number = 0;          // See JoinEpochRequest.Run. The loop sets it at the first join.
+  // Ranks share it, since they can outlive the caller.
+  const std::shared_ptr<OwnUpdates> own_updates = std::make_shared<OwnUpdates>();
 
  private:
   mutable std::mutex mutex_;

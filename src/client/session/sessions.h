@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -71,6 +72,8 @@ struct EpochSession : BatchEpoch {
 
   // The remaining fields belong to the loop.
   wire::EpochOrigin origin;
+  std::string run_id;
+  std::set<std::shared_ptr<OwnUpdates>> own_updates;  // Of the callers with a finished rank.
   // The callers that have joined, and the lowest explicit base_epoch of each.
   std::map<std::weak_ptr<CallerState>, std::optional<EpochNumber>, std::owner_less<>> callers;
   Duration writer_timeout{};
@@ -110,22 +113,34 @@ class DependencyList {
   std::vector<std::shared_ptr<EpochSession>> sessions_;
 };
 
+// What the caller had read when a rank joined. The ranks of one join share it.
+struct JoinBase {
+  std::weak_ptr<CallerState> caller;
+  std::shared_ptr<OwnUpdates> own_updates;
+  Base base;
+  std::vector<EpochNumber> undecided_epochs;  // Those that the caller has joined.
+};
+
 struct RankSession {
   const uint32_t rank;
   const uint64_t id;
   const bool is_independent;
   const uint32_t writer_count = 1;
+  const std::optional<EpochNumber> explicit_base;
+  const std::shared_ptr<const JoinBase> join_base;
   std::shared_ptr<EpochSession> epoch;  // Set by the join, before a caller sees the session.
   DependencyList dependencies;
   std::atomic<bool> is_commit_called = false;
   std::atomic<bool> is_outcome_observed = false;
   uint64_t logical_bytes = 0;  // Belongs to the rank's task until it finishes, then to the loop.
-  std::atomic<bool> adds_data = false;  // It has written an element, a value or an attribute.
+  std::optional<EpochNumber> snapshot_epoch;  // Likewise. Its caller's, at commit().
+  std::atomic<bool> adds_data = false;        // It has written an element, a value or an attribute.
 
   // The remaining fields belong to the loop.
   uint64_t takeover_count = 0;  // Its caller's, at the join.
   size_t pending_batch_count = 0;
   std::vector<wire::FinishEpochRequest::Dependency> late_dependencies;
+  std::optional<wire::RankBase> base;  // From the final digest until the finish is queued.
   std::optional<Digest> final_digest;  // Set once the rank has submitted its last batch.
   bool is_finished = false;            // Its finish has been, or will be, sent.
   Time acknowledgement_time;

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "client/session/active_run.h"
+#include "client/write/rank_base.h"
 #include "common/error.h"
 #include "epochstore/limits.h"
 #include "protocol/data/catalog.h"
@@ -17,6 +18,7 @@ namespace {
 constexpr Duration kFinishDelay = std::chrono::milliseconds(10);
 constexpr Duration kRefusalRetryDelay = std::chrono::seconds(1);
 constexpr size_t kMaxReasonBytes = 1024;
+constexpr size_t kMaxMissedRangeCount = 16;  // Each finish lists them.
 
 bool is_committed(const EpochSession& session) {
   return session.outcome && session.outcome->is_ok();
@@ -67,10 +69,7 @@ wire::JoinEpochRequest::Run encode_run(const Base& caller_base,
     const EpochNumber base = rank.base_epoch.value_or(caller_base.epoch.value_or(kMaxEpoch));
     run.set_base_epoch(run.has_base_epoch() ? std::min(run.base_epoch(), base) : base);
     if (rank.base_epoch) run.set_is_base_explicit(true);
-    if (!rank.base_epoch && caller_base.epoch) {
-      run.set_read_epoch(caller_base.read_epoch);
-      run.set_missed_epoch(caller_base.missed_epoch);
-    }
+    if (!rank.base_epoch && caller_base.epoch) run.set_read_epoch(caller_base.read_epoch);
   }
   return run;
 }
@@ -97,11 +96,14 @@ void advance_base(const EpochSession& session, const wire::EpochInfo& info) {
     caller->update_base([&, declared_epoch = explicit_base](Base& base) {
       const EpochNumber previous_epoch =
           info.has_previous_update_epoch() ? info.previous_update_epoch() : session.epoch - 1;
-      if (previous_epoch > base.epoch)
-        base.missed_epoch = std::max(base.missed_epoch, previous_epoch);
+      base.missed_epochs.add_range(base.epoch.value_or(0) + 1, previous_epoch);
+      // The outcome of a higher epoch can arrive first.
+      base.missed_epochs.remove_range(session.epoch, session.epoch);
+      base.missed_epochs.merge_lowest_ranges(kMaxMissedRangeCount);
       base.epoch = std::max(base.epoch.value_or(0), session.epoch);
       // An explicit base excludes later updates of other runs only, not those of the same run.
       base.read_epoch = std::max(base.read_epoch, declared_epoch.value_or(0));
+      base.snapshot_epoch = std::max(base.snapshot_epoch, declared_epoch);
       if (info.has_previous_update_epoch() && info.previous_update_epoch() <= base.read_epoch) {
         base.read_epoch = std::max(base.read_epoch, session.epoch);
       }
@@ -191,6 +193,7 @@ struct EpochTracker::Join {
   Ranks ranks;
   Callback<Status> on_result;
   wire::EpochOrigin origin;
+  std::string run_id;
   std::optional<EpochNumber> explicit_base;
   bool is_abandoned = false;  // The caller has stopped waiting.
 };
@@ -225,7 +228,8 @@ wire::Message EpochTracker::prepare_join(Join& join, std::span<const EpochOption
   body.set_epoch(join.epoch);
   body.set_rebuild_id(join.container->rebuild_id);
   join.origin.set_rebuild_id(join.container->rebuild_id);
-  body.set_run_id(options.front().run_id);
+  join.run_id = options.front().run_id;
+  body.set_run_id(join.run_id);
   body.set_writer_count(options.front().writer_count);
   if (const auto& timeout = options.front().writer_timeout) {
     body.set_writer_timeout_ms(static_cast<uint64_t>(timeout->count()));
@@ -236,11 +240,17 @@ wire::Message EpochTracker::prepare_join(Join& join, std::span<const EpochOption
   if (join.caller->number == 0) join.caller->number = ++caller_count_;
   body.mutable_run()->set_caller_number(join.caller->number);
   if (body.run().is_base_explicit()) join.explicit_base = body.run().base_epoch();
+  const auto join_base =
+      std::make_shared<JoinBase>(join.caller, join.caller->own_updates, caller_base);
+  for (const auto& [key, open_epoch] : open_epochs_) {
+    if (open_epoch.session->callers.contains(join.caller))
+      join_base->undecided_epochs.push_back(key.second);
+  }
 
   for (const EpochOptions& rank_options : options) {
-    const auto rank =
-        std::make_shared<RankSession>(rank_options.rank, runtime_.generate_random() | 1,
-                                      rank_options.independent, rank_options.writer_count);
+    const auto rank = std::make_shared<RankSession>(
+        rank_options.rank, runtime_.generate_random() | 1, rank_options.independent,
+        rank_options.writer_count, rank_options.base_epoch, join_base);
     rank->takeover_count = join.caller->takeover_count;
     wire::JoinEpochRequest::Rank& entry = *body.add_ranks();
     entry.set_rank(rank->rank);
@@ -285,6 +295,9 @@ Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request)
       session->writer_timeout =
           std::min(session->writer_timeout, decode_writer_timeout(body.progress_timeout_ms()));
     }
+    if (join->ranks.front()->writer_count > join->ranks.size()) {
+      join->caller->own_updates->record_shared_epoch(join->epoch, join->run_id);
+    }
     std::optional<EpochNumber>& min_base = session->callers[join->caller];
     if (const auto base = join->explicit_base) min_base = std::min(*base, min_base.value_or(*base));
     if (body.is_active_process()) {
@@ -322,6 +335,7 @@ std::shared_ptr<EpochSession> EpochTracker::open_session(const Join& join) {
   if (session) return session;
   session = std::make_shared<EpochSession>(join.container, join.epoch);
   session->origin = join.origin;
+  session->run_id = join.run_id;
   // Waiting from the start tells writers of an abort before they have sent everything.
   wire::Message request;
   request.mutable_get_epoch()->set_container(join.container->id.value);
@@ -336,6 +350,13 @@ std::shared_ptr<EpochSession> EpochTracker::open_session(const Join& join) {
 void EpochTracker::finish_rank(RankSession& rank, const Digest& digest, const RankWrites& writes) {
   buffer_.forward_batches();
   rank.epoch->unsent_writes.add_writes(writes);
+  if (!rank.epoch->outcome) {
+    if (!rank.is_independent) rank.base = encode_rank_base(rank, writes);
+    const std::shared_ptr<OwnUpdates>& own_updates = rank.join_base->own_updates;
+    for (const WriteSet* set : writes.list_sets())
+      own_updates->record_finish(rank.epoch->epoch, *set);
+    rank.epoch->own_updates.insert(own_updates);
+  }
   rank.final_digest = digest;
   rank.flush_time = runtime_.get_time();
   if (rank.pending_batch_count == 0) queue_finish(rank);
@@ -382,6 +403,7 @@ void EpochTracker::queue_finish(RankSession& rank) {
   *finish.mutable_digest() = encode_digest(*rank.final_digest);
   *finish.mutable_cost() = encode_cost(rank);
   finish.set_added_bytes(rank.added_bytes);
+  if (auto base = std::exchange(rank.base, {})) *finish.mutable_base() = *std::move(base);
   finish.mutable_late_dependencies()->Add(rank.late_dependencies.begin(),
                                           rank.late_dependencies.end());
 
@@ -486,6 +508,9 @@ void EpochTracker::record_outcome(EpochSession& session, Result<CommitResult> ou
   } else {
     // The cause may be a lost catalog entry, which no commit announces.
     container.catalog.move_entries_to(session.catalog_at_abort);
+  }
+  for (const auto& own_updates : std::exchange(session.own_updates, {})) {
+    own_updates->record_outcome(session.epoch, outcome.is_ok());
   }
   session.outcome = std::move(outcome);
   session.is_closed = true;

@@ -13,8 +13,11 @@ constexpr size_t kMinCachedSetBytes = 256;
 
 }  // namespace
 
-RankWrites::RankWrites(uint32_t writer_count)
-    : keys_(std::max(kMinKeyCountPerRank, WriteSet::kMaxPartCount / writer_count)) {}
+size_t get_max_item_count(uint32_t writer_count) {
+  return std::max(kMinKeyCountPerRank, WriteSet::kMaxPartCount / writer_count);
+}
+
+RankWrites::RankWrites(uint32_t writer_count) : keys_(get_max_item_count(writer_count)) {}
 
 void RankWrites::add_elements(std::string_view object_name) {
   objects_.add_part(WriteSet::hash_object(object_name), WriteSet::kElementsPart);

@@ -1,10 +1,14 @@
 #pragma once
 
+#include <array>
 #include <string_view>
 
 #include "protocol/data/write_set.h"
 
 namespace epochstore::client {
+
+// Each rank's share of the items that an epoch's finishes list individually.
+size_t get_max_item_count(uint32_t writer_count);
 
 // What ranks have updated in an epoch, which their finish reports for the base rule.
 class RankWrites {
@@ -21,6 +25,7 @@ class RankWrites {
   void add_creation(std::string_view object_name, uint64_t epoch);
   void add_writes(const RankWrites& other);
 
+  std::array<const WriteSet*, 2> list_sets() const { return {&objects_, &keys_}; }
   // Sets the write sets, and a fingerprint if the set of objects is worth caching.
   void fill_request(wire::FinishEpochRequest& request) const;
 

@@ -301,6 +301,7 @@ Status Container::finish_epoch(const wire::FinishEpochRequest& request, ApplyCon
   if (epoch->is_sealed()) return {};
   if (std::optional<EpochWrites>& writes = epoch->get_writes()) {
     RETURN_IF_ERROR(write_history_.collect_writes(request, writes->writes));
+    if (context.format_version >= 8) writes->add_rank_bases(request);
   }
   if (!add_late_dependencies(request, context).is_ok()) return {};  // The epoch has aborted.
   epoch->finish_ranks(request, context.unix_ms);

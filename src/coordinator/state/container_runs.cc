@@ -76,10 +76,16 @@ Status Container::check_join(const wire::JoinEpochRequest& request) const {
 Status Container::apply_base_rule(const OpenEpoch& epoch, ApplyContext& context) {
   const std::optional<EpochWrites>& writes = epoch.get_writes();
   if (!writes || !writes->base_epoch) return {};
-  const std::set<EpochNumber>& dependencies = epoch.get_dependencies();
-  const std::optional<WriteConflict> conflict = write_history_.find_conflict(
-      *writes, epoch.get_author(), dependencies,
+  std::set<EpochNumber> dependencies = epoch.get_dependencies();
+  // One rank's dependency is no base of a rank that has neither read nor joined it.
+  std::erase_if(dependencies, [&](EpochNumber dependency) {
+    return writes->rank_bases && writes->rank_bases->unread_epochs.contains_epoch(dependency);
+  });
+  const Author author = epoch.get_author();
+  std::optional<WriteConflict> conflict = write_history_.find_conflict(
+      *writes, author, dependencies,
       context.format_version >= 5 ? outcomes_.find_highest_commit_except(dependencies) : 0);
+  if (!conflict) conflict = write_history_.find_peer_conflict(*writes, author);
   if (!conflict) return {};
   const std::string other_run_id = outcomes_.describe_epoch(conflict->epoch).run_id();
   wire::EpochInfo info = epoch.describe_epoch();
@@ -99,7 +105,8 @@ void Container::record_writes(const OpenEpoch& epoch, const wire::WriteSet& impl
                               wire::EpochInfo& info, ApplyContext& context) {
   const EpochNumber number = info.epoch();
   if (const std::optional<EpochWrites>& writes = epoch.get_writes()) {
-    const Author author = epoch.get_author();
+    Author author = epoch.get_author();
+    author.is_shared &= context.format_version >= 8;
     if (context.format_version >= 7) {
       info.set_previous_update_epoch(write_history_.get_last_update_epoch());
     } else {

@@ -141,7 +141,7 @@ Author OpenEpoch::get_author() const {
     append_fixed(encoded, client_id);
     append_fixed(encoded, caller_number);
   }
-  return {hash_run_id(run_id_), compute_hash64(encoded) | 1};
+  return {hash_run_id(run_id_), compute_hash64(encoded) | 1, callers.size() > 1};
 }
 
 Status OpenEpoch::check_session(uint32_t rank, uint64_t session) const {

@@ -16,7 +16,7 @@
 namespace epochstore::coordinator {
 
 // Of stored.proto. Every version since 1 is read.
-inline constexpr uint32_t kFormatVersion = 7;
+inline constexpr uint32_t kFormatVersion = 8;
 constexpr bool is_readable_format(uint32_t version) {
   return version >= 1 && version <= kFormatVersion;
 }

@@ -26,6 +26,7 @@ EpochWrites::EpochWrites(const stored::EpochWrites& saved)
     : is_base_explicit(saved.is_base_explicit()), read_epoch(saved.read_epoch()) {
   if (saved.has_base_epoch()) base_epoch = saved.base_epoch();
   if (saved.has_missed_epoch()) missed_epoch = saved.missed_epoch();
+  if (saved.has_rank_bases()) rank_bases.emplace().add_base(saved.rank_bases());
   writes.add_writes(saved.writes());
 }
 
@@ -35,6 +36,7 @@ stored::EpochWrites EpochWrites::save_state() const {
   saved.set_is_base_explicit(is_base_explicit);
   saved.set_read_epoch(read_epoch);
   if (missed_epoch) saved.set_missed_epoch(*missed_epoch);
+  if (rank_bases) *saved.mutable_rank_bases() = rank_bases->encode_base();
   *saved.mutable_writes() = writes.encode_writes();
   return saved;
 }
@@ -52,9 +54,21 @@ void EpochWrites::add_base(const wire::JoinEpochRequest::Run& run,
   if (run.has_missed_epoch()) missed_epoch = std::max(missed_epoch.value_or(0), run.missed_epoch());
 }
 
+void EpochWrites::add_rank_bases(const wire::FinishEpochRequest& request) {
+  for (const auto& rank : request.ranks()) {
+    if (rank.has_base()) (rank_bases ? *rank_bases : rank_bases.emplace()).add_base(rank.base());
+  }
+}
+
+bool EpochWrites::may_have_missed(EpochNumber epoch) const {
+  if (rank_bases) return epoch > base_epoch || rank_bases->unread_epochs.contains_epoch(epoch);
+  return missed_epoch && (epoch <= *missed_epoch || epoch > base_epoch);
+}
+
 WriteHistory::LastWrites WriteHistory::LastWrites::restore_state(
     const stored::WriteHistory::LastWrites& saved) {
-  return {saved.epoch(), saved.run(), saved.other_run_epoch(), saved.client()};
+  return {saved.epoch(), saved.run(), saved.other_run_epoch(), saved.client(),
+          saved.shared_client()};
 }
 
 stored::WriteHistory::LastWrites WriteHistory::LastWrites::save_state() const {
@@ -63,6 +77,7 @@ stored::WriteHistory::LastWrites WriteHistory::LastWrites::save_state() const {
   saved.set_run(run);
   saved.set_other_run_epoch(other_run_epoch);
   saved.set_client(client);
+  saved.set_shared_client(shared_client);
   return saved;
 }
 
@@ -72,8 +87,9 @@ EpochNumber WriteHistory::LastWrites::get_epoch_of_others(uint64_t own_run) cons
 
 EpochNumber WriteHistory::LastWrites::get_own_epoch(Author author,
                                                     const EpochWrites& epoch_writes) const {
-  const bool matches_run = run == author.run && !epoch_writes.may_have_missed(epoch);
-  return client != 0 && (matches_run || client == author.client) ? epoch : 0;
+  const bool is_known =
+      (epoch_writes.rank_bases || run == author.run) && !epoch_writes.may_have_missed(epoch);
+  return client != 0 && (is_known || client == author.client) ? epoch : 0;
 }
 
 void WriteHistory::LastWrites::merge_writes(const LastWrites& other) {
@@ -205,9 +221,55 @@ std::optional<WriteConflict> WriteHistory::find_conflict(const EpochWrites& epoc
   return std::nullopt;
 }
 
+std::optional<WriteConflict> WriteHistory::find_peer_conflict(const EpochWrites& epoch_writes,
+                                                              Author author) const {
+  if (!epoch_writes.rank_bases) return std::nullopt;
+  const std::optional<EpochNumber> base = epoch_writes.rank_bases->all_items_epoch;
+  if (!base) return find_peer_update(epoch_writes.rank_bases->item_epochs, author);
+  std::map<WriteSet::Item, EpochNumber> bases;
+  if (epoch_writes.writes.has_all_objects()) {
+    for (const auto& [hash, object] : objects_) bases[{hash, std::nullopt}] = *base;
+    bases[{}] = *base;  // For `all_objects_`, even if `objects_` is empty.
+  }
+  for (const auto& [hash, parts] : epoch_writes.writes.get_objects()) {
+    if (parts.empty()) bases[{hash, std::nullopt}] = *base;
+    for (const uint64_t part : parts) bases[{hash, part}] = *base;
+  }
+  return find_peer_update(bases, author);
+}
+
+std::optional<WriteConflict> WriteHistory::find_peer_update(
+    const std::map<WriteSet::Item, EpochNumber>& bases, Author author) const {
+  for (const auto& [item, base] : bases) {
+    const auto& [hash, part] = item;
+    if (part && WriteSet::is_creation(*part)) continue;
+    const ObjectHistory* object = find_or_null(objects_, hash);
+    WriteConflict conflict{.object = object ? hash : 0, .base_epoch = base};
+    // Only the last update of a part counts, since its epoch has replaced the earlier ones.
+    const auto is_conflict = [&](const LastWrites* part_writes) {
+      LastWrites last = all_objects_;
+      if (object) last.merge_writes(object->whole);
+      if (part_writes) last.merge_writes(*part_writes);
+      conflict.epoch = last.epoch;
+      return last.epoch > conflict.base_epoch && last.run != author.run &&
+             last.shared_client != 0 && last.shared_client != author.client;
+    };
+    if (is_conflict(object && part ? find_or_null(object->parts, *part) : nullptr)) return conflict;
+    if (part || !object) continue;
+    for (const auto& [other_part, writes] : object->parts) {
+      if (WriteSet::is_creation(other_part) || bases.contains({hash, other_part})) continue;
+      if (is_conflict(&writes)) return conflict;
+    }
+  }
+  return std::nullopt;
+}
+
 void WriteHistory::add_commit(EpochNumber epoch, Author author, const WriteSet& writes,
                               bool distrusts_widening) {
-  const LastWrites commit{.epoch = epoch, .run = author.run, .client = author.client};
+  const LastWrites commit{.epoch = epoch,
+                          .run = author.run,
+                          .client = author.client,
+                          .shared_client = author.is_shared ? author.client : 0};
   LastWrites widened = commit;
   if (distrusts_widening) widened.client = 0;
   if (!writes.is_empty()) any_object_.merge_writes(commit);

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "common/bounded_map.h"
+#include "coordinator/state/rank_bases.h"
 #include "coordinator/state/stored.pb.h"
 #include "epochstore/limits.h"
 #include "epochstore/status.h"
@@ -23,10 +24,12 @@ namespace epochstore::coordinator {
 uint64_t hash_run_id(std::string_view run_id);
 
 // An update counts as the author's own if either field matches, since a job can change its run_id
-// with each epoch. The run matches only if no rank has missed that update.
+// with each epoch. Since format version 8 it also counts if no rank has missed it; before, the run
+// matches only then.
 struct Author {
   uint64_t run = 0;
-  uint64_t client = 0;  // Identifies the set of all ranks' callers; 0 if unknown.
+  uint64_t client = 0;     // Identifies the set of all ranks' callers; 0 if unknown.
+  bool is_shared = false;  // That set has several callers.
 };
 
 // The base and the write set of an undecided epoch.
@@ -36,17 +39,17 @@ struct EpochWrites {
   stored::EpochWrites save_state() const;
 
   void add_base(const wire::JoinEpochRequest::Run& run, EpochNumber highest_committed_epoch);
+  void add_rank_bases(const wire::FinishEpochRequest& request);
   // Whether some rank may have neither read nor joined `epoch`. False before format version 7.
-  bool may_have_missed(EpochNumber epoch) const {
-    return missed_epoch && (epoch <= *missed_epoch || epoch > base_epoch);
-  }
+  bool may_have_missed(EpochNumber epoch) const;
 
   std::optional<EpochNumber> base_epoch;  // The lowest of the ranks that are not independent.
   bool is_base_explicit = false;          // Any write of another run conflicts.
   EpochNumber read_epoch = kMaxEpoch;     // If lower, the base of items without a later own update.
   WriteSet writes;                        // Of the finished ranks.
-  // Every rank has read or joined the updates above this epoch, up to `base_epoch`.
+  // Format version 7: every rank has read or joined the updates above it, up to `base_epoch`.
   std::optional<EpochNumber> missed_epoch;
+  std::optional<RankBases> rank_bases;  // Since format version 8.
 };
 
 struct WriteConflict {
@@ -74,6 +77,10 @@ class WriteHistory {
   std::optional<WriteConflict> find_conflict(const EpochWrites& epoch_writes, Author author,
                                              const std::set<EpochNumber>& dependencies,
                                              EpochNumber unrelated_epoch = 0) const;
+  // find_conflict() counts all updates of an epoch as known to the ranks that joined it. This finds
+  // an update by one of its other clients, unless the run or the set of clients is still the same.
+  std::optional<WriteConflict> find_peer_conflict(const EpochWrites& epoch_writes,
+                                                  Author author) const;
   EpochNumber get_epoch_of_others(uint64_t run) const {
     return any_object_.get_epoch_of_others(run);
   }
@@ -104,6 +111,7 @@ class WriteHistory {
     uint64_t run = 0;                 // Of `epoch`.
     EpochNumber other_run_epoch = 0;  // The last update of any run but `run`.
     uint64_t client = 0;              // Of `epoch`; 0 if unknown, or if that update was partial.
+    uint64_t shared_client = 0;  // Of `epoch` if it had several callers, also for a partial update.
   };
   struct ObjectHistory {
     LastWrites any_part;  // Includes `whole`.
@@ -111,6 +119,9 @@ class WriteHistory {
     absl::btree_map<uint64_t, LastWrites> parts;
   };
 
+  // `bases` is in the form of RankBases::item_epochs.
+  std::optional<WriteConflict> find_peer_update(const std::map<WriteSet::Item, EpochNumber>& bases,
+                                                Author author) const;
   void merge_oldest_parts();
   void merge_oldest_objects();
 

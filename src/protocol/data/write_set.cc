@@ -89,4 +89,12 @@ wire::WriteSet WriteSet::encode_writes() const {
   return writes;
 }
 
+wire::RankBase::Item encode_item_base(const WriteSet::Item& item, uint64_t epoch) {
+  wire::RankBase::Item encoded;
+  encoded.set_object(item.first);
+  if (item.second) encoded.set_part(*item.second);
+  encoded.set_epoch(epoch);
+  return encoded;
+}
+
 }  // namespace epochstore

@@ -4,7 +4,9 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string_view>
+#include <utility>
 
 #include "protocol/schema/coordinator_service.pb.h"
 
@@ -17,6 +19,8 @@ namespace epochstore {
 class WriteSet {
  public:
   using Parts = absl::btree_set<uint64_t>;  // Empty: the whole object.
+  // An object and a part. No part: the whole object.
+  using Item = std::pair<uint64_t, std::optional<uint64_t>>;
 
   static constexpr size_t kMaxObjectCount = 1 << 15;
   static constexpr size_t kMaxPartCount = 1 << 15;
@@ -28,6 +32,7 @@ class WriteSet {
   static uint64_t hash_attribute(std::string_view name);
   // Each creation is a part of its own, since runs that create the same object do not conflict.
   static uint64_t hash_creation(uint64_t epoch) { return epoch << 2 | 3; }
+  static bool is_creation(uint64_t part) { return (part & 3) == 3; }
 
   WriteSet() = default;
   explicit WriteSet(size_t max_part_count) : max_part_count_(max_part_count) {}
@@ -59,5 +64,7 @@ class WriteSet {
   std::map<uint64_t, Parts> objects_;
   absl::btree_set<uint64_t> widened_objects_;
 };
+
+wire::RankBase::Item encode_item_base(const WriteSet::Item& item, uint64_t epoch);
 
 }  // namespace epochstore
