@@ -5,7 +5,8 @@
   `chunk_shape` raised `conflict`.
 - **Cause:** the first abort took the catalog cache, and an unknown array got the default specification.
 - **Fix:** the container keeps the cleared entries, and each aborted epoch gets a copy.
-- **Open:** an array that the client has not cached still gets the defaults; that case of the test is expected to fail. The lookup should
-  wait for one `CatalogLister::get_listing()`, which has a short timeout, and the checks should skip a specification that is still a guess.
-- **Cost:** one copy of the cache per abort.
+- **Second fix:** an array that the client had not cached still got the defaults. Its lookup now waits for one catalog listing, which has a short
+  timeout. If that fails, a later `require_array` sets the fields that it names, and a masked assignment needs no `fill_value`.
+- **Limit:** while no server answers, such an array reports the default `chunk_shape` and `fill_value` unless a call has named them.
+- **Cost:** one copy of the cache per abort. During an outage, an aborted checkpoint with an unknown object waits once for two `suspect_timeout`s.
 - **Test:** `test_consecutive_aborted_checkpoints_accept_the_stored_spec` in `bindings/tests/test_server_outages.py`.

@@ -8,6 +8,7 @@ import tomllib
 
 import numpy as np
 import pytest
+import xarray
 from copy_support import run_cli
 from harness import (
     EXECUTABLE,
@@ -20,6 +21,7 @@ from harness import (
 )
 
 import epochstore
+from epochstore.dataset import write_dataset
 
 
 def test_updates_of_an_aborted_checkpoint_need_no_server(ocean):
@@ -41,22 +43,44 @@ def test_updates_of_an_aborted_checkpoint_need_no_server(ocean):
     assert ocean.acquire_snapshot().open_array("temperature")[:].tolist() == [1] * 4
 
 
-@pytest.mark.parametrize(
-    ("is_cached", "has_outage"),
-    [
-        (True, False),
-        (True, True),
-        pytest.param(
-            False,
-            True,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=epochstore.InvalidArgumentError,
-                reason="journal/bug-aborted-checkpoint-guesses-array-spec.md",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_aborted", [False, True])
+def test_dataset_of_a_checkpoint_succeeds_without_servers(ocean, is_aborted):
+    times = ("time", [0.0, 1.0], {"units": "days since 2000-01-01"})
+    dataset = xarray.Dataset({"sst": ("time", [1.0, 2.0])}, {"time": times})
+    write_dataset(ocean, dataset)
+    container = epochstore.connect(unreachable_timeout=5).open_container(ocean.name)
+    with container.start_checkpointer() as checkpointer:
+        epoch = checkpointer.open_checkpoint()
+        if is_aborted:
+            run_cli("epoch", "abort", container.name, epoch.number)
+        with pause_nodes("server"), epoch:
+            write_dataset(epoch, dataset)
+        assert checkpointer.wait_for_checkpoint().is_aborted
+
+
+@pytest.mark.parametrize("method", ["require_array", "open_array"])
+def test_lookup_that_times_out_aborts_the_checkpoint(ocean, method):
+    container = epochstore.connect(unreachable_timeout=5).open_container(ocean.name)
+    with container.start_checkpointer() as checkpointer:
+        with checkpointer.open_checkpoint() as epoch:
+            epoch.require_array("temperature", 100, chunk_shape=(10,))[:] = 1
+        with checkpointer.open_checkpoint() as epoch:  # Its abort clears the catalog cache.
+            run_cli("epoch", "abort", container.name, epoch.number)
+        assert checkpointer.wait_for_checkpoint().is_aborted
+        epoch = checkpointer.open_checkpoint()
+        with pause_nodes("server"), epoch:
+            shape_arguments = [100] if method == "require_array" else []
+            array = getattr(epoch, method)("temperature", *shape_arguments)
+            assert array.chunk_shape == (10,)
+            array[:] = 2
+        assert checkpointer.wait_for_checkpoint().is_aborted
+        with checkpointer.open_checkpoint() as epoch:
+            epoch.require_array("temperature", 100)[:] = 3
+        assert not checkpointer.wait_for_checkpoint().is_aborted
+
+
+@pytest.mark.parametrize("has_outage", [False, True])
+@pytest.mark.parametrize("is_cached", [False, True])
 def test_consecutive_aborted_checkpoints_accept_the_stored_spec(ocean, is_cached, has_outage):
     with ocean.start_checkpointer() as checkpointer, checkpointer.open_checkpoint() as epoch:
         epoch.require_array("masked", 100, chunk_shape=(10,), fill_value=-999.0)
@@ -72,7 +96,7 @@ def test_consecutive_aborted_checkpoints_accept_the_stored_spec(ocean, is_cached
             with pause_nodes("server") if has_outage else contextlib.nullcontext(), epoch:
                 array = epoch.require_array("masked", 100)
                 array[:] = np.ma.masked_less(np.arange(100.0), 10)
-                assert not is_cached or array.chunk_shape == (10,)
+                assert (has_outage and not is_cached) or array.chunk_shape == (10,)
                 assert epoch.require_array("masked", 100, chunk_shape=(10,)).chunk_shape == (10,)
             assert checkpointer.wait_for_checkpoint().is_aborted
 

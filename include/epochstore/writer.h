@@ -72,6 +72,12 @@ class Epoch {
   // Returns the objects that exist if this epoch and those it depends on commit, in ascending byte
   // order of their names. Changes by other ranks of this epoch are not included.
   Result<std::vector<ObjectInfo>> list_objects();
+  // Whether this is an aborted Checkpoint, whose updates succeed without effect. If no server
+  // answers, require_array() then assumes the defaults for an array that the client does not know.
+  bool is_discarding_updates() const;
+  // Aborts a Checkpoint without ending this rank's updates, and returns true. Any other epoch, or a
+  // finished rank, is left unchanged.
+  Result<bool> discard_updates(std::string_view reason);
 
   // An empty `object_name` means the container itself.
   Status set_attribute(std::string_view object_name, std::string_view name, const Attribute& value);

@@ -81,6 +81,13 @@ Task<> wait_for_buffer(Context& context, RankSession& rank) {
   rank.server_wait_time += context.runtime.get_time() - start_time;
 }
 
+Task<> abort_on_loop(Context& context, RankSession& rank, std::string reason) {
+  context.epochs.abort_epoch(rank, std::move(reason));
+  // The rank continues before the outcome arrives.
+  rank.epoch->container->catalog.move_entries_to(rank.epoch->catalog_at_abort);
+  co_return;
+}
+
 }  // namespace
 
 RankWriter::PartialUpdateGuard::~PartialUpdateGuard() {
@@ -112,6 +119,20 @@ bool RankWriter::is_writable() const {
 
 bool RankWriter::is_discarding_updates() const {
   return is_abort_deferred_ && !is_finished_ && session_->epoch->is_closed;
+}
+
+Task<Result<bool>> RankWriter::discard_updates(std::string reason) {
+  if (!is_abort_deferred_ || is_finished_) co_return false;
+  CO_RETURN_IF_ERROR(
+      co_await context_.dispatcher.run(abort_on_loop(context_, *session_, std::move(reason))));
+  co_return true;
+}
+
+Task<Status> RankWriter::discard_updates_on_timeout(Status status) {
+  if (status.code() != ErrorCode::kTimeout) co_return status;
+  const Result<bool> is_discarding = co_await discard_updates(status.to_string());
+  CO_RETURN_IF_ERROR(is_discarding);
+  co_return *is_discarding ? Status() : status;
 }
 
 Task<Status> RankWriter::get_closed_error() {
@@ -275,7 +296,7 @@ Task<Status> RankWriter::delete_keys(WritableObject& object,
 
 void RankWriter::finish() {
   session_->is_commit_called = true;
-  if (std::exchange(is_finished_, true) || session_->epoch->is_closed) return;
+  if (is_finished_.exchange(true) || session_->epoch->is_closed) return;
   if (const auto caller = session_->join_base->caller.lock()) {
     session_->snapshot_epoch = caller->get_base().snapshot_epoch;
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <optional>
@@ -100,6 +101,12 @@ class RankWriter {
   void abandon();
   // After an abort by another rank or the coordinator, updates then succeed without effect.
   void defer_abort_to_commit() { is_abort_deferred_ = true; }
+  // Whether updates succeed without effect. They must not depend on servers then, whose outage may
+  // have caused the abort. Thread-safe.
+  bool is_discarding_updates() const;
+  // After defer_abort_to_commit(), aborts the epoch but keeps this rank writable. Otherwise does
+  // nothing. Returns is_discarding_updates().
+  Task<Result<bool>> discard_updates(std::string reason);
 
   // For EpochTracker::wait_for_decision(), which leaves the outcome unobserved.
   const std::shared_ptr<RankSession>& get_session() const { return session_; }
@@ -129,9 +136,6 @@ class RankWriter {
   };
 
   bool is_writable() const;
-  // Whether updates succeed without effect. They must not wait for servers then, whose outage may
-  // have caused the abort.
-  bool is_discarding_updates() const;
   // Returns why the rank accepts no more records.
   Task<Status> get_closed_error();
   Task<Result<CommitResult>> observe_outcome();
@@ -140,6 +144,9 @@ class RankWriter {
   // Fails if the process is short of memory.
   Task<Status> wait_for_space();
   void abort_unfinished(std::string reason);
+  // Returns the `status` of a read that an update needs. If its servers are unreachable, a
+  // checkpoint aborts as it does for an undeliverable batch, and the result is OK.
+  Task<Status> discard_updates_on_timeout(Status status);
 
   // Returns the object as this rank sees it, or null. Declares nothing. Unless `needs_spec`, an
   // object may count as absent if is_discarding_updates().
@@ -173,8 +180,8 @@ class RankWriter {
   std::map<std::string, CatalogEntry, std::less<>> catalog_;
   std::set<std::string, std::less<>> names_with_remains_;  // See ObjectState.
   RankWrites writes_;
-  bool is_finished_ = false;
-  bool is_abort_deferred_ = false;
+  std::atomic<bool> is_finished_ = false;
+  std::atomic<bool> is_abort_deferred_ = false;
 };
 
 }  // namespace epochstore::client

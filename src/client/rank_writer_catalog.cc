@@ -26,9 +26,10 @@ std::string make_record_identity(RecordKind kind, std::initializer_list<std::str
 }
 
 // Returns the object's state before this epoch, assuming that the rank's dependencies commit.
-// Unless `may_ask_servers`, an unknown object counts as absent.
+// Unless `needs_servers`, an unknown object counts as absent if the servers do not list the catalog
+// within its short timeout.
 Task<Result<ObjectState>> look_up_object(Context& context, RankSession& rank, std::string_view name,
-                                         bool may_ask_servers) {
+                                         bool needs_servers) {
   EpochSession& session = *rank.epoch;
   const EpochNumber min_epoch = session.container->observed_epoch;
   const auto dependencies = rank.dependencies.list_epochs();
@@ -40,11 +41,16 @@ Task<Result<ObjectState>> look_up_object(Context& context, RankSession& rank, st
   if (auto cached = cache.find_object(name, min_epoch)) co_return *std::move(cached);
   if (auto cached = session.catalog_at_abort.find_object(name, min_epoch))
     co_return *std::move(cached);
-  if (!may_ask_servers) co_return ObjectState();
 
   ++session.server_wait_count;
   const absl::Cleanup end_lookup = [&] { --session.server_wait_count; };
   const CatalogVersion version{session.container->id, min_epoch, session.epoch};
+  if (!needs_servers) {
+    const auto listing = co_await context.dispatcher.call(context.catalogs.get_listing(version));
+    CO_RETURN_IF_ERROR(listing);
+    if (!*listing) co_return ObjectState();
+    if (auto state = find_listed_object(*listing, name)) co_return *std::move(state);
+  }
   co_return co_await session.catalog_reader.find_object(context, context.dispatcher, cache, version,
                                                         name, rank.writer_count);
 }
@@ -112,6 +118,15 @@ RankWriter::Object make_object(const RankSession& rank, std::string_view name,
       std::string(name), rank.epoch->container->get_data_id(name), std::move(array));
 }
 
+// Sets the fields of `spec` that a request can omit, and that `requested` has.
+void adopt_requested_options(const ArraySpec& requested, ArraySpec& spec) {
+  if (requested.data_type != spec.data_type || requested.shape != spec.shape) return;
+  if (!requested.chunk_shape.empty()) spec.chunk_shape = requested.chunk_shape;
+  if (requested.fill_value.size() == spec.element_bytes) spec.fill_value = requested.fill_value;
+  if (!requested.dimension_names.empty()) spec.dimension_names = requested.dimension_names;
+  if (requested.compression) spec.compression = requested.compression;
+}
+
 Status make_missing_object_error(std::string_view name, EpochNumber epoch) {
   return make_error(ErrorCode::kNotFound, "object {} does not exist in epoch {}", quote_text(name),
                     epoch);
@@ -129,6 +144,14 @@ Task<Result<RankWriter::Object>> RankWriter::find_object(std::string_view name, 
   Result<ObjectState> state =
       co_await look_up_object(context_, *session_, name, needs_spec || !is_discarding_updates());
   if (!is_writable()) co_return co_await get_closed_error();
+  if (state.status().code() == ErrorCode::kTimeout) {
+    CO_RETURN_IF_ERROR(co_await discard_updates_on_timeout(state.status()));
+    const EpochSession& session = *session_->epoch;
+    if (auto cached =
+            session.catalog_at_abort.find_object(name, session.container->observed_epoch)) {
+      state = *std::move(cached);
+    }
+  }
   if (!state.is_ok() && state.status().code() != ErrorCode::kInterrupted && !needs_spec &&
       is_discarding_updates()) {
     co_return Object();
@@ -144,7 +167,8 @@ Task<Result<std::optional<std::string>>> RankWriter::find_colliding_object(std::
   const auto names = co_await context_.dispatcher.call(
       list_colliding_names(context_, *session_, std::string(name), is_creation));
   if (!is_writable()) co_return co_await get_closed_error();
-  CO_RETURN_IF_ERROR(names);
+  CO_RETURN_IF_ERROR(co_await discard_updates_on_timeout(names.status()));
+  if (!names.is_ok()) co_return std::optional<std::string>();
   for (const std::string& other_name : *names) {
     const Result<Object> object = co_await find_object(other_name);
     if (object.status().code() != ErrorCode::kDataLost) CO_RETURN_IF_ERROR(object);
@@ -181,7 +205,7 @@ void RankWriter::declare_object(WritableObject& object) {
 Task<Status> RankWriter::redefine_lost_object(const Object& object) {
   const Result<bool> is_known = co_await is_name_known(context_, *session_->epoch, object->name);
   if (!is_writable()) co_return co_await get_closed_error();
-  CO_RETURN_IF_ERROR(is_known);
+  if (!is_known.is_ok()) co_return co_await discard_updates_on_timeout(is_known.status());
   PartialUpdateGuard guard(*this);
   CO_RETURN_IF_ERROR(co_await add_tombstones(
       {object->name, object->id}, {.kind = RecordKind::kLostKeys, .object = object->id}));
@@ -207,7 +231,8 @@ Task<Status> RankWriter::erase_remaining_records(std::string_view name) {
     const Status status = co_await context_.dispatcher.call(
         check_for_loss_markers(context_, *session_->epoch, std::string(name)));
     if (!is_writable()) co_return co_await get_closed_error();
-    if (status.code() != ErrorCode::kDataLost) co_return status;
+    if (status.code() != ErrorCode::kDataLost)
+      co_return co_await discard_updates_on_timeout(status);
   }
   CO_RETURN_IF_ERROR(co_await delete_object(name));
   catalog_.find(name)->second.expects_no_object = true;
@@ -225,6 +250,10 @@ Task<Result<RankWriter::Object>> RankWriter::require_object(std::string_view nam
   Result<Object> object = co_await find_object(name);
   const bool exists = object.is_ok() && *object;
   if (exists) {
+    // Without servers, an earlier call may have assumed defaults for the fields that it omitted.
+    if (auto& spec = (*object)->array; requested && spec && is_discarding_updates()) {
+      adopt_requested_options(*requested, *spec);
+    }
     CO_RETURN_IF_ERROR(check_compatible(name, requested, (*object)->array));
   } else if (object.status().code() == ErrorCode::kDataLost) {
     CO_RETURN_IF_ERROR(co_await check_id_is_unused(name));

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterator, Mapping
+from functools import partial
 from typing import Any, TypeAlias
 
 from . import _core
@@ -29,16 +30,20 @@ def write_schema(
     `write_dask_arrays` is called last. By default, this process writes all blocks.
     """
     _check_schema(schema)
-    inherited_attributes = find_inherited_attributes(epoch, schema)
+    inherited_attributes = epoch._read_stored_state(
+        partial(find_inherited_attributes, epoch, schema)
+    )
     coordinates = read_coordinates(schema) if epoch._declares_all_arrays else {}
-    misordered_arrays = find_misordered_arrays(epoch, schema, coordinates)
+    misordered_arrays = epoch._read_stored_state(
+        partial(find_misordered_arrays, epoch, schema, coordinates)
+    )
 
     def write_objects() -> None:
-        for name, attributes in inherited_attributes.items():
+        for name, attributes in (inherited_attributes or {}).items():
             epoch.open_array(name).attrs.update(attributes)
             epoch._dataset_attributes[name] = attributes
         epoch._dataset_coordinates.update(coordinates)
-        epoch._misordered_arrays.update(misordered_arrays)
+        epoch._misordered_arrays.update(misordered_arrays or {})
         dask_writes = []
         for name, variable in schema.variables.items():
             array, data = _declare_variable(epoch, name, variable), variable.data

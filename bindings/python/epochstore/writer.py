@@ -31,7 +31,7 @@ from ._conversion import (
 from ._dimensions import check_dimension_lengths
 from ._indexing import list_parts, parse_index
 from ._lifetime import CLEANUP_TIMEOUT_SECONDS, register_handle, run_cleanup
-from .errors import EpochAbortedError, InvalidArgumentError
+from .errors import EpochAbortedError, InvalidArgumentError, TimeoutError
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -106,7 +106,10 @@ class ArrayWriter(ArrayDescription):
         return self._shape
 
     def __setitem__(self, key: Any, value: ArrayLike) -> None:
-        values = cast_values(self._subject, value, self.dtype, self.fill_value)
+        fill_value = self.fill_value
+        if type(value) is not np.ndarray and self._epoch._handle.is_discarding_updates():
+            fill_value = np.ones((), self.dtype)[()]  # The stored one may be unknown.
+        values = cast_values(self._subject, value, self.dtype, fill_value)
         with self._epoch._lock:
             shape = self.shape
             index = parse_index(key, shape)
@@ -407,7 +410,10 @@ class Epoch:
     def _check_dimensions(self) -> None:
         if not self._dataset_dimensions or not self._declares_all_arrays:
             return
-        arrays = (ArrayDescription(*entry) for entry in self._handle.list_arrays())
+        entries = self._read_stored_state(self._handle.list_arrays)
+        if entries is None:
+            return
+        arrays = (ArrayDescription(*entry) for entry in entries)
         check_dimension_lengths(arrays, self._dataset_dimensions)
         if self._misordered_arrays:
             name, dimension = min(self._misordered_arrays.items())
@@ -415,6 +421,15 @@ class Epoch:
                 f"a dataset has reordered the coordinate {dimension!r}, which would relabel the "
                 f"elements of variable {name!r}; replace or delete that in the same epoch"
             )
+
+    def _read_stored_state(self, read: Callable[[], _Result]) -> _Result | None:
+        """Returns None in a checkpoint that has aborted, or that a timeout of `read` aborts."""
+        try:
+            return None if self._handle.is_discarding_updates() else read()
+        except TimeoutError as error:
+            if not self._handle.discard_updates(f"timeout: {error}"):
+                raise
+        return None
 
     def _run_operation(
         self, operation: str, function: Callable[[], object], has_changes: object = True

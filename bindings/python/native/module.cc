@@ -209,6 +209,11 @@ void bind_epoch(nb::module_& module) {
            [](Epoch& self, std::string_view name) {
              call_blocking([&] { return self.delete_object(name); });
            })
+      .def("is_discarding_updates", &Epoch::is_discarding_updates)
+      .def("discard_updates",
+           [](Epoch& self, std::string_view reason) {
+             return call_blocking([&] { return self.discard_updates(reason); });
+           })
       .def("list_arrays",
            [](Epoch& self) {
              nb::list arrays;

@@ -131,6 +131,12 @@ Status Epoch::delete_object(std::string_view name) {
   return state_->run_update(state_->object->delete_object(name));
 }
 
+bool Epoch::is_discarding_updates() const { return state_->object->is_discarding_updates(); }
+
+Result<bool> Epoch::discard_updates(std::string_view reason) {
+  return state_->run_update(state_->object->discard_updates(std::string(reason)));
+}
+
 Result<std::vector<ObjectInfo>> Epoch::list_objects() {
   return state_->run_update(state_->object->list_objects());
 }
