@@ -501,6 +501,7 @@ Task<Status> CatchUp::install_transfer(ReplicaId replica,
     if (state.is_damaged || state.installed_through != transfer.through_epoch()) co_return status;
     // It is visible but not durable. The replica must not certify, so the job keeps running.
     context_.increment_metric("transfer_flush_retries_total");
+    record_repair_error(replica, status);
     co_await context_.runtime.sleep_for(context_.settings.heartbeat_interval);
     status = co_await context_.store.flush_all();
   }

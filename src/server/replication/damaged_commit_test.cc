@@ -14,11 +14,16 @@ void remove_segment_with(simulation::SimulatedNode& node, const std::string& val
   node.get_disk().restore_image(image);
 }
 
-void accept_loss(ServerFixture& cluster, uint32_t server) {
+wire::LossList list_losses(ServerFixture& cluster, uint32_t server) {
   wire::Message request;
   request.mutable_list_losses()->set_container(ServerFixture::kContainer.value);
-  const auto losses = cluster.call_server(server, request)->message.loss_list();
+  return cluster.call_server(server, request)->message.loss_list();
+}
+
+void accept_loss(ServerFixture& cluster, uint32_t server) {
+  const wire::LossList losses = list_losses(cluster, server);
   ASSERT_EQ(losses.reports_size(), 1);
+  wire::Message request;
   request.mutable_accept_loss()->set_container(ServerFixture::kContainer.value);
   request.mutable_accept_loss()->set_fingerprint(losses.reports(0).fingerprint());
   ASSERT_TRUE(cluster.call_server(server, request).is_ok());
@@ -170,6 +175,28 @@ TEST_F(LostSegmentTest, ProofWithoutSpaceDoesNotHideTheLoss) {
   simulation.run_for(2s);
   accept_loss(*this, 1);
   EXPECT_TRUE(wait_for_metric(1, "accepted_losses_total"));
+}
+
+// `loss accept` addresses another member only if the report has a repair error.
+TEST_F(LostSegmentTest, FailingFlushOfAnAcceptedLossIsReported) {
+  for (const uint32_t server : kMembers) start_server(server);
+  ASSERT_TRUE(wait_for_metric(0, "detected_losses_total"));
+  auto& options = get_node(0).get_disk().get_options();
+  options.min_latency = options.max_latency = 100ms;
+  accept_loss(*this, 0);
+  // The installation makes the group readable before it syncs the manifest.
+  for (int count = 0; read_value(0, 2, "lost") != "<data_lost>"; ++count) {
+    ASSERT_LT(count, 100'000);
+    simulation.run_for(1ms);
+  }
+  options.sync_failure_probability = 1;
+  ASSERT_TRUE(wait_for_metric(0, "transfer_flush_retries_total"));
+  const wire::LossList losses = list_losses(*this, 0);
+  ASSERT_EQ(losses.reports_size(), 1);
+  EXPECT_TRUE(losses.reports(0).has_repair_error());
+  options.sync_failure_probability = 0;
+  ASSERT_TRUE(wait_for_metric(0, "salvaged_replicas_total"));
+  EXPECT_EQ(list_losses(*this, 0).reports_size(), 0);
 }
 
 TEST_F(LostSegmentTest, PauseAfterALongSalvageDoesNotDelayATransfer) {
