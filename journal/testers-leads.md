@@ -31,15 +31,15 @@ machine, unless the row says otherwise. Leads that already had a `bug-*.md` file
 | a lost name that one epoch deletes and an overlapping one creates reads as lost (`damage`) | repeated; [fixed](bug-unnamed-records-remain.md) |
 | `loss accept` names a snapshot although its repeated proof repaired everything (`repairs`) | a restart then discards intact epochs; [fixed](bug-recovered-loss-keeps-snapshot.md) |
 | SIGKILL between the renames of `get-files` leaves files of two checkpoints (`runbook`) | repeated; [open](bug-killed-get-files-mixes-checkpoints.md) |
-| a killed `get-files` or `export` keeps its pin until its host prunes it (`runbook`) | read only |
+| a killed `get-files` or `export` keeps its pin until its host prunes it (`runbook`) | by reading, intended: that is the [rule for every killed reader](../docs/reference/space.md#pins-of-killed-processes), and lets a repeated export resume its epoch |
 | `asyncio.wrap_future` marks an abort as observed (`modellers`) | repeated; [fixed](bug-wrapped-future-hides-abort.md) |
 | a removed server with a later state still makes the log stale (`operators`) | by reading, intended: it proves a later history, and the refusal ends `lag_timeout` after it stops |
 | with the `threads` or `sync` scheduler, a task raises the base of its caller (`workers`) | repeated; the base rule for one client, on which a task that reads and writes relies. The manual wrongly said that such a task opens a copy |
 | a deposed leader shows a returned commit as `sealing` (`chronicle`) | did not repeat in 180 queries; a gateway failover between the two requests of `epoch show` was not tried |
 | `CommitBacklog` reports commits before its manifest is durable (`chronicle`) | repeated in simulated time; [fixed](bug-certificate-precedes-durable-backlog.md) |
-| `container rollback --force` lost a race of takeovers, and advised `--force` (`operators`) | seen once |
+| `container rollback --force` lost a race of takeovers, and advised `--force` (`operators`) | repeated; [fixed](bug-forced-rollback-advises-force.md) |
 | with timeouts of up to 3 s, a client that reached one of three coordinators lost two epochs (`elections`) | seen once on a loaded machine; did not repeat in 60 partitions |
 | more than 4,096 callers make releases of pins time out on full coordinator drives (`downloads`) | read only |
 | if one group recovers and another is lost, their snapshot keeps the first one's `has_lost_names`, so a restart skips intact epochs (`acceptance`) | repeated; [fixed](bug-recovered-loss-keeps-snapshot.md) |
-| `loss accept` waits while a catch-up's flush keeps failing (`acceptance`) | read only |
+| `loss accept` waits while a catch-up's flush keeps failing (`acceptance`) | repeated in simulated time; [fixed](bug-loss-accept-waits-for-failing-flush.md) |
 | `test_interrupted_upgrade` timed out once in `loss accept` | did not repeat in 397 runs of that step, or in 24 of the whole test under load. A cluster of another checkout on its fixed ports gives exactly that timeout, so the tests now lock the addresses instead of the archive |

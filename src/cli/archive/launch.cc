@@ -191,7 +191,7 @@ class Launcher {
   Status add_remedy(const Status& status) const {
     if (status.code() != ErrorCode::kConflict) return status;
     return make_error(ErrorCode::kConflict, "{}: wait until it ends{}", status.message(),
-                      options_.takes_over ? ", or give --force" : "");
+                      options_.takes_over && !options_.force ? ", or give --force" : "");
   }
 
   // Ends the active run if it is an earlier launch of this job, or a launch whose rank 0 has
