@@ -264,6 +264,43 @@ def test_interrupted_rollback_ends_its_ownership(container):
         wait_until(lambda: try_takeover(container))
 
 
+def test_later_epochs_do_not_depend_on_an_interrupted_rollback(container):
+    with write_epoch(container):
+        pass
+    source = """
+        import signal
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        # Rank 1 never joins, so the commit waits.
+        epochstore.client._unpack_communicator = lambda _: (0, 2, lambda values: values)
+        try:
+            container.rollback(1, thread_count=2)
+        except KeyboardInterrupt:
+            input("interrupted\\n")
+        container.open_epoch(container.get_next_epoch()).commit()
+    """
+    with start_process(*make_python_command(container, source)) as process:
+        wait_until(lambda: container.get_next_epoch() > 2)
+        wait_until(lambda: run_cli("epoch", "show", container.name, 2)["finished_count"] == 2)
+        with pause_nodes("coordinator"):
+            process.send_signal(signal.SIGINT)
+            assert process.stdout.readline() == "interrupted\n"
+        wait_until(lambda: run_cli("epoch", "show", container.name, 2)["state"] == "aborted")
+        wait_until(lambda: not run_cli("container", "show", container.name)["is_owned"])
+        assert (process.communicate("\n")[1], process.returncode) == ("", 0)
+
+
+def test_forced_rollback_that_loses_a_race_does_not_advise_force(container):
+    with write_epoch(container):
+        pass
+    container.create_named_snapshot("source")
+    command = ["container", "rollback", container.name, "--snapshot", "source", "--force"]
+    for _ in range(10):
+        with contextlib.ExitStack() as stack:
+            processes = [stack.enter_context(start_process(EXECUTABLE, *command)) for _ in range(8)]
+            for process in processes:
+                assert "--force" not in process.communicate()[1]
+
+
 def test_takeover_that_is_interrupted_after_the_native_call_ends_its_ownership(container):
     source = """
         def raise_interrupt(*arguments):

@@ -1,5 +1,6 @@
 #include "client/copy/work_share.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -101,9 +102,14 @@ void report_write_progress(const Epoch& rank) {
 }
 
 Result<CommitResult> finish_thread_ranks(std::span<Epoch> ranks, const Status& write_status) {
+  // The caller has no handle with which it could observe an outcome that is still unknown. Its
+  // later epochs would then depend on this one, and a failure would be printed on standard error.
+  const absl::Cleanup observe_outcome = [ranks] {
+    for (const Epoch& rank : ranks)
+      rank.get_state().object->get_session()->is_outcome_observed = true;
+  };
   if (!write_status.is_ok()) {
-    if (!ranks.front().abort(write_status.message()).is_ok()) return write_status;
-    for (Epoch& rank : ranks) std::ignore = rank.commit();  // Observes the abort; see below.
+    std::ignore = ranks.front().abort(write_status.message());
     return write_status;
   }
   for (Epoch& rank : ranks.subspan(1)) std::ignore = rank.commit_async();
@@ -115,8 +121,6 @@ Result<CommitResult> finish_thread_ranks(std::span<Epoch> ranks, const Status& w
     result = ranks.front().commit();
     if (result.status().code() == ErrorCode::kTimeout) return result;
   }
-  // A failure that a rank does not observe would be printed on standard error.
-  for (Epoch& rank : ranks.subspan(1)) std::ignore = rank.commit();
   if (code == ErrorCode::kInterrupted && !result.is_ok()) {
     return Status(code, result.status().message());
   }
