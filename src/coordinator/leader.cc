@@ -21,13 +21,18 @@ bool may_use_unconfirmed_log(const wire::Message& request) {
          request.has_add_server() || request.has_set_server_state() || request.has_renew_pin();
 }
 
-// The client relies on the effect of these, and no commit follows that would record it.
-bool awaits_revision_record(const wire::Message& request) {
-  return request.has_acquire_pin() || request.has_renew_pin() || request.has_take_over() ||
-         request.has_create_named_snapshot() || request.has_delete_named_snapshot() ||
-         request.has_create_container() || request.has_update_container() ||
-         request.has_delete_container() || request.has_issue_credential() ||
-         request.has_revoke_credential();
+// The client relies on the effect of these, and no commit follows that would record it. A name
+// retains data for good, so it needs two failure domains, like a commit. Returns nothing for
+// others.
+std::optional<RevisionPublisher::Fallback> get_record_fallback(const wire::Message& request) {
+  if (request.has_create_named_snapshot()) return RevisionPublisher::Fallback::kTimeout;
+  if (request.has_acquire_pin() || request.has_renew_pin() || request.has_take_over() ||
+      request.has_delete_named_snapshot() || request.has_create_container() ||
+      request.has_update_container() || request.has_delete_container() ||
+      request.has_issue_credential() || request.has_revoke_credential()) {
+    return RevisionPublisher::Fallback::kSuccess;
+  }
+  return std::nullopt;
 }
 
 wire::Message make_empty_response() {
@@ -205,7 +210,8 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
   const auto fallback = request.has_acquire_pin() || request.has_renew_pin()
                             ? CommitPublisher::Fallback::kPublishedState
                             : CommitPublisher::Fallback::kNone;
-  const bool awaits_record = awaits_revision_record(request) && verifier_.is_log_current();
+  const auto record_fallback =
+      verifier_.is_log_current() ? get_record_fallback(request) : std::nullopt;
   const auto space_limit = monitor_.get_space().find_request_limit(request);
   stored::Command command = make_request_command(requester.principal, std::move(request));
   if (deferral) *command.mutable_request()->mutable_deferral() = *std::move(deferral);
@@ -213,7 +219,7 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
   command.mutable_request()->set_has_full_manifests(monitor_.get_space().has_full_manifests());
   if (space_limit) *command.mutable_request()->mutable_space_limit() = *space_limit;
   context_.proposer.propose_command(std::move(command), [this, requester, id, writing_client, pin,
-                                                         fallback, awaits_record](Reply reply) {
+                                                         fallback, record_fallback](Reply reply) {
     if (reply.is_ok() && !reply->has_call_forgotten()) {
       if (writing_client) contacts_.record_contact(requester.principal, *writing_client);
       std::optional<Duration> lease_timeout;
@@ -230,11 +236,11 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
     } else if (reply.status().code() == ErrorCode::kNoSpace) {
       context_.increment_metric("no_space_refusals_total");
     }
-    if (!awaits_record || !reply.is_ok()) {
+    if (!record_fallback || !reply.is_ok()) {
       return publisher_.send_responses(id.container, {requester}, std::move(reply), fallback);
     }
-    revisions_.wait_for_record([this, requester, id,
-                                reply = std::move(reply)](const Status& status) {
+    revisions_.wait_for_record(*record_fallback, [this, requester, id,
+                                                  reply = std::move(reply)](const Status& status) {
       publisher_.send_responses(id.container, {requester}, status.is_ok() ? reply : Reply(status));
     });
   });

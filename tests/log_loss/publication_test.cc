@@ -73,8 +73,8 @@ class PublicationTest : public testing::Test, public TestCluster {
     start_epoch(3);
     simulation.run_for(2s);
     set_disk_failure(DiskFailure::kReadOnly);
-    ASSERT_TRUE(name_snapshot("first").is_ok());  // Its record fails on those drives.
-    ASSERT_TRUE(simulation.run_task(container_.delete_named_snapshot("first")).is_ok());
+    ASSERT_TRUE(create_container("scratch").is_ok());  // Its record fails on those drives.
+    ASSERT_TRUE(call_leader(parse_text("delete_container <container: 2>")).is_ok());
     simulation.run_for(10s);
     ASSERT_THAT(describe_problems(*server_nodes[1]), StartsWith("disk_failed"));
     ASSERT_TRUE(call_leader(parse_text("abort_epoch <container: 1 epoch: 2>")).is_ok());

@@ -258,21 +258,54 @@ TEST_F(RefusalTest, BackupThatLacksOnlyATakeover) {
   expect_refusal(backup, "log is stale");
 }
 
-// See journal/bug-restored-log-is-served.md.
-TEST_F(RefusalTest, KnownIssueBackupIsRefusedWhileTheOnlyServerWithALaterRevisionIsDown) {
+TEST_F(RefusalTest, NameIsConfirmedOnlyOnceTwoFailureDomainsHaveRecordedIt) {
   const Images backup = copy_logs();
   for (const uint32_t server : {1, 2, 3}) stop_server(server);
-  ASSERT_TRUE(name_snapshot("third").is_ok());
+  const auto client = make_client();
+  const auto container = *simulation.run_task(client->open_container("ocean"));
+  std::string outcome;
+  TaskScope tasks;
+  tasks.spawn(container.create_named_snapshot("third", {}),
+              [&](const Result<EpochNumber>& epoch) { outcome = epoch.status().to_string(); });
+  simulation.run_for(1s);
+  const Time start_time = server_nodes[0]->get_time();
+  EXPECT_TRUE(call_leader(coordinator::make_acquire(7)).is_ok());
+  EXPECT_LT(server_nodes[0]->get_time() - start_time, 1s);
+  simulation.run_for(6s);
+  EXPECT_EQ(outcome, "");
+  start_server(1);
+  ASSERT_TRUE(simulation.run_until([&] { return !outcome.empty(); }));
+  EXPECT_EQ(outcome, "ok");
+
+  stop_servers();
+  replace_logs(backup);
+  start_coordinators();
+  for (const uint32_t server : {1, 2, 3}) start_server(server);
+  EXPECT_THAT(check_snapshot({.name = "third"}), StartsWith("unavailable"));
+}
+
+TEST_F(RefusalTest, NameThatOnlyOneFailureDomainCanRecordFails) {
+  for (const uint32_t server : {1, 2, 3}) stop_server(server);
+  EXPECT_THAT(name_snapshot("third").to_string(), HasSubstr("fewer than 2 failure domains"));
+}
+
+// See journal/bug-restored-log-is-served.md.
+TEST_F(RefusalTest, KnownIssueBackupIsRefusedWhileTheOnlyServerWithALaterPinIsDown) {
+  const Images backup = copy_logs();
+  for (const uint32_t server : {1, 2, 3}) stop_server(server);
+  ASSERT_TRUE(call_leader(coordinator::make_acquire(7)).is_ok());
   simulation.run_for(2s);
   stop_server(0);
   replace_logs(backup);
   start_coordinators();
   for (const uint32_t server : {1, 2, 3}) start_server(server);
-  const std::string outcome = check_snapshot({.name = "third"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome, StartsWith("unavailable")), "not_found");
+  wire::Message request;
+  request.mutable_get_container()->set_container(1);
+  const std::string outcome = call_leader(request).status().to_string();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome, StartsWith("unavailable")), "\"ok\"");
   start_server(0);
   simulation.run_for(5s);
-  EXPECT_THAT(check_snapshot({.name = "third"}), StartsWith("unavailable"));
+  EXPECT_THAT(check_snapshot(), StartsWith("unavailable"));
 }
 
 // Its map would make the servers drop the replicas that have moved to them.

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
+#include "common/error.h"
+
 namespace epochstore::coordinator {
 
-void RevisionPublisher::wait_for_record(Callback<Status> on_done) {
+void RevisionPublisher::wait_for_record(Fallback fallback, Callback<Status> on_done) {
   const uint64_t revision = context_.state.get_revision().number();
-  waits_.push_back({revision, context_.get_time(), std::move(on_done)});
+  waits_[fallback].push_back({revision, context_.get_time(), std::move(on_done)});
   if (revision != requested_revision_) request_records();
   complete_waits();
 }
@@ -23,29 +25,49 @@ void RevisionPublisher::record_report(ServerId server, const wire::ServerReport&
   complete_waits();
 }
 
-void RevisionPublisher::complete_waits() {
-  while (!waits_.empty()) {
-    const Wait& wait = waits_.front();
-    const auto record_count = std::ranges::count_if(
-        witnesses_, [&](ServerId server) { return recorded_revisions_[server] >= wait.revision; });
-    if (record_count < std::min<ptrdiff_t>(kMinCopyCount, std::ssize(witnesses_)) &&
-        context_.get_time() - wait.start_time < context_.settings.suspect_timeout) {
-      return;
+std::optional<Status> RevisionPublisher::find_result(Fallback fallback, const Wait& wait) {
+  const auto record_count = std::ranges::count_if(
+      witnesses_, [&](ServerId server) { return recorded_revisions_[server] >= wait.revision; });
+  if (std::cmp_greater_equal(record_count, kMinCopyCount)) return Status();
+  const Duration age = context_.get_time() - wait.start_time;
+  if (fallback == Fallback::kSuccess) {
+    if (record_count == std::ssize(witnesses_) || age >= context_.settings.suspect_timeout) {
+      return Status();
     }
-    auto on_done = std::move(waits_.front().on_done);
-    waits_.pop_front();
-    on_done(Status());
+  } else if (age >= context_.settings.lag_timeout) {
+    // A client repeats its request after this error, until its unreachable_timeout.
+    return make_error(ErrorCode::kTimeout,
+                      "servers of fewer than {} failure domains have recorded the change; see "
+                      "`epochstore cluster status`",
+                      kMinCopyCount);
+  }
+  return std::nullopt;
+}
+
+void RevisionPublisher::complete_waits() {
+  for (auto& [fallback, waits] : waits_) {
+    while (!waits.empty()) {
+      const std::optional<Status> result = find_result(fallback, waits.front());
+      if (!result) break;
+      auto on_done = std::move(waits.front().on_done);
+      waits.pop_front();
+      on_done(*result);
+    }
   }
 }
 
 void RevisionPublisher::handle_tick() {
   // A witness may have failed, or lost the request with its session.
-  if (!waits_.empty()) request_records();
+  if (std::ranges::any_of(waits_, [](const auto& entry) { return !entry.second.empty(); })) {
+    request_records();
+  }
   complete_waits();
 }
 
 void RevisionPublisher::fail_waits(const Status& error) {
-  for (Wait& wait : std::exchange(waits_, {})) wait.on_done(error);
+  for (auto& [fallback, waits] : waits_) {
+    for (Wait& wait : std::exchange(waits, {})) wait.on_done(error);
+  }
 }
 
 }  // namespace epochstore::coordinator

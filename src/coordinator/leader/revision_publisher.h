@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "coordinator/leader/server_sessions.h"
@@ -10,15 +11,18 @@ namespace epochstore::coordinator {
 
 // Delays the confirmation of a pin, a name or a setting until servers of two failure domains have
 // durably recorded its revision. They then refuse a backup of the log that lacks it. Readers must
-// not depend on a second domain, so the wait covers only servers that are up, and ends after
+// not depend on a second domain, so their wait covers only servers that are up, and ends after
 // suspect_timeout.
 class RevisionPublisher {
  public:
+  // What a wait yields if fewer than two failure domains record the revision.
+  enum class Fallback : uint8_t { kSuccess, kTimeout };
+
   RevisionPublisher(LeaderContext& context, const ServerMonitor& monitor, ServerSessions& sessions)
       : context_(context), monitor_(monitor), sessions_(sessions) {}
 
-  // Waits for the current revision. `on_done` gets an error only from fail_waits().
-  void wait_for_record(Callback<Status> on_done);
+  // Waits for the current revision. Fallback::kTimeout fails after lag_timeout.
+  void wait_for_record(Fallback fallback, Callback<Status> on_done);
   void record_report(ServerId server, const wire::ServerReport& report);
   void handle_tick();
   void fail_waits(const Status& error);
@@ -31,12 +35,14 @@ class RevisionPublisher {
   };
 
   void request_records();
+  // Returns nothing while `wait` continues.
+  std::optional<Status> find_result(Fallback fallback, const Wait& wait);
   void complete_waits();
 
   LeaderContext& context_;
   const ServerMonitor& monitor_;
   ServerSessions& sessions_;
-  std::deque<Wait> waits_;
+  std::map<Fallback, std::deque<Wait>> waits_;
   uint64_t requested_revision_ = 0;
   std::vector<ServerId> witnesses_;  // Of the last request.
   std::map<ServerId, uint64_t> recorded_revisions_;
