@@ -1,8 +1,11 @@
 """Restarts and rollbacks after `loss accept`. Each test damages a cluster of its own."""
 
 import contextlib
+import functools
 import json
+import os
 import shutil
+import signal
 import subprocess
 import sys
 import textwrap
@@ -49,16 +52,36 @@ def lose_blocks(directory, epochs_by_step):
     return json.loads(run_command(EXECUTABLE, "loss", "accept", "ocean", "--json"))
 
 
+def stop_cluster():
+    run_command(EXECUTABLE, "cluster", "down")
+
+
+def has_exited(pid):
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+    return "State:\tZ" in status and "Threads:\t1\n" in status
+
+
+def stop_servers():
+    """Returns once all servers have exited. The coordinators keep running."""
+    for node in json.loads(run_command(EXECUTABLE, "cluster", "status", "--json"))["nodes"]:
+        if node["name"].startswith("server"):
+            os.kill(node["pid"], signal.SIGTERM)
+            wait_until(functools.partial(has_exited, node["pid"]))
+
+
 @contextlib.contextmanager
-def lose_epoch(directory, epoch, servers="*"):
+def lose_epoch(directory, epoch, servers="*", stop_nodes=stop_cluster):
     """The block commits `epoch`. The matching servers then get their earlier disks."""
     paths = list(directory.glob(f"cluster/data/server-{servers}"))
-    run_command(EXECUTABLE, "cluster", "down")
+    stop_nodes()
     for path in paths:
         shutil.copytree(path, directory / path.name)
     run_command(EXECUTABLE, "cluster", "up")
     yield
-    run_command(EXECUTABLE, "cluster", "down")
+    stop_nodes()
     for path in paths:
         shutil.rmtree(path)
         (directory / path.name).rename(path)
@@ -165,6 +188,29 @@ def test_restart_returns_to_an_earlier_loss_if_its_recovery_is_lost(ocean, outpu
     with ocean.start_checkpointer() as checkpointer, checkpointer.open_restart() as snapshot:
         assert snapshot.epoch == 1
         assert (snapshot.open_array("state")[...] == make_block(1)).all()
+
+
+def test_array_is_restored_from_the_snapshot_before_a_loss(ocean, output_directory):
+    def write_array(container, values):
+        with container.open_epoch(container.get_next_epoch(), independent=True) as epoch:
+            epoch.require_array("state", 4)[:] = values
+        return epoch.number
+
+    def restore_array(epoch_number):
+        with ocean.acquire_snapshot(name=f"before-loss-{epoch_number}") as snapshot:
+            return write_array(ocean, snapshot.open_array("state")[:])
+
+    def lose_overwrite(epoch_number):
+        # A new leader would not report the catalog as unchanged.
+        with lose_epoch(output_directory, epoch_number, stop_nodes=stop_servers):
+            write_array(epochstore.connect().open_container(ocean.name), 2)
+
+    lose_overwrite(write_array(ocean, 1) + 1)
+    restored_epoch = restore_array(1)
+    lose_overwrite(restored_epoch + 1)
+    restore_array(restored_epoch)
+    with ocean.acquire_snapshot() as snapshot:
+        assert snapshot.open_array("state")[:].tolist() == [1] * 4
 
 
 def test_rollback_replaces_and_deletes_lost_attributes(ocean, output_directory):

@@ -204,6 +204,8 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
   } else if (request.has_finish_epoch()) {
     id.epoch = request.finish_epoch().epoch();
     commits_.anticipate_finish(request.finish_epoch());
+  } else if (request.update_container().has_accepted_loss()) {
+    catalogs_.record_accepted_loss(id.container);
   }
   const uint64_t pin =
       request.has_take_over() ? request.take_over().pin() : request.acquire_pin().pin();

@@ -72,6 +72,11 @@ void CatalogCache::set_unchanged_range(EpochNumber first_epoch, EpochNumber last
   last_unchanged_epoch_ = last_epoch;
 }
 
+void CatalogCache::limit_unchanged_range(EpochNumber first_epoch) {
+  const std::scoped_lock lock(mutex_);
+  first_unchanged_epoch_ = std::max(first_unchanged_epoch_, first_epoch);
+}
+
 void CatalogCache::clear_entries() {
   const std::scoped_lock lock(mutex_);
   Contents previous = std::exchange(cleared_, std::exchange(current_, {}));

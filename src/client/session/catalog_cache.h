@@ -54,6 +54,8 @@ class CatalogCache {
   void add_listing(EpochNumber epoch, CatalogListing listing);
   // The catalog is the same at all epochs from `first_epoch` to `last_epoch`.
   void set_unchanged_range(EpochNumber first_epoch, EpochNumber last_epoch);
+  // Ends the unchanged range below `first_epoch`. A loss can invalidate what a leader has reported.
+  void limit_unchanged_range(EpochNumber first_epoch);
   void clear_entries();
   // The same, but `target` gets them and those cleared before. A loss may have outdated them, so
   // only an aborted epoch may use them.

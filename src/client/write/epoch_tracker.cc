@@ -285,6 +285,8 @@ Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request)
     if (body.has_catalog_epoch()) {
       join->container->catalog.set_unchanged_range(body.catalog_epoch(),
                                                    body.highest_committed_epoch());
+      if (body.has_accepted_loss())
+        join->container->catalog.limit_unchanged_range(body.catalog_epoch());
     }
     join->caller->update_base([&](Base& base) {
       if (!base.epoch) base.epoch = base.read_epoch = body.highest_committed_epoch();

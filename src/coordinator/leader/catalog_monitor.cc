@@ -23,6 +23,13 @@ void CatalogMonitor::record_report(const wire::SealReport& report) {
   }
 }
 
+void CatalogMonitor::record_accepted_loss(uint64_t container) {
+  const Container* state = find_or_null(state_.get_containers(), container);
+  EpochNumber* const catalog_epoch = find_or_null(catalog_epochs_, container);
+  if (state == nullptr || catalog_epoch == nullptr) return;
+  *catalog_epoch = std::max(*catalog_epoch, state->get_committed_epoch());
+}
+
 EpochNumber CatalogMonitor::get_catalog_epoch(uint64_t container,
                                               EpochNumber highest_committed_epoch) const {
   const EpochNumber* epoch = find_or_null(catalog_epochs_, container);

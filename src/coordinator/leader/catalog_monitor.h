@@ -15,6 +15,8 @@ class CatalogMonitor {
   explicit CatalogMonitor(const StateMachine& state) : state_(state) {}
 
   void record_report(const wire::SealReport& report);
+  // An accepted loss can remove definitions from any committed epoch.
+  void record_accepted_loss(uint64_t container);
   // See JoinEpochResponse.catalog_epoch.
   EpochNumber get_catalog_epoch(uint64_t container, EpochNumber highest_committed_epoch) const;
   // Returns false if a rank with a lower session has claimed the same declarations. The lowest
