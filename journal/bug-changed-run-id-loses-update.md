@@ -17,4 +17,5 @@
   does not use the old value. It keeps up to 131,072 items (about 5 MB) per container, and each finish inserts its write set into a B-tree.
 - **Limit:** a client that never opens a snapshot is not checked for an item beyond that limit, or in a widened write set.
 - **Tests:** in `bindings/tests/test_epoch_order.py`, `test_commit_in_a_shared_run_hides_no_conflict_from_a_later_run`,
-  `test_update_by_another_rank_conflicts_with_a_later_run`, and the last four.
+  `test_update_by_another_rank_conflicts_with_a_later_run`, and the four from
+  `test_later_run_may_replace_what_its_client_wrote_in_a_shared_epoch` on.

@@ -17,5 +17,7 @@
 - **Limit:** the process still ends if the application itself takes the freed reserve, or one step of the library needs more than it.
   Python calls raise `MemoryError` then, but the next allocation on the library's thread is fatal. Letting that thread wait for memory
   would hang a caller that waits for it.
+  A private pool, which the application could not take, is no option either: strings and vectors cross the C++ API, and the program frees them
+  with its own `operator delete`. Neither was built.
 - **Cost:** 32 MiB of untouched address space per process, and two atomic loads per record or item.
 - **Tests:** `bindings/tests/test_memory_limits.py`. `test_process_continues_after_the_application_took_the_reserve` is expected to fail.

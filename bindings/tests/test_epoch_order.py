@@ -264,3 +264,21 @@ def test_rank_overwrites_an_item_of_another_rank_if_it_has_no_stale_value(contai
     with other.open_epoch(4, run_id="second") as epoch:
         epoch.attrs["total"] = read_total(other) + 1
     assert read_total(container) == 11
+
+
+@pytest.mark.parametrize(
+    ("run_id", "has_update", "is_conflict"),
+    [("job", True, True), ("job", False, False), ("analysis", True, False)],
+)
+def test_dependency_hides_no_update_of_its_run_from_an_explicit_base(
+    container, other, run_id, has_update, is_conflict
+):
+    with container.open_epoch(2, run_id=run_id) as epoch:
+        if has_update:
+            epoch.attrs["total"] = 10
+    dependency = other.open_epoch(3, run_id="job")
+    dependency.attrs["log"] = 1
+    epoch = other.open_epoch(4, run_id="analysis", base_epoch=1)
+    epoch.attrs["output"] = 0
+    dependency.commit()
+    assert ("conflict" in str(commit_ranks([epoch]))) == is_conflict

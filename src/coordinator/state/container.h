@@ -160,6 +160,9 @@ class Container {
   Status add_dependencies(const wire::JoinEpochRequest& request, ApplyContext& context);
   Status add_late_dependencies(const wire::FinishEpochRequest& request, ApplyContext& context);
   // Aborts `epoch`, the lowest undecided one, if it conflicts with another run's.
+  // Returns the last update that is neither of `run` nor in `dependencies`, or 0. An epoch whose
+  // outcome has no details counts as such an update.
+  EpochNumber find_unrelated_update(uint64_t run, const std::set<EpochNumber>& dependencies) const;
   Status apply_base_rule(const OpenEpoch& epoch, ApplyContext& context);
   // Sets other_run_epoch in `info`, which describes `epoch`.
   void record_writes(const OpenEpoch& epoch, const wire::WriteSet& implicit_creations,

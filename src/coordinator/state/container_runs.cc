@@ -73,6 +73,17 @@ Status Container::check_join(const wire::JoinEpochRequest& request) const {
   return open_epochs_.contains(request.epoch()) ? Status() : ownership_.check_new_epoch(request);
 }
 
+EpochNumber Container::find_unrelated_update(uint64_t run,
+                                             const std::set<EpochNumber>& dependencies) const {
+  EpochNumber epoch = write_history_.get_epoch_of_others(run);
+  while (epoch != 0) {
+    const wire::EpochInfo info = outcomes_.describe_epoch(epoch);
+    if (!dependencies.contains(epoch) && hash_run_id(info.run_id()) != run) break;
+    epoch = info.has_previous_update_epoch() ? info.previous_update_epoch() : epoch - 1;
+  }
+  return epoch;
+}
+
 Status Container::apply_base_rule(const OpenEpoch& epoch, ApplyContext& context) {
   const std::optional<EpochWrites>& writes = epoch.get_writes();
   if (!writes || !writes->base_epoch) return {};
@@ -82,9 +93,14 @@ Status Container::apply_base_rule(const OpenEpoch& epoch, ApplyContext& context)
     return writes->rank_bases && writes->rank_bases->unread_epochs.contains_epoch(dependency);
   });
   const Author author = epoch.get_author();
-  std::optional<WriteConflict> conflict = write_history_.find_conflict(
-      *writes, author, dependencies,
-      context.format_version >= 5 ? outcomes_.find_highest_commit_except(dependencies) : 0);
+  EpochNumber unrelated_epoch = 0;
+  if (context.format_version >= 8) {
+    unrelated_epoch = find_unrelated_update(author.run, dependencies);
+  } else if (context.format_version >= 5) {
+    unrelated_epoch = outcomes_.find_highest_commit_except(dependencies);
+  }
+  std::optional<WriteConflict> conflict =
+      write_history_.find_conflict(*writes, author, dependencies, unrelated_epoch);
   if (!conflict) conflict = write_history_.find_peer_conflict(*writes, author);
   if (!conflict) return {};
   const std::string other_run_id = outcomes_.describe_epoch(conflict->epoch).run_id();

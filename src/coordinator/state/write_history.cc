@@ -178,12 +178,18 @@ std::optional<WriteConflict> WriteHistory::find_conflict(const EpochWrites& epoc
   WriteConflict conflict;
   const auto is_conflict = [&](const LastWrites& last, EpochNumber own_epoch) {
     conflict.base_epoch = std::clamp(own_epoch, min_base, max_base);
+    if (epoch_writes.rank_bases && unrelated_epoch <= conflict.base_epoch) return false;
     // If the last update is a dependency, an earlier one of a third run can still conflict.
     conflict.epoch = dependencies.contains(last.epoch) ? last.other_run_epoch
                                                        : last.get_epoch_of_others(author.run);
-    if (conflict.epoch <= conflict.base_epoch) return false;
-    if (!dependencies.contains(conflict.epoch)) return true;
-    // Dependencies that updated only other parts of this item can hide a third run's update.
+    if (conflict.epoch > conflict.base_epoch) {
+      if (!dependencies.contains(conflict.epoch)) return true;
+    } else if (!epoch_writes.rank_bases || !dependencies.contains(last.epoch) ||
+               last.get_epoch_of_others(author.run) <= conflict.base_epoch) {
+      return false;
+    }
+    // Dependencies that updated only other parts of this item can hide a third run's update, or an
+    // earlier one of their own run. Format version 7 and earlier ignore the latter.
     conflict.epoch = unrelated_epoch;
     return (last.client == 0 || &last == &any_object_) && unrelated_epoch > conflict.base_epoch;
   };

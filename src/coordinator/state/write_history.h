@@ -72,8 +72,8 @@ class WriteHistory {
   // Adds the request's sets to `writes`. Fails with kNotFound, and changes nothing, if the request
   // has only the fingerprint of a set that is not cached.
   Status collect_writes(const wire::FinishEpochRequest& request, WriteSet& writes);
-  // Requires that all epochs below the one of `epoch_writes` are decided. `unrelated_epoch` is the
-  // highest committed one that is not in `dependencies`.
+  // Requires that all epochs below the one of `epoch_writes` are decided. No other run has an
+  // update above `unrelated_epoch` that is not in `dependencies`.
   std::optional<WriteConflict> find_conflict(const EpochWrites& epoch_writes, Author author,
                                              const std::set<EpochNumber>& dependencies,
                                              EpochNumber unrelated_epoch = 0) const;
