@@ -24,6 +24,10 @@
 - **Open:** a borrower has no pin, so it depends on the holder's process. That is the documented contract of `borrow_snapshot`: its reads
   must fail once the holder has released the epoch, and a killed worker must leak nothing. A process that has to outlive the holder calls
   `acquire_snapshot` with the epoch.
+- **Tried:** a pin of its own for each borrower. The idle workers of a process pool then kept the epoch after the dataset was closed
+  (`test_dataset_that_a_process_pool_opened_keeps_its_pin`), and a borrower prevented its container's deletion
+  (`test_deleted_container_is_not_an_absent_key_or_object`). Both are ordinary use, so it was not kept. A pin that ends with the holder's release but
+  survives its pruning was not built: those workers would still keep a killed job's epoch.
 - **Changed tests:** `OwnershipTest.TakeoverEndsOnlyTheRestartPinOfTheRunThatItFences` and the launch checker required the bug. The checker
   now requires that the pin stays. `FencedOwnerKeepsItsRestartSnapshotUntilItIsSilentForEpochTimeout` required the end of a paused holder's
   pin. `FencedPinOnHalfFullServersEndsOnceItsHolderIsSilentForEpochTimeout` has its schedule. It replaces

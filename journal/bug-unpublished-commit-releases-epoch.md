@@ -17,4 +17,5 @@
 - **Cost.** One more small directive per server and commit. The oldest epoch's space is freed one log write later.
 - **Tests.** `PublicationTest.UnpublishedCommitReleasesNoEpoch`, and in `StateMachineTest`: `QueuedCommitsKeepTheRetainedSetOfThePublishedOne`,
   `LowerRetainCountReleasesEpochsAtThePublication`, `TakeoverListsNoCandidateThatThePublicationReleases` and
-  `CommitOfFormat6ReleasesEpochsAtItsDecision`.
+  `CommitOfFormat6ReleasesEpochsAtItsDecision`. Each of those four fails on at least one of six mutations, and none of the six survives: no reference for a dropped epoch, none after a
+  change of the settings, one on the wrong commit, one that is never dropped, one in format 6, and candidates from before the publication.
