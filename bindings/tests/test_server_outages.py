@@ -101,6 +101,13 @@ def test_consecutive_aborted_checkpoints_accept_the_stored_spec(ocean, is_cached
             assert checkpointer.wait_for_checkpoint().is_aborted
 
 
+def test_timeout_of_a_command_names_the_servers_as_a_cause(ocean):
+    ocean.open_epoch(1).commit()
+    with pause_nodes("server"):
+        arguments = ("snapshot", "create", ocean.name, "spinup")
+        assert "waiting for servers" in run_command(EXECUTABLE, *arguments, should_succeed=False)
+
+
 def test_client_skips_a_server_at_the_address_of_a_coordinator(output_directory):
     with start_cluster(output_directory, coordinator_count=3) as config_path:
         config = tomllib.loads(config_path.read_text())

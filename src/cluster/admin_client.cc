@@ -145,7 +145,9 @@ Result<wire::Message> AdminClient::call_leader(wire::Message request, Duration t
   });
   const auto timer = runtime_->start_timer(timeout, [&] {
     if (result) return;
-    result = make_error(ErrorCode::kTimeout, "no coordinator leader answered within {} s",
+    result = make_error(ErrorCode::kTimeout,
+                        "the request was not answered within {} s: the coordinators have no "
+                        "reachable leader, or it is waiting for servers",
                         to_seconds(timeout));
     runtime_->stop();
   });
