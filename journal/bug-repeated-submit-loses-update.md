@@ -18,10 +18,13 @@ over the container can raise `TokenizationError` where Dask requires determinism
 **Futures.** In 0.7.0 the bug remained if the argument was the future of a scattered container: Dask derives the key from that future alone. The library now
 registers a tokenizer for futures with `dask.base.normalize_token`. It adds a version of the whole process if the future's type is `Container`, `Client`,
 or that of an argument of a `scatter` that has pickled or tokenized one. Tasks on futures of those types are recomputed after any snapshot or write of the process.
+The model tester `tenancies` showed that this missed a published future, which has no type, and a `Delayed` argument of a pure call. The prefix of the key
+now identifies the former, and the latter has the same tokenizer.
 
 **Rejected.** A version in every future's token: it would repeat the tasks of programs that never send a container to Dask.
 
 **Open.** Dask shows only the type of a future. If a task returns another object that holds a container, a task on that result needs `pure=False`,
 like one that opens a container by name. So does one on such an object above 10 MB that was scattered with `hash=False`, which Dask pickles in another thread.
+The same holds for such an object that is published or delayed, and for a published container whose key `scatter` did not choose.
 
-**Tests.** `test_repeated_submit_loses_no_update` and the two after it, in `bindings/tests/test_dask_workers.py`. The case `task_attribute` is expected to fail.
+**Tests.** `test_repeated_submit_loses_no_update` and the three after it, in `bindings/tests/test_dask_workers.py`. The case `task_attribute` is expected to fail.

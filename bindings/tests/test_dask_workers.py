@@ -312,6 +312,27 @@ def test_repeated_submit_loses_no_update(container, dask_client, form):
         assert load_values(name).tolist() == [value + 2] * 4
 
 
+@pytest.mark.parametrize("form", ["published", "delayed_future", "delayed_container"])
+def test_repeated_pure_delayed_call_loses_no_update(container, dask_client, form):
+    def load_values(source):
+        return xarray.load_dataset(source, engine="epochstore")["sst"].values
+
+    commit_values(container, [0])
+    if form == "published":
+        dask_client.publish_dataset(source=dask_client.scatter(container))
+        wait_until(lambda: not dask_client.futures)  # Dask forgets the future's type.
+        source = dask_client.get_dataset("source")
+    else:
+        source = dask.delayed(
+            dask_client.scatter(container) if form == "delayed_future" else container
+        )
+    futures = []  # Dask keeps their results.
+    for _ in range(3):
+        futures.append(dask_client.compute(dask.delayed(load_values, pure=True)(source)))
+        commit_values(container, [futures[-1].result(TIMEOUT_SECONDS)[0] + 1])
+    assert load_values(container).tolist() == [3] * 4
+
+
 def test_only_the_future_of_a_container_changes_its_token(container, dask_client):
     futures = [dask_client.scatter(container), dask_client.scatter(np.zeros(1))]
     tokens = [dask.base.tokenize(future) for future in futures]

@@ -1,7 +1,8 @@
 """Keeps Dask from reusing a task's result if its argument is the future of a container or client.
 
 Dask derives the key of such a task from the future alone, so after the base has risen it would
-return the values of an earlier epoch. Importing this does not import Dask.
+return the values of an earlier epoch. The same holds for a Delayed. Importing this does not import
+Dask.
 """
 
 import asyncio
@@ -9,6 +10,7 @@ import functools
 import itertools
 import sys
 import weakref
+from collections.abc import Callable
 from typing import Any
 
 from ._call_stack import get_module_name, iterate_stack
@@ -22,9 +24,10 @@ _version = 0  # Of all clients, since a future does not reveal whose container i
 def change_future_tokens() -> None:
     global _version
     _version = next(_versions)
-    future_type = getattr(sys.modules.get("distributed.client"), "Future", None)
-    if future_type is not None:
-        _register_tokenizer(future_type)
+    if (future_type := _find_type("distributed.client", "Future")) is not None:
+        _register_tokenizer(future_type, _is_versioned_future)
+    if (leaf_type := _find_type("dask.delayed", "DelayedLeaf")) is not None:
+        _register_tokenizer(leaf_type, _is_versioned_leaf)
 
 
 def record_scattered_types() -> None:
@@ -38,13 +41,31 @@ def record_scattered_types() -> None:
                 versioned_types.update(map(type, data.values() if isinstance(data, dict) else data))
 
 
+def _is_versioned_future(future: Any) -> bool:
+    if future.type is not None:
+        return future.type in versioned_types
+    # A future from get_dataset() has no type, but scatter() begins a key with the type's name.
+    return str(future.key).startswith(("Container-", "Client-"))
+
+
+def _is_versioned_leaf(leaf: Any) -> bool:
+    value = getattr(leaf, "_obj", None)
+    if type(value) is _find_type("distributed.client", "Future"):
+        return _is_versioned_future(value)
+    return type(value) in versioned_types
+
+
+def _find_type(module_name: str, name: str) -> type | None:
+    return getattr(sys.modules.get(module_name), name, None)
+
+
 @functools.cache
-def _register_tokenizer(future_type: type) -> None:
+def _register_tokenizer(wrapper_type: type, is_versioned: Callable[[Any], bool]) -> None:
     normalize_token = sys.modules["dask.base"].normalize_token
-    tokenize_default = normalize_token.dispatch(future_type)
+    tokenize_default = normalize_token.dispatch(wrapper_type)
 
-    def tokenize_future(future: Any) -> object:
-        token = tokenize_default(future)
-        return (token, _version) if future.type in versioned_types else token
+    def tokenize_wrapper(wrapper: Any) -> object:
+        token = tokenize_default(wrapper)
+        return (token, _version) if is_versioned(wrapper) else token
 
-    normalize_token.register(future_type, tokenize_future)
+    normalize_token.register(wrapper_type, tokenize_wrapper)
