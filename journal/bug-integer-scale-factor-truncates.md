@@ -15,4 +15,10 @@ floating-point or masked arrays, and otherwise a 64-bit integer if the factor's 
 **Limit.** Masked 64-bit integers still raise xarray's error, since `float64` would round them in the exports. A product beyond 64 bits wraps, and
 in a Zarr export one beyond `int64`. A NetCDF export keeps an imported factor, so xarray reads it as it reads the imported file.
 
-**Tests.** `test_integer_scale_factor_changes_no_value` and the next one, in `bindings/tests/test_decoding_defects.py`.
+**Complex arrays** lost their imaginary part in the same way with any packing, as the model tester `tenancies` found. The engine now unpacks them itself, and
+the exports omit a factor of 1 and an offset of 0. The NetCDF export also widens a factor that is a list of one integer.
+
+**Open.** With other packing, plain xarray drops the imaginary part of an export, with a `ComplexWarning`. It would need a complex factor and no offset. JSON has no
+complex numbers, and netCDF4 returns such an attribute as a [structured scalar](bug-complex-marker-prevents-open.md).
+
+**Tests.** The `test_*scale_factor*` in `bindings/tests/test_decoding_defects.py`, and `test_packed_complex_numbers_keep_their_imaginary_part`, two cases of which are expected to fail.

@@ -26,6 +26,15 @@ def import_file(container, path):
         import_netcdf(epoch, path)
 
 
+def load_with_reader(container, output_directory, reader):
+    if reader == "zarr":
+        return load_export(container, output_directory)
+    if reader == "netcdf":
+        path = export_file(container, output_directory / "output.nc")
+        return xarray.load_dataset(path, auto_complex=True)
+    return xarray.load_dataset(container)
+
+
 @pytest.fixture(
     params=[
         ("i8", -(2**53) - 1, {"_FillValue": -1}),
@@ -188,12 +197,8 @@ def test_integer_scale_factor_changes_no_value(container, output_directory, read
             array = epoch.require_array(name, 2, values.dtype, fill_value=marker)
             array.attrs["scale_factor"] = factor
             array[:] = values
-    if reader == "zarr":
-        actual = load_export(container, output_directory)
-    elif reader == "netcdf":
-        actual = xarray.load_dataset(export_file(container, output_directory / "output.nc"))
-    else:
-        actual = xarray.load_dataset(container)
+    actual = load_with_reader(container, output_directory, reader)
+    if reader == "engine":
         write_dataset(container, actual[["fraction", "masked_fraction", "masked"]])
         assert xarray.load_dataset(container).identical(actual)
     for name, (*_, expected) in cases.items():
@@ -225,3 +230,40 @@ def test_masked_complex_numbers_open_from_netcdf(container, output_directory, dt
             assert dataset["tide"][0].item() == 1 + 2j
             assert dataset["tide"].isnull().values.tolist() == [False, True]
         import_file(container, path)
+
+
+def test_scale_factor_list_changes_no_value_in_netcdf(container, output_directory):
+    with container.open_epoch(1) as epoch:
+        array = epoch.require_array("sst", 1)
+        array.attrs["scale_factor"] = [2]
+        array[:] = 1.25
+    path = export_file(container, output_directory / "output.nc")
+    assert xarray.load_dataset(path)["sst"].item() == 2.5
+
+
+COMPLEX_PACKING_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-integer-scale-factor-truncates.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("reader", "factor", "offset"),
+    [
+        *((reader, 1, None) for reader in ("engine", "netcdf", "zarr")),
+        *((reader, 1.0, 0.0) for reader in ("engine", "netcdf", "zarr")),
+        ("engine", np.float32(2), 3.0),
+        pytest.param("netcdf", 2.0, None, marks=COMPLEX_PACKING_BUG),
+        pytest.param("zarr", 2.0, None, marks=COMPLEX_PACKING_BUG),
+    ],
+)
+def test_packed_complex_numbers_keep_their_imaginary_part(
+    container, output_directory, reader, factor, offset
+):
+    with container.open_epoch(1) as epoch:
+        array = epoch.require_array("tide", 2, "c8", fill_value=-999)
+        array.attrs["scale_factor"] = factor
+        array.attrs.update({} if offset is None else {"add_offset": offset})
+        array[0] = 1.5 + 2j
+    actual = load_with_reader(container, output_directory, reader)["tide"]
+    assert actual.values[0] == (1.5 + 2j) * factor + (offset or 0)
+    assert actual.isnull().values.tolist() == [False, True]

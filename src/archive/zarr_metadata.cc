@@ -212,6 +212,13 @@ Json encode_array_attributes(const PlannedObject& array, const NodeNames& node_n
     attributes["scale_factor"] = 1.0;
   if (needs_float_scale_factor(array.array.value(), array.attributes))
     attributes["scale_factor"] = attributes["scale_factor"].get<double>();
+  // xarray unpacks complex numbers in a real type.
+  for (const auto& [name, neutral_value] : {std::pair("scale_factor", 1), {"add_offset", 0}}) {
+    if (is_complex(array.array.value().data_type) &&
+        attributes.value(name, Json()) == neutral_value) {
+      attributes.erase(name);
+    }
+  }
   return attributes;
 }
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import dataclasses
 import json
 import math
 import os
@@ -267,7 +268,7 @@ class _FileWriter:
                 del markers[key]
         attributes.update(markers)
         if "scale_factor" not in imported_names:
-            attributes.update(variable.convert_scale_factor())
+            _convert_packing(attributes, variable)
         if dtype.kind == "c" and imported_names.keys().isdisjoint(MISSING_VALUE_ATTRIBUTES):
             _replace_complex_markers(attributes, markers)
         if "units" not in imported_names and variable.find_missing_values().needs_unit_scale_factor:
@@ -366,6 +367,19 @@ def _check_name(subject: str, name: str) -> None:
         or name.startswith(nc.NON_COORDINATE_PREFIX)
     ):
         raise InvalidArgumentError(f"cannot export {subject}: {name!r} is not a valid NetCDF name")
+
+
+def _convert_packing(attributes: dict[str, Any], variable: Variable) -> None:
+    """xarray unpacks in the type of these attributes, and reads a list of one as a scalar."""
+    factor = attributes.get("scale_factor")
+    if isinstance(factor, np.ndarray) and factor.size == 1:
+        attributes["scale_factor"] = factor.flat[0]
+    attributes.update(dataclasses.replace(variable, attributes=attributes).convert_scale_factor())
+    for key, neutral_value in ("scale_factor", 1), ("add_offset", 0):
+        if variable.data.dtype.kind == "c" and np.array_equal(
+            attributes.get(key, ()), neutral_value
+        ):
+            del attributes[key]
 
 
 def _replace_complex_markers(attributes: dict[str, Any], markers: Mapping[str, Any]) -> None:

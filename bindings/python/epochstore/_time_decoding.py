@@ -83,6 +83,10 @@ def decode_values(
     data = encoded.copy() if "units" in attributes else encoded
     variable = xarray.Variable("index", data, {**attributes, **markers, **factor})
     decoded = decode_cf_variable(name, variable, stack_char_dim=False, **options)
+    if (dtype := find_complex_dtype(encoded.dtype, decoded)) is not None:
+        scale, offset = variable.attrs.pop("scale_factor", 1), variable.attrs.pop("add_offset", 0)
+        masked = decode_cf_variable(name, variable, **options).values
+        return np.asarray(masked.astype(dtype) * scale + offset, dtype)
     if not is_masking_inexact(encoded.dtype, decoded):
         return decoded.values
     for key in MISSING_VALUE_ATTRIBUTES:
@@ -107,6 +111,15 @@ def is_masking_inexact(stored_dtype: np.dtype[Any], decoded: xarray.Variable) ->
         and decoded.dtype == "float32"
         and any(key in decoded.encoding for key in MISSING_VALUE_ATTRIBUTES)
     )
+
+
+def find_complex_dtype(
+    stored_dtype: np.dtype[Any], decoded: xarray.Variable
+) -> np.dtype[Any] | None:
+    """Returns None unless xarray would unpack complex numbers in a real type."""
+    if stored_dtype.kind != "c" or decoded.dtype.kind not in "iuf":
+        return None
+    return np.result_type(stored_dtype, decoded.dtype)
 
 
 def decode_like_engine(

@@ -28,6 +28,7 @@ from ._time_decoding import (
     TIME_KEYS,
     choose_time_coders,
     decode_values,
+    find_complex_dtype,
     is_date_unit,
     is_masking_inexact,
 )
@@ -331,10 +332,13 @@ def _decode_snapshot(
         (decoded.attrs if "bounds" in decoded.attrs else decoded.encoding)["bounds"] = reference
     for name, array in store.arrays.items():
         decoded = dataset.variables[name]
-        if is_masking_inexact(array.dtype, decoded) and type(decoded) is xarray.Variable:
+        complex_dtype = find_complex_dtype(array.dtype, decoded)
+        is_inexact = complex_dtype is not None or is_masking_inexact(array.dtype, decoded)
+        if is_inexact and type(decoded) is xarray.Variable:
             stored = _open_variable(schema.variables[name], array)
             unpack = functools.partial(_unpack_block, name, stored.attrs)
-            decoded.data = lazy_elemwise_func(stored._data, unpack, decoded.dtype)
+            dtype = decoded.dtype if complex_dtype is None else complex_dtype
+            decoded.data = lazy_elemwise_func(stored._data, unpack, dtype)
         elif array.dtype in ("int64", "uint64") and decoded.dtype.kind == "f":
             missing_values = schema.variables[name].find_missing_values()
             array.require_exact_masking(missing_values.attributes.values())
