@@ -23,3 +23,4 @@ worse than a bug that needs constructed names, so the fix was not kept.
 |---|---|
 | SHA-256 ids for new objects, with the scheme in the catalog entry | ranks that re-create an old object without a barrier disagree, so ordinary epochs abort |
 | a hidden catalog entry per id, which the seal checks | every listing, the salvage and the conflict check would have to skip it, and existing objects have none |
+| the deleting rank waits until all lower epochs are decided, and lists the names again | a job that finishes its epochs out of order would deadlock on any deletion of an absent name |

@@ -79,6 +79,24 @@ def test_lookup_that_times_out_aborts_the_checkpoint(ocean, method):
         assert not checkpointer.wait_for_checkpoint().is_aborted
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=epochstore.TimeoutError,
+    reason="journal/bug-aborted-checkpoint-stops-model.md",
+)
+def test_aborted_checkpoint_opens_an_unknown_array_without_servers(ocean):
+    with ocean.open_epoch(ocean.get_next_epoch()) as epoch:
+        epoch.require_array("unknown", 4)
+    container = epochstore.connect(unreachable_timeout=5).open_container(ocean.name)
+    with container.start_checkpointer() as checkpointer:
+        epoch = checkpointer.open_checkpoint()
+        try:
+            with pause_nodes("server"), epoch:
+                assert epoch.open_array("unknown").shape == (4,)
+        finally:
+            checkpointer.wait_for_checkpoint()
+
+
 @pytest.mark.parametrize("has_outage", [False, True])
 @pytest.mark.parametrize("is_cached", [False, True])
 def test_consecutive_aborted_checkpoints_accept_the_stored_spec(ocean, is_cached, has_outage):
