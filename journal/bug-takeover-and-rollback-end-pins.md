@@ -18,9 +18,9 @@
 - **Cost:** each launch that is killed during its restart, on another host, holds its epoch until space is needed or that host prunes the pin. Like
   any leaked pin, these prevent the container's deletion until `snapshot release`.
 - **Limit:** nothing tells a killed process on another host from a paused one. Once space is short, either the pin ends or a killed launch stops all checkpoints.
-- **Open:** since the fourth fix, more silent pins count against a higher `retain_count`, which can then fail with `no_space`. The model tester
-  `tenancies` found that. The error names the pins for `snapshot release`. Ending them at such a refusal was rejected unbuilt: a refused or mistyped
-  command would end a paused run's snapshot. `TakeoverTest.KnownIssueSilentPinsDoNotLimitAPolicyChange` shows it.
+- **Fifth fix:** after the fourth, those pins made a higher `retain_count` fail with `no_space`, as the model tester `tenancies` found. The limit of a
+  policy now omits their epochs, except the newest, and they end once it is in force. Ending them at a refusal was rejected: a mistyped command
+  would end a paused run's snapshot. `TakeoverTest.SilentPinsDoNotPreventARetainCountThatFitsWithoutThem` checks both.
 - **Open:** a borrower has no pin, so it depends on the holder's process. That is the documented contract of `borrow_snapshot`: its reads
   must fail once the holder has released the epoch, and a killed worker must leak nothing. A process that has to outlive the holder calls
   `acquire_snapshot` with the epoch.

@@ -214,7 +214,9 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
                             : CommitPublisher::Fallback::kNone;
   const auto record_fallback =
       verifier_.is_log_current() ? get_record_fallback(request) : std::nullopt;
-  const auto space_limit = monitor_.get_space().find_request_limit(request);
+  const auto space_limit = monitor_.get_space().find_request_limit(
+      request, request.has_update_container() ? active_runs_.list_releasable_epochs()
+                                              : SpaceMonitor::ReleasableEpochs());
   stored::Command command = make_request_command(requester.principal, std::move(request));
   if (deferral) *command.mutable_request()->mutable_deferral() = *std::move(deferral);
   command.mutable_request()->set_is_log_unconfirmed(!verifier_.is_log_current());
@@ -238,7 +240,9 @@ void Leader::propose_request(const Requester& requester, wire::Message request) 
     } else if (reply.status().code() == ErrorCode::kNoSpace) {
       context_.increment_metric("no_space_refusals_total");
     }
-    if (!record_fallback || !reply.is_ok()) {
+    // An earlier call that timed out may have created the name, and this reply confirms it.
+    const bool has_effect = reply.is_ok() || reply.status().code() == ErrorCode::kAlreadyExists;
+    if (!record_fallback || !has_effect) {
       return publisher_.send_responses(id.container, {requester}, std::move(reply), fallback);
     }
     revisions_.wait_for_record(*record_fallback, [this, requester, id,

@@ -285,32 +285,6 @@ TEST_F(TakeoverTest, KnownIssueQuotaEndsNoSilentPinIfTheEpochAbortsWithoutItToo)
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_pins(), 1), "count_pins");
 }
 
-// See journal/bug-takeover-and-rollback-end-pins.md.
-TEST_F(TakeoverTest, KnownIssueSilentPinsDoNotLimitAPolicyChange) {
-  for (SimulatedNode* node : server_nodes_)
-    node->get_disk().get_options().capacity_bytes = 32 * kArrayBytes;
-  for (EpochNumber epoch = 1; epoch <= 8; ++epoch) {
-    ASSERT_TRUE(commit_array(epoch).is_ok());
-    if (epoch <= 6) fence_paused_owner();
-  }
-  simulation_.run_for(20min);
-  LeaderChannel channel(coordinator_node_, cluster_);
-  const auto raise_retain_count = [&] {
-    wire::Message request;
-    request.mutable_update_container()->set_container(container_->get_id().value);
-    request.mutable_update_container()->mutable_settings()->set_retain_count(20);
-    Completion<Response> completion;
-    channel.call(std::move(request), {}, completion.make_callback());
-    return simulation_.run_task(std::move(completion)).status().to_string();
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(raise_retain_count(), "ok"), "no_space");
-  const wire::PinList pins = list_pins();
-  for (const wire::PinInfo& pin : pins.pins())
-    call_leader(fmt::format("release_pin <container: 1 pin: {}>", pin.pin()));
-  simulation_.run_for(1min);
-  EXPECT_EQ(raise_retain_count(), "ok");
-}
-
 TEST_F(TakeoverTest, SilentPinThatRetainsOnlyKeysAbortsNoEpochThroughTheQuota) {
   const auto commit_keys = [this](EpochNumber epoch) -> Status {
     const auto writer = open_epoch(epoch);
@@ -382,6 +356,25 @@ TEST_F(TakeoverTest, PinOfASilentFencedOwnerEndsBeforeTheServersAreFull) {
     simulation_.run_for(10s);
     EXPECT_EQ(count_pins(), 0);
   }
+}
+
+TEST_F(TakeoverTest, SilentPinsDoNotPreventARetainCountThatFitsWithoutThem) {
+  for (SimulatedNode* node : server_nodes_)
+    node->get_disk().get_options().capacity_bytes = 32 * kArrayBytes;
+  for (EpochNumber epoch = 1; epoch <= 10; ++epoch) {
+    ASSERT_TRUE(commit_array(epoch).is_ok());
+    if (epoch <= 8) fence_paused_owner();
+  }
+  simulation_.run_for(11min);
+  const auto set_retain_count = [this](uint32_t retain_count) {
+    return run(container_->set_retention({.retain_count = retain_count})).code();
+  };
+  EXPECT_EQ(set_retain_count(32), ErrorCode::kNoSpace);
+  simulation_.run_for(10s);
+  EXPECT_EQ(count_pins(), 8);
+  EXPECT_EQ(set_retain_count(22), ErrorCode::kOk);
+  simulation_.run_for(10s);
+  EXPECT_EQ(count_pins(), 0);
 }
 
 // No forecast has the size of a container's first epoch.

@@ -286,7 +286,11 @@ TEST_F(RefusalTest, NameIsConfirmedOnlyOnceTwoFailureDomainsHaveRecordedIt) {
 
 TEST_F(RefusalTest, NameThatOnlyOneFailureDomainCanRecordFails) {
   for (const uint32_t server : {1, 2, 3}) stop_server(server);
-  EXPECT_THAT(name_snapshot("third").to_string(), HasSubstr("fewer than 2 failure domains"));
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_THAT(name_snapshot("third").to_string(), HasSubstr("fewer than 2 failure domains"));
+  }
+  start_nodes();
+  EXPECT_EQ(name_snapshot("third").code(), ErrorCode::kAlreadyExists);
 }
 
 // See journal/bug-restored-log-is-served.md.

@@ -65,6 +65,21 @@ std::vector<uint64_t> ActiveRunMonitor::list_silent_pins(const Container& contai
   return pins;
 }
 
+SpaceMonitor::ReleasableEpochs ActiveRunMonitor::list_releasable_epochs() const {
+  SpaceMonitor::ReleasableEpochs releasable;
+  for (const auto& [id, container] : context_.state.get_containers()) {
+    const Retention& retention = container.get_retention();
+    std::map<EpochNumber, size_t> pin_counts;
+    for (const uint64_t pin : list_silent_pins(container)) {
+      ++pin_counts[retention.get_pins().at(pin).info().epoch()];
+    }
+    for (const auto& [epoch, pin_count] : pin_counts) {
+      if (retention.get_reference_count(epoch) == pin_count) releasable[id].push_back(epoch);
+    }
+  }
+  return releasable;
+}
+
 void ActiveRunMonitor::propose_expiries(const Container& container,
                                         const std::vector<uint64_t>& pins) {
   if (proposed_expiry_count_ != 0) return;  // The next tick repeats the call.

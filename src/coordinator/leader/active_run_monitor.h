@@ -24,6 +24,8 @@ class ActiveRunMonitor {
   // been silent for epoch_timeout. Returns false if there is none. A new leader returns true, but
   // ends no pin, until those owners have had time to reconnect.
   bool expire_silent_pins(const Container& container);
+  // The epochs that only the pins of such owners retain.
+  SpaceMonitor::ReleasableEpochs list_releasable_epochs() const;
   void collect_timers(TimerSet& timers) const;
 
  private:

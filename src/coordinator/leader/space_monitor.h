@@ -25,6 +25,9 @@ class SpaceMonitor {
     double unfilled_bytes = 0;  // What containers add until they reach their policies' limits.
   };
 
+  // By container, the epochs that the leader releases once their space is needed. Ascending.
+  using ReleasableEpochs = std::map<uint64_t, std::vector<EpochNumber>>;
+
   SpaceMonitor(const LeaderContext& context, std::function<bool(ServerId)> is_up)
       : context_(context), is_up_(std::move(is_up)) {}
 
@@ -49,8 +52,10 @@ class SpaceMonitor {
   // The number of distinct epochs that the container's pins and named snapshots may hold. Empty
   // until a server has reported.
   std::optional<stored::SpaceLimit> find_held_epoch_limit(const Container& container) const;
-  // Empty also if `request` cannot retain a further epoch.
-  std::optional<stored::SpaceLimit> find_request_limit(const wire::Message& request) const;
+  // Empty also if `request` cannot retain a further epoch. A change of the settings may use the
+  // space of `releasable`.
+  std::optional<stored::SpaceLimit> find_request_limit(
+      const wire::Message& request, const ReleasableEpochs& releasable = {}) const;
   // For each server, the number of groups with which the `demand` of its forecast still fits.
   IdVector<ServerId, int> list_max_group_counts(double Forecast::* demand) const;
 
@@ -95,11 +100,13 @@ class SpaceMonitor {
   static double estimate_stored_bytes(const ContainerSpace& space,
                                       const std::vector<EpochNumber>& retained_epochs);
   uint64_t count_uncharged_bytes(const ContainerSpace& space, uint64_t container) const;
+  double sum_releasable_bytes(ServerId server, const ReleasableEpochs& releasable) const;
   double compute_rebuild_fraction() const;
   bool is_active(const Container& container) const;
   void add_to_forecasts(const Container& container, const std::vector<ServerId>& holders) const;
   std::optional<stored::SpaceLimit> find_limit(const Container& container, int64_t epoch_count,
-                                               bool is_retention_change) const;
+                                               bool is_retention_change,
+                                               const ReleasableEpochs& releasable = {}) const;
 
   const LeaderContext& context_;
   const std::function<bool(ServerId)> is_up_;
