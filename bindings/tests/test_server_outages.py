@@ -18,6 +18,7 @@ from harness import (
     run_command,
     start_cluster,
     start_process,
+    wait_until,
 )
 
 import epochstore
@@ -79,6 +80,36 @@ def test_lookup_that_times_out_aborts_the_checkpoint(ocean, method):
         assert not checkpointer.wait_for_checkpoint().is_aborted
 
 
+def test_checkpoint_opens_its_own_array_without_servers_after_a_catalog_change(ocean):
+    container = epochstore.connect(unreachable_timeout=5).open_container(ocean.name)
+    with container.start_checkpointer() as checkpointer:
+        for name in "mean", "variance", "other":
+            with checkpointer.open_checkpoint() as epoch:
+                epoch.require_array(name, 4)
+        epoch = checkpointer.open_checkpoint()
+        with pause_nodes("server"), epoch:
+            assert [epoch.open_array(name).shape for name in ("mean", "variance")] == [(4,)] * 2
+        assert checkpointer.wait_for_checkpoint().is_aborted
+
+
+def test_aborted_checkpoint_awaits_no_name_beyond_the_first_catalog_page(ocean):
+    with ocean.open_epoch(ocean.get_next_epoch()) as epoch:
+        for index in range(8200):
+            epoch.require_key_value(f"a{index}")
+    container = epochstore.connect(unreachable_timeout=30).open_container(ocean.name)
+    with container.start_checkpointer() as checkpointer:
+        epoch = checkpointer.open_checkpoint()
+        for index in range(4):  # The fourth lookup lists the first page.
+            epoch.require_array(f"b{index}", 4)
+        run_cli("epoch", "abort", container.name, epoch.number)
+        wait_until(epoch._handle.is_discarding_updates)
+        with pause_nodes("server"), epoch:
+            start_time = time.monotonic()
+            epoch.require_array("c", 4)
+            assert time.monotonic() - start_time < 25
+        assert checkpointer.wait_for_checkpoint().is_aborted
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=epochstore.TimeoutError,
@@ -110,7 +141,7 @@ def test_consecutive_aborted_checkpoints_accept_the_stored_spec(ocean, is_cached
         for _ in range(2):
             epoch = checkpointer.open_checkpoint()
             run_cli("epoch", "abort", container.name, epoch.number)
-            time.sleep(0.5)  # A heartbeat reports the abort before the first lookup.
+            wait_until(epoch._handle.is_discarding_updates)
             with pause_nodes("server") if has_outage else contextlib.nullcontext(), epoch:
                 array = epoch.require_array("masked", 100)
                 array[:] = np.ma.masked_less(np.arange(100.0), 10)

@@ -180,6 +180,7 @@ class RankWriter {
   std::map<std::string, CatalogEntry, std::less<>> catalog_;
   std::set<std::string, std::less<>> names_with_remains_;  // See ObjectState.
   RankWrites writes_;
+  bool has_lookup_timed_out_ = false;
   std::atomic<bool> is_finished_ = false;
   std::atomic<bool> is_abort_deferred_ = false;
 };

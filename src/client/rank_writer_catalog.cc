@@ -26,8 +26,8 @@ std::string make_record_identity(RecordKind kind, std::initializer_list<std::str
 }
 
 // Returns the object's state before this epoch, assuming that the rank's dependencies commit.
-// Unless `needs_servers`, an unknown object counts as absent if the servers do not list the catalog
-// within its short timeout.
+// Unless `needs_servers`, an unknown object counts as absent unless the first page of the catalog
+// has it, and arrives within its short timeout.
 Task<Result<ObjectState>> look_up_object(Context& context, RankSession& rank, std::string_view name,
                                          bool needs_servers) {
   EpochSession& session = *rank.epoch;
@@ -48,8 +48,7 @@ Task<Result<ObjectState>> look_up_object(Context& context, RankSession& rank, st
   if (!needs_servers) {
     const auto listing = co_await context.dispatcher.call(context.catalogs.get_listing(version));
     CO_RETURN_IF_ERROR(listing);
-    if (!*listing) co_return ObjectState();
-    if (auto state = find_listed_object(*listing, name)) co_return *std::move(state);
+    co_return find_listed_object(*listing, name).value_or(ObjectState());
   }
   co_return co_await session.catalog_reader.find_object(context, context.dispatcher, cache, version,
                                                         name, rank.writer_count);
@@ -141,15 +140,25 @@ Task<Result<RankWriter::Object>> RankWriter::find_object(std::string_view name, 
     co_return entry->second.object;
   }
   CO_RETURN_IF_ERROR(check_memory_reserve());
+  // An outdated specification would make a request conflict, so only open_array() uses one.
+  const auto find_last_known = [&]() -> Object {
+    if (!needs_spec || !has_lookup_timed_out_ || !is_discarding_updates()) return nullptr;
+    const auto known = session_->epoch->catalog_at_abort.find_last_known(name);
+    return known && known->exists ? make_object(*session_, name, known->array) : nullptr;
+  };
+  if (Object object = find_last_known()) co_return object;
   Result<ObjectState> state =
       co_await look_up_object(context_, *session_, name, needs_spec || !is_discarding_updates());
   if (!is_writable()) co_return co_await get_closed_error();
   if (state.status().code() == ErrorCode::kTimeout) {
     CO_RETURN_IF_ERROR(co_await discard_updates_on_timeout(state.status()));
+    has_lookup_timed_out_ = true;
     const EpochSession& session = *session_->epoch;
     if (auto cached =
             session.catalog_at_abort.find_object(name, session.container->observed_epoch)) {
       state = *std::move(cached);
+    } else if (Object object = find_last_known()) {
+      co_return object;
     }
   }
   if (!state.is_ok() && state.status().code() != ErrorCode::kInterrupted && !needs_spec &&

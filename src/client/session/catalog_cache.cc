@@ -38,6 +38,16 @@ std::optional<ObjectState> CatalogCache::find_object(std::string_view name,
   return search_contents(current_, name, min_epoch);
 }
 
+std::optional<ObjectState> CatalogCache::find_last_known(std::string_view name) const {
+  const std::scoped_lock lock(mutex_);
+  std::optional<ObjectState> listed = find_listed_object(current_.listing, name);
+  const auto entry = current_.entries.find(name);
+  if (entry == current_.entries.end() || (listed && entry->second.epoch < current_.listing_epoch)) {
+    return listed;
+  }
+  return entry->second.state;
+}
+
 std::optional<ObjectState> CatalogCache::search_contents(const Contents& contents,
                                                          std::string_view name,
                                                          EpochNumber min_epoch) const {

@@ -49,6 +49,8 @@ class CatalogCache {
  public:
   // Returns the object's state at `min_epoch` or a later epoch, if it is known.
   std::optional<ObjectState> find_object(std::string_view name, EpochNumber min_epoch) const;
+  // Returns the newest state that is known, which a later epoch may have changed.
+  std::optional<ObjectState> find_last_known(std::string_view name) const;
 
   void add_object(std::string_view name, EpochNumber epoch, ObjectState state);
   void add_listing(EpochNumber epoch, CatalogListing listing);
