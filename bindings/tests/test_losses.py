@@ -73,8 +73,8 @@ def stop_servers():
 
 
 @contextlib.contextmanager
-def lose_epoch(directory, epoch, servers="*", stop_nodes=stop_cluster):
-    """The block commits `epoch`. The matching servers then get their earlier disks."""
+def restore_server_disks(directory, servers="*", stop_nodes=stop_cluster):
+    """After the block, stops the nodes, and gives the matching servers their earlier disks."""
     paths = list(directory.glob(f"cluster/data/server-{servers}"))
     stop_nodes()
     for path in paths:
@@ -85,6 +85,13 @@ def lose_epoch(directory, epoch, servers="*", stop_nodes=stop_cluster):
     for path in paths:
         shutil.rmtree(path)
         (directory / path.name).rename(path)
+
+
+@contextlib.contextmanager
+def lose_epoch(directory, epoch, servers="*", stop_nodes=stop_cluster):
+    """The block commits `epoch`, which the matching servers then lose."""
+    with restore_server_disks(directory, servers, stop_nodes):
+        yield
     accept_loss(epoch)
 
 
@@ -427,3 +434,20 @@ def test_earlier_loss_of_names_does_not_hide_a_recovered_epoch(ocean, output_dir
     wait_until(are_all_replicas_verified)
     with ocean.take_over(force=True).snapshot as snapshot:
         assert snapshot.epoch == 4
+
+
+def test_second_loss_does_not_revive_the_lost_names_of_the_first(ocean, output_directory):
+    with ocean.start_checkpointer() as checkpointer:
+        write_state(checkpointer, 1)
+    with lose_epoch(output_directory, 2), ocean.open_epoch(2) as epoch:
+        write_objects(epoch, "lost", 2)
+    with ocean.start_checkpointer() as checkpointer:  # Epoch 3 is a copy of epoch 1.
+        for step in range(4, 13):
+            write_state(checkpointer, step)
+    # Epoch 5 is the oldest of the 8 retained checkpoints, so both losses follow one snapshot.
+    wait_until(lambda: [entry.epoch for entry in ocean.list_retained_epochs()][:2] == [1, 5])
+    damage_blocks(output_directory, {5: 5})
+    accept_loss(5)
+    assert list(ocean.list_named_snapshots()) == ["before-loss-1"]
+    with ocean.start_checkpointer() as checkpointer:
+        assert checkpointer.restart_epoch == ocean.get_committed_epoch() == 12

@@ -8,7 +8,15 @@ import subprocess
 import numpy as np
 import pytest
 from harness import EXECUTABLE, make_python_command, run_command, wait_until
-from test_losses import accept_loss, damage_blocks, lose_blocks, lose_epoch, make_block
+from test_losses import (
+    accept_loss,
+    damage_blocks,
+    lose_blocks,
+    lose_epoch,
+    make_block,
+    restore_server_disks,
+)
+from test_read_limits import sum_server_metric
 
 import epochstore
 
@@ -514,3 +522,26 @@ def test_discard_that_deletes_nothing_keeps_the_restart_before_the_loss(ocean, o
     run_command(EXECUTABLE, "loss", "discard", "ocean")
     with ocean.take_over().snapshot as snapshot:
         assert snapshot.epoch == 1
+
+
+def test_loss_survey_is_linear_in_the_lost_epochs(ocean, output_directory):
+    epoch_count = 80
+    run_command(EXECUTABLE, "container", "set", "ocean", "--retain-count", epoch_count)
+    with restore_server_disks(output_directory):
+        for number in range(1, epoch_count + 1):
+            with ocean.open_epoch(number) as epoch:
+                fill_log(epoch)
+    run_command(EXECUTABLE, "cluster", "up", "--no-wait")
+
+    def list_lost_groups():
+        report = subprocess.run(
+            [EXECUTABLE, "loss", "show", "ocean", "--json"], capture_output=True
+        )
+        return json.loads(report.stdout or "{}").get("groups", [])
+
+    wait_until(lambda: len(list_lost_groups()) == 16)
+    initial_count = sum_server_metric("reads_of_incomplete_replicas_total")
+    assert list_lost_groups()
+    read_count = sum_server_metric("reads_of_incomplete_replicas_total") - initial_count
+    # Per epoch and member: the catalog of each group, and the replacement's record.
+    assert 0 < read_count <= epoch_count * 3 * (16 + 1)

@@ -107,20 +107,29 @@ Result<LossSurvey> LossSurvey::create(Session& session, const wire::ContainerInf
   }
   // In an upgraded container, an absent name can have the id of an existing one.
   if (container.last_legacy_epoch() != 0) return survey;
+  std::set<uint64_t> epochs;
   for (const auto& [group, loss] : losses) {
     for (const auto& extent : loss.report.extents()) {
-      if (extent.is_key_range())
-        survey.read_exact_listing(**session.get_admin_client(),
-                                  find_affected_epoch(container, extent));
+      if (extent.is_key_range()) epochs.insert(find_affected_epoch(container, extent));
     }
+  }
+  epochs.erase(0);
+  uint64_t previous_epoch = 0;
+  uint64_t min_lost_name_epoch = 1;
+  for (const uint64_t epoch : epochs) {
+    AdminClient& admin = **session.get_admin_client();
+    min_lost_name_epoch =
+        std::max(min_lost_name_epoch,
+                 survey.find_replacement_epoch(admin, std::exchange(previous_epoch, epoch), epoch));
+    survey.read_exact_listing(admin, epoch, min_lost_name_epoch);
   }
   return survey;
 }
 
-void LossSurvey::read_exact_listing(AdminClient& admin, uint64_t epoch) {
-  if (epoch == 0 || exact_listings_.contains(epoch)) return;
+void LossSurvey::read_exact_listing(AdminClient& admin, uint64_t epoch,
+                                    uint64_t min_lost_name_epoch) {
   ExactListing& listing = exact_listings_[epoch];
-  listing.min_lost_name_epoch = std::max<uint64_t>(find_replacement_epoch(admin, epoch), 1);
+  listing.min_lost_name_epoch = min_lost_name_epoch;
   std::vector<PageQuery> queries;
   for (uint32_t group = 0; group < static_cast<uint32_t>(map_.groups_size()); ++group) {
     const GroupLoss* const loss = find_or_null(losses_, group);
@@ -133,13 +142,14 @@ void LossSurvey::read_exact_listing(AdminClient& admin, uint64_t epoch) {
 }
 
 // The record's own group can have the new loss, which earlier epochs precede.
-uint64_t LossSurvey::find_replacement_epoch(AdminClient& admin, uint64_t epoch) const {
+uint64_t LossSurvey::find_replacement_epoch(AdminClient& admin, uint64_t after_epoch,
+                                            uint64_t epoch) const {
   const ObjectId object = client::get_replacement_object_id();
   const GroupId group =
       get_group(object, client::kReplacementKey, static_cast<uint32_t>(map_.groups_size()));
   const int member_count = map_.groups(static_cast<int>(group.value)).members_size();
   for (const uint64_t view_epoch : std::views::reverse(container_.retained_epochs())) {
-    if (view_epoch > epoch || view_epoch == 0) continue;
+    if (view_epoch <= after_epoch || view_epoch > epoch) continue;
     for (PageQuery query{group.value}; query.member_index < member_count; ++query.member_index) {
       cluster::NodeCall call = make_list_call(query, view_epoch, object);
       call.request.mutable_list()->set_may_omit_lost_keys(true);

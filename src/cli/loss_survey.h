@@ -82,9 +82,12 @@ class LossSurvey {
   std::vector<PageQuery> read_pages(cluster::AdminClient& admin, uint64_t epoch,
                                     std::vector<PageQuery> queries,
                                     ExactListing* exact_listing = nullptr);
-  void read_exact_listing(cluster::AdminClient& admin, uint64_t epoch);
-  // Returns the last replacement of lost names that any retained epoch up to `epoch` shows, or 0.
-  uint64_t find_replacement_epoch(cluster::AdminClient& admin, uint64_t epoch) const;
+  void read_exact_listing(cluster::AdminClient& admin, uint64_t epoch,
+                          uint64_t min_lost_name_epoch);
+  // Returns the last replacement of lost names that a retained epoch in (`after_epoch`, `epoch`]
+  // shows, or 0.
+  uint64_t find_replacement_epoch(cluster::AdminClient& admin, uint64_t after_epoch,
+                                  uint64_t epoch) const;
   // `definition` is an encoded CatalogValue, or empty if that is unknown.
   void add_object(const std::string& name, std::string_view definition);
 
