@@ -76,6 +76,8 @@ class ContainerClient {
 
   Task<Result<EpochNumber>> get_committed_epoch() const;
   Task<Result<EpochNumber>> get_next_epoch() const;
+  // The last independent epoch of an owner, or 0.
+  Task<Result<EpochNumber>> get_last_full_epoch() const;
   Task<Result<EpochNumber>> wait_for_epoch(EpochNumber epoch,
                                            std::optional<std::chrono::milliseconds> timeout) const;
 

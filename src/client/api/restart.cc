@@ -90,28 +90,40 @@ class RunStarter {
   }
 
   // The coordinator omits the epochs after a snapshot with `has_lost_names`. That flag precedes the
-  // acceptance of the loss, so the servers may have recovered the names instead. Only rank 0 runs
-  // this.
+  // acceptance of the loss, so the servers may have recovered the names instead. It can also be
+  // that of an earlier loss after the same snapshot. Only rank 0 runs this.
   Status add_omitted_candidates() {
     const auto retained_epochs = core_->client->run(core_->container.list_retained_epochs());
     RETURN_IF_ERROR(retained_epochs);
+    const auto full_epoch = core_->client->run(core_->container.get_last_full_epoch());
+    RETURN_IF_ERROR(full_epoch);
     const std::set initial_candidates(candidates_.begin(), candidates_.end());
-    std::optional<EpochNumber> base_epoch;  // The last candidate, unless names were lost since.
+    // The job needs no name that an earlier epoch has lost. Empty after a later loss of names.
+    std::optional<EpochNumber> min_epoch;
+    EpochNumber epoch = 0;
     for (const RetainedEpoch& retained : *retained_epochs) {
-      const EpochNumber epoch = retained.epoch;
+      const EpochNumber previous_epoch = std::exchange(epoch, retained.epoch);
+      if (epoch < *initial_candidates.begin() || epoch > committed_epoch_) continue;
       if (initial_candidates.contains(epoch)) {
-        base_epoch = epoch;
-      } else if (base_epoch && epoch <= committed_epoch_) {
+        min_epoch = epoch + 1;
+        continue;
+      }
+      Status status;
+      if (previous_epoch < *full_epoch && *full_epoch <= epoch) {
+        min_epoch = *full_epoch;
+      } else if (initial_candidates.contains(previous_epoch)) {
         // The epoch of `loss discard` lists completely, but follows a retained one that does not.
-        Status status;
-        if (initial_candidates.contains(*base_epoch))
-          status = check_names(*base_epoch, *base_epoch);
-        if (status.is_ok() || status.code() == ErrorCode::kSnapshotReleased)
-          status = check_names(epoch, *base_epoch + 1);
-        if (status.code() == ErrorCode::kSnapshotReleased) continue;
-        if (status.code() != ErrorCode::kDataLost) RETURN_IF_ERROR(status);
-        base_epoch = status.is_ok() ? std::optional(epoch) : std::nullopt;
-        if (status.is_ok()) candidates_.push_back(epoch);
+        status = check_names(previous_epoch, previous_epoch);
+      }
+      if (!min_epoch) continue;
+      if (status.is_ok() || status.code() == ErrorCode::kSnapshotReleased)
+        status = check_names(epoch, *min_epoch);
+      if (status.is_ok()) {
+        candidates_.push_back(epoch);
+      } else if (status.code() == ErrorCode::kDataLost) {
+        min_epoch.reset();
+      } else if (status.code() != ErrorCode::kSnapshotReleased) {
+        return status;
       }
     }
     std::ranges::sort(candidates_, std::greater());
