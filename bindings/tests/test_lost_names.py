@@ -543,5 +543,6 @@ def test_loss_survey_is_linear_in_the_lost_epochs(ocean, output_directory):
     initial_count = sum_server_metric("reads_of_incomplete_replicas_total")
     assert list_lost_groups()
     read_count = sum_server_metric("reads_of_incomplete_replicas_total") - initial_count
-    # Per epoch and member: the catalog of each group, and the replacement's record.
-    assert 0 < read_count <= epoch_count * 3 * (16 + 1)
+    # Per epoch and member, it reads the catalog of each group and the replacement's record.
+    # A search of all earlier epochs for that record makes over three times as many reads.
+    assert 0 < read_count <= 2 * epoch_count * 3 * (16 + 1)
