@@ -312,7 +312,7 @@ def test_repeated_submit_loses_no_update(container, dask_client, form):
         assert load_values(name).tolist() == [value + 2] * 4
 
 
-@pytest.mark.parametrize("form", ["published", "delayed_future", "delayed_container"])
+@pytest.mark.parametrize("form", ["published", "persisted", "delayed_future", "delayed_container"])
 def test_repeated_pure_delayed_call_loses_no_update(container, dask_client, form):
     def load_values(source):
         return xarray.load_dataset(source, engine="epochstore")["sst"].values
@@ -322,6 +322,8 @@ def test_repeated_pure_delayed_call_loses_no_update(container, dask_client, form
         dask_client.publish_dataset(source=dask_client.scatter(container))
         wait_until(lambda: not dask_client.futures)  # Dask forgets the future's type.
         source = dask_client.get_dataset("source")
+    elif form == "persisted":
+        source = dask_client.persist(dask.delayed(container))
     else:
         source = dask.delayed(
             dask_client.scatter(container) if form == "delayed_future" else container

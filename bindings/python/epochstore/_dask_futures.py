@@ -24,10 +24,13 @@ _version = 0  # Of all clients, since a future does not reveal whose container i
 def change_future_tokens() -> None:
     global _version
     _version = next(_versions)
-    if (future_type := _find_type("distributed.client", "Future")) is not None:
-        _register_tokenizer(future_type, _is_versioned_future)
-    if (leaf_type := _find_type("dask.delayed", "DelayedLeaf")) is not None:
-        _register_tokenizer(leaf_type, _is_versioned_leaf)
+    for module_name, name, is_versioned in (
+        ("distributed.client", "Future", _is_versioned_future),
+        ("dask.delayed", "DelayedLeaf", _is_versioned_leaf),
+        ("dask.delayed", "Delayed", _has_versioned_key),  # The result of persist().
+    ):
+        if (wrapper_type := _find_type(module_name, name)) is not None:
+            _register_tokenizer(wrapper_type, is_versioned)
 
 
 def record_scattered_types() -> None:
@@ -42,10 +45,13 @@ def record_scattered_types() -> None:
 
 
 def _is_versioned_future(future: Any) -> bool:
-    if future.type is not None:
-        return future.type in versioned_types
-    # A future from get_dataset() has no type, but scatter() begins a key with the type's name.
-    return str(future.key).startswith(("Container-", "Client-"))
+    # A future from get_dataset() has no type.
+    return _has_versioned_key(future) if future.type is None else future.type in versioned_types
+
+
+def _has_versioned_key(wrapper: Any) -> bool:
+    """scatter() and delayed() begin a key with the name of the value's type."""
+    return str(wrapper.key).startswith(("Container-", "Client-"))
 
 
 def _is_versioned_leaf(leaf: Any) -> bool:
