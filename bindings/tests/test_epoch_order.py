@@ -193,12 +193,13 @@ def test_rank_that_missed_an_unrelated_epoch_updates_its_own_item(
 
 
 @pytest.mark.parametrize("is_pipelined", [False, True])
-@pytest.mark.parametrize("is_deletion", [False, True])
+@pytest.mark.parametrize("update", ["write", "replace", "delete"])
 @pytest.mark.parametrize("name", ["own", "common", "peer"])
 def test_later_run_may_replace_what_its_client_wrote_in_a_shared_epoch(
-    container, other, name, is_deletion, is_pipelined
+    container, other, name, update, is_pipelined
 ):
-    read_total(container)
+    with container.acquire_snapshot() as snapshot, pytest.raises(epochstore.NotFoundError):
+        snapshot.open_array(name)
     ranks = open_ranks([container, other], 2)
     for index, (rank, own_name) in enumerate(zip(ranks, ["own", "peer"], strict=True)):
         for array_name in ("own", "common", "peer"):
@@ -210,18 +211,20 @@ def test_later_run_may_replace_what_its_client_wrote_in_a_shared_epoch(
         ranks[1].commit()
         commit.result()
     epoch = container.open_epoch(3, run_id="second")
-    if is_deletion:
+    if update != "write":
         epoch.delete_object(name)
-    else:
-        epoch.open_array(name)[0] = 2
+    if update != "delete":
+        epoch.require_array(name, 2)[0] = 2
     commit = epoch.commit_async()
     if is_pipelined:
         ranks[1].commit()
-    assert isinstance(commit.exception(), epochstore.EpochAbortedError) == (name == "peer")
+    is_conflict = name == "peer" and update != "delete"
+    assert isinstance(commit.exception(), epochstore.EpochAbortedError) == is_conflict
 
 
 @pytest.mark.parametrize("is_rewrite_aborted", [False, True])
 def test_earlier_own_update_hides_no_update_by_another_rank(container, other, is_rewrite_aborted):
+    read_total(container)
     for number in (2, 3):
         ranks = open_ranks([container, other], number)
         ranks[number % 2].attrs["total"] = number
@@ -249,10 +252,59 @@ def test_only_the_same_clients_may_exchange_keys_in_a_later_run(
             rank.require_key_value("table").update((key, b"") for key in keys)
         return commit_ranks(ranks)
 
-    read_total(container)
+    with container.acquire_snapshot() as snapshot, pytest.raises(epochstore.NotFoundError):
+        snapshot.open_key_value("table")
     assert commit_keys([container, other], 2) is None
     peer = epochstore.connect().open_container(container.name) if is_peer_replaced else other
     assert ("conflict" in str(commit_keys([container, peer], 3))) == is_peer_replaced
+
+
+@pytest.mark.parametrize("read_item", ["key", "other_key", "listing", "array", "attribute"])
+@pytest.mark.parametrize("written_item", ["key", "array", "attribute"])
+def test_update_by_another_rank_conflicts_only_if_the_client_has_read_the_item(
+    container, other, read_item, written_item
+):
+    def write_items(epoch, items):
+        if "key" in items:
+            epoch.require_key_value("table")["key"] = b""
+        if "array" in items:
+            epoch.require_array("array", 1)[0] = 1
+        if "attribute" in items:
+            epoch.attrs["total"] = 1
+
+    all_items = ("key", "array", "attribute")
+    with other.open_epoch(2) as epoch:
+        write_items(epoch, all_items)
+    with container.acquire_snapshot() as snapshot:
+        table = snapshot.open_key_value("table")
+        {
+            "key": lambda: table["key"],
+            "other_key": lambda: table.get("other_key"),
+            "listing": lambda: list(table),
+            "array": lambda: snapshot.open_array("array")[0],
+            "attribute": lambda: snapshot.attrs["total"],
+        }[read_item]()
+    ranks = open_ranks([container, other], 3)
+    write_items(ranks[1], all_items)
+    assert commit_ranks(ranks) is None
+    epoch = container.open_epoch(4)
+    write_items(epoch, [written_item])
+    is_read = written_item == ("key" if read_item == "listing" else read_item)
+    assert ("conflict" in str(commit_ranks([epoch]))) == is_read
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-changed-run-id-loses-update.md"
+)
+def test_update_by_another_rank_conflicts_with_a_value_that_was_only_written(container, other):
+    for number, total in (2, 1), (3, 10):
+        ranks = open_ranks([container, other], number)
+        ranks[number % 2].attrs["total"] = total
+        commit_ranks(ranks)
+    epoch = container.open_epoch(4, run_id="second")
+    epoch.attrs["total"] = 1 + 1
+    commit_ranks([epoch])
+    assert read_total(container) == 10
 
 
 def test_rank_overwrites_an_item_of_another_rank_if_it_has_no_stale_value(container, other):

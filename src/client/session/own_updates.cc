@@ -56,35 +56,32 @@ bool OwnUpdates::precedes_shared_epoch(EpochNumber snapshot_epoch, std::string_v
          (run_id == last_shared_run_id_ ? other_run_shared_epoch_ : last_shared_epoch_);
 }
 
-ItemEpochs OwnUpdates::list_item_bases(const WriteSet& writes, std::string_view run_id,
-                                       std::optional<EpochNumber> snapshot_epoch,
-                                       std::span<const EpochNumber> dependencies) const {
-  ItemEpochs bases;
-  if (!precedes_shared_epoch(snapshot_epoch.value_or(0), run_id)) return bases;
+ItemEpochs OwnUpdates::list_item_bases(
+    const WriteSet& writes, std::string_view run_id, EpochNumber snapshot_epoch,
+    std::span<const EpochNumber> dependencies,
+    absl::FunctionRef<bool(const WriteSet::Item&)> may_use_old_value) const {
   std::vector sources{&committed_};
   for (const EpochNumber epoch : dependencies) {
     if (const ItemEpochs* items = find_or_null(undecided_, epoch)) sources.push_back(items);
   }
-  const auto find_base = [&](const WriteSet::Item& item, std::optional<EpochNumber> base) {
+  const auto find_base = [&](const WriteSet::Item& item, EpochNumber base) {
     for (const ItemEpochs* source : sources) {
-      if (const EpochNumber* epoch = find_or_null(*source, item)) {
-        base = std::max(base.value_or(0), *epoch);
-      }
+      if (const EpochNumber* epoch = find_or_null(*source, item)) base = std::max(base, *epoch);
     }
     return base;
   };
+  ItemEpochs bases;
   for (const auto& [object, parts] : writes.get_objects()) {
     const WriteSet::Item whole{object, std::nullopt};
-    const std::optional<EpochNumber> object_base = find_base(whole, snapshot_epoch);
-    if (object_base && !precedes_shared_epoch(*object_base, run_id)) continue;
+    const EpochNumber object_base = find_base(whole, snapshot_epoch);
+    if (!precedes_shared_epoch(object_base, run_id) || !may_use_old_value(whole)) continue;
     for (const uint64_t part : parts) {
-      const std::optional<EpochNumber> base = find_base({object, part}, object_base);
-      if (base && precedes_shared_epoch(*base, run_id) && !WriteSet::is_creation(part)) {
-        bases[{object, part}] = *base;
-      }
+      if (WriteSet::is_creation(part) || !may_use_old_value({object, part})) continue;
+      const EpochNumber base = find_base({object, part}, object_base);
+      if (precedes_shared_epoch(base, run_id)) bases[{object, part}] = base;
     }
     if (!parts.empty()) continue;
-    if (object_base) bases[whole] = *object_base;
+    bases[whole] = object_base;
     for (const ItemEpochs* source : sources) {
       for (auto own = source->upper_bound(whole);
            own != source->end() && own->first.first == object; ++own) {

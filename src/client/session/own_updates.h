@@ -1,9 +1,9 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <map>
-#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -26,11 +26,12 @@ class OwnUpdates {
   void record_outcome(EpochNumber epoch, bool is_committed);
 
   // Returns the items of `writes` that another rank may have updated, in a run other than `run_id`,
-  // since the caller last read or updated them; see wire::RankBase. An item that the caller has
-  // neither read nor updated cannot be stale, and is omitted.
-  ItemEpochs list_item_bases(const WriteSet& writes, std::string_view run_id,
-                             std::optional<EpochNumber> snapshot_epoch,
-                             std::span<const EpochNumber> dependencies) const;
+  // since the caller last read or updated them; see wire::RankBase. It omits the items whose new
+  // value cannot depend on the old one, according to `may_use_old_value`.
+  ItemEpochs list_item_bases(
+      const WriteSet& writes, std::string_view run_id, EpochNumber snapshot_epoch,
+      std::span<const EpochNumber> dependencies,
+      absl::FunctionRef<bool(const WriteSet::Item&)> may_use_old_value) const;
   // Whether `snapshot_epoch` is below an epoch of another run that the caller has shared.
   bool precedes_shared_epoch(EpochNumber snapshot_epoch, std::string_view run_id) const;
 

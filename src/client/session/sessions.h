@@ -15,6 +15,7 @@
 #include "client/read/catalog_reader.h"
 #include "client/session/caller_state.h"
 #include "client/session/epoch_catalog.h"
+#include "client/session/read_items.h"
 #include "client/write/outgoing_batch.h"
 #include "client/write/rank_writes.h"
 #include "common/identifiers.h"
@@ -39,6 +40,7 @@ struct ContainerState {
   std::map<EpochNumber, std::map<uint64_t, std::function<void(Status)>>> commit_waiters;
   mutable CatalogCache catalog;
   mutable LegacyIdCache legacy_id_cache;
+  mutable ReadItems read_items;
 
   bool is_upgraded() const { return last_legacy_epoch != 0; }
   ObjectId get_data_id(std::string_view object_name) const {

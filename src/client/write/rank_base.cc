@@ -33,14 +33,18 @@ void add_item_bases(const RankSession& rank, const RankWrites& writes, wire::Ran
   const OwnUpdates& own_updates = *rank.join_base->own_updates;
   const std::string& run_id = rank.epoch->run_id;
   const std::optional<EpochNumber> snapshot_epoch = get_snapshot_epoch(rank);
-  if (!own_updates.precedes_shared_epoch(snapshot_epoch.value_or(0), run_id)) return;
+  if (!snapshot_epoch || !own_updates.precedes_shared_epoch(*snapshot_epoch, run_id)) return;
+  const auto may_use_old_value = [&](const WriteSet::Item& item) {
+    return !writes.is_removed(item.first) && rank.epoch->container->read_items.contains_item(item);
+  };
   std::vector<EpochNumber> dependencies;
   for (const auto& session : rank.dependencies.list_epochs())
     dependencies.push_back(session->epoch);
   OwnUpdates::ItemEpochs items;
   for (const WriteSet* set : writes.list_sets()) {
-    if (set->has_all_objects() && snapshot_epoch) return base.set_all_items_epoch(*snapshot_epoch);
-    items.merge(own_updates.list_item_bases(*set, run_id, snapshot_epoch, dependencies));
+    if (set->has_all_objects()) return base.set_all_items_epoch(*snapshot_epoch);
+    items.merge(own_updates.list_item_bases(*set, run_id, *snapshot_epoch, dependencies,
+                                            may_use_old_value));
   }
   if (items.size() > get_max_item_count(rank.writer_count)) {
     return base.set_all_items_epoch(std::ranges::min(items | std::views::values));

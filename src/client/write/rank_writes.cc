@@ -35,6 +35,10 @@ void RankWrites::add_deletion(std::string_view object_name) {
   objects_.add_object(WriteSet::hash_object(object_name));
 }
 
+void RankWrites::add_removal(std::string_view object_name) {
+  removed_objects_.insert(WriteSet::hash_object(object_name));
+}
+
 void RankWrites::add_creation(std::string_view object_name, uint64_t epoch) {
   const uint64_t object = WriteSet::hash_object(object_name);
   if (objects_.get_objects().contains(object) || keys_.get_objects().contains(object)) return;

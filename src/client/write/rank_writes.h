@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <set>
 #include <string_view>
 
 #include "protocol/data/write_set.h"
@@ -21,6 +22,9 @@ class RankWrites {
   void add_key(std::string_view object_name, std::string_view key);
   void add_attribute(std::string_view object_name, std::string_view name);
   void add_deletion(std::string_view object_name);
+  // The rank finishes without an object that it has deleted.
+  void add_removal(std::string_view object_name);
+  bool is_removed(uint64_t object) const { return removed_objects_.contains(object); }
   // Follows the other updates, and adds nothing if one of them is of this object.
   void add_creation(std::string_view object_name, uint64_t epoch);
   void add_writes(const RankWrites& other);
@@ -32,6 +36,7 @@ class RankWrites {
  private:
   WriteSet objects_;
   WriteSet keys_;
+  std::set<uint64_t> removed_objects_;  // Of one rank; add_writes() omits them.
 };
 
 }  // namespace epochstore::client

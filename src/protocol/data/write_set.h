@@ -32,6 +32,7 @@ class WriteSet {
   static uint64_t hash_attribute(std::string_view name);
   // Each creation is a part of its own, since runs that create the same object do not conflict.
   static uint64_t hash_creation(uint64_t epoch) { return epoch << 2 | 3; }
+  static bool is_attribute(uint64_t part) { return (part & 3) == 2; }
   static bool is_creation(uint64_t part) { return (part & 3) == 3; }
 
   WriteSet() = default;
