@@ -137,15 +137,19 @@ Task<Status> SnapshotReader::check_id_is_unique(std::string_view name) const {
                        quote_text(name), quote_text(names->front()), epoch_);
 }
 
-Task<Status> SnapshotReader::check_legacy_epoch_has_objects() const {
+Task<Status> SnapshotReader::check_legacy_epoch_has_data() const {
   // The last legacy epoch was the highest one, which no server has released.
   if (!legacy_view_ || epoch_ == container_->last_legacy_epoch) co_return Status();
   const Result<bool> has_objects =
       co_await context_.dispatcher.call(legacy_ids_->has_names(context_, {container_->id, epoch_}));
   CO_RETURN_IF_ERROR(has_objects);
   if (*has_objects) co_return Status();
+  const auto attributes = co_await context_.dispatcher.call(
+      legacy_view_->read_attributes("", /*may_omit_lost_keys=*/true));
+  CO_RETURN_IF_ERROR(attributes);
+  if (!attributes->empty()) co_return Status();
   co_return make_error(ErrorCode::kSnapshotReleased,
-                       "epoch {}, from version 0.2.0 or earlier, has no objects: either it was "
+                       "epoch {}, from version 0.2.0 or earlier, has no data: either it was "
                        "empty, or it was released and the coordinators' log is an older backup",
                        epoch_);
 }
@@ -165,7 +169,7 @@ Task<Result<ReadableObject>> SnapshotReader::open_object(std::string_view name) 
                                std::string(name)};
     }
   }
-  CO_RETURN_IF_ERROR(co_await check_legacy_epoch_has_objects());
+  CO_RETURN_IF_ERROR(co_await check_legacy_epoch_has_data());
   container_->read_items.add_object(name);
   co_return make_error(ErrorCode::kNotFound, "object {} does not exist at epoch {}",
                        quote_text(name), epoch_);
@@ -211,7 +215,7 @@ Task<Result<Page<ObjectInfo>>> SnapshotReader::list_objects(ListOptions options,
   auto entries =
       co_await list_page(make_target(kCatalogObject), std::move(options), may_omit_lost_names);
   CO_RETURN_IF_ERROR(entries);
-  if (entries->entries.empty()) CO_RETURN_IF_ERROR(co_await check_legacy_epoch_has_objects());
+  if (entries->entries.empty()) CO_RETURN_IF_ERROR(co_await check_legacy_epoch_has_data());
   Page<ObjectInfo> page{.next_start_key = std::move(entries->next_start_key)};
   for (KeyValuePair& entry : entries->entries) {
     CO_RETURN_IF_ERROR(check_memory_reserve());

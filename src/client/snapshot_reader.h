@@ -83,7 +83,7 @@ class SnapshotReader {
   // Precedes the answer that an object is absent. Releases before 0.3.0 accepted a restored log, so
   // it may retain an epoch that their servers have aggregated away. Such an epoch cannot be told
   // from an empty one, so this fails with kSnapshotReleased for both.
-  Task<Status> check_legacy_epoch_has_objects() const;
+  Task<Status> check_legacy_epoch_has_data() const;
   // Runs the task `read(target)` for the data or the attributes `id` of the object `name`, which
   // may have been opened before a loss; see wire::ReadView.has_unchecked_names.
   template <typename Read>

@@ -1,8 +1,10 @@
 // Coordinators that start on empty, restored or foreign data directories.
 #include <gtest/gtest-spi.h>
 
+#include "client/array/object_metadata.h"
 #include "coordinator/test_messages.h"
 #include "log_loss/test_cluster.h"
+#include "protocol/data/placement.h"
 #include "storage/store.h"
 
 namespace epochstore::log_loss {
@@ -57,15 +59,15 @@ TEST_F(RefusalTest, EmptyCoordinatorsCreateNoLog) {
   EXPECT_EQ(check_snapshot(), "epoch 3");
 }
 
-// The first start after 0.2.0, on a log that still has the deleted snapshot "old".
+// The first start after 0.2.0, on a backup of the log that has the snapshot "old".
 class LegacyBackupTest : public RefusalTest {
  protected:
-  void upgrade_with_released_snapshot() {
+  void upgrade_on_backup(bool deletes_snapshot) {
     ASSERT_TRUE(name_snapshot("old").is_ok());
     commit_epochs(5, 7);
     coordinator::RebuiltLog backup = *rebuild_log();
     backup.snapshot.mutable_containers(0)->mutable_info()->set_last_legacy_epoch(7);
-    {
+    if (deletes_snapshot) {
       const auto client = make_client();
       const auto container = *simulation.run_task(client->open_container("ocean"));
       ASSERT_TRUE(simulation.run_task(container.delete_named_snapshot("old")).is_ok());
@@ -100,10 +102,33 @@ class LegacyBackupTest : public RefusalTest {
 };
 
 TEST_F(LegacyBackupTest, EpochWhoseObjectsWereAllOverwrittenReadsAsReleased) {
-  upgrade_with_released_snapshot();
+  upgrade_on_backup(/*deletes_snapshot=*/true);
   EXPECT_THAT(check_snapshot({.name = "old"}), StartsWith("snapshot_released"));
   EXPECT_THAT(list_objects({.name = "old"}), StartsWith("snapshot_released"));
   EXPECT_EQ(list_objects({.epoch = 6}), "temperature;");
+}
+
+TEST_F(LegacyBackupTest, EpochWithOnlyAContainerAttributeIsReadable) {
+  {
+    const auto client = make_client();
+    const auto container = *simulation.run_task(client->open_container("ocean"));
+    const auto writer = *simulation.run_task(container.open_epoch(4, {.run_id = "run"}));
+    ASSERT_TRUE(simulation.run_task(writer->delete_object("temperature")).is_ok());
+    // A key under the legacy id, in the group in which 0.2.0 stored the container's attributes.
+    client::WritableObject attributes{.id = get_legacy_attribute_object_id(""),
+                                      .is_declared = true};
+    std::string name = "title";
+    while (get_group(attributes.id, name, definition.group_count) !=
+           get_catalog_group("", definition.group_count)) {
+      name += '_';
+    }
+    const std::string value = *client::encode_attribute({.bytes = "spin-up"});
+    ASSERT_TRUE(simulation.run_task(writer->put(attributes, name, value)).is_ok());
+    ASSERT_TRUE(simulation.run_task(writer->commit()).is_ok());
+  }
+  upgrade_on_backup(/*deletes_snapshot=*/false);
+  EXPECT_EQ(list_objects({.name = "old"}), "");
+  EXPECT_THAT(check_snapshot({.name = "old"}), StartsWith("not_found"));
 }
 
 // See journal/bug-upgrade-accepts-log-with-released-snapshot.md.
@@ -115,7 +140,7 @@ TEST_F(LegacyBackupTest, KnownIssueEpochWithAnUnchangedObjectReadsAsReleased) {
     ASSERT_TRUE(simulation.run_task(writer->require_key_value("grid")).is_ok());
     ASSERT_TRUE(simulation.run_task(writer->commit()).is_ok());
   }
-  upgrade_with_released_snapshot();
+  upgrade_on_backup(/*deletes_snapshot=*/true);
   const std::string outcome = list_objects({.name = "old"});
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome, StartsWith("snapshot_released")), "\"grid;\"");
 }
