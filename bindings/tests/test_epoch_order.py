@@ -334,3 +334,32 @@ def test_dependency_hides_no_update_of_its_run_from_an_explicit_base(
     epoch.attrs["output"] = 0
     dependency.commit()
     assert ("conflict" in str(commit_ranks([epoch]))) == is_conflict
+
+
+def test_explicit_base_conflicts_with_another_rank_of_its_dependency(container, other):
+    total = read_total(container)
+    ranks = open_ranks([container, other], 2)
+    ranks[1].attrs["total"] = 10
+    epoch = container.open_epoch(3, run_id="second", base_epoch=1)
+    epoch.attrs["total"] = total + 1
+    assert "conflict" in str(commit_ranks([*ranks, epoch]))
+    assert read_total(container) == 10
+
+
+def test_new_client_pipelines_epochs_after_an_undecided_setup(container, other):
+    epochs = [container.open_epoch(2)]
+    for number in 3, 4:
+        epochs += open_ranks([container, other], number)
+    for epoch in epochs:
+        epoch.attrs["total"] = epoch.number
+    assert commit_ranks(epochs) is None
+
+
+def test_rank_rewrites_its_own_key_after_a_widened_epoch(container, other):
+    with container.acquire_snapshot() as snapshot, pytest.raises(epochstore.NotFoundError):
+        snapshot.open_key_value("table")
+    ranks = open_ranks([container, other], 2)
+    ranks[0].require_key_value("table").update((str(key), b"") for key in range(20_000))
+    assert commit_ranks(ranks) is None
+    with container.open_epoch(3) as epoch:
+        epoch.require_key_value("table")["0"] = b"1"

@@ -23,7 +23,8 @@ struct Base {
   uint64_t takeover_count = 0;  // Up to the last takeover whose result the caller has received.
   // The last epoch whose state the caller has read, including what other ranks wrote.
   std::optional<EpochNumber> snapshot_epoch;
-  EpochRanges missed_epochs;  // It has read or joined all other updates up to `epoch`.
+  EpochRanges missed_epochs;           // It has read or joined all other updates up to `epoch`.
+  EpochNumber first_joined_epoch = 0;  // Set if the caller had no base at that join.
 };
 
 // What one caller has read from and written to a container. A client's handles share it, except

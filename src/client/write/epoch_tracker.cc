@@ -289,7 +289,9 @@ Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request)
         join->container->catalog.limit_unchanged_range(body.catalog_epoch());
     }
     join->caller->update_base([&](Base& base) {
-      if (!base.epoch) base.epoch = base.read_epoch = body.highest_committed_epoch();
+      if (base.epoch) return;
+      base.epoch = base.read_epoch = body.highest_committed_epoch();
+      base.first_joined_epoch = join->epoch;
     });
     const std::shared_ptr<EpochSession> session = open_session(*join);
     session->writer_timeout = decode_writer_timeout(body.writer_timeout_ms());

@@ -22,7 +22,9 @@ EpochRanges list_unread_epochs(const RankSession& rank) {
     // Otherwise the caller has neither read nor written anything, so none of its values is stale.
     unread = base.missed_epochs;
     unread.remove_range(0, base.read_epoch);
-    unread.add_range(*known_epoch + 1, kMaxEpoch);
+    // The same holds for the epochs below its first one, unless it has opened a snapshot.
+    const EpochNumber first_epoch = get_snapshot_epoch(rank) ? 0 : base.first_joined_epoch;
+    unread.add_range(std::max(*known_epoch, first_epoch) + 1, kMaxEpoch);
   }
   for (const EpochNumber epoch : rank.join_base->undecided_epochs)
     unread.remove_range(epoch, epoch);
@@ -32,7 +34,8 @@ EpochRanges list_unread_epochs(const RankSession& rank) {
 void add_item_bases(const RankSession& rank, const RankWrites& writes, wire::RankBase& base) {
   const OwnUpdates& own_updates = *rank.join_base->own_updates;
   const std::string& run_id = rank.epoch->run_id;
-  const std::optional<EpochNumber> snapshot_epoch = get_snapshot_epoch(rank);
+  const std::optional<EpochNumber> snapshot_epoch =
+      rank.explicit_base ? rank.explicit_base : get_snapshot_epoch(rank);
   if (!snapshot_epoch || !own_updates.precedes_shared_epoch(*snapshot_epoch, run_id)) return;
   const auto may_use_old_value = [&](const WriteSet::Item& item) {
     return !writes.is_removed(item.first) && rank.epoch->container->read_items.contains_item(item);
@@ -57,8 +60,7 @@ void add_item_bases(const RankSession& rank, const RankWrites& writes, wire::Ran
 wire::RankBase encode_rank_base(const RankSession& rank, const RankWrites& writes) {
   wire::RankBase base;
   list_unread_epochs(rank).encode_ranges(*base.mutable_unread_epochs());
-  // An explicit base names the state that the rank has read.
-  if (!rank.explicit_base) add_item_bases(rank, writes, base);
+  add_item_bases(rank, writes, base);
   return base;
 }
 

@@ -17,7 +17,7 @@ size_t get_max_item_count(uint32_t writer_count) {
   return std::max(kMinKeyCountPerRank, WriteSet::kMaxPartCount / writer_count);
 }
 
-RankWrites::RankWrites(uint32_t writer_count) : keys_(get_max_item_count(writer_count)) {}
+RankWrites::RankWrites(uint32_t writer_count) : max_key_count_(get_max_item_count(writer_count)) {}
 
 void RankWrites::add_elements(std::string_view object_name) {
   objects_.add_part(WriteSet::hash_object(object_name), WriteSet::kElementsPart);
@@ -47,7 +47,9 @@ void RankWrites::add_creation(std::string_view object_name, uint64_t epoch) {
 
 void RankWrites::add_writes(const RankWrites& other) {
   objects_.add_writes(other.objects_.encode_writes());
-  keys_.add_writes(other.keys_.encode_writes());
+  WriteSet limited_keys(other.max_key_count_);
+  limited_keys.add_writes(other.keys_.encode_writes());
+  keys_.add_writes(limited_keys.encode_writes());
 }
 
 void RankWrites::fill_request(wire::FinishEpochRequest& request) const {

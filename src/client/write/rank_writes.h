@@ -36,6 +36,8 @@ class RankWrites {
  private:
   WriteSet objects_;
   WriteSet keys_;
+  // Applies only in add_writes(), since OwnUpdates needs the keys that the finish has no room for.
+  size_t max_key_count_ = WriteSet::kMaxPartCount;
   std::set<uint64_t> removed_objects_;  // Of one rank; add_writes() omits them.
 };
 
