@@ -7,5 +7,7 @@
   The coordinator therefore omitted all later epochs from the candidates.
 - **Fix:** the takeover's [examination of the omitted epochs](bug-recovered-loss-keeps-snapshot.md) starts again at the last full checkpoint,
   and ignores the names that were lost before it.
-- **Cost:** one more request, and one listing per retained epoch from that checkpoint on, in a restart after a loss.
-- **Test:** `test_second_loss_does_not_revive_the_lost_names_of_the_first` in `bindings/tests/test_losses.py`.
+  It also ignores those before the last restart's copy or rollback, which the model tester `restarts` showed to matter if that checkpoint has a loss too.
+- **Cost:** three more requests, and one listing per retained epoch from that checkpoint on, in a restart after a loss.
+- **Tests:** `test_second_loss_does_not_revive_the_lost_names_of_the_first` and
+  `test_restart_finds_a_checkpoint_between_an_earlier_restart_and_a_loss` in `bindings/tests/test_losses.py`.

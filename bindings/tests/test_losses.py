@@ -451,3 +451,42 @@ def test_second_loss_does_not_revive_the_lost_names_of_the_first(ocean, output_d
     assert list(ocean.list_named_snapshots()) == ["before-loss-1"]
     with ocean.start_checkpointer() as checkpointer:
         assert checkpointer.restart_epoch == ocean.get_committed_epoch() == 12
+
+
+def write_full_checkpoints(container, steps):
+    with container.start_checkpointer() as checkpointer:
+        for step in steps:
+            with checkpointer.open_checkpoint() as epoch:
+                epoch.delete_object("state")  # Also ends a loss of its attributes.
+                epoch.require_array("state", (40_000,), np.uint8)[...] = make_block(step)
+            assert not checkpointer.wait_for_checkpoint().is_aborted
+
+
+def test_restart_finds_a_checkpoint_between_an_earlier_restart_and_a_loss(ocean, output_directory):
+    write_full_checkpoints(ocean, [1])
+    with lose_epoch(output_directory, 2), ocean.open_epoch(2) as epoch:
+        write_objects(epoch, "lost", 2)
+    write_full_checkpoints(ocean, range(4, 13))  # Epoch 3 is a copy of epoch 1.
+    wait_until(lambda: [entry.epoch for entry in ocean.list_retained_epochs()][:2] == [1, 5])
+    damage_blocks(output_directory, {5: 5, 12: 12})
+    for number in 12, 5:
+        accept_loss(number)
+    with ocean.start_checkpointer() as checkpointer:
+        assert checkpointer.restart_epoch == 11
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bug-late-loss-skips-full-checkpoints.md",
+)
+def test_restart_finds_a_checkpoint_between_lost_names_and_a_lost_block(ocean, output_directory):
+    write_full_checkpoints(ocean, range(1, 6))
+    damage_blocks(output_directory, {5: 5})
+    for path in output_directory.rglob("*-2.segment"):
+        path.unlink()
+    for number in 5, 2:
+        accept_loss(number)
+    with ocean.start_checkpointer() as checkpointer:
+        if checkpointer.restart_epoch != 4:
+            pytest.fail(f"restart_epoch is {checkpointer.restart_epoch}; expected 4")

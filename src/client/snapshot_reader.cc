@@ -306,6 +306,10 @@ Task<Status> SnapshotReader::check_names(EpochNumber min_lost_name_epoch) const 
   co_return get_status(co_await read_attributes(target, "", /*may_omit_lost_names=*/true));
 }
 
+Task<Result<EpochNumber>> SnapshotReader::read_replacement_epoch() const {
+  return client::read_replacement_epoch(context_, context_.dispatcher, make_target({}));
+}
+
 Task<Status> SnapshotReader::read(const ReadableObject& array, const Selection& selection,
                                   const MutableMemoryView& destination) const {
   const auto read = [&](const ReadTarget& target) {

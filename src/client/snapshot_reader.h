@@ -58,6 +58,8 @@ class SnapshotReader {
   // Lists the objects and the container's attributes. Fails with kDataLost if one of them is lost,
   // or if an epoch from `min_lost_name_epoch` on has lost names, even before a replacement.
   Task<Status> check_names(EpochNumber min_lost_name_epoch) const;
+  // The last epoch that replaced lost names, or 0; see read/lost_names.h.
+  Task<Result<EpochNumber>> read_replacement_epoch() const;
 
   Task<Status> read(const ReadableObject& array, const Selection& selection,
                     const MutableMemoryView& destination) const;

@@ -97,6 +97,8 @@ class RunStarter {
     RETURN_IF_ERROR(retained_epochs);
     const auto full_epoch = core_->client->run(core_->container.get_last_full_epoch());
     RETURN_IF_ERROR(full_epoch);
+    const Result<EpochNumber> copy_epoch = find_copy_epoch(*full_epoch);
+    RETURN_IF_ERROR(copy_epoch);
     const std::set initial_candidates(candidates_.begin(), candidates_.end());
     // The job needs no name that an earlier epoch has lost. Empty after a later loss of names.
     std::optional<EpochNumber> min_epoch;
@@ -116,6 +118,7 @@ class RunStarter {
         status = check_names(previous_epoch, previous_epoch);
       }
       if (!min_epoch) continue;
+      if (*copy_epoch <= epoch) min_epoch = std::max(*min_epoch, *copy_epoch);
       if (status.is_ok() || status.code() == ErrorCode::kSnapshotReleased)
         status = check_names(epoch, *min_epoch);
       if (status.is_ok()) {
@@ -128,6 +131,18 @@ class RunStarter {
     }
     std::ranges::sort(candidates_, std::greater());
     return {};
+  }
+
+  // Returns the restart, rollback or import that last ended a loss of names, or 0. Each is a full
+  // checkpoint, so a replacement above `full_epoch` is a `loss discard`.
+  Result<EpochNumber> find_copy_epoch(EpochNumber full_epoch) const {
+    const Result<Snapshot> snapshot = container_.borrow_snapshot(committed_epoch_);
+    RETURN_IF_ERROR(snapshot);
+    Result<EpochNumber> epoch =
+        core_->client->run(snapshot->get_state().object->read_replacement_epoch());
+    if (epoch.is_ok() ? *epoch > full_epoch : epoch.status().code() == ErrorCode::kDataLost)
+      return EpochNumber{0};
+    return epoch;
   }
 
   Status check_names(EpochNumber epoch, EpochNumber min_lost_name_epoch) const {
