@@ -309,6 +309,15 @@ TEST_F(RefusalTest, NameIsConfirmedOnlyOnceTwoFailureDomainsHaveRecordedIt) {
   EXPECT_THAT(check_snapshot({.name = "third"}), StartsWith("unavailable"));
 }
 
+TEST_F(RefusalTest, NameIsRecordedByOtherServersIfTheDrivesOfTwoWitnessesHang) {
+  for (const uint32_t server : {0, 1}) {
+    server_nodes[server]->get_disk().get_options().failure = simulation::DiskFailure::kHung;
+  }
+  const Time start_time = server_nodes[2]->get_time();
+  EXPECT_EQ(name_snapshot("third").to_string(), "ok");
+  EXPECT_LT((server_nodes[2]->get_time() - start_time) / 1s, 2);
+}
+
 TEST_F(RefusalTest, NameThatOnlyOneFailureDomainCanRecordFails) {
   for (const uint32_t server : {1, 2, 3}) stop_server(server);
   for (int count = 0; count < 2; ++count) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "protocol/failure_domains.h"
 
 namespace epochstore::coordinator {
 
@@ -17,6 +18,29 @@ void RevisionPublisher::request_records() {
   requested_revision_ = context_.state.get_revision().number();
   witnesses_ = monitor_.select_witnesses();
   for (const ServerId server : witnesses_) sessions_.request_revision_record(server);
+}
+
+void RevisionPublisher::request_overdue_records() {
+  const std::deque<Wait>& waits = waits_[Fallback::kTimeout];
+  if (waits.empty() ||
+      context_.get_time() - waits.front().start_time < context_.settings.suspect_timeout) {
+    return;
+  }
+  for (const ServerId server : monitor_.get_server_ids()) {
+    if (monitor_.can_be_witness(server) && recorded_revisions_[server] < waits.front().revision) {
+      sessions_.request_revision_record(server);
+    }
+  }
+}
+
+int RevisionPublisher::count_recording_domains(uint64_t revision) const {
+  DomainSet domains;
+  for (const auto& [server, recorded_revision] : recorded_revisions_) {
+    if (recorded_revision >= revision && monitor_.can_be_witness(server)) {
+      domains.add_domain(context_.get_membership().get_domain(server));
+    }
+  }
+  return domains.get_count();
 }
 
 void RevisionPublisher::record_report(ServerId server, const wire::ServerReport& report) {
@@ -34,6 +58,8 @@ std::optional<Status> RevisionPublisher::find_result(Fallback fallback, const Wa
     if (record_count == std::ssize(witnesses_) || age >= context_.settings.suspect_timeout) {
       return Status();
     }
+  } else if (count_recording_domains(wait.revision) >= kMinCopyCount) {
+    return Status();
   } else if (age >= context_.settings.lag_timeout) {
     // A client repeats its request after this error, until its unreachable_timeout.
     return make_error(ErrorCode::kTimeout,
@@ -61,6 +87,7 @@ void RevisionPublisher::handle_tick() {
   if (std::ranges::any_of(waits_, [](const auto& entry) { return !entry.second.empty(); })) {
     request_records();
   }
+  request_overdue_records();
   complete_waits();
 }
 

@@ -35,6 +35,10 @@ class RevisionPublisher {
   };
 
   void request_records();
+  // The drive of a witness can hang for long before it counts as failed. So once a wait of
+  // Fallback::kTimeout has lasted suspect_timeout, all other servers are asked too.
+  void request_overdue_records();
+  int count_recording_domains(uint64_t revision) const;
   // Returns nothing while `wait` continues.
   std::optional<Status> find_result(Fallback fallback, const Wait& wait);
   void complete_waits();

@@ -236,15 +236,17 @@ bool ServerMonitor::is_suspected(ServerId id) const {
   return server.was_seen || delay >= context_.timeouts.server_registration;
 }
 
+bool ServerMonitor::can_be_witness(ServerId server) const {
+  return is_up(server) &&
+         context_.get_membership().get_server(server).state() != wire::ServerEntry::REMOVED;
+}
+
 std::vector<ServerId> ServerMonitor::select_witnesses() const {
   const Membership& membership = context_.get_membership();
   std::vector<ServerId> servers;
   DomainSet domains;
   for (const ServerId server : get_server_ids()) {
-    if (!is_up(server) || domains.has_domain(membership.get_domain(server)) ||
-        membership.get_server(server).state() == wire::ServerEntry::REMOVED) {
-      continue;
-    }
+    if (!can_be_witness(server) || domains.has_domain(membership.get_domain(server))) continue;
     domains.add_domain(membership.get_domain(server));
     servers.push_back(server);
     if (servers.size() == kReplicaCount) break;

@@ -50,6 +50,7 @@ class ServerMonitor {
   bool is_up(ServerId server) const;
   // One server that is up in each of at most kReplicaCount failure domains.
   std::vector<ServerId> select_witnesses() const;
+  bool can_be_witness(ServerId server) const;
   // Zero unless it is suspected, and while it may still be starting.
   Duration get_down_duration(ServerId server) const;
   // The same, but zero during an outage of most servers, and counted from the end of the last one.
