@@ -294,11 +294,15 @@ def test_forced_rollback_that_loses_a_race_does_not_advise_force(container):
         pass
     container.create_named_snapshot("source")
     command = ["container", "rollback", container.name, "--snapshot", "source", "--force"]
-    for _ in range(10):
+
+    def is_remedy_printed():
         with contextlib.ExitStack() as stack:
             processes = [stack.enter_context(start_process(EXECUTABLE, *command)) for _ in range(8)]
-            for process in processes:
-                assert "--force" not in process.communicate()[1]
+            errors = "".join(process.communicate()[1] for process in processes)
+        assert "--force" not in errors
+        return "wait until it ends" in errors
+
+    wait_until(is_remedy_printed)
 
 
 def test_takeover_that_is_interrupted_after_the_native_call_ends_its_ownership(container):
