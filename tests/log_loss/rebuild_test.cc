@@ -1,4 +1,6 @@
 // Rebuilding the coordinators' log from the servers.
+#include <gtest/gtest-spi.h>
+
 #include "coordinator/state/lineage.h"
 #include "coordinator/test_messages.h"
 #include "log_loss/test_cluster.h"
@@ -76,6 +78,27 @@ TEST_F(RebuildTest, KeepsPinnedEpochsUnderANamedSnapshot) {
   EXPECT_EQ(check_snapshot({.name = "recovered-2"}), "epoch 2");
   EXPECT_THAT(check_snapshot({.epoch = 3}), StartsWith("snapshot_released"));
   EXPECT_EQ(check_snapshot({.name = "recovered-5"}), "epoch 5");
+}
+
+// See journal/bug-rebuild-advice-releases-aged-epochs.md.
+TEST_F(RebuildTest, KnownIssueAgeRuleRetainsAnEpochFromBeforeTheRebuild) {
+  wire::Message request;
+  request.mutable_update_container()->set_container(1);
+  wire::AgeRule& rule =
+      *request.mutable_update_container()->mutable_settings()->mutable_retain_by_age()->add_rules();
+  rule.set_interval_ms(1000);
+  rule.set_duration_ms(3'600'000);
+  ASSERT_EQ(call_leader(request).status().to_string(), "ok");
+  for (EpochNumber epoch = 2; epoch <= 5; ++epoch) {
+    ASSERT_TRUE(commit_epoch(epoch).is_ok());
+    simulation.run_for(3s);
+  }
+  EXPECT_THAT(lose_and_rebuild_log(), IsEmpty());
+  EXPECT_EQ(check_snapshot({.name = "recovered-2"}), "epoch 2");
+  request.mutable_delete_named_snapshot()->set_container(1);
+  request.mutable_delete_named_snapshot()->set_name("recovered-2");
+  ASSERT_EQ(call_leader(request).status().to_string(), "ok");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(check_snapshot({.epoch = 2}), "epoch 2"), "snapshot_released");
 }
 
 TEST_F(RebuildTest, RetainsTheNewestEpochWithThreeCopiesWithoutItsSnapshot) {
