@@ -387,9 +387,11 @@ Task<Status> SnapshotReader::run_reads(std::vector<Task<Status>> reads) const {
 
 Task<Result<SnapshotReader::Values>> SnapshotReader::get_many(
     const ReadableObject& object, std::span<const std::string> keys) const {
-  container_->read_items.add_keys(object.name, keys);
-  return read_object(object.name, object.id,
-                     [this, keys](const ReadTarget& target) { return read_values(target, keys); });
+  // Only the task may take a lock: a forked child creates it too, but never runs it.
+  return read_object(object.name, object.id, [this, &object, keys](const ReadTarget& target) {
+    container_->read_items.add_keys(object.name, keys);
+    return read_values(target, keys);
+  });
 }
 
 Task<Result<SnapshotReader::Values>> SnapshotReader::read_values(
@@ -422,9 +424,9 @@ Task<Result<SnapshotReader::Values>> SnapshotReader::read_values(
 
 Task<Result<Page<KeyValuePair>>> SnapshotReader::list_keys(const ReadableObject& object,
                                                            ListOptions options) const {
-  container_->read_items.add_object(object.name);
   return read_object(object.name, object.id,
-                     [this, options = std::move(options)](const ReadTarget& target) {
+                     [this, &object, options = std::move(options)](const ReadTarget& target) {
+                       container_->read_items.add_object(object.name);
                        return list_page(target, options);
                      });
 }

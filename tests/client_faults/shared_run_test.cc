@@ -1,4 +1,5 @@
 // The base rule for clients that share a run, but do not all join each of its epochs.
+#include "client/session/sessions.h"
 #include "tests/client_faults/client_fixture.h"
 
 namespace epochstore::client {
@@ -54,6 +55,22 @@ TEST_F(SharedRunTest, JoinedUpdateIsTheBaseOfAnEpochWithFewerRanks) {
       commit_key(*container_, 4, "total", {.run_id = "job", .writer_count = 2, .independent = true})
           .is_ok());
   EXPECT_EQ(commit_key(*container_, 5, "total", {"job"}).to_string(), "ok");
+}
+
+// A forked child creates the task of a call and never runs it. It may have inherited a locked
+// mutex.
+TEST_F(SharedRunTest, ReadIsRecordedOnlyWhenItsTaskRuns) {
+  const auto writer = open_epoch(4);
+  const ReadItems& read_items = writer->get_session()->epoch->container->read_items;
+  const WriteSet::Item item{WriteSet::hash_object("table"), WriteSet::hash_key("total")};
+  const auto snapshot = *run(container_->acquire_snapshot({}));
+  const ReadableObject table = *run(snapshot->open_key_value("table"));
+  const std::vector<std::string> keys{"total"};
+  auto read = snapshot->get_many(table, keys);
+  const auto listing = snapshot->list_keys(table, {});
+  EXPECT_FALSE(read_items.contains_item(item));
+  ASSERT_TRUE(run(std::move(read)).is_ok());
+  EXPECT_TRUE(read_items.contains_item(item));
 }
 
 }  // namespace
