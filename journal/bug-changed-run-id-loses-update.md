@@ -16,7 +16,8 @@
 - **Rejected:** recording each item's writer in the coordinator. An array has thousands, which share one cached write set.
 - **Cost:** a client that has read an item needs a new snapshot before it overwrites another rank's update of it in another run, even if it
   does not use the old value. It keeps up to 131,072 updated and 32,768 read items (about 6 MB) per container, and inserts each into a B-tree.
-- **Open:** a value that the client remembers from its own write, or an absence that it took from a listing of objects, does not count as read.
+- **Open:** a value that the client remembers from its own write or has from another client, or an absence that it took from a listing of objects,
+  does not count as read, and a deletion is not checked. `base_epoch` covers all of those.
   Counting those [aborted ordinary programs](bug-cleanup-after-model-conflicts.md), whose requests are the same.
   `test_update_by_another_rank_conflicts_with_a_value_that_was_only_written` is expected to fail.
 - **Tests:** in `bindings/tests/test_epoch_order.py`, `test_commit_in_a_shared_run_hides_no_conflict_from_a_later_run`,

@@ -363,3 +363,20 @@ def test_rank_rewrites_its_own_key_after_a_widened_epoch(container, other):
     assert commit_ranks(ranks) is None
     with container.open_epoch(3) as epoch:
         epoch.require_key_value("table")["0"] = b"1"
+
+
+@pytest.mark.parametrize("has_explicit_base", [False, True])
+def test_deletion_conflicts_with_another_rank_after_a_missed_epoch_or_an_explicit_base(
+    container, other, has_explicit_base
+):
+    if not has_explicit_base:
+        with other.open_epoch(2) as epoch:
+            epoch.attrs["unrelated"] = 1
+    ranks = open_ranks([container, other], 3)
+    ranks[1].require_key_value("inbox")["key"] = b""
+    if not has_explicit_base:
+        assert commit_ranks(ranks) is None
+        ranks = []
+    epoch = container.open_epoch(4, run_id="second", base_epoch=1 if has_explicit_base else None)
+    epoch.delete_object("inbox")
+    assert "conflict" in str(commit_ranks([*ranks, epoch]))

@@ -34,21 +34,37 @@ EpochRanges list_unread_epochs(const RankSession& rank) {
 void add_item_bases(const RankSession& rank, const RankWrites& writes, wire::RankBase& base) {
   const OwnUpdates& own_updates = *rank.join_base->own_updates;
   const std::string& run_id = rank.epoch->run_id;
-  const std::optional<EpochNumber> snapshot_epoch =
-      rank.explicit_base ? rank.explicit_base : get_snapshot_epoch(rank);
-  if (!snapshot_epoch || !own_updates.precedes_shared_epoch(*snapshot_epoch, run_id)) return;
-  const auto may_use_old_value = [&](const WriteSet::Item& item) {
-    return !writes.is_removed(item.first) && rank.epoch->container->read_items.contains_item(item);
-  };
   std::vector<EpochNumber> dependencies;
   for (const auto& session : rank.dependencies.list_epochs())
     dependencies.push_back(session->epoch);
   OwnUpdates::ItemEpochs items;
-  for (const WriteSet* set : writes.list_sets()) {
-    if (set->has_all_objects()) return base.set_all_items_epoch(*snapshot_epoch);
-    items.merge(own_updates.list_item_bases(*set, run_id, *snapshot_epoch, dependencies,
-                                            may_use_old_value));
+  std::optional<EpochNumber> all_items_epoch;
+  // An item keeps the epoch of the first call that lists it.
+  const auto add_items = [&](EpochNumber known_epoch, bool needs_recorded_read) {
+    if (all_items_epoch || !own_updates.precedes_shared_epoch(known_epoch, run_id)) return;
+    const auto may_use_old_value = [&](const WriteSet::Item& item) {
+      return !needs_recorded_read || (!writes.is_removed(item.first) &&
+                                      rank.epoch->container->read_items.contains_item(item));
+    };
+    for (const WriteSet* set : writes.list_sets()) {
+      if (set->has_all_objects()) all_items_epoch = known_epoch;
+      items.merge(
+          own_updates.list_item_bases(*set, run_id, known_epoch, dependencies, may_use_old_value));
+    }
+  };
+  const Base& caller_base = rank.join_base->base;
+  const std::optional<EpochNumber> snapshot_epoch = get_snapshot_epoch(rank);
+  if (rank.explicit_base) {
+    add_items(*rank.explicit_base, /*needs_recorded_read=*/false);  // Another client may have read.
+  } else {
+    if (snapshot_epoch) add_items(*snapshot_epoch, /*needs_recorded_read=*/true);
+    // After a missed update, only the caller's own updates move its base.
+    if (caller_base.read_epoch < caller_base.epoch) {
+      add_items(std::max(caller_base.read_epoch, snapshot_epoch.value_or(0)),
+                /*needs_recorded_read=*/false);
+    }
   }
+  if (all_items_epoch) return base.set_all_items_epoch(*all_items_epoch);
   if (items.size() > get_max_item_count(rank.writer_count)) {
     return base.set_all_items_epoch(std::ranges::min(items | std::views::values));
   }
