@@ -19,12 +19,13 @@ over the container can raise `TokenizationError` where Dask requires determinism
 registers a tokenizer for futures with `dask.base.normalize_token`. It adds a version of the whole process if the future's type is `Container`, `Client`,
 or that of an argument of a `scatter` that has pickled or tokenized one. Tasks on futures of those types are recomputed after any snapshot or write of the process.
 The model tester `tenancies` showed that this missed a published future, which has no type, and a `Delayed` argument of a pure call. The prefix of the key
-now identifies such a future and a persisted `Delayed`; any other `Delayed` shows its value.
+now identifies such a future and a persisted `Delayed`; `dask.delayed(container)` shows its value.
 
 **Rejected.** A version in every future's token: it would repeat the tasks of programs that never send a container to Dask.
 
 **Open.** Dask shows only the type of a future. If a task returns another object that holds a container, a task on that result needs `pure=False`,
 like one that opens a container by name. So does one on such an object above 10 MB that was scattered with `hash=False`, which Dask pickles in another thread.
 The same holds for such an object that is published or delayed, and for a published or persisted container whose key the user chose.
+A `Delayed` that computes a container reveals no type before it runs, as the model tester `audits` found. Versioning every `Delayed` is rejected as for futures.
 
-**Tests.** `test_repeated_submit_loses_no_update` and the three after it, in `bindings/tests/test_dask_workers.py`. The case `task_attribute` is expected to fail.
+**Tests.** `test_repeated_submit_loses_no_update` and the three after it, in `bindings/tests/test_dask_workers.py`. The cases `task_attribute` and `computed` are expected to fail.

@@ -312,7 +312,16 @@ def test_repeated_submit_loses_no_update(container, dask_client, form):
         assert load_values(name).tolist() == [value + 2] * 4
 
 
-@pytest.mark.parametrize("form", ["published", "persisted", "delayed_future", "delayed_container"])
+@pytest.mark.parametrize(
+    "form",
+    [
+        "published",
+        "persisted",
+        "delayed_future",
+        "delayed_container",
+        pytest.param("computed", marks=CACHED_RESULT_BUG),
+    ],
+)
 def test_repeated_pure_delayed_call_loses_no_update(container, dask_client, form):
     def load_values(source):
         return xarray.load_dataset(source, engine="epochstore")["sst"].values
@@ -322,6 +331,8 @@ def test_repeated_pure_delayed_call_loses_no_update(container, dask_client, form
         dask_client.publish_dataset(source=dask_client.scatter(container))
         wait_until(lambda: not dask_client.futures)  # Dask forgets the future's type.
         source = dask_client.get_dataset("source")
+    elif form == "computed":
+        source = dask.delayed([container])[0]
     elif form == "persisted":
         source = dask_client.persist(dask.delayed(container))
     else:

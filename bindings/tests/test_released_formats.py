@@ -169,3 +169,26 @@ def test_released_data_opens_whole(output_directory):
 
 if __name__ == "__main__":
     create_archive(Path(sys.argv[1]))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bug-export-after-rebuild-needs-manifest.md",
+)
+def test_export_restores_its_manifest_after_a_log_rebuild(ocean, output_directory):
+    directory, archive_path = output_directory / "cluster", output_directory / "ocean.zarr"
+    run_command(EXECUTABLE, "put", "ocean", "table", "key", "value")
+    export = EXECUTABLE, "export", "ocean", archive_path, "--epoch", 1
+    run_command(*export)
+    run_command(EXECUTABLE, "cluster", "down", "--directory", directory)
+    with run_without_logs(directory):
+        run_command(EXECUTABLE, "cluster", "rebuild-log", "--directory", directory)
+    run_command(EXECUTABLE, "cluster", "up", "--directory", directory)
+    (archive_path / "_epochstore/manifest.json").unlink()
+    try:
+        run_command(*export)
+    except AssertionError as error:
+        if "neither empty nor an export" in str(error):
+            pytest.fail(str(error))
+        raise
