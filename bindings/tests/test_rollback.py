@@ -8,6 +8,7 @@ import sys
 import time
 import uuid
 from pathlib import Path
+from subprocess import DEVNULL
 
 import numpy as np
 import pytest
@@ -22,6 +23,7 @@ from copy_support import (
 )
 from harness import (
     EXECUTABLE,
+    TIMEOUT_SECONDS,
     compile_program,
     kill_server,
     list_pins,
@@ -434,3 +436,54 @@ def test_signal_interrupts_a_copy_with_paused_servers(client, container, output_
         assert process.wait(INTERRUPT_TIMEOUT_SECONDS) == 130
     assert not list_pins(container)
     assert target.get_committed_epoch() == 0
+
+
+def test_rollback_refuses_a_lower_epoch_that_opened_after_its_takeover(container):
+    with container.open_epoch(1) as epoch:
+        epoch.attrs["step"] = 1
+    container.open_epoch(10).abort()  # Leaves unused numbers below the rollback's.
+    source = """
+        import os, signal
+        from mpi4py import MPI
+
+        class SuspendingCommunicator(MPI.Intracomm):
+            call_count = 0
+
+            def Allreduce(self, *arguments, **options):
+                self.call_count += 1
+                if self.call_count == 2 and self.rank == 0:  # Between the takeover and the join.
+                    print(os.getpid(), flush=True)
+                    signal.raise_signal(signal.SIGSTOP)
+                super().Allreduce(*arguments, **options)
+
+        try:
+            container.rollback(1, communicator=SuspendingCommunicator(MPI.COMM_WORLD))
+        except epochstore.ConflictError as error:
+            assert "epoch 2" in str(error)
+        else:
+            assert container.acquire_snapshot().list_objects() == []
+    """
+    mpiexec = Path(sys.executable).with_name("mpiexec")
+    command = mpiexec, "-n", 2, *make_python_command(container, source)
+    with start_process(*command, stdin=DEVNULL) as process:
+        paused_pid = int(process.stdout.readline())
+        try:
+            status_path = Path(f"/proc/{paused_pid}/status")
+            wait_until(lambda: "(stopped)" in status_path.read_text())
+            # Another run_id is admitted too, but only after the owner's writer_timeout.
+            run_id = run_cli("container", "show", container.name)["last_run_id"]
+            epoch = container.open_epoch(2, run_id=run_id)
+            epoch.require_array("foreign", 1)[0] = 7
+        finally:
+            os.kill(paused_pid, signal.SIGCONT)
+
+        def has_rollback_ended():
+            states = {item["epoch"]: item for item in run_cli("epoch", "list", container.name)}
+            return 11 in states and (
+                states[11]["state"] == "aborted" or states[11]["finished_count"] == 2
+            )
+
+        wait_until(has_rollback_ended)
+        epoch.commit()
+        error = process.communicate(timeout=TIMEOUT_SECONDS)[1]
+    assert process.returncode == 0, error

@@ -61,6 +61,8 @@ class RankWriter {
   Task<Result<Object>> open_array(std::string_view name);
   Task<Status> delete_object(std::string_view name);
   Task<Result<std::vector<ObjectInfo>>> list_objects();
+  // Fails with kConflict if a lower epoch is undecided, which a listing would miss.
+  Task<Status> check_no_lower_open_epoch();
   // Returns the contents of the highest committed epoch. Lost data is no error.
   Task<Result<ContainerContents>> list_committed_contents();
   // Declares that this epoch deletes or replaces all of those `contents`; see read/lost_names.h.

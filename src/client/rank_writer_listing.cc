@@ -8,8 +8,10 @@
 #include "client/rank_writer.h"
 #include "client/read/key_lister.h"
 #include "client/read/lost_names.h"
+#include "client/session/active_run.h"
 #include "client/write/rank_buffer.h"
 #include "common/coding.h"
+#include "common/error.h"
 #include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"
 #include "protocol/data/stored_object.h"
@@ -128,6 +130,26 @@ Task<Result<std::vector<ObjectInfo>>> RankWriter::list_objects() {
     if (state.exists) objects.push_back({name, std::move(state.array)});
   }
   co_return objects;
+}
+
+Task<Status> RankWriter::check_no_lower_open_epoch() {
+  EpochSession& session = *session_->epoch;
+  ++session.server_wait_count;
+  const absl::Cleanup end_wait = [&] { --session.server_wait_count; };
+  const Response response = co_await context_.dispatcher.call(
+      fetch_container_info(context_.monitor, session.container->id));
+  CO_RETURN_IF_ERROR(response);
+  const wire::ContainerInfo& info = response->message.container_info();
+  const EpochNumber committed_epoch =
+      session.container->observe_epoch(info.highest_committed_epoch());
+  for (const EpochNumber epoch : info.open_epochs()) {
+    if (epoch <= committed_epoch || epoch >= get_epoch()) continue;
+    co_return make_error(ErrorCode::kConflict,
+                         "epoch {} cannot replace the container's contents, since epoch {} was "
+                         "opened after the takeover and is undecided",
+                         get_epoch(), epoch);
+  }
+  co_return Status();
 }
 
 Task<Result<ContainerContents>> RankWriter::list_committed_contents() {

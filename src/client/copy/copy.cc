@@ -167,6 +167,8 @@ Status replace_contents(std::span<Epoch> ranks, const CopyPlan& plan, const Copy
   EPOCHSTORE_CHECK(ranks.size() == share.thread_count);
   const Epoch::State& first_rank = ranks.front().get_state();
   const Client::State& client = *first_rank.client;
+  // Another run is admitted if this one was silent between its takeover and its join.
+  if (share.rank == 0) RETURN_IF_ERROR(client.run(first_rank.object->check_no_lower_open_epoch()));
   const auto previous = client.run(first_rank.object->list_committed_contents());
   RETURN_IF_ERROR(previous);
   std::vector<RankCopier> copiers;

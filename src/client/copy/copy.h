@@ -74,7 +74,7 @@ class RankCopier {
 };
 
 // Writes this process's share of `plan`, and deletes whatever else the container holds. `ranks` is
-// the result of open_thread_ranks(). No other epoch of the container may be undecided.
+// the result of open_thread_ranks(). Fails with kConflict if a lower epoch is undecided.
 Status replace_contents(std::span<Epoch> ranks, const CopyPlan& plan, const CopySource& source,
                         const WorkShare& share);
 

@@ -10,12 +10,6 @@ namespace {
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(50);
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(2);
 
-Task<Response> fetch_container_info(ClusterMonitor& monitor, ContainerId container) {
-  wire::Message request;
-  request.mutable_get_container()->set_container(container.value);
-  co_return co_await monitor.call(std::move(request), wire::Message::kContainerInfo);
-}
-
 // Reports the exit of the active run's process. Returns false if that process is on another host,
 // where no later call can tell.
 Task<bool> end_exited_run(const CoreOptions& options, ClusterMonitor& monitor,
@@ -41,6 +35,12 @@ Task<Duration> fetch_run_timeout(ClusterMonitor& monitor, ContainerId container)
 }
 
 }  // namespace
+
+Task<Response> fetch_container_info(ClusterMonitor& monitor, ContainerId container) {
+  wire::Message request;
+  request.mutable_get_container()->set_container(container.value);
+  co_return co_await monitor.call(std::move(request), wire::Message::kContainerInfo);
+}
 
 wire::Message make_end_run_request(ContainerId container, std::string run_id,
                                    uint64_t owner_generation) {

@@ -4,6 +4,8 @@
 
 namespace epochstore::client {
 
+Task<Response> fetch_container_info(ClusterMonitor& monitor, ContainerId container);
+
 wire::Message make_end_run_request(ContainerId container, std::string run_id,
                                    uint64_t owner_generation);
 
