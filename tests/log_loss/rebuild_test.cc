@@ -364,6 +364,28 @@ TEST_F(RebuildTest, CommitStaysReadableIfTheLeaderFailsAsItReturns) {
   EXPECT_EQ(check_snapshot(), "epoch 2");
 }
 
+// See journal/bug-confirmed-commit-is-no-full-checkpoint.md.
+TEST_F(RebuildTest, KnownIssueConfirmedCommitRemainsAFullCheckpoint) {
+  {
+    const auto client = make_client();
+    const auto container = *simulation.run_task(client->open_container("ocean"));
+    ASSERT_TRUE(simulation.run_task(container.take_over({"run"})).is_ok());
+    const auto writer =
+        *simulation.run_task(container.open_epoch(2, {.run_id = "run", .independent = true}));
+    ASSERT_TRUE(simulation.run_task(writer->require_key_value("table")).is_ok());
+    TaskScope tasks;
+    tasks.spawn(writer->commit(), [](const auto& /*result*/) {});
+    ASSERT_TRUE(simulation.run_until([&] { return count_commits() == 2; }));
+    stop_servers();
+    replace_logs({});
+  }
+  start_nodes();
+  ASSERT_THAT(rebuild_log()->undecided, ElementsAre(HasSubstr("it is complete")));
+  const coordinator::RebuiltLog log = *rebuild_log({{"ocean", {2}}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(log.snapshot.containers(0).info().last_full_epoch(), 2),
+                          "last_full_epoch");
+}
+
 TEST_F(RebuildTest, ReadOnlyServersConfirmARecordedEmptyCommit) {
   const auto client = make_client();
   const auto container = *simulation.run_task(client->open_container("ocean"));
