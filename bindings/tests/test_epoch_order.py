@@ -137,6 +137,10 @@ def commit_ranks(ranks):
     return [commit.exception() for commit in commits][-1]
 
 
+def check_outcome(error, is_conflict):
+    assert "conflict" in str(error) if is_conflict else error is None, error
+
+
 def test_dependency_of_another_rank_hides_no_conflict(container, other):
     stale_total = read_total(other)
     epoch = container.open_epoch(2)
@@ -256,7 +260,7 @@ def test_only_the_same_clients_may_exchange_keys_in_a_later_run(
         snapshot.open_key_value("table")
     assert commit_keys([container, other], 2) is None
     peer = epochstore.connect().open_container(container.name) if is_peer_replaced else other
-    assert ("conflict" in str(commit_keys([container, peer], 3))) == is_peer_replaced
+    check_outcome(commit_keys([container, peer], 3), is_conflict=is_peer_replaced)
 
 
 @pytest.mark.parametrize("read_item", ["key", "other_key", "listing", "array", "attribute"])
@@ -290,7 +294,7 @@ def test_update_by_another_rank_conflicts_only_if_the_client_has_read_the_item(
     epoch = container.open_epoch(4)
     write_items(epoch, [written_item])
     is_read = written_item == ("key" if read_item == "listing" else read_item)
-    assert ("conflict" in str(commit_ranks([epoch]))) == is_read
+    check_outcome(commit_ranks([epoch]), is_conflict=is_read)
 
 
 @pytest.mark.xfail(
@@ -333,7 +337,7 @@ def test_dependency_hides_no_update_of_its_run_from_an_explicit_base(
     epoch = other.open_epoch(4, run_id="analysis", base_epoch=1)
     epoch.attrs["output"] = 0
     dependency.commit()
-    assert ("conflict" in str(commit_ranks([epoch]))) == is_conflict
+    check_outcome(commit_ranks([epoch]), is_conflict)
 
 
 def test_explicit_base_conflicts_with_another_rank_of_its_dependency(container, other):
