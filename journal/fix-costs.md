@@ -102,3 +102,30 @@ The same method with four runs each, for `3a6abfe` and `5a429c9`.
 | assignment of one element, µs of CPU | 2.9 (2.8-3.0) | 5.9 (5.5-9.1) |
 | epoch with one attribute, ms | 5.6 (5.4-6.4) | 9.4 (8.2-10.0) |
 | pin, ms | 1.0 (0.8-1.1) | 2.4 (2.2-2.8) |
+
+## 0.8.0
+
+Four runs each of `3a6abfe` and `60c5915`. The host delayed the processors by a total of over 60 s in one run of 0.4.0 and in two of 0.8.0, which raises
+the medians of 0.8.0. The Python loops differ from the earlier ones, so compare only within this section.
+
+| Pattern | Version | Checkpoint, ms | Commit, ms | Read p99, ms | Restart, ms | Server CPU, s/GB |
+|---|---|---|---|---|---|---|
+| `tiles` | 0.4.0 | 574 (421-670) | 28 (22-37) | 14 (12-16) | 458 (371-797) | 3.2 (3.0-3.7) |
+| `tiles` | 0.8.0 | 554 (500-742) | 34 (32-48) | 12 (11-18) | 406 (355-519) | 3.1 (2.9-4.0) |
+| `blocks` | 0.4.0 | 524 (406-669) | 22 (13-34) | 11 (11-14) | 244 (215-298) | 2.2 (2.0-2.8) |
+| `blocks` | 0.8.0 | 507 (455-688) | 24 (20-36) | 12 (9-13) | 232 (214-294) | 2.2 (2.1-2.7) |
+| `keys` | 0.4.0 | 286 (255-432) | 128 (110-199) | 124 (114-197) | 408 (338-423) | 21.2 (20.1-27.7) |
+| `keys` | 0.8.0 | 314 (284-433) | 150 (142-214) | 147 (113-177) | 465 (314-705) | 22.6 (21.6-27.8) |
+| `scatter` | 0.4.0 | 500 (432-677) | 110 (84-124) | 74 (59-85) | 280 (215-298) | 19.5 (18.7-22.5) |
+| `scatter` | 0.8.0 | 654 (466-846) | 111 (76-142) | 86 (62-109) | 344 (234-452) | 23.5 (20.7-27.1) |
+| `partial` | 0.4.0 | 66 (62-89) | 35 (32-46) | 16 (15-21) | 275 (265-462) | 4.5 (4.3-5.2) |
+| `partial` | 0.8.0 | 88 (68-143) | 52 (38-65) | 16 (8-20) | 278 (260-487) | 6.2 (5.1-8.4) |
+
+| One Python process, three servers | 0.4.0 | 0.8.0 |
+|---|---|---|
+| put of one byte, µs of CPU | 1.1 (1.0-1.8) | 3.1 (2.6-5.4) |
+| assignment of one element, µs of CPU | 2.8 (2.7-3.7) | 6.1 (5.5-9.0) |
+| epoch with one attribute, ms | 5.6 (5.4-7.7) | 8.8 (7.5-12.7) |
+| pin and release, ms | 1.8 (1.5-2.3) | 3.4 (2.9-3.7) |
+
+With [each rank's own base](bug-peer-dependency-hides-conflict.md), a model tester measured 16.9 MB of log for 20,000 ranks, against 12.9 MB in 0.7.0.

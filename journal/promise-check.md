@@ -481,3 +481,20 @@ Not covered on this commit:
 - key rotation with container credentials or with a key file per host under faults; a nearly used quota with real processes under faults;
 - clock jumps with real processes, packet loss together with other faults, and rollbacks or relaunches together with partitions;
 - the upgrade from 0.2.0 under a running job, and 200,000 simulator seeds.
+
+## Counts of 0.8.0
+
+The counts are in [guarantees.md](../docs/reference/guarantees.md#results). Every run passed at its first attempt.
+
+| Check | Seeds | Options |
+|---|---|---|
+| `run_faults.py` | 60209; 60208, deferred | `--fields 300 --key-rotation` |
+| `run_faults.py`, 400 servers | 60300 | those of seed 9300, and `--fields 300` |
+| `run_launches.py` | 60219; 60218, deferred | `--episodes 60` |
+| `check_model.py` | 60200 | |
+| simulator | 60,300,001 to 60,350,000 | |
+
+The history checker and the power cuts are model testers' programs, and are not part of the project. The checker caught all 28 planted violations. The power cuts
+reported a violation when flushes were disabled in the servers, the coordinators or `export`. Their device does not tear XFS metadata, since XFS then failed to mount.
+
+`check_model.py` had three aborts for lost batches, and 11 kills of all servers; it records no times by which to match them.

@@ -43,3 +43,14 @@ machine, unless the row says otherwise. Leads that already had a `bug-*.md` file
 | if one group recovers and another is lost, their snapshot keeps the first one's `has_lost_names`, so a restart skips intact epochs (`acceptance`) | repeated; [fixed](bug-recovered-loss-keeps-snapshot.md) |
 | `loss accept` waits while a catch-up's flush keeps failing (`acceptance`) | repeated in simulated time; [fixed](bug-loss-accept-waits-for-failing-flush.md) |
 | `test_interrupted_upgrade` timed out once in `loss accept` | did not repeat in 397 runs of that step, or in 24 of the whole test under load. A cluster of another checkout on its fixed ports gives exactly that timeout, so the tests now lock the addresses instead of the archive |
+
+## Leads of the model testers of 0.7.0
+
+| Lead | Result |
+|---|---|
+| after a loss that 0.4.0 had accepted, a lost attribute still read as absent (`custodians`) | seen once in 169 random sequences, and not isolated; 0.4.0 may have stored no marker for it |
+| `put-files` is refused while a killed writer's epoch is open, and its other ranks then wait for over 100 s (`closers`) | seen, also in 0.7.0; not examined |
+| an object with lost attributes that is rewritten but not deleted makes a later loss skip all checkpoints since (`restarts`, `closers`) | repeated; the manual states the rule and the remedy |
+| an acceptance between the listing and the read of a restart candidate might hide names (`markers`) | read only |
+| after `loss discard --no-snapshot` of an exactly lost definition, a restart might lack objects (`restarts`) | read only |
+| empty xarray selections with `chunks={}` differ from those in memory, or raise (`forecasters`) | seen; attributed to Dask without confirmation |
