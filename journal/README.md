@@ -2,142 +2,148 @@
 
 Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the
 code of its time; the [manual](../README.md#documentation) describes the present. The last column names what has superseded an
-entry, or a part of it. Each `bug-*.md` file records one bug, and is not listed here.
+entry, or a part of it.
+
+| Directory | Content |
+|---|---|
+| `design/` | decisions, listed below by subject |
+| `measurements/` | past measurements, and the results of checks and reviews |
+| [`bugs/`](bugs/README.md) | one file per bug, by area, with an index of each one's status |
 
 ## Commits and runs
 
 | Entry | Subject | Superseded |
 |---|---|---|
-| [commit-protocol](commit-protocol.md) | one log entry and a digest proof decide an epoch | |
-| [commit-time](commit-time.md) | where a commit's time goes on one machine | |
-| [deferred-replication](deferred-replication.md) | a commit with two copies, and the third afterwards | |
-| [erasure-coded-commit](erasure-coded-commit.md) | a commit with a 2+1 code: built, measured and reverted | |
-| [runs](runs.md) | the base rule, the takeover and the checkpointer | |
-| [restart-after-loss](restart-after-loss.md) | keeping launches apart after lost data or a lost log | |
-| [timeouts](timeouts.md) | timeouts across leaders; one table, clock and connection class | |
-| [pin-lifetime](pin-lifetime.md) | time to live, and the pins of killed readers | |
-| [retention-by-age](retention-by-age.md) | age rules, and the clock that they use | |
-| [epoch-profiles](epoch-profiles.md) | recording where an epoch's time went | |
+| [commit-protocol](design/commit-protocol.md) | one log entry and a digest proof decide an epoch | |
+| [commit-time](measurements/commit-time.md) | where a commit's time goes on one machine | |
+| [deferred-replication](design/deferred-replication.md) | a commit with two copies, and the third afterwards | |
+| [erasure-coded-commit](design/erasure-coded-commit.md) | a commit with a 2+1 code: built, measured and reverted | |
+| [runs](design/runs.md) | the base rule, the takeover and the checkpointer | |
+| [restart-after-loss](design/restart-after-loss.md) | keeping launches apart after lost data or a lost log | |
+| [timeouts](design/timeouts.md) | timeouts across leaders; one table, clock and connection class | |
+| [pin-lifetime](design/pin-lifetime.md) | time to live, and the pins of killed readers | |
+| [retention-by-age](design/retention-by-age.md) | age rules, and the clock that they use | |
+| [epoch-profiles](design/epoch-profiles.md) | recording where an epoch's time went | |
 
 ## Coordinators
 
 | Entry | Subject | Superseded |
 |---|---|---|
-| [consensus-library](consensus-library.md) | libraft, and its workarounds | the recovery rule, by [coordinator-recovery](coordinator-recovery.md) |
-| [coordinator-recovery](coordinator-recovery.md) | recovery with a coordinator missing, and replacement | |
-| [log-identity](log-identity.md) | detecting a stale log, and rebuilding it from the servers | |
-| [coordinator-liveness](coordinator-liveness.md) | three ways in which the coordinators stalled | the leader's handover, by [control-plane](control-plane.md) |
-| [control-plane](control-plane.md) | gateways, so that overload only queues | |
-| [control-plane-cost](control-plane-cost.md) | what a launch and a commit cost the leader | |
-| [failure-detection](failure-detection.md) | false suspicion under load | the detection between servers and the leader, by [server-reports](server-reports.md) |
-| [server-reports](server-reports.md) | reports on change, probes and leader announcements | |
-| [membership](membership.md) | planning rebuilds, drains and rebalances | |
-| [drive-sizes](drive-sizes.md) | placing replicas by the size of the drives | |
-| [member-removal](member-removal.md) | removing a member while epochs are open | |
+| [consensus-library](design/consensus-library.md) | libraft, and its workarounds | the recovery rule, by [coordinator-recovery](design/coordinator-recovery.md) |
+| [coordinator-recovery](design/coordinator-recovery.md) | recovery with a coordinator missing, and replacement | |
+| [log-identity](design/log-identity.md) | detecting a stale log, and rebuilding it from the servers | |
+| [coordinator-liveness](design/coordinator-liveness.md) | three ways in which the coordinators stalled | the leader's handover, by [control-plane](design/control-plane.md) |
+| [control-plane](design/control-plane.md) | gateways, so that overload only queues | |
+| [control-plane-cost](measurements/control-plane-cost.md) | what a launch and a commit cost the leader | |
+| [failure-detection](design/failure-detection.md) | false suspicion under load | the detection between servers and the leader, by [server-reports](design/server-reports.md) |
+| [server-reports](design/server-reports.md) | reports on change, probes and leader announcements | |
+| [membership](design/membership.md) | planning rebuilds, drains and rebalances | |
+| [drive-sizes](design/drive-sizes.md) | placing replicas by the size of the drives | |
+| [member-removal](design/member-removal.md) | removing a member while epochs are open | |
 
 ## Replication and the network
 
 | Entry | Subject | Superseded |
 |---|---|---|
-| [catch-up](catch-up.md) | one reconciling pass per replica | transfers as the first choice, by [batch-catch-up](batch-catch-up.md); the throttle, by [disk-queue](disk-queue.md) |
-| [batch-repair](batch-repair.md) | streaming a sealed epoch's missing batches | one stream per group, by [batch-catch-up](batch-catch-up.md) |
-| [batch-catch-up](batch-catch-up.md) | fetching only the missed batches of commits | |
-| [rebuild-under-load](rebuild-under-load.md) | a rebuild beside checkpoints | the pauses, by [disk-queue](disk-queue.md); discarding later epochs, by [batch-catch-up](batch-catch-up.md) |
-| [network-roofline](network-roofline.md) | the write rate on separate machines in 0.2.0 | its figures, by [flow-control](flow-control.md) |
-| [flow-control](flow-control.md) | windows that follow the link | its window rules, by [link-scheduler](link-scheduler.md) |
-| [piece-memory](piece-memory.md) | the memory of writes that arrive in pieces | |
-| [link-scheduler](link-scheduler.md) | one scheduler for writes, replies and fetches on lossy and slow links | |
-| [checkpoint-tail](checkpoint-tail.md) | why a few of 400 servers finished late | |
-| [slow-servers](slow-servers.md) | the leader decides which server writers skip | |
-| [relayed-writes](relayed-writes.md) | three copies from the client, or one that a server relays | the choice by a setting alone, by [link-scheduler](link-scheduler.md) |
-| [event-loop](event-loop.md) | the event loop, sockets and disk I/O | |
-| [data-path](data-path.md) | the server's CPU cost per written byte | recycled files, by [spare-space](spare-space.md) |
-| [compression](compression.md) | the numeric codec against Blosc | |
+| [catch-up](design/catch-up.md) | one reconciling pass per replica | transfers as the first choice, by [batch-catch-up](design/batch-catch-up.md); the throttle, by [disk-queue](design/disk-queue.md) |
+| [batch-repair](design/batch-repair.md) | streaming a sealed epoch's missing batches | one stream per group, by [batch-catch-up](design/batch-catch-up.md) |
+| [batch-catch-up](design/batch-catch-up.md) | fetching only the missed batches of commits | |
+| [rebuild-under-load](design/rebuild-under-load.md) | a rebuild beside checkpoints | the pauses, by [disk-queue](design/disk-queue.md); discarding later epochs, by [batch-catch-up](design/batch-catch-up.md) |
+| [network-roofline](measurements/network-roofline.md) | the write rate on separate machines in 0.2.0 | its figures, by [flow-control](design/flow-control.md) |
+| [flow-control](design/flow-control.md) | windows that follow the link | its window rules, by [link-scheduler](design/link-scheduler.md) |
+| [piece-memory](design/piece-memory.md) | the memory of writes that arrive in pieces | |
+| [link-scheduler](design/link-scheduler.md) | one scheduler for writes, replies and fetches on lossy and slow links | |
+| [checkpoint-tail](measurements/checkpoint-tail.md) | why a few of 400 servers finished late | |
+| [slow-servers](design/slow-servers.md) | the leader decides which server writers skip | |
+| [relayed-writes](design/relayed-writes.md) | three copies from the client, or one that a server relays | the choice by a setting alone, by [link-scheduler](design/link-scheduler.md) |
+| [event-loop](design/event-loop.md) | the event loop, sockets and disk I/O | |
+| [data-path](design/data-path.md) | the server's CPU cost per written byte | recycled files, by [spare-space](design/spare-space.md) |
+| [compression](design/compression.md) | the numeric codec against Blosc | |
 
 ## Storage
 
 | Entry | Subject | Superseded |
 |---|---|---|
-| [storage-layout](storage-layout.md) | segments per epoch | recycled files, by [spare-space](spare-space.md); the manifest, by [manifest-log](manifest-log.md) |
-| [spare-space](spare-space.md) | overwriting the files of freed segments | |
-| [disk-queue](disk-queue.md) | one weighted queue for the disk | the link's shares, by [link-scheduler](link-scheduler.md); deleting every file, by [spare-space](spare-space.md) |
-| [manifest-log](manifest-log.md) | the manifest as a log of edits | |
-| [index-design](index-design.md) | an index per segment | |
-| [segment-locator](segment-locator.md) | finding a key among thousands of segments | |
-| [small-records](small-records.md) | packing small batches | |
-| [aggregation](aggregation.md) | freeing old versions: deletion, holes and compaction | |
-| [erasing-records](erasing-records.md) | range tombstones and punches at scale | |
-| [object-ids](object-ids.md) | colliding ids, and their migration | |
-| [disk-space](disk-space.md) | keeping room for the next checkpoint | |
-| [quotas](quotas.md) | what a container's quota counts, and where it is checked | |
-| [failed-disks](failed-disks.md) | a failed disk under a running server | |
-| [salvage](salvage.md) | repair without an intact replica, and lost data | |
+| [storage-layout](design/storage-layout.md) | segments per epoch | recycled files, by [spare-space](design/spare-space.md); the manifest, by [manifest-log](design/manifest-log.md) |
+| [spare-space](design/spare-space.md) | overwriting the files of freed segments | |
+| [disk-queue](design/disk-queue.md) | one weighted queue for the disk | the link's shares, by [link-scheduler](design/link-scheduler.md); deleting every file, by [spare-space](design/spare-space.md) |
+| [manifest-log](design/manifest-log.md) | the manifest as a log of edits | |
+| [index-design](design/index-design.md) | an index per segment | |
+| [segment-locator](design/segment-locator.md) | finding a key among thousands of segments | |
+| [small-records](design/small-records.md) | packing small batches | |
+| [aggregation](design/aggregation.md) | freeing old versions: deletion, holes and compaction | |
+| [erasing-records](design/erasing-records.md) | range tombstones and punches at scale | |
+| [object-ids](design/object-ids.md) | colliding ids, and their migration | |
+| [disk-space](design/disk-space.md) | keeping room for the next checkpoint | |
+| [quotas](design/quotas.md) | what a container's quota counts, and where it is checked | |
+| [failed-disks](design/failed-disks.md) | a failed disk under a running server | |
+| [salvage](design/salvage.md) | repair without an intact replica, and lost data | |
 
 ## Reads
 
 | Entry | Subject | Superseded |
 |---|---|---|
-| [read-path](read-path.md) | caches, shared reads and replica choice | the hedge budget, by [restart-reads](restart-reads.md) |
-| [read-memory](read-memory.md) | bounding a server's memory for reads | |
-| [restart-reads](restart-reads.md) | an even load and compressed replies in a restart | |
-| [customer-shape](customer-shape.md) | two runs of 20,000 processes on 400 servers, and what they left | |
+| [read-path](design/read-path.md) | caches, shared reads and replica choice | the hedge budget, by [restart-reads](design/restart-reads.md) |
+| [read-memory](design/read-memory.md) | bounding a server's memory for reads | |
+| [restart-reads](design/restart-reads.md) | an even load and compressed replies in a restart | |
+| [customer-shape](measurements/customer-shape.md) | two runs of 20,000 processes on 400 servers, and what they left | |
 
 ## Clients and bindings
 
 | Entry | Subject | Superseded |
 |---|---|---|
-| [client-structure](client-structure.md) | one client core for application threads and the simulator | |
-| [client-write-path](client-write-path.md) | buffering and batching with bounded memory | |
-| [agent](agent.md) | one agent per client host, and the host budget | a coordinator connection per process, by [agent-sessions](agent-sessions.md) |
-| [agent-sessions](agent-sessions.md) | coordinator requests through the agent, and fencing a resumed one | |
-| [catalog](catalog.md) | avoiding a lookup and a declaration per field and process | |
-| [automatic-chunk-shape](automatic-chunk-shape.md) | the default chunk shape and `group_count` | |
-| [unseen-failures](unseen-failures.md) | outcomes that a program never observed | |
-| [bindings](bindings.md) | C, Fortran and Python over one shared library | |
-| [python-commit-futures](python-commit-futures.md) | one thread for all asynchronous commits | |
-| [exact-conversions](exact-conversions.md) | exact values in NumPy, xarray and NetCDF | |
-| [xarray-reads](xarray-reads.md) | pointwise selection and Dask chunks | |
-| [dask-writes](dask-writes.md) | one epoch from many Dask workers | |
-| [copies](copies.md) | rollback, archives and restart files | |
-| [complete-copies](complete-copies.md) | relaunches, incomplete trees and damaged archives | |
+| [client-structure](design/client-structure.md) | one client core for application threads and the simulator | |
+| [client-write-path](design/client-write-path.md) | buffering and batching with bounded memory | |
+| [agent](design/agent.md) | one agent per client host, and the host budget | a coordinator connection per process, by [agent-sessions](design/agent-sessions.md) |
+| [agent-sessions](design/agent-sessions.md) | coordinator requests through the agent, and fencing a resumed one | |
+| [catalog](design/catalog.md) | avoiding a lookup and a declaration per field and process | |
+| [automatic-chunk-shape](design/automatic-chunk-shape.md) | the default chunk shape and `group_count` | |
+| [unseen-failures](design/unseen-failures.md) | outcomes that a program never observed | |
+| [bindings](design/bindings.md) | C, Fortran and Python over one shared library | |
+| [python-commit-futures](design/python-commit-futures.md) | one thread for all asynchronous commits | |
+| [exact-conversions](design/exact-conversions.md) | exact values in NumPy, xarray and NetCDF | |
+| [xarray-reads](design/xarray-reads.md) | pointwise selection and Dask chunks | |
+| [dask-writes](design/dask-writes.md) | one epoch from many Dask workers | |
+| [copies](design/copies.md) | rollback, archives and restart files | |
+| [complete-copies](design/complete-copies.md) | relaunches, incomplete trees and damaged archives | |
 
 ## Code
 
 | Entry | Subject | Superseded |
 |---|---|---|
-| [code-structure](code-structure.md) | include cycles, typed ids, and the mechanisms that were not unified | |
+| [code-structure](design/code-structure.md) | include cycles, typed ids, and the mechanisms that were not unified | |
 
 ## Deployment
 
 | Entry | Subject | Superseded |
 |---|---|---|
-| [local-process-management](local-process-management.md) | identifying and stopping node processes | |
-| [portable-build](portable-build.md) | building for glibc 2.28, and testing under Slurm | |
-| [key-rotation](key-rotation.md) | replacing the cluster key under running jobs | |
-| [upgrades](upgrades.md) | a format fingerprint in the handshake | |
+| [local-process-management](design/local-process-management.md) | identifying and stopping node processes | |
+| [portable-build](design/portable-build.md) | building for glibc 2.28, and testing under Slurm | |
+| [key-rotation](design/key-rotation.md) | replacing the cluster key under running jobs | |
+| [upgrades](design/upgrades.md) | a format fingerprint in the handshake | |
 
 ## Checks
 
 | Entry | Subject | Superseded |
 |---|---|---|
-| [simulator](simulator.md) | the whole-system simulator, and the faults that it found | |
-| [ci-schedule](ci-schedule.md) | the time of the whole test run, and races between tests | |
-| [model-check](model-check.md) | the Spin model | |
-| [mutation-checks](mutation-checks.md) | whether the checks notice a removed safeguard | |
-| [promise-check](promise-check.md) | the fault harness, its findings, and its runs of 0.2.0 and 0.3.0 | |
-| [launch-checker](launch-checker.md) | checking relaunches and recovery commands | |
-| [rollback-and-retention-checks](rollback-and-retention-checks.md) | rollbacks and age rules in the simulator and the launch checker | |
-| [manual-review](manual-review.md) | what became of the manual's exceptions and contradictions | |
-| [testers-leads](testers-leads.md) | suspected bugs without a script, and which of them repeated | |
-| [dependency-review](dependency-review.md) | the code's assumptions against the kernel and libraft | |
+| [simulator](design/simulator.md) | the whole-system simulator, and the faults that it found | |
+| [ci-schedule](design/ci-schedule.md) | the time of the whole test run, and races between tests | |
+| [model-check](design/model-check.md) | the Spin model | |
+| [mutation-checks](measurements/mutation-checks.md) | whether the checks notice a removed safeguard | |
+| [promise-check](measurements/promise-check.md) | the fault harness, its findings, and its runs of 0.2.0 and 0.3.0 | |
+| [launch-checker](design/launch-checker.md) | checking relaunches and recovery commands | |
+| [rollback-and-retention-checks](design/rollback-and-retention-checks.md) | rollbacks and age rules in the simulator and the launch checker | |
+| [manual-review](measurements/manual-review.md) | what became of the manual's exceptions and contradictions | |
+| [testers-leads](measurements/testers-leads.md) | suspected bugs without a script, and which of them repeated | |
+| [dependency-review](measurements/dependency-review.md) | the code's assumptions against the kernel and libraft | |
 
 ## Measurements
 
 | Entry | Subject | Superseded |
 |---|---|---|
-| [baseline](baseline.md) | the first commit on which the main job ran | wholly, by [performance](../docs/reference/performance.md) |
-| [targets-0.2.0](targets-0.2.0.md) | version 0.2.0 against its targets and Ceph | where [performance](../docs/reference/performance.md) or [scaling](../docs/reference/scaling.md) has the figure |
-| [ceph-comparison](ceph-comparison.md) | how the benchmark uses RADOS | |
-| [disk-roofline](disk-roofline.md) | what limits the virtual disk | |
-| [benchmark-cost](benchmark-cost.md) | the cost of generating and verifying the payload | |
-| [fix-costs](fix-costs.md) | version 0.5.0 against 0.4.0 | |
+| [baseline](measurements/baseline.md) | the first commit on which the main job ran | wholly, by [performance](../docs/reference/performance.md) |
+| [targets-0.2.0](measurements/targets-0.2.0.md) | version 0.2.0 against its targets and Ceph | where [performance](../docs/reference/performance.md) or [scaling](../docs/reference/scaling.md) has the figure |
+| [ceph-comparison](measurements/ceph-comparison.md) | how the benchmark uses RADOS | |
+| [disk-roofline](measurements/disk-roofline.md) | what limits the virtual disk | |
+| [benchmark-cost](measurements/benchmark-cost.md) | the cost of generating and verifying the payload | |
+| [fix-costs](measurements/fix-costs.md) | version 0.5.0 against 0.4.0 | |

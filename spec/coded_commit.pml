@@ -1,6 +1,6 @@
 /*
  * The commit of one epoch in one group with a 2+1 code: two halves of each batch and their XOR.
- * journal/erasure-coded-commit.md describes the design, which the product does not use.
+ * journal/design/erasure-coded-commit.md describes the design, which the product does not use.
  *
  * Each action is one step of a server or one applied log entry. Defining WITHOUT_<SAFEGUARD> removes
  * one safeguard, after which the search must find a violation. spec/replication.pml covers earlier

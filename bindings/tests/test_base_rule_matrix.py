@@ -261,7 +261,7 @@ def test_dropped_dataset_does_not_prevent_a_deletion(client, container):
 
 
 LATE_FINALIZATION_BUG = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-failed-mfdataset-moves-base.md"
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/conflicts/failed-mfdataset-moves-base.md"
 )
 
 
@@ -364,7 +364,7 @@ def add_two_epochs(container):
 EARLIER_EPOCH_BUG = pytest.mark.xfail(
     strict=True,
     raises=epochstore.EpochAbortedError,
-    reason="journal/bug-task-epochs-reach-wrong-client.md",
+    reason="journal/bugs/conflicts/task-epochs-reach-wrong-client.md",
 )
 
 
@@ -497,7 +497,7 @@ def test_pickling_returns_while_the_coordinators_are_paused(
 
 
 @pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-parallel-open-hides-conflict.md"
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/conflicts/parallel-open-hides-conflict.md"
 )
 @pytest.mark.parametrize("has_own_client", [False, True])
 def test_plain_values_of_an_earlier_epoch_hide_no_conflict(container, has_own_client):

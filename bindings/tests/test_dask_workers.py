@@ -251,7 +251,7 @@ def test_variable_that_a_task_returns_moves_the_base_of_the_caller(container, da
 
 
 CACHED_RESULT_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-repeated-submit-loses-update.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/conflicts/repeated-submit-loses-update.md"
 )
 
 

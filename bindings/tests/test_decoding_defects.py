@@ -62,7 +62,7 @@ def test_masked_integers_are_exact_in_zarr(container, output_directory, large_in
 
 
 SAVING_BUG = pytest.mark.xfail(
-    strict=True, raises=TypeError, reason="journal/bug-exports-decoded-differently.md"
+    strict=True, raises=TypeError, reason="journal/bugs/datasets/exports-decoded-differently.md"
 )
 
 
@@ -242,7 +242,7 @@ def test_scale_factor_list_changes_no_value_in_netcdf(container, output_director
 
 
 COMPLEX_PACKING_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-integer-scale-factor-truncates.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/datasets/integer-scale-factor-truncates.md"
 )
 
 

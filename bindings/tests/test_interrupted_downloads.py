@@ -139,7 +139,7 @@ def test_failed_rename_is_undone_without_an_exchange(
 @pytest.mark.xfail(
     strict=True,
     raises=pytest.fail.Exception,
-    reason="journal/bug-killed-get-files-mixes-checkpoints.md",
+    reason="journal/bugs/files/killed-get-files-mixes-checkpoints.md",
 )
 def test_interrupted_download_leaves_one_checkpoint(output_directory, stop_download):
     target = write_files(output_directory / "target", PREVIOUS_FILES)

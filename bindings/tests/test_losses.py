@@ -478,7 +478,7 @@ def test_restart_finds_a_checkpoint_between_an_earlier_restart_and_a_loss(ocean,
 @pytest.mark.xfail(
     strict=True,
     raises=pytest.fail.Exception,
-    reason="journal/bug-late-loss-skips-full-checkpoints.md",
+    reason="journal/bugs/losses/late-loss-skips-full-checkpoints.md",
 )
 def test_restart_finds_a_checkpoint_between_lost_names_and_a_lost_block(ocean, output_directory):
     write_full_checkpoints(ocean, range(1, 6))

@@ -166,7 +166,7 @@ epoch.commit()
 @pytest.mark.xfail(
     strict=True,
     raises=pytest.fail.Exception,
-    reason="journal/bug-failed-allocation-aborts-process.md",
+    reason="journal/bugs/client/failed-allocation-aborts-process.md",
 )
 def test_process_continues_after_the_application_took_the_reserve(container, monkeypatch):
     monkeypatch.setenv("EPOCHSTORE_AGENT", "off")

@@ -21,7 +21,7 @@ job = test_agent_jobs.job
 @pytest.mark.xfail(
     strict=True,
     raises=pytest.fail.Exception,
-    reason="journal/bug-host-budget-exceeded-by-one-record.md",
+    reason="journal/bugs/agent/host-budget-exceeded-by-one-record.md",
 )
 def test_budget_counts_the_records_of_a_paused_rank(job):
     small, *large = start_small_and_large_ranks(job)

@@ -281,7 +281,7 @@ def test_failed_copy_into_a_new_container_can_be_repeated(
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-survivor-joins-relaunch.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/files/survivor-joins-relaunch.md"
 )
 def test_rank_whose_rank_0_never_ran_does_not_join_the_relaunch(
     client, target, output_directory, suspend_in_scan

@@ -174,7 +174,7 @@ if __name__ == "__main__":
 @pytest.mark.xfail(
     strict=True,
     raises=pytest.fail.Exception,
-    reason="journal/bug-export-after-rebuild-needs-manifest.md",
+    reason="journal/bugs/log-recovery/export-after-rebuild-needs-manifest.md",
 )
 def test_export_restores_its_manifest_after_a_log_rebuild(ocean, output_directory):
     directory, archive_path = output_directory / "cluster", output_directory / "ocean.zarr"

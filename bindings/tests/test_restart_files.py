@@ -280,7 +280,7 @@ def test_stopped_writer_of_another_user_is_found(container, output_directory):
 
 
 UNSEEN_WRITER = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-put-files-unseen-writer.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/files/put-files-unseen-writer.md"
 )
 
 

@@ -345,7 +345,7 @@ def test_checkpointer_whose_first_reduction_fails_ends_its_ownership(container):
 @pytest.mark.xfail(
     strict=True,
     raises=epochstore.SnapshotReleasedError,
-    reason="journal/bug-takeover-and-rollback-end-pins.md",
+    reason="journal/bugs/pins/takeover-and-rollback-end-pins.md",
 )
 def test_borrowed_snapshot_is_readable_after_its_holder_is_killed(container):
     with container.open_epoch(1) as epoch:

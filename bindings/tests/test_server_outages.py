@@ -113,7 +113,7 @@ def test_aborted_checkpoint_awaits_no_name_beyond_the_first_catalog_page(ocean):
 @pytest.mark.xfail(
     strict=True,
     raises=epochstore.TimeoutError,
-    reason="journal/bug-aborted-checkpoint-stops-model.md",
+    reason="journal/bugs/client/aborted-checkpoint-stops-model.md",
 )
 def test_aborted_checkpoint_opens_an_unknown_array_without_servers(ocean):
     with ocean.open_epoch(ocean.get_next_epoch()) as epoch:

@@ -330,7 +330,7 @@ def extract_cluster(output_directory):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=KeyError, reason="journal/bug-constructed-names-share-an-id.md"
+    strict=True, raises=KeyError, reason="journal/bugs/upgrades/constructed-names-share-an-id.md"
 )
 def test_deletion_spares_a_colliding_name_of_an_overlapping_epoch(directory):
     with run_cluster(directory) as client:

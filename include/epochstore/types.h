@@ -138,7 +138,7 @@ enum class Replication : uint8_t {
   // A commit has two copies, and the servers make the third afterwards. With idle time between
   // epochs, a checkpoint then takes two thirds of the time. It is not the default, because the
   // newest epoch meanwhile survives one loss per group instead of two. Choose it if the job waits
-  // for its checkpoints. See journal/deferred-replication.md.
+  // for its checkpoints. See journal/design/deferred-replication.md.
   kDeferred,
 };
 

@@ -142,7 +142,7 @@ class BufferPool::Arena {
     const auto address = reinterpret_cast<uintptr_t>(mapping_);
     base_ = static_cast<char*>(mapping_) + (round_up(address, kHugePageBytes) - address);
     // A huge page's first fault can take 100 ms in a VM, which a process that only makes small
-    // reads would never recoup (journal/read-path.md).
+    // reads would never recoup (journal/design/read-path.md).
     madvise(base_ + kHugePageBytes, capacity_bytes_ - kHugePageBytes, MADV_HUGEPAGE);
     add_free_extent(0, capacity_bytes_);
   }

@@ -9,7 +9,7 @@ namespace epochstore {
 
 // Allocates short-lived bulk buffers from one range of transparent huge pages. Reusing that range
 // avoids page faults, and O_DIRECT pins a huge page at the cost of a small one
-// (journal/data-path.md). Thread-safe; buffers may outlive the pool.
+// (journal/design/data-path.md). Thread-safe; buffers may outlive the pool.
 class BufferPool {
  public:
   // `capacity_bytes` is address space, reserved at the first use. Requests that do not fit go to
@@ -26,7 +26,7 @@ class BufferPool {
 
   // While allocations approach memory that was never used, returns its next huge page, and
   // otherwise nothing. The caller writes to it on another thread and drops it, so that no event
-  // loop waits for that page fault (journal/aggregation.md).
+  // loop waits for that page fault (journal/design/aggregation.md).
   Buffer take_page_to_prefault();
 
   // Returns to the kernel the free memory above all allocations made since the previous call,

@@ -33,7 +33,7 @@ struct RaftOutput {
 };
 
 // The only user of libraft: translates its events, owns its memory rules and works around its
-// defects (journal/consensus-library.md). It updates a LogState and does no I/O.
+// defects (journal/design/consensus-library.md). It updates a LogState and does no I/O.
 class RaftCore {
  public:
   // `state` is durable, and outlives the core.

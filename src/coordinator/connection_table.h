@@ -101,7 +101,7 @@ class ConnectionTable {
   const uint32_t own_index_;
   Handlers handlers_;
   // Every rank of an open epoch pings all the time. 10,000 pings a second saturated coordinators
-  // with two cores (journal/flow-control.md).
+  // with two cores (journal/design/flow-control.md).
   PingPacer ping_pacer_{std::chrono::microseconds(500)};
   std::optional<wire::Message> announcement_;
   ConnectionId next_id_ = 1;

@@ -186,7 +186,7 @@ TEST_F(FullDriveTest, BurstAboveTheReserveDoesNotPauseTheCoordinators) {
   expect_deletion_and_later_commit();
 }
 
-// See journal/bug-write-sets-pause-full-coordinators.md.
+// See journal/bugs/space/write-sets-pause-full-coordinators.md.
 TEST_F(FullDriveTest, KnownIssueWriteSetsAboveTheReserveDoNotPauseTheCoordinators) {
   constexpr EpochNumber kLastEpoch = 13;
   ASSERT_THAT(call_with_timeout(make_snapshot_creation(1)), is_ok());

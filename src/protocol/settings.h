@@ -43,7 +43,7 @@ struct Settings {
   // A client whose own link is the limit sends one copy of a batch, and its receiver relays the
   // other two. This makes clients always do so, which cuts the bytes on their links to a third. It
   // is off because it costs the servers half as much CPU again. Turn it on if other traffic needs
-  // the clients' links. See journal/relayed-writes.md.
+  // the clients' links. See journal/design/relayed-writes.md.
   bool should_relay_writes = false;
 
   // For the simulator only. Unless 0, it draws each value of Timeouts from its permitted range.

@@ -11,7 +11,7 @@ namespace epochstore {
 
 // Keeps a thread's freed small blocks for reuse, most recent first. glibc does so for only 7 blocks
 // of each size, and a commit's messages have thousands. It takes the others in turn from all over
-// the heap, so their cost grows with the stored data (journal/manifest-log.md).
+// the heap, so their cost grows with the stored data (journal/design/manifest-log.md).
 //
 // While an instance exists, it serves allocate_block() and free_block() on its thread.
 class SmallBlockCache {

@@ -71,7 +71,7 @@ TEST_F(RequestRouterTest, OperatorRevokesACredentialAtAServerWithoutALeader) {
             "<permission_denied>");
 }
 
-// See journal/bug-cut-off-server-accepts-revoked-credential.md.
+// See journal/bugs/operations/cut-off-server-accepts-revoked-credential.md.
 TEST_F(RequestRouterTest, KnownIssueRevocationAppliesAtAServerThatOnlyTheHolderReaches) {
   commit_put(1, "key", "value");
   simulation.isolate_node(coordinator_node);

@@ -154,7 +154,7 @@ TEST_F(FullDiskTest, CompactsASegmentAboveTheFreeSpace) {
   EXPECT_LT(store_.get_disk().get_used_bytes(), used_bytes / 10 * 9);
 }
 
-// See journal/bug-full-disk-blocks-repair.md.
+// See journal/bugs/space/full-disk-blocks-repair.md.
 TEST_F(FullDiskTest, KnownIssueSegmentAboveTheFreeSpaceNeedsHoles) {
   const uint64_t used_bytes = fill_disk_with_one_segment();
   store_.get_disk().get_options().can_punch_holes = false;

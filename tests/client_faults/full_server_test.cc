@@ -49,7 +49,7 @@ TEST_F(FullServerTest, NewContainersLeaveSpaceToCommitADeletion) {
   EXPECT_EQ(run(core_->create_container("next")).status().to_string(), "ok");
 }
 
-// See journal/bug-manifest-blocks-deletion-on-full-disk.md.
+// See journal/bugs/space/manifest-blocks-deletion-on-full-disk.md.
 TEST_F(FullServerTest, KnownIssueConcurrentNewContainersLeaveSpaceToCommitADeletion) {
   fill_drives(3);
   TaskScope tasks;

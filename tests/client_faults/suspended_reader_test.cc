@@ -6,7 +6,7 @@
 namespace epochstore::client {
 namespace {
 
-// See journal/bug-suspension-counts-toward-read-timeout.md.
+// See journal/bugs/client/suspension-counts-toward-read-timeout.md.
 TEST_F(ClientFaultsTest, KnownIssueOwnSuspensionDoesNotCountTowardUnreachableTimeout) {
   start_cluster(3, /*unreachable_timeout=*/1min);
   ASSERT_TRUE(commit_array(1).is_ok());

@@ -276,7 +276,7 @@ TEST_F(TakeoverTest, QuotaEndsNoSilentPinOfAnEpochThatThePolicyRetains) {
   EXPECT_EQ(count_pins(), 1);
 }
 
-// See journal/bug-takeover-and-rollback-end-pins.md.
+// See journal/bugs/pins/takeover-and-rollback-end-pins.md.
 TEST_F(TakeoverTest, KnownIssueQuotaEndsNoSilentPinIfTheEpochAbortsWithoutItToo) {
   create_silent_pin(/*quota_bytes=*/0, /*is_replication_deferred=*/false);
   call_leader(fmt::format("update_container <container: 1 settings <quota_bytes: {}>>",

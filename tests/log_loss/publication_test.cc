@@ -249,7 +249,7 @@ TEST_F(PublicationTest, CoordinatorThatOutlivesARestoreHidesNoCommit) {
   EXPECT_EQ(response->message.pin_info().epoch(), 2);
 }
 
-// See journal/bug-inherited-commit-blocks-readers.md.
+// See journal/bugs/coordinators/inherited-commit-blocks-readers.md.
 TEST_F(PublicationTest, KnownIssueRestartOfAllCoordinatorsDoesNotDelayOpenContainer) {
   stop_leader_during_hung_record();
   replace_logs(replace_logs({}));

@@ -80,7 +80,7 @@ TEST_F(RebuildTest, KeepsPinnedEpochsUnderANamedSnapshot) {
   EXPECT_EQ(check_snapshot({.name = "recovered-5"}), "epoch 5");
 }
 
-// See journal/bug-rebuild-advice-releases-aged-epochs.md.
+// See journal/bugs/pins/rebuild-advice-releases-aged-epochs.md.
 TEST_F(RebuildTest, KnownIssueAgeRuleRetainsAnEpochFromBeforeTheRebuild) {
   wire::Message request;
   request.mutable_update_container()->set_container(1);
@@ -364,7 +364,7 @@ TEST_F(RebuildTest, CommitStaysReadableIfTheLeaderFailsAsItReturns) {
   EXPECT_EQ(check_snapshot(), "epoch 2");
 }
 
-// See journal/bug-confirmed-commit-is-no-full-checkpoint.md.
+// See journal/bugs/losses/confirmed-commit-is-no-full-checkpoint.md.
 TEST_F(RebuildTest, KnownIssueConfirmedCommitRemainsAFullCheckpoint) {
   {
     const auto client = make_client();

@@ -131,7 +131,7 @@ TEST_F(LegacyBackupTest, EpochWithOnlyAContainerAttributeIsReadable) {
   EXPECT_THAT(check_snapshot({.name = "old"}), StartsWith("not_found"));
 }
 
-// See journal/bug-upgrade-accepts-log-with-released-snapshot.md.
+// See journal/bugs/upgrades/upgrade-accepts-log-with-released-snapshot.md.
 TEST_F(LegacyBackupTest, KnownIssueEpochWithAnUnchangedObjectReadsAsReleased) {
   {
     const auto client = make_client();
@@ -327,7 +327,7 @@ TEST_F(RefusalTest, NameThatOnlyOneFailureDomainCanRecordFails) {
   EXPECT_EQ(name_snapshot("third").code(), ErrorCode::kAlreadyExists);
 }
 
-// See journal/bug-restored-log-is-served.md.
+// See journal/bugs/log-recovery/restored-log-is-served.md.
 TEST_F(RefusalTest, KnownIssueBackupIsRefusedWhileTheOnlyServerWithALaterPinIsDown) {
   const Images backup = copy_logs();
   for (const uint32_t server : {1, 2, 3}) stop_server(server);

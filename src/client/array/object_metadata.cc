@@ -11,7 +11,7 @@
 namespace epochstore::client {
 namespace {
 
-// The reasons for these values are in journal/automatic-chunk-shape.md.
+// The reasons for these values are in journal/design/automatic-chunk-shape.md.
 constexpr double kMinChunkBytes = 256 << 10;
 constexpr double kMaxAutomaticChunkBytes = 4 << 20;
 constexpr double kChunksPerGroup = 2;

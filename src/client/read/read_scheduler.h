@@ -17,7 +17,7 @@
 namespace epochstore::client {
 
 // Reads items from replicas, for one process or for all processes of an agent's thread. Used on the
-// loop only. See journal/restart-reads.md.
+// loop only. See journal/design/restart-reads.md.
 //
 // An item waits in the queue of its preferred replica until that server's ReadWindow has room, and
 // one request then takes the waiting items of all objects and processes, which take turns at the

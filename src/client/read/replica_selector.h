@@ -21,7 +21,7 @@ enum class ReplicaPolicy : uint8_t {
   kSpread,
 };
 
-// Chooses the member of a group that serves a read (journal/read-path.md).
+// Chooses the member of a group that serves a read (journal/design/read-path.md).
 class ReplicaSelector {
  public:
   using Predicate = absl::FunctionRef<bool(ServerId)>;

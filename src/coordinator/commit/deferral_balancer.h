@@ -18,7 +18,7 @@ struct DeferralChoice {
 
 // Returns the index of the deferred member for each of `choices`. The busiest server sets the time
 // of a checkpoint, so the weights that the servers receive are evened out, both without a failure
-// and after any single one. See journal/deferred-replication.md.
+// and after any single one. See journal/design/deferred-replication.md.
 std::vector<uint8_t> balance_deferred_members(std::span<const DeferralChoice> choices,
                                               size_t server_count);
 

@@ -12,7 +12,7 @@ namespace epochstore::coordinator {
 // Sends responses to thousands of clients without delaying Raft and the servers' sessions, which
 // share the event loop and the network link. One loop iteration sends a limited number. Large
 // responses wait until the link's scheduler admits them, so that they queue here and not in
-// the network (journal/control-plane.md).
+// the network (journal/design/control-plane.md).
 class ResponsePacer {
  public:
   using EncodedMessage = std::shared_ptr<const std::string>;  // Without a request id.

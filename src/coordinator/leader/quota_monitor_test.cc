@@ -103,7 +103,7 @@ TEST_F(QuotaMonitorTest, LostServerWithoutDataDoesNotRaiseTheUsage) {
   EXPECT_FALSE(try_commit(2, 521));
 }
 
-// See journal/bug-used-bytes-errs-low.md.
+// See journal/bugs/space/used-bytes-errs-low.md.
 TEST_F(QuotaMonitorTest, KnownIssueOutageDoesNotLowerTheUsageBesideAReadOnlyPin) {
   set_quota(0);
   set_used_bytes(30'000);  // Three retained epochs.

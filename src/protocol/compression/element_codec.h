@@ -7,7 +7,7 @@
 
 // A lossless codec for one block of numbers: it omits a repeated value, takes integer differences
 // of neighbours, and bit-packs them. docs/internals/storage-format.md describes the encoding, and
-// journal/compression.md the reasons. Every instruction set produces the same bytes.
+// journal/design/compression.md the reasons. Every instruction set produces the same bytes.
 namespace epochstore {
 
 inline constexpr size_t kCompressionBlockBytes = size_t{16} << 10;

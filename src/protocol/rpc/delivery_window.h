@@ -13,7 +13,7 @@ namespace epochstore {
 //
 // The link's queue delays every transfer, while a slow or lossy peer delays only its own. The
 // window therefore follows the lowest latency of each round. Busy hosts or switches can delay every
-// transfer too, but then the link falls below its peak rate. See journal/link-scheduler.md.
+// transfer too, but then the link falls below its peak rate. See journal/design/link-scheduler.md.
 class DeliveryWindow {
  public:
   static constexpr size_t kMinBytes = size_t{64} << 10;

@@ -199,7 +199,7 @@ void GatewaySearch::stop_probing(std::optional<size_t> kept_index) {
 
 // While false alarms keep the target's timeout raised, the first probe's connection stays open as
 // a standby. Otherwise each silence costs an overloaded coordinator a handshake, and the handshakes
-// cause the next silence (journal/control-plane.md).
+// cause the next silence (journal/design/control-plane.md).
 void GatewaySearch::suspend_probing() {
   const bool is_raised = connections_[target_]->get_silence_timeout() > settings_.suspect_timeout;
   stop_probing(is_raised ? std::optional(coordinators_.get_successor(target_)) : std::nullopt);

@@ -20,7 +20,7 @@ Status create_directories_durably(const std::filesystem::path& directory, bool i
   if (mkdir(directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
     return make_system_error(errno, "create " + directory.string());
   }
-  // Nodes on one disk would otherwise contend for one inode bitmap (journal/aggregation.md).
+  // Nodes on one disk would otherwise contend for one inode bitmap (journal/design/aggregation.md).
   if (is_ancestor) spread_subdirectories(directory);
   return sync_directory(directory.parent_path());
 }

@@ -19,7 +19,7 @@ enum class IoClass : uint8_t {
 // class's share of the bandwidth is its share of the bytes in flight. The classes that were active
 // recently divide the queue's depth, and each can always run one request, so none starves. The
 // depth shrinks while the device is slow, because more requests then only wait longer. See
-// journal/disk-queue.md.
+// journal/design/disk-queue.md.
 class DiskQueue {
  public:
   DiskQueue(Runtime& runtime, Disk& disk, size_t max_depth_bytes)

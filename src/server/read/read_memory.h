@@ -15,7 +15,7 @@ struct ReadCost {
   size_t work_bytes = 0;      // Disk buffers and run lists, until the response is assembled.
 };
 
-// Keeps the memory of all reads within the server's budget (journal/read-memory.md).
+// Keeps the memory of all reads within the server's budget (journal/design/read-memory.md).
 //
 // A response holds its memory until it has left the connection's send queue. Readers that stop
 // receiving would thus block all others, so their connections are closed when a read waits for that

@@ -364,7 +364,7 @@ Task<Result<RegionData>> ReadService::read_item(const wire::ReadRequest& request
   if (!data.is_ok()) co_return convert_store_error(data.status());
   if (data->bytes.empty()) co_return Status(ErrorCode::kNotFound, "");
   // Records that the region cuts are decoded. Compressing them again pays only while the link is
-  // the limit, and not the processor (journal/restart-reads.md).
+  // the limit, and not the processor (journal/design/restart-reads.md).
   const Time now = context_.runtime.get_time();
   if (replies_.get_queued_bytes() != 0) compression_end_time_ = now + kCompressionPeriod;
   if (now >= compression_end_time_) co_return data;

@@ -482,7 +482,7 @@ TEST_P(LongTransferTest, CatchesUpAlthoughEachTransferOutlastsTheDigestHistory) 
   expect_large_epoch(2, epoch);
   const double copy_count = get_metric(2, "full_transfers_total");
   if (GetParam()) {
-    // A known issue; see journal/bug-catch-up-outlasts-digest-history.md.
+    // A known issue; see journal/bugs/replication/catch-up-outlasts-digest-history.md.
     EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copy_count, 1), "copy_count");
   } else {
     EXPECT_EQ(copy_count, 1);

@@ -9,7 +9,7 @@ namespace {
 // each other instead, and several parts from each would queue at the sources.
 constexpr size_t kPipelineDepth = 3;
 // With smaller parts, one core cannot fill a link of 200 Mbit/s. See
-// journal/deferred-replication.md.
+// journal/design/deferred-replication.md.
 constexpr size_t kMinPartBytes = size_t{64} << 10;
 
 }  // namespace

@@ -10,7 +10,7 @@ namespace epochstore::server {
 
 // The memory for writes that arrive in pieces. A write holds it for as long as its sender takes, so
 // writes that are much slower than the fastest one have a smaller budget of their own. There they
-// make progress and delay only each other. See journal/piece-memory.md.
+// make progress and delay only each other. See journal/design/piece-memory.md.
 class PieceMemory {
  public:
   struct Reservation {

@@ -163,7 +163,7 @@ TEST_F(ChunkHistoryTest, MoreOverlappingRecordsThanFitIntoMemory) {
   check_chunk(make_chunk_key(1), "xyyd");
 }
 
-// See journal/bug-chunk-history-blocks-event-loop.md.
+// See journal/bugs/storage/chunk-history-blocks-event-loop.md.
 TEST_F(ChunkHistoryTest, KnownIssueMoreColumnWritesThanFitIntoMemory) {
   if (get_heap_bytes() == 0) GTEST_SKIP() << "a sanitizer replaces the allocator";
   constexpr uint32_t kColumnCount = 1'200'000;

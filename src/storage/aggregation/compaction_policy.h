@@ -6,7 +6,7 @@
 #include "storage/aggregation/live_space.h"
 
 // How much dead space a container may have, and which segments give it up.
-// journal/aggregation.md has the measurements.
+// journal/design/aggregation.md has the measurements.
 namespace epochstore::storage {
 
 struct SegmentUsage {

@@ -9,7 +9,7 @@
 #include "storage/segment/segment_reader.h"
 
 // An epoch can have thousands of segments, and each may hold any key. These classes tell a lookup
-// which of them to search (journal/segment-locator.md).
+// which of them to search (journal/design/segment-locator.md).
 namespace epochstore::storage {
 
 // An in-memory table from the hash of a sort key to the segments that hold the key. A segment with

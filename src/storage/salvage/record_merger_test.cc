@@ -71,7 +71,7 @@ class RandomHistory {
     store->set_retained_epochs(kContainer, group_.epoch, group_.retained_epochs);
   }
 
-  // After damage_stores(). See "Still open" in journal/bug-aggregated-epochs-declared-lost.md.
+  // After damage_stores(). See "Still open" in journal/bugs/losses/aggregated-epochs-declared-lost.md.
   bool may_lack_proof() const {
     const auto has_merged = [](const TestStore& store) {
       return store.get_metric("storage_merged_chunks_total") != 0;
@@ -220,7 +220,7 @@ TEST(RecordMergerTest, OmitsTheSourceThatMergedOverwrittenBytes) {
   EXPECT_EQ(group.read_array(group.epoch, {0, 9}), "aaaaaaabf");
 }
 
-// See journal/bug-aggregated-epochs-declared-lost.md. Each store has the only copy of a value, so
+// See journal/bugs/losses/aggregated-epochs-declared-lost.md. Each store has the only copy of a value, so
 // none can be omitted.
 TEST(RecordMergerTest, KnownIssueDifferentlyMergedOverwritesCountAsLost) {
   Group group(1, /*segment_bytes=*/1 << 20);
@@ -271,7 +271,7 @@ void commit_and_lose_different_segments(Group& group) {
     truncate_segments_with(group, index, records[index].key);
 }
 
-// See journal/bug-aggregated-epochs-declared-lost.md. A transfer removes a store's digests.
+// See journal/bugs/losses/aggregated-epochs-declared-lost.md. A transfer removes a store's digests.
 TEST(RecordMergerTest, KnownIssueUnionWithoutDigestsCountsAsLost) {
   Group group(1, /*segment_bytes=*/1 << 20);
   group.commit_records({make_write(0, "a")});

@@ -9,7 +9,7 @@
 namespace epochstore::storage {
 
 // The first bytes of a chunk as one view shows them. Readers of a chunk that has many small records
-// share one overlay through it (journal/read-path.md).
+// share one overlay through it (journal/design/read-path.md).
 class ChunkImage {
  public:
   // `identity` names everything that `data` depends on.

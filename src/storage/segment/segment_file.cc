@@ -41,7 +41,7 @@ SegmentFile::~SegmentFile() {
 }
 
 // An epoch's first segment starts before the previous commit has freed any file, so it reuses one
-// that has waited for a whole epoch. A short one keeps that space small (journal/spare-space.md).
+// that has waited for a whole epoch. A short one keeps that space small (journal/design/spare-space.md).
 uint64_t SegmentFile::get_target_bytes() const {
   const bool is_first = position_.epoch != 0 && position_.index == 0;
   return std::min(context_.options.segment_bytes / (is_first ? 4 : 1),
@@ -160,7 +160,7 @@ uint64_t SegmentFile::choose_allocation_limit() const {
 }
 
 // ext4 serializes direct writes that extend a file, so all but small files are allocated ahead of
-// their writes (journal/storage-layout.md).
+// their writes (journal/design/storage-layout.md).
 Task<> SegmentFile::allocate_through(uint64_t end_offset) {
   while (end_offset > write_limit_ && is_allocating_) co_await progress_.wait();
   if (end_offset <= write_limit_) co_return;

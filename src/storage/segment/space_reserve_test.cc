@@ -144,7 +144,7 @@ TEST_F(SpaceReserveTest, DataBytesOmitDeletionsAndCountARepairedBatchOnce) {
   EXPECT_EQ(store_->count_pending_data_bytes(kReplica, 1), put.bytes.size());
 }
 
-// See journal/bug-modified-client-bypasses-quota.md.
+// See journal/bugs/space/modified-client-bypasses-quota.md.
 TEST_F(SpaceReserveTest, KnownIssueValueMarkedAsMaintenanceCountsAsData) {
   std::vector<OwnedRecord> records{
       {RecordKind::kPut, kObject, "key", std::string(kMaintenanceRegion), std::string(9000, 'v')}};

@@ -12,7 +12,7 @@ namespace epochstore::storage {
 
 // Keeps the files of freed segments of batches while their container is being written, so that its
 // next segments overwrite them. Deleting a file and allocating another takes about as much of the
-// disk's time as writing it (journal/spare-space.md).
+// disk's time as writing it (journal/design/spare-space.md).
 //
 // The n-th segment of an epoch takes the file of an earlier epoch's n-th segment, which usually has
 // the right size. A file stays in its container and only moves to higher epochs, so the scan after

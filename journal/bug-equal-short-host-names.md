@@ -1,8 +1,0 @@
-# Machines with one short host name were taken for one machine
-
-- **Found by** the model tester `takeovers`, in the fix of [two names of one host](bug-two-names-of-one-host.md).
-- **Symptom:** with `store1.rack1` to `store1.rack3`, the servers shared a failure domain, and exited at every start.
-- **Cause:** a name counted as the server's own if its first label was the host name.
-- **Fix:** that rule applies only to a name that resolves to a loopback address.
-- **Cost:** none.
-- **Test:** `HostAliasesTest.EqualShortNameAloneIsNoProof`.

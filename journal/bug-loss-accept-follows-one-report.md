@@ -1,10 +1,0 @@
-# `loss accept` succeeded without a rebuild, or never ended
-
-Found by the model tester `unions`.
-
-| Symptom | Cause | Fix | Test in `tests/cli/test_disk_failures.py` |
-|---|---|---|---|
-| A member crashed during the command, which exited with 0, while the loss still blocked commits. | A server lists no loss while it awaits a member, and the command took an empty list for completion. | The servers also list their undamaged replicas. The command succeeds only if one has the lost epochs, and otherwise fails after 10 s without a report. | `test_acceptance_fails_while_a_member_is_down` |
-| One member lacked space, and the command never ended, although the others had enough. | It addressed only the first reporting server, and waited for the end of every report. | A report says whether that server's last repair failed. The command prefers another server, and ignores such a report once the group is rebuilt. | `test_acceptance_skips_a_member_without_space` |
-
-**Cost:** two wire fields. The command still waits while every member lacks space.

@@ -1,9 +1,0 @@
-# A client never learned of a commit that was 1,024 decisions old
-
-- **Found by** the model tester `histories`. The [fix for restored logs](bug-restored-log-is-served.md) had introduced it.
-- **Symptom:** after a partition, `commit()` failed with `timeout` for good, and all later increments of that client aborted.
-- **Cause:** only the opening time told the client's epoch from another with its number, and that is kept for 1,024 decisions.
-- **Fix:** a join returns a position in the container's sequence of opened epochs. A log that has that position has the epoch.
-- **Cost:** up to 64 counters per container.
-- **Limit:** a client that also misses 64 leaderships with new epochs needs an `independent` epoch or a takeover to continue.
-- **Test:** `StaleLaunchTest.LearnsOfAnOldCommitFromALogThatHasItsJoin`.

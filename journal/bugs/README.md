@@ -1,0 +1,351 @@
+# Bugs
+
+Each file records one bug, and starts with its title and a line `Status: open`, `limit` or `fixed`.
+A *limit* has no possible fix, so the product behaves safely and the manual states it.
+`scripts/index_bugs.py` writes this page.
+
+## agent
+
+| Status | Bug |
+|---|---|
+| open | [A full host budget was exceeded by one record per process](agent/host-budget-exceeded-by-one-record.md) |
+| fixed | [An aborted epoch blocked the other writers of a host budget](agent/aborted-epoch-blocks-host-budget.md) |
+| fixed | [A running job cannot start another agent after `coordinator replace`](agent/agent-cannot-restart-after-coordinator-replace.md) |
+| fixed | [A value that the host budget refused in `update()` aborted the epoch](agent/budget-refusal-of-update-aborts-epoch.md) |
+| fixed | [Closing one client left its process without a share of the host budget](agent/closed-client-releases-process-share.md) |
+| fixed | [The host budget was exceeded, refused valid writes, or aborted the epoch](agent/host-budget-accounting.md) |
+| fixed | [One process's large read delayed the other processes of its agent](agent/large-read-delays-agent-processes.md) |
+| fixed | [A new process waited for a paused agent longer than a short writer_timeout](agent/new-process-waits-for-paused-agent.md) |
+| fixed | [Each client of a process counted as a process in the host budget](agent/readers-shrink-host-budget.md) |
+
+## archives
+
+| Status | Bug |
+|---|---|
+| open | [A failed `import` or clone leaves an empty container (open)](archives/failed-import-leaves-container.md) |
+| fixed | [A catch-up or rebuild blocked all commits if disks were slower than links](archives/copies-starve-writers.md) |
+| fixed | [A rollback, clone or import of a partly written array needs more space than its source](archives/copy-of-partly-written-array-exceeds-quota.md) |
+| fixed | [`export` confirmed an archive that was not on the disk, or was another cluster's](archives/export-confirms-unsynced-archive.md) |
+| fixed | [The last process of an export missed damage that keeps a file's size and times](archives/export-silent-damage-between-ranks.md) |
+| fixed | [A repeated export confirmed a copied archive whose manifest and log were not on the disk](archives/export-trusts-copied-manifest.md) |
+| fixed | [A failed `import` deleted the container in which another job waited](archives/failed-import-fails-waiting-import.md) |
+| fixed | [`container rollback --force` advised `--force`](archives/forced-rollback-advises-force.md) |
+| fixed | [The import of an edited NetCDF export changed which elements are missing](archives/import-unmasks-edited-export.md) |
+| fixed | [Input files crashed the importing process](archives/input-files-crash-import.md) |
+| fixed | [An interrupted rollback made every later increment of its client abort](archives/interrupted-rollback-blocks-later-epochs.md) |
+| fixed | [An interrupted rollback kept owning the container](archives/interrupted-rollback-keeps-ownership.md) |
+| fixed | [A suspended rollback kept another run's objects](archives/paused-rollback-keeps-foreign-objects.md) |
+| fixed | [A repeated export completed an archive that another of its processes had found damaged](archives/repeated-export-republishes-damage.md) |
+| fixed | [A signal interrupted only one thread of a copy](archives/signal-interrupts-one-copy-thread.md) |
+| fixed | [The simulator's rollback planned its copy inside the open epoch](archives/simulated-rollback-plans-in-open-epoch.md) |
+| fixed | [A slow listing aborted a parallel rollback](archives/slow-listing-aborts-parallel-rollback.md) |
+| fixed | [Slow reads aborted the epoch of a rollback or clone](archives/slow-reads-of-a-copy-abort-its-epoch.md) |
+
+## client
+
+| Status | Bug |
+|---|---|
+| open | [`require_array` failed in a checkpoint that a server outage had aborted](client/aborted-checkpoint-stops-model.md) |
+| open | [A failed allocation inside a call aborted the process](client/failed-allocation-aborts-process.md) |
+| open | [A reader's own suspension counts toward `unreachable_timeout`](client/suspension-counts-toward-read-timeout.md) |
+| fixed | [An interrupted call took effect after the client's next call](client/abandoned-call-applies-after-later-call.md) |
+| fixed | [An aborted checkpoint checked calls against a guessed array specification](client/aborted-checkpoint-guesses-array-spec.md) |
+| fixed | [An aborted checkpoint waited for `unreachable_timeout` per object](client/aborted-checkpoint-waits-per-object.md) |
+| fixed | [A signal or a second thread committed part of one call](client/call-commits-in-part.md) |
+| fixed | [In an outage, `open_array` of a client's own array stopped the model](client/catalog-change-hides-own-array.md) |
+| fixed | [A signal handler or a second thread crashed a checkpointer](client/checkpointer-reentrancy-crash.md) |
+| fixed | [A process that a daemon thread had forked aborted its own epoch](client/child-of-daemon-thread-aborts-its-epoch.md) |
+| fixed | [A client kept the state of every deleted container](client/client-keeps-deleted-containers.md) |
+| fixed | [A pending commit's future hung in a forked child](client/commit-future-hangs-in-forked-child.md) |
+| fixed | [Copies of a client lost what distinguished the original](client/copies-of-clients.md) |
+| fixed | [A key of a deleted container read as absent](client/deleted-container-reads-as-absent-key.md) |
+| fixed | [An empty Fortran section beyond its array stopped the program](client/empty-fortran-section-stops-program.md) |
+| fixed | [An exit waited for a commit that only its own unfinished rank delayed](client/exit-waits-for-own-rank.md) |
+| fixed | [A limit on threads or epoll subscriptions ended the process](client/failed-thread-creation-aborts-process.md) |
+| fixed | [A finished future kept its client](client/finished-future-keeps-client.md) |
+| fixed | [A thread's first failed allocation ended the process](client/first-bad-alloc-ends-process.md) |
+| fixed | [Fortran's `queue_read` wrote to other memory than its target](client/fortran-queued-read-misses-target.md) |
+| fixed | [Fortran threads received each other's string lengths](client/fortran-threads-share-string-lengths.md) |
+| fixed | [The second checkpoint of a server outage stopped the model](client/lookup-timeout-stops-model.md) |
+| fixed | [A stuck read waited for a server that answered other requests](client/read-waits-for-server-that-answers-others.md) |
+| fixed | [`copy.copy` of a container failed](client/shallow-copy-of-container-fails.md) |
+| fixed | [A rollback ignored a signal while its servers were unreachable](client/signal-reaches-one-thread.md) |
+| fixed | [`update(tqdm(iterator))` stored only one pair](client/update-drops-pairs-of-wrapped-iterator.md) |
+| fixed | [`update()` of a lazy mapping held all its values in memory](client/update-holds-whole-mapping.md) |
+| fixed | [`update()` stored another key's bytes from a reused buffer](client/update-stores-reused-buffer.md) |
+| fixed | [An epoch's with block ended normally after the exit handler had aborted it](client/with-block-hides-abort-at-exit.md) |
+| fixed | [`asyncio.wrap_future` marked an abort as observed](client/wrapped-future-hides-abort.md) |
+
+## conflicts
+
+| Status | Bug |
+|---|---|
+| open | [A stale increment committed after its client had changed its `run_id`](conflicts/changed-run-id-loses-update.md) |
+| open | [A failed `open_mfdataset` moves the base](conflicts/failed-mfdataset-moves-base.md) |
+| open | [`open_mfdataset(parallel=True)` hid a conflict](conflicts/parallel-open-hides-conflict.md) |
+| open | [A repeated `submit` lost an update](conflicts/repeated-submit-loses-update.md) |
+| open | [The epochs of task results reached too few or too many callers](conflicts/task-epochs-reach-wrong-client.md) |
+| fixed | [A client's base moved without a read by its caller](conflicts/base-moves-without-a-read.md) |
+| fixed | [Rank 0's clean-up after a model conflicted with its own job](conflicts/cleanup-after-model-conflicts.md) |
+| fixed | [A dependency hid an earlier update of its run from `base_epoch`](conflicts/dependency-hides-update-of-its-run.md) |
+| fixed | [A commit with `base_epoch` hid a peer's update from the client's next run](conflicts/explicit-base-in-shared-run-loses-update.md) |
+| fixed | [`base_epoch` turned off the check for another rank's update](conflicts/explicit-base-loses-peer-update.md) |
+| fixed | [An `open_dataset` that failed in xarray moved the base](conflicts/failed-open-dataset-moves-base.md) |
+| fixed | [A failed takeover dropped the dependency on an unobserved abort](conflicts/failed-takeover-drops-dependency.md) |
+| fixed | [A forked child blocked on the mutex of `ReadItems`](conflicts/forked-child-blocks-on-read-items.md) |
+| fixed | [An epoch did not see the objects of a lower one that its rank opened later](conflicts/late-dependency-hides-objects.md) |
+| fixed | [An epoch committed without a lower one that its rank opened later](conflicts/lower-epoch-opened-later-is-no-dependency.md) |
+| fixed | [An open in `preprocess` hid a conflict](conflicts/mfdataset-base-is-last-open.md) |
+| fixed | [New ranks could follow an undecided setup epoch only with their first join](conflicts/new-ranks-abort-second-pipelined-epoch.md) |
+| fixed | [After a large job, a rank conflicted over new keys and its own](conflicts/own-keys-conflict-after-large-job.md) |
+| fixed | [A commit of another client of the same run hid a conflict](conflicts/peer-commit-hides-other-run.md) |
+| fixed | [One rank's dependency hid a conflict from the other ranks](conflicts/peer-dependency-hides-conflict.md) |
+| fixed | [A retry that selected the same epoch again lost an update](conflicts/retry-of-selected-epoch-loses-update.md) |
+| fixed | [A scattered or delayed source of `open_mfdataset` got no base](conflicts/scattered-source-sets-no-base.md) |
+| fixed | [A shared connection or rank 0 hid a conflict](conflicts/shared-client-hides-conflict.md) |
+| fixed | [A job conflicts with its own single-rank epoch after a change of `run_id`](conflicts/single-rank-epoch-conflicts-with-next-run.md) |
+| fixed | [A stale increment committed beyond the write-set limits](conflicts/stale-increment-beyond-write-set-limits.md) |
+| fixed | [Plain values of a Dask task hid a conflict](conflicts/task-values-hide-conflict.md) |
+| fixed | [The record of read items exempted too much](conflicts/unrecorded-read-loses-peer-update.md) |
+| fixed | [A large epoch of another client of the run hid a conflict](conflicts/widened-epoch-of-same-run-hides-conflict.md) |
+
+## coordinators
+
+| Status | Bug |
+|---|---|
+| open | [An inherited commit blocked readers while a drive hung](coordinators/inherited-commit-blocks-readers.md) |
+| fixed | [A command reported a missing leader while servers were down](coordinators/command-timeout-blames-coordinators.md) |
+| fixed | [A directive or report above the frame limit locked out every server](coordinators/control-messages-exceed-frame-limit.md) |
+| fixed | [Elections repeated with 400 servers and 4,000 containers](coordinators/election-loop-with-many-containers.md) |
+| fixed | [An empty epoch blocked readers after unnoticed drive failures](coordinators/empty-commit-on-failed-drives.md) |
+| fixed | [A rollback without force stopped a live run after a resumed owner had ended](coordinators/ended-owner-unprotects-live-run.md) |
+| fixed | [A rename that failed for lack of space lost a coordinator's log](coordinators/failed-rename-loses-coordinator-log.md) |
+| fixed | [A follower that stalls repeatedly suspends all writers' timeouts](coordinators/flapping-follower-suspends-writer-timeout.md) |
+| fixed | [A paused coordinator aborted an epoch with a short stall_timeout](coordinators/gateway-failover-exceeds-stall-timeout.md) |
+| fixed | [A late dependency disabled the timeouts of the lower epoch](coordinators/held-finish-disables-timeouts.md) |
+| fixed | [`cluster status` says healthy while a coordinator's disk hangs](coordinators/hung-coordinator-reported-healthy.md) |
+| fixed | [A job learned the wrong outcome of its checkpoint, or none](coordinators/job-learns-wrong-outcome.md) |
+| fixed | [A leader whose link drops only large packets keeps its leadership](coordinators/leader-drops-large-packets.md) |
+| fixed | [One user's pins or epoch number blocked the writer](coordinators/one-user-blocks-the-writer.md) |
+| fixed | [A queued epoch committed on the reports of failed drives, and blocked readers](coordinators/queued-epoch-blocks-readers.md) |
+| fixed | [A queued epoch counted a copy on a failed drive](coordinators/queued-epoch-counts-failed-drive.md) |
+| fixed | [`node remove` skipped the drain directly after an election](coordinators/removal-after-election-skips-drain.md) |
+| fixed | [A replaced coordinator runs again once its host has the newest config](coordinators/replaced-coordinator-returns-with-new-config.md) |
+| fixed | [A live owner was fenced without force after a pause](coordinators/resumed-owner-is-fenced.md) |
+| fixed | [Short timeouts aborted the epochs of live ranks](coordinators/short-timeouts-abort-live-ranks.md) |
+| fixed | [A sole coordinator drops a damaged last log entry](coordinators/sole-coordinator-drops-damaged-last-entry.md) |
+| fixed | [A live job was fenced without `force`, a replaced one was not, and a relaunch was refused or delayed](coordinators/takeover-misjudges-live-runs.md) |
+| fixed | [A takeover that timed out ended a later launch's ownership](coordinators/timed-out-takeover-ends-later-owner.md) |
+| fixed | [commit() and wait_for_epoch() ignored their timeouts](coordinators/waits-ignore-their-timeouts.md) |
+| fixed | [Timeouts aborted a rank that made progress, or fired late](coordinators/writer-timeouts-miss-progress.md) |
+
+## datasets
+
+| Status | Bug |
+|---|---|
+| open | [Times depended on the Dask chunks of a read](datasets/chunked-read-truncates-times.md) |
+| open | [The engine and the exports disagreed on missing values and packing](datasets/exports-decoded-differently.md) |
+| open | [An integer `scale_factor` truncated values](datasets/integer-scale-factor-truncates.md) |
+| open | [Undecoded bounds kept units that the user had corrected](datasets/undecoded-bounds-keep-stale-units.md) |
+| fixed | [An assignment stored masked elements as data](datasets/assignment-drops-masks.md) |
+| fixed | [Time bounds got the units of another NetCDF group](datasets/bounds-inherit-from-another-group.md) |
+| fixed | [xarray could not open the NetCDF export of masked complex numbers](datasets/complex-marker-prevents-open.md) |
+| fixed | [Dask workers exited or deadlocked, and a dataset lost its pin](datasets/dask-workers.md) |
+| fixed | [Assigning a DataFrame with mixed columns rounded its integers](datasets/data-frame-rounds-integers.md) |
+| fixed | [`drop_variables="time"` changed the bounds](datasets/dropped-time-changes-bounds.md) |
+| fixed | [The xarray engine returned invented dates and durations](datasets/engine-invents-times.md) |
+| fixed | [The xarray engine read a missing packed integer as a number](datasets/engine-misses-packed-marker.md) |
+| fixed | [The export of an edited import turned missing elements into data](datasets/export-unmasks-edited-import.md) |
+| fixed | [A failed write_dataset() can commit part of its dataset](datasets/failed-write-dataset-commits-in-part.md) |
+| fixed | [`import_netcdf` omitted parts of HDF5 files](datasets/import-omits-hdf5-content.md) |
+| fixed | [Dask workers kept an epoch handle per killed caller](datasets/killed-caller-leaks-worker-ranks.md) |
+| fixed | [A loaded selection kept the client of its closed dataset](datasets/loaded-selection-keeps-client.md) |
+| fixed | [The package failed with the library versions that it declared](datasets/minimum-versions-fail.md) |
+| fixed | [`write_dataset` refused bounds with nanosecond resolution](datasets/nanosecond-bounds-refused.md) |
+| fixed | [`export_netcdf` replaced an intact file by one with zeros](datasets/netcdf-export-publishes-zeros.md) |
+| fixed | [`import_netcdf` committed values that the file never had](datasets/netcdf-import-of-changed-file.md) |
+| fixed | [`import_netcdf` committed wrong values from its copy of an open file](datasets/netcdf-import-reads-wrong-copy.md) |
+| fixed | [NetCDF conversions refused valid data, and kept a failed file's space](datasets/netcdf-refusals-and-leaked-space.md) |
+| fixed | [The exact masking of packed integers missed markers](datasets/packed-integers-lose-marker.md) |
+| fixed | [Pickling blocked while the coordinators were paused](datasets/pickling-blocks-on-paused-nodes.md) |
+| fixed | [A dataset with a reversed `lat` relabelled the stored variables](datasets/reordered-coordinate-relabels-variables.md) |
+| fixed | [A reversed time coordinate relabelled the stored variables](datasets/reordered-time-relabels-variables.md) |
+| fixed | [Rewriting `time` moved the stored `time_bnds` by 150 years](datasets/rewritten-time-moves-bounds.md) |
+| fixed | [A time variable with unwritten elements made `open_dataset` fail](datasets/unwritten-time-prevents-open.md) |
+| fixed | [`write_dataset` stored 7.5 s as 7,500 s](datasets/verification-multiplies-durations.md) |
+| fixed | [write_dataset() stores masked elements of Dask blocks as data](datasets/write-dataset-unmasks-dask-blocks.md) |
+| fixed | [`write_dataset` verified with another decoding than readers use](datasets/write-dataset-verifies-other-decoding.md) |
+| fixed | [The xarray engine returned elements for an empty reversed slice](datasets/xarray-reverses-empty-slice.md) |
+
+## files
+
+| Status | Bug |
+|---|---|
+| open | [A killed `get-files` left files of two checkpoints](files/killed-get-files-mixes-checkpoints.md) |
+| open | [`put-files` committed a half-written file whose writer no lease revealed](files/put-files-unseen-writer.md) |
+| open | [A surviving rank can join a relaunch with the same run id and restart count](files/survivor-joins-relaunch.md) |
+| fixed | [A concurrent `get-files` hid restored files](files/concurrent-get-files-hides-files.md) |
+| fixed | [`put-files` stored the mixture that a killed `get-files` had left](files/get-files-cleanup-mixes-checkpoints.md) |
+| fixed | [`get-files` did not restore the modes of directories](files/get-files-directory-modes.md) |
+| fixed | [A failed rename in `get-files` left files of two checkpoints](files/get-files-fails-between-renames.md) |
+| fixed | [An inherited Slurm step let two MPICH launches share an epoch](files/inherited-slurm-step-hides-mpich-address.md) |
+| fixed | [A test's `mpiexec` sometimes failed after its ranks had succeeded](files/mpiexec-fails-at-end-of-input.md) |
+| fixed | [A `put-files` process could ignore SIGTERM, and join the relaunch](files/put-files-ignores-signal.md) |
+| fixed | [`put-files` aborted with `stall_timeout` while it was checking its files](files/put-files-stalls-while-reading.md) |
+| fixed | [Repeating a killed `get-files` needed space for three checkpoints](files/repeated-get-files-lacks-space.md) |
+| fixed | [The Slurm guide's restart-file script commits epochs that another node count cannot restore](files/slurm-guide-stores-stale-restart-files.md) |
+| fixed | [An earlier launch committed its files over those of its relaunch](files/superseded-launch-commits.md) |
+
+## log-recovery
+
+| Status | Bug |
+|---|---|
+| open | [After `rebuild-log`, a repeated export cannot restore a missing manifest](log-recovery/export-after-rebuild-needs-manifest.md) |
+| open | [A restored coordinator log was served](log-recovery/restored-log-is-served.md) |
+| fixed | [Two hung drives blocked `snapshot create` although other failure domains worked](log-recovery/hung-witnesses-block-named-snapshot.md) |
+| fixed | [A new leader held its answers about a commit that had returned](log-recovery/new-leader-forgets-published-commit.md) |
+| fixed | [A client never learned of a commit that was 1,024 decisions old](log-recovery/old-commit-reads-as-unknown.md) |
+| fixed | [One rack's outage during a move left a new leader's log unconfirmed](log-recovery/rack-outage-during-move.md) |
+| fixed | [`rebuild-log --force` aborted a commit that had returned](log-recovery/rebuild-aborts-returned-commit.md) |
+| fixed | [`rebuild-log` restored a group's former members](log-recovery/rebuild-restores-former-members.md) |
+| fixed | [`rebuild-log` counts a rolled-back server as present](log-recovery/rebuild-trusts-rolled-back-server.md) |
+| fixed | [Repeated record requests delayed busy servers](log-recovery/record-requests-delay-busy-servers.md) |
+| fixed | [A restored log hid a commit that had returned](log-recovery/restored-log-hides-returned-commit.md) |
+| fixed | [A leader with a stale log aborted a committed epoch](log-recovery/stale-leader-aborts-committed-epoch.md) |
+
+## losses
+
+| Status | Bug |
+|---|---|
+| open | [Damage in different aggregated epochs is declared lost](losses/aggregated-epochs-declared-lost.md) |
+| open | [A restart discards an epoch that `rebuild-log --commit` has kept](losses/confirmed-commit-is-no-full-checkpoint.md) |
+| open | [A restart skips the full checkpoints between a loss of names and a damaged newest checkpoint (open)](losses/late-loss-skips-full-checkpoints.md) |
+| open | [A rollback or discard after a loss left records under names that it did not know](losses/unnamed-records-remain.md) |
+| fixed | [A verification kept reading after its caller had disconnected](losses/abandoned-verification-continues.md) |
+| fixed | [Aggregation dropped a punch over lost data](losses/aggregation-restores-punched-loss.md) |
+| fixed | [One bad sector kept a server from starting](losses/bad-sector-prevents-start.md) |
+| fixed | [Restoring an array from a `before-loss` snapshot aborted at every attempt](losses/cached-definition-outlives-loss.md) |
+| fixed | [One bad byte made a server discard intact committed data](losses/damage-discards-committed-data.md) |
+| fixed | [Deleting a small array left its loss markers in other groups](losses/deletion-leaves-loss-markers.md) |
+| fixed | [An earlier loss kept a nearly full group from reporting a second one](losses/earlier-loss-hides-second-loss.md) |
+| fixed | [A snapshot that one server holds whole was declared lost](losses/intact-snapshot-declared-lost.md) |
+| fixed | [`verify` and salvages of large values exceeded the memory budget](losses/large-values-exceed-memory-in-salvage.md) |
+| fixed | [`loss accept` succeeded without a rebuild, or never ended](losses/loss-accept-follows-one-report.md) |
+| fixed | [`loss accept` waited for a member whose flush kept failing](losses/loss-accept-waits-for-failing-flush.md) |
+| fixed | [After `loss accept`, declaring a name marked new data as lost](losses/loss-marker-covers-new-data.md) |
+| fixed | [After `loss accept`, lost data read as zeros or as absent](losses/lost-data-reads-as-absent.md) |
+| fixed | [A restart discarded intact epochs after `loss accept` of recovered data](losses/recovered-loss-keeps-snapshot.md) |
+| fixed | [After `loss discard`, a restart loaded a checkpoint without the lost objects](losses/restart-loads-epoch-of-discard.md) |
+| fixed | [The salvage of a finely written chunk blocked its servers](losses/salvage-of-strided-chunk-blocks-servers.md) |
+| fixed | [The pause after a failed salvage also delayed transfers](losses/salvage-pause-delays-transfer.md) |
+| fixed | [After a salvage, punched elements read as lost again](losses/salvage-restores-punched-loss.md) |
+| fixed | [An epoch that waited during `loss accept` made lost elements read as zeros](losses/seal-verdict-outlives-loss.md) |
+| fixed | [After a second loss, tables that a later, intact epoch created read as lost](losses/second-loss-marks-later-names.md) |
+| fixed | [A second loss sent a restart back before the first loss](losses/second-loss-revives-lost-names.md) |
+| fixed | [A run that had lost two epochs was not fenced by its successor](losses/second-lost-epoch-is-not-fenced.md) |
+| fixed | [`loss accept` discarded intact data after space had been freed](losses/unproven-loss-is-accepted.md) |
+| fixed | [Servers deleted a certified segment that they could not open at their start](losses/unreadable-segment-is-deleted.md) |
+| fixed | [`verify` and the scrubber missed damage](losses/verification-trusts-caches.md) |
+| fixed | [`verify` failed while replicas moved](losses/verify-keeps-first-map.md) |
+
+## operations
+
+| Status | Bug |
+|---|---|
+| open | [A server that is cut off from the coordinators accepts a revoked credential](operations/cut-off-server-accepts-revoked-credential.md) |
+| fixed | [`put` stored standard input for the value `++`, and `ls` printed different attributes alike](operations/command-line-changes-values.md) |
+| fixed | [A host list drops hosts after a comment, and `node add` replaces a linked config](operations/config-input-loses-hosts-and-links.md) |
+| fixed | [A drive mounted at `data/NODE` beside the config escapes the check for unmounted drives](operations/default-directory-on-unmounted-drive.md) |
+| fixed | [Machines with one short host name were taken for one machine](operations/equal-short-host-names.md) |
+| fixed | [A changed failure_domain was ignored unless the address changed too](operations/failure-domain-change-ignored.md) |
+| fixed | [The fault harness accepted any abort, and missed fixed fault sequences](operations/fault-harness-accepts-any-abort.md) |
+| fixed | [A cluster that is formatted again counts its removed servers and gives them replicas](operations/format-places-groups-on-removed-servers.md) |
+| fixed | [A key change locks out servers, or fails a running job](operations/key-change-locks-out.md) |
+| fixed | [`node add --directory site` formats a local drive for root, and `node format` does not repair it](operations/node-add-formats-for-root.md) |
+| fixed | [`cluster down` did not find the nodes that systemd had started](operations/nodes-lose-identity-lock.md) |
+| fixed | [Another host's `--data-directory` is resolved through this host's symbolic links](operations/remote-data-directory-resolved-locally.md) |
+| fixed | [A client kept its connection to the wrong server after an address swap](operations/swapped-addresses-misdirect-client.md) |
+| fixed | [A server accepted a connection that was meant for a coordinator](operations/swapped-roles-stop-cluster.md) |
+| fixed | [Two unrelated names of one machine count as two failure domains](operations/two-names-of-one-host.md) |
+
+## pins
+
+| Status | Bug |
+|---|---|
+| open | [The clean-up after `rebuild-log` released the history of the age rules](pins/rebuild-advice-releases-aged-epochs.md) |
+| open | [A takeover ended a live run's restart pin, and a rollback released its own source](pins/takeover-and-rollback-end-pins.md) |
+| fixed | [An outage of the servers released the epochs of an age rule](pins/age-rules-count-server-outage.md) |
+| fixed | [A leader change widened an age rule's interval](pins/age-rules-omit-idle-time.md) |
+| fixed | [A variable of a dataset that a Dask task opened lost its pin](pins/dask-task-variable-loses-pin.md) |
+| fixed | [Without coordinators, a Python exit waited 10 s per snapshot](pins/exit-waits-per-snapshot.md) |
+| fixed | [An interrupted acquire_snapshot() left a pin after a normal exit](pins/interrupted-acquisition-leaks-pin.md) |
+| fixed | [An interrupted open kept its caller's variables](pins/interrupted-open-keeps-caller-pin.md) |
+| fixed | [A larger retain_count releases epochs that both policies cover](pins/larger-retain-count-releases-retained-epochs.md) |
+| fixed | [A new leader aborted an epoch instead of ending a silent fenced pin](pins/new-leader-aborts-for-silent-pin.md) |
+| fixed | [A pending Dask task kept unrelated pins](pins/pending-task-keeps-unrelated-pin.md) |
+| fixed | [A dataset from a process pool lost its pin](pins/process-pool-result-loses-pin.md) |
+| fixed | [The pins of a read-only credential aborted checkpoints through the quota](pins/read-only-pin-aborts-checkpoints.md) |
+| fixed | [The tombstones of objects that only a read-only pin retained counted toward the quota](pins/read-only-pin-charges-object-tombstones.md) |
+| fixed | [A list of retained epochs had a released one](pins/retained-list-has-released-epoch.md) |
+| fixed | [A variable that passed through the client and a second task lost its pin](pins/returned-variable-loses-lease.md) |
+| fixed | [A silent fenced pin delayed a deferred commit by stall_timeout](pins/silent-pin-delays-deferred-commit.md) |
+| fixed | [An unpublished commit released a retained epoch](pins/unpublished-commit-releases-epoch.md) |
+
+## replication
+
+| Status | Bug |
+|---|---|
+| open | [A replica stayed behind while its transfers outlasted the digest history](replication/catch-up-outlasts-digest-history.md) |
+| fixed | [A replica certified an epoch before its backlog was durable](replication/certificate-precedes-durable-backlog.md) |
+| fixed | [After a clock jump, a stuck third copy left the cluster "healthy"](replication/clock-jump-hides-missing-copy.md) |
+| fixed | [An epoch committed with both copies in one failure domain](replication/copies-in-one-failure-domain.md) |
+| fixed | [Holes that preceded the manifest damaged all replicas after a restart](replication/early-holes-damage-replicas.md) |
+| fixed | [Catch-up of large values timed out repeatedly on a slow link](replication/large-values-time-out-in-catch-up.md) |
+| fixed | [A late copy of a request ran after its caller had the answer](replication/late-request-copies.md) |
+| fixed | [Members that had answered `unavailable` got no relay](replication/no-relay-after-unavailable.md) |
+| fixed | [The placement test failed now and then](replication/placement-test-race.md) |
+| fixed | [A learner that cannot catch up blocks a rebuild](replication/stuck-learner-blocks-rebuild.md) |
+
+## space
+
+| Status | Bug |
+|---|---|
+| open | [Repair, catch-up and deletion waited for space that only they could free](space/full-disk-blocks-repair.md) |
+| open | [Deleting a container freed nothing once the manifest had outgrown its files](space/manifest-blocks-deletion-on-full-disk.md) |
+| open | [A modified client bypasses its quota](space/modified-client-bypasses-quota.md) |
+| open | [A container could exceed its quota while groups moved or copies were deferred](space/used-bytes-errs-low.md) |
+| open | [Large write sets pause coordinators on full drives](space/write-sets-pause-full-coordinators.md) |
+| fixed | [A coordinator exits on a full drive and cannot start](space/coordinator-exits-on-full-drive.md) |
+| fixed | [Coordinators still exited on full drives](space/coordinator-reserve-is-exhausted.md) |
+| fixed | [Object declarations bypassed the quota](space/declarations-bypass-quota.md) |
+| fixed | [Deleted snapshots did not free the coordinators' reserve](space/deleted-snapshots-keep-the-reserve.md) |
+| fixed | [Deleted values kept their space for minutes beside many keys](space/deleted-values-stay-for-minutes.md) |
+| fixed | [Creating an existing container or snapshot failed with `no_space`](space/existing-name-gets-no-space.md) |
+| fixed | [Each quota check scanned all groups, and two suspected stalls](space/quota-checks-scan-all-groups.md) |
+| fixed | [An epoch that awaited its successor's publication counted against the quota](space/superseded-epoch-exceeds-quota.md) |
+| fixed | [Range tombstones accumulated behind a snapshot, and slowed every read](space/tombstones-accumulate-behind-snapshot.md) |
+
+## storage
+
+| Status | Bug |
+|---|---|
+| open | [The history of one chunk blocked or crashed all its replicas](storage/chunk-history-blocks-event-loop.md) |
+| fixed | [`open_array` brought a deleted array back as zeros](storage/deleted-array-reappears.md) |
+| fixed | [Key lookups aborted servers once the segment locator was full](storage/locator-queues-segment-twice.md) |
+| fixed | [A read through a boolean mask delayed other containers' commits by over 20 s](storage/masked-read-blocks-servers.md) |
+| fixed | [Retained epochs that clear an array blocked all its servers](storage/retained-clears-block-all-servers.md) |
+| fixed | [Shrinks that do not contain each other made a read cubic](storage/unnested-shrinks-block-reads.md) |
+
+## upgrades
+
+| Status | Bug |
+|---|---|
+| open | [Constructed names shared their data in a container from 0.2.0](upgrades/constructed-names-share-an-id.md) |
+| open | [An upgrade from 0.2.0 accepts a restored log that names a released snapshot](upgrades/upgrade-accepts-log-with-released-snapshot.md) |
+| fixed | [Each task listed all names of a container from 0.2.0](upgrades/each-task-lists-upgraded-catalog.md) |
+| fixed | [A repeated export took a damaged archive of 0.3.0 for another container's](upgrades/export-cannot-repair-old-placeholder.md) |
+| fixed | [In a container from 0.2.0, the loss of a container attribute did not end](upgrades/lost-attributes-of-0-2-0.md) |
+| fixed | [Intact attributes read as lost after their migration](upgrades/migration-loses-intact-attributes.md) |
+| fixed | [Credential files of 0.2.0 with a removed setting no longer loaded](upgrades/old-credential-files-refused.md) |
+| fixed | [An upgrade kept undecided epochs](upgrades/upgrade-keeps-undecided-epochs.md) |
+| fixed | [`verify` succeeded on data whose loss an earlier release had accepted](upgrades/verify-misses-loss-of-earlier-release.md) |

@@ -1,0 +1,500 @@
+# Checking the promises from outside
+
+## Problem
+
+The simulator runs the production protocol, but not the real sockets, disks and threads, and it was
+written with knowledge of the protocol. The promises need a check that shares neither.
+
+## Design
+
+The harness was written from the promises, the manual and the public headers. It drew on
+the design, the runtime and the channels, but on no client, server, coordinator, storage or simulator
+code. The alternatives below were reasoned about, not built.
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| Record every operation and result, and check afterwards | derive the data from a seed and check in the reader | A reader cannot know which earlier epochs aborted, and a history can be checked again by a corrected checker. |
+| Learn unknown outcomes from a key that each epoch writes | ask the coordinator | The data is what users depend on. A half-visible epoch then fails whether or not its key is present. |
+| One process per reader, and a router namespace between hosts | a proxy per connection | The router drops packets silently and in one direction, as a real partition does. |
+| No general linearizability search | a checker such as Porcupine | Epoch numbers give the order, so one pass suffices. |
+
+## Findings
+
+All runs were on a shared, loaded machine (32 cores; load averages up to 440, mostly compilers).
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| `delete_object()` returned `not_found` for an object that an undecided earlier epoch had created, so a caller would keep the old data. No fault was needed. | seed 6 | Fixed in the client, with a regression test. |
+| With 400 servers on starved CPUs, leadership changed every 1 to 2 s without any fault, and each change made all servers register again. | seed 101 at `a9e870f`: 217 elections in 10 minutes; not healthy within 240 s. Each coordinator had run 3 to 5 s and waited 34 to 40 s for a core. | The election timeout now backs off. |
+| False suspicion added urgent learners, whose transfers caused more suspicion. | seed 101 at `66fcb81`: 12 elections, but 16,862 urgent learners in a cluster of 12,000 replicas; not healthy within 240 s of the second episode. | Servers keep the connection to a silent leader, and urgent learners are bounded. |
+| Catch-up is slow under back-to-back small epochs. | 3 servers, 256 groups, about 15 commits per second: an erased server took 28 s for 43 MB, and waits for health reached 92 s (28 s in the final runs). | Halved later; see [rebuild-under-load.md](../design/rebuild-under-load.md). |
+
+Neither failed run returned a wrong answer in its 44,098 and 40,177 reads; they ended before the
+audit. Their commands and limits were not changed for later runs. The same command passed at
+`3da64d1` under a similar load: 27 faults, 50 commits, 65,517 reads and no violation. That commit
+keeps the connection to a silent leader but does not yet bound urgent learners, so the bound's own
+gain was not measured. Before the final runs, 23 other small runs found nothing.
+
+A first guess, that the 400-server cluster rebalanced while it was still starting, was wrong: those
+moves were already urgent learners after a stall of the leader.
+
+The harness had one defect. Its initial kill of all nodes waited for each exit before it sent the
+next signal, which took minutes with 405 nodes and made it a rolling failure. It now signals all
+nodes first, as the episodes do. The change alters no limit, seed or
+workload.
+
+## Second round
+
+The harness was compared with the manual, again without reading the product.
+
+| Documented, but never exercised on real processes | Added |
+|---|---|
+| chunks and values of several MiB, partly overwritten under old pins | the array `bulk`, and 3 MB values |
+| `resize`, strides, index-list reads, automatic chunk shapes, attributes | `series`, `tiles`, steps in boxes |
+| `put_many` and `delete_keys` of tiny records | `records` |
+| `borrow_snapshot` of an epoch that is being aggregated | unpinned reads |
+| `node add`, `drain` and `remove`; SIGTERM; a corrupted replica | fault kinds |
+| a leader that reaches its peers but no server | `--separate-coordinators` |
+| equal replicas | `epochstore verify` after the audit |
+
+Still left to the simulator and the integration tests: clock jumps, full and failing disks, torn
+blocks, pins with a time to live, operator aborts and credentials.
+
+The additions found four faults. None gave a reader wrong bytes, but the first lost committed data.
+
+| Finding | Evidence | Fix and test |
+|---|---|---|
+| **A preallocation truncated a segment.** The zero-copy append started its writes before it updated the size, so the next preallocation asked for less than had been written. All replicas could do the same, and the digest, which is computed in memory, still matched. Present from `53956ac` to `4b240ff`; never released. | Seeds 3121 and 3125, 2 of 12 runs at `1a98733`. In the first, every replica of a 3 MiB chunk had 0.4 to 1.4 MB of zeros, starting at eight times the previous file size. | `Disk::allocate_file()` cannot shrink. `FileEqualsTheAppendedBytes` |
+| **A restored directory was not durable.** A node started on a `cp` of its directory became healthy, lost power a minute later, and had empty `IDENTITY` files. | the rehearsal on separate machines | A node syncs its files at start, for about 0.15 ms each. `OpeningSyncsFilesThatWereCopiedIntoTheDirectory` |
+| **Catch-up never ended for a hot group.** The history keeps eight digests. A throttled transfer outlasted eight commits, and so did each later one. | Seeds 3303, 3304 and 3313, 3 of 13 runs after `4b240ff`: not healthy in 180 s, with one or two groups left and 3.8 GB transferred to one server. | The third consecutive transfer is not throttled. Five reruns of 3303 and 3313 passed, with waits of at most 37 s. `ReplicaThatStaysBehindTheCommitsIsNoLongerThrottled` |
+| **The throttle starved a rebuild** under writes that never pause. | Seed 3304 with `server_memory_bytes` of 32 MiB, after the previous fix: converging at 4 to 5 MB/s per server, and not healthy in 180 s. | The pause halves for each `rebuild_delay`. Two reruns passed, in 128 and 171 s as a whole. `ThrottleRelaxesAfterRebuildDelayOfUninterruptedWrites` |
+
+Wrong guesses and lessons:
+
+- The truncation was first blamed on hole punching, which had landed minutes earlier. Two of the three
+  files had no hole.
+- Four earlier runs with the faulty code had passed. A repair from a peer hides a replica that damages
+  itself, so a run now fails if a server logs damage that was not injected. The simulator's payloads
+  are too small to span several writes.
+- The unsynced `cp` looked like a defect of the test. But the sequence is within the documented fault
+  model, so the product was changed, and the later runs still restore without `sync`.
+- Keeping more digests would remove the cause of the endless catch-up, but enlarges every directive
+  and keeps pending batches alive. It was not built. A group whose unthrottled transfer outlasts eight
+  commits can therefore still stay behind until the commits slow down.
+
+Two changes to the simulator's checks were reviewed. An abort that names unreachable servers is allowed
+only after two server outages in that epoch, which matches the documented behaviour.
+`CongestedLinksEndNoSession` had never unblocked its links, and is stricter now.
+
+A first final run at `6e7fd2c` was stopped after six minutes, without a failure, because two more fixes
+landed. No limit, seed or workload was changed to make a run pass.
+
+## Third round
+
+A reading of every product change after `73dfcab` found no fault that loses data or gives a
+wrong answer. The manual had two new promises, and one change weakened an existing fault:
+
+| Change | Added to the harness |
+|---|---|
+| a leader that reaches no writer hands over | a cut of the leader from all clients, during which an epoch must commit |
+| a writer that reaches one member of a group relays through it | a cut of a client host from two failure domains, with the same requirement |
+| a recycled file keeps an unused tail, where corruption has no effect | a second corrupted range, at a log-uniform offset |
+
+The runs then found three faults of progress and one defect of the harness. No read was wrong.
+
+| Finding | Evidence | Fix and test |
+|---|---|---|
+| **A departure stopped the quorum relay.** A batch had its quorum, and then one acknowledging member began to depart. The batch kept its quorum time, so it was never relayed. | Seed 7129, 1 of 22 small runs before the fix: no commit for 180 s. The map changed 0.56 s after the cut. | Losing the quorum resets that time. `BatchIsRelayedAfterADepartureEndsItsQuorum` |
+| **A member that had once answered `unavailable` could not be the relay**, even after it acknowledged the batch. | The first guess for seed 7129. It fitted that run less well, but a scripted test aborted by `unreachable_timeout`. | An acknowledgement clears the mark. `MemberThatFirstDeclinedABatchRelaysIt` |
+| **A wait for buffer space counted as a stall** if another epoch's batches held the space, so a server outage aborted the epoch. | Simulator seed 335902, the only failure in more than 70,000 seeds at `1e31ebc`. | The wait counts as progress. `WaitForBufferSpaceOfAnotherEpochIsNotAStall` |
+| **The harness waited for a drain that only its next command could unblock.** The draining server held the third live copy of 13 groups whose other member was destroyed but not yet removed. | Seed 7107, with a `rebuild_delay` of 300 s and a timeout of 180 s. Keeping that copy is documented and correct. | With such a delay the destroyed server is removed first. A separate review found the test as strict as before. |
+
+Each new test fails without its fix. All three kinds of run were repeated at `eb9b83a`, the failed seeds
+included. Simulator seeds 300,001 to 360,000, and 300,001 to 330,000 of the membership profile, pass there
+too. At `1e31ebc`, a run on separate machines had passed with 1,224 commits, and a large run was stopped
+for the fixes in its 27th episode, without a failure.
+
+The review had missed both relay faults, and so had a rehearsal of the new cuts without other faults.
+One case was seen in the code but not tested or changed: a member that answered `unavailable` and is then
+cut off is not relayed to. A batch for which that holds of both other members waits for the links.
+
+Single faults on the separate machines, one measurement each:
+
+| Fault | Longest time without a commit |
+|---|---|
+| the leader cut from all clients | 2.9 s |
+| a server machine cut from the coordinators and half of the clients | 0.65 s |
+| a client machine cut from two server machines | 0.75 s |
+| a server machine cut from two others and from a client machine | 1.3 s |
+| a paused server machine, a paused leader | 0.71 s, 0.69 s |
+
+The README's demo and example ran at `62eba88` as a user with `sudo` in a minimal Debian 12 root;
+`scripts/test.sh` was not run there. Without conda, `scripts/python.sh` created its venv and built the
+package for Debian's Python 3.11. Its `pip install` is untested, because PyPI was unreachable: numpy and
+nanobind were supplied by hand.
+
+## Fourth round
+
+After `eb9b83a`, compaction steps came to span replicas, and preallocation and spare files were sized by
+the previous epoch. The buffer pool and an ext4 directory flag changed too. A review by reading preceded
+the runs. Its findings were fixed before release:
+
+| Finding | Fix |
+|---|---|
+| The new compaction overflowed a 32-bit offset and used uncounted memory when one chunk had trimmed versions in many retained epochs. | `95d27e0`, with the test `VersionsOfOneChunkAreCopiedInSteps` |
+| The preallocation after a large epoch was too large. | `b52f391` |
+| A failed preallocation counted as spare space. | `b52f391` |
+
+All three kinds of run were then repeated at `b52f391`, with fresh seeds and the harness
+unchanged. Each passed at its first attempt; the next section has the
+counts. Simulator seeds 410,001 to 417,000, and 417,001 to 420,000 of the membership profile, passed too.
+The metrics of every run on real processes showed compactions and recycled segments. The workload's
+data is far below 4 GiB (`epochstore verify` reported 94 MB on the separate machines), so these runs say
+nothing about the overflow.
+
+Single faults on the separate machines, one measurement each:
+
+| Fault | Longest time without a commit |
+|---|---|
+| the leader cut from all clients | 2.9 s |
+| a server machine isolated, or cut one way | 0.62 s each |
+| a client machine cut from two server machines | 0.71 s |
+| a paused server machine, a paused leader | 0.61 s, 0.74 s |
+| a power loss of one server machine | 0.79 s |
+| a paused client machine, or the cluster and its writers split in half | the whole 8 s, since every epoch needs every rank; under 0.8 s after it ended |
+
+### Counts of 0.2.0
+
+Commit `b52f391`. Each run of `run_faults.py` had 28 or 31 episodes and met every progress requirement.
+Compactions and recycled segments are lower bounds, because a restart resets a server's counters.
+
+| | Small clusters | The design scale | Separate machines |
+|---|---|---|---|
+| runs | 8 at once (seeds 8100 to 8107) | 1 (seed 8000) | 1 (seed 8201) |
+| hardware | one VM, 32 cores, 125 GiB | the same VM | 16 2-core and 5 1-core VMs |
+| servers at the start, coordinators | 3 to 12, 3 or 5 | 400, 5 | 24, 5 |
+| ranks, readers | 64, 4 | 20,000, 300 | 400, 8 |
+| faults | 469 | 61 | 17 |
+| committed epochs (with two copies) | 4,530 (3,372) | 104 (26) | 1,447 (221) |
+| aborted epochs, deliberate ones included | 644 | 16 | 193 |
+| write operations | 1,252,103 | 8,817,944 | 2,427,737 |
+| reads compared with the model | 122,565 | 246,300 | 70,200 |
+| observations of the highest committed epoch | 55,891 | 85,704 | 37,691 |
+| stale writes, all refused | 21,969 | 6,340 | 14,002 |
+| compactions, at least | 924 | 18,853 | 2,488 |
+| recycled segments, at least | 8,188 | 131 | 21,871 |
+| **violations** | **0** | **0** | **0** |
+
+The small runs took their options from the seed modulo 4. Their longest wait for recovery after an
+episode was 68 s, with three servers.
+
+| Remainder | Options |
+|---|---|
+| 0 | none |
+| 1 | `--coordinators 5 --hosts 6 --separate-coordinators` |
+| 2 | `--hosts 3 --servers-per-host 1 --pause-ms 5` |
+| 3 | `--hosts 4 --servers-per-host 3 --max-value-bytes 200000 --set rebuild_delay_ms=300000 --set segment_bytes=268435456` |
+
+The large run took 21 minutes:
+
+```
+python3 tests/fault_harness/run_faults.py --seed 8000 --hosts 20 --servers-per-host 20 \
+    --coordinators 5 --ranks 20000 --writer-processes 50 --readers 300 --max-value-bytes 200 \
+    --pause-ms 2000 --writer-timeout-ms 20000 --max-fault-seconds 25 --timeout-seconds 240 \
+    --set rebuild_delay_ms=20000 --set segment_bytes=268435456 \
+    --set log_snapshot_entry_count=4096 --set scrub_interval_ms=600000
+```
+
+On the separate machines, all 12 server machines lost power seven times, each within 0.2 s of a
+commit's return, four of them together with all coordinators and clients. Two losses came with one
+server machine's disk erased and one with a disk rolled back; a coordinator's disk was erased once and
+rolled back once. Commits resumed within 7 s, except after the last loss, which ended the job. There
+were also two power losses of single machines, three pauses and five partitions, two of them partial and
+one one-way. Both audits and `epochstore verify` passed. Those power losses keep `O_DIRECT` writes, so
+only the simulator covers torn blocks.
+
+## Fifth round
+
+Compression, the manifest log, the segment locator, the view cache, streamed repair, the disk queue, the agent, the catalog
+cache and slow-server skipping all arrived in 0.3.0. The harness was extended independently of them, and
+that code was read while it ran.
+
+| Never exercised under faults | Added |
+|---|---|
+| the agent | `--agent on`, with killed and paused agents; a test of two credentials and of revocation |
+| omitted declarations, many similar names | `--fields` |
+| the slow-server verdict | `--slow-links`; in a run of mostly such faults (seed 9111) the leader logged the verdicts |
+| a name that changes its data type and chunk grid; a client whose catalog cache has missed epochs | `check_model.py` |
+
+The first runs, at `70f58d5` and `96964dd`, were seeds 9100 to 9111 of the harness (850 faults, 4,286 commits, 326,311
+reads), seeds 1 to 3 of `check_model.py` (88 faults, 2,801 commits, 81,650 reads), and simulator seeds 910,001 to 912,200
+and, of the membership profile, 913,001 to 913,800. Neither they nor the reading found a wrong answer, lost data or a
+missing permission check. Four runs failed:
+
+| Finding | Evidence | Fix and test |
+|---|---|---|
+| **A pause during a salvage was multiplied by four.** The delay after a failed salvage came from the clock, and blocked plain transfers too. | Simulator seed 911746: a clock jump left a drain unfinished. | The duration is counted in ticks. `PauseDuringASalvageDoesNotPostponeTheNextOne` |
+| **No repair ended with a short `lag_timeout`.** A call to a peer failed before its first ping could be answered, and idle transfers expired after 120 ms. | Simulator seed 910804, with 20 ms: no commit for 200 s after disjoint corruption. | Both timeouts are at least `suspect_timeout`. `ShortLagTimeoutDoesNotFailTransfersFromSlowDisks` |
+| **Freed space was refused for over 2 s.** | Simulator seed 910463: `no_space` for a pin. | It is measured every second. `SpaceThatAnotherProgramFreesIsUsableWithinOneSecond` |
+| **The harness missed a replica that it was to corrupt.** A rebalance moved it during a search of 5 s. | Seed 9107. The third copy was intact, on a server that had been searched earlier. | It searches only that container's segments, twice. A separate review found the test as strict as before. |
+
+Each new test fails without its fix, and each simulator seed passes at `70f58d5` with its own fix alone. That check was
+needed: two of them already passed after an unrelated change to the simulator's workload.
+[The next section](#counts-of-030) has the runs after the fixes, when the 3,000 simulator seeds passed too,
+at `10555ca` and at `b329db1`.
+
+Open points:
+
+- **Catch-up is slow in three failure domains under back-to-back epochs.** Seed 9202 waited 166 s of its 180 s for a server
+  with about 0.5 GB, against at most 68 s in 0.2.0 without `--fields`. The concurrent 400-server run was blamed, wrongly: a
+  repetition without it waited 160 s in the same episode. The cause was not found.
+- The large run had 5 episodes instead of 28, and no run used separate machines.
+- After three agent failures in quick succession a client connects directly for a minute, so parts of the agent runs had no agent.
+
+### Counts of 0.3.0
+
+Commit `10555ca`, on one shared VM with 32 cores and 125 GiB. Every run met every progress requirement.
+
+| | Small clusters | The design scale | `check_model.py` |
+|---|---|---|---|
+| seeds | 9107, 9200 to 9204 | 9300 | 4 to 6 |
+| servers at the start, coordinators | 3 to 12, 3 or 5 | 400, 5 | 5, 3 |
+| ranks, readers | 64, 4 | 20,000, 300 | 1 to 6, 6 |
+| faults | 454 | 11 | 122 |
+| committed epochs (with two copies) | 2,756 (1,586) | 27 (0) | 2,835 |
+| aborted epochs, deliberate ones included | 417 | 65 | 259 |
+| write operations | 961,786 | 3,242,321 | 47,571 |
+| reads compared with the model | 193,181 | 119,507 | 78,612 |
+| observations of the highest committed epoch | 55,428 | 29,393 | |
+| stale writes, all refused | 35,112 | 2,385 | |
+| **violations** | **0** | **0** | **0** |
+
+The longest wait for health was 166 s: a server with all groups caught up under back-to-back epochs.
+All runs of `run_faults.py` had `--fields 300`, and:
+
+| Seed | Options |
+|---|---|
+| 9107 | `--agent on --writer-processes 16`, with `EPOCHSTORE_HOST_BUFFER_BYTES=4194304` |
+| 9200 | `--agent on --writer-processes 8 --slow-links --set slow_server_timeout_ms=1000` |
+| 9201 | `--agent on --writer-processes 8 --coordinators 5 --hosts 6 --separate-coordinators` |
+| 9202 | `--agent off --hosts 3 --servers-per-host 1 --pause-ms 5` |
+| 9203 | `--agent off --hosts 4 --servers-per-host 3 --max-value-bytes 200000 --set rebuild_delay_ms=300000 --set segment_bytes=268435456` |
+| 9204 | `--writer-processes 32` |
+| 9300 | `--episodes 5 --hosts 20 --servers-per-host 20 --coordinators 5 --ranks 20000 --writer-processes 50 --readers 300 --max-value-bytes 200 --pause-ms 2000 --writer-timeout-ms 20000 --max-fault-seconds 25 --timeout-seconds 240 --set rebuild_delay_ms=20000 --set segment_bytes=268435456 --set log_snapshot_entry_count=4096 --set scrub_interval_ms=600000` |
+
+Commit `b329db1` passed a shorter repetition with 265 faults, 2,505 commits and 131,217 reads: seeds 9400, 9401,
+9403 and 9404 with `--episodes 28` and the options of 9200, 9201, 9203 and 9204, and seeds 7 and 8 of `check_model.py`.
+
+## Sixth round
+
+Version 0.4.0 added deferred replication, retention by age, coordinator sessions through the agent and the link scheduler. The
+checker of this round wrote none of that code.
+
+| Promise | Stated in | Check under faults |
+|---|---|---|
+| the five promises, dependencies between epochs, progress with one node down | [guarantees](../../docs/reference/guarantees.md) | `run_faults.py`, simulator |
+| a paused writer, or a server that crashes during a commit, hangs no later epoch | the same | the same |
+| aggregation removes no version that a reader holds | the same | the same; `check_model.py` |
+| with deferred replication the five promises hold | [deferred replication](../../docs/reference/deferred-replication.md) | `run_faults.py --replication deferred`, two simulator seeds in five |
+| the newest epoch with three copies stays retained, and serves a restart after two losses | the same | `run_launches.py --replication deferred`, `replication_tracker_test.cc` |
+| an age rule keeps the first epoch of each interval, also across outages and clock jumps | [retention](../../docs/guides/retention.md) | simulator, for the first interval; `age_rules_test.cc`; one run of `run_faults.py` with a policy set by hand |
+| a restart after a loss uses the newest intact epoch, and keeps nothing of the abandoned ones | [disk failures](../../docs/reference/disk-failures.md) | `run_launches.py`, `test_losses.py` |
+| lost data reads as an error; damage in different extents of all copies loses nothing | the same | `run_launches.py`; `run_faults.py`, simulator |
+| ranks and pins outlive an agent, and an agent hides no paused rank | [agent](../../docs/reference/agent.md) | `run_faults.py --agent on --writer-timeout-ms 3000`, simulator, `agent_test.cc` |
+| no epoch mixes launches, and no launch takes another's commit for its own | [guarantees](../../docs/reference/guarantees.md#launches-and-recovery-commands) | `run_launches.py`, `stale_launch_test.cc`, `test_relaunch.py` |
+| a full disk ends no pin, and deletions still commit | [space](../../docs/reference/space.md) | `run_faults.py` for pins, simulator for both |
+| an upgrade keeps data, names, pins and credentials, also if it is interrupted | [changelog](../../CHANGELOG.md) | `check_upgrade.py`, `test_released_formats.py` |
+| `put-files` and `export` report no incomplete copy as complete | [restart files](../../docs/guides/restart-files.md), [archives](../../docs/guides/archives.md) | only `test_restart_files.py` and `test_archives.py` |
+| a host stays within its write budget | [agent](../../docs/reference/agent.md#the-host-budget) | only `test_agent_jobs.py` and the Slurm test |
+
+A rehearsal at `4a9e1a4` (seeds 19100 to 19111) found no violation with real processes. Of 5,200 simulator seeds at that commit and
+at `4a4c5aa`, four failed:
+
+| Finding | Evidence | Fix and test |
+|---|---|---|
+| **A jump of the leader's wall clock stalled a deferred epoch that lacked a batch.** Its repairs waited for 5% of the epoch's age, which included the jump: up to 72 minutes. The immediate mode had a separate bound. | Seed 19100245: neither a commit nor an abort for 200 s. | That timeout is bounded by three `lag_timeout`s. `WallClockJumpDoesNotPostponeARepair` |
+| **Freed space was again refused for over 2 s.** The server measured it within a second, but an idle one reported it only with its next heartbeat. | Seeds 19102962 and 19104360: `no_space` for a pin. | A change of capacity by 1/64 is reported at once. `ReportsAChangeOfCapacityWithoutWaitingForAHeartbeat` |
+| **The simulator's model lacked a documented rule:** the commit of an independent epoch ends the dependency on an earlier abort. | Seed 19105961, which was first taken for a wrong result. | The model has the rule, and a separate review accepted it. The mutation `dependency_check` still fails 18 of 200 seeds. |
+
+Both new tests fail without their fixes. After the fixes, 7,500 fresh seeds passed at `b0f8e65`.
+
+The harness accepts any abort, so each was compared with the faults during its epoch. One of the rehearsal's was needless (seed 19106):
+two of five coordinators were cut from all clients, 2 s apart, and a direct session did not reach a third within a `writer_timeout` of 2 s.
+The likely cause is that a client may wait 2.4 s for a silent coordinator. The default `writer_timeout` is 30 s, and nothing was changed.
+
+### Review of changed tests
+
+| Change since 0.3.0 | Verdict |
+|---|---|
+| a server's wrong key reported within 1.2 s instead of 50 ms | Looser, for another case: an established session, which backs off on purpose. The old case and limit are back as `FailsAtOnceIfItStartsWithAWrongKey`. |
+| a client's failover no longer asserted a disconnection | Looser; restored. The servers' failover limit is stricter. |
+| the link's queue bounded over 20 s instead of 60 s | Looser; restored. |
+| `SlowSenderRepeatsItsWriteWithoutDelayingOthersAgain` first measures the fast connection | Narrower. `SlowSenderDelaysANewConnectionOnlyBriefly` has the old case and limit, with one repeated piece. |
+| `OutageTest` | Had been loosened, and has its original expectation again. |
+| credit in order of arrival, partial grants, concurrent losses counted once, an export that fails after a discard, room for a checkpoint during a rebuild | Removed or reversed with their mechanisms. |
+| `HeartbeatsDoNotWaitForTheDisk`, `SealsWhileTheLastFinishIsBeingLogged`, the fixtures' new routes, catch-up tests that force a transfer, the Slurm test's job states | As strict. |
+| the simulator excuses an abort when it isolates a reader on an agent's host | Needed, since the agent of that host's writers is isolated too. |
+| the simulated TCP retransmits like Linux | The old tests keep their limits, but on another model of the network. |
+| the new table of network conditions accepts 65% and 80% of the links' rate in three rows | Lowered from 85% to what was measured. These are missed targets. |
+
+### Counts of the sixth round
+
+Commit `2e82711`, on one VM with 32 cores that also ran the whole test suite (load averages up to 225). Every run passed at its
+first attempt, and met every progress requirement.
+
+| `run_faults.py` | Immediate | Deferred |
+|---|---|---|
+| seeds | 19200, 19202, 19204, 19206 | 19201, 19203, 19205, 19207, 19208 |
+| faults, of 40 kinds | 379 | 425 |
+| committed epochs (with two copies) | 1,372 (652) | 1,906 (1,827) |
+| aborted epochs, deliberate ones included | 214 | 253 |
+| write operations | 479,589 | 656,208 |
+| reads compared with the model | 85,288 | 128,915 |
+| observations of the highest committed epoch | 18,692 | 25,696 |
+| stale writes, all refused | 10,358 | 13,113 |
+| **violations** | **0** | **0** |
+
+All had `--fields 300`. "Agents" is `--agent on --writer-timeout-ms 3000 --writer-processes 8`, and the others had `--agent off`.
+"Five" is `--coordinators 5 --hosts 6 --separate-coordinators`.
+
+| Seed | Options |
+|---|---|
+| 19200, 19201 | agents, `--slow-links` |
+| 19202, 19203 | agents, five |
+| 19204 | `--separate-coordinators` |
+| 19205 | `--hosts 3 --servers-per-host 1` |
+| 19206 | five, `--slow-links` |
+| 19207 | five |
+| 19208 | agents; `container set --retain-by-age 2s:10s,30s:30min` after the setup |
+
+| Other check | Seeds | Counts, without a violation |
+|---|---|---|
+| `run_launches.py --episodes 60` | 19210; 19211, deferred | 523 epochs, 204 takeovers, 28 damaged values, 27 losses of epochs, 35 lost logs |
+| `check_model.py` | 19212 | 48 faults, 332 commits, 8,685 reads |
+| `check_upgrade.py` from `57d6a79` | | 2 upgrades under Veros, and 20 that were interrupted twice |
+| simulator | 19,200,001 to 19,205,000; 19,205,001 to 19,206,000 of the membership profile | 6,000 seeds |
+
+The same product code had passed seeds 19150 to 19153 just before (362 faults, 1,812 commits, 128,698 reads), with a host budget
+of 4 MiB, 32 MiB of server memory, forced relaying and large values among their options.
+
+- **Aborts.** Of the 421 that writers reported in seeds 19200 to 19207, 248 were deliberate, 86 were conflicts of the workload's own resizes,
+  and 42 followed a dependency. 21 followed a killed, paused or cut-off writer, 14 the loss of several servers' unflushed batches, and
+  9 full disks. One epoch was open when the job stopped. Those of seed 19208 were compared only up to its last episode, and
+  had such causes too. `check_model.py` had two aborts for lost batches, and records no times by which to match them with its crashes.
+- **Retention.** Seed 19208 kept its first epoch and 17 later unnamed ones, and the audit read them all. With intervals of 30 s, the longest
+  span was 50 s on the wall clock, which includes outages. The exact boundaries were not checked.
+- **Catch-up in three failure domains is still slow:** seed 19205 waited up to 77 s between two steps, and its rehearsal 94 s.
+- Three episodes of `run_launches.py` took 56 to 115 s, and all of them exported an archive. The likely cause is that `export` syncs the
+  whole file system, which the other runs kept busy; two of them, in different clusters, ended within 0.2 s.
+
+Not covered on this commit:
+
+- more than 12 initial servers or 64 ranks under the history checker, separate machines, and real power loss;
+- clock jumps with real processes, and packet loss or reordering together with other faults;
+- rollbacks and relaunches together with partitions or agent faults, since `run_launches.py` injects neither;
+- the upgrade from 0.2.0 under a running job, the full mutation run, and 200,000 simulator seeds. Four of the first 5,200 seeds failed,
+  so the 13,500 that passed afterwards do not rule out rarer faults.
+
+## Seventh round
+
+The checker of this round wrote none of the product. These promises were new since `d7e075e`:
+
+| Promise | Stated in | Check under faults |
+|---|---|---|
+| a reused segment file yields no stale batch after a crash | [storage format](../../docs/internals/storage-format.md) | `run_faults.py` for SIGKILL: the servers had reused 529 files since their last starts; the simulator for power loss |
+| reads that the agent schedules return the same bytes, and outlive it | [agent](../../docs/reference/agent.md) | `run_faults.py --agent on`, simulator |
+| a commit has two copies, whichever member the leader defers | [deferred replication](../../docs/reference/deferred-replication.md) | `run_faults.py --replication deferred`, simulator |
+| shares follow the drives' sizes, and moves lose nothing | [space](../../docs/reference/space.md#drives-of-different-sizes) | two runs of `run_faults.py` with drives of 4 and 16 GB, simulator |
+| a quota aborts exactly the epochs that exceed it | [space](../../docs/reference/space.md#quotas) | simulator; those two runs, which stayed far below their quota and had no such abort |
+| jobs keep running through a key rotation | [operators](../../docs/guides/operators.md#replacing-the-cluster-key) | the new `run_faults.py --key-rotation`, which kills a node between `key rotate` and `key retire` |
+| a rollback restores its source; an age rule keeps an epoch of each interval | [guarantees](../../docs/reference/guarantees.md#launches-and-recovery-commands) | `run_launches.py`, simulator |
+
+### Known failures
+
+No check found a wrong answer or lost data. Five of 48,000 simulator seeds fail a progress check at `112cb8e`. **None is fixed,** and the
+simulator still reports them.
+
+| Seeds | Failure | Cause | With the defaults |
+|---|---|---|---|
+| 20105679 | `stall_timeout` (4 s) aborts an epoch while a coordinator is paused. | An earlier partition had raised a writer's silence timeout to its maximum, four `suspect_timeout`s or 4.8 s, so it probed another gateway too late. The sixth round suspected this cause for seed 19106. | 2.4 s against 30 s |
+| 20114124, 20139436 | `writer_timeout` (3 s) aborts an epoch while an agent is paused. | A killed writer's successor had no answer yet, so it did not know `writer_timeout`, and waited `lag_timeout` (5 s) for the agent. Its predecessor's lease expired first. Traced in the first seed; the second has the same sequence of faults. | 5 s against 30 s |
+| 20113452, 20130243 | A phase exceeds its 200 s; `stall_timeout` (4 s) aborts an epoch. | Servers with 64 KiB of memory answered listings throughout, but slowly. With a longer limit, the first seed's epoch commits after 167 s, and the seed passes. In the second, a rank's listing waited 114 s for one server. | A config must give a server at least 1 MiB. |
+
+Shorter waits would fix the first two causes, but those waits keep a large launch from abandoning busy coordinators and agents, and
+no large run was left to measure a change. The [fault model](../../docs/reference/guarantees.md#fault-model) now states both limits.
+
+The harness had one defect (seed 20100). It deleted the directory of a server that it had just added, 0.1 s before the server created
+it, and then waited in vain for `disk_failed`. It now waits until that server is up. A separate review accepted the change, and the seed passes.
+
+The full-disk fault now also makes the planner drain its server. It still fills a disk: in ten such episodes the server refused
+2 to 1,633 allocations each time, and three times it was drained before the fault ended.
+
+### Counts of the seventh round
+
+Commit `112cb8e`, on one VM with 32 cores that also ran the whole test suite (load averages up to 150). Every run with real processes
+passed at its first attempt, and met every progress requirement.
+
+| `run_faults.py` | Immediate | Deferred |
+|---|---|---|
+| seeds | 20200, 20202, 20204, 20206, 20208 | 20201, 20203, 20205, 20207 |
+| faults, of 41 kinds | 412 | 387 |
+| committed epochs (with two copies) | 2,769 (1,319) | 2,042 (1,989) |
+| aborted epochs, deliberate ones included | 395 | 325 |
+| write operations | 2,573,635 | 716,557 |
+| reads compared with the model | 177,855 | 144,045 |
+| observations of the highest committed epoch | 40,531 | 30,865 |
+| stale writes, all refused | 21,667 | 15,274 |
+| **violations** | **0** | **0** |
+
+All had `--fields 300 --key-rotation`. "Agents" and "five" are as in the sixth round, and runs without agents had `--agent off`.
+
+| Seed | Options |
+|---|---|
+| 20200, 20201 | agents, `--slow-links` |
+| 20202 | agents, five |
+| 20203 | five |
+| 20204, 20205 | `--hosts 3 --servers-per-host 1` |
+| 20206; 20207 with agents | set outside the harness: `server_capacity_bytes` of 4 and 16 GB in turn, and `container set --quota-bytes 2000000000 --retain-by-age 2s:10s,30s:30min` |
+| 20208 | `--agent on --episodes 16 --hosts 12 --servers-per-host 4 --coordinators 5 --ranks 2000 --writer-processes 16 --readers 12 --max-value-bytes 200 --pause-ms 500 --writer-timeout-ms 10000 --max-fault-seconds 12 --set rebuild_delay_ms=10000 --set segment_bytes=268435456 --set log_snapshot_entry_count=4096` |
+
+| Other check | Seeds | Counts |
+|---|---|---|
+| `run_launches.py --episodes 60` | 20210; 20211, deferred | 586 epochs, 40 of them rollbacks; 190 takeovers, 27 damaged values, 20 losses of epochs, 18 lost logs |
+| `check_model.py` | 20212 | 51 faults, 1,253 commits, 33,203 reads |
+| `check_upgrade.py` from `57d6a79` | | 2 upgrades under Veros, and 20 that were interrupted twice |
+| simulator | 20,100,001 to 20,148,000; the last 250 of each 1,000 with the membership profile | the five failures above |
+
+The same executables had passed seeds 20100 to 20107 before (794 faults, 3,233 commits, 223,587 reads). Commit `f54ca26` changed a help
+text, and passed seeds 20300 to 20303 with 20 episodes each (178 faults, 1,007 commits, 72,977 reads).
+
+- **Aborts.** Of the 720, 456 were deliberate, 141 were conflicts of the workload's own resizes, and 59 followed a dependency. 29 followed
+  a killed, paused or cut-off writer, 23 a kill of all servers, and 9 full disks. Three epochs were open when the job stopped. No key
+  rotation aborted an epoch by itself.
+- **Catch-up in three failure domains is still slow:** seed 20204 waited 81 s for an erased server.
+- **Reads of an overwritten array are still expensive,** as in 0.3.0. After 80 epochs of small overwrites, a cold read took 12 disk bytes
+  per byte instead of 0.9 (11 in 0.3.0).
+
+Not covered on this commit:
+
+- more than 48 initial servers or 2,000 ranks under the history checker, separate machines, and real power loss, which matters
+  most for reused segment files;
+- key rotation with container credentials or with a key file per host under faults; a nearly used quota with real processes under faults;
+- clock jumps with real processes, packet loss together with other faults, and rollbacks or relaunches together with partitions;
+- the upgrade from 0.2.0 under a running job, and 200,000 simulator seeds.
+
+## Counts of 0.8.0
+
+The counts are in [guarantees.md](../../docs/reference/guarantees.md#results). Every run passed at its first attempt.
+
+| Check | Seeds | Options |
+|---|---|---|
+| `run_faults.py` | 60209; 60208, deferred | `--fields 300 --key-rotation` |
+| `run_faults.py`, 400 servers | 60300 | those of seed 9300, and `--fields 300` |
+| `run_launches.py` | 60219; 60218, deferred | `--episodes 60` |
+| `check_model.py` | 60200 | |
+| simulator | 60,300,001 to 60,350,000 | |
+
+The history checker and the power cuts are model testers' programs, and are not part of the project. The checker caught all 28 planted violations. The power cuts
+reported a violation when flushes were disabled in the servers, the coordinators or `export`. Their device does not tear XFS metadata, since XFS then failed to mount.
+
+`check_model.py` had three aborts for lost batches, and 11 kills of all servers; it records no times by which to match them.

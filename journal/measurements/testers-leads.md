@@ -1,0 +1,56 @@
+# Leads without a script
+
+The model testers of 0.4.0 saw these once, or only read them. Each was tried on real processes of 0.5.0, in one run on a loaded
+machine, unless the row says otherwise. Leads that already had a `bug-*.md` file are omitted.
+
+| Lead | Result |
+|---|---|
+| a cached seal result after `loss accept` | a wrong answer; [fixed](../bugs/losses/seal-verdict-outlives-loss.md) |
+| `rebuild-log` counts a rolled-back server | omits a commit; [fixed](../bugs/log-recovery/rebuild-trusts-rolled-back-server.md) |
+| a restored log, with an empty server instead of an old one | did not repeat: clients get `unavailable` |
+| two copies in one domain, with deferred replication and a writer's partition | not tried; [that fix](../bugs/replication/copies-in-one-failure-domain.md) includes deferral |
+| the memory of a salvage of 64 MiB values | [fixed](../bugs/losses/large-values-exceed-memory-in-salvage.md) |
+| paused senders of large records hold a server's memory | did not repeat: a commit of 16 MiB took 0.9 s beside 16 of them, and 0.6 s alone, at 1 Gbit/s |
+| slow senders wait for each other | not tried; [a limit on throughput](../design/piece-memory.md) |
+| `export` waits for other writers of its file system | `strace` shows only `fsync` of single files |
+| a Raft snapshot above 2 GiB | not tried; it takes about 2 million snapshot names of 1 KiB |
+| a commit on nearly full drives waits for 150 s | not tried, since its conditions were not recorded; see [full disks](../bugs/space/full-disk-blocks-repair.md) |
+| batches of an epoch that never opens | not tried; they need a [modified client](../bugs/space/modified-client-bypasses-quota.md) or a lost log. By reading, `rebuild-log` aborts the epochs that it finds, and any higher commit frees the others. |
+| a killed caller of `write_dataset` leaks descriptors on Dask workers | no descriptor leaked in five kills. Each worker kept one epoch handle per kill; [fixed](../bugs/datasets/killed-caller-leaks-worker-ranks.md) |
+| a client keeps the state of a deleted container | 2 kB for each of 3,000; [fixed](../bugs/client/client-keeps-deleted-containers.md) |
+| `node add` tells the operator to format a formatted server | not changed: that step [sets the directory's owner](../bugs/operations/node-add-formats-for-root.md) |
+
+## Leads of the model testers of 0.5.0 and 0.6.0
+
+| Lead | Result |
+|---|---|
+| a leader of 0.5.0 that was paused 2 s after `key retire` was gone, without a log line (`runbook`) | did not repeat in 323 faults of that driver on 0.6.0; an outside signal is not excluded |
+| one server exited in a run with damaged files, pauses and restarts, and its log was lost (`repairs`) | The disk had 58 GB free. It did not repeat in 44 runs, nor under AddressSanitizer in 21 such runs and 18 on full disks. A reading of the full-disk paths found no cause. |
+| the quota ends a silent run's pin although that frees nothing (`fences`) | repeated in simulated time; [fixed](../bugs/pins/takeover-and-rollback-end-pins.md) |
+| different missing files were reported as a loss in 2 of 214 and 3 of 106 cases (`damage`, `repairs`) | 1 of 379 in a new run, which was [the known remainder](../bugs/losses/aggregated-epochs-declared-lost.md) |
+| a lost name that one epoch deletes and an overlapping one creates reads as lost (`damage`) | repeated; [fixed](../bugs/losses/unnamed-records-remain.md) |
+| `loss accept` names a snapshot although its repeated proof repaired everything (`repairs`) | a restart then discards intact epochs; [fixed](../bugs/losses/recovered-loss-keeps-snapshot.md) |
+| SIGKILL between the renames of `get-files` leaves files of two checkpoints (`runbook`) | repeated; [open](../bugs/files/killed-get-files-mixes-checkpoints.md) |
+| a killed `get-files` or `export` keeps its pin until its host prunes it (`runbook`) | by reading, intended: that is the [rule for every killed reader](../../docs/reference/space.md#pins-of-killed-processes), and lets a repeated export resume its epoch |
+| `asyncio.wrap_future` marks an abort as observed (`modellers`) | repeated; [fixed](../bugs/client/wrapped-future-hides-abort.md) |
+| a removed server with a later state still makes the log stale (`operators`) | by reading, intended: it proves a later history, and the refusal ends `lag_timeout` after it stops |
+| with the `threads` or `sync` scheduler, a task raises the base of its caller (`workers`) | repeated; the base rule for one client, on which a task that reads and writes relies. The manual wrongly said that such a task opens a copy |
+| a deposed leader shows a returned commit as `sealing` (`chronicle`) | did not repeat in 180 queries; a gateway failover between the two requests of `epoch show` was not tried |
+| `CommitBacklog` reports commits before its manifest is durable (`chronicle`) | repeated in simulated time; [fixed](../bugs/replication/certificate-precedes-durable-backlog.md) |
+| `container rollback --force` lost a race of takeovers, and advised `--force` (`operators`) | repeated; [fixed](../bugs/archives/forced-rollback-advises-force.md) |
+| with timeouts of up to 3 s, a client that reached one of three coordinators lost two epochs (`elections`) | seen once on a loaded machine; did not repeat in 60 partitions |
+| more than 4,096 callers make releases of pins time out on full coordinator drives (`downloads`) | read only |
+| if one group recovers and another is lost, their snapshot keeps the first one's `has_lost_names`, so a restart skips intact epochs (`acceptance`) | repeated; [fixed](../bugs/losses/recovered-loss-keeps-snapshot.md) |
+| `loss accept` waits while a catch-up's flush keeps failing (`acceptance`) | repeated in simulated time; [fixed](../bugs/losses/loss-accept-waits-for-failing-flush.md) |
+| `test_interrupted_upgrade` timed out once in `loss accept` | did not repeat in 397 runs of that step, or in 24 of the whole test under load. A cluster of another checkout on its fixed ports gives exactly that timeout, so the tests now lock the addresses instead of the archive |
+
+## Leads of the model testers of 0.7.0
+
+| Lead | Result |
+|---|---|
+| after a loss that 0.4.0 had accepted, a lost attribute still read as absent (`custodians`) | seen once in 169 random sequences, and not isolated; 0.4.0 may have stored no marker for it |
+| `put-files` is refused while a killed writer's epoch is open, and its other ranks then wait for over 100 s (`closers`) | seen, also in 0.7.0; not examined |
+| an object with lost attributes that is rewritten but not deleted makes a later loss skip all checkpoints since (`restarts`, `closers`) | repeated; the manual states the rule and the remedy |
+| an acceptance between the listing and the read of a restart candidate might hide names (`markers`) | read only |
+| after `loss discard --no-snapshot` of an exactly lost definition, a restart might lack objects (`restarts`) | read only |
+| empty xarray selections with `chunks={}` differ from those in memory, or raise (`forecasters`) | seen; attributed to Dask without confirmation |
