@@ -78,5 +78,5 @@ if [[ ! "${1:-} ${2:-}" =~ ^-m\ (ruff|mypy)$ ]]; then
   ) 9>"$repository/build/python.lock" </dev/null >&2
 fi
 
-export PYTHONPATH=$build_directory/python${PYTHONPATH:+:$PYTHONPATH}
+export PYTHONPATH=$build_directory/python:$repository/tests/support${PYTHONPATH:+:$PYTHONPATH}
 exec "$python" "$@"

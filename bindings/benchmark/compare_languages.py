@@ -16,7 +16,7 @@ from workload import ROW_COUNT, ROW_LENGTH, SMALL_READ_COUNT, SMALL_WRITE_COUNT
 import epochstore
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
-sys.path.append(str(SOURCE_DIRECTORY.parent / "tests"))
+sys.path.append(str(SOURCE_DIRECTORY.parents[1] / "tests/support"))
 from harness import BUILD_DIRECTORY, compile_program, run_command, start_cluster  # noqa: E402
 
 BULK_GIGABYTES = ROW_COUNT * ROW_LENGTH * 8 / 1e9

@@ -261,7 +261,9 @@ def test_dropped_dataset_does_not_prevent_a_deletion(client, container):
 
 
 LATE_FINALIZATION_BUG = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/conflicts/failed-mfdataset-moves-base.md"
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/conflicts/failed-mfdataset-moves-base.md",
 )
 
 
@@ -497,7 +499,9 @@ def test_pickling_returns_while_the_coordinators_are_paused(
 
 
 @pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/conflicts/parallel-open-hides-conflict.md"
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/conflicts/parallel-open-hides-conflict.md",
 )
 @pytest.mark.parametrize("has_own_client", [False, True])
 def test_plain_values_of_an_earlier_epoch_hide_no_conflict(container, has_own_client):

@@ -20,11 +20,11 @@ from harness import (
     list_pins,
     make_python_command,
     run_command,
+    run_without_logs,
     start_process,
     wait_until,
 )
 from test_base_rule import open_multiple
-from test_released_formats import run_without_logs
 from test_xarray import start_dask_cluster
 
 import epochstore
@@ -251,7 +251,9 @@ def test_variable_that_a_task_returns_moves_the_base_of_the_caller(container, da
 
 
 CACHED_RESULT_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/conflicts/repeated-submit-loses-update.md"
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/conflicts/repeated-submit-loses-update.md",
 )
 
 

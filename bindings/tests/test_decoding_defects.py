@@ -242,7 +242,9 @@ def test_scale_factor_list_changes_no_value_in_netcdf(container, output_director
 
 
 COMPLEX_PACKING_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/datasets/integer-scale-factor-truncates.md"
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/datasets/integer-scale-factor-truncates.md",
 )
 
 

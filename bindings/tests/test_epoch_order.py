@@ -298,7 +298,9 @@ def test_update_by_another_rank_conflicts_only_if_the_client_has_read_the_item(
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/conflicts/changed-run-id-loses-update.md"
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/conflicts/changed-run-id-loses-update.md",
 )
 def test_update_by_another_rank_conflicts_with_a_value_that_was_only_written(container, other):
     for number, total in (2, 1), (3, 10):

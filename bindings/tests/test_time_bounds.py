@@ -141,7 +141,9 @@ def test_bounds_that_write_dataset_encoded_follow_corrected_time_units(container
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/datasets/undecoded-bounds-keep-stale-units.md"
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/datasets/undecoded-bounds-keep-stale-units.md",
 )
 def test_bounds_of_earlier_releases_follow_corrected_time_units(container, import_groups):
     import_groups("/")

@@ -92,7 +92,9 @@ def test_undecodable_time_fails_only_its_own_read(container, attributes):
 
 
 ROUNDING_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/datasets/chunked-read-truncates-times.md"
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/datasets/chunked-read-truncates-times.md",
 )
 
 

@@ -115,7 +115,9 @@ def test_missing_datetime64_element_is_decoded(container, output_directory):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/datasets/exports-decoded-differently.md"
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/datasets/exports-decoded-differently.md",
 )
 def test_dates_beside_a_missing_cftime_element_are_decoded(container, output_directory):
     with container.open_epoch(1) as epoch:

@@ -72,4 +72,4 @@ gap are now sent with the previous epoch, so only their bytes from earlier epoch
 
 ## Known imprecision
 
-[bug-aggregated-epochs-declared-lost.md](../bugs/losses/aggregated-epochs-declared-lost.md) narrows the rule for merged records, and lists what remains.
+[aggregated-epochs-declared-lost.md](../bugs/losses/aggregated-epochs-declared-lost.md) narrows the rule for merged records, and lists what remains.

@@ -3,7 +3,7 @@
 ## 0.5.0
 
 Commits `3a6abfe` (0.4.0) and `4f6fb1f` ran five times each, alternately, on an otherwise idle virtual machine with 32 cores.
-Cells are medians with their ranges. Each `bug-*.md` file has its fix's costs in space and availability.
+Cells are medians with their ranges. Each bug file has its fix's costs in space and availability.
 
 ```
 epochstore-bench checkpoint --servers 12 --writers 2000 --writer-processes 50 --readers 30 --epochs 5 --epoch-bytes BYTES --pattern PATTERN

@@ -1,7 +1,7 @@
 # Leads without a script
 
 The model testers of 0.4.0 saw these once, or only read them. Each was tried on real processes of 0.5.0, in one run on a loaded
-machine, unless the row says otherwise. Leads that already had a `bug-*.md` file are omitted.
+machine, unless the row says otherwise. Leads that already had a bug file are omitted.
 
 | Lead | Result |
 |---|---|

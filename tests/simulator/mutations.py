@@ -594,16 +594,16 @@ MUTATIONS: dict[str, list[Edit]] = {
 
 # The tests for the safeguards that only real processes reach.
 PROCESS_TESTS: dict[str, str] = {
-    "copy_of_restart_epoch": "bindings/tests/test_losses.py",
-    "restart_below_an_earlier_loss": "bindings/tests/test_losses.py",
-    "erasure_conflict_of_lost_name": "bindings/tests/test_losses.py",
-    "remains_of_lost_name": "bindings/tests/test_losses.py",
-    "later_loss_of_names": "bindings/tests/test_losses.py",
+    "copy_of_restart_epoch": "tests/system/test_losses.py",
+    "restart_below_an_earlier_loss": "tests/system/test_losses.py",
+    "erasure_conflict_of_lost_name": "tests/system/test_losses.py",
+    "remains_of_lost_name": "tests/system/test_losses.py",
+    "later_loss_of_names": "tests/system/test_losses.py",
     "verify_waits_for_third_copy": "tests/cli/test_disk_failures.py",
     "deferral_through_agent": "tests/bench/test_bench.py::PatternTest::test_deferred_replication",
     "lock_holder_check": "tests/cli/test_hosts.py",
-    "tree_change_during_upload": "bindings/tests/test_restart_files.py",
-    "file_open_for_writing": "bindings/tests/test_restart_files.py",
-    "tree_without_files": "bindings/tests/test_restart_files.py",
-    "checksums_of_repeated_export": "bindings/tests/test_archive_durability.py",
+    "tree_change_during_upload": "tests/system/test_restart_files.py",
+    "file_open_for_writing": "tests/system/test_restart_files.py",
+    "tree_without_files": "tests/system/test_restart_files.py",
+    "checksums_of_repeated_export": "tests/system/test_archive_durability.py",
 }

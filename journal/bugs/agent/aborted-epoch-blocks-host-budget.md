@@ -11,4 +11,4 @@ Status: fixed
   process with no batches of its own waits at most 20 s for others. It then logs a warning and writes one record at a time.
 - **Cost:** if a full budget does not drain for 20 s, as in an outage, each process that joined late can exceed it by one record.
 - **Tests:** `test_aborted_staged_records_leave_the_budget` and `test_rank_whose_buffer_never_drains_blocks_others_until_a_timeout`
-  in `bindings/tests/test_agent_jobs.py`.
+  in `tests/system/test_agent_jobs.py`.

@@ -10,4 +10,4 @@ Status: fixed
 - **Fix.** The addresses enter only the token, which the job passes to the agent. Clients with different addresses still get
   different agents.
 - **Cost.** None.
-- **Test.** `test_job_starts_another_agent_after_a_coordinator_replacement` in `bindings/tests/test_operator_commands.py`.
+- **Test.** `test_job_starts_another_agent_after_a_coordinator_replacement` in `tests/system/test_operator_commands.py`.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a model tester's review of the fix of [bug-readers-shrink-host-budget.md](readers-shrink-host-budget.md).
+- **Found by** a model tester's review of the fix of [readers-shrink-host-budget.md](readers-shrink-host-budget.md).
 - **Symptom:** the budget reserved no room for a process that was still connected, until it opened an epoch.
 - **Cause:** the share of the first client, or of the last writer, ended with that client.
 - **Fix:** it passes to another client of the process.

@@ -23,6 +23,6 @@ Status: open
     [the hang](aborted-epoch-blocks-host-budget.md) that this fix caused.
   - Records are not reserved atomically, so one that is being copied at the instant of the join is missed.
   - Ranks that share nothing and see no rank count cannot know of each other.
-- **Tests:** `test_first_large_records_wait_for_space_in_a_full_budget` in `bindings/tests/test_agent_jobs.py`. The next two
+- **Tests:** `test_first_large_records_wait_for_space_in_a_full_budget` in `tests/system/test_agent_jobs.py`. The next two
   cover a paused holder and an idle one.
-- **Expected to fail:** `test_budget_counts_the_records_of_a_paused_rank` in `bindings/tests/test_paused_budget_holder.py`.
+- **Expected to fail:** `test_budget_counts_the_records_of_a_paused_rank` in `tests/system/test_paused_budget_holder.py`.

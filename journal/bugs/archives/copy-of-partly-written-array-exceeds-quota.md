@@ -32,4 +32,4 @@ It costs one byte per element of a partly written block, up to four more per ind
 ## Tests
 
 `test_clone_of_partly_written_array_fits_the_quota_of_its_source` and `test_clone_keeps_strided_and_scattered_elements` in
-`bindings/tests/test_rollback.py`.
+`tests/system/test_rollback.py`.

@@ -22,6 +22,6 @@ a stale process could then damage a complete archive. Copying all records into t
 archive rewrites it. Repeating the export of an archive of 0.4.0 or earlier also reads the snapshot, all of it in the last
 process. The format version stays 1, since earlier releases skip the new field and record.
 
-**Tests.** `bindings/tests/test_archive_durability.py`.
+**Tests.** `tests/system/test_archive_durability.py`.
 The tester's script for the log finds its fault by a bisection that takes a non-empty log for too much free space. Records now
 also follow a failed data file, so the script was rerun with the error's path as that criterion, and passed.

@@ -20,4 +20,4 @@ than the records of a parallel export.
 **Cost.** None for processes that start together. If they run one after another, the last reads the other shares. A resumed
 export appends 48 bytes per verified task to its log, and its last process can repeat checks that another has not recorded yet.
 
-**Test.** `test_last_rank_repairs_damage_that_keeps_the_file_times` in `bindings/tests/test_archive_durability.py`.
+**Test.** `test_last_rank_repairs_damage_that_keeps_the_file_times` in `tests/system/test_archive_durability.py`.

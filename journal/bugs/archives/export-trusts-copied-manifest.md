@@ -12,4 +12,4 @@ records it again. Rewriting the earlier logs was rejected, since other processes
 
 **Cost.** One `fsync()` per process, and 24 bytes of log per unwritten block.
 
-**Test.** `test_export_into_a_copied_archive_needs_none_of_its_unsynced_files` in `bindings/tests/test_archive_durability.py`.
+**Test.** `test_export_into_a_copied_archive_needs_none_of_its_unsynced_files` in `tests/system/test_archive_durability.py`.

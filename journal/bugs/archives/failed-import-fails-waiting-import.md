@@ -16,4 +16,4 @@ would still fail.
 
 **Cost.** A failed import or clone leaves an empty container, as in 0.4.0.
 
-**Test.** `test_cancelled_import_keeps_the_container_of_another_job` in `bindings/tests/test_archives.py`.
+**Test.** `test_cancelled_import_keeps_the_container_of_another_job` in `tests/system/test_archives.py`.

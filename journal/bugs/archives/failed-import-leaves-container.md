@@ -16,4 +16,4 @@ that. It would need an expiry for killed imports, and a rule for a name that is 
 **Repeating the command works,** with no `--force` and no deletion: after a damaged archive was repaired, after SIGTERM, and after SIGKILL.
 See `test_failed_import_can_be_repeated` and `test_failed_copy_into_a_new_container_can_be_repeated`. Neither needed a change.
 
-**Test.** `test_failed_import_leaves_no_container` in `bindings/tests/test_archives.py` is expected to fail.
+**Test.** `test_failed_import_leaves_no_container` in `tests/system/test_archives.py` is expected to fail.

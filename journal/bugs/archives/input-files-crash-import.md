@@ -12,4 +12,4 @@ Found by the model testers `connectors` and `guards`.
 
 **Cost.** A file with a `bool` or `float16` attribute, which was imported without it, is now refused.
 
-**Tests.** `bindings/tests/test_netcdf_failures.py`, and `test_deeply_nested_manifest_is_refused` in `bindings/tests/test_archives.py`.
+**Tests.** `bindings/tests/test_netcdf_failures.py`, and `test_deeply_nested_manifest_is_refused` in `tests/system/test_archives.py`.

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** every path that has not released the ownership does so in the background. That request has no timeout, also for an abandoned takeover or checkpointer.
 - **Siblings:** `take_over()` kept the ownership if Python raised a signal's exception after the native call had succeeded, and
   `start_checkpointer()` if the reduction after the takeover failed. Both now end it in the same way.
-- **Tests:** those named `*_ends_its_ownership` in `bindings/tests/test_rollback.py`.
+- **Tests:** those named `*_ends_its_ownership` in `tests/system/test_rollback.py`.

@@ -10,4 +10,4 @@ Status: fixed
   before it publishes. It lists the markers again afterwards, and if there is one, withdraws `zarr.json` and repeats both steps.
 - **Rejected:** reading all shares once `zarr.json` is absent. One damaged chunk would make every process read the whole archive.
 - **Cost:** two directory listings per completing process, and an empty file per repair.
-- **Test:** `test_rank_completes_the_failed_repair_of_another_rank` in `bindings/tests/test_archive_durability.py`.
+- **Test:** `test_rank_completes_the_failed_repair_of_another_rank` in `tests/system/test_archive_durability.py`.

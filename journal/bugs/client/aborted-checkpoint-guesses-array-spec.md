@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** the model tester `peers`. A regression of [bug-aborted-checkpoint-stops-model.md](aborted-checkpoint-stops-model.md).
+- **Found by** the model tester `peers`. A regression of [aborted-checkpoint-stops-model.md](aborted-checkpoint-stops-model.md).
 - **Symptom:** in the second of two aborted checkpoints, a masked assignment raised `invalid_argument`, and `require_array` with the stored
   `chunk_shape` raised `conflict`.
 - **Cause:** the first abort took the catalog cache, and an unknown array got the default specification.
@@ -11,4 +11,4 @@ Status: fixed
   timeout. If that fails, a later `require_array` sets the fields that it names, and a masked assignment needs no `fill_value`.
 - **Limit:** while no server answers, such an array reports the default `chunk_shape` and `fill_value` unless a call has named them.
 - **Cost:** one copy of the cache per abort. During an outage, an aborted checkpoint with an unknown object waits once for two `suspect_timeout`s.
-- **Test:** `test_consecutive_aborted_checkpoints_accept_the_stored_spec` in `bindings/tests/test_server_outages.py`.
+- **Test:** `test_consecutive_aborted_checkpoints_accept_the_stored_spec` in `tests/system/test_server_outages.py`.

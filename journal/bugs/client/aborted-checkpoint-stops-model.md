@@ -13,4 +13,4 @@ Status: open
   know. Any result without servers would be a wrong answer, so they fail with `timeout`. A lookup that began before the abort still waits for its timeout.
 - **Cost:** none.
 - **Tests:** `test_updates_of_an_aborted_checkpoint_need_no_server` and `test_dataset_of_a_checkpoint_succeeds_without_servers` in
-  `bindings/tests/test_server_outages.py`. `test_aborted_checkpoint_opens_an_unknown_array_without_servers` is expected to fail.
+  `tests/system/test_server_outages.py`. `test_aborted_checkpoint_opens_an_unknown_array_without_servers` is expected to fail.

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** a listing from before the outage counted as proof that the servers answer, so a name beyond its 8,192 entries was looked up.
 - **Fix:** such a name counts as unknown.
 - **Cost:** in an aborted checkpoint, such an array reports the defaults for omitted fields even while the servers run.
-- **Test:** `test_aborted_checkpoint_awaits_no_name_beyond_the_first_catalog_page` in `bindings/tests/test_server_outages.py`.
+- **Test:** `test_aborted_checkpoint_awaits_no_name_beyond_the_first_catalog_page` in `tests/system/test_server_outages.py`.

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** a change of any other object outdates all cached catalog entries.
 - **Fix:** once a lookup has timed out, which aborts the checkpoint, `open_array` uses the last specification that the client knows.
 - **Cost:** in that checkpoint, which stores nothing, the array can have its shape from before another client's resize or deletion.
-- **Test:** `test_checkpoint_opens_its_own_array_without_servers_after_a_catalog_change` in `bindings/tests/test_server_outages.py`.
+- **Test:** `test_checkpoint_opens_its_own_array_without_servers_after_a_catalog_change` in `tests/system/test_server_outages.py`.

@@ -9,4 +9,4 @@ Status: fixed
   [any aborted checkpoint](aborted-checkpoint-stops-model.md). That also covers the checks of `write_dataset`.
 - **Cost:** a program can no longer repeat such a call and still commit that checkpoint.
 - **Tests:** `test_lookup_that_times_out_aborts_the_checkpoint` and `test_dataset_of_a_checkpoint_succeeds_without_servers` in
-  `bindings/tests/test_server_outages.py`.
+  `tests/system/test_server_outages.py`.

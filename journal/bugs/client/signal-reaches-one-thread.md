@@ -10,4 +10,4 @@ Status: fixed
 - **Fix:** `run_tasks` polls until its workers end, and an interrupt that any of them sees applies to all. In the commands, a signal
   cancels every call outside the final abort, commit or release.
 - **Cost:** none.
-- **Tests:** the last three of `bindings/tests/test_rollback.py`.
+- **Tests:** the last three of `tests/system/test_rollback.py`.

@@ -9,4 +9,4 @@ Status: fixed
 - **Second fix.** A repetition answered `already_exists` although the name was unconfirmed. That answer now waits for the same record
   (`RefusalTest.NameThatOnlyOneFailureDomainCanRecordFails`).
 - **Cost:** none.
-- **Test:** `test_timeout_of_a_command_names_the_servers_as_a_cause` in `bindings/tests/test_server_outages.py`.
+- **Test:** `test_timeout_of_a_command_names_the_servers_as_a_cause` in `tests/system/test_server_outages.py`.

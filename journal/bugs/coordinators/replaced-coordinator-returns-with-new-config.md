@@ -10,4 +10,4 @@ Status: fixed
   legitimate: a successor may reuse the directory, or run behind address translation. Not changed: from reading, a moved server
   also starts on its old host from a copy of its data directory.
 - **Cost.** A successor behind address translation needs an empty data directory.
-- **Test.** `test_replaced_coordinator_exits_with_the_newest_config` in `bindings/tests/test_operator_commands.py`.
+- **Test.** `test_replaced_coordinator_exits_with_the_newest_config` in `tests/system/test_operator_commands.py`.

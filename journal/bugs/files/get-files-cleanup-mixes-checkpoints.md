@@ -12,4 +12,4 @@ Status: fixed
 - **Open:** the directory [still holds the mixture](killed-get-files-mixes-checkpoints.md). Another rank, or an epoch with other file
   names, also removes the marker. A marker per set of paths would instead refuse every later checkpoint of a job whose names change.
 - **Cost:** one empty file. A user who restores the paths from another container after a kill must delete it.
-- **Test:** `test_killed_download_cannot_be_stored_until_it_is_repeated` in `bindings/tests/test_interrupted_downloads.py`.
+- **Test:** `test_killed_download_cannot_be_stored_until_it_is_repeated` in `tests/system/test_interrupted_downloads.py`.

@@ -12,4 +12,4 @@ mode of another user's directory cannot be set; that is an error only if the fil
 
 **Cost.** Up to two `chmod` calls per directory. A failed read leaves the new modes.
 
-**Test.** `test_read_only_and_existing_directories_get_their_modes` in `bindings/tests/test_restart_files.py`.
+**Test.** `test_read_only_and_existing_directories_get_their_modes` in `tests/system/test_restart_files.py`.

@@ -10,5 +10,5 @@ temporary name. If that is refused too, as for another user's read-only file, th
 
 **Cost.** Two more `unlink()` calls per file. Without the exchange, also a `stat()` and a `link()`.
 
-**Tests.** `test_failed_rename_restores_the_replaced_files` in `bindings/tests/test_restart_files.py`, and
-`test_failed_rename_is_undone_without_an_exchange` in `bindings/tests/test_interrupted_downloads.py`.
+**Tests.** `test_failed_rename_restores_the_replaced_files` in `tests/system/test_restart_files.py`, and
+`test_failed_rename_is_undone_without_an_exchange` in `tests/system/test_interrupted_downloads.py`.

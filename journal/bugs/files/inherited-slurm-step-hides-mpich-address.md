@@ -9,4 +9,4 @@ Status: fixed
 - **Fix:** a process that has both puts both hashes into its id, and any kind that two ids share is compared.
 - **Cost:** such an id has 15 bits per hash. Steps of one job, or ports of one host, collide only if they differ by a multiple of 32,768.
   Other pairs collide with a probability of 1 in 32,768.
-- **Test:** `test_mpich_separates_launches_with_equal_restart_counts[inherited_step]` in `bindings/tests/test_relaunch.py`.
+- **Test:** `test_mpich_separates_launches_with_equal_restart_counts[inherited_step]` in `tests/system/test_relaunch.py`.

@@ -18,4 +18,4 @@ Status: open
 - **Why no other design exists:** one system call changes at most two directory entries. A kill between two calls thus leaves a mixture, unless
   some paths are absent meanwhile (the second attempt), or all of them lead through one entry (the first attempt, or a whole directory).
 - **Mitigation:** [a marker file](get-files-cleanup-mixes-checkpoints.md) keeps `put-files` from storing the mixture.
-- **Test:** `test_interrupted_download_leaves_one_checkpoint` in `bindings/tests/test_interrupted_downloads.py` is expected to fail.
+- **Test:** `test_interrupted_download_leaves_one_checkpoint` in `tests/system/test_interrupted_downloads.py` is expected to fail.

@@ -14,4 +14,4 @@ starts again after the join.
 
 **Cost.** At most that quarter is repeated.
 
-**Test.** `test_long_reads_and_scans_count_as_progress` in `bindings/tests/test_restart_files.py`.
+**Test.** `test_long_reads_and_scans_count_as_progress` in `tests/system/test_restart_files.py`.

@@ -32,6 +32,6 @@ and that process's `fd`, `fdinfo`, `maps` and `io` in `/proc` gave `EACCES`, `F_
 **Cost.** Two walks of `/proc` and two lock queries per file, except on ext4, XFS and Btrfs with the caller's own files.
 There, a complete HDF5 file of a killed writer is refused until `h5clear -s`.
 
-**Tests.** `test_writer_is_found_without_a_lease` in `bindings/tests/test_restart_files.py`,
+**Tests.** `test_writer_is_found_without_a_lease` in `tests/system/test_restart_files.py`,
 `test_unlocked_hdf5_writer_of_another_host_is_found`, `test_stopped_writer_of_another_user_is_found`, and
 `test_paused_writer_of_another_host_is_found`, which is expected to fail without a lock.

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** an unreleased [attempt to survive SIGKILL](killed-get-files-mixes-checkpoints.md) kept backups until a later success.
 - **Fix:** that attempt is reverted. A download first removes the data that killed ones left under temporary names.
 - **Cost:** SIGKILL can mix two checkpoints, as in 0.6.0.
-- **Test:** `test_repeated_download_first_frees_the_space_of_a_killed_one` in `bindings/tests/test_interrupted_downloads.py`.
+- **Test:** `test_repeated_download_first_frees_the_space_of_a_killed_one` in `tests/system/test_interrupted_downloads.py`.

@@ -27,5 +27,5 @@ Resolving the union by modification times was rejected: ranks may store differen
 
 ## Test
 
-`test_slurm_restart_file_script_allows_another_node_count` in `bindings/tests/test_guides.py`. The models of this test and of
+`test_slurm_restart_file_script_allows_another_node_count` in `tests/system/test_guides.py`. The models of this test and of
 `tests/portable/test_slurm_guide.py` now take the two directories.

@@ -15,4 +15,4 @@ to the process's start, rank 0 refuses without `--force`.
 **Cost.** Three more queries per process. A job that reuses another job's `--run-id` with a lower count is refused. A launch that
 only starts 256 epochs after its successor, or after a log rebuild, is not recognized.
 
-**Tests.** `test_suspended_launch_does_not_commit_over_its_relaunch` and the two after it, in `bindings/tests/test_relaunch.py`.
+**Tests.** `test_suspended_launch_does_not_commit_over_its_relaunch` and the two after it, in `tests/system/test_relaunch.py`.

@@ -40,5 +40,5 @@ with `--run-id` or `--restart-count`.
 
 **Tests.** `test_launcher_separates_launches_with_equal_restart_counts`, `test_mpich_separates_launches_with_equal_restart_counts`,
 `test_rank_that_was_suspended_in_its_scan_does_not_join_the_relaunch` and
-`test_rank_that_started_before_rank_0_yields_to_a_later_one` in `bindings/tests/test_relaunch.py`, and
+`test_rank_that_started_before_rank_0_yields_to_a_later_one` in `tests/system/test_relaunch.py`, and
 `test_rank_whose_rank_0_never_ran_does_not_join_the_relaunch`, which is expected to fail.

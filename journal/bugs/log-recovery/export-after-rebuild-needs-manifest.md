@@ -12,4 +12,4 @@ Nothing is changed, and an export to another directory works.
 **Considered, not built.** Writing a new manifest without that proof would overwrite the archive of another epoch or container whose manifest is lost.
 A second copy of the commit's time would change the archive format, and would not help existing archives.
 
-**Test.** `test_export_restores_its_manifest_after_a_log_rebuild` in `bindings/tests/test_released_formats.py` is expected to fail.
+**Test.** `test_export_restores_its_manifest_after_a_log_rebuild` in `tests/system/test_released_formats.py` is expected to fail.

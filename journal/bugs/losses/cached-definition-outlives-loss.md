@@ -12,4 +12,4 @@ Status: fixed
 - **Rejected:** ignoring the range in such a container, since every later checkpoint would look its objects up, and block in a server
   outage. A limit in the client alone was built, and let one epoch abort after a second loss.
 - **Cost:** one more lookup per object after `loss accept`, and in such a container after an election.
-- **Test:** `test_array_is_restored_from_the_snapshot_before_a_loss` in `bindings/tests/test_losses.py`.
+- **Test:** `test_array_is_restored_from_the_snapshot_before_a_loss` in `tests/system/test_losses.py`.

@@ -10,4 +10,4 @@ Status: fixed
   as fill values once the array grew; see `test_lost_elements_stay_lost_when_the_array_grows_again`.
 - **Limit:** a loss that an earlier release accepted, or that precedes `rebuild-log`, sets no flag.
 - **Cost:** after a loss, each of those calls sends a record to every group.
-- **Test:** `test_deletion_ends_the_loss_of_an_array_that_was_declared_again` in `bindings/tests/test_lost_names.py`.
+- **Test:** `test_deletion_ends_the_loss_of_an_array_that_was_declared_again` in `tests/system/test_lost_names.py`.

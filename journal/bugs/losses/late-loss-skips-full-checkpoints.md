@@ -12,4 +12,4 @@ Status: open
   replacement. Neither covers this case. Treating every readable epoch as a candidate would restart an increment without the lost objects.
 - **Possible fix,** not built: a flag per retained epoch in the log, which needs a new format, and would not cover existing epochs.
 - **Remedy:** delete the earlier `before-loss` snapshot before the restart, if the later epochs are full checkpoints.
-- **Test:** `test_restart_finds_a_checkpoint_between_lost_names_and_a_lost_block` in `bindings/tests/test_losses.py` is expected to fail.
+- **Test:** `test_restart_finds_a_checkpoint_between_lost_names_and_a_lost_block` in `tests/system/test_losses.py` is expected to fail.

@@ -16,7 +16,7 @@ every job in which one rank deletes.
 
 **Cost.** One abort if two epochs overlap in which a lost name is first declared.
 
-**Tests.** In `bindings/tests/test_lost_names.py`: `test_declaration_does_not_mark_an_overlapping_commit_as_lost`,
+**Tests.** In `tests/system/test_lost_names.py`: `test_declaration_does_not_mark_an_overlapping_commit_as_lost`,
 `test_deletion_by_one_rank_ends_the_loss` and `test_new_file_tree_has_no_lost_data`.
 
 The last replaces the tester's `put-files` script, which expects `verify` and `export` to succeed directly after the new tree.

@@ -37,5 +37,5 @@ Every epoch of such a container now checks the legacy attribute id for a loss, a
 if it was the first epoch after the upgrade; it now reads them under their legacy id. Without the fix, that test fails only on the error's
 text, since its lost epoch also hides known values. `test_attributes_omit_no_name_that_a_lost_epoch_created` then gets an incomplete dictionary.
 
-**Test.** `bindings/tests/test_lost_names.py`. `test_checkpoints_continue_after_a_whole_group_is_lost` in
+**Test.** `tests/system/test_lost_names.py`. `test_checkpoints_continue_after_a_whole_group_is_lost` in
 `tests/cli/test_disk_failures.py` expected the incomplete listing; it now expects the error, and the same listing after `loss discard`.

@@ -9,7 +9,7 @@ Status: fixed
 - **Fix:** once no server reports the loss, the command verifies each group. It omits the groups without a marker from its output, and deletes
   the snapshots that it created only for them.
 - **Cost:** one more read of a group with a loss, and one of each copy of a recovered group per affected epoch.
-- **Test:** `test_acceptance_of_a_loss_that_has_ended_keeps_no_snapshot` in `bindings/tests/test_losses.py`.
+- **Test:** `test_acceptance_of_a_loss_that_has_ended_keeps_no_snapshot` in `tests/system/test_losses.py`.
 
 ## A snapshot that stays
 

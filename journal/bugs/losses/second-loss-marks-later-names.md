@@ -14,4 +14,4 @@ Status: fixed
 - **A regression,** found by the model tester `markers` before any release: each lost epoch searched all earlier ones again, so `loss show` took
   146 s for 400 lost epochs. It now searches only those since the previous lost one; see `test_loss_survey_is_linear_in_the_lost_epochs`.
 - **Tests:** `test_name_that_was_created_after_a_second_loss_is_not_lost` and `test_lost_value_in_a_catalog_group_does_not_mark_later_names`
-  in `bindings/tests/test_lost_names.py`.
+  in `tests/system/test_lost_names.py`.

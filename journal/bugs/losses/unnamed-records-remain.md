@@ -13,7 +13,7 @@ Known from a review, and repeated on the real programs by the model fixer `stora
 - **Cost:** `ListRequest` has a new field. After a loss, each replacement reads one index entry per object and group, instead of the
   object list of every retained epoch.
 - **Tests:** `test_name_that_was_deleted_before_a_loss_is_created_empty` and `test_replacement_frees_the_data_of_lost_names` in
-  `bindings/tests/test_lost_names.py`, and `StoredObjectsTest`.
+  `tests/system/test_lost_names.py`, and `StoredObjectsTest`.
 
 ## Before a replacement
 

@@ -12,4 +12,4 @@ Found by the model tester `connectors`.
 **Cost.** A script that decoded the undocumented base64 must read `value_hex`.
 
 **Tests.** `test_arguments_that_are_special_to_the_parser_are_stored_as_given` in `tests/cli/test_data.py`, and
-`test_bytes_that_are_not_utf8_are_escaped` in `bindings/tests/test_list_attributes.py`.
+`test_bytes_that_are_not_utf8_are_escaped` in `tests/system/test_list_attributes.py`.

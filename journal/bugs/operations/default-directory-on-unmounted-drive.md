@@ -9,4 +9,4 @@ Status: fixed
 - **Fix.** A node, and `node format`, create `NODE.drive` beside the config if the path is on another device. With that marker, or
   if the node cannot write there, an unformatted directory on the config's device is refused.
 - **Cost.** None.
-- **Test.** `test_node_refuses_the_empty_mount_point_of_its_default_data_directory` in `bindings/tests/test_operator_commands.py`.
+- **Test.** `test_node_refuses_the_empty_mount_point_of_its_default_data_directory` in `tests/system/test_operator_commands.py`.

@@ -18,5 +18,5 @@ Random episodes had missed six kinds of fault. Each scenario of `run_scenarios.p
 | several servers in a rack during a move | scenario `move_within_rack` | `FailureDomainTest`, `MembershipFaultsTest` |
 | damaged manifests and segment directories | scenario `damaged_manifests`, for manifests only | `DiskDamageTest`, `ReadServiceTest.VerifyReadsTheIndexFromTheDisk` |
 | disks slower than links | none, since the result is a duration | `SlowDiskTest` |
-| readers open across `loss accept` | `bindings/tests/test_lost_names.py` | |
+| readers open across `loss accept` | `tests/system/test_lost_names.py` | |
 | interrupted calls | `bindings/tests/test_call_atomicity.py` | `LateRequestTest` |

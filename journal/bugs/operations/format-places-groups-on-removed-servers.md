@@ -9,4 +9,4 @@ Status: fixed
 - **Cause.** `Config::get_cluster_definition` dropped `is_removed`.
 - **Fix.** Such servers enter the first map as removed, get no groups, and do not count for the creation of the log.
 - **Cost.** None.
-- **Test.** `test_cluster_is_formatted_without_its_removed_servers` in `bindings/tests/test_operator_commands.py`.
+- **Test.** `test_cluster_is_formatted_without_its_removed_servers` in `tests/system/test_operator_commands.py`.

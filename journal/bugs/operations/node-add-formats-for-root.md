@@ -10,4 +10,4 @@ Status: fixed
 - **Fix.** As root, `node format` gives a formatted but unused directory of root to the owner of the installed key. A node that
   cannot enter its directory says so.
 - **Cost.** None.
-- **Test.** `test_added_data_directory_belongs_to_the_service_user` in `bindings/tests/test_operator_commands.py`.
+- **Test.** `test_added_data_directory_belongs_to_the_service_user` in `tests/system/test_operator_commands.py`.

@@ -10,4 +10,4 @@ Status: fixed
 - **Fix.** An absolute path from these commands or in the config is saved as it is. `cluster init` still writes a path below
   its `--directory` as a relative one, so that the directory can be moved.
 - **Cost.** None.
-- **Test.** `test_data_directory_of_another_host_ignores_local_symbolic_links` in `bindings/tests/test_operator_commands.py`.
+- **Test.** `test_data_directory_of_another_host_ignores_local_symbolic_links` in `tests/system/test_operator_commands.py`.

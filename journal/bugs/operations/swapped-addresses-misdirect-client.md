@@ -12,4 +12,4 @@ Status: fixed
 - **Rejected:** the field in every request. It is redundant there, and the changed frame sizes took the simulated
   `GigabitRoundTrip10ms_2048KiB` from 89% to 83% of its links.
 - **Cost:** a few bytes per connection, in wire version 6.
-- **Tests:** `PeerLinksTest.ConnectionToAnotherCoordinatorIsClosed`, and `test_reader_follows_servers_that_swapped_addresses` in `bindings/tests/test_server_outages.py`.
+- **Tests:** `PeerLinksTest.ConnectionToAnotherCoordinatorIsClosed`, and `test_reader_follows_servers_that_swapped_addresses` in `tests/system/test_server_outages.py`.

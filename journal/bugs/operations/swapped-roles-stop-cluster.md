@@ -9,4 +9,4 @@ Status: fixed
 - **Fix:** coordinators have their own range of `target_index`. Those three senders ask for any coordinator, since each one redirects or
   relays, and a client's config may list them in another order.
 - **Cost:** 7 bytes per connection to a coordinator, in wire version 6.
-- **Test:** `test_client_skips_a_server_at_the_address_of_a_coordinator` in `bindings/tests/test_server_outages.py`.
+- **Test:** `test_client_skips_a_server_at_the_address_of_a_coordinator` in `tests/system/test_server_outages.py`.

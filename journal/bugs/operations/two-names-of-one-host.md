@@ -14,5 +14,5 @@ Status: fixed
   addresses does: no placement survives that machine. See `ClusterOnOneMachineKeepsItsFailureDomains`.
 - **Cost.** One lookup per host at a server's start. A cluster that has such names moves replicas after the upgrade, and a server
   exits if fewer than three domains would remain.
-- **Test.** `test_addresses_of_one_machine_are_one_failure_domain` in `bindings/tests/test_operator_commands.py`.
+- **Test.** `test_addresses_of_one_machine_are_one_failure_domain` in `tests/system/test_operator_commands.py`.
   `HostAliasesTest` covers the choice of the domain.

@@ -25,4 +25,4 @@ A new age rule still selects only among the epochs of the earlier policy and of 
 
 ## Test
 
-`test_larger_retain_count_keeps_the_epochs_of_a_removed_age_rule` in `bindings/tests/test_retention.py`.
+`test_larger_retain_count_keeps_the_epochs_of_a_removed_age_rule` in `tests/system/test_retention.py`.

@@ -36,4 +36,4 @@ Status: open
   `OldestOfThreeFencedPinsEndsOnceAllAreSilentForEpochTimeout`, which required the bug of the fourth fix.
 - **Tests:** that one, `FencedOwnerKeepsItsRestartSnapshotDuringALongPause`, `PausedFencedOwnerKeepsItsRestartSnapshotWhileLaterOwnersAreSilentToo` and the `PinOfASilentFencedOwner*` and `QuotaEndsNoSilentPin*` tests of `TakeoverTest`;
   `OwnershipTest.TakeoverEndsOnlyTheRestartPinOfAnOwnerThatHasExited`; the two `test_rollback_to_*` tests.
-- **Expected to fail:** `test_borrowed_snapshot_is_readable_after_its_holder_is_killed` in `bindings/tests/test_rollback.py`.
+- **Expected to fail:** `test_borrowed_snapshot_is_readable_after_its_holder_is_killed` in `tests/system/test_rollback.py`.

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** the client counted them as 0 bytes.
 - **Fix:** a rank that creates an object counts as adding data.
 - **Cost:** above its quota, a container cannot create an empty object.
-- **Test:** `test_created_objects_count` in `bindings/tests/test_quotas.py`.
+- **Test:** `test_created_objects_count` in `tests/system/test_quotas.py`.

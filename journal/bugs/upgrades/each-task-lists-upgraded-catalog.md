@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** a client's snapshots of one epoch share the index (`LegacyIdCache`).
 - **Cost:** a client keeps the names of up to four epochs of each such container.
 - **Limit:** each new epoch is still listed, by every thread that opens an object before the first listing has finished.
-- **Test:** `check_snapshots_of_one_epoch_list_the_names_once` in `bindings/tests/test_upgrade.py`.
+- **Test:** `check_snapshots_of_one_epoch_list_the_names_once` in `tests/system/test_upgrade.py`.

@@ -8,4 +8,4 @@ Found by the model tester `upgrades`, with a missing, partly written block of an
 
 **Fix.** The comparison with the snapshot also tries the array's `fill_value` and `missing_value` as the placeholder. No cost otherwise.
 
-**Test.** `test_blocks_with_the_placeholder_of_an_earlier_release_are_replaced` in `bindings/tests/test_archive_durability.py`.
+**Test.** `test_blocks_with_the_placeholder_of_an_earlier_release_are_replaced` in `tests/system/test_archive_durability.py`.

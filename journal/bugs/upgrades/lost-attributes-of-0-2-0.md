@@ -11,4 +11,4 @@ Found by the model tester `upgrades`.
 | If the first epoch after the upgrade is lost, `verify` fails for good, although everything is readable. | The salvage marks the keys of the old attribute object, which no client reads or erases again. | The servers do not count those markers as lost extents. `verify` then reads as a client, which fails only at an epoch that uses the old object. |
 
 **Tests.** `check_discard_deletes_a_lost_migrated_attribute` and `check_verify_succeeds_after_the_migration_is_lost` in
-`bindings/tests/test_upgrade.py`. The second symptom has no test in the project; the tester's script for the rollback passes.
+`tests/system/test_upgrade.py`. The second symptom has no test in the project; the tester's script for the rollback passes.

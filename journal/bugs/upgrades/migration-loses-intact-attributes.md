@@ -9,4 +9,4 @@ Status: fixed
 - **Fix:** readers ignore the markers of a SHA-256 attribute id up to `last_legacy_epoch`, where that id had no records. For that,
   servers apply `min_lost_name_epoch` to every object. This also covers losses that were accepted before the fix.
 - **Cost:** none.
-- **Test:** `check_attributes_report_the_loss_of_an_old_epoch` in `bindings/tests/test_upgrade.py`.
+- **Test:** `check_attributes_report_the_loss_of_an_old_epoch` in `tests/system/test_upgrade.py`.

@@ -405,7 +405,9 @@ def test_name_that_was_created_before_the_acceptance_is_not_lost(ocean, output_d
 
 
 @pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/losses/unnamed-records-remain.md"
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/losses/unnamed-records-remain.md",
 )
 def test_name_that_was_created_after_a_released_lost_epoch_is_not_lost(ocean, output_directory):
     run_command(EXECUTABLE, "container", "set", "ocean", "--retain-count", 1)
@@ -499,7 +501,9 @@ def test_replacement_frees_the_data_of_lost_names(ocean, output_directory, repla
 
 
 @pytest.mark.xfail(
-    strict=True, raises=epochstore.EpochAbortedError, reason="journal/bugs/losses/unnamed-records-remain.md"
+    strict=True,
+    raises=epochstore.EpochAbortedError,
+    reason="journal/bugs/losses/unnamed-records-remain.md",
 )
 def test_concurrent_epochs_create_a_discarded_name(ocean, output_directory):
     ocean = lose_creation(ocean, output_directory)

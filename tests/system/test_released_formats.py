@@ -1,6 +1,6 @@
 """Opens the data directories that released versions wrote, and reads them whole.
 
-To add the current version: scripts/python.sh bindings/tests/test_released_formats.py ARCHIVE.tar.xz
+To add the current version: scripts/python.sh tests/system/test_released_formats.py ARCHIVE.tar.xz
 Never change an existing archive. Each holds a throwaway cluster key and its expected contents.
 """
 
@@ -18,7 +18,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import released_job
-from harness import EXECUTABLE, run_command
+from harness import EXECUTABLE, run_command, run_without_logs
 from released_job import JOB_FILES, check_job, describe_snapshot
 
 import epochstore
@@ -111,21 +111,6 @@ def create_archive(archive_path):
         with tarfile.open(archive_path, "w:xz") as archive:
             for name in ["cluster.toml", "cluster.key", "expected.json", "data", *JOB_FILES]:
                 archive.add(directory / name, name)
-
-
-@contextlib.contextmanager
-def run_without_logs(directory):
-    """Starts the cluster with the coordinators' data directories moved to `directory`/removed."""
-    (directory / "removed").mkdir(exist_ok=True)
-    for path in directory.glob("data/coordinator-*"):
-        path.rename(directory / "removed" / path.name)
-    options = ("--directory", directory)
-    try:
-        output = run_command(EXECUTABLE, "cluster", "up", *options, should_succeed=False)
-        assert "has no log" in output
-        yield
-    finally:
-        run_command(EXECUTABLE, "cluster", "down", *options)
 
 
 def test_an_archive_exists():

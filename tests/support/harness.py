@@ -1,4 +1,4 @@
-"""Paths, subprocesses and local clusters for the tests and the benchmark of the bindings."""
+"""Paths, subprocesses and local clusters for the Python tests and the benchmark of the bindings."""
 
 import contextlib
 import json
@@ -78,6 +78,21 @@ def start_cluster(directory, executable=EXECUTABLE, server_count=3, coordinator_
         yield Path(directory) / "cluster.toml"
     finally:
         run_command(executable, "cluster", "down", "--directory", directory)
+
+
+@contextlib.contextmanager
+def run_without_logs(directory):
+    """Starts the cluster with the coordinators' data directories moved to `directory`/removed."""
+    (directory / "removed").mkdir(exist_ok=True)
+    for path in directory.glob("data/coordinator-*"):
+        path.rename(directory / "removed" / path.name)
+    options = ("--directory", directory)
+    try:
+        output = run_command(EXECUTABLE, "cluster", "up", *options, should_succeed=False)
+        assert "has no log" in output
+        yield
+    finally:
+        run_command(EXECUTABLE, "cluster", "down", *options)
 
 
 @contextlib.contextmanager

@@ -1,6 +1,6 @@
 """Upgrades a cluster on which Veros checkpoints, from an older release to this checkout's build.
 
-Usage: scripts/python.sh bindings/tests/check_upgrade.py OLD_CHECKOUT
+Usage: scripts/python.sh tests/system/check_upgrade.py OLD_CHECKOUT
 OLD_CHECKOUT has been built with scripts/build.sh, and its Python package with scripts/python.sh.
 """
 
@@ -51,7 +51,8 @@ class Build:
         environment = dict(
             os.environ,
             EPOCHSTORE_CONFIG=str(self.directory / "cluster.toml"),
-            PYTHONPATH=f"{self.checkout}/build/release/python:{Path(__file__).resolve().parent}",
+            PYTHONPATH=f"{self.checkout}/build/release/python:{REPOSITORY}/tests/system:"
+            f"{REPOSITORY}/tests/support",
             PYTHONDONTWRITEBYTECODE="1",
             OMP_NUM_THREADS="1",
         )

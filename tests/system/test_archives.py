@@ -211,7 +211,9 @@ def test_damaged_archive_is_not_imported(container, output_directory):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/archives/failed-import-leaves-container.md"
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/archives/failed-import-leaves-container.md",
 )
 def test_failed_import_leaves_no_container(client, container, output_directory):
     write_field(container)
