@@ -8,7 +8,8 @@
 namespace epochstore::coordinator {
 
 // Destroys objects up to `delay` later. Freeing the records of 20,000 ranks takes longer than the
-// rest of a decision, which all of those ranks are waiting for (journal/measurements/control-plane-cost.md).
+// rest of a decision, which all of those ranks are waiting for
+// (journal/measurements/control-plane-cost.md).
 class DeferredDeleter {
  public:
   DeferredDeleter(Runtime& runtime, Duration delay) : runtime_(runtime), delay_(delay) {}

@@ -17,12 +17,13 @@ void raise_address_space_limit();
 uint64_t raise_descriptor_limit();
 
 // Sizes the kernel's descriptor table for the raised limit, or for 32,768 descriptors. Once a
-// process has threads, each doubling blocks for an RCU grace period (journal/design/aggregation.md).
+// process has threads, each doubling blocks for an RCU grace period
+// (journal/design/aggregation.md).
 void reserve_descriptor_table();
 
 // Makes malloc keep up to `retained_bytes` of freed memory, so that a stream of large buffers does
-// not fault in new pages (journal/design/event-loop.md). For executables: a library leaves the allocator
-// to its application.
+// not fault in new pages (journal/design/event-loop.md). For executables: a library leaves the
+// allocator to its application.
 void retain_freed_memory(uint64_t retained_bytes);
 
 }  // namespace epochstore

@@ -417,7 +417,8 @@ void BatchSender::start_tick_timer() {
 }
 
 // Skipping a server that is merely behind a stalled connection costs a repair at the seal, and
-// waiting for it costs nothing while other servers are busy. See journal/design/failure-detection.md.
+// waiting for it costs nothing while other servers are busy. See
+// journal/design/failure-detection.md.
 void BatchSender::mark_blocking_servers() {
   bool has_busy_server = false;
   for (uint32_t index = 0; index < queues_.size(); ++index) {

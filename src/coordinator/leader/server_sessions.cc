@@ -9,7 +9,8 @@ namespace {
 
 constexpr size_t kMaxQueuedBytes = size_t{1} << 20;
 // About a millisecond of work, so that a decision reaches the writers without waiting for the
-// directives of hundreds of servers. A seal is faster in one pass (journal/measurements/control-plane-cost.md).
+// directives of hundreds of servers. A seal is faster in one pass
+// (journal/measurements/control-plane-cost.md).
 constexpr size_t kDirectivesPerIterationAfterDecision = 16;
 // Further named snapshots follow once per heartbeat_interval, so they delay no commit.
 constexpr size_t kSnapshotPageBytes = kMaxQueuedBytes / 2;

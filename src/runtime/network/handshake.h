@@ -9,7 +9,7 @@
 
 namespace epochstore {
 
-inline constexpr uint32_t kWireVersion = 7;
+inline constexpr uint32_t kWireVersion = 8;
 
 // Mutual proof of a secret in three fixed-size messages, without I/O:
 //   initiator: preamble, principal, nonce

@@ -71,7 +71,8 @@ class RandomHistory {
     store->set_retained_epochs(kContainer, group_.epoch, group_.retained_epochs);
   }
 
-  // After damage_stores(). See "Still open" in journal/bugs/losses/aggregated-epochs-declared-lost.md.
+  // After damage_stores(). See "Still open" in
+  // journal/bugs/losses/aggregated-epochs-declared-lost.md.
   bool may_lack_proof() const {
     const auto has_merged = [](const TestStore& store) {
       return store.get_metric("storage_merged_chunks_total") != 0;
@@ -220,8 +221,8 @@ TEST(RecordMergerTest, OmitsTheSourceThatMergedOverwrittenBytes) {
   EXPECT_EQ(group.read_array(group.epoch, {0, 9}), "aaaaaaabf");
 }
 
-// See journal/bugs/losses/aggregated-epochs-declared-lost.md. Each store has the only copy of a value, so
-// none can be omitted.
+// See journal/bugs/losses/aggregated-epochs-declared-lost.md. Each store has the only copy of a
+// value, so none can be omitted.
 TEST(RecordMergerTest, KnownIssueDifferentlyMergedOverwritesCountAsLost) {
   Group group(1, /*segment_bytes=*/1 << 20);
   commit_merged_bytes(group, 8);

@@ -41,7 +41,8 @@ SegmentFile::~SegmentFile() {
 }
 
 // An epoch's first segment starts before the previous commit has freed any file, so it reuses one
-// that has waited for a whole epoch. A short one keeps that space small (journal/design/spare-space.md).
+// that has waited for a whole epoch. A short one keeps that space small
+// (journal/design/spare-space.md).
 uint64_t SegmentFile::get_target_bytes() const {
   const bool is_first = position_.epoch != 0 && position_.index == 0;
   return std::min(context_.options.segment_bytes / (is_first ? 4 : 1),

@@ -8,7 +8,8 @@
 namespace epochstore::storage {
 
 // Holds one group's small batches back, so that they become adjacent on disk. In arrival order,
-// reading a group's records would cost one disk request per batch (journal/design/storage-layout.md).
+// reading a group's records would cost one disk request per batch
+// (journal/design/storage-layout.md).
 class BatchWindow {
  public:
   // For any other batch, framing and a disk request are cheaper than another copy.
