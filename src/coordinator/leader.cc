@@ -21,20 +21,6 @@ bool may_use_unconfirmed_log(const wire::Message& request) {
          request.has_add_server() || request.has_set_server_state() || request.has_renew_pin();
 }
 
-// The client relies on the effect of these, and no commit follows that would record it. A name
-// retains data for good, so it needs two failure domains, like a commit. Returns nothing for
-// others.
-std::optional<RevisionPublisher::Fallback> get_record_fallback(const wire::Message& request) {
-  if (request.has_create_named_snapshot()) return RevisionPublisher::Fallback::kTimeout;
-  if (request.has_acquire_pin() || request.has_renew_pin() || request.has_take_over() ||
-      request.has_delete_named_snapshot() || request.has_create_container() ||
-      request.has_update_container() || request.has_delete_container() ||
-      request.has_issue_credential() || request.has_revoke_credential()) {
-    return RevisionPublisher::Fallback::kSuccess;
-  }
-  return std::nullopt;
-}
-
 wire::Message make_empty_response() {
   wire::Message response;
   response.mutable_empty();
@@ -152,7 +138,7 @@ void Leader::dispatch_request(const Requester& requester, wire::Message request)
   if (verifier_.is_log_stale() && !request.has_get_cluster_status()) {
     context_.connections.send_response(requester, verifier_.make_refusal());
   } else if (get_request_traits(request)->is_logged) {
-    propose_request(requester, std::move(request));
+    logged_requests_.propose_request(requester, std::move(request));
   } else {
     queries_.handle_request(requester, std::move(request));
   }
@@ -173,83 +159,6 @@ void Leader::acknowledge_relayed_batches() {
   if (context_.proposer.is_congested()) return;
   context_.connections.send_responses(std::exchange(unacknowledged_batches_, {}),
                                       make_empty_response());
-}
-
-void Leader::propose_request(const Requester& requester, wire::Message request) {
-  if (const Status status = check_request_size(request); !status.is_ok()) {
-    context_.connections.send_response(requester, status);
-    return;
-  }
-  if (Status status = active_runs_.add_verdict(request); !status.is_ok()) {
-    context_.connections.send_response(requester, status);
-    return;
-  }
-  EpochId id{get_request_traits(request)->container.value_or(0)};
-  // The epoch of an existing name does not depend on a publication.
-  if ((request.has_acquire_pin() && !request.acquire_pin().has_name()) ||
-      request.has_create_named_snapshot()) {
-    const Container* container = find_or_null(context_.state.get_containers(), id.container);
-    if (container && !publisher_.may_hide_commits(*container)) {
-      return publisher_.defer_request(id.container, requester);
-    }
-  }
-  std::optional<uint64_t> writing_client;  // A lease or an active run starts with the response.
-  std::optional<wire::Deferral> deferral;
-  if (request.has_join_epoch()) {
-    id.epoch = request.join_epoch().epoch();
-    deferral = commits_.get_deferral_planner().plan_deferral(request.join_epoch());
-    writing_client = request.join_epoch().process().client_id();
-  } else if (request.has_take_over()) {
-    writing_client = request.take_over().process().client_id();
-  } else if (request.has_finish_epoch()) {
-    id.epoch = request.finish_epoch().epoch();
-    commits_.anticipate_finish(request.finish_epoch());
-  } else if (request.update_container().has_accepted_loss()) {
-    catalogs_.record_accepted_loss(id.container);
-  }
-  const uint64_t pin =
-      request.has_take_over() ? request.take_over().pin() : request.acquire_pin().pin();
-  const auto fallback = request.has_acquire_pin() || request.has_renew_pin()
-                            ? CommitPublisher::Fallback::kPublishedState
-                            : CommitPublisher::Fallback::kNone;
-  const auto record_fallback =
-      verifier_.is_log_current() ? get_record_fallback(request) : std::nullopt;
-  const auto space_limit = monitor_.get_space().find_request_limit(
-      request, request.has_update_container() ? active_runs_.list_releasable_epochs()
-                                              : SpaceMonitor::ReleasableEpochs());
-  stored::Command command = make_request_command(requester.principal, std::move(request));
-  if (deferral) *command.mutable_request()->mutable_deferral() = *std::move(deferral);
-  command.mutable_request()->set_is_log_unconfirmed(!verifier_.is_log_current());
-  command.mutable_request()->set_has_full_manifests(monitor_.get_space().has_full_manifests());
-  if (space_limit) *command.mutable_request()->mutable_space_limit() = *space_limit;
-  context_.proposer.propose_command(std::move(command), [this, requester, id, writing_client, pin,
-                                                         fallback, record_fallback](Reply reply) {
-    if (reply.is_ok() && !reply->has_call_forgotten()) {
-      if (writing_client) contacts_.record_contact(requester.principal, *writing_client);
-      std::optional<Duration> lease_timeout;
-      if (reply->has_join_epoch_response()) {
-        profiler_.record_join(id);
-        wire::JoinEpochResponse& join = *reply->mutable_join_epoch_response();
-        lease_timeout = std::chrono::milliseconds(join.writer_timeout_ms());
-        join.set_progress_timeout_ms(leases_.get_progress_timeout_ms(id.container));
-        join.set_catalog_epoch(
-            catalogs_.get_catalog_epoch(id.container, join.highest_committed_epoch()));
-      }
-      if (id.epoch != 0) leases_.record_progress(id, lease_timeout);
-      if (pin != 0) pins_.record_pin(id.container, pin);
-    } else if (reply.status().code() == ErrorCode::kNoSpace) {
-      context_.increment_metric("no_space_refusals_total");
-    }
-    // An earlier call that timed out may have created the name, and this reply confirms it.
-    const bool has_effect = reply.is_ok() || reply.status().code() == ErrorCode::kAlreadyExists;
-    if (!record_fallback || !has_effect) {
-      return publisher_.send_responses(id.container, {requester}, std::move(reply), fallback);
-    }
-    revisions_.wait_for_record(*record_fallback, [this, requester, id,
-                                                  reply = std::move(reply)](const Status& status) {
-      publisher_.send_responses(id.container, {requester}, status.is_ok() ? reply : Reply(status));
-    });
-  });
 }
 
 void Leader::answer_heartbeat(const Requester& requester, const wire::HeartbeatRequest& heartbeat) {

@@ -14,6 +14,7 @@
 #include "coordinator/leader/revision_publisher.h"
 #include "coordinator/leader/server_prober.h"
 #include "coordinator/leader/timer_recorder.h"
+#include "coordinator/logged_request_service.h"
 #include "coordinator/placement/membership_planner.h"
 #include "coordinator/query_service.h"
 
@@ -54,7 +55,6 @@ class Leader {
   void propose_format(const ClusterDefinition& cluster);
   void receive_relayed_batch(const Requester& link, const wire::RelayRequests& batch);
   void acknowledge_relayed_batches();
-  void propose_request(const Requester& requester, wire::Message request);
   void answer_heartbeat(const Requester& requester, const wire::HeartbeatRequest& heartbeat);
   void propose_registrations();
   void register_server(const Requester& requester, const wire::RegisterServerRequest& request);
@@ -88,6 +88,10 @@ class Leader {
   PinMonitor pins_;
   MembershipDriver membership_;
   QueryService queries_;
+  LoggedRequestService logged_requests_{
+      context_,
+      {verifier_, monitor_.get_space(), active_runs_, profiler_, commits_, publisher_, revisions_,
+       contacts_, leases_, catalogs_, pins_}};
   std::vector<Requester> unacknowledged_batches_;
   std::deque<std::pair<Requester, wire::RegisterServerRequest>> waiting_registrations_;
   size_t proposed_registration_count_ = 0;

@@ -1,0 +1,169 @@
+#include "coordinator/logged_request_service.h"
+
+#include "common/error.h"
+#include "common/lookup.h"
+#include "coordinator/state/request_traits.h"
+
+namespace epochstore::coordinator {
+
+void LoggedRequestService::propose_request(const Requester& requester, wire::Message message) {
+  if (const Status status = check_request_size(message); !status.is_ok()) {
+    return context_.connections.send_response(requester, status);
+  }
+  const uint64_t id = get_request_traits(message)->container.value_or(0);
+  stored::Command command = make_request_command(requester.principal, std::move(message));
+  stored::Request& request = *command.mutable_request();
+  Result<ResponsePlan> plan = prepare_command(requester.principal, request);
+  if (!plan.is_ok()) return context_.connections.send_response(requester, plan.status());
+  const Container* container = find_or_null(context_.state.get_containers(), id);
+  if (plan->selects_newest_epoch && container &&
+      !components_.publisher.may_hide_commits(*container)) {
+    return components_.publisher.defer_request(id, requester);
+  }
+  if (!components_.verifier.is_log_current()) {
+    request.set_is_log_unconfirmed(true);
+    plan->record_fallback.reset();
+  }
+  request.set_has_full_manifests(components_.space.has_full_manifests());
+  context_.proposer.propose_command(
+      std::move(command), [this, requester, id, plan = *std::move(plan)](Reply reply) mutable {
+        send_response(requester, id, std::move(plan), std::move(reply));
+      });
+}
+
+void LoggedRequestService::send_response(const Requester& requester, uint64_t container,
+                                         ResponsePlan plan, Reply reply) {
+  if (reply.is_ok() && !reply->has_call_forgotten()) {
+    if (plan.finish_response) plan.finish_response(*reply);
+  } else if (reply.status().code() == ErrorCode::kNoSpace) {
+    context_.increment_metric("no_space_refusals_total");
+  }
+  // An earlier call that timed out may have created the name, and this reply confirms it.
+  const bool has_effect = reply.is_ok() || reply.status().code() == ErrorCode::kAlreadyExists;
+  if (!plan.record_fallback || !has_effect) {
+    return components_.publisher.send_responses(container, {requester}, std::move(reply),
+                                                plan.publication_fallback);
+  }
+  components_.revisions.wait_for_record(
+      *plan.record_fallback,
+      [this, requester, container, reply = std::move(reply)](const Status& status) {
+        components_.publisher.send_responses(container, {requester},
+                                             status.is_ok() ? reply : Reply(status));
+      });
+}
+
+Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_command(
+    const Principal& principal, stored::Request& request) {
+  using Message = wire::Message;
+  switch (request.message().body_case()) {
+    case Message::kJoinEpoch:
+      return prepare_join_epoch(principal, request);
+    case Message::kFinishEpoch:
+      return prepare_finish_epoch(request.message().finish_epoch());
+    case Message::kTakeOver:
+      return prepare_take_over(principal, request);
+    case Message::kAcquirePin:
+      return prepare_acquire_pin(request);
+    case Message::kRenewPin:
+      return ResponsePlan{.record_fallback = RevisionPublisher::Fallback::kSuccess,
+                          .publication_fallback = CommitPublisher::Fallback::kPublishedState};
+    case Message::kCreateNamedSnapshot:
+      return prepare_create_named_snapshot(request);
+    case Message::kUpdateContainer:
+      return prepare_update_container(request);
+    case Message::kDeleteNamedSnapshot:
+    case Message::kCreateContainer:
+    case Message::kDeleteContainer:
+    case Message::kIssueCredential:
+    case Message::kRevokeCredential:
+      return ResponsePlan{.record_fallback = RevisionPublisher::Fallback::kSuccess};
+    default:
+      return ResponsePlan{};
+  }
+}
+
+// The writer's lease and its active run start with the response.
+Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_join_epoch(
+    const Principal& principal, stored::Request& request) {
+  RETURN_IF_ERROR(components_.active_runs.add_verdict(*request.mutable_message()));
+  const wire::JoinEpochRequest& join = request.message().join_epoch();
+  if (auto deferral = components_.commits.get_deferral_planner().plan_deferral(join)) {
+    *request.mutable_deferral() = *std::move(deferral);
+  }
+  return ResponsePlan{.finish_response = [this, principal,
+                                          id = EpochId{join.container(), join.epoch()},
+                                          client =
+                                              join.process().client_id()](wire::Message& message) {
+    components_.contacts.record_contact(principal, client);
+    std::optional<Duration> lease_timeout;
+    if (message.has_join_epoch_response()) {
+      components_.profiler.record_join(id);
+      wire::JoinEpochResponse& response = *message.mutable_join_epoch_response();
+      lease_timeout = std::chrono::milliseconds(response.writer_timeout_ms());
+      response.set_progress_timeout_ms(components_.leases.get_progress_timeout_ms(id.container));
+      response.set_catalog_epoch(
+          components_.catalogs.get_catalog_epoch(id.container, response.highest_committed_epoch()));
+    }
+    if (id.epoch != 0) components_.leases.record_progress(id, lease_timeout);
+  }};
+}
+
+LoggedRequestService::ResponsePlan LoggedRequestService::prepare_finish_epoch(
+    const wire::FinishEpochRequest& request) {
+  components_.commits.anticipate_finish(request);
+  return {.finish_response =
+              [this, id = EpochId{request.container(), request.epoch()}](const wire::Message&) {
+                if (id.epoch != 0) components_.leases.record_progress(id, std::nullopt);
+              }};
+}
+
+Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_take_over(
+    const Principal& principal, stored::Request& request) {
+  RETURN_IF_ERROR(components_.active_runs.add_verdict(*request.mutable_message()));
+  const wire::TakeOverRequest& takeover = request.message().take_over();
+  return ResponsePlan{.finish_response =
+                          [this, principal, container = takeover.container(), pin = takeover.pin(),
+                           client = takeover.process().client_id()](const wire::Message&) {
+                            components_.contacts.record_contact(principal, client);
+                            if (pin != 0) components_.pins.record_pin(container, pin);
+                          },
+                      .record_fallback = RevisionPublisher::Fallback::kSuccess};
+}
+
+LoggedRequestService::ResponsePlan LoggedRequestService::prepare_acquire_pin(
+    stored::Request& request) {
+  set_space_limit(request);
+  const wire::AcquirePinRequest& acquire = request.message().acquire_pin();
+  return {.finish_response =
+              [this, container = acquire.container(), pin = acquire.pin()](const wire::Message&) {
+                if (pin != 0) components_.pins.record_pin(container, pin);
+              },
+          // The epoch of an existing name does not depend on a publication.
+          .selects_newest_epoch = !acquire.has_name(),
+          .record_fallback = RevisionPublisher::Fallback::kSuccess,
+          .publication_fallback = CommitPublisher::Fallback::kPublishedState};
+}
+
+// A name retains data for good, so it needs two failure domains, like a commit.
+LoggedRequestService::ResponsePlan LoggedRequestService::prepare_create_named_snapshot(
+    stored::Request& request) {
+  set_space_limit(request);
+  return {.selects_newest_epoch = true, .record_fallback = RevisionPublisher::Fallback::kTimeout};
+}
+
+LoggedRequestService::ResponsePlan LoggedRequestService::prepare_update_container(
+    stored::Request& request) {
+  const wire::UpdateContainerRequest& update = request.message().update_container();
+  if (update.has_accepted_loss()) components_.catalogs.record_accepted_loss(update.container());
+  set_space_limit(request, components_.active_runs.list_releasable_epochs());
+  return {.record_fallback = RevisionPublisher::Fallback::kSuccess};
+}
+
+void LoggedRequestService::set_space_limit(stored::Request& request,
+                                           const SpaceMonitor::ReleasableEpochs& releasable) const {
+  if (const auto limit = components_.space.find_request_limit(request.message(), releasable)) {
+    *request.mutable_space_limit() = *limit;
+  }
+}
+
+}  // namespace epochstore::coordinator

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <optional>
+
+#include "coordinator/commit/commit_driver.h"
+#include "coordinator/commit/commit_publisher.h"
+#include "coordinator/leader/active_run_monitor.h"
+#include "coordinator/leader/catalog_monitor.h"
+#include "coordinator/leader/lease_monitor.h"
+#include "coordinator/leader/log_verifier.h"
+#include "coordinator/leader/pin_monitor.h"
+#include "coordinator/leader/revision_publisher.h"
+#include "coordinator/leader/server_profiler.h"
+
+namespace epochstore::coordinator {
+
+// Proposes the requests that change the state, and answers them once they have applied. Each kind
+// of request has one handler, which prepare_command() selects.
+class LoggedRequestService {
+ public:
+  struct Components {
+    const LogVerifier& verifier;
+    const SpaceMonitor& space;
+    const ActiveRunMonitor& active_runs;
+    ServerProfiler& profiler;
+    CommitDriver& commits;
+    CommitPublisher& publisher;
+    RevisionPublisher& revisions;
+    ContactTable& contacts;
+    LeaseMonitor& leases;
+    CatalogMonitor& catalogs;
+    PinMonitor& pins;
+  };
+
+  LoggedRequestService(LeaderContext& context, const Components& components)
+      : context_(context), components_(components) {}
+
+  // The request is authorized, and RequestTraits::is_logged.
+  void propose_request(const Requester& requester, wire::Message message);
+
+ private:
+  // How one request is answered.
+  struct ResponsePlan {
+    // Runs if the request has succeeded, and may add to the response. May be empty.
+    Callback<wire::Message&> finish_response;
+    // The request selects the newest epoch, so it cannot apply while that epoch is unpublished but
+    // may be known to clients; see CommitPublisher::may_hide_commits().
+    bool selects_newest_epoch = false;
+    // Set if the client relies on the effect, and no commit follows that would record it.
+    std::optional<RevisionPublisher::Fallback> record_fallback;
+    CommitPublisher::Fallback publication_fallback = CommitPublisher::Fallback::kNone;
+  };
+
+  // A handler adds the leader's volatile knowledge to `request`. An error refuses the request
+  // without a log entry.
+  Result<ResponsePlan> prepare_command(const Principal& principal, stored::Request& request);
+  Result<ResponsePlan> prepare_join_epoch(const Principal& principal, stored::Request& request);
+  Result<ResponsePlan> prepare_take_over(const Principal& principal, stored::Request& request);
+  ResponsePlan prepare_finish_epoch(const wire::FinishEpochRequest& request);
+  ResponsePlan prepare_acquire_pin(stored::Request& request);
+  ResponsePlan prepare_create_named_snapshot(stored::Request& request);
+  ResponsePlan prepare_update_container(stored::Request& request);
+
+  void set_space_limit(stored::Request& request,
+                       const SpaceMonitor::ReleasableEpochs& releasable = {}) const;
+  void send_response(const Requester& requester, uint64_t container, ResponsePlan plan,
+                     Reply reply);
+
+  LeaderContext& context_;
+  const Components components_;
+};
+
+}  // namespace epochstore::coordinator
