@@ -1,7 +1,7 @@
 # What processes exchange. A server's own files are not, and carry their version themselves.
 file(GLOB_RECURSE format_files CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}
      ${PROJECT_SOURCE_DIR}/src/*.proto)
-list(FILTER format_files EXCLUDE REGEX "^src/storage/")
+list(FILTER format_files EXCLUDE REGEX "^src/(migration|storage)/")
 list(APPEND format_files include/epochstore/status.h src/coordinator/state/state_machine.h
      src/protocol/data/batch.cc src/protocol/data/record.h)
 list(TRANSFORM format_files PREPEND ${PROJECT_SOURCE_DIR}/)

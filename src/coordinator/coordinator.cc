@@ -12,6 +12,7 @@
 #include "coordinator/log_continuity.h"
 #include "coordinator/log_restore/log_installer.h"
 #include "coordinator/peer_links.h"
+#include "coordinator/versioned_state.h"
 #include "protocol/problem.h"
 
 namespace epochstore::coordinator {
@@ -200,47 +201,34 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
 
   void apply_command(uint64_t index, std::string_view command) override {
     if (has_failed_) return;
-    google::protobuf::Arena arena;
-    stored::LogEntry& entry = *google::protobuf::Arena::CreateMessage<stored::LogEntry>(&arena);
-    if (!entry.ParseFromArray(command.data(), static_cast<int>(command.size())) ||
-        !is_readable_format(entry.format_version())) {
-      stop_with_error(
-          make_error(ErrorCode::kVersionMismatch,
-                     "log entry {} has format_version {}, and this program supports 1 to {}", index,
-                     entry.format_version(), kFormatVersion));
-      return;
-    }
-    upgrade_entry(entry);
-    state_.advance_uptime(entry.uptime_ms());
-    state_.set_outage_ms(entry.outage_ms());
     Changes changes;
-    state_.begin_entry(entry.format_version(), entry.unix_ms(), changes);
-    std::vector<Reply> replies;
-    replies.reserve(entry.commands_size());
-    for (const stored::Command& next : entry.commands()) {
-      replies.push_back(state_.apply_command(next, entry.unix_ms(), changes, entry.leadership()));
-    }
-    state_.end_entry(entry.leadership(), changes);
+    Result<std::vector<Reply>> replies = versioned_state_.apply_entry(command, changes);
+    if (!replies.is_ok()) return stop_with_error(replies.status(), "log entry", index);
     applied_index_ = index;
-    if (leader_) leader_->handle_entry(std::move(replies), changes);
+    if (leader_) leader_->handle_entry(*std::move(replies), changes);
+    if (std::exchange(has_submitted_upgrade_, false)) change_leadership(true);
     if (!changes.closed_epochs.empty()) deleter_.add_object(std::move(changes.closed_epochs));
   }
 
   // After a failure the state lacks entries, and an empty snapshot is refused when it is loaded.
-  std::string save_snapshot() override { return has_failed_ ? "" : state_.save_snapshot(); }
+  std::string save_snapshot() override {
+    return has_failed_ ? "" : versioned_state_.save_snapshot();
+  }
 
   void restore_snapshot(uint64_t index, std::string_view snapshot) override {
     EPOCHSTORE_CHECK(!leader_);
-    Result<StateMachine> state = StateMachine::restore_snapshot(snapshot);
-    if (!state.is_ok()) {
-      stop_with_error(state.status());
-      return;
-    }
-    state_ = *std::move(state);
+    const Status status = versioned_state_.restore_snapshot(snapshot);
+    if (!status.is_ok()) return stop_with_error(status, "the snapshot at log index", index);
     applied_index_ = index;
   }
 
   void change_leadership(bool is_leader) override {
+    has_submitted_upgrade_ = is_leader && !has_failed_ && versioned_state_.needs_upgrade();
+    if (has_submitted_upgrade_) {
+      runtime_.log(LogLevel::kInfo, "upgrading the log to format {}", kFormatVersion);
+      return log_->submit_command(VersionedState::make_upgrade_entry(
+          runtime_.get_unix_milliseconds(), runtime_.generate_random() | 1));
+    }
     runtime_.log(LogLevel::kInfo, "{} leadership at log index {}", is_leader ? "gained" : "lost",
                  applied_index_);
     if (leader_) std::exchange(leader_, nullptr)->step_down(make_redirect());
@@ -264,9 +252,10 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
                           /*should_test_path=*/leader_ && leader_->has_lost_most_servers());
   }
 
-  void stop_with_error(const Status& error) {
+  void stop_with_error(const Status& error, std::string_view subject, uint64_t index) {
     has_failed_ = true;
-    runtime_.stop_with_error(error);
+    runtime_.stop_with_error(
+        make_error(error.code(), "{} {}: {}", subject, index, error.message()));
   }
 
   Runtime& runtime_;
@@ -275,11 +264,13 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
       std::ranges::count(options_.cluster.initial_servers, false, &ServerLocation::is_removed))};
   LogInstaller installer_;
   LogContinuity continuity_{options_.index, options_.cluster.coordinator_addresses.size()};
-  StateMachine state_;
+  VersionedState versioned_state_;
+  const StateMachine& state_ = versioned_state_.get_state();
   DeferredDeleter deleter_{runtime_, options_.cluster.settings.heartbeat_interval};
   uint64_t applied_index_ = 0;
   bool has_failed_ = false;
   bool has_known_leader_ = false;
+  bool has_submitted_upgrade_ = false;  // It starts to lead once that entry has applied.
   CoordinatorAddressTable address_table_;
   PeerLinks peers_;
   ConnectionTable connections_;

@@ -12,7 +12,7 @@ LAYERS = [
     {"common"},
     {"runtime"},
     {"protocol"},
-    {"config", "storage", "consensus"},
+    {"config", "storage", "consensus", "migration"},
     {"client", "server", "coordinator"},
     {"agent", "archive", "cluster"},
     {"cli"},

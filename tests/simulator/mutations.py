@@ -472,8 +472,8 @@ MUTATIONS: dict[str, list[Edit]] = {
     "lost_dependency": [
         Edit(
             "src/coordinator/state/container.cc",
-            "if (lost && (lost->state() ==",
-            "if (false && lost && (lost->state() ==",
+            "if (describe_lost_epoch(dependency, origin))",
+            "if (false)",
         )
     ],
     "abort_of_a_lost_epoch": [
@@ -492,8 +492,8 @@ MUTATIONS: dict[str, list[Edit]] = {
     "restart_below_an_earlier_loss": [
         Edit(
             "src/coordinator/state/container_runs.cc",
-            "(snapshot.last_lost_epoch() == 0 || context.format_version < 4)",
-            "true",
+            "!is_current && snapshot.last_lost_epoch() == 0",
+            "!is_current",
         )
     ],
     "copy_of_restart_epoch": [

@@ -86,7 +86,10 @@ TEST_F(AgeRulesTest, NamedEpochOutlivesItsRule) {
 TEST_F(AgeRulesTest, EpochWithoutACommitTimeIsRetainedOnlyByCount) {
   settings_ = make_settings(1, {{10, 100}});
   uptimes_ms_[1] = 0;
-  retention_.add_committed_epoch(1, std::nullopt, settings_);
+  retention_.add_committed_epoch(1, {}, make_settings(1, {}));
+  stored::Retention saved = retention_.save_state();
+  saved.clear_commit_times();  // As after an upgrade from 0.3.0.
+  retention_ = Retention(saved);
   retention_.apply_settings(settings_);
   commit_epoch(5);
   EXPECT_THAT(retention_.list_retained_epochs(), ElementsAre(2));

@@ -17,7 +17,8 @@ class CallTableTest : public ::testing::Test {
  protected:
   CallTableTest() {
     EXPECT_THAT(apply_request(parse_text("create_container <name: 'ocean'>")), is_ok());
-    state_.end_entry(/*leadership=*/1, {});
+    Changes changes;
+    state_.apply_entry(parse_text<stored::LogEntry>("leadership: 1"), changes);
   }
 
   // The caller's earlier calls have ended.

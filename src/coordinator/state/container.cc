@@ -48,7 +48,7 @@ Result<uint32_t> check_certificates(const stored::CommitEpoch& command, const Di
           membership.is_current_replica(GroupId(certificate.group()), server,
                                         command.incarnations(server.value),
                                         certificate.assignments(index))) {
-        domains.add_domain(membership.get_copy_domain(server, context.format_version));
+        domains.add_domain(membership.get_domain(server));
       }
     }
     const uint32_t copy_count = domains.get_count();
@@ -65,9 +65,7 @@ Result<uint32_t> check_certificates(const stored::CommitEpoch& command, const Di
                     sum.batch_count, expected.batch_count);
 }
 
-std::optional<stored::CommitTime> make_commit_time(EpochNumber epoch, const ApplyContext& context) {
-  // A snapshot of an earlier format has no times, and its entries must lead to the same state.
-  if (context.format_version < 4) return std::nullopt;
+stored::CommitTime make_commit_time(EpochNumber epoch, const ApplyContext& context) {
   stored::CommitTime time;
   time.set_epoch(epoch);
   time.set_unix_ms(context.unix_ms);
@@ -140,9 +138,9 @@ Status Container::update_settings(const wire::ContainerSettings& settings, Apply
   updated.MergeFrom(settings);  // Copies the fields that are not 0.
   RETURN_IF_ERROR(admit_settings(updated, context));
   *info_.mutable_settings() = std::move(updated);
-  if (context.format_version >= 5) retention_.extend_newest_epochs(get_settings().retain_count());
+  retention_.extend_newest_epochs(get_settings().retain_count());
   retention_.apply_settings(get_settings(),
-                            [&](EpochNumber epoch) { retain_until_publication(epoch, context); });
+                            [&](EpochNumber epoch) { retain_until_publication(epoch); });
   if (!get_settings().is_replication_deferred()) retention_.set_replicated_epoch(std::nullopt);
   context.changes.containers.insert(get_id());
   return {};
@@ -186,13 +184,12 @@ Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochReque
                          .try_emplace(request.epoch(), request, context.unix_ms,
                                       context.membership.get_map().version())
                          .first->second;
-  if (is_new_epoch && context.format_version >= 4) epoch.start_timeline();
-  if (is_new_epoch && context.format_version >= 5) {
+  if (is_new_epoch) {
     epoch.set_open_uptime(context.uptime_ms);
     record_opening(context.leadership);
   }
-  if (context.format_version < 5 || !exhausts_numbers(request.epoch(), info_.next_epoch())) {
-    advance_next_epoch(request.epoch(), context);
+  if (!exhausts_numbers(request.epoch(), info_.next_epoch())) {
+    advance_next_epoch(request.epoch());
   }
   const uint64_t timeout_ms = request.writer_timeout_ms() != 0 ? request.writer_timeout_ms()
                                                                : get_settings().writer_timeout_ms();
@@ -210,17 +207,16 @@ Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochReque
   if (std::optional<EpochWrites>& writes = epoch.get_writes()) {
     writes->add_base(request.run(), get_committed_epoch());
     if (is_new_epoch) {
-      ownership_.record_new_epoch(request, timeout_ms, context.principal.credential_id,
-                                  context.format_version);
+      ownership_.record_new_epoch(request, timeout_ms, context.principal.credential_id);
     }
     response.set_is_active_process(ownership_.is_active_client(request.process().client_id()));
   }
   return response;
 }
 
-void Container::advance_next_epoch(EpochNumber used_epoch, const ApplyContext& context) {
+void Container::advance_next_epoch(EpochNumber used_epoch) {
   EpochNumber next_epoch = std::max(info_.next_epoch(), used_epoch + 1);
-  if (context.format_version >= 5 && outcomes_.get_state(next_epoch) == wire::EpochInfo::ABORTED) {
+  if (outcomes_.get_state(next_epoch) == wire::EpochInfo::ABORTED) {
     const auto ranges = outcomes_.list_aborted_above(get_committed_epoch());
     const auto range = std::ranges::lower_bound(ranges, next_epoch, {}, &wire::EpochRange::last);
     if (range != ranges.end()) next_epoch = range->last() + 1;
@@ -238,8 +234,7 @@ Status Container::add_dependencies(const wire::JoinEpochRequest& request, ApplyC
         wire::EpochOrigin origin;
         origin.set_rebuild_id(request.rebuild_id());
         origin.set_open_unix_ms(claim.dependency_open_unix_ms(index));
-        const auto lost = describe_lost_epoch(dependency, origin);
-        if (lost && (lost->state() == wire::EpochInfo::ABORTED || context.format_version >= 5)) {
+        if (describe_lost_epoch(dependency, origin)) {
           return abort_for_dependency(request.epoch(), dependency, context);
         }
       }
@@ -301,7 +296,7 @@ Status Container::finish_epoch(const wire::FinishEpochRequest& request, ApplyCon
   if (epoch->is_sealed()) return {};
   if (std::optional<EpochWrites>& writes = epoch->get_writes()) {
     RETURN_IF_ERROR(write_history_.collect_writes(request, writes->writes));
-    if (context.format_version >= 8) writes->add_rank_bases(request);
+    writes->add_rank_bases(request);
   }
   if (!add_late_dependencies(request, context).is_ok()) return {};  // The epoch has aborted.
   epoch->finish_ranks(request, context.unix_ms);
@@ -322,7 +317,7 @@ Result<wire::EpochInfo> Container::abort_epoch(const wire::AbortEpochRequest& re
       epoch->list_rank(request.rank(), info);
       detail = describe_rank(info.ranks(0)) + " aborted it";
     } else {
-      record_lost_epoch(request.epoch(), *epoch, context);
+      ownership_.record_lost_epoch(epoch->get_run_id(), request.epoch());
     }
     if (!request.reason().empty()) detail += ": " + request.reason().substr(0, kMaxReasonBytes);
     info.set_detail(std::move(detail));
@@ -344,27 +339,11 @@ Status Container::abort_epoch(const stored::AbortEpoch& command, ApplyContext& c
     if (info.ranks().empty()) return {ErrorCode::kConflict, "the blamed ranks have finished"};
     detail += ": " + describe_rank(info.ranks(0));
     if (info.rank_count() > 1) detail += fmt::format(" and {} more", info.rank_count() - 1);
-    record_lost_epoch(command.epoch(), *epoch, context);
+    ownership_.record_lost_epoch(epoch->get_run_id(), command.epoch());
   }
   info.set_detail(std::move(detail));
   abort_with_dependents(std::move(info), context);
   return {};
-}
-
-void Container::abort_epochs_for_upgrade(ApplyContext& context) {
-  while (!open_epochs_.empty()) {
-    wire::EpochInfo info = open_epochs_.begin()->second.describe_epoch();
-    info.set_detail("the cluster was upgraded before the epoch committed");
-    abort_with_dependents(std::move(info), context);
-  }
-}
-
-void Container::end_legacy_epochs(ApplyContext& context) {
-  info_.set_last_legacy_epoch(info_.highest_committed_epoch());
-  // So far they cover the entries after this coordinator's snapshot, which differs from its peers'.
-  total_digest_ = {};
-  for (auto& [group, history] : histories_) history.clear_total();
-  context.changes.containers.insert(get_id());
 }
 
 void Container::abort_with_dependents(wire::EpochInfo info, ApplyContext& context) {
@@ -388,7 +367,7 @@ void Container::close_epoch(wire::EpochInfo info, wire::EpochInfo::State state,
                             ApplyContext& context) {
   info.set_state(state);
   info.set_decision_unix_ms(context.unix_ms);
-  if (context.format_version >= 5) info.set_decision_uptime_ms(context.uptime_ms);
+  info.set_decision_uptime_ms(context.uptime_ms);
   record_profile(info, context);
   if (auto epoch = open_epochs_.extract(info.epoch()))
     context.changes.closed_epochs.push_back(std::move(epoch.mapped()));
@@ -432,17 +411,17 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
     total_digest_ += decode_digest(certificate.digest());
   }
   retain_replicated_epoch(epoch, command);
-  retain_visible_commit(context);
+  retain_visible_commit();
   info_.set_highest_committed_epoch(command.epoch());
-  advance_next_epoch(command.epoch(), context);
+  advance_next_epoch(command.epoch());
   info_.set_commit_unix_ms(context.unix_ms);
   retention_.add_committed_epoch(
       command.epoch(), make_commit_time(command.epoch(), context), get_settings(),
-      [&](EpochNumber dropped_epoch) { retain_until_publication(dropped_epoch, context); });
+      [&](EpochNumber dropped_epoch) { retain_until_publication(dropped_epoch); });
   wire::EpochInfo info = epoch.describe_epoch();
   info.set_min_copy_count(*min_copy_count);
   record_writes(epoch, command.implicit_creations(), info, context);
-  if (context.format_version >= 5) ownership_.record_commit(epoch.get_run_id(), command.epoch());
+  ownership_.record_commit(epoch.get_run_id(), command.epoch());
   close_epoch(std::move(info), wire::EpochInfo::COMMITTED, context);
   return {};
 }

@@ -38,7 +38,6 @@ struct Changes {
 };
 
 struct ApplyContext {
-  uint32_t format_version = 0;  // Of the log entry, which must apply as it did in its release.
   uint64_t unix_ms = 0;
   uint64_t uptime_ms = 0;   // See stored::LogEntry.
   uint64_t outage_ms = 0;   // Likewise.
@@ -68,10 +67,6 @@ class Container {
 
   Status update_settings(const wire::ContainerSettings& settings, ApplyContext& context);
   void record_accepted_loss() { info_.set_has_accepted_loss(true); }
-  // Aborts the undecided epochs of an older release.
-  void abort_epochs_for_upgrade(ApplyContext& context);
-  // Sets last_legacy_epoch. Requires that no epoch is undecided.
-  void end_legacy_epochs(ApplyContext& context);
 
   Status check_takeover(const wire::TakeOverRequest& request) const;
   Result<wire::TakeOverResponse> take_over(const wire::TakeOverRequest& request,
@@ -156,7 +151,7 @@ class Container {
   bool has_forgotten_origin(EpochNumber epoch, const wire::EpochOrigin& origin) const;
   void record_opening(uint64_t leadership);
   Status check_epoch_is_joinable(const wire::JoinEpochRequest& request) const;
-  void advance_next_epoch(EpochNumber used_epoch, const ApplyContext& context);
+  void advance_next_epoch(EpochNumber used_epoch);
   Status add_dependencies(const wire::JoinEpochRequest& request, ApplyContext& context);
   Status add_late_dependencies(const wire::FinishEpochRequest& request, ApplyContext& context);
   // Aborts `epoch`, the lowest undecided one, if it conflicts with another run's.
@@ -168,20 +163,19 @@ class Container {
   void record_writes(const OpenEpoch& epoch, const wire::WriteSet& implicit_creations,
                      wire::EpochInfo& info, ApplyContext& context);
   // See wire::TakeOverResponse.
-  std::vector<EpochNumber> list_restart_candidates(const ApplyContext& context) const;
+  std::vector<EpochNumber> list_restart_candidates() const;
   // Sets wire::PinInfo::recovery_epoch where last_full_epoch has passed the loss.
   void record_recovery_epochs(ApplyContext& context);
   Status apply_takeover(const wire::TakeOverRequest& request, ApplyContext& context);
   // A launch that was killed during its restart cannot release its pin, and a live one still reads.
   void fence_restart_pin(uint64_t fenced_pin, ApplyContext& context);
-  void record_lost_epoch(EpochNumber number, const OpenEpoch& epoch, const ApplyContext& context);
   void defer_replication(OpenEpoch& epoch, const ApplyContext& context) const;
   // Precedes the commit of `epoch`.
   void retain_replicated_epoch(const OpenEpoch& epoch, const stored::CommitEpoch& command);
   // Precedes a commit.
-  void retain_visible_commit(const ApplyContext& context);
+  void retain_visible_commit();
   // Readers of the visible commit keep every epoch that the policy retained at that commit.
-  void retain_until_publication(EpochNumber epoch, const ApplyContext& context);
+  void retain_until_publication(EpochNumber epoch);
   // The commits above get_visible_epoch(), ascending.
   std::vector<EpochNumber> list_hidden_epochs() const;
   Status make_aborted_error(EpochNumber epoch) const;

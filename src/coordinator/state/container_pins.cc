@@ -25,7 +25,6 @@ Status check_holder(const stored::Pin& pin, const Principal& principal, uint64_t
 size_t get_pin_limit(const Retention& retention, bool is_takeover, const ApplyContext& context) {
   constexpr size_t kReservedPinCountPerCredential = 1024;
   constexpr size_t kReserveCount = Retention::kMaxPinCount / 4;
-  if (context.format_version < 5) return Retention::kMaxPinCount;
   if (is_takeover) return Retention::kMaxPinCount + 2 * kReserveCount;
   const size_t pin_count = retention.get_pin_count(context.principal.credential_id);
   return Retention::kMaxPinCount + (pin_count < kReservedPinCountPerCredential ? kReserveCount : 0);
@@ -86,8 +85,7 @@ Result<wire::PinInfo> Container::acquire_pin(const wire::AcquirePinRequest& requ
   if (may_refuse_for_space) RETURN_IF_ERROR(admit_held_epoch(epoch, /*is_pin=*/true, context));
   stored::Pin pin;
   pin.set_credential(context.principal.credential_id);
-  pin.set_is_read_only(context.format_version >= 5 &&
-                       context.principal.access == Access::kReadOnly);
+  pin.set_is_read_only(context.principal.access == Access::kReadOnly);
   wire::PinInfo& info = *pin.mutable_info();
   info.set_pin(request.pin());
   info.set_epoch(epoch);

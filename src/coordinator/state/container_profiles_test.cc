@@ -117,17 +117,6 @@ TEST_F(ProfileTest, KeepsTheLastProfilesAndTotalsOfAll) {
   EXPECT_EQ(totals.committed_cost().stored_bytes(), 60 * (kEpochCount - 1));
 }
 
-// A coordinator that restores an earlier release's snapshot must reach the same state.
-TEST_F(ProfileTest, AnEpochOfAnEarlierFormatHasNoProfile) {
-  Changes changes;
-  state_.begin_entry(3, kStartUnixMs, changes);
-  join_rank(1, 0, 1, 0);
-  state_.begin_entry(4, kStartUnixMs, changes);
-  finish_rank(1, 0, 10);
-  commit_epoch(1, 20);
-  EXPECT_FALSE(find_profile(1));
-}
-
 RC_GTEST_FIXTURE_PROP(ProfileTest, ListsTheLastRanksAndHostsAndCountsRetriesOnce, ()) {
   const auto writer_count = *rc::gen::inRange<uint32_t>(1, 30);
   const auto hosts =

@@ -6,8 +6,7 @@
 
 namespace epochstore::coordinator {
 
-void Container::retain_visible_commit(const ApplyContext& context) {
-  if (context.format_version < 6) return;
+void Container::retain_visible_commit() {
   // After an upgrade or a rebuild, clients may know of a commit above published_epoch_.
   if (superseded_commits_.empty() && has_unpublished_commit()) return;
   stored::SupersededCommit& commit = superseded_commits_.emplace_back();
@@ -17,8 +16,8 @@ void Container::retain_visible_commit(const ApplyContext& context) {
   retention_.add_reference(commit.epoch());
 }
 
-void Container::retain_until_publication(EpochNumber epoch, const ApplyContext& context) {
-  if (context.format_version < 7 || superseded_commits_.empty()) return;
+void Container::retain_until_publication(EpochNumber epoch) {
+  if (superseded_commits_.empty()) return;
   superseded_commits_.back().add_dropped_epochs(epoch);
   retention_.add_reference(epoch);
 }

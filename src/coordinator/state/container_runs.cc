@@ -93,12 +93,7 @@ Status Container::apply_base_rule(const OpenEpoch& epoch, ApplyContext& context)
     return writes->rank_bases && writes->rank_bases->unread_epochs.contains_epoch(dependency);
   });
   const Author author = epoch.get_author();
-  EpochNumber unrelated_epoch = 0;
-  if (context.format_version >= 8) {
-    unrelated_epoch = find_unrelated_update(author.run, dependencies);
-  } else if (context.format_version >= 5) {
-    unrelated_epoch = outcomes_.find_highest_commit_except(dependencies);
-  }
+  const EpochNumber unrelated_epoch = find_unrelated_update(author.run, dependencies);
   std::optional<WriteConflict> conflict =
       write_history_.find_conflict(*writes, author, dependencies, unrelated_epoch);
   if (!conflict) conflict = write_history_.find_peer_conflict(*writes, author);
@@ -121,15 +116,9 @@ void Container::record_writes(const OpenEpoch& epoch, const wire::WriteSet& impl
                               wire::EpochInfo& info, ApplyContext& context) {
   const EpochNumber number = info.epoch();
   if (const std::optional<EpochWrites>& writes = epoch.get_writes()) {
-    Author author = epoch.get_author();
-    author.is_shared &= context.format_version >= 8;
-    if (context.format_version >= 7) {
-      info.set_previous_update_epoch(write_history_.get_last_update_epoch());
-    } else {
-      info.set_other_run_epoch(write_history_.get_epoch_of_others(author.run));
-    }
-    write_history_.add_commit(number, author, writes->writes,
-                              /*distrusts_widening=*/context.format_version >= 5);
+    const Author author = epoch.get_author();
+    info.set_previous_update_epoch(write_history_.get_last_update_epoch());
+    write_history_.add_commit(number, author, writes->writes, /*distrusts_widening=*/true);
     WriteSet creations;
     creations.add_writes(implicit_creations);
     if (!creations.is_empty()) {
@@ -144,25 +133,16 @@ void Container::record_writes(const OpenEpoch& epoch, const wire::WriteSet& impl
   }
 }
 
-void Container::record_lost_epoch(EpochNumber number, const OpenEpoch& epoch,
-                                  const ApplyContext& context) {
-  // Entries of an older format must leave the state that a snapshot of that format restores.
-  if (epoch.get_writes())
-    ownership_.record_lost_epoch(epoch.get_run_id(), number, context.format_version);
-}
-
-std::vector<EpochNumber> Container::list_restart_candidates(const ApplyContext& context) const {
+std::vector<EpochNumber> Container::list_restart_candidates() const {
   // The response waits for the publication.
-  std::vector<EpochNumber> epochs = context.format_version >= 7
-                                        ? list_epochs_retained_after_publication()
-                                        : retention_.list_retained_epochs();
+  std::vector<EpochNumber> epochs = list_epochs_retained_after_publication();
   EpochNumber oldest = get_committed_epoch();
   bool has_current_loss = false;
   for (const auto& [name, snapshot] : retention_.get_named_snapshots()) {
     const bool is_current =
         is_loss_current(snapshot, info_.last_full_epoch(), get_committed_epoch());
     // The epochs before a current loss can have an earlier one.
-    if (!is_current && (snapshot.last_lost_epoch() == 0 || context.format_version < 4)) continue;
+    if (!is_current && snapshot.last_lost_epoch() == 0) continue;
     has_current_loss |= is_current && snapshot.epoch() < get_committed_epoch();
     oldest = std::min(oldest, snapshot.epoch());
     if (!snapshot.has_lost_names()) continue;
@@ -216,7 +196,7 @@ void Container::fence_restart_pin(uint64_t fenced_pin, ApplyContext& context) {
 }
 
 Status Container::apply_takeover(const wire::TakeOverRequest& request, ApplyContext& context) {
-  const std::vector<EpochNumber> candidates = list_restart_candidates(context);
+  const std::vector<EpochNumber> candidates = list_restart_candidates();
   wire::AcquirePinRequest pin;
   pin.set_pin(request.pin());
   pin.set_epoch(candidates.empty() ? get_committed_epoch() : candidates.back());
@@ -229,7 +209,7 @@ Status Container::apply_takeover(const wire::TakeOverRequest& request, ApplyCont
   RETURN_IF_ERROR(check_takeover(request));
   RETURN_IF_ERROR(acquire_pin(pin, context, /*may_refuse_for_space=*/false));
 
-  if (context.format_version >= 4 && ownership_.get_owner_pin() != request.pin()) {
+  if (ownership_.get_owner_pin() != request.pin()) {
     fence_restart_pin(ownership_.get_owner_pin(), context);
   }
   while (!open_epochs_.empty()) {
@@ -247,10 +227,9 @@ Status Container::apply_takeover(const wire::TakeOverRequest& request, ApplyCont
   response.set_writer_timeout_ms(request.writer_timeout_ms() != 0
                                      ? request.writer_timeout_ms()
                                      : get_settings().writer_timeout_ms());
-  ownership_.record_takeover(request, response, context.principal.credential_id,
-                             context.format_version);
+  ownership_.record_takeover(request, response, context.principal.credential_id);
   // Servers then refuse a restored log that lacks the takeover.
-  if (context.format_version >= 5) context.changes.containers.insert(get_id());
+  context.changes.containers.insert(get_id());
   return {};
 }
 
@@ -259,8 +238,7 @@ Result<wire::TakeOverResponse> Container::take_over(const wire::TakeOverRequest&
   RETURN_IF_ERROR(apply_takeover(request, context));
   wire::TakeOverResponse response = ownership_.get_state().takeover();
   response.set_highest_committed_epoch(get_committed_epoch());
-  for (const EpochNumber epoch : list_restart_candidates(context))
-    response.add_restart_candidates(epoch);
+  for (const EpochNumber epoch : list_restart_candidates()) response.add_restart_candidates(epoch);
   return response;
 }
 

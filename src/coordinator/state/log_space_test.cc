@@ -44,12 +44,5 @@ TEST_F(LogSpaceTest, RefusesOnlyNewNamesForSpace) {
   }
 }
 
-TEST_F(LogSpaceTest, FormatVersion6RefusesExistingNamesToo) {
-  state_.begin_entry(6, 1000, changes_);
-  EXPECT_THAT(create_container("old", "refuses_growth: true"), has_code(kNoSpace));
-  EXPECT_THAT(create_snapshot("name: 'old' epoch: 0 last_lost_epoch: 3", "refuses_growth: true"),
-              has_code(kNoSpace));
-}
-
 }  // namespace
 }  // namespace epochstore::coordinator

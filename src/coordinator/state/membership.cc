@@ -72,7 +72,7 @@ bool Membership::is_retired(ServerId server) const {
   return get_server(server).state() == wire::ServerEntry::REMOVED && groups_[server].empty();
 }
 
-Status Membership::register_server(const stored::RegisterServer& command, uint32_t format_version) {
+Status Membership::register_server(const stored::RegisterServer& command) {
   const wire::RegisterServerRequest& request = command.request();
   RETURN_IF_ERROR(check_server_id(ServerId(request.server())));
   if (is_retired(ServerId(request.server()))) {
@@ -90,7 +90,7 @@ Status Membership::register_server(const stored::RegisterServer& command, uint32
                       request.previous_incarnation(), request.server(), process.incarnation(),
                       process.pid());
   }
-  RETURN_IF_ERROR(update_location(request, format_version));
+  RETURN_IF_ERROR(update_location(request));
   process.set_incarnation(process.incarnation() + 1);
   process.set_start_nonce(request.start_nonce());
   process.set_pid(request.pid());
@@ -156,13 +156,10 @@ Status Membership::set_placement(wire::Placement placement) {
   return {};
 }
 
-Status Membership::update_location(const wire::RegisterServerRequest& request,
-                                   uint32_t format_version) {
+Status Membership::update_location(const wire::RegisterServerRequest& request) {
   wire::ServerEntry entry = get_server(ServerId(request.server()));
   const bool has_new_address = request.address() != entry.address();
-  // Before format version 5, the failure domain changed only with the address.
-  const bool has_new_domain =
-      format_version >= 5 && request.failure_domain() != entry.failure_domain();
+  const bool has_new_domain = request.failure_domain() != entry.failure_domain();
   if (request.address().empty() || (!has_new_address && !has_new_domain)) return {};
   RETURN_IF_ERROR(validate_name("address", request.address()));
   RETURN_IF_ERROR(validate_name("failure_domain", request.failure_domain()));
@@ -246,7 +243,7 @@ bool Membership::is_current_replica(GroupId group, ServerId server, uint64_t inc
          processes_[server].incarnation() == incarnation;
 }
 
-Status Membership::change_members(const stored::ChangeMembers& command, uint32_t format_version,
+Status Membership::change_members(const stored::ChangeMembers& command,
                                   CompletenessPredicate is_complete,
                                   std::set<ServerId>& changed_servers) {
   if (command.map_version() != map_.version()) {
@@ -262,7 +259,7 @@ Status Membership::change_members(const stored::ChangeMembers& command, uint32_t
   for (const auto& promotion : command.promotions()) applied_count += promote_learner(promotion);
   for (const auto& departure : command.departures()) applied_count += set_departure(departure);
   for (const auto& removal : command.removals()) {
-    if (!remove_member(removal, format_version, is_complete)) continue;
+    if (!remove_member(removal, is_complete)) continue;
     ++applied_count;
     changed_servers.insert(ServerId(removal.server()));
   }
@@ -312,14 +309,14 @@ bool Membership::set_departure(const stored::ChangeMembers::Departure& departure
 }
 
 bool Membership::remove_member(const stored::ChangeMembers::Removal& removal,
-                               uint32_t format_version, CompletenessPredicate is_complete) {
+                               CompletenessPredicate is_complete) {
   DomainSet complete_domains;
   for (const stored::Witness& witness : removal.witnesses()) {
     if (witness.server() != removal.server() &&
         is_current_replica(GroupId(removal.group()), ServerId(witness.server()),
                            witness.incarnation(), witness.assignment()) &&
         is_complete(GroupId(removal.group()), witness)) {
-      complete_domains.add_domain(get_copy_domain(ServerId(witness.server()), format_version));
+      complete_domains.add_domain(get_domain(ServerId(witness.server())));
     }
   }
   if (complete_domains.get_count() < kMinCopyCount) return false;

@@ -40,14 +40,14 @@ class Membership {
   void save_state(stored::Snapshot& saved) const;
 
   Status format_cluster(const wire::ClusterMap& map);
-  Status register_server(const stored::RegisterServer& command, uint32_t format_version);
+  Status register_server(const stored::RegisterServer& command);
   Result<ServerId> add_server(const wire::AddServerRequest& request);
   Status set_server_state(const wire::SetServerStateRequest& request);
   Status set_placement(wire::Placement placement);
   // Applies the parts of `command` that are valid, and returns an error if any is not. Adds the
   // servers that joined or left a group to `changed_servers`.
-  Status change_members(const stored::ChangeMembers& command, uint32_t format_version,
-                        CompletenessPredicate is_complete, std::set<ServerId>& changed_servers);
+  Status change_members(const stored::ChangeMembers& command, CompletenessPredicate is_complete,
+                        std::set<ServerId>& changed_servers);
 
   // Whether a report with these values comes from a current member's current process.
   bool is_current_replica(GroupId group, ServerId server, uint64_t incarnation,
@@ -62,11 +62,6 @@ class Membership {
   const wire::GroupEntry& get_group(GroupId group) const { return map_.groups(group.value); }
   const stored::ServerProcess& get_process(ServerId server) const { return processes_[server]; }
   uint32_t get_domain(ServerId server) const { return domains_[server]; }
-  // What a log entry of `format_version` counts at most one copy in: the server's failure domain,
-  // or before version 5 the server itself.
-  uint32_t get_copy_domain(ServerId server, uint32_t format_version) const {
-    return format_version >= 5 ? domains_[server] : server.value;
-  }
   // These count the failure domains of the group's members that are selected.
   int count_domains(GroupId group, MemberMask selected_members) const;
   int count_domains(GroupId group, absl::FunctionRef<bool(const wire::Member&)> is_selected) const;
@@ -83,14 +78,14 @@ class Membership {
   std::optional<ServerId> find_server_by_address(std::string_view address) const;
   // Refuses an entry with which fewer than three failure domains would be active.
   Status set_server_entry(ServerId server, wire::ServerEntry entry);
-  Status update_location(const wire::RegisterServerRequest& request, uint32_t format_version);
+  Status update_location(const wire::RegisterServerRequest& request);
   void update_weight(ServerId server, uint64_t drive_bytes);
   bool has_uniform_weights() const;
   bool add_learner(const stored::ChangeMembers::Addition& addition);
   wire::Member* find_mutable_member(GroupId group, ServerId server);
   bool set_departure(const stored::ChangeMembers::Departure& departure);
   bool promote_learner(const stored::ChangeMembers::Promotion& promotion);
-  bool remove_member(const stored::ChangeMembers::Removal& removal, uint32_t format_version,
+  bool remove_member(const stored::ChangeMembers::Removal& removal,
                      CompletenessPredicate is_complete);
   void publish_map();
   void index_groups();

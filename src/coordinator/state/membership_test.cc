@@ -21,12 +21,10 @@ class UpgradedPlacementTest : public ::testing::Test {
   }
 
   void register_server(uint32_t server, uint64_t drive_bytes) {
-    EXPECT_THAT(
-        membership_.register_server(parse_text<stored::RegisterServer>(
-                                        "request <server: {} start_nonce: {} drive_bytes: {}>",
-                                        server, ++start_nonce_, drive_bytes),
-                                    kFormatVersion),
-        is_ok());
+    EXPECT_THAT(membership_.register_server(parse_text<stored::RegisterServer>(
+                    "request <server: {} start_nonce: {} drive_bytes: {}>", server, ++start_nonce_,
+                    drive_bytes)),
+                is_ok());
   }
 
   Membership membership_;

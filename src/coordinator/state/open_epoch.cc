@@ -42,10 +42,10 @@ OpenEpoch::OpenEpoch(const stored::OpenEpoch& saved)
   if (saved.has_open_uptime_ms()) open_uptime_ms_ = saved.open_uptime_ms();
   if (saved.has_deferral()) deferral_ = saved.deferral();
   if (saved.has_writes()) writes_.emplace(saved.writes());
-  if (saved.has_timeline()) timeline_.emplace(saved.timeline());
+  timeline_ = EpochTimeline(saved.timeline());
   for (const auto& process : saved.processes()) {
     Process& entry = processes_[process.identity().client_id()] = {process};
-    if (timeline_) entry.host_index = timeline_->add_host(process.identity().host());
+    entry.host_index = timeline_.add_host(process.identity().host());
   }
   for (const auto& rank : saved.ranks()) {
     ranks_[rank.rank()] = {rank.session(), rank.client_id(), rank.is_finished(), rank.join_ms(),
@@ -68,7 +68,7 @@ stored::OpenEpoch OpenEpoch::save_state() const {
   saved.mutable_late_dependencies()->Add(late_dependencies_.begin(), late_dependencies_.end());
   if (deferral_) *saved.mutable_deferral() = *deferral_;
   if (writes_) *saved.mutable_writes() = writes_->save_state();
-  if (timeline_) *saved.mutable_timeline() = timeline_->save_state();
+  *saved.mutable_timeline() = timeline_.save_state();
   for (const auto& [client_id, process] : processes_) *saved.add_processes() = process.record;
   for (const auto& [number, rank] : ranks_) {
     auto& saved_rank = *saved.add_ranks();
@@ -100,7 +100,7 @@ Status OpenEpoch::check_join(const wire::JoinEpochRequest& request) const {
 
 uint64_t OpenEpoch::join_ranks(const wire::JoinEpochRequest& request, uint64_t writer_timeout_ms,
                                uint64_t credential, uint64_t unix_ms) {
-  const uint64_t join_ms = timeline_ ? get_age_ms(unix_ms) : 0;
+  const uint64_t join_ms = get_age_ms(unix_ms);
   const uint64_t client_id = request.process().client_id();
   for (const auto& claim : request.ranks()) {
     const Rank rank{claim.session(), client_id, false, join_ms, request.run().caller_number()};
@@ -110,15 +110,14 @@ uint64_t OpenEpoch::join_ranks(const wire::JoinEpochRequest& request, uint64_t w
     if (is_new) {
       *record.mutable_identity() = request.process();
       record.set_credential(credential);
-      if (timeline_) entry->second.host_index = timeline_->add_host(request.process().host());
+      entry->second.host_index = timeline_.add_host(request.process().host());
     }
     if (is_new || writer_timeout_ms < record.writer_timeout_ms()) {
       record.set_writer_timeout_ms(writer_timeout_ms);
     }
     ++entry->second.unfinished_count;
-    if (!timeline_) continue;
-    timeline_->record_join(identify_rank(claim.rank(), entry->second, join_ms),
-                           ranks_.size() == writer_count_);
+    timeline_.record_join(identify_rank(claim.rank(), entry->second, join_ms),
+                          ranks_.size() == writer_count_);
   }
   const Process* process = find_or_null(processes_, client_id);
   return process ? process->record.writer_timeout_ms() : writer_timeout_ms;
@@ -172,20 +171,17 @@ void OpenEpoch::finish_ranks(const wire::FinishEpochRequest& request, uint64_t u
     --process.unfinished_count;
     digest_ += decode_digest(finish.digest());
     added_bytes_ += std::min(finish.added_bytes(), UINT64_MAX - added_bytes_);
-    if (!timeline_) continue;
-    timeline_->record_finish(identify_rank(finish.rank(), process, rank.join_ms),
-                             get_age_ms(unix_ms), finish.cost(), finished_count_, writer_count_);
+    timeline_.record_finish(identify_rank(finish.rank(), process, rank.join_ms),
+                            get_age_ms(unix_ms), finish.cost(), finished_count_, writer_count_);
   }
 }
 
 void OpenEpoch::record_queue_end(uint64_t unix_ms) {
-  if (timeline_) timeline_->record_queue_end(get_age_ms(unix_ms));
+  timeline_.record_queue_end(get_age_ms(unix_ms));
 }
 
-std::optional<wire::EpochProfile> OpenEpoch::describe_profile(uint64_t unix_ms,
-                                                              bool is_queued) const {
-  if (!timeline_) return std::nullopt;
-  return timeline_->describe_profile(get_age_ms(unix_ms), is_queued);
+wire::EpochProfile OpenEpoch::describe_profile(uint64_t unix_ms, bool is_queued) const {
+  return timeline_.describe_profile(get_age_ms(unix_ms), is_queued);
 }
 
 bool OpenEpoch::is_finished(uint32_t rank) const {

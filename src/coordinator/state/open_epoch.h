@@ -40,12 +40,10 @@ class OpenEpoch {
 
   void set_deferral(wire::Deferral deferral) { deferral_ = std::move(deferral); }
 
-  // Call before the first join. An epoch without a timeline has no profile.
-  void start_timeline() { timeline_.emplace(); }
   void set_open_uptime(uint64_t uptime_ms) { open_uptime_ms_ = uptime_ms; }
   // See EpochTimeline for these two.
   void record_queue_end(uint64_t unix_ms);
-  std::optional<wire::EpochProfile> describe_profile(uint64_t unix_ms, bool is_queued) const;
+  wire::EpochProfile describe_profile(uint64_t unix_ms, bool is_queued) const;
 
   // The result lists no ranks.
   wire::EpochInfo describe_epoch() const;
@@ -105,7 +103,7 @@ class OpenEpoch {
   std::optional<EpochWrites> writes_;
   std::map<uint64_t, Process> processes_;
   std::map<uint32_t, Rank> ranks_;
-  std::optional<EpochTimeline> timeline_;
+  EpochTimeline timeline_;
 };
 
 }  // namespace epochstore::coordinator

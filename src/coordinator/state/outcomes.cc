@@ -92,16 +92,6 @@ wire::EpochInfo Outcomes::describe_epoch(EpochNumber epoch) const {
   return info;
 }
 
-EpochNumber Outcomes::find_highest_commit_except(
-    const std::set<EpochNumber>& excluded_epochs) const {
-  for (auto range = committed_.rbegin(); range != committed_.rend(); ++range) {
-    for (EpochNumber end = range->second + 1; end > range->first; --end) {
-      if (!excluded_epochs.contains(end - 1)) return end - 1;
-    }
-  }
-  return 0;
-}
-
 std::vector<EpochNumber> Outcomes::list_recent_epochs(size_t max_count) const {
   const auto& epochs = recent_.get_keys();
   return {epochs.end() - std::min(max_count, epochs.size()), epochs.end()};

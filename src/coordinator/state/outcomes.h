@@ -31,8 +31,6 @@ class Outcomes {
 
   wire::EpochInfo::State get_state(EpochNumber epoch) const;
   wire::EpochInfo describe_epoch(EpochNumber epoch) const;
-  // Returns 0 if there is none.
-  EpochNumber find_highest_commit_except(const std::set<EpochNumber>& excluded_epochs) const;
   // The last `max_count` decided epochs, in decision order.
   std::vector<EpochNumber> list_recent_epochs(size_t max_count) const;
   // The highest `max_count` ranges, ascending.

@@ -131,10 +131,9 @@ void Ownership::erase_lost_epoch(const std::string& run_id) {
 }
 
 void Ownership::record_new_epoch(const wire::JoinEpochRequest& request, uint64_t writer_timeout_ms,
-                                 uint64_t credential, uint32_t format_version) {
+                                 uint64_t credential) {
   activate_run(request.run_id(), request.process(), writer_timeout_ms, credential);
   state_.set_active_epoch(request.epoch());
-  if (format_version < 5) erase_lost_epoch(request.run_id());
 }
 
 void Ownership::record_commit(const std::string& run_id, EpochNumber epoch) {
@@ -142,11 +141,10 @@ void Ownership::record_commit(const std::string& run_id, EpochNumber epoch) {
   if (lost != state_.lost_epochs().end() && get_last_epoch(*lost) < epoch) erase_lost_epoch(run_id);
 }
 
-void Ownership::record_lost_epoch(const std::string& run_id, EpochNumber epoch,
-                                  uint32_t format_version) {
+void Ownership::record_lost_epoch(const std::string& run_id, EpochNumber epoch) {
   auto& lost_epochs = *state_.mutable_lost_epochs();
   if (const auto lost = find_lost_epoch(state_, run_id); lost != lost_epochs.cend()) {
-    if (format_version >= 5 && epoch > get_last_epoch(*lost)) {
+    if (epoch > get_last_epoch(*lost)) {
       lost_epochs[static_cast<int>(lost - lost_epochs.cbegin())].set_last_epoch(epoch);
     }
     return;
@@ -165,8 +163,7 @@ void Ownership::fence_run(const std::string& run_id) {
 }
 
 void Ownership::record_takeover(const wire::TakeOverRequest& request,
-                                wire::TakeOverResponse& response, uint64_t credential,
-                                uint32_t format_version) {
+                                wire::TakeOverResponse& response, uint64_t credential) {
   if (!state_.owner_run_id().empty()) fence_run(state_.owner_run_id());
   auto& runs = *state_.mutable_fenced_runs();
   runs.erase(std::remove(runs.begin(), runs.end(), hash_run_id(request.run_id())), runs.end());
@@ -176,7 +173,6 @@ void Ownership::record_takeover(const wire::TakeOverRequest& request,
   state_.set_owner_run_id(request.run_id());
   activate_run(request.run_id(), request.process(), response.writer_timeout_ms(), credential);
   erase_lost_epoch(request.run_id());
-  if (format_version < 5) return;
   stored::Ownership::Process& process = *state_.mutable_owner_process();
   *process.mutable_identity() = request.process();
   process.set_credential(credential);

@@ -30,15 +30,15 @@ class Ownership {
   bool is_applied(const wire::TakeOverRequest& request) const;
 
   void record_new_epoch(const wire::JoinEpochRequest& request, uint64_t writer_timeout_ms,
-                        uint64_t credential, uint32_t format_version);
+                        uint64_t credential);
   // All ranks of the run have taken part in `epoch`, so none is still absent from a lower one.
   void record_commit(const std::string& run_id, EpochNumber epoch);
   // A timeout or an operator has aborted the epoch, so its run may be considered dead, and
   // replaced.
-  void record_lost_epoch(const std::string& run_id, EpochNumber epoch, uint32_t format_version);
+  void record_lost_epoch(const std::string& run_id, EpochNumber epoch);
   // Requires check_takeover(). Sets the generation of `response`.
   void record_takeover(const wire::TakeOverRequest& request, wire::TakeOverResponse& response,
-                       uint64_t credential, uint32_t format_version);
+                       uint64_t credential);
   // Also forgets the earlier ones for which `is_held` is false.
   void add_fenced_pin(uint64_t pin, absl::FunctionRef<bool(uint64_t)> is_held);
   void fence_run(const std::string& run_id);

@@ -165,17 +165,6 @@ TEST_F(OwnershipTest, RunThatLosesASecondEpochIsFencedAgain) {
   EXPECT_THAT(join_epoch(1, 5, make_verdict(2, true) + "queried_epoch: 2"), has_code(kFenced));
 }
 
-TEST_F(OwnershipTest, TakeoverInAnEntryOfFormatVersion3KeepsThePin) {
-  Changes changes;
-  state_.begin_entry(3, 1000, changes);
-  ASSERT_THAT(take_over(1, 0), is_ok());
-  ASSERT_THAT(take_over(2, 1, "force: true"), is_ok());
-  EXPECT_EQ(get_container().get_retention().get_pins().size(), 2);
-  state_.begin_entry(kFormatVersion, 1000, changes);
-  ASSERT_THAT(take_over(3, 2, "force: true"), is_ok());
-  EXPECT_FALSE(get_container().get_retention().get_pins().contains(21));
-}
-
 TEST_F(OwnershipTest, DuplicateOfATakeoverChangesNothing) {
   ASSERT_THAT(take_over(1, 0, "force: true"), is_ok());
   ASSERT_THAT(join_epoch(1, 1), is_ok());

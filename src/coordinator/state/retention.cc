@@ -39,12 +39,11 @@ stored::Retention Retention::save_state() const {
   return saved;
 }
 
-void Retention::add_committed_epoch(EpochNumber epoch,
-                                    const std::optional<stored::CommitTime>& time,
+void Retention::add_committed_epoch(EpochNumber epoch, const stored::CommitTime& time,
                                     const wire::ContainerSettings& settings, DropHandler on_drop) {
   newest_epochs_.push_back(epoch);
   ++reference_counts_[epoch];
-  if (time) commit_times_.emplace(epoch, *time);
+  commit_times_.emplace(epoch, time);
   update_aged_epochs(settings.retain_by_age(), {epoch}, on_drop);
   trim_newest_epochs(newest_epochs_.front() == 0 ? 1 : settings.retain_count(), on_drop);
 }
@@ -97,8 +96,6 @@ void Retention::set_replicated_epoch(std::optional<EpochNumber> epoch) {
 void Retention::add_pin(stored::Pin pin) {
   add_holder(pin.info().epoch());
   const uint64_t id = pin.info().pin();
-  // A pin from before log format 3 has no expiry; its time_to_live counts from the upgrade.
-  pin.set_expiry_uptime_ms(std::max(pin.expiry_uptime_ms(), pin.info().time_to_live_ms()));
   if (pin.expiry_uptime_ms() != 0) expiries_.emplace(pin.expiry_uptime_ms(), id);
   ++pin_counts_[pin.credential()];
   if (pin.is_read_only()) ++read_only_pin_counts_[pin.info().epoch()];

@@ -33,7 +33,7 @@ class Retention {
   static void ignore_drop(EpochNumber /*epoch*/) {}
 
   // An epoch without a `time` is never retained by age.
-  void add_committed_epoch(EpochNumber epoch, const std::optional<stored::CommitTime>& time,
+  void add_committed_epoch(EpochNumber epoch, const stored::CommitTime& time,
                            const wire::ContainerSettings& settings,
                            DropHandler on_drop = ignore_drop);
   // Counts the newest `retain_count` retained epochs among the newest ones, whatever retains them.

@@ -14,7 +14,6 @@ namespace {
 
 using wire::Message;
 
-constexpr uint32_t kLastLegacyFormatVersion = 2;  // Of the releases that used legacy object ids.
 constexpr size_t kMaxContainerCount = 1 << 14;
 constexpr size_t kMaxCredentialCount = 1 << 16;
 
@@ -54,14 +53,6 @@ bool is_permitted_after_revocation(const wire::CredentialInfo& credential, const
 
 }  // namespace
 
-void upgrade_entry(stored::LogEntry& entry) {
-  if (entry.format_version() > kLastLegacyFormatVersion) return;
-  for (stored::Command& command : *entry.mutable_commands()) {
-    if (!command.request().message().has_delete_container()) continue;
-    command.mutable_request()->mutable_message()->mutable_delete_container()->set_force(true);
-  }
-}
-
 stored::Command make_request_command(const Principal& principal, Message request) {
   request.clear_request_id();
   request.DiscardUnknownFields();
@@ -80,13 +71,12 @@ Result<StateMachine> StateMachine::restore_snapshot(std::string_view snapshot) {
     return make_error(ErrorCode::kCorruption, "the snapshot of {} bytes does not parse",
                       snapshot.size());
   }
-  if (!is_readable_format(saved.format_version())) {
+  if (saved.format_version() != kFormatVersion) {
     return make_error(ErrorCode::kVersionMismatch,
-                      "the snapshot has format_version {}, and this program supports 1 to {}",
-                      saved.format_version(), kFormatVersion);
+                      "the snapshot has format_version {}; expected {}", saved.format_version(),
+                      kFormatVersion);
   }
   StateMachine state;
-  state.format_version_ = saved.format_version();
   state.lineage_ = Lineage(saved.lineage());
   state.min_credential_ = saved.min_credential();
   state.membership_ = Membership(saved);
@@ -112,7 +102,7 @@ Result<StateMachine> StateMachine::restore_snapshot(std::string_view snapshot) {
 
 std::string StateMachine::save_snapshot() const {
   stored::Snapshot saved;
-  saved.set_format_version(format_version_);
+  saved.set_format_version(kFormatVersion);
   *saved.mutable_lineage() = lineage_.save_state();
   saved.set_min_credential(min_credential_);
   membership_.save_state(saved);
@@ -134,35 +124,31 @@ std::string StateMachine::save_snapshot() const {
   return saved.SerializeAsString();
 }
 
-void StateMachine::begin_entry(uint32_t format_version, uint64_t unix_ms, Changes& changes) {
-  counters_before_entry_ = {membership_.get_map().version(), next_credential_};
-  const uint32_t previous_version = std::exchange(format_version_, format_version);
-  const bool ends_legacy_ids =
-      previous_version <= kLastLegacyFormatVersion && format_version > kLastLegacyFormatVersion;
-  // The upgrade from format version 3 to 4 kept the undecided epochs, and must replay that way.
-  if (!ends_legacy_ids && (format_version <= previous_version || format_version < 5)) return;
-  ApplyContext context{.unix_ms = unix_ms, .membership = membership_, .changes = changes};
-  for (auto& [id, container] : containers_) {
-    container.abort_epochs_for_upgrade(context);
-    if (ends_legacy_ids) container.end_legacy_epochs(context);
+std::vector<Reply> StateMachine::apply_entry(const stored::LogEntry& entry, Changes& changes) {
+  advance_uptime(entry.uptime_ms());
+  set_outage_ms(entry.outage_ms());
+  const auto get_counters = [this] {
+    return std::pair(membership_.get_map().version(), next_credential_);
+  };
+  const auto previous_counters = get_counters();
+  std::vector<Reply> replies;
+  replies.reserve(entry.commands_size());
+  for (const stored::Command& command : entry.commands()) {
+    replies.push_back(apply_command(command, entry.unix_ms(), changes, entry.leadership()));
   }
-}
-
-void StateMachine::end_entry(uint64_t leadership, const Changes& changes) {
-  if (leadership == 0) return;  // An entry of an earlier format.
   if (!changes.containers.empty() || !changes.trimmed_containers.empty() ||
       !changes.revoked_credentials.empty() || get_revision().log_id() == 0 ||
-      counters_before_entry_ != std::pair(membership_.get_map().version(), next_credential_)) {
-    lineage_.add_revision(leadership);
-  } else if (changes.has_pin_change && format_version_ >= 5) {
-    lineage_.add_revision(leadership, /*changes_only_pins=*/true);
+      previous_counters != get_counters()) {
+    lineage_.add_revision(entry.leadership());
+  } else if (changes.has_pin_change) {
+    lineage_.add_revision(entry.leadership(), /*changes_only_pins=*/true);
   }
+  return replies;
 }
 
 Reply StateMachine::apply_command(const stored::Command& command, uint64_t unix_ms,
                                   Changes& changes, uint64_t leadership) {
-  ApplyContext context{.format_version = format_version_,
-                       .unix_ms = unix_ms,
+  ApplyContext context{.unix_ms = unix_ms,
                        .uptime_ms = uptime_ms_,
                        .outage_ms = outage_ms_,
                        .leadership = leadership,
@@ -192,7 +178,7 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
       return {};
     case stored::Command::kChangeMembers:
       return membership_.change_members(
-          command.change_members(), format_version_,
+          command.change_members(),
           [this](GroupId group, const auto& witness) { return is_complete(group, witness); },
           context.changes.servers);
     case stored::Command::kCommitEpoch:
@@ -239,9 +225,9 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
 Status StateMachine::register_server(const stored::RegisterServer& command) {
   const ServerId server(command.request().server());
   Status status = lineage_.check_registration(command.request());
-  if (status.is_ok()) status = membership_.register_server(command, format_version_);
+  if (status.is_ok()) status = membership_.register_server(command);
   // A server that this log cannot register could never end its refusal.
-  if (format_version_ >= 5 && lineage_.proves_later_state(command.request(), status) &&
+  if (lineage_.proves_later_state(command.request(), status) &&
       server.value < membership_.get_server_count() &&
       membership_.get_server(server).state() != wire::ServerEntry::REMOVED) {
     lineage_.set_refusal(server.value, /*is_refusing=*/true);
@@ -308,7 +294,7 @@ Reply StateMachine::apply_request(const stored::Request& request, ApplyContext& 
   RETURN_IF_ERROR(authorize_request(context.principal, request.message()));
   RETURN_IF_ERROR(
       route_fence_.admit_request(context.principal.credential_id, request.message().route()));
-  if (format_version_ >= 7 && request.refuses_pins()) calls_.evict_surplus_callers();
+  if (request.refuses_pins()) calls_.evict_surplus_callers();
   if (std::optional<Reply> reply = admit_call(request.message(), context)) return *std::move(reply);
   const RequestTraits traits = *get_request_traits(request.message());
   if (traits.token != 0) {
@@ -316,7 +302,7 @@ Reply StateMachine::apply_request(const stored::Request& request, ApplyContext& 
   }
   const Status space = check_log_space(
       request, traits.container ? find_or_null(containers_, *traits.container) : nullptr,
-      format_version_ >= 7 && creates_existing_name(request.message()));
+      creates_existing_name(request.message()));
   Reply reply = !space.is_ok()     ? Reply(space)
                 : traits.container ? apply_container_request(request.message(), context)
                                    : apply_cluster_request(request.message(), context);

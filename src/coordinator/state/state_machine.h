@@ -15,16 +15,10 @@
 
 namespace epochstore::coordinator {
 
-// Of stored.proto. Every version since 1 is read.
-inline constexpr uint32_t kFormatVersion = 8;
-constexpr bool is_readable_format(uint32_t version) {
-  return version >= 1 && version <= kFormatVersion;
-}
+// Of stored.proto. VersionedState reads the earlier ones.
+inline constexpr uint32_t kFormatVersion = 9;
 
 stored::Command make_request_command(const Principal& principal, wire::Message request);
-
-// Rewrites an entry of an earlier format so that it applies as it did then.
-void upgrade_entry(stored::LogEntry& entry);
 
 // The state that the Raft log replicates. It is a pure function of the commands applied: each is
 // validated here, whatever the leader believed when it proposed it, and time enters only as an
@@ -34,23 +28,23 @@ class StateMachine {
   static Result<StateMachine> restore_snapshot(std::string_view snapshot);
   std::string save_snapshot() const;
 
-  // Precedes the commands of each log entry. The first entry of a newer format upgrades the state.
-  void begin_entry(uint32_t format_version, uint64_t unix_ms, Changes& changes);
-  // Call with each entry's uptime_ms, before its commands.
+  // Returns one reply per command. Adds a revision if servers must record the entry.
+  std::vector<Reply> apply_entry(const stored::LogEntry& entry, Changes& changes);
+  // The steps of apply_entry(), for tests.
   void advance_uptime(uint64_t uptime_ms) { uptime_ms_ = std::max(uptime_ms_, uptime_ms); }
-  uint64_t get_uptime_ms() const { return uptime_ms_; }
-  void set_outage_ms(uint64_t outage_ms) { outage_ms_ = std::min(outage_ms, uptime_ms_); }
-  uint64_t get_outage_ms() const { return outage_ms_; }
+  void set_outage_ms(uint64_t outage_ms) {
+    outage_ms_ = std::clamp(outage_ms, outage_ms_, uptime_ms_);
+  }
   Reply apply_command(const stored::Command& command, uint64_t unix_ms, Changes& changes,
                       uint64_t leadership = 0);
-  // Follows the commands of each log entry. Adds a revision if servers must record the entry.
-  void end_entry(uint64_t leadership, const Changes& changes);
 
   // Checks that `principal` may send `request`.
   Status authorize_request(const Principal& principal, const wire::Message& request) const;
   // Whether the witness has installed the group's last write in every container.
   bool is_complete(GroupId group, const stored::Witness& witness) const;
 
+  uint64_t get_uptime_ms() const { return uptime_ms_; }
+  uint64_t get_outage_ms() const { return outage_ms_; }
   const Membership& get_membership() const { return membership_; }
   const RunDirectory& get_run_directory() const { return run_directory_; }
   const stored::Timers& get_timers() const { return timers_; }
@@ -87,9 +81,7 @@ class StateMachine {
   Result<wire::CredentialInfo> renew_credential(const wire::RenewCredentialRequest& request);
   Status revoke_credential(uint64_t id, ApplyContext& context);
 
-  uint32_t format_version_ = kFormatVersion;  // Of the last entry applied.
   Lineage lineage_;
-  std::pair<uint64_t, uint64_t> counters_before_entry_;  // The map version and next_credential_.
   Membership membership_;
   RunDirectory run_directory_;
   stored::Timers timers_;

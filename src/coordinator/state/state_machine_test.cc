@@ -391,28 +391,6 @@ TEST_F(StateMachineTest, TakeoverListsNoCandidateThatThePublicationReleases) {
   EXPECT_THAT(reply->take_over_response().restart_candidates(), ElementsAre(4, 3, 1));
 }
 
-TEST_F(StateMachineTest, CommitOfFormat6ReleasesEpochsAtItsDecision) {
-  Changes changes;
-  state_.begin_entry(6, 1000, changes);
-  for (const EpochNumber epoch : {1, 2}) commit_epoch(epoch);
-  seal_epoch(3);
-  ASSERT_THAT(apply_command(make_commit(3)), is_ok());
-  EXPECT_THAT(list_retained_epochs(), ElementsAre(2, 3));
-}
-
-// A leader of that format answered clients before it logged the publication.
-TEST_F(StateMachineTest, CommitOfFormat5IsNeverHidden) {
-  Changes changes;
-  state_.begin_entry(5, 1000, changes);
-  commit_epoch(1);
-  for (const EpochNumber epoch : {2, 3}) {
-    seal_epoch(epoch);
-    ASSERT_THAT(apply_command(make_commit(epoch)), is_ok());
-    state_.begin_entry(kFormatVersion, 1000, changes);
-    EXPECT_EQ(apply_request(make_acquire(epoch))->pin_info().epoch(), epoch);
-  }
-}
-
 TEST_F(StateMachineTest, PinsAreIdempotent) {
   commit_epoch(1);
   expect_success(make_acquire(11));
@@ -449,37 +427,6 @@ TEST_F(StateMachineTest, DeletingNamedSnapshotsOrOpenEpochsNeedsForce) {
   expect_refusal(forced_deletion, kConflict);
   expect_success(make_release(11));
   expect_success(forced_deletion);
-}
-
-TEST_F(StateMachineTest, DeletionInLogFormat2IsForced) {
-  expect_success(make_join(1));
-  stored::LogEntry entry;
-  entry.set_format_version(2);
-  *entry.add_commands() = make_request_command({}, parse_text("delete_container <container: 1>"));
-  upgrade_entry(entry);
-  EXPECT_THAT(apply_command(entry.commands(0)), is_ok());
-}
-
-TEST_F(StateMachineTest, UpgradeAbortsUndecidedEpochs) {
-  Changes changes;
-  for (uint32_t version = 1; version < kFormatVersion; ++version) {
-    const EpochNumber epoch = EpochNumber{10} * version;
-    state_.begin_entry(version, 1000, changes);
-    seal_epoch(epoch);
-    expect_success(make_join(epoch + 1, 0, 2));
-    state_ = *StateMachine::restore_snapshot(state_.save_snapshot());
-    state_.begin_entry(kFormatVersion, 1000, changes);
-    EXPECT_EQ(get_state(epoch), EpochInfo::ABORTED) << version;
-    EXPECT_EQ(get_state(epoch + 1), EpochInfo::ABORTED) << version;
-  }
-}
-
-TEST_F(StateMachineTest, UpgradeFromLogFormat3To4ReplaysWithoutAborts) {
-  Changes changes;
-  state_.begin_entry(3, 1000, changes);
-  seal_epoch(1);
-  state_.begin_entry(4, 1000, changes);
-  EXPECT_THAT(apply_command(make_commit(1)), is_ok());
 }
 
 TEST_F(StateMachineTest, RevokedWriterLearnsOnlyTheDecisionsOfEarlierEpochs) {

@@ -1,0 +1,97 @@
+#include "coordinator/versioned_state.h"
+
+#include <google/protobuf/io/coded_stream.h>
+
+#include "common/error.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+// Reads the first field of a serialized entry or snapshot, which has the same tag in every format.
+Result<uint32_t> read_format_version(std::string_view bytes) {
+  constexpr uint32_t kVersionTag = 1 << 3;
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(bytes.data()),
+                                               static_cast<int>(bytes.size()));
+  uint32_t version = 0;
+  if (input.ReadTag() != kVersionTag || !input.ReadVarint32(&version)) {
+    return make_error(ErrorCode::kCorruption, "its {} bytes have no format_version", bytes.size());
+  }
+  if (version >= 1 && version <= kFormatVersion) return version;
+  return make_error(ErrorCode::kVersionMismatch,
+                    "it has format_version {}, and this program supports 1 to {}", version,
+                    kFormatVersion);
+}
+
+// The current schema reads the last old snapshot, because it keeps every field number or reserves
+// it. State whose meaning has changed since 0.8.0 is converted here. No epoch is undecided.
+Result<StateMachine> convert_snapshot(const std::string& old_snapshot) {
+  stored::Snapshot snapshot;
+  if (!snapshot.ParseFromString(old_snapshot)) {
+    return Status(ErrorCode::kCorruption, "the state of the earlier release does not parse");
+  }
+  snapshot.DiscardUnknownFields();
+  snapshot.set_format_version(kFormatVersion);
+  // These answer the retries of the earlier release's clients, which can no longer connect.
+  snapshot.clear_token_results();
+  snapshot.mutable_calls()->clear_callers();
+  return StateMachine::restore_snapshot(snapshot.SerializeAsString());
+}
+
+}  // namespace
+
+std::string VersionedState::make_upgrade_entry(uint64_t unix_ms, uint64_t leadership) {
+  stored::LogEntry entry;
+  entry.set_format_version(kFormatVersion);
+  entry.set_unix_ms(unix_ms);
+  entry.set_leadership(leadership);
+  return entry.SerializeAsString();
+}
+
+Result<std::vector<Reply>> VersionedState::apply_entry(std::string_view entry, Changes& changes) {
+  const Result<uint32_t> version = read_format_version(entry);
+  RETURN_IF_ERROR(version);
+  if (*version <= migration::kLastOldLogFormat) {
+    // Any entry of the current format gives the log an id.
+    if (!old_state_ && state_.get_revision().log_id() == 0) old_state_.emplace();
+    if (!old_state_) {
+      return make_error(ErrorCode::kVersionMismatch,
+                        "it has format_version {}, but follows the upgrade to {}", *version,
+                        kFormatVersion);
+    }
+    RETURN_IF_ERROR(old_state_->apply_entry(entry));
+    return std::vector<Reply>();
+  }
+  google::protobuf::Arena arena;
+  stored::LogEntry& parsed = *google::protobuf::Arena::CreateMessage<stored::LogEntry>(&arena);
+  if (!parsed.ParseFromArray(entry.data(), static_cast<int>(entry.size()))) {
+    return make_error(ErrorCode::kCorruption, "its {} bytes do not parse", entry.size());
+  }
+  if (old_state_) {
+    Result<StateMachine> state = convert_snapshot(old_state_->finish_log(parsed.unix_ms()));
+    RETURN_IF_ERROR(state);
+    state_ = *std::move(state);
+    old_state_.reset();
+    for (const auto& [id, container] : state_.get_containers()) changes.containers.insert(id);
+  }
+  return state_.apply_entry(parsed, changes);
+}
+
+Status VersionedState::restore_snapshot(std::string_view snapshot) {
+  const Result<uint32_t> version = read_format_version(snapshot);
+  RETURN_IF_ERROR(version);
+  if (*version <= migration::kLastOldLogFormat) {
+    state_ = {};
+    return old_state_.emplace().restore_snapshot(snapshot);
+  }
+  Result<StateMachine> state = StateMachine::restore_snapshot(snapshot);
+  RETURN_IF_ERROR(state);
+  state_ = *std::move(state);
+  old_state_.reset();
+  return {};
+}
+
+std::string VersionedState::save_snapshot() const {
+  return old_state_ ? old_state_->save_snapshot() : state_.save_snapshot();
+}
+
+}  // namespace epochstore::coordinator

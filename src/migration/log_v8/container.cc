@@ -1,0 +1,513 @@
+#include "migration/log_v8/container.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "common/lookup.h"
+#include "migration/log_v8/container_record.h"
+#include "migration/log_v8/definitions.h"
+#include "migration/log_v8/validation.h"
+
+namespace epochstore::migration::log_v8 {
+namespace {
+
+constexpr uint32_t kDefaultRetainCount = 2;
+constexpr uint64_t kDefaultWriterTimeoutMs = 30'000;
+constexpr uint64_t kDefaultEpochTimeoutMs = 600'000;
+constexpr size_t kMaxReasonBytes = 4096;
+constexpr size_t kMaxDependencyCount = 2 * kMaxOpenEpochCount;
+
+std::string describe_rank(const wire::EpochInfo::Rank& rank) {
+  if (rank.host().empty() && rank.pid() == 0)
+    return fmt::format("rank {} (never joined)", rank.rank());
+  return fmt::format("rank {} (pid {} on host {})", rank.rank(), rank.pid(),
+                     quote_text(rank.host()));
+}
+
+// Returns the minimum copy count, if the certificates are current and account for `expected`.
+Result<uint32_t> check_certificates(const stored::CommitEpoch& command, const Digest& expected,
+                                    const ApplyContext& context) {
+  const Membership& membership = context.membership;
+  Digest sum;
+  uint32_t min_copy_count = kReplicaCount;
+  int64_t previous_group = -1;
+  for (const auto& certificate : command.certificates()) {
+    if (certificate.group() <= previous_group ||
+        certificate.servers_size() != certificate.assignments_size()) {
+      return make_error(ErrorCode::kInvalidArgument, "the certificate of group {} is malformed",
+                        certificate.group());
+    }
+    previous_group = certificate.group();
+    const auto& servers = certificate.servers();
+    DomainSet domains;
+    for (int index = 0; index < servers.size(); ++index) {
+      const ServerId server(servers[index]);
+      if (server.value < static_cast<uint32_t>(command.incarnations_size()) &&
+          membership.is_current_replica(GroupId(certificate.group()), server,
+                                        command.incarnations(server.value),
+                                        certificate.assignments(index))) {
+        domains.add_domain(membership.get_copy_domain(server, context.format_version));
+      }
+    }
+    const uint32_t copy_count = domains.get_count();
+    if (copy_count < kMinCopyCount) {
+      return make_error(ErrorCode::kUnavailable, "group {} has {} current copies, and needs {}",
+                        certificate.group(), copy_count, kMinCopyCount);
+    }
+    min_copy_count = std::min(min_copy_count, copy_count);
+    sum += decode_digest(certificate.digest());
+  }
+  if (sum == expected) return min_copy_count;
+  return make_error(ErrorCode::kConflict,
+                    "the digest of the groups' {} batches differs from that of the ranks' {}",
+                    sum.batch_count, expected.batch_count);
+}
+
+std::optional<stored::CommitTime> make_commit_time(EpochNumber epoch, const ApplyContext& context) {
+  // A snapshot of an earlier format has no times, and its entries must lead to the same state.
+  if (context.format_version < 4) return std::nullopt;
+  stored::CommitTime time;
+  time.set_epoch(epoch);
+  time.set_unix_ms(context.unix_ms);
+  time.set_uptime_ms(context.uptime_ms - context.outage_ms);
+  return time;
+}
+
+// Whether `epoch` skips more than half of the remaining numbers. Its abort must not use them up.
+bool exhausts_numbers(EpochNumber epoch, EpochNumber next_epoch) {
+  return epoch > next_epoch && epoch - next_epoch > kMaxEpoch - epoch;
+}
+
+}  // namespace
+
+EpochNumber get_last_written(const wire::GroupHistory& history) {
+  return history.digests().empty() ? history.digest_floor() : history.digests().rbegin()->epoch();
+}
+
+Container::Container(uint64_t id, std::string name) {
+  info_.set_id(id);
+  info_.set_name(std::move(name));
+  info_.set_next_epoch(1);
+  wire::ContainerSettings& settings = *info_.mutable_settings();
+  settings.set_retain_count(kDefaultRetainCount);
+  settings.set_writer_timeout_ms(kDefaultWriterTimeoutMs);
+  settings.set_stall_timeout_ms(kDefaultStallTimeoutMs);
+  settings.set_epoch_timeout_ms(kDefaultEpochTimeoutMs);
+}
+
+Container::Container(const stored::Container& saved)
+    : info_(saved.info()),
+      outcomes_(saved.outcomes()),
+      profiles_(saved.profiles()),
+      retention_(saved.retention()),
+      write_history_(saved),
+      ownership_(saved.ownership()),
+      opening_positions_(saved.opening_positions().begin(), saved.opening_positions().end()) {
+  for (const auto& epoch : saved.open_epochs()) open_epochs_.try_emplace(epoch.epoch(), epoch);
+  for (const auto& history : saved.histories()) histories_.emplace(history.group(), history);
+  total_digest_ = decode_digest(saved.total());
+  published_epoch_ = saved.published_epoch();
+  for (const auto& commit : saved.superseded_commits()) {
+    superseded_commits_.push_back(commit);
+    retention_.add_reference(commit.epoch());
+    for (const EpochNumber epoch : commit.dropped_epochs()) retention_.add_reference(epoch);
+  }
+}
+
+stored::Container Container::save_state() const {
+  stored::Container saved;
+  *saved.mutable_info() = info_;
+  for (const auto& [number, epoch] : open_epochs_) *saved.add_open_epochs() = epoch.save_state();
+  *saved.mutable_outcomes() = outcomes_.save_state();
+  *saved.mutable_profiles() = profiles_.save_state();
+  *saved.mutable_retention() = retention_.save_state();
+  *saved.mutable_write_history() = write_history_.save_state();
+  *saved.mutable_ownership() = ownership_.get_state();
+  saved.mutable_opening_positions()->Add(opening_positions_.begin(), opening_positions_.end());
+  for (const auto& [group, history] : histories_) *saved.add_histories() = history;
+  *saved.mutable_total() = encode_digest(total_digest_);
+  saved.set_published_epoch(published_epoch_);
+  for (const auto& commit : superseded_commits_) *saved.add_superseded_commits() = commit;
+  return saved;
+}
+
+Status Container::update_settings(const wire::ContainerSettings& settings, ApplyContext& context) {
+  RETURN_IF_ERROR(validate_settings(settings));
+  wire::ContainerSettings updated = get_settings();
+  if (settings.has_retain_by_age()) updated.clear_retain_by_age();
+  updated.MergeFrom(settings);  // Copies the fields that are not 0.
+  RETURN_IF_ERROR(admit_settings(updated, context));
+  *info_.mutable_settings() = std::move(updated);
+  if (context.format_version >= 5) retention_.extend_newest_epochs(get_settings().retain_count());
+  retention_.apply_settings(get_settings(),
+                            [&](EpochNumber epoch) { retain_until_publication(epoch, context); });
+  if (!get_settings().is_replication_deferred()) retention_.set_replicated_epoch(std::nullopt);
+  context.changes.containers.insert(get_id());
+  return {};
+}
+
+Status Container::make_aborted_error(EpochNumber epoch) const {
+  return make_error(ErrorCode::kEpochAborted, "epoch {} was aborted: {}", epoch,
+                    outcomes_.describe_epoch(epoch).detail());
+}
+
+Status Container::check_epoch_is_joinable(const wire::JoinEpochRequest& request) const {
+  const EpochNumber epoch = request.epoch();
+  if (epoch <= get_committed_epoch()) {
+    return make_error(ErrorCode::kEpochClosed, "epoch {} is closed: highest_committed_epoch is {}",
+                      epoch, get_committed_epoch());
+  }
+  if (outcomes_.get_state(epoch) == wire::EpochInfo::ABORTED) return make_aborted_error(epoch);
+  const OpenEpoch* open = find_or_null(open_epochs_, epoch);
+  // In a sealed epoch every rank is held, so only a retry passes.
+  Status status = open ? open->check_join(request) : Status();
+  if (open && status.is_ok()) return {};
+  if (!open_epochs_.empty()) {
+    const auto& [lowest_number, lowest] = *open_epochs_.begin();
+    if (lowest.is_sealed() && epoch <= lowest_number) {
+      return make_error(ErrorCode::kEpochClosed, "epoch {} is closed: epoch {} is being certified",
+                        epoch, lowest_number);
+    }
+  }
+  if (!open && open_epochs_.size() >= kMaxOpenEpochCount) {
+    return make_error(ErrorCode::kLimitExceeded, "container {} has {} open epochs, the limit",
+                      quote_text(get_name()), kMaxOpenEpochCount);
+  }
+  return status;
+}
+
+Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochRequest& request,
+                                                      ApplyContext& context) {
+  RETURN_IF_ERROR(check_join(request));
+  const bool is_new_epoch = !open_epochs_.contains(request.epoch());
+  OpenEpoch& epoch = open_epochs_
+                         .try_emplace(request.epoch(), request, context.unix_ms,
+                                      context.membership.get_map().version())
+                         .first->second;
+  if (is_new_epoch && context.format_version >= 4) epoch.start_timeline();
+  if (is_new_epoch && context.format_version >= 5) {
+    epoch.set_open_uptime(context.uptime_ms);
+    record_opening(context.leadership);
+  }
+  if (context.format_version < 5 || !exhausts_numbers(request.epoch(), info_.next_epoch())) {
+    advance_next_epoch(request.epoch(), context);
+  }
+  const uint64_t timeout_ms = request.writer_timeout_ms() != 0 ? request.writer_timeout_ms()
+                                                               : get_settings().writer_timeout_ms();
+  if (is_new_epoch) defer_replication(epoch, context);
+  wire::JoinEpochResponse response;
+  if (epoch.get_deferral()) *response.mutable_deferral() = *epoch.get_deferral();
+  response.set_highest_committed_epoch(get_committed_epoch());
+  response.set_has_accepted_loss(info_.has_accepted_loss());
+  response.set_map_version(epoch.get_open_map_version());
+  response.set_open_unix_ms(epoch.describe_epoch().open_unix_ms());
+  if (!opening_positions_.empty()) *response.mutable_opening_position() = opening_positions_.back();
+  response.set_writer_timeout_ms(
+      epoch.join_ranks(request, timeout_ms, context.principal.credential_id, context.unix_ms));
+  RETURN_IF_ERROR(add_dependencies(request, context));
+  if (std::optional<EpochWrites>& writes = epoch.get_writes()) {
+    writes->add_base(request.run(), get_committed_epoch());
+    if (is_new_epoch) {
+      ownership_.record_new_epoch(request, timeout_ms, context.principal.credential_id,
+                                  context.format_version);
+    }
+    response.set_is_active_process(ownership_.is_active_client(request.process().client_id()));
+  }
+  return response;
+}
+
+void Container::advance_next_epoch(EpochNumber used_epoch, const ApplyContext& context) {
+  EpochNumber next_epoch = std::max(info_.next_epoch(), used_epoch + 1);
+  if (context.format_version >= 5 && outcomes_.get_state(next_epoch) == wire::EpochInfo::ABORTED) {
+    const auto ranges = outcomes_.list_aborted_above(get_committed_epoch());
+    const auto range = std::ranges::lower_bound(ranges, next_epoch, {}, &wire::EpochRange::last);
+    if (range != ranges.end()) next_epoch = range->last() + 1;
+  }
+  info_.set_next_epoch(next_epoch);
+}
+
+Status Container::add_dependencies(const wire::JoinEpochRequest& request, ApplyContext& context) {
+  OpenEpoch& epoch = open_epochs_.at(request.epoch());
+  for (const auto& claim : request.ranks()) {
+    for (int index = 0; index < claim.dependencies_size(); ++index) {
+      const EpochNumber dependency = claim.dependencies(index);
+      if (index < claim.dependency_open_unix_ms_size() &&
+          claim.dependency_open_unix_ms(index) != 0) {
+        wire::EpochOrigin origin;
+        origin.set_rebuild_id(request.rebuild_id());
+        origin.set_open_unix_ms(claim.dependency_open_unix_ms(index));
+        const auto lost = describe_lost_epoch(dependency, origin);
+        if (lost && (lost->state() == wire::EpochInfo::ABORTED || context.format_version >= 5)) {
+          return abort_for_dependency(request.epoch(), dependency, context);
+        }
+      }
+      const auto state = outcomes_.get_state(dependency);
+      if (state == wire::EpochInfo::COMMITTED) {
+        // The base rule exempts it.
+        if (request.has_run() && dependency > request.run().base_epoch() &&
+            epoch.get_dependencies().size() < kMaxDependencyCount) {
+          epoch.add_dependency(dependency);
+        }
+        continue;
+      }
+      if (state == wire::EpochInfo::ABORTED || dependency <= get_committed_epoch() ||
+          epoch.get_dependencies().size() >= kMaxDependencyCount) {
+        return abort_for_dependency(request.epoch(), dependency, context);
+      }
+      epoch.add_dependency(dependency);
+    }
+  }
+  return {};
+}
+
+Status Container::add_late_dependencies(const wire::FinishEpochRequest& request,
+                                        ApplyContext& context) {
+  for (const auto& finish : request.ranks()) {
+    for (const auto& dependency : finish.late_dependencies()) {
+      const EpochNumber number = dependency.epoch();
+      const bool is_undecided = open_epochs_.contains(number);
+      if (number >= request.epoch() || describe_lost_epoch(number, dependency.origin()) ||
+          (!is_undecided && outcomes_.get_state(number) != wire::EpochInfo::COMMITTED)) {
+        return abort_for_dependency(request.epoch(), number, context);
+      }
+      if (is_undecided) open_epochs_.at(request.epoch()).add_late_dependency(number);
+    }
+  }
+  return {};
+}
+
+Status Container::abort_for_dependency(EpochNumber epoch, EpochNumber dependency,
+                                       ApplyContext& context) {
+  wire::EpochInfo info = open_epochs_.at(epoch).describe_epoch();
+  const bool is_aborted = outcomes_.get_state(dependency) == wire::EpochInfo::ABORTED;
+  info.set_detail(fmt::format("it depends on epoch {}, which {}", dependency,
+                              is_aborted ? "was aborted" : "has no recorded commit"));
+  abort_with_dependents(std::move(info), context);
+  return make_aborted_error(epoch);
+}
+
+Status Container::finish_epoch(const wire::FinishEpochRequest& request, ApplyContext& context) {
+  OpenEpoch* epoch = find_or_null(open_epochs_, request.epoch());
+  if (!epoch) {
+    if (request.epoch() <= get_committed_epoch() ||
+        outcomes_.get_state(request.epoch()) == wire::EpochInfo::ABORTED) {
+      return {};
+    }
+    return make_error(ErrorCode::kNotFound, "epoch {} was never opened", request.epoch());
+  }
+  RETURN_IF_ERROR(epoch->check_finish(request));
+  if (epoch->is_sealed()) return {};
+  if (std::optional<EpochWrites>& writes = epoch->get_writes()) {
+    RETURN_IF_ERROR(write_history_.collect_writes(request, writes->writes));
+    if (context.format_version >= 8) writes->add_rank_bases(request);
+  }
+  if (!add_late_dependencies(request, context).is_ok()) return {};  // The epoch has aborted.
+  epoch->finish_ranks(request, context.unix_ms);
+  if (epoch->is_sealed()) context.changes.sealed_epochs.push_back({get_id(), request.epoch()});
+  return {};
+}
+
+Result<wire::EpochInfo> Container::abort_epoch(const wire::AbortEpochRequest& request,
+                                               ApplyContext& context) {
+  if (request.has_origin()) {
+    if (auto lost = describe_lost_epoch(request.epoch(), request.origin())) return *std::move(lost);
+  }
+  if (const OpenEpoch* epoch = find_or_null(open_epochs_, request.epoch())) {
+    wire::EpochInfo info = epoch->describe_epoch();
+    std::string detail = "an operator aborted it";
+    if (request.has_rank()) {
+      RETURN_IF_ERROR(epoch->check_session(request.rank(), request.session()));
+      epoch->list_rank(request.rank(), info);
+      detail = describe_rank(info.ranks(0)) + " aborted it";
+    } else {
+      record_lost_epoch(request.epoch(), *epoch, context);
+    }
+    if (!request.reason().empty()) detail += ": " + request.reason().substr(0, kMaxReasonBytes);
+    info.set_detail(std::move(detail));
+    abort_with_dependents(std::move(info), context);
+  }
+  wire::EpochInfo info = describe_epoch(request.epoch());
+  if (info.state() != wire::EpochInfo::UNKNOWN) return info;
+  return make_error(ErrorCode::kNotFound, "epoch {} is not open and has no recorded outcome",
+                    request.epoch());
+}
+
+Status Container::abort_epoch(const stored::AbortEpoch& command, ApplyContext& context) {
+  const OpenEpoch* epoch = find_or_null(open_epochs_, command.epoch());
+  if (!epoch) return make_error(ErrorCode::kEpochClosed, "epoch {} is decided", command.epoch());
+  wire::EpochInfo info = epoch->describe_epoch();
+  std::string detail = command.reason().substr(0, kMaxReasonBytes);
+  if (command.blames_unfinished_ranks()) {
+    epoch->list_blamed_ranks(command, info);
+    if (info.ranks().empty()) return {ErrorCode::kConflict, "the blamed ranks have finished"};
+    detail += ": " + describe_rank(info.ranks(0));
+    if (info.rank_count() > 1) detail += fmt::format(" and {} more", info.rank_count() - 1);
+    record_lost_epoch(command.epoch(), *epoch, context);
+  }
+  info.set_detail(std::move(detail));
+  abort_with_dependents(std::move(info), context);
+  return {};
+}
+
+void Container::abort_epochs_for_upgrade(ApplyContext& context) {
+  while (!open_epochs_.empty()) {
+    wire::EpochInfo info = open_epochs_.begin()->second.describe_epoch();
+    info.set_detail("the cluster was upgraded before the epoch committed");
+    abort_with_dependents(std::move(info), context);
+  }
+}
+
+void Container::end_legacy_epochs(ApplyContext& context) {
+  info_.set_last_legacy_epoch(info_.highest_committed_epoch());
+  // So far they cover the entries after this coordinator's snapshot, which differs from its peers'.
+  total_digest_ = {};
+  for (auto& [group, history] : histories_) history.clear_total();
+  context.changes.containers.insert(get_id());
+}
+
+void Container::abort_with_dependents(wire::EpochInfo info, ApplyContext& context) {
+  std::set<EpochNumber> aborted = {info.epoch()};
+  close_epoch(std::move(info), wire::EpochInfo::ABORTED, context);
+  // Dependencies point to lower epochs, so one ascending pass finds the transitive ones.
+  for (auto next = open_epochs_.upper_bound(*aborted.begin()); next != open_epochs_.end();) {
+    const OpenEpoch& epoch = (next++)->second;
+    const auto dependencies = epoch.list_all_dependencies();
+    const auto cause = std::ranges::find_if(
+        dependencies, [&](EpochNumber base) { return aborted.contains(base); });
+    if (cause == dependencies.end()) continue;
+    wire::EpochInfo dependent = epoch.describe_epoch();
+    dependent.set_detail(fmt::format("it depends on epoch {}, which was aborted", *cause));
+    aborted.insert(dependent.epoch());
+    close_epoch(std::move(dependent), wire::EpochInfo::ABORTED, context);
+  }
+}
+
+void Container::close_epoch(wire::EpochInfo info, wire::EpochInfo::State state,
+                            ApplyContext& context) {
+  info.set_state(state);
+  info.set_decision_unix_ms(context.unix_ms);
+  if (context.format_version >= 5) info.set_decision_uptime_ms(context.uptime_ms);
+  record_profile(info, context);
+  if (auto epoch = open_epochs_.extract(info.epoch()))
+    context.changes.closed_epochs.push_back(std::move(epoch.mapped()));
+  context.changes.containers.insert(get_id());
+  context.changes.decided_epochs.push_back({get_id(), info.epoch()});
+  if (state == wire::EpochInfo::COMMITTED) {
+    outcomes_.add_commit(std::move(info));
+    return;
+  }
+  outcomes_.add_abort(std::move(info), [this](EpochNumber low, EpochNumber high) {
+    const auto next = open_epochs_.upper_bound(low);
+    return next != open_epochs_.end() && next->first < high;
+  });
+}
+
+Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext& context) {
+  if (open_epochs_.empty() || open_epochs_.begin()->first != command.epoch()) {
+    return make_error(ErrorCode::kConflict, "epoch {} is not the lowest undecided epoch",
+                      command.epoch());
+  }
+  const OpenEpoch& epoch = open_epochs_.begin()->second;
+  if (!epoch.is_sealed()) {
+    return make_error(ErrorCode::kConflict, "epoch {} has unfinished ranks", command.epoch());
+  }
+  if (command.base_epoch() != get_committed_epoch()) {
+    return make_error(ErrorCode::kConflict, "base_epoch is {}, but highest_committed_epoch is {}",
+                      command.base_epoch(), get_committed_epoch());
+  }
+  for (const EpochNumber dependency : epoch.list_all_dependencies()) {
+    if (outcomes_.get_state(dependency) == wire::EpochInfo::COMMITTED) continue;
+    return abort_for_dependency(command.epoch(), dependency, context);
+  }
+  RETURN_IF_ERROR(apply_base_rule(epoch, context));
+  const auto min_copy_count = check_certificates(command, epoch.get_digest(), context);
+  RETURN_IF_ERROR(min_copy_count);
+
+  for (const auto& certificate : command.certificates()) {
+    wire::GroupHistory& history = histories_[GroupId(certificate.group())];
+    history.set_group(certificate.group());
+    append_commit(command.epoch(), certificate.digest(), history);
+    total_digest_ += decode_digest(certificate.digest());
+  }
+  retain_replicated_epoch(epoch, command);
+  retain_visible_commit(context);
+  info_.set_highest_committed_epoch(command.epoch());
+  advance_next_epoch(command.epoch(), context);
+  info_.set_commit_unix_ms(context.unix_ms);
+  retention_.add_committed_epoch(
+      command.epoch(), make_commit_time(command.epoch(), context), get_settings(),
+      [&](EpochNumber dropped_epoch) { retain_until_publication(dropped_epoch, context); });
+  wire::EpochInfo info = epoch.describe_epoch();
+  info.set_min_copy_count(*min_copy_count);
+  record_writes(epoch, command.implicit_creations(), info, context);
+  if (context.format_version >= 5) ownership_.record_commit(epoch.get_run_id(), command.epoch());
+  close_epoch(std::move(info), wire::EpochInfo::COMMITTED, context);
+  return {};
+}
+
+Status Container::drop_digests(const stored::DropDigests& command) {
+  if (command.groups_size() != command.through_epochs_size()) {
+    return {ErrorCode::kInvalidArgument, "groups and through_epochs differ in length"};
+  }
+  for (int index = 0; index < command.groups_size(); ++index) {
+    wire::GroupHistory* history = find_or_null(histories_, GroupId(command.groups(index)));
+    if (!history) continue;
+    const EpochNumber epoch = command.through_epochs(index);
+    drop_missed_digests_through(
+        epoch,
+        index < command.installed_epochs_size() ? command.installed_epochs(index) : kMaxEpoch,
+        *history);
+  }
+  return {};
+}
+
+Status Container::check_deletion(bool force) const {
+  if (const size_t pin_count = retention_.get_pins().size(); pin_count > 0) {
+    return make_error(ErrorCode::kConflict, "container {} has {} pins; release them first",
+                      quote_text(get_name()), pin_count);
+  }
+  const auto& snapshots = retention_.get_named_snapshots();
+  if (force || (snapshots.empty() && open_epochs_.empty())) return {};
+  std::vector<std::string> uses;
+  if (!snapshots.empty()) {
+    uses.push_back(fmt::format("{} named snapshots (first: {})", snapshots.size(),
+                               quote_text(snapshots.begin()->first)));
+  }
+  if (!open_epochs_.empty()) {
+    uses.push_back(fmt::format("{} open epochs (first: {})", open_epochs_.size(),
+                               open_epochs_.begin()->first));
+  }
+  return make_error(ErrorCode::kConflict,
+                    "container {} has {}; to delete them too, set force (--force)",
+                    quote_text(get_name()), fmt::join(uses, " and "));
+}
+
+wire::ContainerInfo Container::describe_container() const {
+  wire::ContainerInfo info = info_;
+  for (const EpochNumber epoch : retention_.list_retained_epochs()) info.add_retained_epochs(epoch);
+  for (const auto& [number, epoch] : open_epochs_) info.add_open_epochs(number);
+  if (!open_epochs_.empty()) {
+    info.set_next_epoch(std::max(info.next_epoch(), open_epochs_.rbegin()->first + 1));
+  }
+  if (const auto epoch = retention_.get_replicated_epoch()) info.set_replicated_epoch(*epoch);
+  ownership_.describe_ownership(info);
+  return info;
+}
+
+wire::EpochInfo Container::describe_epoch(EpochNumber epoch) const {
+  const OpenEpoch* open = find_or_null(open_epochs_, epoch);
+  if (!open) return outcomes_.describe_epoch(epoch);
+  wire::EpochInfo info = open->describe_epoch();
+  if (!open->is_sealed()) {
+    open->list_unfinished_ranks({}, info);
+    info.set_detail(
+        fmt::format("waits for {} of {} ranks", info.rank_count(), info.writer_count()));
+  } else if (epoch != open_epochs_.begin()->first) {
+    info.set_detail(fmt::format("waits for epoch {}", open_epochs_.begin()->first));
+  }
+  return info;
+}
+
+}  // namespace epochstore::migration::log_v8

@@ -1,0 +1,196 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "migration/log_v8/definitions.h"
+#include "migration/log_v8/membership.h"
+#include "migration/log_v8/open_epoch.h"
+#include "migration/log_v8/outcomes.h"
+#include "migration/log_v8/ownership.h"
+#include "migration/log_v8/profile_history.h"
+#include "migration/log_v8/retention.h"
+#include "migration/log_v8/write_history.h"
+
+namespace epochstore::migration::log_v8 {
+
+struct EpochId {
+  uint64_t container = 0;
+  EpochNumber epoch = 0;
+
+  auto operator<=>(const EpochId&) const = default;
+};
+
+// What applying log entries changed, for the leader to act on.
+struct Changes {
+  std::set<uint64_t> containers;  // Deleted, or their directives differ other than by a seal.
+  std::set<ServerId> servers;     // They joined or left a group.
+  std::set<uint64_t> snapshot_containers;  // Those of `containers` whose named snapshots changed.
+  std::set<uint64_t> published_containers;
+  std::set<uint64_t> trimmed_containers;  // Their publication released epochs.
+  std::vector<EpochId> sealed_epochs;
+  std::vector<EpochId> decided_epochs;
+  std::vector<OpenEpoch> closed_epochs;  // Their state, so that the caller chooses when to free it.
+  std::vector<uint64_t> revoked_credentials;
+  bool has_pin_change = false;  // A pin was added or renewed.
+};
+
+struct ApplyContext {
+  uint32_t format_version = 0;  // Of the log entry, which must apply as it did in its release.
+  uint64_t unix_ms = 0;
+  uint64_t uptime_ms = 0;   // See stored::LogEntry.
+  uint64_t outage_ms = 0;   // Likewise.
+  uint64_t leadership = 0;  // Likewise.
+  Principal principal;
+  bool is_log_unconfirmed = false;  // See stored::Request.
+  const stored::Observation* observation = nullptr;
+  const stored::SpaceLimit* space_limit = nullptr;
+  const wire::Deferral* deferral = nullptr;
+  const Membership& membership;
+  Changes& changes;
+};
+
+// The last committed epoch that wrote to the group, or 0.
+EpochNumber get_last_written(const wire::GroupHistory& history);
+
+bool can_prune_pin(const Principal& principal, const stored::Pin& pin);
+
+// The replicated state of one container. A method that returns an error changes nothing, except
+// that a join or commit whose dependency has not committed, or a commit that breaks the base rule,
+// aborts its epoch.
+class Container {
+ public:
+  Container(uint64_t id, std::string name);
+  explicit Container(const stored::Container& saved);
+  stored::Container save_state() const;
+
+  Status update_settings(const wire::ContainerSettings& settings, ApplyContext& context);
+  void record_accepted_loss() { info_.set_has_accepted_loss(true); }
+  // Aborts the undecided epochs of an older release.
+  void abort_epochs_for_upgrade(ApplyContext& context);
+  // Sets last_legacy_epoch. Requires that no epoch is undecided.
+  void end_legacy_epochs(ApplyContext& context);
+
+  Status check_takeover(const wire::TakeOverRequest& request) const;
+  Result<wire::TakeOverResponse> take_over(const wire::TakeOverRequest& request,
+                                           ApplyContext& context);
+  void end_run(const wire::EndRunRequest& request) { ownership_.end_run(request); }
+  void resume_owner(const stored::ResumeOwner& command) { ownership_.resume_owner(command); }
+  void suspend_owner(const stored::SuspendOwner& command) { ownership_.suspend_owner(command); }
+
+  // Fails with kFenced if the log was rebuilt after the rebuild with `rebuild_id`.
+  Status check_rebuild_id(uint64_t rebuild_id) const;
+  Status check_join(const wire::JoinEpochRequest& request) const;
+  Result<wire::JoinEpochResponse> join_epoch(const wire::JoinEpochRequest& request,
+                                             ApplyContext& context);
+  Status finish_epoch(const wire::FinishEpochRequest& request, ApplyContext& context);
+  Result<wire::EpochInfo> abort_epoch(const wire::AbortEpochRequest& request,
+                                      ApplyContext& context);
+  Status abort_epoch(const stored::AbortEpoch& command, ApplyContext& context);
+  Status commit_epoch(const stored::CommitEpoch& command, ApplyContext& context);
+  Status drop_digests(const stored::DropDigests& command);
+  Status record_replication(const stored::RecordReplication& command, ApplyContext& context);
+  Status record_publication(const stored::RecordPublication& command, ApplyContext& context);
+
+  Result<wire::PinInfo> acquire_pin(const wire::AcquirePinRequest& request, ApplyContext& context,
+                                    bool may_refuse_for_space = false);
+  Status renew_pin(const wire::RenewPinRequest& request, const ApplyContext& context);
+  Status prune_pins(const wire::PrunePinsRequest& request, ApplyContext& context);
+  Status expire_pin(const stored::ExpirePin& command, ApplyContext& context);
+  Status release_pin(const wire::ReleasePinRequest& request, ApplyContext& context);
+  Result<wire::PinInfo> create_named_snapshot(const wire::CreateNamedSnapshotRequest& request,
+                                              ApplyContext& context);
+  Status delete_named_snapshot(const std::string& name, ApplyContext& context);
+
+  // Pins always prevent a deletion; named snapshots and open epochs do so without `force`.
+  Status check_deletion(bool force) const;
+  wire::ContainerInfo describe_container() const;
+  wire::EpochInfo describe_epoch(EpochNumber epoch) const;
+  // An undecided epoch's profile extends to `unix_ms`, and has no servers.
+  std::optional<wire::EpochProfile> describe_profile(EpochNumber epoch, uint64_t unix_ms) const;
+  // Returns an abort if this log has lost the epoch that a client joined, UNKNOWN if the commit of
+  // that number may be another epoch's, and otherwise nothing.
+  // The state must be current, since a follower may not have applied the join yet.
+  std::optional<wire::EpochInfo> describe_lost_epoch(EpochNumber epoch,
+                                                     const wire::EpochOrigin& origin) const;
+
+  uint64_t get_id() const { return info_.id(); }
+  const std::string& get_name() const { return info_.name(); }
+  const wire::ContainerSettings& get_settings() const { return info_.settings(); }
+  EpochNumber get_committed_epoch() const { return info_.highest_committed_epoch(); }
+  const std::map<EpochNumber, OpenEpoch>& get_open_epochs() const { return open_epochs_; }
+  const Retention& get_retention() const { return retention_; }
+  // By group; only groups that were ever written.
+  const std::map<GroupId, wire::GroupHistory>& get_histories() const { return histories_; }
+  bool has_unpublished_commit() const { return published_epoch_ < get_committed_epoch(); }
+  // The retained set once all commits are published. Ascending.
+  std::vector<EpochNumber> list_epochs_retained_after_publication() const;
+  // The newest epoch that a reader can pin or name. It is retained, and no client knows of a later
+  // commit. It is unpublished only after an upgrade or a rebuild of the log.
+  EpochNumber get_visible_epoch() const {
+    return superseded_commits_.empty() ? get_committed_epoch()
+                                       : superseded_commits_.front().epoch();
+  }
+
+ private:
+  bool has_forgotten_origin(EpochNumber epoch, const wire::EpochOrigin& origin) const;
+  void record_opening(uint64_t leadership);
+  Status check_epoch_is_joinable(const wire::JoinEpochRequest& request) const;
+  void advance_next_epoch(EpochNumber used_epoch, const ApplyContext& context);
+  Status add_dependencies(const wire::JoinEpochRequest& request, ApplyContext& context);
+  Status add_late_dependencies(const wire::FinishEpochRequest& request, ApplyContext& context);
+  // Aborts `epoch`, the lowest undecided one, if it conflicts with another run's.
+  // Returns the last update that is neither of `run` nor in `dependencies`, or 0. An epoch whose
+  // outcome has no details counts as such an update.
+  EpochNumber find_unrelated_update(uint64_t run, const std::set<EpochNumber>& dependencies) const;
+  Status apply_base_rule(const OpenEpoch& epoch, ApplyContext& context);
+  // Sets other_run_epoch in `info`, which describes `epoch`.
+  void record_writes(const OpenEpoch& epoch, const wire::WriteSet& implicit_creations,
+                     wire::EpochInfo& info, ApplyContext& context);
+  // See wire::TakeOverResponse.
+  std::vector<EpochNumber> list_restart_candidates(const ApplyContext& context) const;
+  // Sets wire::PinInfo::recovery_epoch where last_full_epoch has passed the loss.
+  void record_recovery_epochs(ApplyContext& context);
+  Status apply_takeover(const wire::TakeOverRequest& request, ApplyContext& context);
+  // A launch that was killed during its restart cannot release its pin, and a live one still reads.
+  void fence_restart_pin(uint64_t fenced_pin, ApplyContext& context);
+  void record_lost_epoch(EpochNumber number, const OpenEpoch& epoch, const ApplyContext& context);
+  void defer_replication(OpenEpoch& epoch, const ApplyContext& context) const;
+  // Precedes the commit of `epoch`.
+  void retain_replicated_epoch(const OpenEpoch& epoch, const stored::CommitEpoch& command);
+  // Precedes a commit.
+  void retain_visible_commit(const ApplyContext& context);
+  // Readers of the visible commit keep every epoch that the policy retained at that commit.
+  void retain_until_publication(EpochNumber epoch, const ApplyContext& context);
+  // The commits above get_visible_epoch(), ascending.
+  std::vector<EpochNumber> list_hidden_epochs() const;
+  Status make_aborted_error(EpochNumber epoch) const;
+  Status abort_for_dependency(EpochNumber epoch, EpochNumber dependency, ApplyContext& context);
+  // Aborts the epoch of `info`, whose detail and ranks give the cause, and its dependents.
+  void abort_with_dependents(wire::EpochInfo info, ApplyContext& context);
+  void close_epoch(wire::EpochInfo info, wire::EpochInfo::State state, ApplyContext& context);
+  // Call while the decided epoch is still in open_epochs_.
+  void record_profile(const wire::EpochInfo& decision, const ApplyContext& context);
+  Status check_epoch_is_retained(EpochNumber epoch) const;
+  // These two fail with kNoSpace if the request exceeds the leader's space limit.
+  Status admit_held_epoch(EpochNumber epoch, bool is_pin, const ApplyContext& context);
+  Status admit_settings(const wire::ContainerSettings& settings, const ApplyContext& context) const;
+  void note_retention_change(size_t previous_retained_count, ApplyContext& context) const;
+
+  wire::ContainerInfo info_;
+  std::map<EpochNumber, OpenEpoch> open_epochs_;
+  Outcomes outcomes_;
+  ProfileHistory profiles_;
+  Retention retention_;
+  WriteHistory write_history_;
+  Ownership ownership_;
+  std::vector<wire::OpeningPosition> opening_positions_;  // See stored::Container.
+  std::map<GroupId, wire::GroupHistory> histories_;
+  Digest total_digest_;
+  EpochNumber published_epoch_ = 0;
+  std::vector<stored::SupersededCommit> superseded_commits_;  // See stored::Container.
+};
+
+}  // namespace epochstore::migration::log_v8

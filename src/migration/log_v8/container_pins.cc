@@ -1,0 +1,237 @@
+// A container's pins and named snapshots.
+#include <algorithm>
+
+#include "common/error.h"
+#include "common/lookup.h"
+#include "migration/log_v8/age_rules.h"
+#include "migration/log_v8/container.h"
+#include "migration/log_v8/definitions.h"
+#include "migration/log_v8/validation.h"
+
+namespace epochstore::migration::log_v8 {
+namespace {
+
+// The cluster key may act for any holder.
+Status check_holder(const stored::Pin& pin, const Principal& principal, uint64_t client_id) {
+  if (principal.access == Access::kCluster ||
+      (can_prune_pin(principal, pin) && pin.info().holder().client_id() == client_id)) {
+    return {};
+  }
+  return make_error(ErrorCode::kPermissionDenied, "pin {:016x} has another holder",
+                    pin.info().pin());
+}
+
+// One credential's pins must not lock out the other credentials, nor those a takeover.
+size_t get_pin_limit(const Retention& retention, bool is_takeover, const ApplyContext& context) {
+  constexpr size_t kReservedPinCountPerCredential = 1024;
+  constexpr size_t kReserveCount = Retention::kMaxPinCount / 4;
+  if (context.format_version < 5) return Retention::kMaxPinCount;
+  if (is_takeover) return Retention::kMaxPinCount + 2 * kReserveCount;
+  const size_t pin_count = retention.get_pin_count(context.principal.credential_id);
+  return Retention::kMaxPinCount + (pin_count < kReservedPinCountPerCredential ? kReserveCount : 0);
+}
+
+}  // namespace
+
+bool can_prune_pin(const Principal& principal, const stored::Pin& pin) {
+  return principal.access == Access::kCluster || pin.credential() == principal.credential_id;
+}
+
+Status Container::check_epoch_is_retained(EpochNumber epoch) const {
+  if (epoch > get_visible_epoch()) {
+    return make_error(ErrorCode::kNotFound,
+                      "epoch {} is not committed: highest_committed_epoch is {}", epoch,
+                      get_visible_epoch());
+  }
+  if (retention_.is_retained(epoch)) return {};
+  if (outcomes_.get_state(epoch) == wire::EpochInfo::ABORTED) {
+    return make_error(ErrorCode::kNotFound, "epoch {} is not committed: it was aborted", epoch);
+  }
+  return make_error(
+      ErrorCode::kSnapshotReleased,
+      "epoch {} is not retained: highest_committed_epoch is {} and retain_count is {}", epoch,
+      get_visible_epoch(), get_settings().retain_count());
+}
+
+Result<wire::PinInfo> Container::acquire_pin(const wire::AcquirePinRequest& request,
+                                             ApplyContext& context, bool may_refuse_for_space) {
+  RETURN_IF_ERROR(validate_acquire(request));
+  if (const stored::Pin* held = find_or_null(retention_.get_pins(), request.pin())) {
+    if (held->credential() == context.principal.credential_id &&
+        held->info().holder().client_id() == request.holder().client_id()) {
+      return held->info();
+    }
+    return make_error(ErrorCode::kConflict, "pin {:016x} has another holder", request.pin());
+  }
+  if (retention_.is_released(request.pin())) {
+    return make_error(ErrorCode::kSnapshotReleased, "pin {:016x} was released", request.pin());
+  }
+  const bool is_takeover = !may_refuse_for_space;
+  if (retention_.get_pins().size() >= get_pin_limit(retention_, is_takeover, context)) {
+    return make_error(ErrorCode::kLimitExceeded, "container {} has {} pins, the limit",
+                      quote_text(get_name()), retention_.get_pins().size());
+  }
+  EpochNumber epoch = request.has_epoch() ? request.epoch() : get_visible_epoch();
+  if (request.has_name()) {
+    const wire::PinInfo* snapshot = find_or_null(retention_.get_named_snapshots(), request.name());
+    if (!snapshot) {
+      return make_error(ErrorCode::kNotFound, "snapshot {} does not exist",
+                        quote_text(request.name()));
+    }
+    epoch = snapshot->epoch();
+  }
+  // A takeover restarts from the newest decision, and its response waits for the publication.
+  if (!is_takeover || !retention_.is_retained(epoch))
+    RETURN_IF_ERROR(check_epoch_is_retained(epoch));
+  if (may_refuse_for_space) RETURN_IF_ERROR(admit_held_epoch(epoch, /*is_pin=*/true, context));
+  stored::Pin pin;
+  pin.set_credential(context.principal.credential_id);
+  pin.set_is_read_only(context.format_version >= 5 &&
+                       context.principal.access == Access::kReadOnly);
+  wire::PinInfo& info = *pin.mutable_info();
+  info.set_pin(request.pin());
+  info.set_epoch(epoch);
+  *info.mutable_holder() = request.holder();
+  info.set_acquire_unix_ms(context.unix_ms);
+  info.set_last_contact_unix_ms(context.unix_ms);
+  info.set_time_to_live_ms(request.time_to_live_ms());
+  if (request.time_to_live_ms() != 0) {
+    pin.set_expiry_uptime_ms(context.uptime_ms + request.time_to_live_ms());
+  }
+  retention_.add_pin(pin);
+  context.changes.has_pin_change = true;
+  return info;
+}
+
+Status Container::release_pin(const wire::ReleasePinRequest& request, ApplyContext& context) {
+  const stored::Pin* held = find_or_null(retention_.get_pins(), request.pin());
+  if (held) RETURN_IF_ERROR(check_holder(*held, context.principal, request.client_id()));
+  const size_t retained_count = retention_.get_retained_count();
+  retention_.release_pin(request.pin());
+  note_retention_change(retained_count, context);
+  return {};
+}
+
+Result<wire::PinInfo> Container::create_named_snapshot(
+    const wire::CreateNamedSnapshotRequest& request, ApplyContext& context) {
+  RETURN_IF_ERROR(validate_name("snapshot name", request.name()));
+  const auto& snapshots = retention_.get_named_snapshots();
+  const wire::PinInfo* existing = find_or_null(snapshots, request.name());
+  if (existing && (request.last_lost_epoch() == 0 || existing->epoch() != request.epoch())) {
+    return make_error(ErrorCode::kAlreadyExists, "snapshot {} already exists, at epoch {}",
+                      quote_text(request.name()), existing->epoch());
+  }
+  if (!existing && snapshots.size() >= Retention::kMaxNamedSnapshotCount) {
+    return make_error(ErrorCode::kLimitExceeded, "container {} has {} named snapshots, the limit",
+                      quote_text(get_name()), Retention::kMaxNamedSnapshotCount);
+  }
+  wire::PinInfo snapshot;
+  snapshot.set_name(request.name());
+  snapshot.set_epoch(request.has_epoch() ? request.epoch() : get_visible_epoch());
+  snapshot.set_acquire_unix_ms(context.unix_ms);
+  RETURN_IF_ERROR(check_epoch_is_retained(snapshot.epoch()));
+  RETURN_IF_ERROR(admit_held_epoch(snapshot.epoch(), /*is_pin=*/false, context));
+  snapshot.set_last_lost_epoch(
+      std::max(request.last_lost_epoch(), existing ? existing->last_lost_epoch() : 0));
+  snapshot.set_has_lost_names(request.has_lost_names() || (existing && existing->has_lost_names()));
+  retention_.add_named_snapshot(snapshot);
+  if (snapshot.has_lost_names()) record_recovery_epochs(context);
+  context.changes.containers.insert(get_id());
+  context.changes.snapshot_containers.insert(get_id());
+  return snapshot;
+}
+
+Status Container::delete_named_snapshot(const std::string& name, ApplyContext& context) {
+  RETURN_IF_ERROR(validate_name("snapshot name", name));
+  if (!retention_.delete_named_snapshot(name)) {
+    return make_error(ErrorCode::kNotFound, "snapshot {} does not exist", quote_text(name));
+  }
+  context.changes.containers.insert(get_id());
+  context.changes.snapshot_containers.insert(get_id());
+  return {};
+}
+
+void Container::note_retention_change(size_t previous_retained_count, ApplyContext& context) const {
+  if (retention_.get_retained_count() != previous_retained_count) {
+    context.changes.containers.insert(get_id());
+  }
+}
+
+Status Container::renew_pin(const wire::RenewPinRequest& request, const ApplyContext& context) {
+  RETURN_IF_ERROR(validate_renewal(request));
+  const stored::Pin* held = find_or_null(retention_.get_pins(), request.pin());
+  if (!held) {
+    return make_error(ErrorCode::kSnapshotReleased, "pin {:016x} has expired or was released",
+                      request.pin());
+  }
+  RETURN_IF_ERROR(check_holder(*held, context.principal, request.client_id()));
+  const uint64_t time_to_live_ms =
+      request.time_to_live_ms() != 0 ? request.time_to_live_ms() : held->info().time_to_live_ms();
+  retention_.extend_pin(request.pin(), context.uptime_ms + time_to_live_ms);
+  context.changes.has_pin_change |= !context.is_log_unconfirmed;
+  return {};
+}
+
+Status Container::prune_pins(const wire::PrunePinsRequest& request, ApplyContext& context) {
+  for (const uint64_t pin : request.pins()) {
+    const stored::Pin* held = find_or_null(retention_.get_pins(), pin);
+    if (!held || can_prune_pin(context.principal, *held)) continue;
+    return make_error(ErrorCode::kPermissionDenied, "pin {:016x} belongs to another credential",
+                      pin);
+  }
+  const size_t retained_count = retention_.get_retained_count();
+  for (const uint64_t pin : request.pins()) {
+    if (retention_.get_pins().contains(pin)) retention_.release_pin(pin);
+  }
+  note_retention_change(retained_count, context);
+  return {};
+}
+
+Status Container::expire_pin(const stored::ExpirePin& command, ApplyContext& context) {
+  const stored::Pin* held = find_or_null(retention_.get_pins(), command.pin());
+  if (!held || (held->expiry_uptime_ms() == 0 && !command.is_fenced())) {
+    return make_error(ErrorCode::kNotFound, "pin {:016x} has no time_to_live", command.pin());
+  }
+  if (command.expiry_uptime_ms() != 0 && command.expiry_uptime_ms() != held->expiry_uptime_ms()) {
+    return make_error(ErrorCode::kConflict, "pin {:016x} was renewed", command.pin());
+  }
+  const size_t retained_count = retention_.get_retained_count();
+  retention_.release_pin(command.pin());
+  note_retention_change(retained_count, context);
+  return {};
+}
+
+// A container's first pin is always granted, so that a full cluster can still be read. A named
+// snapshot leaves room for that pin.
+Status Container::admit_held_epoch(EpochNumber epoch, bool is_pin, const ApplyContext& context) {
+  const stored::SpaceLimit* limit =
+      context.space_limit ? context.space_limit : retention_.find_held_epoch_limit();
+  if (!limit || epoch == 0 || retention_.is_held(epoch)) return {};
+  const bool has_pins = !retention_.get_pins().empty();
+  const size_t required_count = retention_.get_held_count() + (has_pins ? 1 : 2);
+  if ((is_pin && !has_pins) || required_count <= limit->max_epoch_count()) {
+    retention_.set_held_epoch_limit(*limit);
+    return {};
+  }
+  return make_error(ErrorCode::kNoSpace,
+                    "holding epoch {} of container {} would leave server {} no room for the next "
+                    "checkpoint; {}. Use a held epoch, end a hold (`epochstore snapshot prune`, "
+                    "`release` or `delete`), lower retain_count, or add servers",
+                    epoch, quote_text(get_name()), limit->server(), retention_.describe_holders());
+}
+
+Status Container::admit_settings(const wire::ContainerSettings& settings,
+                                 const ApplyContext& context) const {
+  if (!context.space_limit) return {};
+  const uint64_t epoch_count = count_max_retained_epochs(settings);
+  const uint64_t max_count = std::max<uint64_t>(context.space_limit->max_epoch_count(),
+                                                count_max_retained_epochs(get_settings()));
+  if (epoch_count <= max_count) return {};
+  return make_error(ErrorCode::kNoSpace,
+                    "retain_count and retain_by_age would retain up to {} epochs, and leave server "
+                    "{} no room for the next checkpoint: the limit is {}; {}",
+                    epoch_count, context.space_limit->server(), max_count,
+                    retention_.describe_holders());
+}
+
+}  // namespace epochstore::migration::log_v8

@@ -1,0 +1,36 @@
+// A container's deferred replication: the mode of each epoch, and the retention of the newest epoch
+// that has all its copies.
+#include "migration/log_v8/container.h"
+
+namespace epochstore::migration::log_v8 {
+
+void Container::defer_replication(OpenEpoch& epoch, const ApplyContext& context) const {
+  if (get_settings().is_replication_deferred() && context.deferral != nullptr) {
+    epoch.set_deferral(*context.deferral);
+  }
+}
+
+void Container::retain_replicated_epoch(const OpenEpoch& epoch,
+                                        const stored::CommitEpoch& command) {
+  // Without a backlog, the highest committed epoch has all its copies.
+  const bool is_deferred = epoch.get_deferral() || get_settings().is_replication_deferred();
+  if (retention_.get_replicated_epoch() ? command.is_base_replicated() : is_deferred) {
+    retention_.set_replicated_epoch(get_committed_epoch());
+  }
+}
+
+Status Container::record_replication(const stored::RecordReplication& command,
+                                     ApplyContext& context) {
+  const std::optional<EpochNumber> replicated_epoch = retention_.get_replicated_epoch();
+  if (!replicated_epoch || command.epoch() <= *replicated_epoch) return {};
+  const size_t retained_count = retention_.get_retained_count();
+  if (command.epoch() >= get_committed_epoch()) {
+    retention_.set_replicated_epoch(std::nullopt);
+  } else {
+    retention_.set_replicated_epoch(retention_.find_newest_retained_epoch(command.epoch()));
+  }
+  note_retention_change(retained_count, context);
+  return {};
+}
+
+}  // namespace epochstore::migration::log_v8

@@ -1,0 +1,267 @@
+// How a container keeps runs apart: the base rule, the takeover, and the identity of an epoch.
+#include <algorithm>
+
+#include "common/error.h"
+#include "common/lookup.h"
+#include "migration/log_v8/container.h"
+#include "migration/log_v8/container_record.h"
+#include "migration/log_v8/current_loss.h"
+#include "migration/log_v8/definitions.h"
+#include "migration/log_v8/validation.h"
+
+namespace epochstore::migration::log_v8 {
+
+Status Container::check_rebuild_id(uint64_t rebuild_id) const {
+  if (rebuild_id == get_rebuild_id(info_)) return {};
+  return make_error(ErrorCode::kFenced,
+                    "the coordinators' log was rebuilt after this client opened container {}: "
+                    "restart the job, or connect again",
+                    quote_text(get_name()));
+}
+
+std::optional<wire::EpochInfo> Container::describe_lost_epoch(
+    EpochNumber epoch, const wire::EpochOrigin& origin) const {
+  // The first rebuild after the join has kept only the epochs up to its highest committed one.
+  uint64_t previous_id = 0;
+  bool is_lost = origin.rebuild_id() != get_rebuild_id(info_);
+  for (const wire::LogRebuild& rebuild : info_.rebuilds()) {
+    if (std::exchange(previous_id, rebuild.id()) != origin.rebuild_id()) continue;
+    is_lost = epoch > rebuild.highest_committed_epoch();
+  }
+  // A backup can lack the join, since servers do not record joins.
+  const OpenEpoch* open = find_or_null(open_epochs_, epoch);
+  const wire::EpochInfo current = open ? open->describe_epoch() : outcomes_.describe_epoch(epoch);
+  is_lost |= current.state() == wire::EpochInfo::UNKNOWN && epoch > get_committed_epoch();
+  is_lost |= current.open_unix_ms() != 0 && origin.open_unix_ms() != 0 &&
+             current.open_unix_ms() != origin.open_unix_ms();
+  if (!is_lost && !has_forgotten_origin(epoch, origin)) return std::nullopt;
+  wire::EpochInfo info;
+  info.set_epoch(epoch);
+  if (!is_lost) return info;
+  info.set_state(wire::EpochInfo::ABORTED);
+  info.set_detail("the coordinators lost their log before it committed");
+  return info;
+}
+
+bool Container::has_forgotten_origin(EpochNumber epoch, const wire::EpochOrigin& origin) const {
+  // A rebuild forgets all opening times, and LogRebuild tells which commits it has kept.
+  return origin.open_unix_ms() != 0 && origin.rebuild_id() == get_rebuild_id(info_) &&
+         outcomes_.get_state(epoch) == wire::EpochInfo::COMMITTED &&
+         outcomes_.describe_epoch(epoch).open_unix_ms() == 0 &&
+         std::ranges::none_of(opening_positions_, [&](const wire::OpeningPosition& position) {
+           return position.leadership() == origin.opening_position().leadership() &&
+                  position.epoch_count() >= origin.opening_position().epoch_count();
+         });
+}
+
+void Container::record_opening(uint64_t leadership) {
+  constexpr size_t kMaxLeadershipCount = 64;
+  if (opening_positions_.empty() || opening_positions_.back().leadership() != leadership) {
+    opening_positions_.emplace_back().set_leadership(leadership);
+  }
+  opening_positions_.back().set_epoch_count(opening_positions_.back().epoch_count() + 1);
+  if (opening_positions_.size() > kMaxLeadershipCount) {
+    opening_positions_.erase(opening_positions_.begin());
+  }
+}
+
+Status Container::check_join(const wire::JoinEpochRequest& request) const {
+  RETURN_IF_ERROR(validate_join(request));
+  RETURN_IF_ERROR(check_rebuild_id(request.rebuild_id()));
+  RETURN_IF_ERROR(ownership_.check_not_fenced(request));
+  RETURN_IF_ERROR(check_epoch_is_joinable(request));
+  return open_epochs_.contains(request.epoch()) ? Status() : ownership_.check_new_epoch(request);
+}
+
+EpochNumber Container::find_unrelated_update(uint64_t run,
+                                             const std::set<EpochNumber>& dependencies) const {
+  EpochNumber epoch = write_history_.get_epoch_of_others(run);
+  while (epoch != 0) {
+    const wire::EpochInfo info = outcomes_.describe_epoch(epoch);
+    if (!dependencies.contains(epoch) && hash_run_id(info.run_id()) != run) break;
+    epoch = info.has_previous_update_epoch() ? info.previous_update_epoch() : epoch - 1;
+  }
+  return epoch;
+}
+
+Status Container::apply_base_rule(const OpenEpoch& epoch, ApplyContext& context) {
+  const std::optional<EpochWrites>& writes = epoch.get_writes();
+  if (!writes || !writes->base_epoch) return {};
+  std::set<EpochNumber> dependencies = epoch.get_dependencies();
+  // One rank's dependency is no base of a rank that has neither read nor joined it.
+  std::erase_if(dependencies, [&](EpochNumber dependency) {
+    return writes->rank_bases && writes->rank_bases->unread_epochs.contains_epoch(dependency);
+  });
+  const Author author = epoch.get_author();
+  EpochNumber unrelated_epoch = 0;
+  if (context.format_version >= 8) {
+    unrelated_epoch = find_unrelated_update(author.run, dependencies);
+  } else if (context.format_version >= 5) {
+    unrelated_epoch = outcomes_.find_highest_commit_except(dependencies);
+  }
+  std::optional<WriteConflict> conflict =
+      write_history_.find_conflict(*writes, author, dependencies, unrelated_epoch);
+  if (!conflict) conflict = write_history_.find_peer_conflict(*writes, author);
+  if (!conflict) return {};
+  const std::string other_run_id = outcomes_.describe_epoch(conflict->epoch).run_id();
+  wire::EpochInfo info = epoch.describe_epoch();
+  info.set_conflicting_object(conflict->object);
+  info.set_detail(fmt::format(
+      "conflict: its base is epoch {}, but epoch {} of {} has since updated {}; read the newest "
+      "snapshot and write again, or open an independent epoch",
+      conflict->base_epoch, conflict->epoch,
+      other_run_id.empty() ? "another run" : "run " + quote_text(other_run_id),
+      conflict->object == 0 ? "the container" : "an array, key or attribute that it updates"));
+  const EpochNumber number = info.epoch();
+  abort_with_dependents(std::move(info), context);
+  return make_aborted_error(number);
+}
+
+void Container::record_writes(const OpenEpoch& epoch, const wire::WriteSet& implicit_creations,
+                              wire::EpochInfo& info, ApplyContext& context) {
+  const EpochNumber number = info.epoch();
+  if (const std::optional<EpochWrites>& writes = epoch.get_writes()) {
+    Author author = epoch.get_author();
+    author.is_shared &= context.format_version >= 8;
+    if (context.format_version >= 7) {
+      info.set_previous_update_epoch(write_history_.get_last_update_epoch());
+    } else {
+      info.set_other_run_epoch(write_history_.get_epoch_of_others(author.run));
+    }
+    write_history_.add_commit(number, author, writes->writes,
+                              /*distrusts_widening=*/context.format_version >= 5);
+    WriteSet creations;
+    creations.add_writes(implicit_creations);
+    if (!creations.is_empty()) {
+      write_history_.add_commit(number, author, creations, /*distrusts_widening=*/true);
+    }
+    if (!writes->base_epoch && epoch.get_run_id() == ownership_.get_state().owner_run_id()) {
+      info_.set_last_full_epoch(number);
+      record_recovery_epochs(context);
+    }
+  } else {
+    write_history_.add_unknown_commit(number);
+  }
+}
+
+void Container::record_lost_epoch(EpochNumber number, const OpenEpoch& epoch,
+                                  const ApplyContext& context) {
+  // Entries of an older format must leave the state that a snapshot of that format restores.
+  if (epoch.get_writes())
+    ownership_.record_lost_epoch(epoch.get_run_id(), number, context.format_version);
+}
+
+std::vector<EpochNumber> Container::list_restart_candidates(const ApplyContext& context) const {
+  // The response waits for the publication.
+  std::vector<EpochNumber> epochs = context.format_version >= 7
+                                        ? list_epochs_retained_after_publication()
+                                        : retention_.list_retained_epochs();
+  EpochNumber oldest = get_committed_epoch();
+  bool has_current_loss = false;
+  for (const auto& [name, snapshot] : retention_.get_named_snapshots()) {
+    const bool is_current =
+        is_loss_current(snapshot, info_.last_full_epoch(), get_committed_epoch());
+    // The epochs before a current loss can have an earlier one.
+    if (!is_current && (snapshot.last_lost_epoch() == 0 || context.format_version < 4)) continue;
+    has_current_loss |= is_current && snapshot.epoch() < get_committed_epoch();
+    oldest = std::min(oldest, snapshot.epoch());
+    if (!snapshot.has_lost_names()) continue;
+    const EpochNumber end = std::max(snapshot.recovery_epoch(), snapshot.last_lost_epoch() + 1);
+    std::erase_if(epochs, [&](EpochNumber epoch) {
+      return epoch > snapshot.epoch() && (is_current || epoch < end);
+    });
+  }
+  if (!has_current_loss) return {};
+  std::erase_if(epochs, [&](EpochNumber epoch) { return epoch < oldest; });
+  std::ranges::reverse(epochs);
+  return epochs;
+}
+
+void Container::record_recovery_epochs(ApplyContext& context) {
+  std::vector<wire::PinInfo> recovered;
+  for (const auto& [name, snapshot] : retention_.get_named_snapshots()) {
+    if (snapshot.has_lost_names() && snapshot.recovery_epoch() == 0 &&
+        snapshot.last_lost_epoch() < info_.last_full_epoch()) {
+      recovered.push_back(snapshot);
+    }
+  }
+  for (wire::PinInfo& snapshot : recovered) {
+    snapshot.set_recovery_epoch(info_.last_full_epoch());
+    retention_.add_named_snapshot(std::move(snapshot));
+    context.changes.snapshot_containers.insert(get_id());
+  }
+}
+
+Status Container::check_takeover(const wire::TakeOverRequest& request) const {
+  const wire::ActiveRun& active = ownership_.get_state().active_run();
+  const bool names_run = !request.replaced_run_id().empty();
+  if (names_run || (request.yields_to_active_run() && !request.force())) {
+    // The process that opened an epoch may have exited while the run's other ranks still write.
+    for (const auto& [number, epoch] : open_epochs_) {
+      if (epoch.get_run_id() == active.run_id() && (names_run || active.is_owner())) continue;
+      return make_error(ErrorCode::kConflict, "another writer has epoch {} open", number);
+    }
+  }
+  return ownership_.check_takeover(request);
+}
+
+void Container::fence_restart_pin(uint64_t fenced_pin, ApplyContext& context) {
+  const auto is_held = [this](uint64_t pin) { return retention_.get_pins().contains(pin); };
+  if (!is_held(fenced_pin)) return;
+  if (ownership_.get_state().has_owner_process())
+    return ownership_.add_fenced_pin(fenced_pin, is_held);
+  const size_t retained_count = retention_.get_retained_count();
+  retention_.release_pin(fenced_pin);
+  note_retention_change(retained_count, context);
+}
+
+Status Container::apply_takeover(const wire::TakeOverRequest& request, ApplyContext& context) {
+  const std::vector<EpochNumber> candidates = list_restart_candidates(context);
+  wire::AcquirePinRequest pin;
+  pin.set_pin(request.pin());
+  pin.set_epoch(candidates.empty() ? get_committed_epoch() : candidates.back());
+  if (request.has_restart_epoch()) pin.set_epoch(request.restart_epoch());
+  *pin.mutable_holder() = request.process();
+  RETURN_IF_ERROR(validate_takeover(request));
+  RETURN_IF_ERROR(validate_acquire(pin));
+  RETURN_IF_ERROR(check_rebuild_id(request.rebuild_id()));
+  if (ownership_.is_applied(request)) return {};
+  RETURN_IF_ERROR(check_takeover(request));
+  RETURN_IF_ERROR(acquire_pin(pin, context, /*may_refuse_for_space=*/false));
+
+  if (context.format_version >= 4 && ownership_.get_owner_pin() != request.pin()) {
+    fence_restart_pin(ownership_.get_owner_pin(), context);
+  }
+  while (!open_epochs_.empty()) {
+    wire::EpochInfo info = open_epochs_.begin()->second.describe_epoch();
+    ownership_.fence_run(info.run_id());
+    info.set_is_fenced(true);
+    info.set_detail(fmt::format("run {} (pid {} on host {}) took the container over",
+                                quote_text(request.run_id()), request.process().pid(),
+                                quote_text(request.process().host())));
+    close_epoch(std::move(info), wire::EpochInfo::ABORTED, context);
+  }
+  wire::TakeOverResponse response;
+  response.set_restart_epoch(pin.epoch());
+  response.set_next_epoch(info_.next_epoch());
+  response.set_writer_timeout_ms(request.writer_timeout_ms() != 0
+                                     ? request.writer_timeout_ms()
+                                     : get_settings().writer_timeout_ms());
+  ownership_.record_takeover(request, response, context.principal.credential_id,
+                             context.format_version);
+  // Servers then refuse a restored log that lacks the takeover.
+  if (context.format_version >= 5) context.changes.containers.insert(get_id());
+  return {};
+}
+
+Result<wire::TakeOverResponse> Container::take_over(const wire::TakeOverRequest& request,
+                                                    ApplyContext& context) {
+  RETURN_IF_ERROR(apply_takeover(request, context));
+  wire::TakeOverResponse response = ownership_.get_state().takeover();
+  response.set_highest_committed_epoch(get_committed_epoch());
+  for (const EpochNumber epoch : list_restart_candidates(context))
+    response.add_restart_candidates(epoch);
+  return response;
+}
+
+}  // namespace epochstore::migration::log_v8

@@ -1,0 +1,77 @@
+#include "migration/log_v8/lineage.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+
+namespace epochstore::migration::log_v8 {
+
+void Lineage::add_revision(uint64_t leadership, bool changes_only_pins) {
+  EPOCHSTORE_CHECK(leadership != 0);
+  if (state_.log_id() == 0) state_.set_log_id(leadership);
+  const uint64_t number = get_revision().number() + 1;
+  const uint64_t pin_count = changes_only_pins ? get_revision().pin_revision_count() + 1 : 0;
+  auto& revisions = *state_.mutable_last_revisions();
+  if (get_revision().leadership() != leadership) revisions.Add();
+  wire::LogRevision& revision = *revisions.rbegin();
+  revision.set_log_id(state_.log_id());
+  revision.set_number(number);
+  revision.set_leadership(leadership);
+  revision.set_pin_revision_count(pin_count);
+  if (revisions.size() <= kMaxLeadershipCount) return;
+  state_.set_forgotten_through(revisions[0].number());
+  revisions.DeleteSubrange(0, 1);
+}
+
+const wire::LogRevision& Lineage::get_revision() const {
+  const auto& revisions = state_.last_revisions();
+  return revisions.empty() ? wire::LogRevision::default_instance() : *revisions.rbegin();
+}
+
+Status Lineage::check_registration(const wire::RegisterServerRequest& request) const {
+  const wire::LogRevision& revision = request.revision();
+  if (revision.log_id() == 0) return {};
+  if (state_.log_id() != 0 && revision.log_id() != state_.log_id()) {
+    return make_error(ErrorCode::kVersionMismatch,
+                      "the coordinators' log has id {:016x}, but server {} holds the data of log "
+                      "{:016x}",
+                      state_.log_id(), request.server(), revision.log_id());
+  }
+  // A rebuild replaces all pins, so it need not have seen the revisions that added them.
+  const uint64_t number = revision.number() - revision.pin_revision_count();
+  for (const stored::Lineage::RebuildLimit& limit : state_.rebuild_limits()) {
+    if (limit.server() == request.server() && limit.max_number() < number &&
+        number < state_.rebuild_number()) {
+      return make_error(
+          ErrorCode::kVersionMismatch,
+          "the coordinators' log was rebuilt without server {}, which may hold groups "
+          "that have moved since revision {}",
+          request.server(), limit.max_number());
+    }
+  }
+  if (number <= state_.forgotten_through()) return {};
+  const auto& revisions = state_.last_revisions();
+  const auto last =
+      std::ranges::lower_bound(revisions, revision.number(), {}, &wire::LogRevision::number);
+  if (last != revisions.end() && last->leadership() == revision.leadership()) return {};
+  return make_error(ErrorCode::kVersionMismatch,
+                    "the coordinators' log is stale: it lacks revision {}, which server {} has "
+                    "applied",
+                    revision.number(), request.server());
+}
+
+bool Lineage::proves_later_state(const wire::RegisterServerRequest& request,
+                                 const Status& result) const {
+  if (state_.log_id() == 0) return false;
+  if (result.is_ok()) return request.refused_log_id() == state_.log_id();
+  return result.code() == ErrorCode::kVersionMismatch &&
+         request.revision().log_id() == state_.log_id();
+}
+
+void Lineage::set_refusal(uint32_t server, bool is_refusing) {
+  auto& servers = *state_.mutable_refusing_servers();
+  servers.erase(std::remove(servers.begin(), servers.end(), server), servers.end());
+  if (is_refusing) servers.Add(server);
+}
+
+}  // namespace epochstore::migration::log_v8

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "epochstore/status.h"
+#include "migration/log_v8/stored.pb.h"
+
+namespace epochstore::migration::log_v8 {
+
+// The log's id, and the leadership that made each of its revisions. A log that is restored from a
+// backup continues under a new leadership, so it never contains a later revision of the original,
+// however many entries it gains.
+class Lineage {
+ public:
+  static constexpr int kMaxLeadershipCount = 4096;
+
+  Lineage() = default;
+  explicit Lineage(stored::Lineage saved) : state_(std::move(saved)) {}
+  const stored::Lineage& save_state() const { return state_; }
+
+  // The first revision's `leadership` also becomes the log's id.
+  void add_revision(uint64_t leadership, bool changes_only_pins = false);
+  const wire::LogRevision& get_revision() const;
+  // Fails with kVersionMismatch unless this log has had the server's revision.
+  Status check_registration(const wire::RegisterServerRequest& request) const;
+  // Whether a registration with `result` shows that the server has a later state of this very log.
+  bool proves_later_state(const wire::RegisterServerRequest& request, const Status& result) const;
+  void set_refusal(uint32_t server, bool is_refusing);
+
+ private:
+  stored::Lineage state_;
+};
+
+}  // namespace epochstore::migration::log_v8

@@ -1,0 +1,335 @@
+#include "migration/log_v8/membership.h"
+
+#include <algorithm>
+#include <map>
+
+#include "common/error.h"
+#include "migration/log_v8/definitions.h"
+
+namespace epochstore::migration::log_v8 {
+namespace {
+
+// Covers 960 GB against 1,024 GB, and the overheads of different file systems.
+bool is_nearly_equal(uint64_t left_bytes, uint64_t right_bytes) {
+  constexpr uint64_t kToleranceDivisor = 10;
+  const auto [lower_bytes, higher_bytes] = std::minmax(left_bytes, right_bytes);
+  return higher_bytes - lower_bytes <= lower_bytes / kToleranceDivisor;
+}
+
+}  // namespace
+
+const wire::Member* find_member(const wire::GroupEntry& group, ServerId server) {
+  for (const wire::Member& member : group.members()) {
+    if (member.server() == server.value) return &member;
+  }
+  return nullptr;
+}
+
+Membership::Membership(const stored::Snapshot& saved)
+    : map_(saved.map()), processes_(saved.processes().begin(), saved.processes().end()) {
+  index_groups();
+}
+
+void Membership::save_state(stored::Snapshot& saved) const {
+  *saved.mutable_map() = map_;
+  for (const auto& process : processes_) *saved.add_processes() = process;
+}
+
+Status Membership::format_cluster(const wire::ClusterMap& map) {
+  if (map_.version() != 0) return {ErrorCode::kAlreadyExists, "the cluster is already formatted"};
+  for (const auto& group : map.groups()) {
+    for (const auto& member : group.members()) {
+      if (member.server() < static_cast<uint32_t>(map.servers_size())) continue;
+      return make_error(ErrorCode::kInvalidArgument, "the map has no server {}", member.server());
+    }
+  }
+  map_ = map;
+  index_groups();
+  return {};
+}
+
+Status Membership::check_server_id(ServerId server) const {
+  if (server.value < get_server_count()) return {};
+  return make_error(ErrorCode::kNotFound, "server {} does not exist: the cluster has {} servers",
+                    server, get_server_count());
+}
+
+int Membership::count_domains(GroupId group, MemberMask selected_members) const {
+  size_t index = 0;
+  return count_domains(group, [&](const wire::Member&) { return selected_members.test(index++); });
+}
+
+int Membership::count_domains(GroupId group,
+                              absl::FunctionRef<bool(const wire::Member&)> is_selected) const {
+  DomainSet domains;
+  for (const wire::Member& member : get_group(group).members()) {
+    if (is_selected(member)) domains.add_domain(domains_[ServerId(member.server())]);
+  }
+  return domains.get_count();
+}
+
+bool Membership::is_retired(ServerId server) const {
+  return get_server(server).state() == wire::ServerEntry::REMOVED && groups_[server].empty();
+}
+
+Status Membership::register_server(const stored::RegisterServer& command, uint32_t format_version) {
+  const wire::RegisterServerRequest& request = command.request();
+  RETURN_IF_ERROR(check_server_id(ServerId(request.server())));
+  if (is_retired(ServerId(request.server()))) {
+    return make_error(ErrorCode::kNotFound, "server {} was removed from the cluster",
+                      request.server());
+  }
+  stored::ServerProcess& process = processes_[ServerId(request.server())];
+  if (process.incarnation() != 0 && process.start_nonce() == request.start_nonce()) return {};
+  const bool allows_takeover =
+      command.allow_takeover() ||
+      (command.has_judged_incarnation() && command.judged_incarnation() != process.incarnation());
+  if (request.previous_incarnation() != 0 && !allows_takeover) {
+    return make_error(ErrorCode::kConflict,
+                      "incarnation {} of server {} was replaced by incarnation {} with pid {}",
+                      request.previous_incarnation(), request.server(), process.incarnation(),
+                      process.pid());
+  }
+  RETURN_IF_ERROR(update_location(request, format_version));
+  process.set_incarnation(process.incarnation() + 1);
+  process.set_start_nonce(request.start_nonce());
+  process.set_pid(request.pid());
+  if (request.drive_bytes() != 0) update_weight(ServerId(request.server()), request.drive_bytes());
+  return {};
+}
+
+// A nearly equal drive keeps its weight, or takes an existing one. Equal drives therefore have
+// equal replica counts, and no data moves when a reported size varies.
+void Membership::update_weight(ServerId server, uint64_t drive_bytes) {
+  if (!is_nearly_equal(processes_[server].weight_bytes(), drive_bytes)) {
+    std::map<uint64_t, int> server_counts;  // By weight.
+    for (const ServerId other : get_server_ids()) {
+      const uint64_t weight_bytes = processes_[other].weight_bytes();
+      if (!is_retired(other) && is_nearly_equal(weight_bytes, drive_bytes))
+        ++server_counts[weight_bytes];
+    }
+    const auto most_common =
+        std::ranges::max_element(server_counts, {}, [](const auto& entry) { return entry.second; });
+    processes_[server].set_weight_bytes(server_counts.empty() ? drive_bytes : most_common->first);
+  }
+  if (map_.placement() == wire::EQUAL_AFTER_UPGRADE && has_uniform_weights()) {
+    map_.set_placement(wire::BY_DRIVE_SIZE);
+    publish_map();
+  }
+}
+
+// Considers the servers that have replicas.
+bool Membership::has_uniform_weights() const {
+  std::set<uint64_t> weights;
+  for (const ServerId server : get_server_ids()) {
+    if (!groups_[server].empty()) weights.insert(processes_[server].weight_bytes());
+  }
+  return weights.size() == 1 && !weights.contains(0);
+}
+
+Status Membership::set_placement(wire::Placement placement) {
+  if (placement != wire::BY_DRIVE_SIZE && placement != wire::EQUAL) {
+    return make_error(ErrorCode::kInvalidArgument, "placement {} cannot be set",
+                      static_cast<int>(placement));
+  }
+  if (map_.version() == 0) return {ErrorCode::kUnavailable, "the cluster is not yet formatted"};
+  if (placement == map_.placement()) return {};
+  map_.set_placement(placement);
+  publish_map();
+  return {};
+}
+
+Status Membership::update_location(const wire::RegisterServerRequest& request,
+                                   uint32_t format_version) {
+  wire::ServerEntry entry = get_server(ServerId(request.server()));
+  const bool has_new_address = request.address() != entry.address();
+  // Before format version 5, the failure domain changed only with the address.
+  const bool has_new_domain =
+      format_version >= 5 && request.failure_domain() != entry.failure_domain();
+  if (request.address().empty() || (!has_new_address && !has_new_domain)) return {};
+  RETURN_IF_ERROR(validate_name("address", request.address()));
+  RETURN_IF_ERROR(validate_name("failure_domain", request.failure_domain()));
+  if (const std::optional<ServerId> owner = find_server_by_address(request.address());
+      owner && has_new_address) {
+    return make_error(ErrorCode::kConflict,
+                      "server {} cannot move to address {}, which belongs to server {}",
+                      request.server(), quote_text(request.address()), *owner);
+  }
+  entry.set_address(request.address());
+  entry.set_failure_domain(request.failure_domain());
+  return set_server_entry(ServerId(request.server()), std::move(entry));
+}
+
+std::optional<ServerId> Membership::find_server_by_address(std::string_view address) const {
+  for (const ServerId server : get_server_ids()) {
+    const wire::ServerEntry& entry = get_server(server);
+    if (entry.address() == address && entry.state() != wire::ServerEntry::REMOVED) return server;
+  }
+  return std::nullopt;
+}
+
+Result<ServerId> Membership::add_server(const wire::AddServerRequest& request) {
+  RETURN_IF_ERROR(validate_name("address", request.address()));
+  RETURN_IF_ERROR(validate_name("failure_domain", request.failure_domain()));
+  if (const std::optional<ServerId> server = find_server_by_address(request.address())) {
+    const wire::ServerEntry& entry = get_server(*server);
+    if (entry.failure_domain() == request.failure_domain()) return *server;
+    return make_error(ErrorCode::kConflict, "address {} belongs to server {} in failure_domain {}",
+                      quote_text(entry.address()), *server, quote_text(entry.failure_domain()));
+  }
+  if (map_.servers_size() >= kMaxServerCount) {
+    return make_error(ErrorCode::kLimitExceeded, "all {} server ids are used", kMaxServerCount);
+  }
+  wire::ServerEntry& entry = *map_.add_servers();
+  entry.set_address(request.address());
+  entry.set_failure_domain(request.failure_domain());
+  publish_map();
+  return ServerId(get_server_count() - 1);
+}
+
+Status Membership::set_server_state(const wire::SetServerStateRequest& request) {
+  RETURN_IF_ERROR(check_server_id(ServerId(request.server())));
+  if (!wire::ServerEntry::State_IsValid(request.state())) {
+    return make_error(ErrorCode::kInvalidArgument, "server state {} is not defined",
+                      static_cast<int>(request.state()));
+  }
+  wire::ServerEntry entry = get_server(ServerId(request.server()));
+  if (entry.state() == request.state()) return {};
+  if (entry.state() == wire::ServerEntry::REMOVED) {
+    return make_error(ErrorCode::kConflict, "server {} was removed from the cluster",
+                      request.server());
+  }
+  entry.set_state(request.state());
+  return set_server_entry(ServerId(request.server()), std::move(entry));
+}
+
+Status Membership::set_server_entry(ServerId server, wire::ServerEntry entry) {
+  std::set<std::string_view> domains;
+  for (const ServerId id : get_server_ids()) {
+    const wire::ServerEntry& other = id == server ? entry : get_server(id);
+    if (other.state() == wire::ServerEntry::ACTIVE) domains.insert(other.failure_domain());
+  }
+  if (domains.size() < kReplicaCount) {
+    return make_error(ErrorCode::kConflict,
+                      "without server {} in failure_domain {}, {} failure domains would remain, "
+                      "and {} are required",
+                      server, quote_text(get_server(server).failure_domain()), domains.size(),
+                      kReplicaCount);
+  }
+  *map_.mutable_servers(server.value) = std::move(entry);
+  publish_map();
+  return {};
+}
+
+bool Membership::is_current_replica(GroupId group, ServerId server, uint64_t incarnation,
+                                    uint64_t assignment) const {
+  if (group.value >= get_group_count()) return false;
+  const wire::Member* member = find_member(get_group(group), server);
+  return member && member->assignment() == assignment && incarnation != 0 &&
+         processes_[server].incarnation() == incarnation;
+}
+
+Status Membership::change_members(const stored::ChangeMembers& command, uint32_t format_version,
+                                  CompletenessPredicate is_complete,
+                                  std::set<ServerId>& changed_servers) {
+  if (command.map_version() != map_.version()) {
+    return make_error(ErrorCode::kConflict, "the change is for map version {}, not {}",
+                      command.map_version(), map_.version());
+  }
+  int applied_count = 0;
+  for (const auto& addition : command.additions()) {
+    if (!add_learner(addition)) continue;
+    ++applied_count;
+    changed_servers.insert(ServerId(addition.server()));
+  }
+  for (const auto& promotion : command.promotions()) applied_count += promote_learner(promotion);
+  for (const auto& departure : command.departures()) applied_count += set_departure(departure);
+  for (const auto& removal : command.removals()) {
+    if (!remove_member(removal, format_version, is_complete)) continue;
+    ++applied_count;
+    changed_servers.insert(ServerId(removal.server()));
+  }
+  if (applied_count > 0) publish_map();
+  const int change_count = count_changes(command);
+  if (applied_count == change_count) return {};
+  return make_error(ErrorCode::kConflict, "{} of {} member changes are no longer valid",
+                    change_count - applied_count, change_count);
+}
+
+bool Membership::add_learner(const stored::ChangeMembers::Addition& addition) {
+  if (addition.group() >= get_group_count() || addition.server() >= get_server_count() ||
+      get_server(ServerId(addition.server())).state() != wire::ServerEntry::ACTIVE) {
+    return false;
+  }
+  wire::GroupEntry& group = *map_.mutable_groups(addition.group());
+  if (find_member(group, ServerId(addition.server())) || group.members_size() >= kMaxMemberCount) {
+    return false;
+  }
+  wire::Member& member = *group.add_members();
+  member.set_server(addition.server());
+  member.set_assignment(map_.version() + 1);
+  member.set_is_learner(true);
+  if (addition.has_replaced_server()) member.set_replaced_server(addition.replaced_server());
+  return true;
+}
+
+wire::Member* Membership::find_mutable_member(GroupId group, ServerId server) {
+  if (group.value >= get_group_count()) return nullptr;
+  auto& members = *map_.mutable_groups(group.value)->mutable_members();
+  const auto member = std::ranges::find(members, server.value, &wire::Member::server);
+  return member == members.end() ? nullptr : &*member;
+}
+
+bool Membership::promote_learner(const stored::ChangeMembers::Promotion& promotion) {
+  wire::Member* member =
+      find_mutable_member(GroupId(promotion.group()), ServerId(promotion.server()));
+  if (member) member->set_is_learner(false);
+  return member != nullptr;
+}
+
+bool Membership::set_departure(const stored::ChangeMembers::Departure& departure) {
+  wire::Member* member =
+      find_mutable_member(GroupId(departure.group()), ServerId(departure.server()));
+  if (member) member->set_departure_version(departure.is_cancelled() ? 0 : map_.version() + 1);
+  return member != nullptr;
+}
+
+bool Membership::remove_member(const stored::ChangeMembers::Removal& removal,
+                               uint32_t format_version, CompletenessPredicate is_complete) {
+  DomainSet complete_domains;
+  for (const stored::Witness& witness : removal.witnesses()) {
+    if (witness.server() != removal.server() &&
+        is_current_replica(GroupId(removal.group()), ServerId(witness.server()),
+                           witness.incarnation(), witness.assignment()) &&
+        is_complete(GroupId(removal.group()), witness)) {
+      complete_domains.add_domain(get_copy_domain(ServerId(witness.server()), format_version));
+    }
+  }
+  if (complete_domains.get_count() < kMinCopyCount) return false;
+  auto& members = *map_.mutable_groups(removal.group())->mutable_members();
+  const auto removed = std::ranges::find(members, removal.server(), &wire::Member::server);
+  if (removed == members.end()) return false;
+  members.erase(removed);
+  processes_[ServerId(removal.server())].set_removal_version(map_.version() + 1);
+  for (wire::Member& member : members) {
+    if (member.replaced_server() == removal.server()) member.clear_replaced_server();
+  }
+  return true;
+}
+
+void Membership::publish_map() {
+  map_.set_version(map_.version() + 1);
+  index_groups();
+}
+
+void Membership::index_groups() {
+  processes_.resize(get_server_count());
+  domains_ = number_domains(map_);
+  groups_.assign(get_server_count(), {});
+  for (const GroupId group : get_group_ids()) {
+    for (const auto& member : get_group(group).members())
+      groups_[ServerId(member.server())].push_back(group);
+  }
+}
+
+}  // namespace epochstore::migration::log_v8

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <bitset>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "common/id_vector.h"
+#include "epochstore/status.h"
+#include "migration/log_v8/failure_domains.h"
+#include "migration/log_v8/quorum.h"
+#include "migration/log_v8/stored.pb.h"
+
+namespace epochstore::migration::log_v8 {
+
+inline constexpr int kMaxMemberCount = 8;  // Of one group, learners included.
+inline constexpr int kMaxServerCount = 1 << 16;
+
+// Bit i stands for a group's member i.
+using MemberMask = std::bitset<kMaxMemberCount>;
+
+// Returns null if `server` is not a member of `group`.
+const wire::Member* find_member(const wire::GroupEntry& group, ServerId server);
+
+inline int count_changes(const stored::ChangeMembers& command) {
+  return command.additions_size() + command.promotions_size() + command.departures_size() +
+         command.removals_size();
+}
+
+// The cluster map and the incarnation of each server.
+class Membership {
+ public:
+  // Whether the witness holds everything that was committed to the group.
+  using CompletenessPredicate = absl::FunctionRef<bool(GroupId group, const stored::Witness&)>;
+
+  Membership() = default;
+  explicit Membership(const stored::Snapshot& saved);
+  void save_state(stored::Snapshot& saved) const;
+
+  Status format_cluster(const wire::ClusterMap& map);
+  Status register_server(const stored::RegisterServer& command, uint32_t format_version);
+  Result<ServerId> add_server(const wire::AddServerRequest& request);
+  Status set_server_state(const wire::SetServerStateRequest& request);
+  Status set_placement(wire::Placement placement);
+  // Applies the parts of `command` that are valid, and returns an error if any is not. Adds the
+  // servers that joined or left a group to `changed_servers`.
+  Status change_members(const stored::ChangeMembers& command, uint32_t format_version,
+                        CompletenessPredicate is_complete, std::set<ServerId>& changed_servers);
+
+  // Whether a report with these values comes from a current member's current process.
+  bool is_current_replica(GroupId group, ServerId server, uint64_t incarnation,
+                          uint64_t assignment) const;
+
+  const wire::ClusterMap& get_map() const { return map_; }
+  uint32_t get_server_count() const { return map_.servers_size(); }
+  uint32_t get_group_count() const { return map_.groups_size(); }
+  auto get_server_ids() const { return list_ids<ServerId>(get_server_count()); }
+  auto get_group_ids() const { return list_ids<GroupId>(get_group_count()); }
+  const wire::ServerEntry& get_server(ServerId server) const { return map_.servers(server.value); }
+  const wire::GroupEntry& get_group(GroupId group) const { return map_.groups(group.value); }
+  // What a log entry of `format_version` counts at most one copy in: the server's failure domain,
+  // or before version 5 the server itself.
+  uint32_t get_copy_domain(ServerId server, uint32_t format_version) const {
+    return format_version >= 5 ? domains_[server] : server.value;
+  }
+  // These count the failure domains of the group's members that are selected.
+  int count_domains(GroupId group, MemberMask selected_members) const;
+  int count_domains(GroupId group, absl::FunctionRef<bool(const wire::Member&)> is_selected) const;
+  // Removed, and a member of no group.
+  bool is_retired(ServerId server) const;
+
+ private:
+  Status check_server_id(ServerId server) const;
+  // Ignores removed servers.
+  std::optional<ServerId> find_server_by_address(std::string_view address) const;
+  // Refuses an entry with which fewer than three failure domains would be active.
+  Status set_server_entry(ServerId server, wire::ServerEntry entry);
+  Status update_location(const wire::RegisterServerRequest& request, uint32_t format_version);
+  void update_weight(ServerId server, uint64_t drive_bytes);
+  bool has_uniform_weights() const;
+  bool add_learner(const stored::ChangeMembers::Addition& addition);
+  wire::Member* find_mutable_member(GroupId group, ServerId server);
+  bool set_departure(const stored::ChangeMembers::Departure& departure);
+  bool promote_learner(const stored::ChangeMembers::Promotion& promotion);
+  bool remove_member(const stored::ChangeMembers::Removal& removal, uint32_t format_version,
+                     CompletenessPredicate is_complete);
+  void publish_map();
+  void index_groups();
+
+  wire::ClusterMap map_;  // Version 0 until the cluster is formatted.
+  IdVector<ServerId, stored::ServerProcess> processes_;
+  IdVector<ServerId, std::vector<GroupId>> groups_;
+  ServerDomains domains_;
+};
+
+}  // namespace epochstore::migration::log_v8

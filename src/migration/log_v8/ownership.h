@@ -1,0 +1,83 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+#include <vector>
+
+#include "epochstore/status.h"
+#include "epochstore/types.h"
+#include "migration/log_v8/stored.pb.h"
+
+namespace epochstore::migration::log_v8 {
+
+// Which runs may write a container. Applications choose epoch numbers, so a second writer can take
+// the number that a job uses next, or commit after a relaunched job has read its restart state.
+//
+// A takeover fences the earlier runs permanently, which depends on no clock. The other refusals
+// last only while the active run is alive, so a container whose job was killed stays writable. They
+// protect a job's progress; the base rule (write_history.h) protects its data.
+class Ownership {
+ public:
+  Ownership() = default;
+  explicit Ownership(stored::Ownership saved) : state_(std::move(saved)) {}
+  const stored::Ownership& get_state() const { return state_; }
+
+  Status check_not_fenced(const wire::JoinEpochRequest& request) const;
+  // These two fail with kUnavailable if they need a verdict that the request's LivenessCheck lacks.
+  Status check_new_epoch(const wire::JoinEpochRequest& request) const;
+  Status check_takeover(const wire::TakeOverRequest& request) const;
+  bool is_applied(const wire::TakeOverRequest& request) const;
+
+  void record_new_epoch(const wire::JoinEpochRequest& request, uint64_t writer_timeout_ms,
+                        uint64_t credential, uint32_t format_version);
+  // All ranks of the run have taken part in `epoch`, so none is still absent from a lower one.
+  void record_commit(const std::string& run_id, EpochNumber epoch);
+  // A timeout or an operator has aborted the epoch, so its run may be considered dead, and
+  // replaced.
+  void record_lost_epoch(const std::string& run_id, EpochNumber epoch, uint32_t format_version);
+  // Requires check_takeover(). Sets the generation of `response`.
+  void record_takeover(const wire::TakeOverRequest& request, wire::TakeOverResponse& response,
+                       uint64_t credential, uint32_t format_version);
+  // Also forgets the earlier ones for which `is_held` is false.
+  void add_fenced_pin(uint64_t pin, absl::FunctionRef<bool(uint64_t)> is_held);
+  void fence_run(const std::string& run_id);
+  void end_run(const wire::EndRunRequest& request);
+  void resume_owner(const stored::ResumeOwner& command);
+  void suspend_owner(const stored::SuspendOwner& command);
+
+  uint64_t get_generation() const { return state_.takeover().owner_generation(); }
+  // The restart pin of the current owner, which may have released it. 0 if there is no owner.
+  uint64_t get_owner_pin() const {
+    return state_.owner_run_id().empty() ? 0 : state_.takeover_pin();
+  }
+  // Whether another run has replaced an owner that was silent, and is not known to have exited.
+  bool has_inactive_owner() const {
+    return state_.has_owner_process() && !state_.active_run().is_owner();
+  }
+  uint64_t get_active_client() const { return state_.active_run().process().client_id(); }
+  // The active run is alive while one of these is. A worker can open an owner's epoch and exit.
+  std::vector<stored::Ownership::Process> list_active_processes() const;
+  // Those, and the process of the displaced run.
+  std::vector<stored::Ownership::Process> list_monitored_processes() const;
+  bool is_active_client(uint64_t client_id) const;
+  void describe_ownership(wire::ContainerInfo& info) const;
+
+ private:
+  // Of fenced runs, and of lost epochs. An older run is fenced only if it carries its generation.
+  static constexpr int kMaxRunCount = 1024;
+
+  // Returns `code` with `consequence` if the active run is alive.
+  Status refuse_if_active(const wire::LivenessCheck& liveness, ErrorCode code,
+                          std::string_view consequence) const;
+  void activate_run(const std::string& run_id, const wire::ProcessIdentity& process,
+                    uint64_t writer_timeout_ms, uint64_t credential);
+  // The displaced run, if any, becomes the active one.
+  void deactivate_run();
+  void erase_lost_epoch(const std::string& run_id);
+  void record_process_exit(const wire::ProcessIdentity& process);
+
+  stored::Ownership state_;
+};
+
+}  // namespace epochstore::migration::log_v8

@@ -1,0 +1,63 @@
+#include "migration/log_v8/request_traits.h"
+
+namespace epochstore::migration::log_v8 {
+
+std::optional<RequestTraits> get_request_traits(const wire::Message& request) {
+  using enum Access;
+  using Message = wire::Message;
+  const auto describe_write = [&](Access access, std::optional<uint64_t> container = {},
+                                  uint64_t token = 0) {
+    // The call table frees a response when its call ends, whereas a token would keep it.
+    return RequestTraits{access, container, request.call().has_position() ? 0 : token};
+  };
+  switch (request.body_case()) {
+    case Message::kEndCalls:
+      return describe_write(kReadOnly);
+    case Message::kAcquirePin:
+      return describe_write(kReadOnly, request.acquire_pin().container());
+    case Message::kReleasePin:
+      return describe_write(kReadOnly, request.release_pin().container());
+    case Message::kRenewPin:
+      return describe_write(kReadOnly, request.renew_pin().container());
+    case Message::kPrunePins:
+      return describe_write(kReadOnly, request.prune_pins().container());
+    case Message::kTakeOver:
+      return describe_write(kReadWrite, request.take_over().container());
+    case Message::kEndRun:
+      return describe_write(kReadWrite, request.end_run().container());
+    case Message::kJoinEpoch:
+      return describe_write(kReadWrite, request.join_epoch().container());
+    case Message::kFinishEpoch:
+      return describe_write(kReadWrite, request.finish_epoch().container());
+    case Message::kAbortEpoch:
+      return describe_write(request.abort_epoch().has_rank() ? kReadWrite : kCluster,
+                            request.abort_epoch().container());
+    case Message::kCreateNamedSnapshot:
+      return describe_write(kReadWrite, request.create_named_snapshot().container(),
+                            request.create_named_snapshot().token());
+    case Message::kDeleteNamedSnapshot:
+      return describe_write(kReadWrite, request.delete_named_snapshot().container(),
+                            request.delete_named_snapshot().token());
+    case Message::kUpdateContainer:
+      return describe_write(kCluster, request.update_container().container(),
+                            request.update_container().token());
+    case Message::kDeleteContainer:
+      return describe_write(kCluster, request.delete_container().container(),
+                            request.delete_container().token());
+    case Message::kIssueCredential:
+      return describe_write(kCluster, request.issue_credential().container(),
+                            request.issue_credential().token());
+    case Message::kCreateContainer:
+      return describe_write(kCluster, {}, request.create_container().token());
+    case Message::kAddServer:
+    case Message::kSetServerState:
+    case Message::kSetPlacement:
+    case Message::kRenewCredential:
+    case Message::kRevokeCredential:
+      return describe_write(kCluster);
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace epochstore::migration::log_v8

@@ -1,0 +1,197 @@
+#include "migration/log_v8/retention.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "common/lookup.h"
+#include "migration/log_v8/age_rules.h"
+#include "migration/log_v8/definitions.h"
+
+namespace epochstore::migration::log_v8 {
+
+Retention::Retention() : reference_counts_{{0, 1}}, newest_epochs_{0} {}
+
+Retention::Retention(const stored::Retention& saved)
+    : newest_epochs_(saved.newest_epochs().begin(), saved.newest_epochs().end()),
+      aged_epochs_(saved.aged_epochs().begin(), saved.aged_epochs().end()) {
+  for (const auto& time : saved.commit_times()) commit_times_.emplace(time.epoch(), time);
+  for (const EpochNumber epoch : aged_epochs_) ++reference_counts_[epoch];
+  for (const EpochNumber epoch : newest_epochs_) ++reference_counts_[epoch];
+  for (const auto& pin : saved.pins()) add_pin(pin);
+  for (const auto& snapshot : saved.named_snapshots()) add_named_snapshot(snapshot);
+  for (const uint64_t pin : saved.released_pins()) released_pins_.insert_entry(pin, true);
+  if (saved.has_replicated_epoch()) set_replicated_epoch(saved.replicated_epoch());
+  if (saved.has_held_epoch_limit()) held_epoch_limit_ = saved.held_epoch_limit();
+}
+
+stored::Retention Retention::save_state() const {
+  stored::Retention saved;
+  saved.mutable_newest_epochs()->Add(newest_epochs_.begin(), newest_epochs_.end());
+  saved.mutable_aged_epochs()->Add(aged_epochs_.begin(), aged_epochs_.end());
+  for (const auto& [epoch, time] : commit_times_) *saved.add_commit_times() = time;
+  for (const auto& [id, pin] : pins_) *saved.add_pins() = pin;
+  for (const auto& [name, snapshot] : snapshots_) *saved.add_named_snapshots() = snapshot;
+  for (const uint64_t pin : released_pins_.get_keys()) saved.add_released_pins(pin);
+  if (replicated_epoch_) saved.set_replicated_epoch(*replicated_epoch_);
+  if (held_epoch_limit_) *saved.mutable_held_epoch_limit() = *held_epoch_limit_;
+  return saved;
+}
+
+void Retention::add_committed_epoch(EpochNumber epoch,
+                                    const std::optional<stored::CommitTime>& time,
+                                    const wire::ContainerSettings& settings, DropHandler on_drop) {
+  newest_epochs_.push_back(epoch);
+  ++reference_counts_[epoch];
+  if (time) commit_times_.emplace(epoch, *time);
+  update_aged_epochs(settings.retain_by_age(), {epoch}, on_drop);
+  trim_newest_epochs(newest_epochs_.front() == 0 ? 1 : settings.retain_count(), on_drop);
+}
+
+void Retention::extend_newest_epochs(uint32_t retain_count) {
+  while (newest_epochs_.size() < retain_count && newest_epochs_.front() != 0) {
+    const EpochNumber epoch = find_newest_retained_epoch(newest_epochs_.front() - 1);
+    if (epoch == 0) break;
+    newest_epochs_.push_front(epoch);
+    ++reference_counts_[epoch];
+  }
+}
+
+void Retention::apply_settings(const wire::ContainerSettings& settings, DropHandler on_drop) {
+  update_aged_epochs(settings.retain_by_age(), newest_epochs_, on_drop);
+  trim_newest_epochs(settings.retain_count(), on_drop);
+}
+
+void Retention::update_aged_epochs(const wire::AgeRules& rules,
+                                   const std::deque<EpochNumber>& additions, DropHandler on_drop) {
+  std::map<EpochNumber, uint64_t> uptimes_ms;
+  const auto add_candidate = [&](EpochNumber epoch) {
+    const stored::CommitTime* time = find_or_null(commit_times_, epoch);
+    if (time) uptimes_ms[epoch] = time->uptime_ms();
+  };
+  std::ranges::for_each(aged_epochs_, add_candidate);
+  std::ranges::for_each(additions, add_candidate);
+  const auto previous_epochs = std::exchange(aged_epochs_, select_aged_epochs(rules, uptimes_ms));
+  for (const EpochNumber epoch : aged_epochs_) ++reference_counts_[epoch];
+  for (const EpochNumber epoch : previous_epochs) {
+    if (!aged_epochs_.contains(epoch)) on_drop(epoch);
+    drop_reference(epoch);
+  }
+}
+
+void Retention::trim_newest_epochs(uint32_t retain_count, DropHandler on_drop) {
+  while (newest_epochs_.size() > retain_count) {
+    on_drop(newest_epochs_.front());
+    drop_reference(newest_epochs_.front());
+    newest_epochs_.pop_front();
+  }
+}
+
+void Retention::set_replicated_epoch(std::optional<EpochNumber> epoch) {
+  if (epoch.value_or(0) != 0) ++reference_counts_[*epoch];
+  const EpochNumber previous_epoch = std::exchange(replicated_epoch_, epoch).value_or(0);
+  if (previous_epoch != 0) drop_reference(previous_epoch);
+}
+
+void Retention::add_pin(stored::Pin pin) {
+  add_holder(pin.info().epoch());
+  const uint64_t id = pin.info().pin();
+  // A pin from before log format 3 has no expiry; its time_to_live counts from the upgrade.
+  pin.set_expiry_uptime_ms(std::max(pin.expiry_uptime_ms(), pin.info().time_to_live_ms()));
+  if (pin.expiry_uptime_ms() != 0) expiries_.emplace(pin.expiry_uptime_ms(), id);
+  ++pin_counts_[pin.credential()];
+  if (pin.is_read_only()) ++read_only_pin_counts_[pin.info().epoch()];
+  pins_.emplace(id, std::move(pin));
+}
+
+size_t Retention::get_pin_count(uint64_t credential) const {
+  const size_t* count = find_or_null(pin_counts_, credential);
+  return count ? *count : 0;
+}
+
+void Retention::extend_pin(uint64_t pin, uint64_t expiry_uptime_ms) {
+  stored::Pin& held = pins_.at(pin);
+  if (held.expiry_uptime_ms() == 0 || held.expiry_uptime_ms() >= expiry_uptime_ms) return;
+  expiries_.erase({held.expiry_uptime_ms(), pin});
+  expiries_.emplace(expiry_uptime_ms, pin);
+  held.set_expiry_uptime_ms(expiry_uptime_ms);
+}
+
+void Retention::add_named_snapshot(wire::PinInfo snapshot) {
+  add_holder(snapshot.epoch());
+  std::string name = snapshot.name();
+  delete_named_snapshot(name);
+  snapshots_.emplace(std::move(name), std::move(snapshot));
+}
+
+void Retention::release_pin(uint64_t pin) {
+  if (const auto held = pins_.extract(pin)) {
+    const stored::Pin& record = held.mapped();
+    const EpochNumber epoch = record.info().epoch();
+    expiries_.erase({record.expiry_uptime_ms(), pin});
+    if (--pin_counts_.at(record.credential()) == 0) pin_counts_.erase(record.credential());
+    if (record.is_read_only() && --read_only_pin_counts_.at(epoch) == 0) {
+      read_only_pin_counts_.erase(epoch);
+    }
+    drop_holder(epoch);
+  }
+  released_pins_.insert_entry(pin, true);
+}
+
+bool Retention::delete_named_snapshot(const std::string& name) {
+  const auto snapshot = snapshots_.extract(name);
+  if (snapshot) drop_holder(snapshot.mapped().epoch());
+  return !snapshot.empty();
+}
+
+std::vector<EpochNumber> Retention::list_retained_epochs() const {
+  std::vector<EpochNumber> epochs;
+  for (const auto& [epoch, count] : reference_counts_) epochs.push_back(epoch);
+  return epochs;
+}
+
+std::string Retention::describe_holders() const {
+  constexpr size_t kListedOldEpochCount = 7;
+  if (holder_counts_.empty()) return "no epoch is held";
+  std::map<EpochNumber, std::string> holders = {{holder_counts_.rbegin()->first, ""}};
+  for (const auto& [epoch, count] : holder_counts_ | std::views::take(kListedOldEpochCount)) {
+    holders.try_emplace(epoch);
+  }
+  for (const auto& [name, snapshot] : snapshots_) {
+    std::string* holder = find_or_null(holders, snapshot.epoch());
+    if (holder && holder->empty()) *holder = "snapshot " + quote_text(name);
+  }
+  for (const auto& [id, pin] : pins_) {
+    std::string* holder = find_or_null(holders, pin.info().epoch());
+    if (!holder || !holder->empty()) continue;
+    *holder = fmt::format("pin {:016x} of pid {} on host {}", id, pin.info().holder().pid(),
+                          quote_text(pin.info().holder().host()));
+  }
+  std::vector<std::string> entries;
+  for (const auto& [epoch, holder] : holders) {
+    const size_t other_count = holder_counts_.at(epoch) - 1;
+    entries.push_back(fmt::format("epoch {} by {}", epoch, holder));
+    if (other_count != 0) entries.back() += fmt::format(" and {} more", other_count);
+  }
+  return fmt::format("held epochs ({} of {}): {}", entries.size(), holder_counts_.size(),
+                     fmt::join(entries, ", "));
+}
+
+void Retention::add_holder(EpochNumber epoch) {
+  ++reference_counts_[epoch];
+  if (epoch != 0) ++holder_counts_[epoch];
+}
+
+void Retention::drop_holder(EpochNumber epoch) {
+  drop_reference(epoch);
+  if (epoch != 0 && --holder_counts_.at(epoch) == 0) holder_counts_.erase(epoch);
+}
+
+void Retention::drop_reference(EpochNumber epoch) {
+  if (--reference_counts_.at(epoch) != 0) return;
+  reference_counts_.erase(epoch);
+  commit_times_.erase(epoch);
+}
+
+}  // namespace epochstore::migration::log_v8

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/bounded_map.h"
+#include "epochstore/status.h"
+#include "epochstore/types.h"
+#include "migration/log_v8/stored.pb.h"
+
+namespace epochstore::migration::log_v8 {
+
+// A container's retained set: its newest committed epochs, those that its age rules select, pins
+// and named snapshots. An epoch enters only by committing, so servers may merge away any view that
+// has left the set.
+class Retention {
+ public:
+  static constexpr size_t kMaxPinCount = size_t{1} << 18;
+  static constexpr size_t kMaxNamedSnapshotCount = size_t{1} << 16;
+
+  Retention();  // Retains epoch 0.
+  explicit Retention(const stored::Retention& saved);
+  stored::Retention save_state() const;
+
+  // Precedes the drop of each reference of the policy, and may call add_reference().
+  using DropHandler = absl::FunctionRef<void(EpochNumber)>;
+  static void ignore_drop(EpochNumber /*epoch*/) {}
+
+  // An epoch without a `time` is never retained by age.
+  void add_committed_epoch(EpochNumber epoch, const std::optional<stored::CommitTime>& time,
+                           const wire::ContainerSettings& settings,
+                           DropHandler on_drop = ignore_drop);
+  // Counts the newest `retain_count` retained epochs among the newest ones, whatever retains them.
+  void extend_newest_epochs(uint32_t retain_count);
+  void apply_settings(const wire::ContainerSettings& settings, DropHandler on_drop = ignore_drop);
+
+  // See wire::ContainerInfo::replicated_epoch. It must be retained or 0, and stays retained.
+  void set_replicated_epoch(std::optional<EpochNumber> epoch);
+  std::optional<EpochNumber> get_replicated_epoch() const { return replicated_epoch_; }
+
+  // Keeps a retained epoch until drop_reference().
+  void add_reference(EpochNumber epoch) { ++reference_counts_[epoch]; }
+  void drop_reference(EpochNumber epoch);
+  size_t get_reference_count(EpochNumber epoch) const { return reference_counts_.at(epoch); }
+
+  // The epoch must be retained, and the pin id unused. A snapshot replaces one of its name.
+  void add_pin(stored::Pin pin);
+  void add_named_snapshot(wire::PinInfo snapshot);
+  // Moves the expiry of a held pin, if it has one, but never backward.
+  void extend_pin(uint64_t pin, uint64_t expiry_uptime_ms);
+  // Also records an id that is not held, since its acquire may still be in transit.
+  void release_pin(uint64_t pin);
+  // Returns false if there is no such snapshot.
+  bool delete_named_snapshot(const std::string& name);
+
+  bool is_retained(EpochNumber epoch) const { return reference_counts_.contains(epoch); }
+  bool is_released(uint64_t pin) const { return released_pins_.find_value(pin) != nullptr; }
+  size_t get_retained_count() const { return reference_counts_.size(); }
+  std::vector<EpochNumber> list_retained_epochs() const;
+  // Returns 0 if no epoch up to `max_epoch` is retained.
+  EpochNumber find_newest_retained_epoch(EpochNumber max_epoch) const {
+    const auto next = reference_counts_.upper_bound(max_epoch);
+    return next == reference_counts_.begin() ? 0 : std::prev(next)->first;
+  }
+  const std::map<uint64_t, stored::Pin>& get_pins() const { return pins_; }
+  size_t get_pin_count(uint64_t credential) const;
+  const std::map<std::string, wire::PinInfo>& get_named_snapshots() const { return snapshots_; }
+
+  // A committed epoch is held while it has a pin or a name.
+  bool is_held(EpochNumber epoch) const { return holder_counts_.contains(epoch); }
+  size_t get_held_count() const { return holder_counts_.size(); }
+  // Names the oldest held epochs and the newest, with one holder of each.
+  std::string describe_holders() const;
+  // The last limit, which applies until a new leader has the servers' reports.
+  const stored::SpaceLimit* find_held_epoch_limit() const {
+    return held_epoch_limit_ ? &*held_epoch_limit_ : nullptr;
+  }
+  void set_held_epoch_limit(stored::SpaceLimit limit) { held_epoch_limit_ = std::move(limit); }
+
+ private:
+  // A duplicate acquire that is delayed past this many releases leaks a pin.
+  static constexpr size_t kReleasedPinCount = 8192;
+
+  void trim_newest_epochs(uint32_t retain_count, DropHandler on_drop);
+  // Replaces aged_epochs_ with what `rules` select from them and from the retained `additions`.
+  void update_aged_epochs(const wire::AgeRules& rules, const std::deque<EpochNumber>& additions,
+                          DropHandler on_drop);
+  void add_holder(EpochNumber epoch);
+  void drop_holder(EpochNumber epoch);
+
+  std::map<EpochNumber, size_t> reference_counts_;
+  std::deque<EpochNumber> newest_epochs_;
+  std::set<EpochNumber> aged_epochs_;
+  std::map<EpochNumber, stored::CommitTime> commit_times_;
+  std::optional<EpochNumber> replicated_epoch_;
+  std::map<uint64_t, stored::Pin> pins_;
+  std::map<uint64_t, size_t> pin_counts_;  // By credential.
+  std::map<EpochNumber, size_t> read_only_pin_counts_;
+  std::map<std::string, wire::PinInfo> snapshots_;
+  BoundedMap<bool, kReleasedPinCount> released_pins_;
+  std::map<EpochNumber, size_t> holder_counts_;
+  std::set<std::pair<uint64_t, uint64_t>> expiries_;
+  std::optional<stored::SpaceLimit> held_epoch_limit_;
+};
+
+}  // namespace epochstore::migration::log_v8

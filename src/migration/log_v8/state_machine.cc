@@ -1,0 +1,514 @@
+#include "migration/log_v8/state_machine.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "common/hash.h"
+#include "common/lookup.h"
+#include "migration/log_v8/definitions.h"
+#include "migration/log_v8/log_space.h"
+#include "migration/log_v8/request_traits.h"
+
+namespace epochstore::migration::log_v8 {
+namespace {
+
+using wire::Message;
+
+constexpr uint32_t kLastLegacyFormatVersion = 2;  // Of the releases that used legacy object ids.
+constexpr size_t kMaxContainerCount = 1 << 14;
+constexpr size_t kMaxCredentialCount = 1 << 16;
+
+Reply make_reply(const Status& status) {
+  RETURN_IF_ERROR(status);
+  Message reply;
+  reply.mutable_empty();
+  return reply;
+}
+
+template <typename Body>
+Reply make_reply(Result<Body> body, Body* (Message::*get_mutable_body)()) {
+  RETURN_IF_ERROR(body);
+  Message reply;
+  *(reply.*get_mutable_body)() = *std::move(body);
+  return reply;
+}
+
+// Covers the whole request, so that a reused token never returns another request's response.
+uint64_t get_token_key(stored::Request request) {
+  // These differ between the retries of one call.
+  request.clear_space_limit();
+  request.clear_is_log_unconfirmed();
+  request.clear_has_full_manifests();
+  request.mutable_message()->clear_route();
+  return compute_hash64(request.SerializeAsString());
+}
+
+// An epoch can commit after its writer's credential is revoked, so the writer may still learn the
+// decision, or abort the epoch if it cannot finish.
+bool is_permitted_after_revocation(const wire::CredentialInfo& credential, const Message& request) {
+  if (!credential.can_write()) return false;
+  return request.has_abort_epoch() && request.abort_epoch().epoch() < credential.revocation_epoch();
+}
+
+}  // namespace
+
+void upgrade_entry(stored::LogEntry& entry) {
+  if (entry.format_version() > kLastLegacyFormatVersion) return;
+  for (stored::Command& command : *entry.mutable_commands()) {
+    if (!command.request().message().has_delete_container()) continue;
+    command.mutable_request()->mutable_message()->mutable_delete_container()->set_force(true);
+  }
+}
+
+Result<StateMachine> StateMachine::restore_snapshot(std::string_view snapshot) {
+  stored::Snapshot saved;
+  if (!saved.ParseFromArray(snapshot.data(), static_cast<int>(snapshot.size()))) {
+    return make_error(ErrorCode::kCorruption, "the snapshot of {} bytes does not parse",
+                      snapshot.size());
+  }
+  if (!is_readable_format(saved.format_version())) {
+    return make_error(ErrorCode::kVersionMismatch,
+                      "the snapshot has format_version {}, and this program supports 1 to {}",
+                      saved.format_version(), kFormatVersion);
+  }
+  StateMachine state;
+  state.format_version_ = saved.format_version();
+  state.lineage_ = Lineage(saved.lineage());
+  state.min_credential_ = saved.min_credential();
+  state.membership_ = Membership(saved);
+  state.run_directory_ = RunDirectory(saved);
+  state.timers_ = saved.timers();
+  for (const auto& container : saved.containers()) {
+    state.containers_.try_emplace(container.info().id(), container);
+    state.container_ids_.emplace(container.info().name(), container.info().id());
+  }
+  state.next_container_ = saved.next_container();
+  for (const auto& credential : saved.credentials())
+    state.credentials_[credential.id()] = credential;
+  state.uptime_ms_ = saved.uptime_ms();
+  state.set_outage_ms(saved.outage_ms());
+  state.next_credential_ = saved.next_credential();
+  state.route_fence_.restore_entries(saved);
+  state.calls_ = CallTable(saved.calls());
+  for (const auto& result : saved.token_results()) {
+    state.token_results_.insert_entry(result.key(), result.response());
+  }
+  return state;
+}
+
+std::string StateMachine::save_snapshot() const {
+  stored::Snapshot saved;
+  saved.set_format_version(format_version_);
+  *saved.mutable_lineage() = lineage_.save_state();
+  saved.set_min_credential(min_credential_);
+  membership_.save_state(saved);
+  run_directory_.save_state(saved);
+  *saved.mutable_timers() = timers_;
+  for (const auto& [id, container] : containers_) *saved.add_containers() = container.save_state();
+  saved.set_next_container(next_container_);
+  for (const auto& [id, credential] : credentials_) *saved.add_credentials() = credential;
+  saved.set_uptime_ms(uptime_ms_);
+  saved.set_outage_ms(outage_ms_);
+  saved.set_next_credential(next_credential_);
+  route_fence_.save_entries(saved);
+  *saved.mutable_calls() = calls_.save_state();
+  for (const uint64_t key : token_results_.get_keys()) {
+    stored::TokenResult& result = *saved.add_token_results();
+    result.set_key(key);
+    *result.mutable_response() = *token_results_.find_value(key);
+  }
+  return saved.SerializeAsString();
+}
+
+void StateMachine::begin_entry(uint32_t format_version, uint64_t unix_ms, Changes& changes) {
+  counters_before_entry_ = {membership_.get_map().version(), next_credential_};
+  const uint32_t previous_version = std::exchange(format_version_, format_version);
+  const bool ends_legacy_ids =
+      previous_version <= kLastLegacyFormatVersion && format_version > kLastLegacyFormatVersion;
+  // The upgrade from format version 3 to 4 kept the undecided epochs, and must replay that way.
+  if (!ends_legacy_ids && (format_version <= previous_version || format_version < 5)) return;
+  ApplyContext context{.unix_ms = unix_ms, .membership = membership_, .changes = changes};
+  for (auto& [id, container] : containers_) {
+    container.abort_epochs_for_upgrade(context);
+    if (ends_legacy_ids) container.end_legacy_epochs(context);
+  }
+}
+
+void StateMachine::end_entry(uint64_t leadership, const Changes& changes) {
+  if (leadership == 0) return;  // An entry of an earlier format.
+  if (!changes.containers.empty() || !changes.trimmed_containers.empty() ||
+      !changes.revoked_credentials.empty() || get_revision().log_id() == 0 ||
+      counters_before_entry_ != std::pair(membership_.get_map().version(), next_credential_)) {
+    lineage_.add_revision(leadership);
+  } else if (changes.has_pin_change && format_version_ >= 5) {
+    lineage_.add_revision(leadership, /*changes_only_pins=*/true);
+  }
+}
+
+Reply StateMachine::apply_command(const stored::Command& command, uint64_t unix_ms,
+                                  Changes& changes, uint64_t leadership) {
+  ApplyContext context{.format_version = format_version_,
+                       .unix_ms = unix_ms,
+                       .uptime_ms = uptime_ms_,
+                       .outage_ms = outage_ms_,
+                       .leadership = leadership,
+                       .membership = membership_,
+                       .changes = changes};
+  if (command.has_observation()) context.observation = &command.observation();
+  if (command.has_request()) return apply_request(command.request(), context);
+  return make_reply(apply_leader_command(command, context));
+}
+
+Status StateMachine::apply_leader_command(const stored::Command& command, ApplyContext& context) {
+  const auto apply_to_container = [&](const auto& body, auto apply) -> Status {
+    const Result<Container*> container = get_mutable_container(body.container());
+    RETURN_IF_ERROR(container);
+    return apply(**container, body);
+  };
+  switch (command.body_case()) {
+    case stored::Command::kFormat:
+      return membership_.format_cluster(command.format());
+    case stored::Command::kRegisterServer:
+      return register_server(command.register_server());
+    case stored::Command::kEndRefusal:
+      lineage_.set_refusal(command.end_refusal(), /*is_refusing=*/false);
+      return {};
+    case stored::Command::kRecordTimers:
+      timers_ = command.record_timers();
+      return {};
+    case stored::Command::kChangeMembers:
+      return membership_.change_members(
+          command.change_members(), format_version_,
+          [this](GroupId group, const auto& witness) { return is_complete(group, witness); },
+          context.changes.servers);
+    case stored::Command::kCommitEpoch:
+      return apply_to_container(command.commit_epoch(), [&](Container& target, const auto& body) {
+        return target.commit_epoch(body, context);
+      });
+    case stored::Command::kAbortEpoch:
+      return apply_to_container(command.abort_epoch(), [&](Container& target, const auto& body) {
+        return target.abort_epoch(body, context);
+      });
+    case stored::Command::kDropDigests:
+      return apply_to_container(command.drop_digests(), [](Container& target, const auto& body) {
+        return target.drop_digests(body);
+      });
+    case stored::Command::kRecordReplication:
+      return apply_to_container(command.record_replication(),
+                                [&](Container& target, const auto& body) {
+                                  return target.record_replication(body, context);
+                                });
+    case stored::Command::kRecordPublication:
+      return apply_to_container(command.record_publication(),
+                                [&](Container& target, const auto& body) {
+                                  return target.record_publication(body, context);
+                                });
+    case stored::Command::kResumeOwner:
+      return apply_to_container(command.resume_owner(), [](Container& target, const auto& body) {
+        target.resume_owner(body);
+        return Status();
+      });
+    case stored::Command::kSuspendOwner:
+      return apply_to_container(command.suspend_owner(), [](Container& target, const auto& body) {
+        target.suspend_owner(body);
+        return Status();
+      });
+    case stored::Command::kExpirePin:
+      return apply_to_container(command.expire_pin(), [&](Container& target, const auto& body) {
+        return target.expire_pin(body, context);
+      });
+    default:
+      return {ErrorCode::kInvalidArgument, "the command has no known body"};
+  }
+}
+
+Status StateMachine::register_server(const stored::RegisterServer& command) {
+  const ServerId server(command.request().server());
+  Status status = lineage_.check_registration(command.request());
+  if (status.is_ok()) status = membership_.register_server(command, format_version_);
+  // A server that this log cannot register could never end its refusal.
+  if (format_version_ >= 5 && lineage_.proves_later_state(command.request(), status) &&
+      server.value < membership_.get_server_count() &&
+      membership_.get_server(server).state() != wire::ServerEntry::REMOVED) {
+    lineage_.set_refusal(server.value, /*is_refusing=*/true);
+  }
+  return status;
+}
+
+Status StateMachine::authorize_request(const Principal& principal, const Message& request) const {
+  const std::optional<RequestTraits> traits = get_request_traits(request);
+  if (!traits) {
+    return make_error(ErrorCode::kInvalidArgument, "a coordinator does not serve message type {}",
+                      static_cast<int>(request.body_case()));
+  }
+  if (principal.access == Access::kCluster) return {};
+  const auto refuse_request = [&](std::string_view reason) {
+    return make_error(ErrorCode::kPermissionDenied, "credential {} {}", principal.credential_id,
+                      reason);
+  };
+  if (principal.credential_id < min_credential_) {
+    return refuse_request("was issued before the coordinators' log was rebuilt");
+  }
+  const wire::CredentialInfo* credential = find_or_null(credentials_, principal.credential_id);
+  if (credential && credential->is_revoked() &&
+      !is_permitted_after_revocation(*credential, request)) {
+    return refuse_request("is revoked");
+  }
+  if (traits->required_access == Access::kCluster) {
+    return refuse_request("does not permit this request, which needs the cluster key");
+  }
+  if (traits->required_access == Access::kReadWrite && principal.access != Access::kReadWrite) {
+    return refuse_request("is read-only");
+  }
+  const Container* container = find_or_null(containers_, principal.container.value);
+  // Deleting a container forgets its revocations, so it must end all of its credentials.
+  if (!container && principal.container.value < next_container_) {
+    return get_container(principal.container.value).status();
+  }
+  if (!traits->container || *traits->container == principal.container.value) return {};
+  return refuse_request(fmt::format("is valid only for container {}", principal.container));
+}
+
+bool StateMachine::creates_existing_name(const Message& request) const {
+  if (request.has_create_container())
+    return container_ids_.contains(request.create_container().name());
+  if (!request.has_create_named_snapshot()) return false;
+  const wire::CreateNamedSnapshotRequest& snapshot = request.create_named_snapshot();
+  const Container* container = find_or_null(containers_, snapshot.container());
+  return container && container->get_retention().get_named_snapshots().contains(snapshot.name());
+}
+
+Reply StateMachine::apply_request(const stored::Request& request, ApplyContext& context) {
+  if (request.access() != static_cast<uint32_t>(Access::kCluster)) {
+    const bool can_write = request.access() == static_cast<uint32_t>(Access::kReadWrite);
+    context.principal = {can_write ? Access::kReadWrite : Access::kReadOnly,
+                         ContainerId(request.container()), request.credential()};
+  }
+  context.is_log_unconfirmed = request.is_log_unconfirmed();
+  if (request.has_deferral()) context.deferral = &request.deferral();
+  if (request.has_space_limit()) context.space_limit = &request.space_limit();
+  RETURN_IF_ERROR(authorize_request(context.principal, request.message()));
+  RETURN_IF_ERROR(
+      route_fence_.admit_request(context.principal.credential_id, request.message().route()));
+  if (format_version_ >= 7 && request.refuses_pins()) calls_.evict_surplus_callers();
+  if (std::optional<Reply> reply = admit_call(request.message(), context)) return *std::move(reply);
+  const RequestTraits traits = *get_request_traits(request.message());
+  if (traits.token != 0) {
+    if (const Message* earlier = token_results_.find_value(get_token_key(request))) return *earlier;
+  }
+  const Status space = check_log_space(
+      request, traits.container ? find_or_null(containers_, *traits.container) : nullptr,
+      format_version_ >= 7 && creates_existing_name(request.message()));
+  Reply reply = !space.is_ok()     ? Reply(space)
+                : traits.container ? apply_container_request(request.message(), context)
+                                   : apply_cluster_request(request.message(), context);
+  if (traits.token != 0 && reply.is_ok())
+    token_results_.insert_entry(get_token_key(request), *reply);
+  // The epoch itself records a successful join, and its response can be large.
+  if (request.message().call().has_position() &&
+      !(reply.is_ok() && reply->has_join_epoch_response())) {
+    calls_.record_result(request.message().call().sequence(), reply);
+  }
+  return reply;
+}
+
+std::optional<Reply> StateMachine::admit_call(const Message& request, const ApplyContext& context) {
+  if (!request.has_call()) return std::nullopt;
+  const wire::LogPosition& position = request.call().position();
+  // A restored log that lacks only joins is served, and wire::EpochOrigin covers those.
+  const bool is_of_other_log =
+      (position.log_id() != 0 && position.log_id() != get_revision().log_id()) ||
+      (position.call_count() > calls_.get_call_count() && !request.has_join_epoch());
+  std::optional<Reply> reply =
+      calls_.admit_call(context.principal.credential_id, request.call(), uptime_ms_);
+  if (reply || !request.call().has_position()) return reply;
+  if (!is_of_other_log && !calls_.may_have_forgotten(position)) return std::nullopt;
+  // A rebuild has undone a join or a takeover, so their outcome is known.
+  const bool is_join = request.has_join_epoch();
+  if (const Container* container =
+          find_or_null(containers_, is_join ? request.join_epoch().container()
+                                            : request.take_over().container())) {
+    RETURN_IF_ERROR(container->check_rebuild_id(is_join ? request.join_epoch().rebuild_id()
+                                                        : request.take_over().rebuild_id()));
+  }
+  Message response;
+  response.mutable_call_forgotten();
+  return response;
+}
+
+Reply StateMachine::apply_cluster_request(const Message& request, ApplyContext& context) {
+  switch (request.body_case()) {
+    case Message::kCreateContainer:
+      return make_reply(create_container(request.create_container(), context),
+                        &Message::mutable_container_info);
+    case Message::kAddServer: {
+      const Result<ServerId> server = membership_.add_server(request.add_server());
+      RETURN_IF_ERROR(server);
+      Message reply;
+      reply.mutable_add_server_response()->set_server(server->value);
+      return reply;
+    }
+    case Message::kEndCalls:
+      return make_reply(Status());
+    case Message::kSetServerState:
+      return make_reply(membership_.set_server_state(request.set_server_state()));
+    case Message::kSetPlacement:
+      return make_reply(membership_.set_placement(request.set_placement().placement()));
+    case Message::kRenewCredential:
+      return make_reply(renew_credential(request.renew_credential()),
+                        &Message::mutable_credential_info);
+    case Message::kRevokeCredential:
+      return make_reply(revoke_credential(request.revoke_credential().credential(), context));
+    default:
+      return Status(ErrorCode::kInvalidArgument, "the request is not a command");
+  }
+}
+
+Reply StateMachine::apply_container_request(const Message& request, ApplyContext& context) {
+  const Result<Container*> found = get_mutable_container(*get_request_traits(request)->container);
+  RETURN_IF_ERROR(found);
+  Container& container = **found;
+  switch (request.body_case()) {
+    case Message::kTakeOver:
+      return make_reply(container.take_over(request.take_over(), context),
+                        &Message::mutable_take_over_response);
+    case Message::kEndRun:
+      container.end_run(request.end_run());
+      return make_reply(Status());
+    case Message::kJoinEpoch: {
+      auto response = container.join_epoch(request.join_epoch(), context);
+      if (response.is_ok()) {
+        run_directory_.record_join(request.join_epoch(), context.principal.credential_id,
+                                   response->writer_timeout_ms());
+      }
+      return make_reply(std::move(response), &Message::mutable_join_epoch_response);
+    }
+    case Message::kFinishEpoch:
+      return make_reply(container.finish_epoch(request.finish_epoch(), context));
+    case Message::kAbortEpoch:
+      return make_reply(container.abort_epoch(request.abort_epoch(), context),
+                        &Message::mutable_epoch_info);
+    case Message::kAcquirePin:
+      return make_reply(
+          container.acquire_pin(request.acquire_pin(), context, /*may_refuse_for_space=*/true),
+          &Message::mutable_pin_info);
+    case Message::kRenewPin:
+      return make_reply(container.renew_pin(request.renew_pin(), context));
+    case Message::kPrunePins:
+      return make_reply(container.prune_pins(request.prune_pins(), context));
+    case Message::kReleasePin:
+      return make_reply(container.release_pin(request.release_pin(), context));
+    case Message::kCreateNamedSnapshot:
+      return make_reply(container.create_named_snapshot(request.create_named_snapshot(), context),
+                        &Message::mutable_pin_info);
+    case Message::kDeleteNamedSnapshot:
+      return make_reply(
+          container.delete_named_snapshot(request.delete_named_snapshot().name(), context));
+    case Message::kUpdateContainer:
+      RETURN_IF_ERROR(container.update_settings(request.update_container().settings(), context));
+      if (request.update_container().has_accepted_loss()) container.record_accepted_loss();
+      return make_reply(Result(container.describe_container()), &Message::mutable_container_info);
+    case Message::kDeleteContainer:
+      RETURN_IF_ERROR(container.check_deletion(request.delete_container().force()));
+      return make_reply(delete_container(container, context));
+    case Message::kIssueCredential:
+      return make_reply(issue_credential(request.issue_credential()),
+                        &Message::mutable_credential_info);
+    default:
+      return Status(ErrorCode::kInvalidArgument, "the request is not a command");
+  }
+}
+
+Result<wire::ContainerInfo> StateMachine::create_container(
+    const wire::CreateContainerRequest& request, ApplyContext& context) {
+  RETURN_IF_ERROR(validate_name("container name", request.name()));
+  if (container_ids_.contains(request.name())) {
+    return make_error(ErrorCode::kAlreadyExists, "container {} already exists",
+                      quote_text(request.name()));
+  }
+  if (containers_.size() >= kMaxContainerCount) {
+    return make_error(ErrorCode::kLimitExceeded, "the cluster has {} containers, the limit",
+                      kMaxContainerCount);
+  }
+  Container container(next_container_, request.name());
+  RETURN_IF_ERROR(container.update_settings(request.settings(), context));
+  container_ids_.emplace(request.name(), next_container_);
+  return containers_.emplace(next_container_++, std::move(container))
+      .first->second.describe_container();
+}
+
+Status StateMachine::delete_container(const Container& container, ApplyContext& context) {
+  const uint64_t id = container.get_id();
+  for (const auto& [number, epoch] : container.get_open_epochs()) {
+    context.changes.decided_epochs.push_back({id, number});
+  }
+  context.changes.containers.insert(id);
+  std::erase_if(credentials_, [id](const auto& entry) { return entry.second.container() == id; });
+  container_ids_.erase(container.get_name());
+  run_directory_.erase_container(id);
+  containers_.erase(id);
+  return {};
+}
+
+Result<wire::CredentialInfo> StateMachine::issue_credential(
+    const wire::IssueCredentialRequest& request) {
+  if (!request.label().empty()) RETURN_IF_ERROR(validate_name("label", request.label()));
+  if (credentials_.size() >= kMaxCredentialCount) {
+    return make_error(ErrorCode::kLimitExceeded, "the cluster has {} credentials, the limit",
+                      kMaxCredentialCount);
+  }
+  wire::CredentialInfo& credential = credentials_[next_credential_];
+  credential.set_id(next_credential_++);
+  credential.set_container(request.container());
+  credential.set_can_write(request.can_write());
+  credential.set_label(request.label());
+  credential.set_key_id(request.key_id());
+  return credential;
+}
+
+Result<wire::CredentialInfo> StateMachine::renew_credential(
+    const wire::RenewCredentialRequest& request) {
+  const uint64_t id = request.credential();
+  wire::CredentialInfo* credential = find_or_null(credentials_, id);
+  if (!credential) return make_error(ErrorCode::kNotFound, "credential {} does not exist", id);
+  if (credential->is_revoked()) {
+    return make_error(ErrorCode::kPermissionDenied, "credential {} is revoked", id);
+  }
+  if (request.has_key_id()) credential->set_key_id(request.key_id());
+  return *credential;
+}
+
+Status StateMachine::revoke_credential(uint64_t id, ApplyContext& context) {
+  wire::CredentialInfo* credential = find_or_null(credentials_, id);
+  if (!credential) return make_error(ErrorCode::kNotFound, "credential {} does not exist", id);
+  if (credential->is_revoked()) return {};
+  context.changes.revoked_credentials.push_back(id);
+  credential->set_revocation_epoch(
+      containers_.at(credential->container()).describe_container().next_epoch());
+  credential->set_is_revoked(true);
+  return {};
+}
+
+bool StateMachine::is_complete(GroupId group, const stored::Witness& witness) const {
+  return std::ranges::all_of(containers_, [&](const auto& entry) {
+    const wire::GroupHistory* history = find_or_null(entry.second.get_histories(), group);
+    if (!history) return true;
+    const auto [first, last] = std::ranges::equal_range(witness.containers(), entry.first);
+    const auto index = static_cast<int>(first - witness.containers().begin());
+    return first != last && index < witness.durable_through_size() &&
+           witness.durable_through(index) >= get_last_written(*history);
+  });
+}
+
+Result<const Container*> StateMachine::get_container(uint64_t id) const {
+  if (const Container* container = find_or_null(containers_, id)) return container;
+  return make_error(ErrorCode::kNotFound, "container {} {}", id,
+                    id != 0 && id < next_container_ ? "was deleted" : "does not exist");
+}
+
+Result<Container*> StateMachine::get_mutable_container(uint64_t id) {
+  if (Container* container = find_or_null(containers_, id)) return container;
+  return get_container(id).status();
+}
+
+}  // namespace epochstore::migration::log_v8

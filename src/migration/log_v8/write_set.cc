@@ -1,0 +1,93 @@
+#include "migration/log_v8/write_set.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "common/hash.h"
+
+namespace epochstore::migration::log_v8 {
+
+void WriteSet::add_part(uint64_t object, uint64_t part) {
+  if (has_all_objects_) return;
+  const auto [entry, is_new] = objects_.try_emplace(object);
+  if (!is_new && entry->second.empty()) return;
+  part_count_ += entry->second.insert(part).second ? 1 : 0;
+  enforce_limits();
+}
+
+void WriteSet::add_object(uint64_t object) {
+  if (has_all_objects_) return;
+  part_count_ -= std::exchange(objects_[object], {}).size();
+  widened_objects_.erase(object);
+  enforce_limits();
+}
+
+void WriteSet::add_widened_object(uint64_t object) {
+  if (const auto entry = objects_.find(object); entry != objects_.end() && entry->second.empty()) {
+    return;
+  }
+  add_object(object);
+  if (!has_all_objects_) widened_objects_.insert(object);
+}
+
+void WriteSet::add_all_objects() {
+  has_all_objects_ = true;
+  objects_.clear();
+  widened_objects_.clear();
+  part_count_ = 0;
+}
+
+void WriteSet::enforce_limits() {
+  if (objects_.size() > kMaxObjectCount) add_all_objects();
+  if (part_count_ <= max_part_count_) return;
+  std::vector<std::pair<size_t /*part count*/, uint64_t /*object*/>> largest_first;
+  for (const auto& [object, parts] : objects_) {
+    if (!parts.empty()) largest_first.emplace_back(parts.size(), object);
+  }
+  std::ranges::sort(largest_first, std::greater());
+  // Freeing a quarter of the limit amortizes the sort.
+  for (const auto& [count, object] : largest_first) {
+    if (part_count_ <= max_part_count_ - max_part_count_ / 4) break;
+    part_count_ -= count;
+    objects_[object].clear();
+    widened_objects_.insert(object);
+  }
+}
+
+void WriteSet::add_writes(const wire::WriteSet& writes) {
+  if (writes.has_all_objects()) add_all_objects();
+  for (const wire::WriteSet::Object& entry : writes.objects()) {
+    if (entry.is_widened()) {
+      add_widened_object(entry.object());
+    } else if (entry.parts().empty()) {
+      add_object(entry.object());
+    }
+    for (const uint64_t part : entry.parts()) add_part(entry.object(), part);
+  }
+}
+
+void WriteSet::add_writes(const wire::WriteSet& writes, uint64_t fingerprint) {
+  if (std::exchange(last_fingerprint_, fingerprint) != fingerprint) add_writes(writes);
+}
+
+wire::WriteSet WriteSet::encode_writes() const {
+  wire::WriteSet writes;
+  writes.set_has_all_objects(has_all_objects_);
+  for (const auto& [object, parts] : objects_) {
+    wire::WriteSet::Object& entry = *writes.add_objects();
+    entry.set_object(object);
+    entry.set_is_widened(is_widened(object));
+    for (const uint64_t part : parts) entry.add_parts(part);
+  }
+  return writes;
+}
+
+wire::RankBase::Item encode_item_base(const WriteSet::Item& item, uint64_t epoch) {
+  wire::RankBase::Item encoded;
+  encoded.set_object(item.first);
+  if (item.second) encoded.set_part(*item.second);
+  encoded.set_epoch(epoch);
+  return encoded;
+}
+
+}  // namespace epochstore::migration::log_v8
