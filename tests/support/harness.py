@@ -10,7 +10,8 @@ import textwrap
 import time
 from pathlib import Path
 
-REPOSITORY = Path(__file__).resolve().parents[2]
+# The variable selects the checkout of a release, for a script that archives its data.
+REPOSITORY = Path(os.environ.get("EPOCHSTORE_TEST_CHECKOUT", Path(__file__).resolve().parents[2]))
 BUILD_DIRECTORY = REPOSITORY / "build/release"
 EXECUTABLE = BUILD_DIRECTORY / "bin/epochstore"
 TIMEOUT_SECONDS = 1500
