@@ -5,9 +5,11 @@ import netCDF4
 import numpy as np
 import pytest
 import xarray
+from copy_support import run_cli
 from numpy.testing import assert_array_equal
 from test_zarr_decoding import load_export
 
+import epochstore
 from epochstore import InvalidArgumentError
 from epochstore._schema import Variable
 from epochstore.dataset import export_netcdf, import_netcdf, write_dataset
@@ -241,21 +243,13 @@ def test_scale_factor_list_changes_no_value_in_netcdf(container, output_director
     assert xarray.load_dataset(path)["sst"].item() == 2.5
 
 
-COMPLEX_PACKING_BUG = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/datasets/integer-scale-factor-truncates.md",
-)
-
-
 @pytest.mark.parametrize(
     ("reader", "factor", "offset"),
     [
         *((reader, 1, None) for reader in ("engine", "netcdf", "zarr")),
         *((reader, 1.0, 0.0) for reader in ("engine", "netcdf", "zarr")),
         ("engine", np.float32(2), 3.0),
-        pytest.param("netcdf", 2.0, None, marks=COMPLEX_PACKING_BUG),
-        pytest.param("zarr", 2.0, None, marks=COMPLEX_PACKING_BUG),
+        ("zarr", 2.0, None),
     ],
 )
 def test_packed_complex_numbers_keep_their_imaginary_part(
@@ -269,3 +263,35 @@ def test_packed_complex_numbers_keep_their_imaginary_part(
     actual = load_with_reader(container, output_directory, reader)["tide"]
     assert actual.values[0] == (1.5 + 2j) * factor + (offset or 0)
     assert actual.isnull().values.tolist() == [False, True]
+
+
+@pytest.mark.parametrize("dtype", ["c8", "c16"])
+@pytest.mark.parametrize(
+    "packing",
+    [
+        {"scale_factor": 0.1},
+        {"scale_factor": 3},
+        {"add_offset": 0.3},
+        {"scale_factor": np.float32(0.1)},
+        {"scale_factor": np.float32(0.1), "add_offset": np.float32(0.3)},
+        {"scale_factor": np.float32(0.1), "add_offset": 0.3},
+    ],
+)
+def test_packed_complex_numbers_are_unpacked_in_zarr_and_refused_in_netcdf(
+    client, container, output_directory, dtype, packing
+):
+    stored = np.array([1.1 + 2.3j, -999, -7j], dtype)
+    with container.open_epoch(1) as epoch:
+        array = epoch.require_array("tide", 5, dtype, fill_value=-999, chunk_shape=(2,))
+        array.attrs.update(packing)
+        array[:3] = stored
+    with pytest.raises(epochstore.InvalidArgumentError, match="'tide'.*drop_variables"):
+        export_file(container, output_directory / "output.nc")
+    archive = output_directory / "archive"
+    run_cli("export", container.name, archive)
+    expected, actual = xarray.load_dataset(container)["tide"], xarray.open_zarr(archive)["tide"]
+    assert actual.dtype == expected.dtype and actual.values[0].imag != 0
+    np.testing.assert_array_equal(actual, expected)
+    run_cli("import", f"{container.name}-restored", archive)
+    with client.open_container(f"{container.name}-restored").acquire_snapshot() as snapshot:
+        np.testing.assert_array_equal(snapshot.open_array("tide")[:3], stored)

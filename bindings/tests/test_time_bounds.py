@@ -140,16 +140,29 @@ def test_bounds_that_write_dataset_encoded_follow_corrected_time_units(container
     check_bounds_follow_corrected_units(container)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/datasets/undecoded-bounds-keep-stale-units.md",
-)
-def test_bounds_of_earlier_releases_follow_corrected_time_units(container, import_groups):
+def test_bounds_of_earlier_releases_need_the_same_correction(container, import_groups):
     import_groups("/")
     with container.open_epoch(2) as epoch:  # Up to 0.5.0, the copy of the units had no layout.
         epoch.delete_object("time_bnds")
         bounds = epoch.require_array("time_bnds", (1, 2), "f8", dimension_names=("time", "side"))
         bounds[:] = [[54786, 54817]]
         bounds.attrs.update(TIME_ATTRIBUTES["/"] | {"calendar": "standard"})
-    check_bounds_follow_corrected_units(container)
+    for correction in {"calendar": "noleap"}, {"units": "days since 1900-01-01"}:
+        dataset = xarray.load_dataset(container, decode_times=False)
+        dataset["time"].attrs.update(correction)
+        with pytest.raises(epochstore.InvalidArgumentError, match="'time_bnds'.*'time'"):
+            write_dataset(container, dataset)
+    dataset["time_bnds"].attrs.update(correction)
+    write_dataset(container, dataset)
+    expected = np.datetime64("1900-01-01") + np.array([[54786, 54817]], "m8[D]")
+    assert_array_equal(xarray.load_dataset(container)["time_bnds"], expected)
+
+
+def test_bounds_that_kept_their_units_are_written_back_once_decoded(container, import_groups):
+    (root,) = import_groups("/")
+    write_dataset(container, xarray.load_dataset(container)[["time"]].drop_encoding())
+    dataset = xarray.load_dataset(container, decode_times=False)
+    with pytest.raises(epochstore.InvalidArgumentError, match="decode the times"):
+        write_dataset(container, dataset)
+    write_dataset(container, xarray.decode_cf(dataset))
+    assert_array_equal(xarray.load_dataset(container)["time_bnds"], root["time_bnds"])

@@ -91,24 +91,26 @@ def test_undecodable_time_fails_only_its_own_read(container, attributes):
             actual.load()
 
 
-ROUNDING_BUG = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/datasets/chunked-read-truncates-times.md",
-)
-
-
-@pytest.mark.parametrize(
-    ("numbers", "unit_name"),
-    [
-        (100 + np.arange(20) / 7_919, "days"),
-        pytest.param(54_786 + np.arange(20) / 86_400, "days", marks=ROUNDING_BUG),
-        pytest.param(4_733_510_401 + np.arange(2.0), "seconds", marks=ROUNDING_BUG),
-    ],
-)
-def test_time_unit_does_not_change_the_rounding(container, numbers, unit_name):
-    write_numbers(container, numbers, {"units": f"{unit_name} since 1850-01-01"})
+@pytest.mark.filterwarnings("error:.*time_unit")
+def test_time_unit_does_not_change_the_rounding_of_nanoseconds(container):
+    write_numbers(container, 100 + np.arange(20) / 7_919, {"units": "days since 1850-01-01"})
     coder = CFDatetimeCoder(time_unit="s")
     for chunks in 1, None:
         actual = xarray.load_dataset(container, chunks=chunks, decode_times=coder)
         assert_array_equal(actual["onset"], xarray.load_dataset(container)["onset"])
+
+
+@pytest.mark.filterwarnings("error:.*time_unit")
+@pytest.mark.parametrize(
+    ("numbers", "unit_name"),
+    [(54_786 + np.arange(20) / 86_400, "days"), (4_733_510_401 + np.arange(2.0), "seconds")],
+)
+def test_time_unit_that_changes_the_rounding_warns(container, numbers, unit_name):
+    attributes = {"units": f"{unit_name} since 1850-01-01"}
+    write_numbers(container, numbers, attributes)
+    encoded = xarray.Dataset({"onset": ("index", numbers, attributes)})
+    assert_array_equal(xarray.load_dataset(container)["onset"], xarray.decode_cf(encoded)["onset"])
+    coder = CFDatetimeCoder(time_unit="s")
+    with pytest.warns(xarray.SerializationWarning, match="'onset'.*time_unit"):
+        actual = xarray.load_dataset(container, chunks=1, decode_times=coder)
+    assert_array_equal(actual["onset"], xarray.decode_cf(encoded, decode_times=coder)["onset"])

@@ -87,7 +87,7 @@ Status read_recorded_block(const Layout& layout, const client::CopyTask& task,
   if (compute_block_checksum(block) != record.checksum) return make_damage_error(description);
   if (!layout.is_unpacked(task.object)) return {};
   const fs::path chunk_path = layout.get_chunk_path(task, block);
-  const std::string expected = Unpacker(task.object).encode_float32(block.elements);
+  const std::string expected = Unpacker(task.object).encode_unpacked(block.elements);
   std::string actual(expected.size(), '\0');
   RETURN_IF_ERROR(read_file(chunk_path, actual));
   return actual == expected ? Status() : make_damage_error(chunk_path);

@@ -90,16 +90,22 @@ Status create_manifest(const Container& container, const Snapshot& snapshot,
   Manifest manifest{container.get_name(), container.get_identity(), snapshot.get_epoch(),
                     *std::move(plan)};
   manifest.commit = commit;
-  manifest.has_unpacked_arrays = std::ranges::any_of(manifest.plan.objects, is_packed_as_float32);
+  for (const client::PlannedObject& object : manifest.plan.objects) {
+    manifest.format_version =
+        std::max(manifest.format_version, find_unpacking_version(object).value_or(1));
+  }
   if (refusal.is_ok()) {
     return publish_file(directory, kManifestPath, encode_manifest(manifest),
                         /*should_replace=*/false);
   }
   // A record is valid only with the checksum of the manifest for which it was written.
-  using Candidate = std::pair<std::optional<CommitIdentity>, bool>;
-  for (const Candidate& candidate : {Candidate(commit, manifest.has_unpacked_arrays),
-                                     Candidate(commit, false), Candidate(std::nullopt, false)}) {
-    std::tie(manifest.commit, manifest.has_unpacked_arrays) = candidate;
+  std::vector<std::pair<std::optional<CommitIdentity>, uint64_t>> candidates;
+  for (uint64_t version = manifest.format_version; version > 0; --version) {
+    candidates.emplace_back(commit, version);
+  }
+  candidates.emplace_back(std::nullopt, 1);
+  for (const auto& candidate : candidates) {
+    std::tie(manifest.commit, manifest.format_version) = candidate;
     const std::string text = encode_manifest(manifest);
     const auto recorded = RecordedTasks::read_logs(directory, manifest, {});
     RETURN_IF_ERROR(recorded);
@@ -390,7 +396,7 @@ class TaskExporter {
       RETURN_IF_ERROR(write_file(layout_.get_element_path(task, block), block.elements));
       written_bytes_ += block.elements.size();
       if (layout_.is_unpacked(task.object)) {
-        const std::string values = Unpacker(task.object).encode_float32(block.elements);
+        const std::string values = Unpacker(task.object).encode_unpacked(block.elements);
         RETURN_IF_ERROR(write_file(layout_.get_chunk_path(task, block), values));
         written_bytes_ += values.size();
       }

@@ -56,7 +56,8 @@ std::filesystem::path Layout::get_chunk_path(const client::CopyTask& task,
 }
 
 bool Layout::is_unpacked(const client::PlannedObject& object) const {
-  return has_unpacked_arrays_ && is_packed_as_float32(object);
+  const std::optional<uint64_t> version = find_unpacking_version(object);
+  return version && *version <= format_version_;
 }
 
 std::filesystem::path Layout::get_element_path(const client::CopyTask& task,

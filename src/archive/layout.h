@@ -27,9 +27,9 @@ class Layout {
   Layout(std::filesystem::path directory, const Manifest& manifest)
       : directory_(std::move(directory)),
         node_names_(assign_node_names(manifest.plan)),
-        has_unpacked_arrays_(manifest.has_unpacked_arrays) {}
+        format_version_(manifest.format_version) {}
 
-  // Whether the object's Zarr chunks hold Unpacker::encode_float32() of its elements.
+  // Whether the object's Zarr chunks hold Unpacker::encode_unpacked() of its elements.
   bool is_unpacked(const client::PlannedObject& object) const;
   std::filesystem::path get_node_path(const client::CopyTask& task) const {
     return directory_ / node_names_[task.object_index];
@@ -47,7 +47,7 @@ class Layout {
 
   std::filesystem::path directory_;
   std::vector<std::string> node_names_;
-  bool has_unpacked_arrays_;
+  uint64_t format_version_;
 };
 
 }  // namespace epochstore::archive

@@ -14,7 +14,7 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr uint64_t kFormatVersion = 2;
+constexpr uint64_t kFormatVersion = 3;
 constexpr int kMaxDepth = 32;
 constexpr size_t kMaxManifestBytes = size_t{16} << 30;
 
@@ -127,7 +127,9 @@ Result<Manifest> decode_manifest(const std::string& text) try {
   if (const auto commit = snapshot.find("commit"); commit != snapshot.end()) {
     manifest.commit = CommitIdentity{commit->at("unix_ms"), commit->at("rebuild_id")};
   }
-  manifest.has_unpacked_arrays = snapshot.contains("has_unpacked_arrays");
+  // The checksum covers these flags, but not `format_version`.
+  if (snapshot.contains("has_unpacked_arrays")) manifest.format_version = 2;
+  if (snapshot.contains("has_unpacked_complex_arrays")) manifest.format_version = 3;
   for (const Json& object : snapshot.at("objects")) {
     RETURN_IF_ERROR(manifest.plan.add_object(decode_object(object)));
   }
@@ -147,12 +149,13 @@ std::string encode_manifest(Manifest& manifest) {
   if (const auto& commit = manifest.commit) {
     snapshot["commit"] = {{"unix_ms", commit->unix_ms}, {"rebuild_id", commit->rebuild_id}};
   }
-  if (manifest.has_unpacked_arrays) snapshot["has_unpacked_arrays"] = true;
+  if (manifest.format_version >= 2) snapshot["has_unpacked_arrays"] = true;
+  if (manifest.format_version >= 3) snapshot["has_unpacked_complex_arrays"] = true;
   for (const auto& object : manifest.plan.objects) {
     snapshot["objects"].push_back(encode_object(object));
   }
   manifest.checksum = compute_hash64(snapshot.dump());
-  Json encoded = {{"format_version", manifest.has_unpacked_arrays ? kFormatVersion : 1},
+  Json encoded = {{"format_version", manifest.format_version},
                   {"checksum", fmt::format("{:016x}", manifest.checksum)}};
   encoded["snapshot"] = std::move(snapshot);
   return encoded.dump() + '\n';

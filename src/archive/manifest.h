@@ -31,8 +31,8 @@ struct Manifest {
   client::CopyPlan plan;
   uint64_t checksum = 0;  // Of the other fields; set by encode_manifest() and read_manifest().
   std::optional<CommitIdentity> commit;  // Absent up to release 0.4.0.
-  // Zarr has the unpacked values of each array that is_packed_as_float32(). Since format version 2.
-  bool has_unpacked_arrays = false;
+  // Selects the arrays whose unpacked values Zarr has; see find_unpacking_version().
+  uint64_t format_version = 1;
 };
 
 std::string encode_manifest(Manifest& manifest);

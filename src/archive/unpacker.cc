@@ -17,28 +17,49 @@ bool is_float32_scalar(const Attributes& attributes, const std::string& name) {
          position->second.data_type == DataType::kFloat32;
 }
 
-std::optional<double> find_number(const Attributes& attributes, const std::string& name) {
-  const auto elements = cast_attribute({.data_type = DataType::kFloat64}, attributes, name);
+std::optional<std::complex<double>> find_number(const client::PlannedObject& array,
+                                                const std::string& name) {
+  const DataType type =
+      is_complex(array.array.value().data_type) ? DataType::kComplex128 : DataType::kFloat64;
+  const auto elements = cast_attribute({.data_type = type}, array.attributes, name);
   if (elements.size() != 1) return std::nullopt;
-  return static_cast<double>(decode_number(DataType::kFloat64, elements.front()).real());
+  return std::complex<double>(decode_number(type, elements.front()));
+}
+
+bool has_float32_packing(const Attributes& attributes) {
+  return is_float32_scalar(attributes, "scale_factor") &&
+         (!attributes.contains("add_offset") || is_float32_scalar(attributes, "add_offset"));
+}
+
+DataType choose_unpacked_type(const client::PlannedObject& array) {
+  const DataType type = array.array.value().data_type;
+  if (!is_complex(type)) return DataType::kFloat32;
+  return has_float32_packing(array.attributes) ? type : DataType::kComplex128;
+}
+
+template <typename Element>
+Element load_element(std::string_view bytes, size_t index) {
+  Element element{};
+  std::memcpy(&element, &bytes[index * sizeof(element)], sizeof(element));
+  return element;
+}
+
+template <typename Value>
+std::string encode_values(const std::vector<Value>& values) {
+  return {reinterpret_cast<const char*>(values.data()), values.size() * sizeof(Value)};
 }
 
 template <typename Element, typename Float>
 std::vector<Float> mask_elements(std::string_view elements,
                                  const std::vector<std::string>& markers) {
-  const auto load_element = [](std::string_view bytes, size_t index) {
-    Element element{};
-    std::memcpy(&element, &bytes[index * sizeof(element)], sizeof(element));
-    return element;
-  };
   std::vector<Float> values(elements.size() / sizeof(Element));
   for (size_t index = 0; index < values.size(); ++index) {
-    values[index] = static_cast<Float>(load_element(elements, index));
+    values[index] = static_cast<Float>(load_element<Element>(elements, index));
   }
   for (const std::string& bytes : markers) {
-    const Element marker = load_element(bytes, 0);
+    const auto marker = load_element<Element>(bytes, 0);
     for (size_t index = 0; index < values.size(); ++index) {
-      if (load_element(elements, index) == marker) {
+      if (load_element<Element>(elements, index) == marker) {
         values[index] = std::numeric_limits<Float>::quiet_NaN();
       }
     }
@@ -78,21 +99,25 @@ bool is_unpackable(DataType type) {
   return type >= DataType::kInt8 && type <= DataType::kFloat64 && type != DataType::kFloat16;
 }
 
-bool is_packed_as_float32(const client::PlannedObject& object) {
-  if (!object.array || !is_unpackable(object.array->data_type) ||
-      !is_float32_scalar(object.attributes, "scale_factor")) {
-    return false;
-  }
+std::optional<uint64_t> find_unpacking_version(const client::PlannedObject& object) {
+  if (!object.array) return std::nullopt;
   const DataType type = object.array->data_type;
-  return !object.attributes.contains("add_offset") ||
-         (is_float32_scalar(object.attributes, "add_offset") && type != DataType::kInt32 &&
-          type != DataType::kUint32);
+  if (is_complex(type)) {
+    const bool is_packed = find_number(object, "scale_factor").value_or(1) != 1.0 ||
+                           find_number(object, "add_offset").value_or(0) != 0.0;
+    return is_packed ? std::optional<uint64_t>(3) : std::nullopt;
+  }
+  const bool needs_float64 = object.attributes.contains("add_offset") &&
+                             (type == DataType::kInt32 || type == DataType::kUint32);
+  if (is_unpackable(type) && has_float32_packing(object.attributes) && !needs_float64) return 2;
+  return std::nullopt;
 }
 
 Unpacker::Unpacker(const client::PlannedObject& array)
     : data_type_(apply_unsigned_attribute(array.array.value().data_type, array.attributes)),
-      scale_factor_(find_number(array.attributes, "scale_factor")),
-      add_offset_(find_number(array.attributes, "add_offset")),
+      unpacked_type_(choose_unpacked_type(array)),
+      scale_factor_(find_number(array, "scale_factor")),
+      add_offset_(find_number(array, "add_offset")),
       markers_(
           cast_attribute({.data_type = data_type_}, array.attributes, kMissingValueAttribute)) {
   const MissingValues values = find_missing_values(array.array.value(), array.attributes);
@@ -102,8 +127,8 @@ Unpacker::Unpacker(const client::PlannedObject& array)
 template <typename Float>
 std::vector<Float> Unpacker::unpack_elements(std::string_view elements) const {
   std::vector<Float> values = select_mask_function<Float>(data_type_)(elements, markers_);
-  const auto scale_factor = static_cast<Float>(scale_factor_.value_or(1));
-  const auto add_offset = static_cast<Float>(add_offset_.value_or(-0.0));
+  const auto scale_factor = static_cast<Float>(scale_factor_.value_or(1).real());
+  const auto add_offset = static_cast<Float>(add_offset_.value_or(-0.0).real());
   for (Float& value : values) {
     const Float result = value * scale_factor + add_offset;
     // The bits of a computed NaN depend on the processor.
@@ -140,9 +165,33 @@ bool Unpacker::has_rounded_element(std::string_view elements) const {
   return false;
 }
 
-std::string Unpacker::encode_float32(std::string_view elements) const {
-  const std::vector<float> values = unpack_elements<float>(elements);
-  return {reinterpret_cast<const char*>(values.data()), values.size() * sizeof(float)};
+template <typename Stored, typename Float>
+std::vector<std::complex<Float>> Unpacker::unpack_complex(std::string_view elements) const {
+  using Element = std::complex<Stored>;
+  constexpr Float kNan = std::numeric_limits<Float>::quiet_NaN();
+  const std::complex<Float> scale_factor(scale_factor_.value_or(1));
+  const std::complex<Float> add_offset(add_offset_.value_or(0));
+  std::vector<std::complex<Float>> values(elements.size() / sizeof(Element));
+  for (size_t index = 0; index < values.size(); ++index) {
+    const auto element = load_element<Element>(elements, index);
+    const bool is_missing = std::ranges::any_of(markers_, [&](const std::string& marker) {
+      return load_element<Element>(marker, 0) == element;
+    });
+    const std::complex<Float> result = std::complex<Float>(element) * scale_factor + add_offset;
+    values[index] = {is_missing || std::isnan(result.real()) ? kNan : result.real(),
+                     is_missing || std::isnan(result.imag()) ? kNan : result.imag()};
+  }
+  return values;
+}
+
+std::string Unpacker::encode_unpacked(std::string_view elements) const {
+  if (!is_complex(data_type_)) return encode_values(unpack_elements<float>(elements));
+  if (unpacked_type_ == DataType::kComplex64) {
+    return encode_values(unpack_complex<float, float>(elements));
+  }
+  return encode_values(data_type_ == DataType::kComplex64
+                           ? unpack_complex<float, double>(elements)
+                           : unpack_complex<double, double>(elements));
 }
 
 }  // namespace epochstore::archive

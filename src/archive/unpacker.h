@@ -1,5 +1,6 @@
 #pragma once
 
+#include <complex>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -9,10 +10,12 @@
 
 namespace epochstore::archive {
 
-// Whether xarray unpacks the array in float32. It chooses that from the type of `scale_factor`,
-// which Zarr's JSON metadata cannot express.
-bool is_packed_as_float32(const client::PlannedObject& object);
-// Whether an Unpacker supports the data type.
+// Returns the first archive format version whose Zarr array has the object's unpacked values, if
+// any. Version 2 covers what xarray unpacks in float32: it chooses that from the type of
+// `scale_factor`, which JSON cannot express. Version 3 adds complex numbers, whose imaginary part
+// xarray would drop.
+std::optional<uint64_t> find_unpacking_version(const client::PlannedObject& object);
+// Whether unpack_elements() supports the data type.
 bool is_unpackable(DataType type);
 
 // Masks and scales an array's elements as xarray does.
@@ -28,13 +31,20 @@ class Unpacker {
   bool may_round_elements() const;
   // Whether float64 rounds an element that is not missing, or a marker to such an element.
   bool has_rounded_element(std::string_view elements) const;
-  // Returns the bytes of unpack_elements<float>(). They are part of the archive format.
-  std::string encode_float32(std::string_view elements) const;
+  // These two describe the Zarr array of an unpacked object, so they are part of the archive
+  // format.
+  DataType get_unpacked_type() const { return unpacked_type_; }
+  std::string encode_unpacked(std::string_view elements) const;
 
  private:
+  template <typename Stored, typename Float>
+  std::vector<std::complex<Float>> unpack_complex(std::string_view elements) const;
+
   DataType data_type_;  // With the sign that `_Unsigned` gives it.
-  std::optional<double> scale_factor_;
-  std::optional<double> add_offset_;
+  DataType unpacked_type_;
+  // These are real unless the array is complex.
+  std::optional<std::complex<double>> scale_factor_;
+  std::optional<std::complex<double>> add_offset_;
   std::vector<std::string> markers_;
 };
 

@@ -283,16 +283,17 @@ Json describe_unpacked_array(const PlannedObject& packed, const DimensionNames& 
                              const NodeNames& node_names) {
   PlannedObject array = packed;
   ArraySpec& spec = array.array.value();
-  spec.data_type = DataType::kFloat32;
-  spec.element_bytes = sizeof(float);
-  spec.fill_value.assign(sizeof(float), '\0');
+  const Unpacker unpacker(packed);
+  const std::string fill_value = unpacker.encode_unpacked(choose_placeholder(packed));
+  spec.data_type = unpacker.get_unpacked_type();
+  spec.element_bytes = static_cast<uint32_t>(fill_value.size());
+  spec.fill_value.assign(fill_value.size(), '\0');
   for (const char* name :
        {"scale_factor", "add_offset", "_Unsigned", kFillValueAttribute, kMissingValueAttribute}) {
     array.attributes.erase(name);
   }
   Json document = describe_array(array, dimension_names, node_names);
-  document["fill_value"] = quote_non_finite(
-      decode_element(spec.data_type, Unpacker(packed).encode_float32(choose_placeholder(packed))));
+  document["fill_value"] = quote_non_finite(decode_element(spec.data_type, fill_value));
   return document;
 }
 

@@ -15,7 +15,12 @@ from ._casting import cast_scalar
 from ._conversion import check_name, describe_attribute, encode_text
 from ._dimensions import make_unique_name
 from ._schema import MASK_AND_SCALE_ATTRIBUTES, Schema, Variable, VariableLayout, list_slabs
-from ._time_bounds import are_units_equal, find_bounds_parents, select_time_attributes
+from ._time_bounds import (
+    are_units_equal,
+    check_undecoded_bounds,
+    find_bounds_parents,
+    select_time_attributes,
+)
 from ._time_decoding import (
     TIME_KEYS,
     UNIT_NAMES,
@@ -45,6 +50,13 @@ def encode_dataset(dataset: xarray.Dataset, slab_bytes: int) -> Schema:
     variables = {
         name: item.compute() if item.dtype.kind == "O" else item for name, item in variables.items()
     }
+    check_undecoded_bounds(
+        {
+            name: ([repr(dimension) for dimension in variable.dims], variable.attrs)
+            for name, variable in variables.items()
+            if variable.dtype.kind in "iuf"
+        }
+    )
     schema = Schema(attributes=dict(dataset.attrs))
     bounds_parents = _find_decoded_parents(variables)
     for name in sorted(variables, key=lambda name: name in bounds_parents):

@@ -269,6 +269,14 @@ class _FileWriter:
         attributes.update(markers)
         if "scale_factor" not in imported_names:
             _convert_packing(attributes, variable)
+        if (
+            dtype.kind == "c"
+            and attributes.keys() & {"scale_factor", "add_offset"} - imported_names.keys()
+        ):
+            raise InvalidArgumentError(
+                f"cannot export variable {name!r}: xarray would drop the imaginary part of its "
+                "packed complex numbers; pass drop_variables, or use `epochstore export`"
+            )
         if dtype.kind == "c" and imported_names.keys().isdisjoint(MISSING_VALUE_ATTRIBUTES):
             _replace_complex_markers(attributes, markers)
         if "units" not in imported_names and variable.find_missing_values().needs_unit_scale_factor:

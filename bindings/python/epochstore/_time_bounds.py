@@ -41,6 +41,18 @@ def find_bounds_parents(arrays: _Arrays) -> dict[str, str]:
     return {bounds: parent for parent, bounds in reversed(link_time_bounds(arrays).items())}
 
 
+def check_undecoded_bounds(arrays: _Arrays) -> None:
+    """Refuses bounds whose units contradict their times', as after a correction of only those."""
+    for name, parent in find_bounds_parents(arrays).items():
+        expected = select_time_attributes(arrays[parent][1])
+        actual = select_time_attributes({**expected, **arrays[name][1]})
+        if not are_units_equal(expected, actual):
+            raise InvalidArgumentError(
+                f"variable {name!r} holds the bounds of {parent!r}, but has {actual} instead of "
+                f"{expected}; correct the attributes of both, or decode the times if both are right"
+            )
+
+
 def find_inherited_attributes(epoch: Epoch, schema: Schema) -> dict[str, dict[str, Any]]:
     """Returns, by array name, the attributes that stored bounds need once `schema` is written."""
     stored = _read_related_arrays(epoch, schema)

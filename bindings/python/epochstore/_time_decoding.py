@@ -7,6 +7,7 @@ block, and Dask casts all blocks to one dtype.
 
 import contextlib
 import functools
+import warnings
 from collections.abc import Callable, Hashable, Mapping
 from typing import Any, TypeAlias
 
@@ -217,6 +218,10 @@ class ExactDatetimeCoder(_ExactCoder, CFDatetimeCoder):
             # From a coarser time_unit, xarray scales in steps whose number depends on the block.
             coder = ExactDatetimeCoder(self.use_cftime, "ns", marker=self._marker)
             return coder.decode(variable, name)
+        decode_by_default = functools.partial(
+            decode_cf_datetime, units=units, calendar=calendar, use_cftime=False
+        )
+        _warn_if_default_differs(name, dtype, numbers, decode, decode_by_default)
         data = self._decode_lazily(name, variable, decode, dtype)
         return xarray.Variable(variable.dims, data, sample.attrs, sample.encoding, fastpath=True)
 
@@ -260,7 +265,12 @@ class ExactTimedeltaCoder(_ExactCoder, CFTimedeltaCoder):
         decode = functools.partial(self._decode_durations, encoding["units"])
         dtype = np.dtype(f"timedelta64[{self.time_unit}]")
         if self.time_unit != "ns":
-            dtype = _refine_dtype(dtype, decode, self._read_samples(variable, needs_scan=True))
+            numbers = self._read_samples(variable, needs_scan=True)
+            dtype = _refine_dtype(dtype, decode, numbers)
+            decode_by_default = functools.partial(
+                ExactTimedeltaCoder("ns")._decode_durations, encoding["units"]
+            )
+            _warn_if_default_differs(name, dtype, numbers, decode, decode_by_default)
         data = self._decode_lazily(name, variable, decode, dtype)
         return xarray.Variable(variable.dims, data, attributes, encoding, fastpath=True)
 
@@ -282,6 +292,26 @@ class ExactTimedeltaCoder(_ExactCoder, CFTimedeltaCoder):
                 raise OverflowError(f"a duration is outside the range of {result.dtype}")
             result[mask] = part
         return result
+
+
+def _warn_if_default_differs(
+    name: Hashable,
+    dtype: np.dtype[Any],
+    numbers: NDArray[Any],
+    decode: _Decoder,
+    decode_by_default: _Decoder,
+) -> None:
+    """xarray's default scales floating-point numbers to nanoseconds, which rounds them."""
+    if numbers.dtype.kind != "f" or dtype.kind == "O" or np.datetime_data(dtype)[0] == "ns":
+        return
+    with contextlib.suppress(KeyError, OverflowError, ValueError):  # The default has no such times.
+        if difference := np.abs(decode(numbers) - decode_by_default(numbers)).max():
+            warnings.warn(
+                f"the times of variable {name!r} differ by up to {difference} from those of the "
+                "default time_unit='ns'; open all datasets that must align with one time_unit",
+                xarray.SerializationWarning,
+                stacklevel=2,
+            )
 
 
 def _get_extremes(numbers: NDArray[Any]) -> NDArray[Any]:

@@ -1,6 +1,6 @@
 # Times depended on the Dask chunks of a read
 
-Status: open
+Status: limit
 
 Found by the model tester `datasets`, whose script is lost; reproduced from its description.
 
@@ -16,14 +16,15 @@ xarray chooses how to decode each block from that block's values.
 
 **Cost.** Opening reads durations coarser than nanoseconds, of up to 4,194,304 elements.
 
-**Open.** If a coarser resolution suffices, the default can still differ from it, by 1,536 ns in one test. For example, 4733510401.0 `seconds since 1850-01-01` is
+**Limit.** If a coarser resolution suffices, the default can still differ from it, by 1,536 ns in one test. For example, 4733510401.0 `seconds since 1850-01-01` is
 00:00:00.999999488 by default, and 00:00:01 with `time_unit="s"`. xarray gives the same two results for a NetCDF file, so the engine can
 agree with xarray or with itself, but not with both. An exact default would no longer align with the times of the imported file
 or of the exports, and would change times that `write_dataset` has stored and verified with xarray's rounding.
-Rounding like the default would make the exact setting inexact.
+Rounding like the default would make the exact setting inexact. The engine keeps agreeing with xarray, and warns if a coarser `time_unit` gives other times than the default.
+The default itself does not warn: a mismatch needs a dataset with the other setting, and most programs have none.
 
 **Failed attempt.** The default decoded with `time_unit="s"` and converted the result. Both settings then agreed, but subtracting a NetCDF file
 from its own import silently dropped 10 of 20 times, which no longer aligned. That is worse than the difference.
 
 **Tests.** `test_chunks_keep_the_resolution` and the two after it, in `bindings/tests/test_time_decoding.py`.
-Two cases of `test_time_unit_does_not_change_the_rounding` are expected to fail.
+`test_time_unit_that_changes_the_rounding_warns` covers the limit.

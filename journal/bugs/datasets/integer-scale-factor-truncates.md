@@ -1,6 +1,6 @@
 # An integer `scale_factor` truncated values
 
-Status: open
+Status: fixed
 
 Found by the model tester `forecasters`.
 
@@ -20,7 +20,8 @@ in a Zarr export one beyond `int64`. A NetCDF export keeps an imported factor, s
 **Complex arrays** lost their imaginary part in the same way with any packing, as the model tester `tenancies` found. The engine now unpacks them itself, and
 the exports omit a factor of 1 and an offset of 0. The NetCDF export also widens a factor that is a list of one integer.
 
-**Open.** With other packing, plain xarray drops the imaginary part of an export, with a `ComplexWarning`. It would need a complex factor and no offset. JSON has no
-complex numbers, and netCDF4 returns such an attribute as a [structured scalar](complex-marker-prevents-open.md).
+**With other packing,** plain xarray dropped the imaginary part of an export, with a `ComplexWarning`. It would need a complex factor and no offset. JSON has no
+complex numbers, and netCDF4 returns such an attribute as a [structured scalar](complex-marker-prevents-open.md). The Zarr export therefore holds the unpacked values
+(archive format 3; a resumed older archive keeps its form), and `export_netcdf` refuses the variable unless its packing was imported. Hiding the attributes would return packed values silently.
 
-**Tests.** The `test_*scale_factor*` in `bindings/tests/test_decoding_defects.py`, and `test_packed_complex_numbers_keep_their_imaginary_part`, two cases of which are expected to fail.
+**Tests.** The `test_*scale_factor*` in `bindings/tests/test_decoding_defects.py`, and the two `test_packed_complex_numbers_*`.
