@@ -106,7 +106,8 @@ entry, or a part of it.
 | [xarray-reads](design/xarray-reads.md) | pointwise selection and Dask chunks | |
 | [dask-writes](design/dask-writes.md) | one epoch from many Dask workers | |
 | [copies](design/copies.md) | rollback, archives and restart files | |
-| [complete-copies](design/complete-copies.md) | relaunches, incomplete trees and damaged archives | |
+| [complete-copies](design/complete-copies.md) | relaunches, incomplete trees and damaged archives | relaunches, by [launch-tokens](design/launch-tokens.md) |
+| [launch-tokens](design/launch-tokens.md) | identifying a launch; existing and unfinished files | |
 
 ## Code
 

@@ -143,10 +143,8 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [Times depended on the Dask chunks of a read](datasets/chunked-read-truncates-times.md) |
 | open | [The engine and the exports disagreed on missing values and packing](datasets/exports-decoded-differently.md) |
-| open | [An integer `scale_factor` truncated values](datasets/integer-scale-factor-truncates.md) |
-| open | [Undecoded bounds kept units that the user had corrected](datasets/undecoded-bounds-keep-stale-units.md) |
+| limit | [Times depended on the Dask chunks of a read](datasets/chunked-read-truncates-times.md) |
 | fixed | [An assignment stored masked elements as data](datasets/assignment-drops-masks.md) |
 | fixed | [Time bounds got the units of another NetCDF group](datasets/bounds-inherit-from-another-group.md) |
 | fixed | [xarray could not open the NetCDF export of masked complex numbers](datasets/complex-marker-prevents-open.md) |
@@ -158,6 +156,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [The export of an edited import turned missing elements into data](datasets/export-unmasks-edited-import.md) |
 | fixed | [A failed write_dataset() can commit part of its dataset](datasets/failed-write-dataset-commits-in-part.md) |
 | fixed | [`import_netcdf` omitted parts of HDF5 files](datasets/import-omits-hdf5-content.md) |
+| fixed | [An integer `scale_factor` truncated values](datasets/integer-scale-factor-truncates.md) |
 | fixed | [Dask workers kept an epoch handle per killed caller](datasets/killed-caller-leaks-worker-ranks.md) |
 | fixed | [A loaded selection kept the client of its closed dataset](datasets/loaded-selection-keeps-client.md) |
 | fixed | [The package failed with the library versions that it declared](datasets/minimum-versions-fail.md) |
@@ -171,6 +170,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A dataset with a reversed `lat` relabelled the stored variables](datasets/reordered-coordinate-relabels-variables.md) |
 | fixed | [A reversed time coordinate relabelled the stored variables](datasets/reordered-time-relabels-variables.md) |
 | fixed | [Rewriting `time` moved the stored `time_bnds` by 150 years](datasets/rewritten-time-moves-bounds.md) |
+| fixed | [Undecoded bounds kept units that the user had corrected](datasets/undecoded-bounds-keep-stale-units.md) |
 | fixed | [A time variable with unwritten elements made `open_dataset` fail](datasets/unwritten-time-prevents-open.md) |
 | fixed | [`write_dataset` stored 7.5 s as 7,500 s](datasets/verification-multiplies-durations.md) |
 | fixed | [write_dataset() stores masked elements of Dask blocks as data](datasets/write-dataset-unmasks-dask-blocks.md) |
@@ -181,20 +181,21 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [A killed `get-files` left files of two checkpoints](files/killed-get-files-mixes-checkpoints.md) |
-| open | [`put-files` committed a half-written file whose writer no lease revealed](files/put-files-unseen-writer.md) |
-| open | [A surviving rank can join a relaunch with the same run id and restart count](files/survivor-joins-relaunch.md) |
+| limit | [`put-files` committed a half-written file whose writer no lease revealed](files/put-files-unseen-writer.md) |
 | fixed | [A concurrent `get-files` hid restored files](files/concurrent-get-files-hides-files.md) |
 | fixed | [`put-files` stored the mixture that a killed `get-files` had left](files/get-files-cleanup-mixes-checkpoints.md) |
 | fixed | [`get-files` did not restore the modes of directories](files/get-files-directory-modes.md) |
 | fixed | [A failed rename in `get-files` left files of two checkpoints](files/get-files-fails-between-renames.md) |
 | fixed | [An inherited Slurm step let two MPICH launches share an epoch](files/inherited-slurm-step-hides-mpich-address.md) |
+| fixed | [A killed `get-files` left files of two checkpoints](files/killed-get-files-mixes-checkpoints.md) |
 | fixed | [A test's `mpiexec` sometimes failed after its ranks had succeeded](files/mpiexec-fails-at-end-of-input.md) |
 | fixed | [A `put-files` process could ignore SIGTERM, and join the relaunch](files/put-files-ignores-signal.md) |
 | fixed | [`put-files` aborted with `stall_timeout` while it was checking its files](files/put-files-stalls-while-reading.md) |
 | fixed | [Repeating a killed `get-files` needed space for three checkpoints](files/repeated-get-files-lacks-space.md) |
 | fixed | [The Slurm guide's restart-file script commits epochs that another node count cannot restore](files/slurm-guide-stores-stale-restart-files.md) |
 | fixed | [An earlier launch committed its files over those of its relaunch](files/superseded-launch-commits.md) |
+| fixed | [A surviving rank can join a relaunch with the same run id and restart count](files/survivor-joins-relaunch.md) |
+| fixed | [`put-files` stored the classic NetCDF file of a killed writer](files/truncated-netcdf-is-stored.md) |
 
 ## log-recovery
 

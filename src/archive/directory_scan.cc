@@ -13,6 +13,7 @@
 
 #include "archive/file_format.h"
 #include "archive/file_io.h"
+#include "archive/netcdf_size.h"
 #include "archive/temporary_files.h"
 #include "archive/writer_search.h"
 #include "common/error.h"
@@ -35,7 +36,8 @@ constexpr time_t kMinReliableAgeSeconds = 2;
 enum class LeaseResult : uint8_t {
   kInconclusive,
   kNoLocalWriter,
-  kNoWriter,  // The file system is also in kLocalFileSystems.
+  kNoWriter,        // The file system is local, so the file is proven closed.
+  kNoUnseenChange,  // It is also in kLocalFileSystems, so a later write changes the file's times.
 };
 
 // Linux refuses a read lease while any process of this host has the file open or mapped for
@@ -54,20 +56,27 @@ Result<LeaseResult> take_read_lease(int descriptor, const fs::path& path) {
   if (::fcntl(descriptor, F_SETLEASE, F_RDLCK) == 0) {
     // On overlayfs, a mapping refers to the file of the upper layer, which has no lease.
     if (type == OVERLAYFS_SUPER_MAGIC) return kInconclusive;
-    return is_local ? kNoWriter : kNoLocalWriter;
+    if (type == TMPFS_MAGIC) return kNoWriter;
+    return is_local ? kNoUnseenChange : kNoLocalWriter;
   }
   if (errno != EAGAIN) return kInconclusive;  // Only the file's owner may take a lease.
   return make_open_file_error(path);
 }
 
-Result<LeaseResult> check_no_writer(const fs::path& path) {
-  // If the file is unreadable, the read of its first block reports that.
+Result<LeaseResult> check_complete(const fs::path& path, uint64_t size, bool assume_closed) {
   const auto file = open_file(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
-  if (!file.is_ok()) return LeaseResult::kInconclusive;
+  if (!file.is_ok() && size == 0 && assume_closed) return LeaseResult::kInconclusive;
+  RETURN_IF_ERROR(file);
   auto lease = take_read_lease(file->get(), path);
   RETURN_IF_ERROR(lease);
-  if (*lease != LeaseResult::kNoWriter) RETURN_IF_ERROR(check_no_hdf5_writer(file->get(), path));
-  return lease;
+  // The file of a killed writer is closed too.
+  RETURN_IF_ERROR(check_no_hdf5_writer(file->get(), path));
+  RETURN_IF_ERROR(check_netcdf_size(file->get(), size, path));
+  if (*lease >= LeaseResult::kNoWriter || assume_closed) return lease;
+  return make_error(ErrorCode::kConflict,
+                    "{} may still be open for writing, which only its owner can rule out, on ext4, "
+                    "XFS, Btrfs or tmpfs: give --assume-closed once its writer has finished",
+                    path.native());
 }
 
 Status add_entry(const fs::path& directory, const std::string& relative_path, DirectoryScan& scan,
@@ -90,10 +99,10 @@ Status add_entry(const fs::path& directory, const std::string& relative_path, Di
   if (!S_ISDIR(entry.mode)) state.version = compute_file_version(status);
   if (S_ISREG(entry.mode)) {
     entry.size = static_cast<uint64_t>(status.st_size);
-    const auto lease = check_no_writer(path);
+    const auto lease = check_complete(path, entry.size, scan.assume_closed);
     RETURN_IF_ERROR(lease);
     if (*lease == LeaseResult::kInconclusive) writer_search.add_file(path, status);
-    state.is_version_reliable = *lease == LeaseResult::kNoWriter &&
+    state.is_version_reliable = *lease == LeaseResult::kNoUnseenChange &&
                                 scan_time - status.st_ctim.tv_sec >= kMinReliableAgeSeconds;
   } else if (S_ISLNK(entry.mode)) {
     std::error_code error;
@@ -112,8 +121,9 @@ Status add_entry(const fs::path& directory, const std::string& relative_path, Di
 
 }  // namespace
 
-Result<DirectoryScan> scan_directory(const fs::path& directory, const ScanCallback& report_entry) {
-  DirectoryScan scan;
+Result<DirectoryScan> scan_directory(const fs::path& directory, bool assume_closed,
+                                     const ScanCallback& report_entry) {
+  DirectoryScan scan{.assume_closed = assume_closed};
   WriterSearch writer_search;
   const auto add_entries = [&](const std::string& prefix) -> Status {
     const auto names = list_directory(directory / prefix);
@@ -138,7 +148,7 @@ Result<DirectoryScan> scan_directory(const fs::path& directory, const ScanCallba
 
 Status check_unchanged(const fs::path& directory, const DirectoryScan& scan,
                        const ScanCallback& report_entry) {
-  const auto current = scan_directory(directory, report_entry);
+  const auto current = scan_directory(directory, scan.assume_closed, report_entry);
   RETURN_IF_ERROR(current);
   const FileTree& longer_tree = current->tree.size() > scan.tree.size() ? current->tree : scan.tree;
   const size_t common_count = std::min(current->tree.size(), scan.tree.size());

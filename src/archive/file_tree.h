@@ -41,8 +41,9 @@ FileTotals compute_totals(const FileTree& tree);
 uint64_t compute_fingerprint(const FileTree& tree);
 
 // Restores the union of the stored trees; if `is_shared`, the processes divide its files.
-// Otherwise, with as many processes as trees, each restores the tree of its rank. No file of
-// `directory` is replaced before all of this process's files are written. Returns their totals.
+// Otherwise, with as many processes as trees, each restores the tree of its rank. Returns the
+// totals of this process's files. It replaces no file: it fails with kConflict, before it changes
+// anything, if a stored path exists with other contents.
 Result<FileTotals> get_files(const Snapshot& snapshot, std::string_view container_name,
                              const std::filesystem::path& directory, bool is_shared,
                              const client::WorkShare& share);

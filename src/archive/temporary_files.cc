@@ -54,6 +54,23 @@ bool remove_file(const fs::path& path) {
   return ::unlink(path.c_str()) == 0 || errno == ENOENT;
 }
 
+fs::path make_tree_path(const fs::path& lock_path) { return lock_path.native() + "-d"; }
+
+// Returns whether `path` was a directory. Its subdirectories may be read-only.
+bool remove_tree(const fs::path& path) {
+  const auto directory = open_file(path, O_PATH | O_DIRECTORY | O_NOFOLLOW);
+  if (!directory.is_ok()) return false;
+  grant_owner_access(directory->get());
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(path, error);
+       !error && entry != fs::recursive_directory_iterator(); entry.increment(error)) {
+    if (!fs::is_directory(entry->symlink_status(error))) continue;
+    fs::permissions(entry->path(), fs::perms::owner_all, fs::perm_options::add, error);
+  }
+  fs::remove_all(path, error);
+  return true;
+}
+
 // Removes the temporary files of the sorted `lock_names`. It follows no symbolic link, and skips
 // directories that it cannot list.
 Status remove_temporary_files(const fs::path& directory, std::span<const std::string> lock_names) {
@@ -88,6 +105,11 @@ Status remove_abandoned_files(const fs::path& directory, std::string_view own_na
       if (name->size() != kLockNameLength || !is_temporary_name(*name)) continue;
       auto lock = open_file(directory / *name, O_RDWR | O_NOFOLLOW | O_NONBLOCK);
       if (!lock.is_ok() || !lock_if_abandoned(*lock, *name, own_name)) continue;
+      // A process with a temporary directory has no other files, which saves the search for them.
+      if (remove_tree(make_tree_path(directory / *name))) {
+        ::unlink((directory / *name).c_str());
+        continue;
+      }
       lock_names.push_back(*name);
       locks.push_back(*std::move(lock));
     }
@@ -125,6 +147,7 @@ Result<TemporaryFiles> TemporaryFiles::create(const fs::path& directory, EpochNu
 
 TemporaryFiles::~TemporaryFiles() {
   if (!lock_.is_open()) return;
+  remove_tree(get_tree_path());
   lock_ = ScopedDescriptor();  // NFS would rename an open file instead of removing it.
   ::unlink(lock_path_.c_str());
 }
@@ -132,5 +155,7 @@ TemporaryFiles::~TemporaryFiles() {
 std::string TemporaryFiles::get_name(size_t file_index) const {
   return fmt::format("{}-{}", lock_path_.filename().native(), file_index);
 }
+
+fs::path TemporaryFiles::get_tree_path() const { return make_tree_path(lock_path_); }
 
 }  // namespace epochstore::archive

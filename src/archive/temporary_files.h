@@ -29,6 +29,8 @@ class TemporaryFiles {
   ~TemporaryFiles();
 
   std::string get_name(size_t file_index) const;
+  // Names a temporary directory beside the lock file. The destructor removes it with its contents.
+  std::filesystem::path get_tree_path() const;
 
  private:
   TemporaryFiles(std::filesystem::path lock_path, ScopedDescriptor lock)

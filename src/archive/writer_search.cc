@@ -4,9 +4,7 @@
 #include <sys/sysmacros.h>
 
 #include <array>
-#include <ctime>
 #include <fstream>
-#include <optional>
 #include <sstream>
 
 #include "archive/file_io.h"
@@ -32,29 +30,10 @@ Status make_locked_file_error(const fs::path& path) {
                     path.native());
 }
 
-// Returns when the process started, at most 3 s early, if a signal has stopped it.
-std::optional<time_t> read_start_time_if_stopped(const fs::path& process) {
-  constexpr int kStateField = 3;
-  constexpr int kStartTimeField = 22;
-  std::string text;
-  std::getline(std::ifstream(process / "stat"), text, '\0');
-  std::istringstream fields(text.substr(text.rfind(')') + 1));
-  std::string field;
-  if (!(fields >> field) || field != "T") return std::nullopt;
-  for (int index = kStateField + 1; index < kStartTimeField; ++index) fields >> field;
-  time_t tick_count = 0;
-  fields >> tick_count;
-  const time_t now = std::time(nullptr);
-  timespec uptime{};
-  ::clock_gettime(CLOCK_BOOTTIME, &uptime);
-  return now - (uptime.tv_sec + 1) + tick_count / ::sysconf(_SC_CLK_TCK);
-}
-
 }  // namespace
 
 void WriterSearch::add_file(const fs::path& path, const struct stat& status) {
-  files_[{status.st_dev, status.st_ino}] = {path, status.st_size == 0, status.st_uid,
-                                            status.st_ctime};
+  files_[{status.st_dev, status.st_ino}] = {path, status.st_size == 0};
   file_names_.insert(path.filename());
 }
 
@@ -87,7 +66,7 @@ Status WriterSearch::check_locks() const {
 
 Status WriterSearch::check_descriptors(const fs::path& process) const {
   const auto names = list_directory(process / "fd");
-  if (!names.is_ok()) return check_hidden_process(process);
+  if (!names.is_ok()) return {};  // Another user's process.
   for (const std::string& name : *names) {
     const fs::path link = process / "fd" / name;
     std::error_code error;
@@ -97,23 +76,6 @@ Status WriterSearch::check_descriptors(const fs::path& process) const {
         ::lstat(link.c_str(), &status) == 0 && (status.st_mode & S_IWUSR) != 0) {
       RETURN_IF_ERROR(check_written_path(link));
     }
-  }
-  return {};
-}
-
-// The descriptors of another user's process are hidden. A running one may well have closed its
-// files before the upload, but a stopped one was interrupted at an arbitrary point.
-Status WriterSearch::check_hidden_process(const fs::path& process) const {
-  struct stat status{};
-  if (::stat(process.c_str(), &status) != 0 || status.st_uid == ::geteuid()) return {};
-  const std::optional<time_t> start_time = read_start_time_if_stopped(process);
-  if (!start_time) return {};
-  for (const auto& [id, file] : files_) {
-    if (file.owner != status.st_uid || file.change_time < *start_time) continue;
-    return make_error(ErrorCode::kConflict,
-                      "{} may be incomplete, since the stopped process {} of its owner may have it "
-                      "open: end that process, or run the command as user {}",
-                      file.path.native(), process.filename().native(), file.owner);
   }
   return {};
 }

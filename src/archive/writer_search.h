@@ -18,8 +18,7 @@ namespace epochstore::archive {
 class WriterSearch {
  public:
   void add_file(const std::filesystem::path& path, const struct stat& status);
-  // Fails with kConflict if one of the files is open, mapped or locked for writing, or may be
-  // open in a stopped process of another user.
+  // Fails with kConflict if one of the files is open, mapped or locked for writing.
   Status check_no_writer() const;
 
  private:
@@ -27,13 +26,10 @@ class WriterSearch {
   struct File {
     std::filesystem::path path;
     bool is_empty = false;
-    uid_t owner = 0;
-    time_t change_time = 0;
   };
 
   Status check_locks() const;
   Status check_descriptors(const std::filesystem::path& process) const;
-  Status check_hidden_process(const std::filesystem::path& process) const;
   Status check_mappings(const std::filesystem::path& process) const;
   Status check_written_file(FileId id) const;
   Status check_written_path(const std::filesystem::path& path) const;

@@ -32,7 +32,8 @@ class MonitoringTest(CliTestCase):
         """Aborts the next epoch of "ocean", which one of two ranks has joined."""
         (self.directory / "tree").mkdir()
         (self.directory / "tree/file").write_text("content")
-        ranks = ["--rank", 0, "--rank-count", 2, "--run-id", "job"]
+        token = self.run_json("launch", "ocean")["token"]
+        ranks = ["--rank", 0, "--rank-count", 2, "--launch", token]
         writer = self.start_command("put-files", "ocean", "tree", *ranks)
         [epoch] = wait_until(lambda: self.run_json("container", "show", "ocean")["open_epochs"])
         self.run_command("epoch", "abort", "ocean", epoch)

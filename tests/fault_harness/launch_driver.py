@@ -78,7 +78,6 @@ class ToolLaunch:
     ) -> None:
         self.driver = driver
         self.name = driver.make_name(tool)
-        self.restart_count = 0
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         directory = driver.deployment.directory / self.name
         if tool == "put-files":
@@ -93,8 +92,14 @@ class ToolLaunch:
                 command = [tool, CONTAINER, directory]
             commands = [[*command, "--force"]] * rank_count
         options = ["--json", "--threads", 2, "--config", driver.deployment.config_path]
+        if rank_count == 1:
+            options += ["--run-id", run_id]
+        else:
+            force = [] if tool == "put-files" else ["--force"]
+            token = driver.run_command("launch", CONTAINER, "--run-id", run_id, *force)["token"]
+            options += ["--launch", token]
         self.commands = [
-            [*command, *options, "--rank", rank, "--rank-count", rank_count, "--run-id", run_id]
+            [*command, *options, "--rank", rank, "--rank-count", rank_count]
             for rank, command in enumerate(commands)
         ]
         driver.history.record_event("tool", launch=self.name, tool=tool, items=items)
@@ -112,8 +117,7 @@ class ToolLaunch:
         """Leaves time between the ranks, in which the earlier ones can join another launch."""
         executable = self.driver.deployment.options.bin_directory / "epochstore"
         for rank in ranks:
-            command = ["env", f"SLURM_RESTART_COUNT={self.restart_count}", executable]
-            command += self.commands[rank]
+            command = [executable, *self.commands[rank]]
             self.processes[rank] = self.driver.start_process(f"{self.name}-{rank}", command)
             time.sleep(self.driver.random.uniform(0.1, 0.4) if len(self.commands) > 1 else 0)
 

@@ -79,7 +79,7 @@ class Episodes:
     def requeue_tool(self, tool: str, first_ranks: list[int], signal_name: str) -> None:
         """Some ranks of a launch never start. The next launch has its run id and another input.
 
-        The first launch's processes get `signal_name`. If they keep running, only the restart count
+        The first launch's processes get `signal_name`. If they keep running, only the token
         tells them from those of the second.
         """
         rank_count = max(*first_ranks, len(first_ranks)) + 1
@@ -89,7 +89,6 @@ class Episodes:
         first.start_ranks(first_ranks)
         first.send_signal(signal.Signals[signal_name])
         second = ToolLaunch(self.driver, tool, rank_count, run_id, sources[1])
-        second.restart_count = 1 if signal_name == "SIGCONT" else 0
         # The ranks that were missing go first, since they would complete the first launch's epoch.
         second.start_ranks([rank for rank in range(rank_count) if rank not in first_ranks])
         second.start_ranks(self.random.sample(first_ranks, len(first_ranks)))

@@ -147,6 +147,7 @@ def test_restart_files_of_two_nodes(hosts: Hosts, home: Path) -> None:
     (home / "model").write_text(f"#!/bin/sh\n{model}\n")
     (home / "model").chmod(0o755)
     script = "mkdir input; echo state >input/initial; epochstore put-files restarts input"
+    script += " --assume-closed"
     hosts["login"].run_script(USER_ENVIRONMENT + script, USER)
     for _ in range(2):
         submission = f"sbatch --nodes {len(COMPUTE_NODES)} files.sh"

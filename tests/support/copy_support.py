@@ -44,8 +44,8 @@ def collect_results(processes, should_succeed=True):
     return [json.loads(output) if should_succeed else error for output, error in streams]
 
 
-def make_run_option():
-    return "--run-id", uuid.uuid4().hex
+def make_launch_option(container_name, *options):
+    return "--launch", run_cli("launch", container_name, *options)["token"]
 
 
 @contextlib.contextmanager

@@ -2,18 +2,15 @@
 // - SYNC_LOG_PATH: appends the path of each successful fsync() to this file.
 // - FAILING_SYNC_PATH: fsync() fails with EIO for a path that contains this text.
 // - FULL_DISK_PATH: write() to such a path fails with ENOSPC once remaining_write_count is 0.
-// - FAILING_RENAME_PATH: rename() and its variants to such a name fail with EPERM.
-// - FAILING_RENAME_INDEX: likewise for the call with this index; a suffix "+" adds all later ones.
+// - FAILING_RENAME_INDEX: the call of rename() or its variants with this index fails with EPERM.
 // - STOPPING_RENAME_INDEX: raises SIGSTOP before the call with this index.
-// - UNSUPPORTED_CALLS: if it contains "renameat2", that call fails with EINVAL for any flag. If it
-//   contains "linkat", that call fails with EPERM.
+// - UNSUPPORTED_CALLS: if it contains "renameat2", that call fails with EINVAL for any flag.
 // - SLOW_READ_PATH: pread() takes 100 ms for a path that contains this text.
 // - SLOW_STAT_PATH: likewise for lstat().
 // - STOPPING_STAT_PATH: raises SIGSTOP in the first lstat() of such a path.
 // - HIDDEN_PATH: lstat() fails for such a path.
 // - STOPPING_ISATTY: if set, isatty() raises SIGSTOP; a new progress bar calls it.
 // - FILE_SYSTEM_TYPE: fstatfs() reports this number, and every lease is granted.
-// - SIGNAL_TRIGGER: raises SIGTERM when the main thread's readv() first returns this text.
 // - ONLY_THREAD_INDEX: pthread_create() fails with EAGAIN, except in the call with this index.
 // - FAILING_EPOLL_PATH: every other EPOLL_CTL_ADD of such a descriptor fails with ENOSPC.
 #define _GNU_SOURCE
@@ -32,7 +29,6 @@
 #include <sys/epoll.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/uio.h>
 #include <sys/vfs.h>
 #include <termios.h>
 #include <unistd.h>
@@ -53,10 +49,7 @@ static bool is_selected(const char* path, const char* variable) {
 
 static bool is_selected_index(long index, const char* variable) {
   const char* text = getenv(variable);
-  if (text == NULL) return false;
-  char* suffix = NULL;
-  const long first_index = strtol(text, &suffix, 0);
-  return *suffix == '+' ? index >= first_index : index == first_index;
+  return text != NULL && index == strtol(text, NULL, 0);
 }
 
 static bool is_unsupported(const char* name) {
@@ -82,14 +75,13 @@ int fsync(int descriptor) {
 int renameat2(int old_directory, const char* old_path, int new_directory, const char* new_path,
               unsigned flags) {
   static atomic_long call_count = 0;
+  const long index = call_count++;
+  if (is_selected_index(index, "STOPPING_RENAME_INDEX")) (void)raise(SIGSTOP);
   if (flags != 0 && is_unsupported("renameat2")) {
     errno = EINVAL;
     return -1;
   }
-  const long index = call_count++;
-  if (is_selected_index(index, "STOPPING_RENAME_INDEX")) (void)raise(SIGSTOP);
-  if (is_selected(new_path, "FAILING_RENAME_PATH") ||
-      is_selected_index(index, "FAILING_RENAME_INDEX")) {
+  if (is_selected_index(index, "FAILING_RENAME_INDEX")) {
     errno = EPERM;
     return -1;
   }
@@ -102,15 +94,6 @@ int renameat(int old_directory, const char* old_path, int new_directory, const c
 
 int rename(const char* old_path, const char* new_path) {
   return renameat2(AT_FDCWD, old_path, AT_FDCWD, new_path, 0);
-}
-
-int linkat(int old_directory, const char* old_path, int new_directory, const char* new_path,
-           int flags) {
-  if (is_unsupported("linkat")) {
-    errno = EPERM;
-    return -1;
-  }
-  return (int)syscall(SYS_linkat, old_directory, old_path, new_directory, new_path, flags);
 }
 
 int remaining_write_count = 0;  // A test sets it through ctypes.
@@ -162,22 +145,6 @@ int fcntl(int descriptor, int command, ...) {
   void* argument = va_arg(arguments, void*);
   va_end(arguments);
   return (int)syscall(SYS_fcntl, descriptor, command, argument);
-}
-
-ssize_t readv(int descriptor, const struct iovec* buffers, int count) {
-  static atomic_flag has_raised = ATOMIC_FLAG_INIT;
-  const ssize_t size = syscall(SYS_readv, descriptor, buffers, count);
-  const char* text = getenv("SIGNAL_TRIGGER");
-  if (text == NULL || size <= 0 || gettid() != getpid()) return size;
-  for (size_t remaining_bytes = (size_t)size; remaining_bytes > 0; ++buffers) {
-    const size_t length = remaining_bytes < buffers->iov_len ? remaining_bytes : buffers->iov_len;
-    remaining_bytes -= length;
-    if (length > 0 && memmem(buffers->iov_base, length, text, strlen(text)) != NULL &&
-        !atomic_flag_test_and_set(&has_raised)) {
-      (void)raise(SIGTERM);
-    }
-  }
-  return size;
 }
 
 int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*body)(void*),

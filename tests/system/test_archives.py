@@ -14,7 +14,7 @@ import pytest
 import xarray
 import zarr
 from copy_support import (
-    make_run_option,
+    make_launch_option,
     read_contents,
     run_cli,
     run_ranks,
@@ -43,7 +43,9 @@ def test_import_restores_random_contents(client, container, output_directory, se
     results = run_ranks([["export", container.name, archive, "--epoch", 1]] * rank_count)
     assert any(result["is_complete"] for result in results)
     assert list(output_directory.iterdir()) == [archive] and list_pins(container) == []
-    run_ranks([["import", target.name, archive, *make_run_option()]] * (4 - rank_count))
+    run_ranks(
+        [["import", target.name, archive, *make_launch_option(target.name)]] * (4 - rank_count)
+    )
     assert read_contents(target, 2) == read_contents(container)
 
     snapshot = container.acquire_snapshot()
@@ -220,7 +222,7 @@ def test_failed_import_leaves_no_container(client, container, output_directory):
     run_cli("export", container.name, output_directory)
     flip_bit(next(output_directory.glob("_epochstore/masks/*/*")))
     name = uuid.uuid4().hex
-    run_ranks([["import", name, output_directory, *make_run_option()]], should_succeed=False)
+    run_ranks([["import", name, output_directory]], should_succeed=False)
     assert name not in client.list_containers()
 
 
@@ -239,9 +241,8 @@ def test_cancelled_import_keeps_the_container_of_another_job(client, container, 
     write_field(container)
     run_cli("export", container.name, output_directory)
     name = uuid.uuid4().hex
-    options = [*make_run_option(), "--rank=0", "--rank-count=2"]
+    options = [*make_launch_option(name, "--create"), "--rank=0", "--rank-count=2"]
     with start_process(EXECUTABLE, "import", name, output_directory, *options) as process:
-        wait_until(lambda: name in client.list_containers())
         target = client.open_container(name)
         wait_until(lambda: target.get_next_epoch() > 1)
         process.terminate()

@@ -1,4 +1,4 @@
-"""A get-files that is killed, paused or fails at each of its renames."""
+"""A get-files that finds existing files, or is killed, paused or fails at each of its renames."""
 
 import contextlib
 import itertools
@@ -9,7 +9,7 @@ import pytest
 from copy_support import collect_results, run_cli
 from harness import EXECUTABLE, start_process
 
-PREVIOUS_FILES = {"a": "previous a", "sub/c": "previous c", "unrelated": "kept"}
+PREVIOUS_FILES = {"unrelated": "kept"}
 STORED_FILES = {"a": "new a", "b": "new b", "sub/c": "new c"}
 NEW_FILES = PREVIOUS_FILES | STORED_FILES
 
@@ -81,14 +81,17 @@ def test_killed_download_cannot_be_stored_until_it_is_repeated(
     check_regular_files(target, NEW_FILES)
 
 
-def test_concurrent_download_hides_no_file(container, output_directory, stop_download):
+@pytest.mark.parametrize("unsupported_calls", ["", "renameat2"])
+def test_concurrent_downloads_of_one_epoch_succeed(
+    container, output_directory, stop_download, unsupported_calls
+):
     for index in itertools.count():
-        target = write_files(output_directory / str(index), NEW_FILES)
-        with stop_download(target, index) as process:
+        target = write_files(output_directory / str(index), PREVIOUS_FILES)
+        with stop_download(target, index, unsupported_calls) as process:
             if process is None:
                 break
-            assert read_files(target) == NEW_FILES
             run_cli("get-files", container.name, target)
+            assert read_files(target) == NEW_FILES
             process.send_signal(signal.SIGCONT)
             collect_results([process])
         check_regular_files(target, NEW_FILES)
@@ -105,45 +108,68 @@ def test_repeated_download_first_frees_the_space_of_a_killed_one(output_director
         assert not any(path.exists() for path in temporary_paths)
 
 
-@pytest.mark.parametrize(
-    ("failing_index", "unsupported_calls"),
-    [("1+", ""), ("1+", "renameat2"), ("1", "renameat2,linkat")],
-)
-def test_download_with_an_incomplete_undo_cannot_be_stored(
-    container, output_directory, make_fault_environment, failing_index, unsupported_calls
+@pytest.mark.parametrize("failing_index", range(len(STORED_FILES)))
+def test_download_with_a_failed_rename_cannot_be_stored(
+    container, output_directory, make_fault_environment, failing_index
 ):
     target = write_files(output_directory / "target", PREVIOUS_FILES)
-    for index in failing_index, "0+":  # The second download renames nothing.
-        environment = make_fault_environment(
-            FAILING_RENAME_INDEX=index, UNSUPPORTED_CALLS=unsupported_calls
-        )
-        run_cli("get-files", container.name, target, "--threads", 1, exit_code=1, env=environment)
-        assert read_files(target).keys() >= PREVIOUS_FILES.keys()
-        assert "unfinished get-files" in run_cli("put-files", container.name, target, exit_code=1)
+    environment = make_fault_environment(FAILING_RENAME_INDEX=str(failing_index))
+    run_cli("get-files", container.name, target, exit_code=1, env=environment)
+    assert "unfinished get-files" in run_cli("put-files", container.name, target, exit_code=1)
     run_cli("get-files", container.name, target)
     check_regular_files(target, NEW_FILES)
 
 
-@pytest.mark.parametrize("failing_index", range(len(STORED_FILES)))
-def test_failed_rename_is_undone_without_an_exchange(
-    container, output_directory, make_fault_environment, failing_index
+@pytest.mark.parametrize("text", ["old c", "longer c"])
+@pytest.mark.parametrize("rank", [0, 1])
+def test_other_contents_are_refused_before_any_change(container, output_directory, rank, text):
+    target = write_files(output_directory / "target", {"sub/c": text})
+    status = (output_directory / "source/sub/c").stat()
+    os.utime(target / "sub/c", ns=(status.st_atime_ns, status.st_mtime_ns))
+    share = ["--shared", "--epoch", 1, "--rank", rank, "--rank-count", 2]
+    assert "sub/c exists" in run_cli("get-files", container.name, target, *share, exit_code=1)
+    check_regular_files(target, {"sub/c": text})
+
+
+def test_link_is_accepted_only_with_the_stored_target(container, output_directory):
+    (output_directory / "source/link").symlink_to("ab")
+    run_cli("put-files", container.name, output_directory / "source")
+    for link_target, exit_code in ("a", 1), ("ac", 1), ("abc", 1), ("ab", 0):
+        target = write_files(output_directory / link_target, PREVIOUS_FILES)
+        (target / "link").symlink_to(link_target)
+        run_cli("get-files", container.name, target, exit_code=exit_code)
+
+
+@pytest.mark.parametrize("unsupported_calls", ["", "renameat2"])
+def test_download_that_another_epoch_overtakes_adds_no_file(
+    container, output_directory, stop_download, unsupported_calls
 ):
     target = write_files(output_directory / "target", PREVIOUS_FILES)
-    environment = make_fault_environment(
-        FAILING_RENAME_INDEX=str(failing_index), UNSUPPORTED_CALLS="renameat2"
-    )
-    run_cli("get-files", container.name, target, "--threads", 1, exit_code=1, env=environment)
-    check_regular_files(target, PREVIOUS_FILES)
+    other_files = {"a": "old a", "sub/c": "old c"}
+    with stop_download(target, 0, unsupported_calls) as process:
+        run_cli("put-files", container.name, write_files(output_directory / "other", other_files))
+        run_cli("get-files", container.name, target)
+        process.send_signal(signal.SIGCONT)
+        assert "a exists" in collect_results([process], should_succeed=False)[0]
+    check_regular_files(target, PREVIOUS_FILES | other_files)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/files/killed-get-files-mixes-checkpoints.md",
-)
-def test_interrupted_download_leaves_one_checkpoint(output_directory, stop_download):
-    target = write_files(output_directory / "target", PREVIOUS_FILES)
-    with stop_download(target, 1) as process:
-        assert process is not None
-    if (files := read_files(target)) not in (PREVIOUS_FILES, NEW_FILES):
-        pytest.fail(f"the directory has {files}")
+@pytest.mark.parametrize("unsupported_calls", ["", "renameat2"])
+@pytest.mark.parametrize("is_killed", [True, False])
+def test_new_directory_appears_complete(
+    container, output_directory, stop_download, unsupported_calls, is_killed
+):
+    for index in itertools.count():
+        target = output_directory / str(index) / "target"
+        with stop_download(f"{target}/", index, unsupported_calls) as process:
+            if process is None:
+                break
+            assert not target.exists()
+            if not is_killed:
+                run_cli("get-files", container.name, target)
+                process.send_signal(signal.SIGCONT)
+                collect_results([process])
+        run_cli("get-files", container.name, target)
+        check_regular_files(target, STORED_FILES)
+        assert list(target.parent.iterdir()) == [target]
+    assert index > len(STORED_FILES)

@@ -1,17 +1,23 @@
-"""put-files, import and rollback as several processes, in launches that share a --run-id."""
+"""put-files, import and rollback as several processes, which a token joins to one launch."""
 
 import contextlib
 import os
-import shlex
 import signal
 import time
 import uuid
-from subprocess import DEVNULL
 
 import pytest
-from copy_support import collect_results, run_cli, run_ranks, start_rank, write_epoch
-from harness import EXECUTABLE, TIMEOUT_SECONDS, pause_nodes, start_process, wait_until
+from copy_support import (
+    collect_results,
+    make_launch_option,
+    run_cli,
+    run_ranks,
+    start_rank,
+    write_epoch,
+)
+from harness import pause_nodes, wait_until
 
+COMMANDS = ["put-files", "import", "rollback"]
 RANK_COUNT = 3
 
 
@@ -24,8 +30,8 @@ def target(container):
 
 
 def make_commands(command, client, target, directory, launch):
-    """Returns each rank's arguments. What a rank stores contains the text `launch`."""
-    options = ["--run-id", "8.0", "--threads", 2]
+    """Returns each rank's arguments, without a token. What a rank stores is the text `launch`."""
+    options = ["--threads", 2]
     if command == "put-files":
         paths = [directory / launch / str(rank) for rank in range(RANK_COUNT)]
         for path in paths:
@@ -44,6 +50,11 @@ def make_commands(command, client, target, directory, launch):
     return [[*arguments, *options]] * RANK_COUNT
 
 
+def add_token(commands, target, *options):
+    option = make_launch_option(target.name, "--run-id", "job/8 0", *options)
+    return [[*command, *option] for command in commands]
+
+
 def read_launches(container):
     with container.acquire_snapshot() as snapshot:
         names = [name for name, _ in snapshot.list_objects() if name != "_epochstore/files"]
@@ -56,211 +67,101 @@ def wait_for_joins(container, epoch, process_count):
             return 0
         return run_cli("epoch", "show", container.name, epoch)["joined_count"]
 
-    first_count = RANK_COUNT  # The ranks with which rank 0 acknowledges the processes.
-    wait_until(lambda: count_joined_ranks() == first_count + 2 * process_count)
+    wait_until(lambda: count_joined_ranks() == 2 * process_count)
 
 
-@pytest.mark.parametrize("command", ["put-files", "import", "rollback"])
-@pytest.mark.parametrize("first_launch_size", [1, 2])
-def test_relaunch_does_not_complete_the_epoch_of_a_killed_launch(
-    client, target, output_directory, command, first_launch_size
+@pytest.mark.parametrize("command", COMMANDS)
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGCONT])
+def test_relaunch_aborts_the_epoch_of_the_earlier_launch(
+    client, target, output_directory, command, signal_number
 ):
     old, new = (make_commands(command, client, target, output_directory, name) for name in "ab")
-    with contextlib.ExitStack() as stack:
-        for rank in range(first_launch_size):
-            stack.enter_context(start_rank(old[rank], rank, RANK_COUNT))
-        wait_for_joins(target, 1, first_launch_size)
-    with contextlib.ExitStack() as stack:
-        processes = [
-            stack.enter_context(start_rank(new[rank], rank, RANK_COUNT)) for rank in (1, 2)
-        ]
-        wait_for_joins(target, 1, RANK_COUNT)
-        processes.append(stack.enter_context(start_rank(new[0], 0, RANK_COUNT)))
-        assert [result["epoch"] for result in collect_results(processes)] == [2] * RANK_COUNT
-    assert run_cli("epoch", "show", target.name, 1)["state"] == "aborted"
-    assert read_launches(target) == [b"b"] * RANK_COUNT
-
-
-@pytest.mark.parametrize("command", ["put-files", "import"])
-def test_relaunch_fences_a_suspended_launch(client, target, output_directory, command):
-    """The coordinator cannot tell a suspended rank 0 from one that was killed on another host."""
-    old, new = (make_commands(command, client, target, output_directory, name) for name in "ab")
+    old = add_token(old, target)
     with start_rank(old[0], 0, RANK_COUNT) as first, start_rank(old[1], 1, RANK_COUNT) as second:
         wait_for_joins(target, 1, 2)
-        wait_until(lambda: run_cli("epoch", "show", target.name, 1)["finished_count"] == 2)
-        first.send_signal(signal.SIGSTOP)
-        run_ranks(new)
-        first.send_signal(signal.SIGCONT)
-        errors = collect_results([first, second], should_succeed=False)
-    assert all("took the container over" in error for error in errors), errors
+        first.send_signal(signal_number)
+        new = add_token(new, target)
+        with start_rank(old[2], 2, RANK_COUNT) as third:
+            assert [result["epoch"] for result in run_ranks(new)] == [2] * RANK_COUNT
+            first.send_signal(signal.SIGCONT)
+            errors = collect_results([first, second, third], should_succeed=False)
+    assert all("took the container over" in error for error in errors[1:]), errors
     assert read_launches(target) == [b"b"] * RANK_COUNT
 
 
-def test_restart_count_separates_launches_that_overlap(client, target, output_directory):
-    old, new = (make_commands("put-files", client, target, output_directory, name) for name in "ab")
-    environment = os.environ | {"SLURM_RESTART_COUNT": "1"}
-    with contextlib.ExitStack() as stack:
-
-        def start_new_rank(rank):
-            return stack.enter_context(start_rank(new[rank], rank, RANK_COUNT, env=environment))
-
-        stack.enter_context(start_rank(old[1], 1, RANK_COUNT))
-        processes = [start_new_rank(0), start_new_rank(2)]
-        wait_for_joins(target, 1, 2)
-        assert "has epoch 1 open" in run_cli(*old[0], exit_code=1)
-        collect_results([*processes, start_new_rank(1)])
-    assert read_launches(target) == [b"b"] * RANK_COUNT
-
-
-@pytest.fixture
-def suspend_in_scan(make_fault_environment):
-    @contextlib.contextmanager
-    def start_suspended_rank(arguments, rank, rank_count):
-        environment = make_fault_environment(STOPPING_STAT_PATH="/restart-")
-        with start_rank(arguments, rank, rank_count, env=environment) as process:
-            os.waitid(os.P_PID, process.pid, os.WSTOPPED)
-            yield process
-
-    return start_suspended_rank
-
-
-@pytest.mark.parametrize("restart_count", [0, 1])
-def test_suspended_launch_does_not_commit_over_its_relaunch(
-    client, target, output_directory, suspend_in_scan, restart_count
+@pytest.mark.parametrize("command", COMMANDS)
+@pytest.mark.parametrize("survivor_rank", [0, 1])
+@pytest.mark.parametrize("starts_first", [True, False])
+def test_survivor_of_a_launch_without_an_epoch_does_not_join_the_relaunch(
+    client, target, output_directory, command, survivor_rank, starts_first
 ):
-    old, new = (make_commands("put-files", client, target, output_directory, name) for name in "ab")
-    with suspend_in_scan(old[0], 0, 1) as process:
-        run_cli(*new[0], "--restart-count", restart_count)
-        process.send_signal(signal.SIGCONT)
-        assert "a later launch" in collect_results([process], should_succeed=False)[0]
-    assert read_launches(target) == [b"b"]
-
-
-def test_suspended_relaunch_commits_over_the_earlier_launch(
-    client, target, output_directory, suspend_in_scan
-):
-    old, new = (make_commands("put-files", client, target, output_directory, name) for name in "ab")
-    with suspend_in_scan(old[0], 0, 1) as first, suspend_in_scan(new[0], 0, 1) as second:
-        for process in first, second:
-            process.send_signal(signal.SIGCONT)
-            collect_results([process])
-    assert read_launches(target) == [b"b"]
-
-
-@pytest.mark.parametrize("command", ["put-files", "import", "rollback"])
-def test_lower_restart_count_is_refused_after_the_relaunch_has_ended(
-    client, target, output_directory, command
-):
+    """Both tokens have the same epoch number."""
     old, new = (make_commands(command, client, target, output_directory, name) for name in "ab")
-    run_cli(*new[0], "--restart-count", 1)
-    assert "--restart-count 1" in run_cli(*old[0], exit_code=1)
+    old, new = add_token(old, target), add_token(new, target)
+
+    def check_survivor():
+        with start_rank(old[survivor_rank], survivor_rank, RANK_COUNT) as survivor:
+            assert "took the container over" in collect_results([survivor], should_succeed=False)[0]
+
+    if starts_first:
+        check_survivor()
+    with start_rank(new[0], 0, RANK_COUNT) as first, start_rank(new[2], 2, RANK_COUNT) as third:
+        wait_for_joins(target, 1, 2)
+        if not starts_first:
+            check_survivor()
+        with start_rank(new[1], 1, RANK_COUNT) as second:
+            collect_results([first, second, third])
+    assert read_launches(target) == [b"b"] * RANK_COUNT
+
+
+@pytest.mark.parametrize("command", COMMANDS)
+def test_token_is_valid_for_one_epoch_of_one_container(client, target, output_directory, command):
+    commands = make_commands(command, client, target, output_directory, "a")
+    other_token = make_launch_option(uuid.uuid4().hex, "--create")[1]
+    launched = add_token(commands, target)
+    for token in "", "1", other_token, launched[0][-1][:-1]:
+        assert "is no token" in run_cli(*commands[0], "--launch", token, exit_code=2)
+    run_ranks(launched)
+    run_ranks(launched, should_succeed=False)
     assert target.get_next_epoch() == 2
 
 
-def test_rank_that_was_suspended_in_its_scan_does_not_join_the_relaunch(
-    client, target, output_directory, suspend_in_scan
+@pytest.mark.parametrize("command", COMMANDS)
+def test_token_delays_no_writer_and_ends_with_its_commit(client, target, output_directory, command):
+    commands = add_token(make_commands(command, client, target, output_directory, "a"), target)
+    assert run_cli("put", target.name, "table", "key", "value")["epoch"] == 1
+    run_ranks(commands, should_succeed=False)
+    assert read_launches(target) == [b"value"]
+
+
+def test_launch_yields_to_another_job_unless_forced(client, target, output_directory):
+    commands = make_commands("put-files", client, target, output_directory, "a")
+    epoch = target.open_epoch(1)
+    error = run_cli("launch", target.name, "--run-id", "job", exit_code=1)
+    assert "has epoch 1 open" in error and "--force" in error
+    epoch.commit()
+    assert "is running" in run_cli("launch", target.name, exit_code=1)
+    assert run_ranks(add_token(commands, target, "--force"))[0]["epoch"] == 2
+
+
+def test_inherited_restart_count_does_not_fence_a_requeued_job(client, target, output_directory):
+    for launch, count in ("a", "2"), ("b", "1"):
+        command = make_commands("put-files", client, target, output_directory, launch)[0]
+        run_cli(*command, "--run-id", "42.2", env=os.environ | {"SLURM_RESTART_COUNT": count})
+    assert read_launches(target) == [b"b"]
+
+
+def test_suspended_single_process_does_not_commit_over_its_relaunch(
+    client, target, output_directory, make_fault_environment
 ):
     old, new = (make_commands("put-files", client, target, output_directory, name) for name in "ab")
-    start_time = time.monotonic()
-    with suspend_in_scan(old[1], 1, RANK_COUNT) as survivor:
-        with start_rank(old[0], 0, RANK_COUNT):
-            wait_for_joins(target, 1, 1)
-        # The launches start further apart than the ranks of the first one.
-        time.sleep(time.monotonic() - start_time)
-        with start_rank(new[0], 0, RANK_COUNT) as first, start_rank(new[2], 2, RANK_COUNT) as third:
-            wait_for_joins(target, 2, 2)
-            survivor.send_signal(signal.SIGCONT)
-            assert "has replaced" in collect_results([survivor], should_succeed=False)[0]
-            with start_rank(new[1], 1, RANK_COUNT) as second:
-                collect_results([first, second, third])
-    assert read_launches(target) == [b"b"] * RANK_COUNT
-
-
-def test_rank_that_started_before_rank_0_yields_to_a_later_one(
-    client, target, output_directory, suspend_in_scan
-):
-    old, new = (make_commands("put-files", client, target, output_directory, name) for name in "ab")
-    launch_interval = 4
-    with suspend_in_scan(old[1], 1, RANK_COUNT) as survivor:
-        time.sleep(launch_interval)
-        with start_rank(new[0], 0, RANK_COUNT) as first, start_rank(new[2], 2, RANK_COUNT) as third:
-            wait_for_joins(target, 1, 2)
-            resume_time = time.monotonic()
-            survivor.send_signal(signal.SIGCONT)
-            time.sleep(0.5)
-            survivor.send_signal(signal.SIGSTOP)
-            if time.monotonic() - resume_time >= launch_interval:
-                pytest.skip("the survivor ran for longer than launch_interval")
-            joined_count = run_cli("epoch", "show", target.name, 1)["joined_count"]
-            assert joined_count == RANK_COUNT + 2 * 2
-            with start_rank(new[1], 1, RANK_COUNT) as second:
-                collect_results([first, second, third])
-    assert read_launches(target) == [b"b"] * RANK_COUNT
-
-
-@pytest.mark.parametrize(
-    "variables",
-    [
-        ("SLURM_STEP_ID", "SLURM_PROCID", "SLURM_STEP_NUM_TASKS"),
-        ("PMIX_NAMESPACE", "OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"),
-    ],
-)
-def test_launcher_separates_launches_with_equal_restart_counts(
-    client, target, output_directory, variables
-):
-    old, new = (make_commands("put-files", client, target, output_directory, name) for name in "ab")
-
-    def start_task(commands, launch, rank):
-        values = dict(zip(variables, map(str, (launch, rank, RANK_COUNT)), strict=True))
-        return start_rank(commands[rank], rank, RANK_COUNT, env=os.environ | values)
-
-    with start_task(new, 2, 0) as first:
-        wait_for_joins(target, 1, 1)
-        with start_task(old, 1, 1), start_task(new, 2, 2) as third:
-            time.sleep(1)  # The survivor would join meanwhile.
-            with start_task(new, 2, 1) as second:
-                collect_results([first, third])
-                assert read_launches(target) == [b"b"] * RANK_COUNT
-                collect_results([second])
-
-
-@pytest.mark.parametrize(
-    "inherited_variables",
-    ["", "SLURM_JOB_ID=5 SLURM_STEP_ID=0 SLURM_PROCID=0 SLURM_STEP_NUM_TASKS=$PMI_SIZE"],
-    ids=["no_step", "inherited_step"],
-)
-def test_mpich_separates_launches_with_equal_restart_counts(
-    client, target, output_directory, inherited_variables
-):
-    old, new = (make_commands("put-files", client, target, output_directory, name) for name in "ab")
-
-    def start_launch(commands, launch):
-        """Each rank waits for allow_start(), and ends once the output directory is removed."""
-        arguments = []
-        for rank, command in enumerate(commands):
-            share = ["--rank", rank, "--rank-count", RANK_COUNT]
-            script = (
-                f"until [ -e {launch}-{rank} ]; do [ -e {launch} ] || exit; sleep 0.05; done; "
-                f"{inherited_variables} "
-                f"{shlex.join(map(str, [EXECUTABLE, *command, *share]))} || exit"
-            )
-            arguments += [":", "-n", 1, "sh", "-c", script]
-        return start_process("mpiexec.hydra", *arguments[1:], stdin=DEVNULL, cwd=output_directory)
-
-    def allow_start(launch, rank):
-        (output_directory / f"{launch}-{rank}").touch()
-
-    with start_launch(old, "a"), start_launch(new, "b") as relaunch:
-        allow_start("b", 0)
-        allow_start("b", 2)
-        wait_for_joins(target, 1, 2)
-        allow_start("a", 1)
-        time.sleep(1)  # The survivor would join meanwhile.
-        allow_start("b", 1)
-        wait_until(lambda: target.get_committed_epoch() == 1)
-        assert read_launches(target) == [b"b"] * RANK_COUNT
-        streams = relaunch.communicate(timeout=TIMEOUT_SECONDS)
-        assert relaunch.returncode == 0, streams
+    environment = make_fault_environment(STOPPING_STAT_PATH="/restart-")
+    with start_rank([*old[0], "--run-id", "job"], 0, 1, env=environment) as process:
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+        run_cli(*new[0], "--run-id", "job")
+        process.send_signal(signal.SIGCONT)
+        assert "is fenced" in collect_results([process], should_succeed=False)[0]
+    assert read_launches(target) == [b"b"]
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
@@ -271,46 +172,26 @@ def test_failed_copy_into_a_new_container_can_be_repeated(
     name = container.name
     commands = make_commands(command, client, container, output_directory, "a")
     client.delete_container(name)
-    with start_rank(commands[0], 0, RANK_COUNT) as process:
-        wait_until(lambda: name in client.list_containers())
+    with start_rank(add_token(commands, container, "--create")[0], 0, RANK_COUNT) as process:
         wait_for_joins(client.open_container(name), 1, 1)
         process.send_signal(signal_number)
         collect_results([process], should_succeed=False)
-    run_ranks(commands)
+    run_ranks(add_token(commands, container, "--create"))
     assert read_launches(client.open_container(name)) == [b"a"] * RANK_COUNT
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/files/survivor-joins-relaunch.md"
-)
-def test_rank_whose_rank_0_never_ran_does_not_join_the_relaunch(
-    client, target, output_directory, suspend_in_scan
-):
-    old, new = (make_commands("put-files", client, target, output_directory, name) for name in "ab")
-    with suspend_in_scan(old[1], 1, 2) as survivor, start_rank(new[0], 0, 2):
-        survivor.send_signal(signal.SIGCONT)
-        survivor.wait()
-    assert sorted(read_launches(target)) != [b"a", b"b"]
-
-
-def test_signal_that_arrives_with_the_abort_ends_a_searching_rank(
-    client, target, output_directory, make_fault_environment
-):
-    commands = make_commands("put-files", client, target, output_directory, "a")
-    with start_rank(commands[0], 0, RANK_COUNT):
-        wait_for_joins(target, 1, 1)
-    environment = make_fault_environment(SIGNAL_TRIGGER="an operator aborted it")
-    with start_rank(commands[1], 1, RANK_COUNT, env=environment) as process:
-        wait_for_joins(target, 1, 2)
-        time.sleep(0.2)  # The library's next call then polls for a signal.
-        run_cli("epoch", "abort", target.name, 1)
-        assert process.wait(timeout=60) == 130
+def test_signal_ends_a_rank_that_waits_for_rank_0(client, target, output_directory):
+    commands = add_token(make_commands("import", client, target, output_directory, "a"), target)
+    with start_rank(commands[1], 1, RANK_COUNT) as process:
+        time.sleep(2)
+        process.terminate()
+        assert process.wait(timeout=60) in (130, -signal.SIGTERM)
 
 
 def test_killed_launch_on_this_host_does_not_delay_another_job(client, target, output_directory):
     old, new = (make_commands("put-files", client, target, output_directory, name) for name in "ab")
     other_job = ["put-files", target.name, new[0][2]]
-    with start_rank(old[0], 0, RANK_COUNT):
+    with start_rank(add_token(old, target)[0], 0, RANK_COUNT):
         wait_for_joins(target, 1, 1)
         assert "has epoch 1 open" in run_cli(*other_job, exit_code=1)
     assert run_cli(*other_job)["epoch"] == 2
@@ -321,27 +202,44 @@ def test_ranks_with_different_options_fail_together(
     target, output_directory, thread_count, rank_count
 ):
     (output_directory / "file").touch()
-    command = ["put-files", target.name, output_directory, "--run-id", 1, "--threads"]
+    command = [
+        "put-files",
+        target.name,
+        output_directory,
+        *make_launch_option(target.name),
+        "--threads",
+    ]
     with (
         start_rank([*command, 2], 0, 2) as first,
         start_rank([*command, thread_count], 1, rank_count) as second,
     ):
         errors = collect_results([first, second], should_succeed=False)
+    assert all("differ from another" in error for error in errors), errors
+
+
+@pytest.mark.parametrize("command", ["import", "rollback"])
+def test_ranks_with_different_sources_fail_together(client, target, output_directory, command):
+    commands = [make_commands(command, client, target, output_directory, name)[0] for name in "ab"]
+    errors = run_ranks(add_token(commands, target), should_succeed=False)
     assert all("rank 1 differ" in error for error in errors), errors
 
 
-def test_missing_rank_is_reported_after_the_stall_timeout(container, output_directory):
+@pytest.mark.parametrize("command", COMMANDS)
+@pytest.mark.parametrize("rank", [0, 1])
+def test_missing_rank_is_reported_after_the_stall_timeout(
+    client, container, output_directory, command, rank
+):
     run_cli("container", "set", container.name, "--stall-timeout-ms", 500)
-    (output_directory / "file").touch()
-    command = ["put-files", container.name, output_directory, "--run-id", 1]
-    with start_rank(command, 0, 2) as process:
+    commands = make_commands(command, client, container, output_directory, "a")
+    with start_rank(add_token(commands, container)[rank], rank, 2) as process:
         error = collect_results([process], should_succeed=False)[0]
-    assert "stall_timeout" in error and "1 of 2 processes" in error, error
+    assert "stall_timeout" in error, error
+    assert "never joined" in error or "rank 0 has not started" in error, error
 
 
 def test_rollback_process_joins_while_it_still_lists_its_source(client, target, output_directory):
     run_cli("container", "set", target.name, "--stall-timeout-ms=20000")
-    commands = make_commands("rollback", client, target, output_directory, "a")
+    commands = add_token(make_commands("rollback", client, target, output_directory, "a"), target)
     with contextlib.ExitStack() as stack:
 
         def start_next_rank(rank):

@@ -15,10 +15,11 @@ import uuid
 from pathlib import Path
 
 import h5py
+import netCDF4
 import pytest
 from copy_support import (
     collect_results,
-    make_run_option,
+    make_launch_option,
     run_cli,
     run_ranks,
     start_rank,
@@ -58,7 +59,13 @@ def test_shared_tree_replaces_the_previous_one(container, output_directory, rank
         epoch.require_array("grid", ())[...] = 1
     for seed in 2, 3:
         source = write_random_tree(output_directory / f"source-{seed}", seed)
-        command = ["put-files", container.name, source, "--shared", *make_run_option()]
+        command = [
+            "put-files",
+            container.name,
+            source,
+            "--shared",
+            *make_launch_option(container.name),
+        ]
         assert run_ranks([command] * rank_count)[0]["epoch"] == seed
     for seed in 2, 3:
         target = output_directory / f"target-{seed}"
@@ -74,8 +81,8 @@ def test_each_host_stores_its_own_tree(container, output_directory):
     def put_trees(namelists):
         for source, text in zip(sources, namelists, strict=True):
             (source / "namelist").write_text(text)
-        run_option = make_run_option()
-        run_ranks([["put-files", container.name, source, *run_option] for source in sources])
+        option = make_launch_option(container.name)
+        run_ranks([["put-files", container.name, source, *option] for source in sources])
 
     put_trees(["same", "same"])
     run_cli("get-files", container.name, output_directory / "union")
@@ -87,9 +94,11 @@ def test_each_host_stores_its_own_tree(container, output_directory):
     run_ranks([["get-files", container.name, target, "--epoch", 2] for target in targets])
     assert list(map(read_tree, targets)) == list(map(read_tree, sources))
 
-    options = ["--shared", *make_run_option()]
+    options = ["--shared", *make_launch_option(container.name)]
     commands = [["put-files", container.name, source, *options] for source in sources]
-    assert all("rank 1 differ" in error for error in run_ranks(commands, should_succeed=False))
+    assert all(
+        "differ from another" in error for error in run_ranks(commands, should_succeed=False)
+    )
 
 
 def test_bad_input_commits_nothing(container, output_directory):
@@ -97,8 +106,10 @@ def test_bad_input_commits_nothing(container, output_directory):
     assert "is empty" in run_cli(*command, exit_code=2)
     assert "not exist" in run_cli(*command[:2], output_directory / "absent", exit_code=3)
     (output_directory / "file").touch()
-    assert "--run-id" in run_cli(*command, "--rank", 0, "--rank-count", 2, exit_code=2)
-    assert "below" in run_cli(*command, "--rank", 2, "--rank-count", 2, exit_code=2)
+    assert "epochstore launch" in run_cli(
+        *command, "--run-id", 1, "--rank", 0, "--rank-count", 2, exit_code=2
+    )
+    assert "below" in run_cli(*command, "--rank", 1, "--rank-count", 1, exit_code=2)
     os.mkfifo(output_directory / "pipe")
     assert "pipe is not a regular file" in run_cli(*command, exit_code=2)
     assert "has no files" in run_cli("get-files", *command[1:], exit_code=3)
@@ -117,7 +128,8 @@ def make_host_directories(root, rank_count):
 def test_empty_directory_of_one_rank_fails_all_ranks(container, output_directory, empty_rank):
     directories = make_host_directories(output_directory, 3)
     (directories[empty_rank] / f"restart-{empty_rank}").unlink()
-    commands = [["put-files", container.name, path, "--run-id", 1] for path in directories]
+    option = make_launch_option(container.name)
+    commands = [["put-files", container.name, path, *option] for path in directories]
     assert all("is empty" in error for error in run_ranks(commands, should_succeed=False))
     assert container.get_committed_epoch() == 0
 
@@ -128,30 +140,23 @@ def test_shared_directory_that_one_rank_lacks_fails_all_ranks(
 ):
     paths = make_host_directories(output_directory, 1) * 2
     paths[absent_rank] = output_directory / "absent"
-    commands = [["put-files", container.name, path, "--shared", "--run-id", 1] for path in paths]
+    option = make_launch_option(container.name)
+    commands = [["put-files", container.name, path, "--shared", *option] for path in paths]
     errors = run_ranks(commands, should_succeed=False)
     assert "does not exist" in errors[absent_rank]
     assert "aborted it" in run_cli("epoch", "show", container.name, 1)["detail"]
 
 
-def check_upload_is_refused(container, directories, make_change, expected_error):
-    """Calls `make_change` after rank 0 has scanned its directory, and before it reads the files."""
-    commands = [["put-files", container.name, path, "--run-id", 1] for path in directories]
-    with start_rank(commands[0], 0, 2) as first:
-        wait_until(lambda: container.get_next_epoch() == 2)
-        with make_change() or contextlib.nullcontext(), start_rank(commands[1], 1, 2) as second:
-            errors = collect_results([first, second], should_succeed=False)
-    assert all(expected_error in error for error in errors), errors
-    assert container.get_committed_epoch() == 0
-
-
 @pytest.mark.parametrize("change", ["create", "grow", "delete", "relink", "backdate", "open"])
-def test_tree_that_changes_during_the_upload_is_refused(container, output_directory, change):
+def test_tree_that_changes_during_the_upload_is_refused(
+    container, output_directory, make_fault_environment, change
+):
     directories = make_host_directories(output_directory, 2)
     data, empty, link = (directories[0] / name for name in ("restart-0", "sub/empty", "link"))
     empty.parent.mkdir()
     empty.touch()
     link.symlink_to("old")
+    empty.with_name("scanned-last").touch()
 
     def make_change():
         if change == "open":
@@ -172,7 +177,16 @@ def test_tree_that_changes_during_the_upload_is_refused(container, output_direct
         return None
 
     expected_error = "open or mapped" if change == "open" else "changed during the upload"
-    check_upload_is_refused(container, directories, make_change, expected_error)
+    option = make_launch_option(container.name)
+    commands = [["put-files", container.name, path, *option] for path in directories]
+    environment = make_fault_environment(STOPPING_STAT_PATH="/scanned-last")
+    with start_rank(commands[0], 0, 2, env=environment) as first:
+        os.waitid(os.P_PID, first.pid, os.WSTOPPED)
+        with make_change() or contextlib.nullcontext(), start_rank(commands[1], 1, 2) as second:
+            first.send_signal(signal.SIGCONT)
+            errors = collect_results([first, second], should_succeed=False)
+    assert all(expected_error in error for error in errors), errors
+    assert container.get_committed_epoch() == 0
 
 
 def test_file_that_is_mapped_for_writing_is_refused(container, output_directory):
@@ -214,9 +228,9 @@ def test_long_reads_and_scans_count_as_progress(
         for index in range(90):  # Each pass takes 9 s.
             Path(slow_directory, f"tile-{index}").write_text("data")
         directories = [*make_host_directories(output_directory, 1), slow_directory]
+        option = make_launch_option(container.name)
         commands = [
-            ["put-files", container.name, path, "--run-id", 1, "--threads", 1]
-            for path in directories
+            ["put-files", container.name, path, *option, "--threads", 1] for path in directories
         ]
         environment = make_fault_environment(**{variable: "/tile-"})
         with (
@@ -250,7 +264,7 @@ def test_writer_is_found_without_a_lease(
 ):
     path = output_directory / "state"
     path.write_bytes(bytes(4096))
-    command = ["put-files", container.name, output_directory]
+    command = ["put-files", container.name, output_directory, "--assume-closed"]
     environment = make_fault_environment(FILE_SYSTEM_TYPE=file_system_type)
     with hold_file(path, method):
         assert "for writing" in run_cli(*command, exit_code=1, env=environment)
@@ -260,7 +274,7 @@ def test_writer_is_found_without_a_lease(
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="starts a process as another user")
-def test_stopped_writer_of_another_user_is_found(container, output_directory):
+def test_file_of_another_user_needs_assume_closed(container, output_directory):
     owner_id = 54321
     capabilities = "--bounding-set=-lease,-sys_ptrace,-dac_override,-dac_read_search"
     command = ["setpriv", capabilities, EXECUTABLE, "put-files", container.name, output_directory]
@@ -273,19 +287,12 @@ def test_stopped_writer_of_another_user_is_found(container, output_directory):
             )
             stack.callback(writer.kill)
             file.write(b"first half")
-        writer.send_signal(signal.SIGSTOP)
-        os.waitpid(writer.pid, os.WUNTRACED)
-        assert f"process {writer.pid}" in run_command(*command, should_succeed=False)
-    run_command(*command)
+        assert "--assume-closed" in run_command(*command, should_succeed=False)
+    run_command(*command, "--assume-closed")
 
 
-UNSEEN_WRITER = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/files/put-files-unseen-writer.md"
-)
-
-
-@pytest.mark.parametrize("has_lock", [True, pytest.param(False, marks=UNSEEN_WRITER)])
-def test_paused_writer_of_another_host_is_found(
+@pytest.mark.parametrize("has_lock", [True, False])
+def test_file_of_a_paused_writer_on_another_host_is_refused(
     container, output_directory, make_fault_environment, has_lock
 ):
     environment = make_fault_environment(FILE_SYSTEM_TYPE="0x6969", HIDDEN_PATH="/proc/")
@@ -293,14 +300,16 @@ def test_paused_writer_of_another_host_is_found(
         file.write(b"first half")
         if has_lock:
             fcntl.lockf(file, fcntl.LOCK_EX)
-        run_cli("put-files", container.name, output_directory, exit_code=1, env=environment)
+        command = ["put-files", container.name, output_directory] + ["--assume-closed"] * has_lock
+        error = run_cli(*command, exit_code=1, env=environment)
+    assert ("is locked" if has_lock else "--assume-closed") in error
 
 
 @pytest.mark.parametrize("format_version", ["earliest", "v108", "latest"])
 def test_unlocked_hdf5_writer_of_another_host_is_found(
     container, output_directory, make_fault_environment, format_version
 ):
-    command = ["put-files", container.name, output_directory]
+    command = ["put-files", container.name, output_directory, "--assume-closed"]
     environment = make_fault_environment(FILE_SYSTEM_TYPE="0x6969", HIDDEN_PATH="/proc/")
     with h5py.File(
         output_directory / "state.h5", "w", libver=format_version, locking=False
@@ -309,6 +318,39 @@ def test_unlocked_hdf5_writer_of_another_host_is_found(
         file.flush()
         assert "HDF5 marks" in run_cli(*command, exit_code=1, env=environment)
     run_cli(*command, env=environment)
+
+
+def test_hdf5_file_of_a_killed_writer_is_refused(container, output_directory):
+    source = "import h5py, os; file = h5py.File('state.h5', 'w'); file.flush(); os._exit(0)"
+    run_command(sys.executable, "-c", source, cwd=output_directory)
+    assert "HDF5 marks" in run_cli("put-files", container.name, output_directory, exit_code=1)
+
+
+@pytest.mark.parametrize("record_types", [[], ["i1"], ["i2", "f8", "i1"]])
+@pytest.mark.parametrize("file_format", ["CLASSIC", "64BIT_OFFSET", "64BIT_DATA"])
+def test_truncated_classic_netcdf_file_is_refused(
+    container, output_directory, file_format, record_types
+):
+    path = output_directory / "restart.nc"
+    with netCDF4.Dataset(path, "w", format=f"NETCDF3_{file_format}") as file:
+        file.history = "x" * 20_001  # The header exceeds the parser's buffer.
+        file.createDimension("time", None)
+        file.createDimension("cell", 5)
+        file.createVariable("step", "i2")[...] = 1
+        file.createVariable("mask", "i1", ("cell",))[:] = 7
+        for dtype in record_types:
+            variable = file.createVariable(dtype, dtype, ("time", "cell"))
+            variable.valid_range = [0.0, 9.0]
+            variable[:3] = 7
+    contents = path.read_bytes()
+    data_size = contents.rindex(7) + 1  # Only padding follows.
+    command = ["put-files", container.name, output_directory, "--assume-closed"]
+    for size in 4, 30, 20_100, data_size - 1:
+        path.write_bytes(contents[:size])
+        assert "NetCDF header" in run_cli(*command, exit_code=2)
+    for complete in contents, contents[:data_size], contents[:4] + b"other format" * 9:
+        path.write_bytes(complete)
+        run_cli(*command)
 
 
 @pytest.mark.parametrize("kind", ["file", "link"])
@@ -407,6 +449,7 @@ def suspend_download(container, root):
         file.write(b"start")
         file.truncate(2**30)
     run_cli("put-files", container.name, root / "source")
+    (root / "target").mkdir()
     command = ["get-files", container.name, root / "target", "--threads", 1, "--json"]
     with start_process(EXECUTABLE, *command) as process:
         wait_until(lambda: list(root.glob("target/sub/.epochstore-*")), interval_seconds=0.001)
@@ -444,7 +487,7 @@ def test_other_entry_at_the_path_of_an_empty_directory_is_an_error(
     target.mkdir()
     (target / "output").touch() if kind == "file" else (target / "output").symlink_to(source)
     run_cli("put-files", container.name, source)
-    assert "Not a directory" in run_cli("get-files", container.name, target, exit_code=1)
+    assert "another type" in run_cli("get-files", container.name, target, exit_code=1)
 
 
 def test_nothing_is_written_outside_the_directory(container, output_directory):
@@ -455,10 +498,10 @@ def test_nothing_is_written_outside_the_directory(container, output_directory):
     (source / "first").write_text("new")
     (source / "link").symlink_to(outside)
     run_cli("put-files", container.name, source)
-    (target / "first").write_text("old")
+    (target / "first").write_text("new")
     (target / "data").symlink_to(outside)
     expected = read_tree(target)
-    assert "symbolic link" in run_cli("get-files", container.name, target, exit_code=1)
+    assert "data exists" in run_cli("get-files", container.name, target, exit_code=1)
     assert read_tree(target) == expected
     (target / "data").unlink()
 
@@ -486,18 +529,3 @@ def test_unmodified_veros_restarts_from_stored_files(client, output_directory):
         for group in expected.values():
             for variable in group.values():
                 assert actual[variable.name][...].tobytes() == variable[...].tobytes()
-
-
-def test_failed_rename_restores_the_replaced_files(
-    container, output_directory, make_fault_environment
-):
-    source, target = output_directory / "source", output_directory / "target"
-    for directory, names in (source, ["a", "b", "protected"]), (target, ["a", "protected"]):
-        directory.mkdir()
-        for name in names:
-            (directory / name).write_text(directory.name)
-    run_cli("put-files", container.name, source)
-    expected = read_tree(target)
-    environment = make_fault_environment(FAILING_RENAME_PATH="protected")
-    run_cli("get-files", container.name, target, "--threads", 1, exit_code=1, env=environment)
-    assert read_tree(target) == expected

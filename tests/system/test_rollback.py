@@ -13,7 +13,7 @@ from subprocess import DEVNULL
 import numpy as np
 import pytest
 from copy_support import (
-    make_run_option,
+    make_launch_option,
     read_contents,
     run_cli,
     run_ranks,
@@ -50,7 +50,7 @@ def test_rollback_restores_random_contents(container, seed):
     elif seed % 3 == 1:
         assert run_cli(*command)["epoch"] == 3
     else:
-        results = run_ranks([[*command, *make_run_option()]] * 3)
+        results = run_ranks([[*command, *make_launch_option(container.name)]] * 3)
         assert [result["epoch"] for result in results] == [3] * 3
     assert read_contents(container, 3) == expected
     assert read_contents(container, abandoned_epoch) == abandoned
@@ -159,14 +159,14 @@ def test_killed_rollback_changes_nothing_and_is_repeated_without_a_server(contai
     write_random_epoch(container, 2)
     expected, newest = read_contents(container, 1), read_contents(container)
     command = ["container", "rollback", container.name, "--epoch", 1]
-    with start_rank([*command, *make_run_option(), "--threads", 1], 0, 2):
+    with start_rank([*command, *make_launch_option(container.name), "--threads", 1], 0, 2):
         wait_until(lambda: container.get_next_epoch() == 4)
         epoch = run_cli("epoch", "show", container.name)
         # This process is rank 1, and never finishes.
         other_rank = container.open_epoch(
             3, run_id=epoch["run_id"], rank=1, writer_count=epoch["writer_count"]
         )
-        wait_until(lambda: run_cli("epoch", "show", container.name)["finished_count"] == 3)
+        wait_until(lambda: run_cli("epoch", "show", container.name)["finished_count"] == 1)
     assert read_contents(container) == newest
     with kill_server():
         run_cli(*command)
@@ -407,7 +407,15 @@ def test_signal_interrupts_the_planner_of_a_parallel_rollback(client, container)
         epoch.require_key_value("table")["key"] = b"value"
     clone = client.create_container(uuid.uuid4().hex, stall_timeout=4)
     command = [EXECUTABLE, "container", "rollback", container.name, "--epoch", 1]
-    options = ["--target", clone.name, "--run-id", "job", "--rank", 0, "--rank-count", 2]
+    options = [
+        "--target",
+        clone.name,
+        *make_launch_option(clone.name),
+        "--rank",
+        0,
+        "--rank-count",
+        2,
+    ]
     with pause_nodes("server"), start_process(*command, *options) as process:
         wait_until(lambda: clone.get_next_epoch() > 1, interval_seconds=0.001)
         time.sleep(0.02)

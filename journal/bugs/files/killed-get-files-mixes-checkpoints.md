@@ -1,12 +1,11 @@
 # A killed `get-files` left files of two checkpoints
 
-Status: open
+Status: fixed
 
 - **Found by** the model tester `runbook`, from reading. It repeated with SIGKILL before the second rename.
 - **Symptom:** some restart files were new and the others old, and a model could start from them.
 - **Cause:** each file was replaced by its own rename.
-- **Open.** Two fixes were built and reverted, so each file still has its own rename. A
-  [failed rename](get-files-fails-between-renames.md) is undone, unless the undo fails too.
+- **Fix:** `get-files` [replaces no file](../../design/launch-tokens.md#existing-files). Two earlier fixes, which replaced files, were built and reverted.
 - **First attempt:** one rename switched all paths, through temporary symbolic links. The model tester `archives` showed that
   its cleanup lost files that a user had moved, copied or written through a killed process's links. Its hard links exposed the files of
   private directories, and on a full disk its undo deleted previous files. It was also about four times slower for small files.
@@ -15,7 +14,6 @@ Status: open
   [still mixed checkpoints](get-files-cleanup-mixes-checkpoints.md).
 - **Rejected:** exchanging the whole directory fails for a mount point, a working directory and `--shared`. A child process that
   finishes the renames dies with the job's cgroup, and otherwise races with the relaunch.
-- **Why no other design exists:** one system call changes at most two directory entries. A kill between two calls thus leaves a mixture, unless
+- **Why files cannot be replaced:** one system call changes at most two directory entries. A kill between two calls thus leaves a mixture, unless
   some paths are absent meanwhile (the second attempt), or all of them lead through one entry (the first attempt, or a whole directory).
-- **Mitigation:** [a marker file](get-files-cleanup-mixes-checkpoints.md) keeps `put-files` from storing the mixture.
-- **Test:** `test_interrupted_download_leaves_one_checkpoint` in `tests/system/test_interrupted_downloads.py` is expected to fail.
+- **Tests:** `test_other_contents_are_refused_before_any_change` and `test_new_directory_appears_complete` in `tests/system/test_interrupted_downloads.py`.

@@ -1,8 +1,8 @@
 # `put-files` committed a half-written file whose writer no lease revealed
 
-Status: open
+Status: limit
 
-Open for unlocked writers that the kernel does not show. Found by the model tester `tools` for a mapping on overlayfs; the
+Since 0.9.0, a file that no lease proves closed [needs `--assume-closed`](../../design/launch-tokens.md#unfinished-files), which replaced the rule for stopped processes below. Found by the model tester `tools` for a mapping on overlayfs; the
 other cases were known from [complete-copies.md](../../design/complete-copies.md).
 
 **Cause.** A read lease was the only check for a writer that pauses. It needs the file's owner, shows nothing on NFS and SMB, and on
@@ -33,5 +33,5 @@ and that process's `fd`, `fdinfo`, `maps` and `io` in `/proc` gave `EACCES`, `F_
 There, a complete HDF5 file of a killed writer is refused until `h5clear -s`.
 
 **Tests.** `test_writer_is_found_without_a_lease` in `tests/system/test_restart_files.py`,
-`test_unlocked_hdf5_writer_of_another_host_is_found`, `test_stopped_writer_of_another_user_is_found`, and
-`test_paused_writer_of_another_host_is_found`, which is expected to fail without a lock.
+`test_unlocked_hdf5_writer_of_another_host_is_found`, `test_file_of_another_user_needs_assume_closed`, and
+`test_file_of_a_paused_writer_on_another_host_is_refused`.

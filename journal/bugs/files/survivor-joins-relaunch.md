@@ -1,8 +1,9 @@
 # A surviving rank can join a relaunch with the same run id and restart count
 
-Status: open
+Status: fixed
 
-Open in part. Known from [complete-copies.md](../../design/complete-copies.md), and repeated by a model tester.
+Fixed in 0.9.0 by [launch tokens](../../design/launch-tokens.md), which replaced all the rules below. The proof that no fix exists held only while users
+chose a launch's name. Known from [complete-copies.md](../../design/complete-copies.md), and repeated by a model tester.
 
 **Symptom.** A rank of an earlier `put-files` that had not joined yet takes its rank in the relaunch, whose epoch then mixes two
 launches. `import`, `container rollback` and `--shared` abort instead if the inputs differ.
@@ -38,7 +39,4 @@ count. If the user means one launch, it must commit, as documented. If A belongs
 must not. Arguments, environments, files and times can be equal in both cases up to the commit, so only the user can tell them apart,
 with `--run-id` or `--restart-count`.
 
-**Tests.** `test_launcher_separates_launches_with_equal_restart_counts`, `test_mpich_separates_launches_with_equal_restart_counts`,
-`test_rank_that_was_suspended_in_its_scan_does_not_join_the_relaunch` and
-`test_rank_that_started_before_rank_0_yields_to_a_later_one` in `tests/system/test_relaunch.py`, and
-`test_rank_whose_rank_0_never_ran_does_not_join_the_relaunch`, which is expected to fail.
+**Tests.** `test_survivor_of_a_launch_without_an_epoch_does_not_join_the_relaunch` and its neighbours in `tests/system/test_relaunch.py`.

@@ -15,6 +15,12 @@
 namespace epochstore::cli {
 namespace {
 
+struct LaunchArguments {
+  std::string container;
+  LaunchOptions options;
+  bool creates_container = false;
+};
+
 struct RollbackArguments {
   SnapshotSelector source;
   std::optional<std::string> target;
@@ -26,6 +32,7 @@ struct UploadArguments {
   std::string directory;
   WriteArguments write;
   bool is_shared = false;
+  bool assume_closed = false;
 };
 
 struct DownloadArguments {
@@ -54,16 +61,30 @@ Status print_commit(const Session& session, const Result<CommitResult>& commit,
   return {};
 }
 
+Status run_launch(Session& session, const LaunchArguments& arguments) {
+  if (arguments.creates_container) RETURN_IF_ERROR(ensure_container(session, arguments.container));
+  // The pin of an exited process may retain the epoch to which the launch rolls back.
+  const auto container = open_container(session, arguments.container, /*prunes_pins=*/false);
+  RETURN_IF_ERROR(container);
+  const auto token = issue_launch_token(session, *container, arguments.options);
+  RETURN_IF_ERROR(token);
+  print_result({{"token", *token}}, session.use_json(), *token);
+  return {};
+}
+
 Status run_rollback(Session& session, const RollbackArguments& arguments) {
   const auto& [source_name, selected] = arguments.source;
   if (!arguments.target && !selected.epoch && !selected.name) {
     return {ErrorCode::kInvalidArgument, "give --epoch or --snapshot, or --target for a clone"};
   }
   RETURN_IF_ERROR(check_common_epoch(arguments.write.share, selected));
-  const std::string target = arguments.target.value_or(source_name);
-  const auto start = record_process_start(session, target, arguments.write.share);
-  RETURN_IF_ERROR(start);
   return read_snapshot(session, arguments.source, [&](const Snapshot& snapshot) -> Status {
+    SharedWrite write{.command = "rollback",
+                      .container = arguments.target.value_or(source_name),
+                      .replaces_contents = true,
+                      .prunes_pins = false,
+                      .input_fingerprint = compute_hash64(source_name, snapshot.get_epoch())};
+    RETURN_IF_ERROR(select_token(session, arguments.write, write));
     std::atomic<bool> is_plan_cancelled = false;
     std::packaged_task make_plan([&] {
       const client::InterruptScope scope(&is_plan_cancelled);
@@ -73,52 +94,33 @@ Status run_rollback(Session& session, const RollbackArguments& arguments) {
     ThreadPool planner(1);
     const absl::Cleanup cancel_plan = [&] { is_plan_cancelled = true; };
     planner.submit_job(std::move(make_plan));
-    // A refusal should precede the takeover. Faster processes wait only for the stall_timeout,
-    // though, so a long listing continues after the join, where it counts as progress.
-    if (arguments.write.share.rank_count == 1 ||
-        plan.wait_for(start->stall_timeout / 4) == std::future_status::ready) {
-      RETURN_IF_ERROR(plan.get());
-    }
+    // A refusal should precede the takeover. Other processes wait only for the stall_timeout,
+    // though, so with several the listing continues after the join, where it counts as progress.
+    if (arguments.write.share.rank_count == 1) RETURN_IF_ERROR(plan.get());
     const client::SnapshotSource source(snapshot);
-    const auto write_share = [&](std::span<Epoch> ranks, const client::WorkShare& share) -> Status {
+    write.write_share = [&](std::span<Epoch> ranks, const client::WorkShare& share) -> Status {
       while (plan.wait_for(std::chrono::milliseconds(50)) != std::future_status::ready) {
         client::report_write_progress(ranks.front());
       }
       RETURN_IF_ERROR(plan.get());
       return replace_contents(ranks, *plan.get(), source, share);
     };
-    const auto commit =
-        commit_shared_epoch(session, arguments.write,
-                            {.command = "rollback",
-                             .container = target,
-                             .start = *start,
-                             .creates_container = true,
-                             .takes_over = true,
-                             .prunes_pins = false,
-                             .input_fingerprint = compute_hash64(source_name, snapshot.get_epoch()),
-                             .write_share = write_share});
-    return print_commit(session, commit);
+    return print_commit(session, commit_shared_epoch(session, arguments.write, write));
   });
 }
 
 Status run_import(Session& session, const UploadArguments& arguments) {
-  const auto start = record_process_start(session, arguments.container, arguments.write.share);
-  RETURN_IF_ERROR(start);
+  SharedWrite write{
+      .command = "import", .container = arguments.container, .replaces_contents = true};
+  RETURN_IF_ERROR(select_token(session, arguments.write, write));
   const auto reader = archive::ArchiveReader::open(arguments.directory, arguments.write.share);
   RETURN_IF_ERROR(reader);
   const archive::Manifest& manifest = reader->get_manifest();
-  const auto commit =
-      commit_shared_epoch(session, arguments.write,
-                          {.command = "import",
-                           .container = arguments.container,
-                           .start = *start,
-                           .creates_container = true,
-                           .takes_over = true,
-                           .input_fingerprint = manifest.checksum,
-                           .write_share = [&](auto ranks, const auto& share) {
-                             return replace_contents(ranks, manifest.plan, *reader, share);
-                           }});
-  return print_commit(session, commit);
+  write.input_fingerprint = manifest.checksum;
+  write.write_share = [&](auto ranks, const auto& share) {
+    return replace_contents(ranks, manifest.plan, *reader, share);
+  };
+  return print_commit(session, commit_shared_epoch(session, arguments.write, write));
 }
 
 // Holds a pin and shows progress while `download` runs.
@@ -180,38 +182,30 @@ Status run_export(Session& session, const DownloadArguments& arguments) {
 }
 
 Status run_put_files(Session& session, const UploadArguments& arguments) {
-  const auto start = record_process_start(session, arguments.container, arguments.write.share);
-  RETURN_IF_ERROR(start);
+  SharedWrite write{.command = "put-files", .container = arguments.container};
+  RETURN_IF_ERROR(select_token(session, arguments.write, write));
   const bool is_only_process = arguments.write.share.rank_count == 1;
   const bool is_whole_tree = arguments.is_shared || is_only_process;
-  // Hosts with smaller trees wait only for the stall_timeout, so a long scan restarts after the
-  // join, where it counts as progress.
-  const auto deadline = std::chrono::steady_clock::now() + start->stall_timeout / 4;
-  bool is_scan_deferred = false;
-  auto scan = archive::scan_directory(arguments.directory, [&] {
-    is_scan_deferred = !is_whole_tree && std::chrono::steady_clock::now() > deadline;
-    return is_scan_deferred ? Status(ErrorCode::kTimeout, "the scan is deferred") : Status();
-  });
-  // A process whose tree is refused still joins, so that its abort ends the others at once.
-  if (is_only_process) RETURN_IF_ERROR(scan);
-  const auto commit = commit_shared_epoch(
-      session, arguments.write,
-      {.command = "put-files",
-       .container = arguments.container,
-       .start = *start,
-       .input_fingerprint =
-           is_whole_tree && scan.is_ok() ? archive::compute_fingerprint(scan->tree) : 0,
-       .write_share = [&](auto ranks, const auto& share) -> Status {
-         if (std::exchange(is_scan_deferred, false)) {
-           scan = archive::scan_directory(arguments.directory, [&] {
-             client::report_write_progress(ranks.front());
-             return check_interrupt();
-           });
-         }
-         RETURN_IF_ERROR(scan);
-         return archive::put_files(ranks, arguments.directory, *scan, is_whole_tree, share);
-       }});
-  if (is_scan_deferred) return commit.status();
+  Result<archive::DirectoryScan> scan = archive::DirectoryScan();
+  if (is_whole_tree) {
+    scan = archive::scan_directory(arguments.directory, arguments.assume_closed, check_interrupt);
+    // One of several processes joins even if its tree is refused, so that its abort ends the
+    // others.
+    if (is_only_process) RETURN_IF_ERROR(scan);
+    if (scan.is_ok()) write.input_fingerprint = archive::compute_fingerprint(scan->tree);
+  }
+  write.write_share = [&](auto ranks, const auto& share) -> Status {
+    // Hosts with smaller trees wait only for the stall_timeout, so this scan counts as progress.
+    if (!is_whole_tree) {
+      scan = archive::scan_directory(arguments.directory, arguments.assume_closed, [&] {
+        client::report_write_progress(ranks.front());
+        return check_interrupt();
+      });
+    }
+    RETURN_IF_ERROR(scan);
+    return archive::put_files(ranks, arguments.directory, *scan, is_whole_tree, share);
+  };
+  const auto commit = commit_shared_epoch(session, arguments.write, write);
   RETURN_IF_ERROR(scan);
   const archive::FileTotals totals = archive::compute_totals(scan->tree);
   return print_commit(session, commit, &totals);
@@ -232,8 +226,8 @@ Status run_get_files(Session& session, const DownloadArguments& arguments) {
   return {};
 }
 
-void add_force_flag(CLI::App& parser, WriteArguments& arguments) {
-  parser.add_flag("--force", arguments.force, "Also take over from a job that is alive");
+void add_force_flag(CLI::App& parser, LaunchOptions& options) {
+  parser.add_flag("--force", options.force, "Also take over from a job that is alive");
 }
 
 void add_directory(CLI::App& parser, std::string& directory, const std::string& description) {
@@ -256,6 +250,15 @@ void add_arguments(const CommandTable::Command<DownloadArguments>& command) {
   add_share_options(parser, arguments.share);
 }
 
+void add_arguments(const CommandTable::Command<LaunchArguments>& command) {
+  const auto& [parser, arguments] = command;
+  parser.add_option("container", arguments.container, "Container name")->required();
+  parser.add_option("--run-id", arguments.options.job_name,
+                    "Names the job, whose earlier launch is replaced even if it is alive");
+  parser.add_flag("--create", arguments.creates_container, "Create the container if necessary");
+  add_force_flag(parser, arguments.options);
+}
+
 template <typename Arguments>
 void add_file_arguments(const CommandTable::Command<Arguments>& command) {
   add_arguments(command);
@@ -272,11 +275,17 @@ void add_archive_commands(CommandTable& table) {
   const auto import_command = table.add_json_command(
       root, "import", "Commit an epoch that equals an exported directory", run_import);
   add_arguments(import_command);
-  add_force_flag(import_command.parser, import_command.options.write);
-  add_file_arguments(table.add_json_command(
-      root, "put-files", "Commit a directory tree as a new epoch", run_put_files));
+  add_force_flag(import_command.parser, import_command.options.write.launch);
+  const auto put_files = table.add_json_command(
+      root, "put-files", "Commit a directory tree as a new epoch", run_put_files);
+  add_file_arguments(put_files);
+  put_files.parser.add_flag("--assume-closed", put_files.options.assume_closed,
+                            "State that all writers have finished, where no lease can prove it");
   add_file_arguments(table.add_json_command(
       root, "get-files", "Restore the directory tree of an epoch", run_get_files));
+  add_arguments(table.add_json_command(
+      root, "launch", "Print the token for one parallel put-files, import or rollback",
+      run_launch));
 
   auto [parser, arguments] =
       table.add_json_command(*root.get_subcommand("container"), "rollback",
@@ -284,7 +293,7 @@ void add_archive_commands(CommandTable& table) {
   add_snapshot_selector(parser, arguments.source);
   parser.get_option("--epoch")->description("A retained epoch");
   parser.add_option("--target", arguments.target, "Clone into this container instead");
-  add_force_flag(parser, arguments.write);
+  add_force_flag(parser, arguments.write.launch);
   add_write_options(parser, arguments.write);
 }
 

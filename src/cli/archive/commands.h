@@ -4,7 +4,7 @@
 
 namespace epochstore::cli {
 
-// Adds export, import, put-files and get-files, and extends the group `container` by rollback.
+// Adds export, import, put-files, get-files and launch, and rollback to the group `container`.
 void add_archive_commands(CommandTable& table);
 
 }  // namespace epochstore::cli

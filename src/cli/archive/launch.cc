@@ -1,11 +1,11 @@
 #include "cli/archive/launch.h"
 
-#include <cinttypes>
-#include <cstdio>
+#include <sstream>
 #include <thread>
 
 #include "cli/data_access.h"
-#include "client/agent/job_environment.h"
+#include "common/hash.h"
+#include "protocol/container_record.h"
 #include "protocol/data/catalog.h"
 #include "protocol/process_liveness.h"
 
@@ -15,84 +15,109 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-// The fields of a launch's run_id, through which rank 0 publishes its options.
-struct RunName {
-  static std::optional<RunName> parse_run_id(const std::string& run_id) {
-    const size_t separator = run_id.rfind('/');
-    if (separator == std::string::npos) return std::nullopt;
-    RunName name{run_id.substr(0, separator)};
-    // NOLINTNEXTLINE(cert-err34-c): formatting the fields again detects every conversion error.
-    std::ignore =
-        std::sscanf(&run_id[separator], "/%9u-%9u-%9u-%16" SCNx64 "-%16" SCNx64 "-%16" SCNx64,
-                    &name.restart_count, &name.rank_count, &name.thread_count,
-                    &name.input_fingerprint, &name.start_unix_us, &name.token);
-    const bool is_valid = name.get_run_id() == run_id && name.thread_count > 0 &&
-                          name.thread_count <= client::kMaxThreadCount;
-    return is_valid ? std::optional(name) : std::nullopt;
+struct Token {
+  // The checksum binds the token to one container and one log: a rebuilt log repeats generations.
+  std::string format_text(const Container& container, const wire::ContainerInfo& info) const {
+    const std::string fields =
+        fmt::format("{}-{}-{:016x}-{}", epoch, owner_generation, nonce, job_name);
+    const uint64_t checksum = compute_hash64(fmt::format("{}-{}", container.get_identity(), fields),
+                                             get_rebuild_id(info));
+    return fmt::format("{:016x}-{}", checksum, fields);
   }
 
-  std::string get_run_id() const {
-    return fmt::format("{}/{}-{}-{}-{:016x}-{:x}-{:016x}", job_name, restart_count, rank_count,
-                       thread_count, input_fingerprint, start_unix_us, token);
-  }
-  // See client::find_launcher_id().
-  uint32_t get_launcher_id() const { return static_cast<uint32_t>(token >> 32); }
-  uint32_t get_extra_rank_count() const { return rank_count == 1 ? 0 : rank_count; }
-  // Returns how many processes have joined `epoch`, including rank 0's.
-  uint32_t count_joined_processes(const wire::EpochInfo& epoch) const {
-    return (epoch.joined_count() - std::min(epoch.joined_count(), rank_count)) / thread_count;
+  static Result<Token> parse_text(const std::string& text, const Container& container,
+                                  const wire::ContainerInfo& info) {
+    Token token;
+    std::istringstream fields(text);
+    (fields.ignore(std::ssize(text), '-') >> token.epoch).ignore() >> token.owner_generation;
+    (fields.ignore() >> std::hex >> token.nonce).ignore();
+    std::getline(fields, token.job_name, '\0');
+    if (token.format_text(container, info) == text) return token;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--launch {} is no token of container {}: get one from `epochstore launch`",
+                      quote_text(text), quote_text(container.get_name()));
   }
 
+  EpochNumber epoch = 0;
+  uint64_t owner_generation = 0;
+  uint64_t nonce = 0;
   std::string job_name;
-  uint32_t restart_count = 0;
-  uint32_t rank_count = 1;
-  uint32_t thread_count = 1;
-  uint64_t input_fingerprint = 0;
-  uint64_t start_unix_us = 0;  // Of rank 0.
-  uint64_t token = 0;          // Its low half is random, so no two launches share a run_id.
 };
 
-uint64_t make_launch_token(Session& session, uint64_t launcher_id) {
-  return launcher_id << 32 | static_cast<uint32_t>(session.generate_token());
+// The fields of a launch's run_id. The coordinator admits only equal run_ids to an epoch, and thus
+// only processes with the same token, input and options.
+struct RunName {
+  std::string format_run_id() const {
+    return fmt::format("{}/{:016x}-{:016x}-{}-{}/{}", command, nonce, input_fingerprint, rank_count,
+                       thread_count, job_name);
+  }
+
+  static std::optional<RunName> parse_run_id(const std::string& run_id) {
+    RunName name;
+    std::istringstream fields(run_id);
+    std::getline(fields, name.command, '/');
+    (fields >> std::hex >> name.nonce).ignore() >> name.input_fingerprint;
+    (fields.ignore() >> std::dec >> name.rank_count).ignore() >> name.thread_count;
+    std::getline(fields.ignore(), name.job_name, '\0');
+    return name.format_run_id() == run_id ? std::optional(name) : std::nullopt;
+  }
+
+  std::string command;
+  uint64_t nonce = 0;
+  uint64_t input_fingerprint = 0;
+  uint32_t rank_count = 1;
+  uint32_t thread_count = 1;
+  std::string job_name;
+};
+
+// Whether the active run is an earlier launch of `job_name`, or a launch whose process has exited.
+bool has_obsolete_launch(const wire::ContainerInfo& info, const std::string& job_name) {
+  const std::optional<RunName> active = RunName::parse_run_id(info.active_run().run_id());
+  return active && ((!job_name.empty() && active->job_name == job_name) ||
+                    is_proven_dead(info.active_run().process()));
 }
 
-uint64_t get_unix_time_us() {
-  return static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us);
+// The log checks for other runs in the entry that takes over, so none can start in between.
+Result<Takeover> take_over(const Container& container, const wire::ContainerInfo& info,
+                           const RunName& name, bool force) {
+  const bool replaces_launch = !force && has_obsolete_launch(info, name.job_name);
+  auto takeover =
+      container.take_over({.run_id = name.format_run_id(),
+                           .force = force,
+                           .replaces_contents = true,
+                           .yields_to_active_run = true,
+                           .replaced_run_id = replaces_launch ? info.active_run().run_id() : ""});
+  // An owner's refusal has its own remedy.
+  if (takeover.status().code() == ErrorCode::kConflict && !info.active_run().is_owner()) {
+    return make_error(ErrorCode::kConflict, "{}: wait until it ends{}", takeover.status().message(),
+                      force ? "" : ", or give --force");
+  }
+  RETURN_IF_ERROR(takeover);
+  RETURN_IF_ERROR(takeover->snapshot.release());
+  return takeover;
 }
 
-// The interval grows with the time waited, which bounds both the delay and the coordinator's load.
-Status sleep_until_next_poll(Clock::time_point start_time) {
-  std::this_thread::sleep_for(std::min<Clock::duration>(2ms + (Clock::now() - start_time) / 4, 1s));
-  return check_interrupt();
-}
-
-Status make_aborted_error(const RunName& name, const wire::EpochInfo& epoch) {
-  return make_error(ErrorCode::kEpochAborted,
-                    "epoch {} was aborted after {} of {} processes had joined: {}", epoch.epoch(),
-                    name.count_joined_processes(epoch), name.rank_count, epoch.detail());
-}
-
-class Launcher {
+class LaunchJoiner {
  public:
-  Launcher(Session& session, const Container& container, const LaunchOptions& options,
-           const client::WorkShare& share)
+  LaunchJoiner(Session& session, const Container& container, const JoinOptions& options,
+               const client::WorkShare& share)
       : session_(session),
         container_(container),
         options_(options),
         share_(share),
-        name_{options.job_name,
-              options.restart_count,
-              share.rank_count,
-              share.thread_count,
-              options.input_fingerprint,
-              options.start.unix_us,
-              make_launch_token(session, options.start.launcher_id)} {}
+        name_{options.command, session.generate_token(), options.input_fingerprint,
+              share.rank_count, share.thread_count} {}
 
   Result<Launch> join_launch() {
-    RETURN_IF_ERROR(validate_name("--run-id", name_.get_run_id()));
     RETURN_IF_ERROR(refresh_container_info());
-    RETURN_IF_ERROR(check_launch_order(name_));
-    return share_.rank == 0 ? open_epoch() : find_epoch();
+    if (!options_.token) return join_next_epoch();
+    const auto token = Token::parse_text(*options_.token, container_, info_);
+    RETURN_IF_ERROR(token);
+    name_.nonce = token->nonce;
+    name_.job_name = token->job_name;
+    if (!options_.takes_over) return join_epoch(token->epoch, token->owner_generation);
+    RETURN_IF_ERROR(share_.rank == 0 ? redeem_token(*token) : wait_for_takeover(*token));
+    return join_epoch(token->epoch, token->owner_generation + 1);
   }
 
  private:
@@ -103,303 +128,152 @@ class Launcher {
     return {};
   }
 
-  // Fails with kConflict unless `epoch` belongs to the launch `name`.
-  Result<wire::EpochInfo> get_epoch_info(const RunName& name, EpochNumber epoch) {
-    wire::Message request;
-    request.mutable_get_epoch()->set_container(info_.id());
-    request.mutable_get_epoch()->set_epoch(epoch);
-    const auto response = session_.call_leader(std::move(request));
-    RETURN_IF_ERROR(response);
-    if (response->epoch_info().run_id() == name.get_run_id()) return response->epoch_info();
-    return make_error(ErrorCode::kConflict, "epoch {} does not belong to run {}", epoch,
-                      quote_text(name.get_run_id()));
+  // Returns the active run if it has this process's token.
+  std::optional<RunName> find_own_run() const {
+    std::optional<RunName> active = RunName::parse_run_id(info_.active_run().run_id());
+    return active && active->nonce == name_.nonce ? active : std::nullopt;
   }
 
-  // Fails if one of the container's recent epochs shows that `name` is not the launch with which
-  // this process may commit.
-  Status check_launch_order(const RunName& name) {
-    RETURN_IF_ERROR(check_interrupt());
-    const auto list = session_.list_epochs(info_.id());
-    RETURN_IF_ERROR(list);
-    const EpochNumber start_epoch = options_.start.next_epoch;
-    if (share_.rank == 0 && !options_.force && start_epoch != 0 && !list->epochs().empty() &&
-        list->epochs(0).epoch() > start_epoch) {
-      return make_error(ErrorCode::kConflict,
-                        "other writers have used epochs since this process started, and those "
-                        "below {} may belong to a later launch",
-                        list->epochs(0).epoch());
+  Result<std::vector<Epoch>> open_ranks(const RunName& name, EpochNumber epoch,
+                                        uint64_t owner_generation) const {
+    return client::open_thread_ranks(container_, epoch,
+                                     {.run_id = name.format_run_id(),
+                                      .independent = true,
+                                      .owner_generation = owner_generation,
+                                      .yields_to_active_run = true},
+                                     {share_.rank, name.rank_count, name.thread_count});
+  }
+
+  Result<Launch> join_epoch(EpochNumber epoch, uint64_t owner_generation) {
+    auto ranks = open_ranks(name_, epoch, owner_generation);
+    if (ranks.is_ok()) return Launch{name_.format_run_id(), owner_generation, *std::move(ranks)};
+    const CleanupScope cleanup;
+    if (options_.takes_over && share_.rank == 0) {
+      std::ignore = container_.release_ownership(name_.format_run_id(), owner_generation);
     }
-    for (const wire::EpochInfo& epoch : list->epochs()) {
-      const std::optional<RunName> other = RunName::parse_run_id(epoch.run_id());
-      if (!other || other->job_name != name.job_name) continue;
-      // The hosts' clocks are compared only between launches that are known to overlap.
-      const bool is_concurrent =
-          other->restart_count == name.restart_count && epoch.epoch() >= start_epoch;
-      if (other->restart_count > name.restart_count ||
-          (is_concurrent && share_.rank == 0 && other->start_unix_us > name.start_unix_us)) {
-        return make_error(ErrorCode::kFenced,
-                          "a later launch of run {}, with --restart-count {}, has epoch {}{}",
-                          quote_text(name.job_name), other->restart_count, epoch.epoch(),
-                          epoch.state() == wire::EpochInfo::OPEN ? " open" : "");
-      }
-      if (is_concurrent && other->start_unix_us < name.start_unix_us &&
-          get_start_distance_us(*other) < get_start_distance_us(name)) {
-        return make_error(
-            ErrorCode::kFenced,
-            "rank {} started with the launch of epoch {}, which a later launch of run "
-            "{} has replaced",
-            share_.rank, epoch.epoch(), quote_text(name.job_name));
-      }
-    }
-    return {};
+    RETURN_IF_ERROR(refresh_container_info());
+    const std::optional<RunName> run = find_own_run();
+    if (!run || run->format_run_id() == name_.format_run_id()) return ranks.status();
+    // The abort ends the other processes at once, instead of after the stall_timeout.
+    const Status status =
+        make_error(ErrorCode::kInvalidArgument,
+                   "the input or the options of rank {} differ from another rank's", share_.rank);
+    if (share_.rank < run->rank_count) ranks = open_ranks(*run, epoch, owner_generation);
+    return ranks.is_ok() ? client::finish_thread_ranks(*ranks, status).status() : status;
   }
 
-  uint64_t get_start_distance_us(const RunName& name) const {
-    const auto [earlier_us, later_us] = std::minmax(name.start_unix_us, name_.start_unix_us);
-    return later_us - earlier_us;
-  }
-
-  // The log checks for other runs in the entry that takes over, so none can start in between.
-  Result<Takeover> take_over(const std::string& replaced_run_id = "") {
-    auto takeover = container_.take_over({.run_id = name_.get_run_id(),
-                                          .force = options_.force,
-                                          .replaces_contents = true,
-                                          .yields_to_active_run = true,
-                                          .replaced_run_id = replaced_run_id});
-    RETURN_IF_ERROR(takeover);
-    RETURN_IF_ERROR(takeover->snapshot.release());
-    return takeover;
-  }
-
-  // An independent epoch of the owner counts as a full checkpoint, so a launch after a data loss
-  // restarts from it.
-  Result<Launch> join_ranks(const RunName& name, EpochNumber epoch, uint64_t owner_generation,
-                            bool is_owner) {
-    auto ranks = client::open_thread_ranks(container_, epoch,
-                                           {.run_id = name.get_run_id(),
-                                            .independent = true,
-                                            .owner_generation = is_owner ? owner_generation : 0,
-                                            .yields_to_active_run = true},
-                                           {share_.rank, name.rank_count, name.thread_count},
-                                           name.get_extra_rank_count());
-    RETURN_IF_ERROR(ranks);
-    return Launch{name.get_run_id(), owner_generation, *std::move(ranks)};
-  }
-
-  // The methods of rank 0 follow.
-
-  Status add_remedy(const Status& status) const {
-    if (status.code() != ErrorCode::kConflict) return status;
-    return make_error(ErrorCode::kConflict, "{}: wait until it ends{}", status.message(),
-                      options_.takes_over && !options_.force ? ", or give --force" : "");
-  }
-
-  // Ends the active run if it is an earlier launch of this job, or a launch whose rank 0 has
-  // exited.
-  Status end_obsolete_launch() {
-    std::string run_id = info_.active_run().run_id();
-    const std::optional<RunName> active = RunName::parse_run_id(run_id);
-    if (!active) return {};
-    const bool is_superseded =
-        active->job_name == name_.job_name && active->restart_count <= name_.restart_count;
-    if (!is_superseded && !is_proven_dead(info_.active_run().process())) return {};
-    uint64_t owner_generation = info_.owner_generation();
-    if (!info_.open_epochs().empty()) {
-      // Unlike an operator's abort, a takeover needs only a read-write credential.
-      const auto takeover = take_over(std::exchange(run_id, name_.get_run_id()));
-      if (takeover.status().code() == ErrorCode::kConflict) return refresh_container_info();
-      RETURN_IF_ERROR(takeover);
-      owner_generation = takeover->owner_generation;
-    }
-    RETURN_IF_ERROR(container_.release_ownership(run_id, owner_generation));
-    return refresh_container_info();
-  }
-
-  Result<Launch> request_epoch() {
-    RETURN_IF_ERROR(end_obsolete_launch());
-    EpochNumber epoch = info_.next_epoch();
-    uint64_t owner_generation = info_.owner_generation();
+  Result<Launch> join_next_epoch() {
     if (options_.takes_over) {
-      const auto takeover = take_over();
-      // An owner's refusal has its own remedy.
-      RETURN_IF_ERROR(info_.active_run().is_owner() ? takeover.status()
-                                                    : add_remedy(takeover.status()));
-      epoch = takeover->next_epoch;
-      owner_generation = takeover->owner_generation;
-    } else if (!options_.force && !info_.open_epochs().empty()) {
-      // The process that opened it may have exited while the job's other ranks still write.
-      return add_remedy(make_error(ErrorCode::kConflict, "another writer has epoch {} open",
-                                   info_.open_epochs(0)));
+      const auto takeover = take_over(container_, info_, name_, options_.force);
+      RETURN_IF_ERROR(takeover);
+      return join_epoch(takeover->next_epoch, takeover->owner_generation);
     }
-    auto launch = join_ranks(name_, epoch, owner_generation, options_.takes_over);
-    RETURN_IF_ERROR(add_remedy(launch.status()));
-    return launch;
-  }
-
-  // Whether the rank 0 of an earlier launch has taken over or opened an epoch since `previous`.
-  bool has_earlier_launch_advanced(const wire::ContainerInfo& previous) const {
-    const std::optional<RunName> active = RunName::parse_run_id(info_.active_run().run_id());
-    return active && active->job_name == name_.job_name &&
-           std::pair(active->restart_count, active->start_unix_us) <
-               std::pair(name_.restart_count, name_.start_unix_us) &&
-           (info_.owner_generation() != previous.owner_generation() ||
-            info_.next_epoch() != previous.next_epoch());
-  }
-
-  Result<Launch> open_epoch() {
-    const wire::ContainerInfo previous = info_;
-    auto launch = request_epoch();
-    if (launch.status().code() == ErrorCode::kConflict && refresh_container_info().is_ok() &&
-        has_earlier_launch_advanced(previous)) {
-      return open_epoch();
-    }
-    RETURN_IF_ERROR(launch);
-    // A launch that this check does not see gets a higher epoch.
-    Status status = check_launch_order(name_);
-    if (status.is_ok()) {
-      status = acknowledge_processes(std::span(launch->ranks).subspan(name_.thread_count));
-    }
-    if (status.is_ok()) return launch;
-    return finish_launch(container_, *launch, share_, status).status();
-  }
-
-  // Returns once the acknowledgements are logged, so that no abort overtakes them. The first one
-  // starts the epoch's stall_timeout, which bounds this wait.
-  Status acknowledge_processes(std::span<Epoch> extra_ranks) {
-    if (extra_ranks.empty()) return {};
-    size_t acknowledged_count = 0;
-    for (const Clock::time_point start_time = Clock::now();;) {
-      const auto epoch = get_epoch_info(name_, extra_ranks.front().get_number());
-      RETURN_IF_ERROR(epoch);
-      if (epoch->finished_count() >= name_.rank_count) return {};
-      if (epoch->state() != wire::EpochInfo::OPEN) return make_aborted_error(name_, *epoch);
-      while (acknowledged_count < name_.count_joined_processes(*epoch)) {
-        std::ignore = extra_ranks[acknowledged_count++].commit_async();
-      }
-      RETURN_IF_ERROR(sleep_until_next_poll(start_time));
-    }
-  }
-
-  // The methods of the other ranks follow.
-
-  Result<Launch> find_epoch() {
-    // Rank 0 may first wait for the writer_timeout of a job that has died.
-    const std::chrono::milliseconds timeout(info_.settings().stall_timeout_ms() +
-                                            info_.settings().writer_timeout_ms());
-    const Clock::time_point start_time = Clock::now();
-    std::string tried_run_id;
-    std::string hint = "see the error of that rank";
-    while (Clock::now() - start_time < timeout) {
-      const std::optional<RunName> active = RunName::parse_run_id(info_.active_run().run_id());
-      if (active && active->job_name == name_.job_name && !info_.open_epochs().empty() &&
-          active->get_run_id() != tried_run_id) {
-        tried_run_id = active->get_run_id();
-        bool is_final = false;
-        auto launch = join_open_epoch(*active, is_final);
-        if (launch.is_ok() || is_final) return launch;
-        hint = launch.status().message();
-      }
-      RETURN_IF_ERROR(sleep_until_next_poll(start_time));
+    if (has_obsolete_launch(info_, name_.job_name)) {
+      RETURN_IF_ERROR(issue_launch_token(session_, container_, {}));
       RETURN_IF_ERROR(refresh_container_info());
     }
-    return make_error(ErrorCode::kTimeout,
-                      "rank 0 of run {} opened no epoch that rank {} could join within {} ms: {}",
-                      quote_text(name_.job_name), share_.rank, timeout.count(), hint);
+    // The process that opened an epoch may have exited while the job's other ranks still write.
+    auto ranks = info_.open_epochs().empty()
+                     ? open_ranks(name_, info_.next_epoch(), /*owner_generation=*/0)
+                     : make_error(ErrorCode::kConflict, "another writer has epoch {} open",
+                                  info_.open_epochs(0));
+    if (ranks.status().code() == ErrorCode::kConflict) {
+      return make_error(ErrorCode::kConflict, "{}: wait until it ends", ranks.status().message());
+    }
+    RETURN_IF_ERROR(ranks);
+    return Launch{name_.format_run_id(), info_.owner_generation(), *std::move(ranks)};
   }
 
-  // Unless it sets `is_final`, a failure may concern the epoch of another launch.
-  Result<Launch> join_open_epoch(const RunName& active, bool& is_final) {
-    if (active.restart_count != name_.restart_count || active.rank_count <= share_.rank) {
-      return make_error(ErrorCode::kConflict, "it has --restart-count {} and --rank-count {}",
-                        active.restart_count, active.rank_count);
-    }
-    if (client::are_launchers_distinct(active.get_launcher_id(), name_.get_launcher_id())) {
-      return Status(ErrorCode::kConflict, "another srun or mpirun command started it");
-    }
-    is_final = true;
-    RETURN_IF_ERROR(check_launch_order(active));
-    RETURN_IF_ERROR(yield_to_later_process(active));
-    const EpochNumber number = *info_.open_epochs().rbegin();
-    auto launch =
-        join_ranks(active, number, info_.owner_generation(), info_.active_run().is_owner());
-    if (!launch.is_ok()) {
-      const ErrorCode code = launch.status().code();
-      is_final = code != ErrorCode::kConflict && code != ErrorCode::kEpochAborted &&
-                 code != ErrorCode::kEpochClosed && code != ErrorCode::kFenced;
-      return launch;
-    }
-    if (active.rank_count != name_.rank_count || active.thread_count != name_.thread_count ||
-        active.input_fingerprint != name_.input_fingerprint) {
-      launch->agreement = make_error(
-          ErrorCode::kInvalidArgument,
-          "the input or the options of rank {} differ from those of rank 0", share_.rank);
-    }
-    const Status status = wait_for_acknowledgements(active, number, is_final);
-    if (status.is_ok()) return launch;
-    const CleanupScope cleanup;
-    return client::finish_thread_ranks(launch->ranks, status).status();
+  bool is_unused(const Token& token) const {
+    return info_.owner_generation() == token.owner_generation && info_.next_epoch() == token.epoch;
   }
 
-  // A process that started before rank 0 may be the survivor of a launch that left no epoch. It
-  // waits for as long as it started earlier, so that the relaunch's own process gets the rank
-  // first.
-  Status yield_to_later_process(const RunName& active) const {
-    // This host's clock bounds the effect of a wrong clock on the host of rank 0.
-    const uint64_t rank_0_start_us = std::min(active.start_unix_us, get_unix_time_us());
-    if (rank_0_start_us <= name_.start_unix_us) return {};
-    const std::chrono::microseconds delay(
-        std::min<uint64_t>(rank_0_start_us - name_.start_unix_us,
-                           uint64_t{info_.settings().stall_timeout_ms()} * 1000 / 2));
-    for (const Clock::time_point end_time = Clock::now() + delay; Clock::now() < end_time;) {
-      std::this_thread::sleep_until(std::min(end_time, Clock::now() + 50ms));
-      RETURN_IF_ERROR(check_interrupt());
+  Status make_expired_error(const Token& token) const {
+    wire::Message request;
+    request.mutable_get_epoch()->set_container(info_.id());
+    request.mutable_get_epoch()->set_epoch(token.epoch);
+    const auto response = session_.call_leader(std::move(request));
+    RETURN_IF_ERROR(response);
+    const wire::EpochInfo& epoch = response->epoch_info();
+    const std::optional<RunName> run = RunName::parse_run_id(epoch.run_id());
+    if (run && run->nonce == token.nonce && epoch.state() == wire::EpochInfo::ABORTED) {
+      return make_error(ErrorCode::kEpochAborted, "epoch {} was aborted: {}", token.epoch,
+                        epoch.detail());
     }
-    return {};
+    return make_error(ErrorCode::kFenced,
+                      "the token for epoch {} is used, or another launch took the container over "
+                      "or wrote it: get a new token from `epochstore launch`",
+                      token.epoch);
   }
 
-  // No data rank finishes before all extra ranks have, so finished_count counts acknowledgements.
-  Status wait_for_acknowledgements(const RunName& active, EpochNumber number, bool& is_final) {
-    is_final = true;
-    std::optional<uint32_t> required_count;  // This many acknowledgements include this process's.
-    for (const Clock::time_point start_time = Clock::now();;) {
-      const auto epoch = get_epoch_info(active, number);
-      RETURN_IF_ERROR(epoch);
-      if (epoch->finished_count() >= active.rank_count) return {};
-      if (!required_count) required_count = active.count_joined_processes(*epoch);
-      if (epoch->state() != wire::EpochInfo::OPEN) {
-        is_final = epoch->finished_count() >= *required_count;
-        return make_aborted_error(active, *epoch);
+  // The owner's run_id includes the input's fingerprint, which the token's takeover did not know.
+  // Rank 0 therefore takes over again, and that must be the next takeover.
+  Status redeem_token(const Token& token) {
+    if (!is_unused(token)) return make_expired_error(token);
+    const auto takeover = take_over(container_, info_, name_, options_.force);
+    RETURN_IF_ERROR(takeover);
+    if (takeover->owner_generation == token.owner_generation + 1 &&
+        takeover->next_epoch == token.epoch) {
+      return {};
+    }
+    RETURN_IF_ERROR(
+        container_.release_ownership(name_.format_run_id(), takeover->owner_generation));
+    return make_expired_error(token);
+  }
+
+  Status wait_for_takeover(const Token& token) {
+    const std::chrono::milliseconds timeout(info_.settings().stall_timeout_ms());
+    for (const Clock::time_point start_time = Clock::now(); is_unused(token);) {
+      const Clock::duration waited = Clock::now() - start_time;
+      if (waited >= timeout) {
+        return make_error(ErrorCode::kTimeout,
+                          "rank 0 has not started within the stall_timeout of {} ms: see its error",
+                          timeout.count());
       }
-      RETURN_IF_ERROR(sleep_until_next_poll(start_time));
+      // The interval grows, which bounds both the delay and the coordinator's load.
+      std::this_thread::sleep_for(std::min<Clock::duration>(2ms + waited / 4, 1s));
+      RETURN_IF_ERROR(check_interrupt());
+      RETURN_IF_ERROR(refresh_container_info());
     }
+    return find_own_run() ? Status() : make_expired_error(token);
   }
 
   Session& session_;
   const Container& container_;
-  const LaunchOptions& options_;
+  const JoinOptions& options_;
   const client::WorkShare& share_;
-  const RunName name_;
+  RunName name_;
   wire::ContainerInfo info_;
 };
 
 }  // namespace
 
-Result<ProcessStart> record_process_start(Session& session, const std::string& container,
-                                          const client::WorkShare& share) {
-  ProcessStart start{.unix_us = get_unix_time_us(),
-                     .launcher_id = client::find_launcher_id(client::read_environment_variable,
-                                                             share.rank, share.rank_count)};
-  const auto info = session.get_container(container);
-  if (info.status().code() == ErrorCode::kNotFound) return start;
+Result<std::string> issue_launch_token(Session& session, const Container& container,
+                                       const LaunchOptions& options) {
+  const RunName name{
+      .command = "launch", .nonce = session.generate_token(), .job_name = options.job_name};
+  RETURN_IF_ERROR(validate_name("--run-id", name.format_run_id()));
+  auto info = session.get_container(container.get_name());
   RETURN_IF_ERROR(info);
-  start.next_epoch = info->next_epoch();
-  start.stall_timeout = std::chrono::milliseconds(info->settings().stall_timeout_ms());
-  return start;
+  auto takeover = take_over(container, *info, name, options.force);
+  // A process of the job's earlier launch may have started or ended its run meanwhile.
+  while (takeover.status().code() == ErrorCode::kConflict) {
+    const std::string previous_run_id = info->active_run().run_id();
+    info = session.get_container(container.get_name());
+    RETURN_IF_ERROR(info);
+    if (info->active_run().run_id() == previous_run_id) break;
+    takeover = take_over(container, *info, name, options.force);
+  }
+  RETURN_IF_ERROR(takeover);
+  const CleanupScope cleanup;
+  RETURN_IF_ERROR(container.release_ownership(name.format_run_id(), takeover->owner_generation));
+  return Token{takeover->next_epoch, takeover->owner_generation, name.nonce, name.job_name}
+      .format_text(container, *info);
 }
 
-Result<Launch> join_launch(Session& session, const Container& container,
-                           const LaunchOptions& options, const client::WorkShare& share) {
-  return Launcher(session, container, options, share).join_launch();
+Result<Launch> join_launch(Session& session, const Container& container, const JoinOptions& options,
+                           const client::WorkShare& share) {
+  return LaunchJoiner(session, container, options, share).join_launch();
 }
 
 Result<CommitResult> finish_launch(const Container& container, Launch& launch,
@@ -407,8 +281,8 @@ Result<CommitResult> finish_launch(const Container& container, Launch& launch,
   const CleanupScope cleanup;
   Result<CommitResult> commit = client::finish_thread_ranks(
       launch.ranks, write_status.is_ok() ? check_interrupt() : write_status);
-  // The next writer then need not wait for a writer_timeout. After a failure here, it does.
-  if (share.rank == 0) {
+  // The next writer then need not wait for a writer_timeout. After an abort, rank 0 may be absent.
+  if (share.rank == 0 || !commit.is_ok()) {
     std::ignore = container.release_ownership(launch.run_id, launch.owner_generation);
   }
   return commit;

@@ -5,7 +5,6 @@
 #include "runtime/process_limits.h"
 
 namespace epochstore::cli {
-namespace {
 
 Status ensure_container(Session& session, const std::string& name) {
   Status status = session.get_container(name).status();
@@ -16,8 +15,6 @@ Status ensure_container(Session& session, const std::string& name) {
   status = session.call_leader(std::move(request)).status();
   return status.code() == ErrorCode::kAlreadyExists ? Status() : status;
 }
-
-}  // namespace
 
 void add_share_options(CLI::App& parser, client::WorkShare& share) {
   CLI::Option* rank_count = add_number(parser, "--rank-count", share.rank_count,
@@ -72,10 +69,32 @@ Status check_common_epoch(const client::WorkShare& share, const SnapshotOptions&
 
 void add_write_options(CLI::App& parser, WriteArguments& arguments) {
   add_share_options(parser, arguments.share);
-  parser.add_option("--run-id", arguments.run_id, "Names the job; equal in all its processes");
-  add_number(parser, "--restart-count", arguments.restart_count,
-             "Distinguishes launches with the same --run-id that overlap in time", 0, 999'999'999)
-      ->envname("SLURM_RESTART_COUNT");
+  parser.add_option("--launch", arguments.token,
+                    "The token from `epochstore launch`; required for several processes");
+  parser
+      .add_option("--run-id", arguments.launch.job_name,
+                  "For a single process: first replace the earlier launch of this job")
+      ->excludes("--launch");
+}
+
+Status select_token(Session& session, const WriteArguments& arguments, SharedWrite& write) {
+  write.token = arguments.token;
+  if (write.token) return {};
+  if (arguments.share.rank_count > 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--launch is required if --rank-count is {}: run `token=$(epochstore launch "
+                      "CONTAINER --run-id JOB)` once, and give each process `--launch $token` "
+                      "instead of --run-id",
+                      arguments.share.rank_count);
+  }
+  if (arguments.launch.job_name.empty()) return {};
+  if (write.replaces_contents) RETURN_IF_ERROR(ensure_container(session, write.container));
+  const auto container = open_container(session, write.container, write.prunes_pins);
+  RETURN_IF_ERROR(container);
+  const auto token = issue_launch_token(session, *container, arguments.launch);
+  RETURN_IF_ERROR(token);
+  write.token = *token;
+  return {};
 }
 
 Result<CommitResult> commit_shared_epoch(Session& session, const WriteArguments& arguments,
@@ -83,30 +102,20 @@ Result<CommitResult> commit_shared_epoch(Session& session, const WriteArguments&
   ProgressBar progress("writing");
   const auto share = prepare_share(arguments.share, progress);
   RETURN_IF_ERROR(share);
-  if (arguments.run_id.empty() && share->rank_count > 1) {
-    return make_error(ErrorCode::kInvalidArgument, "--run-id is required if --rank-count is {}",
-                      share->rank_count);
+  if (write.replaces_contents && !write.token) {
+    RETURN_IF_ERROR(ensure_container(session, write.container));
   }
-  if (write.creates_container) RETURN_IF_ERROR(ensure_container(session, write.container));
   const auto container = open_container(session, write.container, write.prunes_pins);
   RETURN_IF_ERROR(container);
-  const std::string job_id = arguments.run_id.empty()
-                                 ? fmt::format("{:016x}", session.generate_token())
-                                 : arguments.run_id;
   auto launch = join_launch(session, *container,
-                            {.job_name = fmt::format("{}/{}", write.command, job_id),
-                             .restart_count = arguments.restart_count,
+                            {.command = write.command,
+                             .token = write.token,
                              .input_fingerprint = write.input_fingerprint,
-                             .takes_over = write.takes_over,
-                             .force = arguments.force,
-                             .start = write.start},
+                             .takes_over = write.replaces_contents,
+                             .force = arguments.launch.force},
                             *share);
   RETURN_IF_ERROR(launch);
-  const Status status =
-      launch->agreement.is_ok()
-          ? write.write_share(std::span(launch->ranks).first(share->thread_count), *share)
-          : launch->agreement;
-  return finish_launch(*container, *launch, *share, status);
+  return finish_launch(*container, *launch, *share, write.write_share(launch->ranks, *share));
 }
 
 }  // namespace epochstore::cli

@@ -21,24 +21,29 @@ Status check_common_epoch(const client::WorkShare& share, const SnapshotOptions&
 
 struct WriteArguments {
   client::WorkShare share;
-  std::string run_id;
-  uint32_t restart_count = 0;
-  bool force = false;
+  LaunchOptions launch;
+  std::optional<std::string> token;
 };
 
-// Adds the share options, --run-id and --restart-count.
+// Adds the share options, --launch and --run-id.
 void add_write_options(CLI::App& parser, WriteArguments& arguments);
+
+Status ensure_container(Session& session, const std::string& name);
 
 struct SharedWrite {
   std::string command;
   std::string container;
-  ProcessStart start;
-  bool creates_container = false;
-  bool takes_over = false;
-  bool prunes_pins = true;         // See open_container().
+  // The epoch replaces all contents, so the command creates the container and takes it over.
+  bool replaces_contents = false;
+  bool prunes_pins = true;  // See open_container().
+  std::optional<std::string> token{};
   uint64_t input_fingerprint = 0;  // The epoch aborts unless this is equal in all processes.
-  std::function<Status(std::span<Epoch>, const client::WorkShare&)> write_share;
+  std::function<Status(std::span<Epoch>, const client::WorkShare&)> write_share{};
 };
+
+// Sets the token of `write`. A single process with --run-id issues its own, so call this before the
+// input is read: a relaunch then fences a process that is suspended while it reads.
+Status select_token(Session& session, const WriteArguments& arguments, SharedWrite& write);
 
 // Commits one epoch with all processes of the command. It is refused while another job that writes
 // the container is alive, unless it takes over with --force.

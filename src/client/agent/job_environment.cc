@@ -1,12 +1,9 @@
 #include "client/agent/job_environment.h"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
-#include <algorithm>
 #include <charconv>
 #include <cstdlib>
-#include <fstream>
 #include <ranges>
 #include <utility>
 
@@ -17,13 +14,6 @@ namespace epochstore::client {
 namespace {
 
 constexpr size_t kMaxCgroupFileBytes = size_t{64} << 10;
-// The low bits of a launcher id.
-constexpr uint32_t kIdFromName = 1;
-constexpr uint32_t kIdFromAddress = 2;
-constexpr uint32_t kIdKindMask = 3;
-constexpr uint32_t kIdKindBitCount = 2;
-// An id of both kinds has only this many bits of each hash: the name's, then the address's.
-constexpr uint32_t kShortHashBitCount = 15;
 
 // Returns 0 unless `text` starts with a number.
 uint32_t parse_leading_count(std::string_view text) {
@@ -76,56 +66,6 @@ std::pair<uint32_t, uint32_t> read_local_ranks(VariableReader read_variable) {
       read_number("SLURM_LOCALID")};
 }
 
-// Returns 0 if /proc shows none.
-uint32_t read_parent_pid(uint32_t pid) {
-  constexpr std::string_view kKey = "PPid:\t";
-  std::ifstream status(fmt::format("/proc/{}/status", pid));
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with(kKey)) return parse_leading_count(line.substr(kKey.size()));
-  }
-  return 0;
-}
-
-// MPICH's mpiexec exports no name, but each host's ranks descend from a proxy whose arguments have
-// its address. Asking that proxy over PMI_FD would use up the connection that MPI_Init needs.
-std::string find_mpiexec_address() {
-  for (auto pid = static_cast<uint32_t>(::getppid()); pid != 0; pid = read_parent_pid(pid)) {
-    std::ifstream arguments(fmt::format("/proc/{}/cmdline", pid));
-    std::string argument;
-    if (!std::getline(arguments, argument, '\0') || !argument.ends_with("hydra_pmi_proxy"))
-      continue;
-    while (std::getline(arguments, argument, '\0')) {
-      if (argument == "--control-port" && std::getline(arguments, argument, '\0')) return argument;
-    }
-    break;
-  }
-  return "";
-}
-
-// The trailing number, such as a step or a port, is added to the hash, so that nearby numbers
-// cannot collide in a short hash.
-uint32_t make_launcher_id(std::string_view text, uint32_t kind) {
-  if (text.empty()) return 0;
-  constexpr size_t kMaxDigitCount = 5;
-  const size_t number_offset = std::max(text.find_last_not_of("0123456789") + 1,
-                                        text.size() - std::min(text.size(), kMaxDigitCount));
-  const auto hash = static_cast<uint32_t>(compute_hash64(text.substr(0, number_offset)));
-  return (hash + parse_leading_count(text.substr(number_offset))) << kIdKindBitCount | kind;
-}
-
-uint32_t get_short_hash(uint32_t id, uint32_t kind) {
-  const bool is_upper = kind == kIdFromAddress && (id & kIdFromName) != 0;
-  return (id >> (kIdKindBitCount + (is_upper ? kShortHashBitCount : 0))) %
-         (1U << kShortHashBitCount);
-}
-
-uint32_t combine_launcher_ids(uint32_t name_id, uint32_t address_id) {
-  if (name_id == 0 || address_id == 0) return name_id | address_id;
-  const uint32_t hashes = get_short_hash(address_id, kIdFromAddress) << kShortHashBitCount |
-                          get_short_hash(name_id, kIdFromName);
-  return hashes << kIdKindBitCount | kIdFromName | kIdFromAddress;
-}
-
 }  // namespace
 
 std::string_view read_environment_variable(const char* name) {
@@ -149,31 +89,6 @@ JobEnvironment parse_job_environment(VariableReader read_variable, std::string_v
 JobEnvironment read_job_environment() {
   const Result<std::string> cgroups = read_whole_file("/proc/self/cgroup", kMaxCgroupFileBytes);
   return parse_job_environment(read_environment_variable, cgroups.is_ok() ? *cgroups : "");
-}
-
-uint32_t find_launcher_id(VariableReader read_variable, uint32_t rank, uint32_t rank_count) {
-  const auto has_rank = [&](const char* rank_name, const char* count_name) {
-    return read_variable(rank_name) == std::to_string(rank) &&
-           read_variable(count_name) == std::to_string(rank_count);
-  };
-  if (has_rank("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE")) {
-    return make_launcher_id(read_variable("PMIX_NAMESPACE"), kIdFromName);
-  }
-  const std::string step =
-      has_rank("SLURM_PROCID", "SLURM_STEP_NUM_TASKS")
-          ? fmt::format("{}.{}", read_variable("SLURM_JOB_ID"), read_variable("SLURM_STEP_ID"))
-          : "";
-  const std::string address = has_rank("PMI_RANK", "PMI_SIZE") ? find_mpiexec_address() : "";
-  return combine_launcher_ids(make_launcher_id(step, kIdFromName),
-                              make_launcher_id(address, kIdFromAddress));
-}
-
-// Under MPICH, Slurm's task numbers may equal only some of the ranks, so only the kinds that both
-// ids have are compared.
-bool are_launchers_distinct(uint32_t first_id, uint32_t second_id) {
-  if ((first_id & kIdKindMask) == (second_id & kIdKindMask)) return first_id != second_id;
-  const uint32_t kind = first_id & second_id & kIdKindMask;
-  return kind != 0 && get_short_hash(first_id, kind) != get_short_hash(second_id, kind);
 }
 
 }  // namespace epochstore::client

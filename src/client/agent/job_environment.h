@@ -24,10 +24,4 @@ std::string_view read_environment_variable(const char* name);
 JobEnvironment parse_job_environment(VariableReader read_variable, std::string_view cgroups);
 JobEnvironment read_job_environment();
 
-// Identifies the `srun` or the Open MPI or MPICH `mpirun` that started this process as `rank` of
-// `rank_count`, and thus all of those ranks. Returns 0 if there is none.
-uint32_t find_launcher_id(VariableReader read_variable, uint32_t rank, uint32_t rank_count);
-// Whether two such ids prove that different commands started their processes.
-bool are_launchers_distinct(uint32_t first_id, uint32_t second_id);
-
 }  // namespace epochstore::client

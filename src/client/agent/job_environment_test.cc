@@ -42,27 +42,6 @@ TEST(JobEnvironmentTest, VariablesIdentifyAJobWhoseRanksHaveTheirOwnContainers) 
             parse_job({{"PBS_JOBID", "2.head"}}).job_key);
 }
 
-TEST(JobEnvironmentTest, OnlyTheLauncherOfAllRanksIdentifiesALaunch) {
-  const auto find_id = [](const char* step, const char* task, const char* task_count) {
-    Variables variables{{"SLURM_JOB_ID", "41"},
-                        {"SLURM_STEP_ID", step},
-                        {"SLURM_PROCID", task},
-                        {"SLURM_STEP_NUM_TASKS", task_count}};
-    const auto read_variable = [&](const char* name) { return std::string_view(variables[name]); };
-    return find_launcher_id(read_variable, /*rank=*/0, /*rank_count=*/2);
-  };
-  EXPECT_NE(find_id("0", "0", "2"), find_id("1", "0", "2"));
-  EXPECT_EQ(find_id("0", "0", "1"), 0);
-  EXPECT_EQ(find_id("0", "1", "2"), 0);
-}
-
-TEST(JobEnvironmentTest, OnlyLauncherIdsOfOneKindAreCompared) {
-  EXPECT_TRUE(are_launchers_distinct(0x101, 0x201));
-  EXPECT_FALSE(are_launchers_distinct(0x101, 0x101));
-  EXPECT_FALSE(are_launchers_distinct(0x101, 0x202));
-  EXPECT_FALSE(are_launchers_distinct(0x101, 0));
-}
-
 TEST(JobEnvironmentTest, WithoutASchedulerEachCgroupIsAJob) {
   EXPECT_NE(parse_job({}, "0::/a.service\n").job_key, parse_job({}, "0::/b.service\n").job_key);
 }

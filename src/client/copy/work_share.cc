@@ -79,20 +79,16 @@ Status run_tasks(const WorkShare& share, uint64_t task_count,
 }
 
 Result<std::vector<Epoch>> open_thread_ranks(const Container& container, EpochNumber epoch,
-                                             EpochOptions options, const WorkShare& share,
-                                             uint32_t extra_rank_count) {
-  if (uint64_t{share.rank_count} * share.thread_count + extra_rank_count > kMaxWriterCount) {
+                                             EpochOptions options, const WorkShare& share) {
+  if (uint64_t{share.rank_count} * share.thread_count > kMaxWriterCount) {
     return make_error(ErrorCode::kLimitExceeded,
                       "{} processes with {} threads each exceed the limit of {} writers",
                       share.rank_count, share.thread_count, kMaxWriterCount);
   }
-  options.writer_count = share.rank_count * share.thread_count + extra_rank_count;
+  options.writer_count = share.rank_count * share.thread_count;
   std::vector<EpochOptions> ranks(share.thread_count, options);
   for (uint32_t index = 0; index < share.thread_count; ++index) {
     ranks[index].rank = share.rank * share.thread_count + index;
-  }
-  for (uint32_t index = 0; share.rank == 0 && index < extra_rank_count; ++index) {
-    ranks.emplace_back(options).rank = options.writer_count - extra_rank_count + index;
   }
   return container.open_epochs(epoch, ranks);
 }

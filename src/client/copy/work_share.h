@@ -29,11 +29,9 @@ Status run_tasks(const WorkShare& share, uint64_t task_count,
                  const std::function<Status(uint32_t thread_index, uint64_t task_index)>& run_task,
                  const Client::State* client = nullptr);
 
-// Joins `epoch` with one rank per thread. It sets `rank` and `writer_count` of `options`. The epoch
-// has `extra_rank_count` more ranks after those, which the process of rank 0 joins as well.
+// Joins `epoch` with one rank per thread. It sets `rank` and `writer_count` of `options`.
 Result<std::vector<Epoch>> open_thread_ranks(const Container& container, EpochNumber epoch,
-                                             EpochOptions options, const WorkShare& share,
-                                             uint32_t extra_rank_count = 0);
+                                             EpochOptions options, const WorkShare& share);
 
 // Keeps stall_timeout and epoch_timeout from aborting the epoch during work that writes nothing.
 // Thread-safe.
