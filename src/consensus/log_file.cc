@@ -4,6 +4,7 @@
 
 #include "common/coding.h"
 #include "protocol/disk_frame.h"
+#include "protocol/encoded_field.h"
 
 // Each LogRecord is a disk frame whose checksum is seeded with its offset, padded to whole blocks.
 namespace epochstore::consensus {
@@ -58,8 +59,19 @@ std::optional<uint64_t> find_file_size(const std::vector<FileInfo>& files, std::
   return file == files.end() ? std::nullopt : std::optional(file->size);
 }
 
-uint64_t compute_frame_size(const wire::LogRecord& record) {
-  return round_up(kDiskFrameHeaderBytes + record.ByteSizeLong(), kDiskBlockBytes);
+uint64_t compute_frame_size(size_t message_bytes) {
+  return round_up(kDiskFrameHeaderBytes + message_bytes, kDiskBlockBytes);
+}
+
+BufferList encode_snapshot_record(const wire::LogRecord& record, BufferList state) {
+  const size_t state_bytes = get_total_size(state);
+  const std::string state_header =
+      encode_field_header(wire::Snapshot::kStateFieldNumber, state_bytes);
+  const std::string snapshot_header =
+      encode_field_header(wire::LogRecord::kSnapshotFieldNumber, state_header.size() + state_bytes);
+  state.insert(state.begin(),
+               Buffer::copy_from(record.SerializeAsString() + snapshot_header + state_header));
+  return state;
 }
 
 // Returns a record that changes nothing when it follows `record`.
@@ -84,10 +96,10 @@ Task<Result<LoadedLog>> load_log(Disk& disk) {
   co_return decode_log(contents->view());
 }
 
-Task<Status> LogFile::write_record(wire::LogRecord record) {
+Task<Status> LogFile::write_record(wire::LogRecord record, BufferList snapshot_state) {
   Status status;
   if (record.has_snapshot()) {
-    status = co_await replace_file(std::move(record));
+    status = co_await replace_file(std::move(record), std::move(snapshot_state));
   } else {
     wire::LogRecord marker = make_end_marker(record);
     status = co_await append_record(std::move(record));
@@ -130,9 +142,10 @@ Task<Status> LogFile::find_files() {
   co_return Status();
 }
 
-Task<Status> LogFile::replace_file(wire::LogRecord record) {
+Task<Status> LogFile::replace_file(wire::LogRecord record, BufferList snapshot_state) {
   if (!has_found_files_) CO_RETURN_IF_ERROR(co_await find_files());
-  const uint64_t frame_size = compute_frame_size(record);
+  BufferList message = encode_snapshot_record(record, std::move(snapshot_state));
+  const uint64_t frame_size = compute_frame_size(get_total_size(message));
   record_bytes_ = first_frame_bytes_ = frame_size;
   reserve_bytes_ = std::max(options_.reserve_bytes, frame_size);
   // Without a reserve the frame may still fit, which its write shows.
@@ -146,8 +159,9 @@ Task<Status> LogFile::replace_file(wire::LogRecord record) {
     spare_ = {size, size};
   }
   padded_bytes_ = std::max(frame_size, round_up(spare_->nonzero_bytes, kDiskBlockBytes));
-  const Buffer frame = encode_disk_frame(kLogVersion, {}, record, 0, padded_bytes_);
-  CO_RETURN_IF_ERROR(co_await disk_.write_file(kSpareFileName, 0, {frame}));
+  CO_RETURN_IF_ERROR(co_await write_first_disk_frame(
+      disk_, kSpareFileName, kLogVersion, std::move(message), padded_bytes_,
+      round_up(options_.max_message_bytes, kDiskBlockBytes)));
   CO_RETURN_IF_ERROR(co_await disk_.sync_file(kSpareFileName));
   spare_ = {std::max(spare_->allocated_bytes, padded_bytes_), frame_size};
   end_offset_ = frame_size;
@@ -176,7 +190,7 @@ Task<Status> LogFile::append_record(wire::LogRecord record) {
   }
 
   // Zeros are written ahead, so that most syncs need no file system journal commit.
-  const uint64_t frame_size = compute_frame_size(record);
+  const uint64_t frame_size = compute_frame_size(record.ByteSizeLong());
   const uint64_t frame_end = end_offset_ + frame_size;
   uint64_t write_end = frame_end;
   if (frame_end > padded_bytes_) write_end += std::min(end_offset_, kMaxPaddingBytes);

@@ -27,8 +27,9 @@ class LogFile {
   LogFile(Disk& disk, const LogOptions& options) : disk_(disk), options_(options) {}
 
   // Makes `record` durable. One with a snapshot atomically replaces the file, and must come first.
+  // `snapshot_state` is that snapshot's `state`, which is not copied as a whole.
   // One call at a time. After kNoSpace, the next record must have a snapshot.
-  Task<Status> write_record(wire::LogRecord record);
+  Task<Status> write_record(wire::LogRecord record, BufferList snapshot_state);
   // As of the last replacement, since only a snapshot shows the size of the state.
   wire::SpaceShortage get_space_shortage() const;
 
@@ -40,7 +41,7 @@ class LogFile {
 
   // Also completes an exchange that a crash or an error has interrupted.
   Task<Status> find_files();
-  Task<Status> replace_file(wire::LogRecord record);
+  Task<Status> replace_file(wire::LogRecord record, BufferList snapshot_state);
   Task<Status> exchange_files();
   Task<Status> append_record(wire::LogRecord record);
   // Extends both files, since they exchange roles. Fails only if the spare file cannot be created.

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 
+#include "common/buffer.h"
 #include "common/error.h"
 #include "consensus/consensus.pb.h"
 
@@ -25,7 +26,9 @@ inline constexpr LogPosition kInitialPosition{1, 1};
 struct LogState {
   uint64_t term = kInitialPosition.term;
   uint64_t voted_for = 0;
-  wire::Snapshot snapshot;
+  wire::Snapshot snapshot;  // Without its `state`.
+  BufferList snapshot_state;
+  size_t snapshot_bytes = 0;                          // Of `snapshot_state`.
   uint64_t first_index = kInitialPosition.index + 1;  // At most snapshot.index() + 1.
   std::deque<wire::Entry> entries;
 
@@ -51,7 +54,18 @@ struct LogState {
     EPOCHSTORE_CHECK(can_truncate_at(index));
     entries.resize(index - first_index);
   }
+  void set_snapshot_state(BufferList state) {
+    snapshot_state = std::move(state);
+    snapshot_bytes = get_total_size(snapshot_state);
+  }
+  std::string read_snapshot_state(size_t offset, size_t max_bytes) const {
+    return std::string(
+        concatenate_buffers(slice_buffers(snapshot_state, offset, max_bytes)).view());
+  }
   void replace_with_snapshot(wire::Snapshot new_snapshot) {
+    const auto state = std::make_shared<std::string>(std::move(*new_snapshot.mutable_state()));
+    set_snapshot_state({Buffer({state, state->data()}, state->size())});
+    new_snapshot.clear_state();
     snapshot = std::move(new_snapshot);
     first_index = snapshot.index() + 1;
     entries.clear();

@@ -181,8 +181,9 @@ void RaftCore::add_output_message(const raft_message& message, bool answers_stal
       break;
     }
     case RAFT_INSTALL_SNAPSHOT:
-      if (state_.snapshot.state().size() <= options_.max_message_bytes) {
+      if (state_.snapshot_bytes <= options_.max_message_bytes) {
         *encoded.mutable_snapshot() = state_.snapshot;
+        encoded.mutable_snapshot()->set_state(state_.read_snapshot_state(0, state_.snapshot_bytes));
       } else {
         encoded = make_snapshot_part(0, 0);
       }
@@ -199,9 +200,9 @@ VoterMessage RaftCore::make_snapshot_part(uint64_t offset, size_t max_bytes) con
   VoterMessage::SnapshotPart& part = *message.mutable_snapshot_part();
   part.set_index(state_.snapshot.index());
   part.set_term(state_.snapshot.term());
-  part.set_total_bytes(state_.snapshot.state().size());
+  part.set_total_bytes(state_.snapshot_bytes);
   part.set_offset(offset);
-  part.set_data(state_.snapshot.state().substr(offset, max_bytes));
+  part.set_data(state_.read_snapshot_state(offset, max_bytes));
   return message;
 }
 
@@ -385,10 +386,10 @@ void RaftCore::confirm_snapshot() {
   run_step(event);
 }
 
-void RaftCore::compact_log(uint64_t index, std::string snapshot) {
+void RaftCore::compact_log(uint64_t index, BufferList snapshot) {
   state_.snapshot.set_term(state_.get_entry(index).term());
   state_.snapshot.set_index(index);
-  state_.snapshot.set_state(std::move(snapshot));
+  state_.set_snapshot_state(std::move(snapshot));
   const uint64_t trailing_count =
       std::min(kMaxTrailingEntryCount, options_.snapshot_entry_count / 4);
   for (; state_.first_index + trailing_count <= index; ++state_.first_index) {

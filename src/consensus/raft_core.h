@@ -48,7 +48,7 @@ class RaftCore {
   void confirm_entries(uint64_t durable_index);
   void confirm_snapshot();
   // Replaces the entries through `index`, except a few for slow followers.
-  void compact_log(uint64_t index, std::string snapshot);
+  void compact_log(uint64_t index, BufferList snapshot);
   RaftOutput take_output();
 
   // Up to `max_bytes` of the snapshot's state, from an `offset` within it.

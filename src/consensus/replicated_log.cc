@@ -19,6 +19,9 @@ using wire::VoterMessage;
 constexpr int kTicksPerElectionTimeout = 6;
 constexpr auto kMinTickInterval = std::chrono::milliseconds(1);
 constexpr size_t kMaxOutboxMessageCount = 4096;
+// Committed entries apply in steps of this part of max_message_bytes, so that heartbeats go out
+// between them.
+constexpr size_t kApplyStepsPerMessage = 32;
 // Compaction also starts after this many command bytes, or after the snapshot's size if larger.
 constexpr size_t kCompactionBytes = size_t{16} << 20;
 constexpr uint64_t kMaxSnapshotSizeFactor = 16;
@@ -188,7 +191,7 @@ class RaftLog final : public ReplicatedLog {
   void send_snapshot_part(const VoterMessage& message) {
     const VoterMessage::SnapshotRequest& request = message.snapshot_request();
     if (!is_leading(message.term()) || request.index() != state_.snapshot.index() ||
-        request.offset() >= state_.snapshot.state().size()) {
+        request.offset() >= state_.snapshot_bytes) {
       return;
     }
     transfer_end_time_ = runtime_.get_time() + kTransferTimeoutFactor * options_.election_timeout;
@@ -373,7 +376,9 @@ class RaftLog final : public ReplicatedLog {
       const DurableState written{state_.term, state_.voted_for, state_.get_position()};
       const bool is_received_snapshot = is_installing_;
       const bool is_replacement = needs_replacement_;
-      const Status status = co_await file_.write_record(take_unwritten_state());
+      BufferList snapshot_state = is_replacement ? state_.snapshot_state : BufferList();
+      const Status status =
+          co_await file_.write_record(take_unwritten_state(), std::move(snapshot_state));
       if (status.code() == ErrorCode::kNoSpace && !is_replacement) {
         runtime_.get_metrics().increment("raft_full_drive_replacements_total");
         needs_replacement_ = is_short_of_space_ = true;
@@ -456,10 +461,15 @@ class RaftLog final : public ReplicatedLog {
     if (!core_ || is_installing_) return;
     if (applied_index_ < state_.snapshot.index()) {
       applied_index_ = state_.snapshot.index();
-      listener_.restore_snapshot(applied_index_, state_.snapshot.state());
+      listener_.restore_snapshot(applied_index_, concatenate_buffers(state_.snapshot_state).view());
     }
-    while (applied_index_ < core_->get_commit_index()) {
+    for (size_t step_bytes = 0; applied_index_ < core_->get_commit_index();) {
+      if (step_bytes > options_.max_message_bytes / kApplyStepsPerMessage) {
+        schedule_delivery();
+        break;
+      }
       const std::string& command = state_.get_entry(++applied_index_).command();
+      step_bytes += command.size();
       applied_bytes_ += command.size();
       if (!command.empty()) listener_.apply_command(applied_index_, command);
     }
@@ -475,14 +485,13 @@ class RaftLog final : public ReplicatedLog {
         runtime_.get_time() < transfer_end_time_ ? kMaxCompactionDelayFactor : 1;
     // A snapshot's cost per entry must not grow with the size of the state.
     const uint64_t size_factor =
-        std::clamp<uint64_t>(state_.snapshot.state().size() >> 20, 1, kMaxSnapshotSizeFactor);
-    const bool is_due =
-        is_short_of_space_ ||
-        (file_.get_space_shortage() != wire::NO_SHORTAGE &&
-         runtime_.get_time() >= next_space_check_time_) ||
-        (applied_index_ - state_.snapshot.index()) / factor / size_factor >=
-            std::max<uint64_t>(1, options_.snapshot_entry_count) ||
-        applied_bytes_ / factor > std::max(kCompactionBytes, state_.snapshot.state().size());
+        std::clamp<uint64_t>(state_.snapshot_bytes >> 20, 1, kMaxSnapshotSizeFactor);
+    const bool is_due = is_short_of_space_ ||
+                        (file_.get_space_shortage() != wire::NO_SHORTAGE &&
+                         runtime_.get_time() >= next_space_check_time_) ||
+                        (applied_index_ - state_.snapshot.index()) / factor / size_factor >=
+                            std::max<uint64_t>(1, options_.snapshot_entry_count) ||
+                        applied_bytes_ / factor > std::max(kCompactionBytes, state_.snapshot_bytes);
     if (!is_due || applied_index_ > core_->get_durable_index() ||
         applied_index_ <= state_.snapshot.index()) {
       return;
@@ -495,7 +504,7 @@ class RaftLog final : public ReplicatedLog {
     needs_replacement_ = true;
     runtime_.get_metrics().increment("raft_compactions_total");
     runtime_.get_metrics().set_gauge("raft_snapshot_bytes",
-                                     static_cast<double>(state_.snapshot.state().size()));
+                                     static_cast<double>(state_.snapshot_bytes));
     handle_core_output();
   }
 

@@ -21,7 +21,8 @@ class LogListener {
 
   // Committed commands in ascending order, on every voter. Indexes have gaps.
   virtual void apply_command(uint64_t index, std::string_view command) = 0;
-  virtual std::string save_snapshot() = 0;
+  // The snapshot is the concatenation of the result, which the log keeps without a copy.
+  virtual BufferList save_snapshot() = 0;
   // Replaces the whole state with the one after `index`.
   virtual void restore_snapshot(uint64_t index, std::string_view snapshot) = 0;
   // True once this voter leads and has applied every command of earlier terms. Until the call with

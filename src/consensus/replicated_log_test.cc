@@ -259,6 +259,22 @@ TEST(ReplicatedLogTest, SlowSnapshotTransferEndsWhileCommandsCommit) {
   EXPECT_GT(follower.get_applied_index(), committed_index);
 }
 
+TEST(ReplicatedLogTest, SnapshotThatWasWrittenInSlicesSurvivesAPowerLoss) {
+  VoterGroup group(1, {.voter_count = 1,
+                       .snapshot_entry_count = 4,
+                       .max_message_bytes = 4096,
+                       .min_snapshot_bytes = 50'000});
+  Voter& voter = group.get_voter(0);
+  ASSERT_TRUE(group.wait_for_convergence());
+  for (int index = 0; index < 10; ++index) ASSERT_TRUE(group.commit_command());
+  ASSERT_GT(group.simulation.sum_metrics()["raft_compactions_total"], 0);
+  const uint64_t committed_index = group.get_committed_index();
+  voter.crash(simulation::CrashKind::kPowerLoss);
+  voter.start();
+  ASSERT_TRUE(group.wait_for_convergence());
+  EXPECT_GE(voter.get_applied_index(), committed_index);
+}
+
 TEST(ReplicatedLogTest, SoleVoterRefusesADamagedLog) {
   VoterGroup group(1, {.voter_count = 1});
   for (int count = 0; count < 5; ++count) ASSERT_TRUE(group.commit_command());

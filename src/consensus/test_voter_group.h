@@ -97,7 +97,11 @@ class VoterGroup {
       EXPECT_EQ(group_.hashes_.emplace(index, state_hash_).first->second, state_hash_)
           << "index " << index;
     }
-    std::string save_snapshot() override {
+    BufferList save_snapshot() override {
+      const Buffer snapshot = Buffer::copy_from(encode_state());
+      return {snapshot.slice(0, 1), snapshot.slice(1, snapshot.size() - 1)};
+    }
+    std::string encode_state() const {
       std::string snapshot = std::to_string(state_hash_);
       while (snapshot.size() < group_.options.min_snapshot_bytes) snapshot += snapshot + '.';
       return snapshot;
@@ -105,7 +109,7 @@ class VoterGroup {
     void restore_snapshot(uint64_t index, std::string_view snapshot) override {
       const auto next = group_.hashes_.upper_bound(index);
       std::tie(applied_index_, state_hash_) = *std::prev(next);
-      EXPECT_TRUE(snapshot == save_snapshot()) << "index " << index;
+      EXPECT_TRUE(snapshot == encode_state()) << "index " << index;
     }
     void change_leadership(bool is_leader) override {
       EXPECT_NE(std::exchange(is_leader_, is_leader), is_leader);

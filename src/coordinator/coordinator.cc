@@ -211,8 +211,8 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   }
 
   // After a failure the state lacks entries, and an empty snapshot is refused when it is loaded.
-  std::string save_snapshot() override {
-    return has_failed_ ? "" : versioned_state_.save_snapshot();
+  BufferList save_snapshot() override {
+    return has_failed_ ? BufferList() : versioned_state_.encode_snapshot();
   }
 
   void restore_snapshot(uint64_t index, std::string_view snapshot) override {

@@ -83,4 +83,9 @@ MATCHER_P(has_code, code, std::string(get_error_name(code))) {
 
 inline auto is_ok() { return has_code(ErrorCode::kOk); }
 
+// `state` is a StateMachine or a VersionedState.
+std::string save_snapshot(const auto& state) {
+  return std::string(concatenate_buffers(state.encode_snapshot()).view());
+}
+
 }  // namespace epochstore::coordinator

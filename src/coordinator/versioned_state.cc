@@ -90,8 +90,9 @@ Status VersionedState::restore_snapshot(std::string_view snapshot) {
   return {};
 }
 
-std::string VersionedState::save_snapshot() const {
-  return old_state_ ? old_state_->save_snapshot() : state_.save_snapshot();
+BufferList VersionedState::encode_snapshot() const {
+  if (old_state_) return {Buffer::copy_from(old_state_->save_snapshot())};
+  return state_.encode_snapshot();
 }
 
 }  // namespace epochstore::coordinator

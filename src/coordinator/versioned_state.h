@@ -21,7 +21,7 @@ class VersionedState {
   // Returns one reply per command. An entry of an earlier format has none, and no `changes`.
   Result<std::vector<Reply>> apply_entry(std::string_view entry, Changes& changes);
   Status restore_snapshot(std::string_view snapshot);
-  std::string save_snapshot() const;
+  BufferList encode_snapshot() const;
 
   bool needs_upgrade() const { return old_state_.has_value(); }
   // Empty while needs_upgrade().

@@ -57,7 +57,7 @@ class VersionedStateTest : public ::testing::Test {
   }
 
   void reload_state() {
-    const std::string snapshot = state_->save_snapshot();
+    const std::string snapshot = save_snapshot(*state_);
     state_ = std::make_unique<VersionedState>();
     EXPECT_THAT(state_->restore_snapshot(snapshot), is_ok());
   }
@@ -92,7 +92,7 @@ TEST_F(VersionedStateTest, UpgradeKeepsCommitsAndAbortsUndecidedEpochs) {
       EXPECT_EQ(get_epoch_state(2), EpochInfo::ABORTED);
       EXPECT_EQ(get_epoch_state(3), EpochInfo::ABORTED);
       EXPECT_EQ(state_->get_state().get_revision().leadership(), 9);
-      snapshots.insert(state_->save_snapshot());
+      snapshots.insert(save_snapshot(*state_));
     }
     EXPECT_EQ(snapshots.size(), 1);
   }
@@ -112,17 +112,17 @@ TEST_F(VersionedStateTest, EmptyOldSnapshotEqualsAnEmptyLog) {
                                 kFormatVersion)
                                 .SerializeAsString();
   ASSERT_THAT(apply_entry(entry), is_ok());
-  const std::string expected = state_->save_snapshot();
+  const std::string expected = save_snapshot(*state_);
   ASSERT_THAT(state_->restore_snapshot(migration::OldLogState().save_snapshot()), is_ok());
   ASSERT_THAT(apply_entry(entry), is_ok());
-  EXPECT_EQ(state_->save_snapshot(), expected);
+  EXPECT_EQ(save_snapshot(*state_), expected);
 }
 
 TEST_F(VersionedStateTest, NewSnapshotReplacesAnOldState) {
   create_log(8);
   commit_epoch(1);
   upgrade_log();
-  const std::string snapshot = state_->save_snapshot();
+  const std::string snapshot = save_snapshot(*state_);
   create_log(8);
   ASSERT_THAT(state_->restore_snapshot(snapshot), is_ok());
   EXPECT_FALSE(state_->needs_upgrade());
@@ -196,7 +196,7 @@ TEST_F(VersionedStateTest, FullDriveInFormat6RefusesExistingNamesToo) {
     apply_request("create_named_snapshot <container: 1 name: 'old' epoch: 0 last_lost_epoch: 3>",
                   "refuses_growth: true");
     migration::log_v8::stored::Snapshot snapshot;
-    ASSERT_TRUE(snapshot.ParseFromString(state_->save_snapshot()));
+    ASSERT_TRUE(snapshot.ParseFromString(save_snapshot(*state_)));
     EXPECT_EQ(snapshot.containers(0).retention().named_snapshots(0).last_lost_epoch(),
               version == 6 ? 0 : 3);
   }

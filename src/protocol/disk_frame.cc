@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "common/coding.h"
+#include "common/error.h"
 #include "common/hash.h"
+#include "common/hash_vector.h"
 
 namespace epochstore {
 namespace {
@@ -25,6 +27,36 @@ Buffer encode_disk_frame(uint32_t version, std::string_view prefix,
   std::fill(output, buffer.data() + buffer_size, 0);
   write_fixed(buffer.data(), compute_hash64({covered, output}, checksum_seed));
   return buffer;
+}
+
+Task<Status> write_first_disk_frame(Disk& disk, std::string file_name, uint32_t version,
+                                    BufferList message, size_t file_bytes, size_t slice_bytes) {
+  const Buffer header = Buffer::allocate(kDiskFrameHeaderBytes);
+  write_fixed(write_fixed(write_fixed(header.data(), uint64_t{0}), version),
+              static_cast<uint32_t>(get_total_size(message)));
+  message.insert(message.begin(), header);
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> hash(XXH3_createState(),
+                                                                      XXH3_freeState);
+  EPOCHSTORE_CHECK(hash != nullptr);
+  XXH3_64bits_reset(hash.get());
+  Buffer first_slice;  // It has the checksum, so it is written last.
+  for (size_t offset = 0; offset < file_bytes; offset += slice_bytes) {
+    const Buffer slice = Buffer::allocate_aligned(std::min(slice_bytes, file_bytes - offset));
+    char* end = slice.data();
+    for (const Buffer& part : slice_buffers(message, offset, slice.size())) {
+      end = std::ranges::copy(part.view(), end).out;
+    }
+    std::fill(end, slice.data() + slice.size(), 0);
+    const char* const covered = slice.data() + (offset == 0 ? kChecksumBytes : 0);
+    XXH3_64bits_update(hash.get(), covered, end - covered);
+    if (offset == 0) {
+      first_slice = slice;
+    } else {
+      CO_RETURN_IF_ERROR(co_await disk.write_file(file_name, offset, {slice}));
+    }
+  }
+  write_fixed<uint64_t>(first_slice.data(), XXH3_64bits_digest(hash.get()));
+  co_return co_await disk.write_file(file_name, 0, {first_slice});
 }
 
 std::optional<DiskFrame> decode_disk_frame(std::string_view bytes, size_t prefix_size,

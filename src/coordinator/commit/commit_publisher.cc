@@ -9,9 +9,7 @@ namespace epochstore::coordinator {
 namespace {
 
 bool is_newest_epoch_empty(const Container& container) {
-  return std::ranges::none_of(container.get_histories(), [&](const auto& entry) {
-    return get_last_written(entry.second) == container.get_committed_epoch();
-  });
+  return container.get_histories().get_newest_epoch() != container.get_committed_epoch();
 }
 
 // A client repeats its request after this error, until its unreachable_timeout.

@@ -15,12 +15,13 @@ void DigestPruner::propose_drops() {
     drop.set_container(id);
     EpochNumber lowest_epoch = kMaxEpoch;
     for (const GroupId group : groups) {
-      const wire::GroupHistory* history = find_or_null(container->get_histories(), group);
-      if (const EpochNumber epoch = history ? find_droppable_epoch(id, *history) : 0; epoch != 0) {
+      const GroupHistories::Entry* entry = container->get_histories().find_entry(group);
+      if (const EpochNumber epoch = entry ? find_droppable_epoch(*container, *entry) : 0;
+          epoch != 0) {
         drop.add_groups(group.value);
         drop.add_through_epochs(epoch);
         drop.add_installed_epochs(find_lowest_installed_epoch(id, group));
-        lowest_epoch = std::min(lowest_epoch, history->digests(0).epoch());
+        lowest_epoch = std::min(lowest_epoch, entry->first_listed_epoch);
       }
     }
     if (drop.groups().empty()) continue;
@@ -45,24 +46,24 @@ EpochNumber DigestPruner::find_lowest_installed_epoch(uint64_t container, GroupI
   return epoch;
 }
 
-EpochNumber DigestPruner::find_droppable_epoch(uint64_t container,
-                                               const wire::GroupHistory& history) const {
-  if (history.digests().empty()) return 0;
-  const GroupId group(history.group());
+EpochNumber DigestPruner::find_droppable_epoch(const Container& container,
+                                               const GroupHistories::Entry& entry) const {
+  if (entry.digest_count == 0) return 0;
+  const GroupId group = entry.group;
   EpochNumber epoch = kMaxEpoch;
   int max_count = kMaxLiveDigestCount;
   for (const auto& member : context_.get_membership().get_group(group).members()) {
-    epoch = std::min(epoch, monitor_.get_durable_through(container, group, member));
+    epoch = std::min(epoch, monitor_.get_durable_through(container.get_id(), group, member));
     if (!monitor_.is_up(ServerId(member.server()))) max_count = kMaxDigestCount;
   }
-  if (const int excess_count = history.digests_size() - max_count; excess_count > 0) {
+  if (const int excess_count = static_cast<int>(entry.digest_count) - max_count; excess_count > 0) {
     const EpochNumber bound =
-        std::min(monitor_.find_epoch_in_domains(container, group, kMinCopyCount),
-                 history.digests(excess_count - 1).epoch());
+        std::min(monitor_.find_epoch_in_domains(container.get_id(), group, kMinCopyCount),
+                 container.get_histories().decode_history(entry).digests(excess_count - 1).epoch());
     if (bound > epoch) context_.increment_metric("forced_digest_drops_total");
     epoch = std::max(epoch, bound);
   }
-  return epoch >= history.digests(0).epoch() ? epoch : 0;
+  return epoch >= entry.first_listed_epoch ? epoch : 0;
 }
 
 }  // namespace epochstore::coordinator

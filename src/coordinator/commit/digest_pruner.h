@@ -26,7 +26,8 @@ class DigestPruner {
   // Ignores learners, which no snapshot has counted as a copy.
   EpochNumber find_lowest_installed_epoch(uint64_t container, GroupId group) const;
   // Returns 0 if no digest can be dropped.
-  EpochNumber find_droppable_epoch(uint64_t container, const wire::GroupHistory& history) const;
+  EpochNumber find_droppable_epoch(const Container& container,
+                                   const GroupHistories::Entry& entry) const;
 
   LeaderContext& context_;
   const ServerMonitor& monitor_;

@@ -54,7 +54,9 @@ const ReplicationTracker::Backlog& ReplicationTracker::get_backlog(
   const auto [entry, is_new] = backlogs_.try_emplace(container.get_id());
   Backlog& backlog = entry->second;
   if (!is_new) return backlog;
-  for (const auto& [group, history] : container.get_histories()) {
+  for (const GroupHistories::Entry& written : container.get_histories().get_entries()) {
+    const GroupId group = written.group;
+    const wire::GroupHistory history = container.get_histories().decode_history(written);
     const EpochNumber epoch = find_replicated_epoch(container, history);
     if (epoch == container.get_committed_epoch()) continue;
     backlog.replicated_epochs.push_back(epoch);
@@ -111,9 +113,11 @@ void ReplicationTracker::describe_cluster(wire::ClusterStatus& status) const {
   };
   if (status.degraded_group_count() == 0 || std::ranges::none_of(containers, has_backlog)) return;
   const Membership& membership = context_.get_membership();
-  const auto late_members = monitor_.find_lagging_members(
-      [this](const Container& container, const wire::GroupHistory& history,
-             const wire::Member& member) { return is_member_on_time(container, history, member); });
+  const auto late_members = monitor_.find_lagging_members([this](const Container& container,
+                                                                 const GroupHistories::Entry& entry,
+                                                                 const wire::Member& member) {
+    return is_member_on_time(container, container.get_histories().decode_history(entry), member);
+  });
   const auto lagging_members = monitor_.find_lagging_members();
   uint32_t degraded_count = 0;
   for (const GroupId group : late_members.get_ids()) {

@@ -87,11 +87,10 @@ void QuotaMonitor::handle_changes(const Changes& changes) {
 bool QuotaMonitor::is_replication_blocked(const Container& container) const {
   const EpochNumber replicated_epoch =
       container.get_retention().get_replicated_epoch().value_or(kMaxEpoch);
-  for (const auto& [group, history] : container.get_histories()) {
-    if (get_last_written(history) <= replicated_epoch) continue;
-    for (const wire::Member& member : context_.get_membership().get_group(group).members()) {
-      if (monitor_.get_down_duration(ServerId(member.server())) > context_.settings.lag_timeout)
-        return true;
+  for (const ServerId server : monitor_.get_suspected_servers()) {
+    if (monitor_.get_down_duration(server) <= context_.settings.lag_timeout) continue;
+    for (const GroupId group : context_.get_membership().get_groups_of(server)) {
+      if (container.get_histories().get_last_written(group) > replicated_epoch) return true;
     }
   }
   return false;

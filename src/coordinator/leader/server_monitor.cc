@@ -333,11 +333,10 @@ EpochNumber ServerMonitor::find_epoch_in_domains(uint64_t container, GroupId gro
 
 bool ServerMonitor::is_caught_up(const Container& container, GroupId group,
                                  const wire::Member& member) const {
-  const wire::GroupHistory* history = find_or_null(container.get_histories(), group);
-  if (!history) return true;
+  const EpochNumber last_written = container.get_histories().get_last_written(group);
+  if (last_written == 0) return true;
   const Replica* replica = find_replica(container.get_id(), group, member);
   if (!replica) return false;
-  const EpochNumber last_written = get_last_written(*history);
   return replica->durable_through >= last_written ||
          (replica->certified_through >= last_written &&
           context_.get_time() - replica->certified_time < context_.settings.lag_timeout);
@@ -346,12 +345,12 @@ bool ServerMonitor::is_caught_up(const Container& container, GroupId group,
 IdVector<GroupId, MemberMask> ServerMonitor::find_lagging_members() const {
   return find_lagging_members(
       [this](const auto& container, const auto& history, const auto& member) {
-        return is_caught_up(container, GroupId(history.group()), member);
+        return is_caught_up(container, history.group, member);
       });
 }
 
 IdVector<GroupId, MemberMask> ServerMonitor::find_lagging_members(
-    absl::FunctionRef<bool(const Container&, const wire::GroupHistory&, const wire::Member&)>
+    absl::FunctionRef<bool(const Container&, const GroupHistories::Entry&, const wire::Member&)>
         is_current) const {
   const Membership& membership = context_.get_membership();
   IdVector<GroupId, MemberMask> masks(membership.get_group_count());
@@ -366,8 +365,8 @@ IdVector<GroupId, MemberMask> ServerMonitor::find_lagging_members(
                  [this](const wire::Member& member) { return !is_up(ServerId(member.server())); });
   }
   for (const auto& [id, container] : context_.state.get_containers()) {
-    for (const auto& [group, history] : container.get_histories()) {
-      mark_members(group,
+    for (const auto& history : container.get_histories().get_entries()) {
+      mark_members(history.group,
                    [&](const auto& member) { return !is_current(container, history, member); });
     }
   }

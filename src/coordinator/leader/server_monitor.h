@@ -102,7 +102,7 @@ class ServerMonitor {
   IdVector<GroupId, MemberMask> find_lagging_members() const;
   // The same with another test than is_caught_up().
   IdVector<GroupId, MemberMask> find_lagging_members(
-      absl::FunctionRef<bool(const Container&, const wire::GroupHistory&, const wire::Member&)>
+      absl::FunctionRef<bool(const Container&, const GroupHistories::Entry&, const wire::Member&)>
           is_current) const;
   // The server's last reports of the replicas that are damaged or miss data.
   std::span<const wire::ContainerReport::Group> list_impaired_replicas(ServerId server,

@@ -20,9 +20,11 @@ constexpr size_t kRecordedCommitRangeCount = 16;
 // An unknown field has the same bytes on the wire as the typed one, and lets all recipients share
 // one serialization.
 void add_encoded_field(google::protobuf::Message& message, int field_number,
-                       const std::string& encoded) {
-  message.GetReflection()->MutableUnknownFields(&message)->AddLengthDelimited(field_number,
-                                                                              encoded);
+                       std::string_view encoded) {
+  message.GetReflection()
+      ->MutableUnknownFields(&message)
+      ->AddLengthDelimited(field_number)
+      ->assign(encoded);
 }
 
 }  // namespace
@@ -281,9 +283,11 @@ void ServerSessions::fill_container(ServerId server, const Container& container,
   for (auto& range : container.get_outcomes().list_aborted_above(container.get_committed_epoch())) {
     *output.add_aborted_epochs() = std::move(range);
   }
+  const GroupHistories& histories = container.get_histories();
   for (const GroupId group : context_.get_membership().get_groups_of(server)) {
-    if (const auto* history = find_or_null(container.get_histories(), group)) {
-      *output.add_groups() = *history;
+    if (const auto* entry = histories.find_entry(group)) {
+      add_encoded_field(output, wire::ContainerDirective::kGroupsFieldNumber,
+                        histories.get_encoded_history(*entry));
     }
   }
   add_seals_(server, container, output);

@@ -33,7 +33,7 @@ class CallTableTest : public ::testing::Test {
     Changes changes;
     return state_.apply_command(make_request_command(principal, request), 1000, changes);
   }
-  void reload_state() { state_ = *StateMachine::restore_snapshot(state_.save_snapshot()); }
+  void reload_state() { state_ = *StateMachine::restore_snapshot(save_snapshot(state_)); }
   bool has_name() const {
     return !state_.get_containers().at(1).get_retention().get_named_snapshots().empty();
   }

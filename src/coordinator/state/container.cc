@@ -80,10 +80,6 @@ bool exhausts_numbers(EpochNumber epoch, EpochNumber next_epoch) {
 
 }  // namespace
 
-EpochNumber get_last_written(const wire::GroupHistory& history) {
-  return history.digests().empty() ? history.digest_floor() : history.digests().rbegin()->epoch();
-}
-
 Container::Container(uint64_t id, std::string name) {
   info_.set_id(id);
   info_.set_name(std::move(name));
@@ -102,9 +98,9 @@ Container::Container(const stored::Container& saved)
       retention_(saved.retention()),
       write_history_(saved),
       ownership_(saved.ownership()),
-      opening_positions_(saved.opening_positions().begin(), saved.opening_positions().end()) {
+      opening_positions_(saved.opening_positions().begin(), saved.opening_positions().end()),
+      histories_(saved.histories()) {
   for (const auto& epoch : saved.open_epochs()) open_epochs_.try_emplace(epoch.epoch(), epoch);
-  for (const auto& history : saved.histories()) histories_.emplace(history.group(), history);
   total_digest_ = decode_digest(saved.total());
   published_epoch_ = saved.published_epoch();
   for (const auto& commit : saved.superseded_commits()) {
@@ -124,7 +120,6 @@ stored::Container Container::save_state() const {
   *saved.mutable_write_history() = write_history_.save_state();
   *saved.mutable_ownership() = ownership_.get_state();
   saved.mutable_opening_positions()->Add(opening_positions_.begin(), opening_positions_.end());
-  for (const auto& [group, history] : histories_) *saved.add_histories() = history;
   *saved.mutable_total() = encode_digest(total_digest_);
   saved.set_published_epoch(published_epoch_);
   for (const auto& commit : superseded_commits_) *saved.add_superseded_commits() = commit;
@@ -405,11 +400,9 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
   RETURN_IF_ERROR(min_copy_count);
 
   for (const auto& certificate : command.certificates()) {
-    wire::GroupHistory& history = histories_[GroupId(certificate.group())];
-    history.set_group(certificate.group());
-    append_commit(command.epoch(), certificate.digest(), history);
     total_digest_ += decode_digest(certificate.digest());
   }
+  histories_.append_commit(command);
   retain_replicated_epoch(epoch, command);
   retain_visible_commit();
   info_.set_highest_committed_epoch(command.epoch());
@@ -430,15 +423,7 @@ Status Container::drop_digests(const stored::DropDigests& command) {
   if (command.groups_size() != command.through_epochs_size()) {
     return {ErrorCode::kInvalidArgument, "groups and through_epochs differ in length"};
   }
-  for (int index = 0; index < command.groups_size(); ++index) {
-    wire::GroupHistory* history = find_or_null(histories_, GroupId(command.groups(index)));
-    if (!history) continue;
-    const EpochNumber epoch = command.through_epochs(index);
-    drop_missed_digests_through(
-        epoch,
-        index < command.installed_epochs_size() ? command.installed_epochs(index) : kMaxEpoch,
-        *history);
-  }
+  histories_.drop_digests(command);
   return {};
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/state/group_histories.h"
 #include "coordinator/state/membership.h"
 #include "coordinator/state/open_epoch.h"
 #include "coordinator/state/outcomes.h"
@@ -51,9 +52,6 @@ struct ApplyContext {
   Changes& changes;
 };
 
-// The last committed epoch that wrote to the group, or 0.
-EpochNumber get_last_written(const wire::GroupHistory& history);
-
 bool can_prune_pin(const Principal& principal, const stored::Pin& pin);
 
 // The replicated state of one container. A method that returns an error changes nothing, except
@@ -63,6 +61,7 @@ class Container {
  public:
   Container(uint64_t id, std::string name);
   explicit Container(const stored::Container& saved);
+  // Without the histories; see GroupHistories::get_encoded_fields().
   stored::Container save_state() const;
 
   Status update_settings(const wire::ContainerSettings& settings, ApplyContext& context);
@@ -127,8 +126,7 @@ class Container {
   const Outcomes& get_outcomes() const { return outcomes_; }
   const wire::EpochTotals& get_epoch_totals() const { return profiles_.get_totals(); }
   const Retention& get_retention() const { return retention_; }
-  // By group; only groups that were ever written.
-  const std::map<GroupId, wire::GroupHistory>& get_histories() const { return histories_; }
+  const GroupHistories& get_histories() const { return histories_; }
   // Without the epoch lists of describe_container().
   const wire::ContainerInfo& get_info() const { return info_; }
   // See wire::ContainerDirective::total.
@@ -199,7 +197,7 @@ class Container {
   WriteHistory write_history_;
   Ownership ownership_;
   std::vector<wire::OpeningPosition> opening_positions_;  // See stored::Container.
-  std::map<GroupId, wire::GroupHistory> histories_;
+  GroupHistories histories_;
   Digest total_digest_;
   EpochNumber published_epoch_ = 0;
   std::vector<stored::SupersededCommit> superseded_commits_;  // See stored::Container.

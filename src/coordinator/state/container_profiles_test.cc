@@ -29,7 +29,7 @@ class ProfileTest : public ::testing::Test {
   void apply_command(const stored::Command& command, int64_t time_ms) {
     Changes changes;
     EXPECT_THAT(state_.apply_command(command, kStartUnixMs + time_ms, changes), is_ok());
-    state_ = *StateMachine::restore_snapshot(state_.save_snapshot());
+    state_ = *StateMachine::restore_snapshot(save_snapshot(state_));
   }
   void apply_request(const wire::Message& request, int64_t time_ms) {
     apply_command(make_request_command({}, request), time_ms);

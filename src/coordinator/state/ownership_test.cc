@@ -18,7 +18,7 @@ class OwnershipTest : public ::testing::Test {
   }
 
   Reply apply_request(const wire::Message& request, const Principal& principal = {}) {
-    state_ = *StateMachine::restore_snapshot(state_.save_snapshot());
+    state_ = *StateMachine::restore_snapshot(save_snapshot(state_));
     Changes changes;
     return state_.apply_command(make_request_command(principal, request), 1000, changes);
   }

@@ -4,6 +4,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "coordinator/state/state_machine.h"
+#include "coordinator/test_messages.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -13,7 +14,7 @@ RC_GTEST_PROP(RouteFenceTest, RefusesExactlyTheRelayedRequestsOfEarlierAttachmen
   std::map<uint64_t, uint32_t> highest_attachments;
   for (const auto& [is_relayed, should_restore] :
        *rc::gen::arbitrary<std::vector<std::pair<bool, bool>>>()) {
-    if (should_restore) state = *StateMachine::restore_snapshot(state.save_snapshot());
+    if (should_restore) state = *StateMachine::restore_snapshot(save_snapshot(state));
     wire::Message request;
     request.mutable_release_pin();
     wire::Route& route = *request.mutable_route();
@@ -45,7 +46,7 @@ TEST(RouteFenceTest, ACredentialFencesNoClientOfAnotherCredential) {
     return state.apply_command(make_request_command(principal, request), 0, changes).status();
   };
   EXPECT_EQ(apply_request(/*credential=*/1, /*attachment=*/5).to_string(), "ok");
-  state = *StateMachine::restore_snapshot(state.save_snapshot());
+  state = *StateMachine::restore_snapshot(save_snapshot(state));
   EXPECT_EQ(apply_request(/*credential=*/2, /*attachment=*/0).to_string(), "ok");
   EXPECT_EQ(apply_request(/*credential=*/1, /*attachment=*/0).code(), ErrorCode::kFenced);
 }

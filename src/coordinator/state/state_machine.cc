@@ -8,6 +8,7 @@
 #include "coordinator/state/log_space.h"
 #include "coordinator/state/request_traits.h"
 #include "protocol/data/catalog.h"
+#include "protocol/encoded_field.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -100,7 +101,7 @@ Result<StateMachine> StateMachine::restore_snapshot(std::string_view snapshot) {
   return state;
 }
 
-std::string StateMachine::save_snapshot() const {
+BufferList StateMachine::encode_snapshot() const {
   stored::Snapshot saved;
   saved.set_format_version(kFormatVersion);
   *saved.mutable_lineage() = lineage_.save_state();
@@ -108,7 +109,6 @@ std::string StateMachine::save_snapshot() const {
   membership_.save_state(saved);
   run_directory_.save_state(saved);
   *saved.mutable_timers() = timers_;
-  for (const auto& [id, container] : containers_) *saved.add_containers() = container.save_state();
   saved.set_next_container(next_container_);
   for (const auto& [id, credential] : credentials_) *saved.add_credentials() = credential;
   saved.set_uptime_ms(uptime_ms_);
@@ -121,7 +121,16 @@ std::string StateMachine::save_snapshot() const {
     result.set_key(key);
     *result.mutable_response() = *token_results_.find_value(key);
   }
-  return saved.SerializeAsString();
+  BufferList parts = {Buffer::copy_from(saved.SerializeAsString())};
+  for (const auto& [id, container] : containers_) {
+    const std::string fields = container.save_state().SerializeAsString();
+    const Buffer& histories = container.get_histories().get_encoded_fields();
+    parts.push_back(Buffer::copy_from(encode_field_header(stored::Snapshot::kContainersFieldNumber,
+                                                          fields.size() + histories.size()) +
+                                      fields));
+    if (!histories.empty()) parts.push_back(histories);
+  }
+  return parts;
 }
 
 std::vector<Reply> StateMachine::apply_entry(const stored::LogEntry& entry, Changes& changes) {
@@ -502,12 +511,12 @@ Status StateMachine::revoke_credential(uint64_t id, ApplyContext& context) {
 
 bool StateMachine::is_complete(GroupId group, const stored::Witness& witness) const {
   return std::ranges::all_of(containers_, [&](const auto& entry) {
-    const wire::GroupHistory* history = find_or_null(entry.second.get_histories(), group);
-    if (!history) return true;
+    const EpochNumber last_written = entry.second.get_histories().get_last_written(group);
+    if (last_written == 0) return true;
     const auto [first, last] = std::ranges::equal_range(witness.containers(), entry.first);
     const auto index = static_cast<int>(first - witness.containers().begin());
     return first != last && index < witness.durable_through_size() &&
-           witness.durable_through(index) >= get_last_written(*history);
+           witness.durable_through(index) >= last_written;
   });
 }
 

@@ -26,7 +26,8 @@ stored::Command make_request_command(const Principal& principal, wire::Message r
 class StateMachine {
  public:
   static Result<StateMachine> restore_snapshot(std::string_view snapshot);
-  std::string save_snapshot() const;
+  // The result shares the bytes of the group histories, which are most of a large state.
+  BufferList encode_snapshot() const;
 
   // Returns one reply per command. Adds a revision if servers must record the entry.
   std::vector<Reply> apply_entry(const stored::LogEntry& entry, Changes& changes);

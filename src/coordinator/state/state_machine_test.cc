@@ -40,9 +40,9 @@ class StateMachineTest : public ::testing::Test {
   }
 
   void expect_refusal(const stored::Command& command, ErrorCode code) {
-    const std::string before = state_.save_snapshot();
+    const std::string before = save_snapshot(state_);
     EXPECT_THAT(apply_command(command), has_code(code)) << command.ShortDebugString();
-    EXPECT_TRUE(state_.save_snapshot() == before) << command.ShortDebugString();
+    EXPECT_TRUE(save_snapshot(state_) == before) << command.ShortDebugString();
   }
   void expect_refusal(const wire::Message& request, ErrorCode code,
                       const Principal& principal = {}) {
@@ -333,7 +333,7 @@ TEST_F(StateMachineTest, PinsFollowThePublicationOfEachQueuedCommit) {
   }
   for (const EpochNumber epoch : {0, 2, 3, 6}) {
     publish_epoch(epoch);
-    state_ = *StateMachine::restore_snapshot(state_.save_snapshot());
+    state_ = *StateMachine::restore_snapshot(save_snapshot(state_));
     EXPECT_EQ(apply_request(make_acquire(epoch + 1))->pin_info().epoch(), epoch / 2 * 2);
   }
   EXPECT_THAT(list_retained_epochs(), ElementsAre(0, 2, 6));
@@ -344,7 +344,7 @@ TEST_F(StateMachineTest, QueuedCommitsKeepTheRetainedSetOfThePublishedOne) {
   expect_success(
       parse_text("update_container <container: 1 settings <retain_count: 3 "
                  "retain_by_age <rules <interval_ms: 4000 duration_ms: 8000>>>>"));
-  const std::string initial_state = state_.save_snapshot();
+  const std::string initial_state = save_snapshot(state_);
   std::map<EpochNumber, std::vector<EpochNumber>> expected_epochs;
   for (EpochNumber epoch = 1; epoch <= kEpochCount; ++epoch) {
     state_.advance_uptime(1000 * epoch);
@@ -361,7 +361,7 @@ TEST_F(StateMachineTest, QueuedCommitsKeepTheRetainedSetOfThePublishedOne) {
   }
   for (const auto& [epoch, expected] : expected_epochs) {
     publish_epoch(epoch);
-    state_ = *StateMachine::restore_snapshot(state_.save_snapshot());
+    state_ = *StateMachine::restore_snapshot(save_snapshot(state_));
     EXPECT_EQ(list_visible_epochs(), expected);
     EXPECT_NE(get_container().get_retention().get_commit_unix_ms(expected.front()), 0);
     EXPECT_EQ(get_container().list_epochs_retained_after_publication(),
@@ -516,9 +516,9 @@ TEST_F(StateMachineTest, StateIsBoundedOverAYearOfSparseEpochs) {
     EXPECT_THAT(apply_command(parse_text<stored::Command>(
                     "drop_digests <container: 1 groups: 0 through_epochs: {}>", epoch)),
                 is_ok());
-    if (step == kEpochCount / 2) half_year_bytes = state_.save_snapshot().size();
+    if (step == kEpochCount / 2) half_year_bytes = save_snapshot(state_).size();
   }
-  EXPECT_EQ(state_.save_snapshot().size(), half_year_bytes);
+  EXPECT_EQ(save_snapshot(state_).size(), half_year_bytes);
   RecordProperty("snapshot_bytes", static_cast<int>(half_year_bytes));
   EXPECT_EQ(get_state((1 << 21) + 900), EpochInfo::UNKNOWN);
   EXPECT_EQ(get_state((1 << 21) + 900 * (kEpochCount - 4000)), EpochInfo::COMMITTED);
@@ -583,8 +583,8 @@ RC_GTEST_FIXTURE_PROP(StateMachineTest, RandomCommandsKeepTheInvariants, ()) {
     Changes changes;
     RC_ASSERT(replica.apply_command(command, 1000, changes).status().to_string() ==
               reply.status().to_string());
-    RC_ASSERT(replica.save_snapshot() == state_.save_snapshot());
-    if (draw_below(10) == 0) replica = *StateMachine::restore_snapshot(state_.save_snapshot());
+    RC_ASSERT(save_snapshot(replica) == save_snapshot(state_));
+    if (draw_below(10) == 0) replica = *StateMachine::restore_snapshot(save_snapshot(state_));
 
     RC_ASSERT(get_container().get_committed_epoch() >= committed);
     for (const auto& [number, state] : decisions) RC_ASSERT(get_state(number) == state);

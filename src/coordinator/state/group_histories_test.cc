@@ -1,0 +1,80 @@
+#include "coordinator/state/group_histories.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+#include "protocol/container_record.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+constexpr uint32_t kGroupCount = 200;
+
+using Model = std::map<uint32_t, wire::GroupHistory>;
+
+void expect_equal_histories(const GroupHistories& histories, const Model& model,
+                            EpochNumber committed_epoch) {
+  stored::Container expected;
+  uint64_t older_digest_count = 0;
+  for (uint32_t group = 0; group < kGroupCount; ++group) {
+    const GroupHistories::Entry* entry = histories.find_entry(GroupId(group));
+    ASSERT_EQ(entry != nullptr, model.contains(group));
+    if (!entry) continue;
+    const wire::GroupHistory& history = *expected.add_histories() = model.at(group);
+    EXPECT_EQ(histories.get_encoded_history(*entry), history.SerializeAsString());
+    EXPECT_EQ(entry->last_written, get_last_written(history));
+    EXPECT_EQ(entry->digest_count, history.digests_size());
+    EXPECT_EQ(entry->first_listed_epoch,
+              history.digests().empty() ? 0 : history.digests(0).epoch());
+    EpochNumber previous_written = history.digest_floor();
+    for (const auto& commit : history.digests()) {
+      if (commit.epoch() < entry->last_written) previous_written = commit.epoch();
+      older_digest_count += commit.epoch() < committed_epoch;
+    }
+    EXPECT_EQ(entry->previous_written, previous_written);
+  }
+  EXPECT_EQ(histories.get_encoded_fields().view(), expected.SerializeAsString());
+  EXPECT_EQ(histories.count_digests_below(committed_epoch), older_digest_count);
+  EXPECT_EQ(GroupHistories(expected.histories()).get_encoded_fields().view(),
+            expected.SerializeAsString());
+}
+
+TEST(GroupHistoriesTest, RandomCommitsAndDropsMatchParsedHistories) {
+  std::mt19937_64 random(1);
+  GroupHistories histories;
+  Model model;
+  for (EpochNumber epoch = 1; epoch <= 200 && !HasFailure(); ++epoch) {
+    stored::CommitEpoch commit;
+    commit.set_epoch(epoch);
+    const uint64_t written_percent = random() % 4 * random() % 30;
+    for (uint32_t group = 0; group < kGroupCount; ++group) {
+      if (random() % 100 >= written_percent) continue;
+      auto& certificate = *commit.add_certificates();
+      certificate.set_group(group);
+      certificate.mutable_digest()->set_batch_count(1 + random() % 1000);
+      model[group].set_group(group);
+      append_commit(epoch, certificate.digest(), model[group]);
+    }
+    histories.append_commit(commit);
+    expect_equal_histories(histories, model, epoch);
+
+    stored::DropDigests drop;  // Unordered, with repeated and unwritten groups.
+    for (uint64_t count = random() % 40; count > 0; --count) {
+      const auto group = static_cast<uint32_t>(random() % kGroupCount);
+      const EpochNumber through_epoch = epoch - random() % std::min<EpochNumber>(epoch, 5);
+      const EpochNumber installed_epoch = random() % (2 * epoch);
+      drop.add_groups(group);
+      drop.add_through_epochs(through_epoch);
+      drop.add_installed_epochs(installed_epoch);
+      if (!model.contains(group)) continue;
+      drop_missed_digests_through(through_epoch, installed_epoch, model[group]);
+    }
+    histories.drop_digests(drop);
+    expect_equal_histories(histories, model, epoch);
+  }
+}
+
+}  // namespace
+}  // namespace epochstore::coordinator
