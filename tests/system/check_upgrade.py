@@ -91,33 +91,43 @@ class Build:
         print(f"  {output.strip()}")
 
 
-def wait_for_election(coordinators):
-    logs = {process.stderr.fileno(): b"" for process in coordinators}
-    while not any(b"gained leadership" in log for log in logs.values()):
-        descriptors, _, _ = select.select(list(logs), [], [], 120)
-        assert descriptors, f"no leader was elected within 120 s: {logs}"
-        for descriptor in descriptors:
-            output = os.read(descriptor, 1 << 16)
-            assert output, f"a coordinator exited: {logs[descriptor]}"
-            logs[descriptor] += output
+def wait_for_message(processes, message):
+    """Returns the first of the node processes that logs `message`."""
+    logs = dict.fromkeys(processes, b"")
+    while True:
+        streams, _, _ = select.select([process.stderr for process in processes], [], [], 120)
+        assert streams, f"no node logged {message!r} within 120 s: {logs}"
+        for process in processes:
+            if process.stderr in streams:
+                output = os.read(process.stderr.fileno(), 1 << 16)
+                assert output, f"a node exited: {logs[process]}"
+                logs[process] += output
+                if message.encode() in logs[process]:
+                    return process
+
+
+@contextlib.contextmanager
+def start_nodes(directory, role):
+    """Yields the processes of all nodes of `role`, and finally kills them."""
+    config_path = directory / "cluster.toml"
+    with contextlib.ExitStack() as stack:
+        yield [
+            stack.enter_context(
+                start_process(EXECUTABLE, role, "--config", config_path, "--id", node["id"])
+            )
+            for node in tomllib.loads(config_path.read_text())[f"{role}s"]
+            if not node.get("removed")
+        ]
 
 
 def crash_during_start(directory, delay_seconds, is_after_election):
     """Starts all nodes and kills them. The first leader's first entries upgrade the log."""
-    config_path = directory / "cluster.toml"
-    config = tomllib.loads(config_path.read_text())
-    with contextlib.ExitStack() as stack:
-        servers, coordinators = (
-            [
-                stack.enter_context(
-                    start_process(EXECUTABLE, role, "--config", config_path, "--id", index)
-                )
-                for index in range(len(config[f"{role}s"]))
-            ]
-            for role in ["server", "coordinator"]
-        )
+    with (
+        start_nodes(directory, "server") as servers,
+        start_nodes(directory, "coordinator") as coordinators,
+    ):
         if is_after_election:
-            wait_for_election(coordinators)
+            wait_for_message(coordinators, "gained leadership")
         time.sleep(delay_seconds)
         for process in coordinators + servers:
             assert process.poll() is None, process.stderr.read()
