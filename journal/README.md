@@ -79,6 +79,7 @@ entry, or a part of it.
 | [quotas](design/quotas.md) | what a container's quota counts, and where it is checked | |
 | [failed-disks](design/failed-disks.md) | a failed disk under a running server | |
 | [salvage](design/salvage.md) | repair without an intact replica, and lost data | |
+| [name-digest](design/name-digest.md) | proving that a loss hides no name, and spares a later one | |
 
 ## Reads
 

@@ -222,7 +222,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | open | [Damage in different aggregated epochs is declared lost](losses/aggregated-epochs-declared-lost.md) |
 | open | [A restart discards an epoch that `rebuild-log --commit` has kept](losses/confirmed-commit-is-no-full-checkpoint.md) |
 | open | [A restart skips the full checkpoints between a loss of names and a damaged newest checkpoint (open)](losses/late-loss-skips-full-checkpoints.md) |
-| open | [A rollback or discard after a loss left records under names that it did not know](losses/unnamed-records-remain.md) |
+| limit | [A rollback or discard after a loss left records under names that it did not know](losses/unnamed-records-remain.md) |
 | fixed | [A verification kept reading after its caller had disconnected](losses/abandoned-verification-continues.md) |
 | fixed | [Aggregation dropped a punch over lost data](losses/aggregation-restores-punched-loss.md) |
 | fixed | [One bad sector kept a server from starting](losses/bad-sector-prevents-start.md) |

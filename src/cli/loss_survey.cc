@@ -98,6 +98,8 @@ Result<LossSurvey> LossSurvey::create(Session& session, const wire::ContainerInf
   for (const auto& [group, loss] : losses) {
     survey.parts_[group].insert({encode_object_id(kCatalogObject), {{}, "object list"}});
     for (const std::string& name : loss.report.object_names()) survey.add_object(name, {});
+    for (const wire::Creation& creation : loss.report.creations())
+      survey.record_creation(creation.object(), creation.absent_at());
   }
   for (const uint64_t epoch : container.retained_epochs()) {
     std::vector<PageQuery> queries(survey.map_.groups_size());
@@ -106,7 +108,10 @@ Result<LossSurvey> LossSurvey::create(Session& session, const wire::ContainerInf
       queries = survey.read_pages(**session.get_admin_client(), epoch, std::move(queries));
   }
   // In an upgraded container, an absent name can have the id of an existing one.
-  if (container.last_legacy_epoch() != 0) return survey;
+  if (container.last_legacy_epoch() != 0) {
+    survey.creations_.clear();
+    return survey;
+  }
   std::set<uint64_t> epochs;
   for (const auto& [group, loss] : losses) {
     for (const auto& extent : loss.report.extents()) {
@@ -218,8 +223,14 @@ std::vector<LossSurvey::PageQuery> LossSurvey::read_pages(AdminClient& admin, ui
   return remaining_queries;
 }
 
+void LossSurvey::record_creation(const std::string& name, uint64_t absent_at) {
+  uint64_t& lowest_epoch = creations_.try_emplace(name, absent_at).first->second;
+  lowest_epoch = std::min(lowest_epoch, absent_at);
+}
+
 void LossSurvey::add_object(const std::string& name, std::string_view definition) {
   if (!added_definitions_.emplace(name, definition).second) return;
+  if (!definition.empty()) record_creation(name, decode_absent_epoch(definition));
   const auto add_part = [&](GroupId group, const ObjectId& id, std::string_view part) {
     if (losses_.contains(group.value))
       parts_[group.value].insert({encode_object_id(id), {name, part}});
@@ -244,7 +255,26 @@ std::vector<std::string> LossSurvey::list_object_ids(uint32_t group) const {
   return ids;
 }
 
+// The lowest `absent_at` holds for every retained epoch at which the object can be opened, provided
+// that the survey has read all entries of its name.
+void LossSurvey::add_creations(wire::AcceptLossRequest& request) const {
+  for (const auto& [id, part] : parts_.at(request.group())) {
+    const uint64_t* const absent_at = find_or_null(creations_, part.name);
+    const GroupId catalog_group =
+        get_catalog_group(part.name, static_cast<uint32_t>(map_.groups_size()));
+    if (absent_at == nullptr || *absent_at == 0 || part.part == "definition" ||
+        unlisted_groups_.contains(catalog_group.value)) {
+      continue;
+    }
+    wire::Creation& creation = *request.add_creations();
+    creation.set_object(id);
+    creation.set_absent_at(*absent_at);
+    if (static_cast<size_t>(request.creations_size()) == kMaxAbsenceCount) return;
+  }
+}
+
 void LossSurvey::add_absences(wire::AcceptLossRequest& request) const {
+  add_creations(request);
   std::set<uint64_t> epochs;
   size_t absence_count = 0;
   for (const auto& extent : losses_.at(request.group()).report.extents()) {

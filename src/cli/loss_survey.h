@@ -43,7 +43,7 @@ class LossSurvey {
   // The big-endian ids of the objects that can have data in `group`.
   std::vector<std::string> list_object_ids(uint32_t group) const;
   // Adds the objects whose names provably do not exist at the lost key ranges of the request's
-  // group.
+  // group, and the epochs after which the others were created.
   void add_absences(wire::AcceptLossRequest& request) const;
   // Whether `extent` of `group` can have created objects or container attributes that no listing of
   // a later epoch shows.
@@ -88,6 +88,8 @@ class LossSurvey {
   // shows, or 0.
   uint64_t find_replacement_epoch(cluster::AdminClient& admin, uint64_t after_epoch,
                                   uint64_t epoch) const;
+  void add_creations(wire::AcceptLossRequest& request) const;
+  void record_creation(const std::string& name, uint64_t absent_at);
   // `definition` is an encoded CatalogValue, or empty if that is unknown.
   void add_object(const std::string& name, std::string_view definition);
 
@@ -98,6 +100,7 @@ class LossSurvey {
   // Per group with a loss, by big-endian id.
   std::map<uint32_t, std::set<std::pair<std::string, ObjectPart>>> parts_;
   std::set<uint32_t> unlisted_groups_;
+  std::map<std::string, uint64_t> creations_;        // By name; see wire::Creation.
   std::map<uint64_t, ExactListing> exact_listings_;  // By retained epoch.
 };
 

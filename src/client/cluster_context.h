@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "client/read/catalog_reader.h"
+#include "client/read/catalog_verifier.h"
 #include "client/read/item_reader.h"
 #include "client/session/cluster_monitor.h"
 #include "client/session/core_options.h"
@@ -39,6 +40,7 @@ struct ClusterContext {
   ServerTransport& transport;
   ItemReader reads;
   CatalogLister catalogs{*this};
+  CatalogVerifier catalog_verifier{*this, runtime};
 };
 
 }  // namespace epochstore::client

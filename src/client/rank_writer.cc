@@ -300,6 +300,9 @@ void RankWriter::finish() {
   if (const auto caller = session_->join_base->caller.lock()) {
     session_->snapshot_epoch = caller->get_base().snapshot_epoch;
   }
+  if (session_->epoch->should_record_name_digest.exchange(false)) {
+    record_name_digest_after_commit(context_, session_);
+  }
   declare_and_finish(context_,
                      {session_, buffer_, list_declarations(), std::exchange(writes_, {})});
 }

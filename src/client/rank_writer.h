@@ -29,6 +29,7 @@ struct WritableObject {
   std::string name;
   ObjectId id;
   std::optional<ArraySpec> array;  // Empty for a key-value object.
+  EpochNumber absent_at = 0;       // See wire::CatalogValue.
   bool is_deleted = false;
   bool has_records = false;
   bool is_declared = false;  // The rank has required or updated it, and not only opened it.
@@ -118,11 +119,16 @@ class RankWriter {
   struct CatalogEntry {
     Object object;                  // Null if the object does not exist.
     std::optional<ArraySpec> base;  // See CatalogValue.
+    EpochNumber absent_at = 0;
     bool replaces_any_base = false;
     bool expects_no_object = false;
     bool was_deleted = false;
     bool is_required = false;  // Only then may the declaration create the object.
     bool is_created = false;   // The rank required it and found none.
+  };
+  struct Absence {  // See ObjectState.
+    EpochNumber absent_at = 0;
+    bool may_have_remains = false;
   };
   // Aborts the epoch unless it is dismissed, so that part of a call never commits.
   class PartialUpdateGuard {
@@ -153,6 +159,7 @@ class RankWriter {
   // Returns the object as this rank sees it, or null. Declares nothing. Unless `needs_spec`, an
   // object may count as absent if is_discarding_updates().
   Task<Result<Object>> find_object(std::string_view name, bool needs_spec = false);
+  Absence get_absence(std::string_view name) const;
   // Returns the name of another object with the data id of `name`; see LegacyIdIndex.
   Task<Result<std::optional<std::string>>> find_colliding_object(std::string_view name,
                                                                  bool is_creation);
@@ -180,7 +187,7 @@ class RankWriter {
   std::shared_ptr<RankBuffer> buffer_;
   uint32_t group_count_;
   std::map<std::string, CatalogEntry, std::less<>> catalog_;
-  std::set<std::string, std::less<>> names_with_remains_;  // See ObjectState.
+  std::map<std::string, Absence, std::less<>> absences_;  // Of the names that lookups did not find.
   RankWrites writes_;
   bool has_lookup_timed_out_ = false;
   std::atomic<bool> is_finished_ = false;

@@ -112,9 +112,9 @@ Task<Result<std::vector<std::string>>> list_colliding_names(Context& context, Ra
 }
 
 RankWriter::Object make_object(const RankSession& rank, std::string_view name,
-                               std::optional<ArraySpec> array) {
+                               std::optional<ArraySpec> array, EpochNumber absent_at = 0) {
   return std::make_shared<WritableObject>(
-      std::string(name), rank.epoch->container->get_data_id(name), std::move(array));
+      std::string(name), rank.epoch->container->get_data_id(name), std::move(array), absent_at);
 }
 
 // Sets the fields of `spec` that a request can omit, and that `requested` has.
@@ -147,6 +147,7 @@ Task<Result<RankWriter::Object>> RankWriter::find_object(std::string_view name, 
     return known && known->exists ? make_object(*session_, name, known->array) : nullptr;
   };
   if (Object object = find_last_known()) co_return object;
+  const EpochNumber min_epoch = session_->epoch->container->observed_epoch;
   Result<ObjectState> state =
       co_await look_up_object(context_, *session_, name, needs_spec || !is_discarding_updates());
   if (!is_writable()) co_return co_await get_closed_error();
@@ -166,8 +167,16 @@ Task<Result<RankWriter::Object>> RankWriter::find_object(std::string_view name, 
     co_return Object();
   }
   CO_RETURN_IF_ERROR(state);
-  if (state->may_have_remains) names_with_remains_.emplace(name);
-  co_return state->exists ? make_object(*session_, name, std::move(state->array)) : nullptr;
+  if (state->exists) {
+    co_return make_object(*session_, name, std::move(state->array), state->absent_at);
+  }
+  absences_[std::string(name)] = {std::max(min_epoch, state->absent_at), state->may_have_remains};
+  co_return Object();
+}
+
+RankWriter::Absence RankWriter::get_absence(std::string_view name) const {
+  const auto absence = absences_.find(name);
+  return absence != absences_.end() ? absence->second : Absence();
 }
 
 Task<Result<std::optional<std::string>>> RankWriter::find_colliding_object(std::string_view name,
@@ -199,7 +208,7 @@ Task<Status> RankWriter::check_id_is_unused(std::string_view name) {
 RankWriter::CatalogEntry& RankWriter::add_catalog_entry(const Object& object) {
   const auto [position, is_new] = catalog_.try_emplace(object->name);
   CatalogEntry& entry = position->second;
-  if (is_new) entry.base = object->array;
+  if (is_new) entry = {.base = object->array, .absent_at = object->absent_at};
   if (!entry.object) entry.object = object;
   session_->epoch->has_progress.store(true, std::memory_order_relaxed);
   return entry;
@@ -207,7 +216,7 @@ RankWriter::CatalogEntry& RankWriter::add_catalog_entry(const Object& object) {
 
 void RankWriter::declare_object(WritableObject& object) {
   if (std::exchange(object.is_declared, true)) return;
-  session_->epoch->catalog.add_user(object.name, object.array);
+  session_->epoch->catalog.add_user(object.name, object.array, object.absent_at);
 }
 
 // The earlier data may have had any data type and chunk grid, so all of it counts as lost.
@@ -235,7 +244,7 @@ Task<Status> RankWriter::redefine_lost_object(const Object& object) {
 // only if a loss requires them, and that epoch then makes this one abort.
 Task<Status> RankWriter::erase_remaining_records(std::string_view name) {
   if (is_discarding_updates()) co_return Status();
-  if (!names_with_remains_.contains(name)) {
+  if (!get_absence(name).may_have_remains) {
     if (!session_->epoch->container->has_accepted_loss) co_return Status();
     const Status status = co_await context_.dispatcher.call(
         check_for_loss_markers(context_, *session_->epoch, std::string(name)));
@@ -272,7 +281,7 @@ Task<Result<RankWriter::Object>> RankWriter::require_object(std::string_view nam
     CO_RETURN_IF_ERROR(object);
     CO_RETURN_IF_ERROR(co_await check_id_is_unused(name));
     if (!catalog_.contains(name)) CO_RETURN_IF_ERROR(co_await erase_remaining_records(name));
-    *object = make_object(*session_, name, std::move(completed));
+    *object = make_object(*session_, name, std::move(completed), get_absence(name).absent_at);
   }
   CatalogEntry& entry = add_catalog_entry(*object);
   entry.is_required = true;
@@ -366,7 +375,8 @@ Task<Status> RankWriter::delete_object(std::string_view name) {
   if (!*found && catalog_.contains(name)) co_return Status();
   // An earlier epoch that is still undecided can create the object, with any chunk grid. The
   // tombstones of a key-value object go to every group.
-  const Object object = *found ? *found : make_object(*session_, name, std::nullopt);
+  const Object object =
+      *found ? *found : make_object(*session_, name, std::nullopt, get_absence(name).absent_at);
   // The records of two objects with one id cannot be separated, so the other one loses its data.
   const auto other_name = co_await find_colliding_object(name, /*is_creation=*/false);
   CO_RETURN_IF_ERROR(other_name);
@@ -382,7 +392,8 @@ Task<Status> RankWriter::delete_object(std::string_view name) {
     buffer_->add_record(group,
                         {.kind = RecordKind::kPut, .object = attributes, .key = kDeletedObjectKey});
   }
-  const CatalogEntry first_entry{.base = object->array, .replaces_any_base = !*found};
+  const CatalogEntry first_entry{
+      .base = object->array, .absent_at = object->absent_at, .replaces_any_base = !*found};
   const auto position = catalog_.try_emplace(object->name, first_entry).first;
   writes_.add_deletion(name);
   position->second.object = nullptr;
@@ -407,6 +418,7 @@ std::vector<Declaration> RankWriter::list_declarations() {
     };
     wire::CatalogValue value;
     *value.mutable_base() = encode_object_spec(entry.base);
+    value.set_absent_at(entry.absent_at);
     value.set_replaces_any_base(entry.replaces_any_base);
     value.set_expects_no_object(entry.expects_no_object);
     if (entry.was_deleted) add_declaration(RecordKind::kEraseKey, value);

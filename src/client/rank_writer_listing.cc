@@ -21,11 +21,10 @@ namespace {
 
 constexpr uint32_t kStoredObjectsPerPage = 1 << 16;
 
-// Returns the entries of `object` at a committed epoch that is at least `min_epoch`.
+// Returns the surviving entries of `object` at a committed epoch that is at least `min_epoch`.
 Task<Result<std::vector<KeyValuePair>>> list_committed_keys(Context& context, EpochSession& session,
                                                             EpochNumber min_epoch, ObjectId object,
-                                                            std::vector<GroupId> groups,
-                                                            bool may_omit_lost_keys) {
+                                                            std::vector<GroupId> groups) {
   if (min_epoch == 0) co_return std::vector<KeyValuePair>();
   ++session.server_wait_count;
   const absl::Cleanup end_listing = [&] { --session.server_wait_count; };
@@ -33,12 +32,8 @@ Task<Result<std::vector<KeyValuePair>>> list_committed_keys(Context& context, Ep
                           .epoch = min_epoch,
                           .is_lower_bound = true,
                           .object = object,
-                          .may_omit_lost_keys = may_omit_lost_keys};
-  const auto list = [&](const ReadTarget& listed) {
-    return list_all_keys(context, listed, groups);
-  };
-  if (may_omit_lost_keys) co_return co_await context.dispatcher.call(list(target));
-  co_return co_await list_complete_names(context, context.dispatcher, target, list);
+                          .may_omit_lost_keys = true};
+  co_return co_await context.dispatcher.call(list_all_keys(context, target, std::move(groups)));
 }
 
 // The result may also have names of deleted attributes.
@@ -56,9 +51,8 @@ Task<Result<std::vector<std::string>>> list_container_attributes(Context& contex
     co_return names;
   }
   const std::vector groups{get_catalog_group("", context.monitor.get_group_count())};
-  const auto records =
-      co_await list_committed_keys(context, session, min_epoch, get_attribute_object_id(""), groups,
-                                   /*may_omit_lost_keys=*/true);
+  const auto records = co_await list_committed_keys(context, session, min_epoch,
+                                                    get_attribute_object_id(""), groups);
   CO_RETURN_IF_ERROR(records);
   for (const auto& [key, value] : *records) {
     names.push_back(
@@ -70,9 +64,12 @@ Task<Result<std::vector<std::string>>> list_container_attributes(Context& contex
 Task<Result<ObjectStates>> list_committed_objects(Context& context, EpochSession& session,
                                                   EpochNumber min_epoch) {
   ObjectStates states;
-  const auto entries =
-      co_await list_committed_keys(context, session, min_epoch, kCatalogObject,
-                                   list_all_groups(context), /*may_omit_lost_keys=*/false);
+  if (min_epoch == 0) co_return states;
+  ++session.server_wait_count;
+  const absl::Cleanup end_listing = [&] { --session.server_wait_count; };
+  const ReadTarget view{
+      .container = session.container->id, .epoch = min_epoch, .is_lower_bound = true};
+  const auto entries = co_await list_complete_catalog(context, context.dispatcher, view);
   CO_RETURN_IF_ERROR(entries);
   for (const auto& [name, value] : *entries) {
     auto spec = decode_catalog_entry(name, value);
@@ -157,9 +154,8 @@ Task<Result<ContainerContents>> RankWriter::list_committed_contents() {
   // A cached definition may have been lost since, which no commit announces.
   session.container->catalog.clear_entries();
   const EpochNumber min_epoch = session.container->observed_epoch;
-  const auto entries =
-      co_await list_committed_keys(context_, session, min_epoch, kCatalogObject,
-                                   list_all_groups(context_), /*may_omit_lost_keys=*/true);
+  const auto entries = co_await list_committed_keys(context_, session, min_epoch, kCatalogObject,
+                                                    list_all_groups(context_));
   CO_RETURN_IF_ERROR(entries);
   auto attribute_names = co_await list_container_attributes(context_, session, min_epoch);
   CO_RETURN_IF_ERROR(attribute_names);
@@ -186,6 +182,8 @@ Task<Status> RankWriter::record_replacement(const ContainerContents& contents) {
     const ObjectId object = get_replacement_object_id();
     std::string value;
     append_varint(value, get_epoch());
+    append_varint(value, 1);  // For erase_unnamed_records().
+    session_->epoch->should_record_name_digest = true;
     buffer_->add_record(get_group(object, kReplacementKey, group_count_),
                         make_maintenance_put(object, kReplacementKey, value));
   } else if (!status.is_ok() || !container.has_accepted_loss) {
@@ -261,9 +259,8 @@ Task<Result<bool>> RankWriter::rewrite_container_attributes() {
                           .is_lower_bound = true,
                           .object = is_migrating ? get_legacy_attribute_object_id("") : object};
   const GroupId group = get_catalog_group("", group_count_);
-  const auto records =
-      co_await list_committed_keys(context_, session, target.epoch, target.object,
-                                   std::vector{group}, /*may_omit_lost_keys=*/true);
+  const auto records = co_await list_committed_keys(context_, session, target.epoch, target.object,
+                                                    std::vector{group});
   CO_RETURN_IF_ERROR(records);
   bool has_lost_value = false;
   for (const KeyValuePair& listed : *records) {

@@ -200,13 +200,11 @@ Task<Result<Page<KeyValuePair>>> SnapshotReader::list_page(ReadTarget target, Li
     co_return co_await context_.dispatcher.call(
         legacy_view_->list_keys(target.object, std::move(options)));
   }
-  const auto list = [&](const ReadTarget& listed) {
-    return list_key_page(context_, listed, list_all_groups(context_), options);
-  };
   if (target.object != kCatalogObject || may_omit_lost_names) {
-    co_return co_await context_.dispatcher.call(list(target));
+    co_return co_await context_.dispatcher.call(
+        list_key_page(context_, target, list_all_groups(context_), options));
   }
-  co_return co_await list_complete_names(context_, context_.dispatcher, target, list);
+  co_return co_await list_complete_catalog_page(context_, context_.dispatcher, target, options);
 }
 
 Task<Result<Page<ObjectInfo>>> SnapshotReader::list_objects(ListOptions options,

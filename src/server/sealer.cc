@@ -5,6 +5,7 @@
 #include "protocol/data/placement.h"
 #include "protocol/data/write_set.h"
 #include "protocol/directive_pages.h"
+#include "protocol/name_digest.h"
 
 namespace epochstore::server {
 namespace {
@@ -19,6 +20,11 @@ using CatalogUpdates = std::map<std::string, std::vector<CatalogUpdate>>;
 bool replaces_any_base(const CatalogUpdate& update) {
   wire::CatalogValue value;
   return value.ParseFromString(update.value) && value.replaces_any_base();
+}
+
+bool declares_object(const CatalogUpdate& update) {
+  wire::CatalogValue value;
+  return value.ParseFromString(update.value) && value.has_spec();
 }
 
 bool declares_found_object(const CatalogUpdate& update) {
@@ -54,17 +60,43 @@ struct CatalogCheck {
   std::string conflict;  // Empty if there is none.
   bool has_change = false;
   std::vector<uint64_t> implicit_creations;
+  wire::NameChange name_change;
 };
 
-// An error is a failed read.
-Task<Result<CatalogCheck>> check_name(storage::View& base,
-                                      const CatalogUpdates::value_type& entry) {
+// Reads the catalog entry that `updates` replace. A loss does not hide it if a rank has found the
+// name absent at the lost epoch or a later one.
+Task<Result<std::optional<std::string>>> read_previous_entry(
+    storage::View& base, EpochNumber base_epoch, const CatalogUpdates::value_type& entry) {
   const auto& [name, updates] = entry;
   const Result<std::optional<Buffer>> value = co_await base.get_value(kCatalogObject, name);
   std::optional<std::string> previous;
   if (value.status().code() != ErrorCode::kDataLost) {
     CO_RETURN_IF_ERROR(value);
     if (value->has_value()) previous.emplace((*value)->view());
+    co_return previous;
+  }
+  EpochNumber absent_at = 0;
+  for (const CatalogUpdate& update : updates) {
+    absent_at = std::max(absent_at, decode_absent_epoch(update.value));
+  }
+  if (absent_at < base_epoch) {
+    const storage::ListQuery query{
+        .object = kCatalogObject, .prefix = name, .limit = 1, .min_lost_name_epoch = absent_at + 1};
+    CO_RETURN_IF_ERROR(co_await base.list_keys(query));
+  }
+  co_return previous;
+}
+
+// An error is a failed read.
+Task<Result<CatalogCheck>> check_name(storage::View& base, EpochNumber base_epoch,
+                                      const CatalogUpdates::value_type& entry) {
+  const auto& [name, updates] = entry;
+  const auto value = co_await read_previous_entry(base, base_epoch, entry);
+  const bool is_lost = value.status().code() == ErrorCode::kDataLost;
+  std::optional<std::string> previous;
+  if (!is_lost) {
+    CO_RETURN_IF_ERROR(value);
+    previous = *value;
     if (!previous && redefines_lost_object(updates)) {
       co_return CatalogCheck{
           fmt::format(
@@ -80,6 +112,11 @@ Task<Result<CatalogCheck>> check_name(storage::View& base,
   }
   CatalogCheck check{check_catalog_updates(name, previous, updates).message(),
                      has_catalog_change(previous, updates)};
+  // A rank's declaration follows its own deletion, and outlasts that of another rank.
+  const uint64_t hash = hash_object_name(name);
+  check.name_change.set_sum((std::ranges::any_of(updates, declares_object) ? hash : 0) -
+                            (previous || is_lost ? hash : 0));
+  check.name_change.set_is_assumed(is_lost);
   if (!previous && std::ranges::any_of(updates, declares_found_object)) {
     check.implicit_creations.push_back(WriteSet::hash_object(name));
   }
@@ -88,16 +125,17 @@ Task<Result<CatalogCheck>> check_name(storage::View& base,
 
 // Returns the first conflict in name order, so that all replicas report the same one.
 Task<Result<CatalogCheck>> check_catalog(std::shared_ptr<storage::View> base,
-                                         CatalogUpdates updates) {
+                                         EpochNumber base_epoch, CatalogUpdates updates) {
   CatalogCheck total;
   for (auto entry = updates.begin(); entry != updates.end();) {
     std::vector<Task<Result<CatalogCheck>>> checks;
     for (; entry != updates.end() && checks.size() < kMaxConcurrentLookupCount; ++entry) {
-      checks.push_back(check_name(*base, *entry));
+      checks.push_back(check_name(*base, base_epoch, *entry));
     }
     for (const Result<CatalogCheck>& check : co_await wait_for_all(std::move(checks))) {
       if (!check.is_ok() || !check->conflict.empty()) co_return check;
       total.has_change |= check->has_change;
+      add_name_change(check->name_change, total.name_change);
       std::ranges::copy(check->implicit_creations, std::back_inserter(total.implicit_creations));
     }
   }
@@ -368,7 +406,8 @@ Task<wire::SealReport::Group> Sealer::build_group_report(Seal& seal, GroupId gro
       state.verdict->base_epoch != base_epoch) {
     Result<CatalogCheck> check = CatalogCheck();
     if (CatalogUpdates updates = store.get_catalog_updates(replica, seal.epoch); !updates.empty()) {
-      check = co_await check_catalog(store.open_view(replica, base_epoch), std::move(updates));
+      check = co_await check_catalog(store.open_view(replica, base_epoch), base_epoch,
+                                     std::move(updates));
     }
     if (!check.is_ok()) {
       context_.increment_metric("failed_catalog_reads_total");
@@ -378,12 +417,19 @@ Task<wire::SealReport::Group> Sealer::build_group_report(Seal& seal, GroupId gro
     // A conflict quotes two specifications, and the report can have one for each group.
     constexpr size_t kMinConflictBytes = 128;
     const size_t max_conflict_bytes = std::max(kMinConflictBytes, max_group_bytes);
-    state.verdict = {digest, base_epoch, check->conflict.substr(0, max_conflict_bytes),
-                     check->has_change, std::move(check->implicit_creations)};
+    state.verdict = {digest,
+                     base_epoch,
+                     check->conflict.substr(0, max_conflict_bytes),
+                     check->has_change,
+                     std::move(check->implicit_creations),
+                     check->name_change};
   }
   report.set_is_complete(true);
   report.set_catalog_conflict(state.verdict->conflict);
   report.set_has_catalog_change(state.verdict->has_change);
+  if (changes_names(state.verdict->name_change)) {
+    *report.mutable_name_change() = state.verdict->name_change;
+  }
   if (const auto& objects = state.verdict->implicit_creations; !objects.empty()) {
     *report.mutable_implicit_creations() = encode_creations(objects, seal.epoch, max_group_bytes);
   }

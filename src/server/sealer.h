@@ -39,6 +39,7 @@ class Sealer {
     std::string conflict;
     bool has_change = false;
     std::vector<uint64_t> implicit_creations;  // WriteSet hashes of objects.
+    wire::NameChange name_change;
   };
 
   struct GroupState {

@@ -4,6 +4,7 @@
 #include "coordinator/state/lineage.h"
 #include "coordinator/test_messages.h"
 #include "log_loss/test_cluster.h"
+#include "protocol/name_digest.h"
 
 namespace epochstore::log_loss {
 namespace {
@@ -276,6 +277,17 @@ TEST_F(RebuildTest, NoClientLearnsOfACommitThatNoServerHasRecorded) {
   ASSERT_TRUE(install_log(log).is_ok());
   expected_contents[2] = std::string(kChunkCount * kChunkBytes, 2);
   EXPECT_EQ(check_snapshot(), "epoch 2");
+
+  const auto has_name_digest = [&](EpochNumber epoch) {
+    const Response info = call_leader(coordinator::parse_text("get_container <container: 1>"));
+    return find_name_digest(info->message.container_info(), epoch) != nullptr;
+  };
+  EXPECT_TRUE(has_name_digest(1));
+  EXPECT_FALSE(has_name_digest(2));
+  const auto client = make_client();
+  ASSERT_TRUE(simulation.run_task(write_epoch(*client, 3, 0, 1)).is_ok());
+  simulation.run_for(1s);
+  EXPECT_TRUE(has_name_digest(3));
 }
 
 TEST_F(RebuildTest, EmptyCommitIsRecordedWhenItReturns) {

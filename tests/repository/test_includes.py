@@ -32,6 +32,7 @@ ALLOWED_CYCLES = [
     [
         "client/cluster_context",
         "client/read/catalog_reader",
+        "client/read/catalog_verifier",
         "client/read/key_lister",
         "client/read/lost_names",
         "client/session/direct_transport",

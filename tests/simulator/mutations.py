@@ -506,10 +506,14 @@ MUTATIONS: dict[str, list[Edit]] = {
     "erasure_conflict_of_lost_name": [
         Edit("src/protocol/data/catalog.cc", "committed && change->expects_no_object", "false")
     ],
-    "remains_of_lost_name": [
-        Edit(
-            "src/client/read/lost_names.cc", ".may_have_remains = true", ".may_have_remains = false"
-        )
+    "name_change_of_existing_object": [
+        Edit("src/server/sealer.cc", "(previous || is_lost ? hash : 0)", "(is_lost ? hash : 0)")
+    ],
+    "loss_after_assumed_name": [
+        Edit("src/client/read/catalog_verifier.cc", "digest->first_assumed_epoch() != 0", "false")
+    ],
+    "creation_before_loss": [
+        Edit("src/storage/salvage/salvage_merger.cc", "*absent_at >= gaps.last_epoch", "true")
     ],
     "later_loss_of_names": [
         Edit(
@@ -596,8 +600,9 @@ MUTATIONS: dict[str, list[Edit]] = {
 PROCESS_TESTS: dict[str, str] = {
     "copy_of_restart_epoch": "tests/system/test_losses.py",
     "restart_below_an_earlier_loss": "tests/system/test_losses.py",
-    "erasure_conflict_of_lost_name": "tests/system/test_losses.py",
-    "remains_of_lost_name": "tests/system/test_losses.py",
+    "erasure_conflict_of_lost_name": "tests/system/test_lost_names.py",
+    "loss_after_assumed_name": "tests/system/test_name_digest.py",
+    "creation_before_loss": "tests/system/test_lost_names.py",
     "later_loss_of_names": "tests/system/test_losses.py",
     "verify_waits_for_third_copy": "tests/cli/test_disk_failures.py",
     "deferral_through_agent": "tests/bench/test_bench.py::PatternTest::test_deferred_replication",

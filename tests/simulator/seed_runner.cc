@@ -4,6 +4,7 @@
 #include "simulator/disk_failure_phases.h"
 #include "simulator/final_checks.h"
 #include "simulator/full_disk_workload.h"
+#include "simulator/name_digest_checker.h"
 #include "simulator/quota_workload.h"
 #include "simulator/reader_workload.h"
 #include "simulator/relaunch_workload.h"
@@ -81,6 +82,7 @@ class SeedRun {
                                             read_count);
     }
     certificates_.check_commits(environment_.history);
+    name_digests_.check_digests(environment_.history);
     return environment_.history.get_violation();
   }
 
@@ -96,6 +98,7 @@ class SeedRun {
       certificates_.record_report(source.get_name(), message.server_report());
     } else if (message.has_directive()) {
       certificates_.record_directive(target.get_name(), message.directive());
+      name_digests_.record_directive(message.directive());
     }
   }
 
@@ -369,6 +372,7 @@ class SeedRun {
 
   TestEnvironment environment_;
   CertificateChecker certificates_;
+  NameDigestChecker name_digests_;
   FaultInjector faults_;
   ReaderWorkload readers_;
   std::deque<WriterWorkload> jobs_;  // One per container.

@@ -245,13 +245,14 @@ def write_objects(epoch, prefix, value):
         epoch.require_key_value(f"{prefix}-table{index}")[f"key{value}"] = b""
 
 
-def assert_objects_have_only(container, prefix, value):
+def assert_objects_have_only(container, prefix, *values):
     with container.acquire_snapshot() as snapshot:
         for index in INDEXES:
             array = snapshot.open_array(f"{prefix}-array{index}")
-            assert array[...].tolist() == [value * (position == value) for position in range(8)]
-            assert dict(array.attrs) == {f"attribute{value}": value}
-            assert list(snapshot.open_key_value(f"{prefix}-table{index}")) == [f"key{value}"]
+            assert array[...].tolist() == [value * (value in values) for value in range(8)]
+            assert dict(array.attrs) == {f"attribute{value}": value for value in values}
+            table = snapshot.open_key_value(f"{prefix}-table{index}")
+            assert list(table) == [f"key{value}" for value in values]
 
 
 @pytest.mark.parametrize("servers", ["*", "[012]"])
@@ -345,9 +346,8 @@ def test_creation_after_a_loss_does_not_erase_an_undecided_epoch(ocean, output_d
     write_objects(first, "new", 4)
     write_objects(second, "new", 5)
     first.commit()
-    with pytest.raises(epochstore.EpochAbortedError, match="has since created it"):
-        second.commit()
-    assert_objects_have_only(ocean, "new", 4)
+    second.commit()
+    assert_objects_have_only(ocean, "new", 4, 5)
 
 
 def report_recoverable_loss(directory, epoch=2):

@@ -346,19 +346,43 @@ def test_name_that_was_deleted_before_a_loss_is_created_empty(ocean, output_dire
 
 
 def create_names_before_the_acceptance(
-    container, directory, deleted_names=(), lost_epoch=3, damaged_blocks=None
+    container,
+    directory,
+    deleted_names=(),
+    lost_epoch=3,
+    damaged_blocks=None,
+    is_overlapping=False,
+    lost_names=LOST_TABLE_NAMES,
+    repeat_count=0,
 ):
-    """Loses `lost_epoch` in some groups, after the next epoch has created TABLE_NAMES."""
-    with container.open_epoch(lost_epoch) as epoch:
-        delete_objects(epoch, deleted_names)
-        for name in LOST_TABLE_NAMES:
-            epoch.require_key_value(name).update((str(key), os.urandom(2000)) for key in range(100))
-    with container.open_epoch(lost_epoch + 1) as epoch:
+    """Loses `lost_epoch` in some groups, after the next epoch has created TABLE_NAMES.
+
+    With `is_overlapping`, that epoch looks them up before `lost_epoch` commits. `repeat_count`
+    further epochs declare them again.
+    """
+
+    def create_tables(epoch):
         for name in TABLE_NAMES:
             epoch.require_key_value(name)["new"] = b""
+
+    first = container.open_epoch(lost_epoch)
+    delete_objects(first, deleted_names)
+    for name in lost_names:
+        first.require_key_value(name).update((str(key), os.urandom(2000)) for key in range(100))
+    if not is_overlapping:
+        first.commit()
+    with container.open_epoch(lost_epoch + 1, independent=True) as epoch:
+        create_tables(epoch)
+        if is_overlapping:
+            first.commit()
+    for index in range(repeat_count):
+        # A new client reads the catalog entries, and the first one has them in its cache.
+        writer = container if index == 0 else epochstore.connect().open_container("ocean")
+        with writer.open_epoch(lost_epoch + 2 + index, independent=True) as epoch:
+            create_tables(epoch)
     run_command(EXECUTABLE, "verify", "ocean")
     damage_blocks(directory, damaged_blocks or {})
-    for path in directory.glob(f"cluster/data/server-[012]/*-{lost_epoch}.segment"):
+    for path in directory.glob(f"cluster/data/server-[012]/*-{lost_epoch}.*"):
         path.unlink()
     run_command(EXECUTABLE, "cluster", "up", "--no-wait")
 
@@ -404,16 +428,23 @@ def test_name_that_was_created_before_the_acceptance_is_not_lost(ocean, output_d
     assert not list_readable_tables(ocean, LOST_TABLE_NAMES)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/losses/unnamed-records-remain.md",
-)
-def test_name_that_was_created_after_a_released_lost_epoch_is_not_lost(ocean, output_directory):
+@pytest.mark.parametrize("repeat_count", [0, 2])
+def test_name_that_was_created_after_a_released_lost_epoch_is_not_lost(
+    ocean, output_directory, repeat_count
+):
     run_command(EXECUTABLE, "container", "set", "ocean", "--retain-count", 1)
-    create_names_before_the_acceptance(ocean, output_directory)
-    if not list_readable_tables(ocean, TABLE_NAMES):
-        pytest.fail("every table that epoch 4 created reads as lost")
+    create_names_before_the_acceptance(ocean, output_directory, repeat_count=repeat_count)
+    assert list_readable_tables(ocean, TABLE_NAMES) == {name: ["new"] for name in TABLE_NAMES}
+    assert not list_readable_tables(ocean, LOST_TABLE_NAMES)
+
+
+def test_overlapping_creation_does_not_hide_the_loss_of_an_earlier_one(ocean, output_directory):
+    run_command(EXECUTABLE, "container", "set", "ocean", "--retain-count", 1)
+    ocean.open_epoch(2).commit()
+    create_names_before_the_acceptance(
+        ocean, output_directory, is_overlapping=True, lost_names=TABLE_NAMES
+    )
+    assert not list_readable_tables(ocean, TABLE_NAMES)
 
 
 @pytest.mark.parametrize("replacement", REPLACEMENTS)
@@ -429,7 +460,9 @@ def test_name_that_was_created_after_a_second_loss_is_not_lost(
     first_epoch = ocean.get_next_epoch()
     ocean.open_epoch(first_epoch, independent=True).commit()
     lost_epoch = first_epoch + 1
-    create_names_before_the_acceptance(ocean, output_directory, lost_epoch=lost_epoch)
+    create_names_before_the_acceptance(
+        ocean, output_directory, lost_epoch=lost_epoch, is_overlapping=True
+    )
     absent_names = list_absent_names(ocean, TABLE_NAMES, epoch=lost_epoch)
     assert absent_names
     assert list_readable_tables(ocean, TABLE_NAMES) == {name: ["new"] for name in absent_names}
@@ -439,7 +472,9 @@ def test_name_that_was_created_after_a_second_loss_is_not_lost(
 def test_lost_value_in_a_catalog_group_does_not_mark_later_names(ocean, output_directory):
     with ocean.open_epoch(2) as epoch:
         epoch.require_key_value("blocks").update((str(key), make_block(2)) for key in range(200))
-    create_names_before_the_acceptance(ocean, output_directory, damaged_blocks={2: 2})
+    create_names_before_the_acceptance(
+        ocean, output_directory, damaged_blocks={2: 2}, is_overlapping=True
+    )
     absent_names = list_absent_names(ocean, TABLE_NAMES, epoch=3)
     assert absent_names
     assert list_readable_tables(ocean, TABLE_NAMES) == {name: ["new"] for name in absent_names}
@@ -500,11 +535,6 @@ def test_replacement_frees_the_data_of_lost_names(ocean, output_directory, repla
     wait_until(lambda: ocean.get_quota().used_bytes < 100_000)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=epochstore.EpochAbortedError,
-    reason="journal/bugs/losses/unnamed-records-remain.md",
-)
 def test_concurrent_epochs_create_a_discarded_name(ocean, output_directory):
     ocean = lose_creation(ocean, output_directory)
     run_replacement("discard")
@@ -513,6 +543,7 @@ def test_concurrent_epochs_create_a_discarded_name(ocean, output_directory):
         epoch.require_key_value("results")[str(epoch.number)] = b""
     for epoch in epochs:
         epoch.commit()
+    assert list_readable_tables(ocean, ["results"]) == {"results": ["22", "23"]}
 
 
 def test_discard_that_deletes_nothing_keeps_the_restart_before_the_loss(ocean, output_directory):

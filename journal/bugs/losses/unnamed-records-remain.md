@@ -1,6 +1,6 @@
 # A rollback or discard after a loss left records under names that it did not know
 
-Status: open
+Status: limit
 
 Known from a review, and repeated on the real programs by the model fixer `storage`.
 
@@ -48,10 +48,21 @@ declared it. That rank had found the name lost, so its marker made the new objec
 - **Fix:** the seal aborts an epoch with such a marker if the name is no longer lost. Its repetition creates an empty object.
 - **Test:** `test_declaration_does_not_undo_an_overlapping_deletion`.
 
-## Still open
+## After a released lost epoch
 
-| Symptom | Remedy | Expected failure |
+If no retained epoch showed a name absent, its unwritten parts read as lost although it was created after the loss. The later of two
+concurrent epochs that created a discarded name aborted.
+
+- **Fix:** the catalog entry states [`absent_at`](../../design/name-digest.md), and a replacement states that it has erased the lost names' records.
+- **Tests:** `test_name_that_was_created_after_a_released_lost_epoch_is_not_lost` and `test_concurrent_epochs_create_a_discarded_name`.
+
+## Limits
+
+In each case, no surviving record distinguishes the harmless history from one that lost data. The result is an error, never a wrong value.
+
+| Case | The other history | Result and remedy |
 |---|---|---|
-| The later of two concurrent epochs that create such a name aborts with a conflict. | Repeat the epoch. | `test_concurrent_epochs_create_a_discarded_name` |
-| The unwritten parts of a name read as lost if it was created after the lost epoch, and no retained epoch between the two is left at `loss accept`. No record then shows that the lost epoch did not write them. The same holds for any name created before `loss accept` in a container from 0.2.0. | Delete it once more. | `test_name_that_was_created_after_a_released_lost_epoch_is_not_lost` |
-| A deleted name reads as lost when it is created again, if 0.4.0 accepted the loss. Known only from reading. | The same. | none |
+| The creator looked the name up before the lost epoch committed, and no retained epoch shows the name absent. | The lost epoch created it too, and wrote to it; see `test_overlapping_creation_does_not_hide_the_loss_of_an_earlier_one`. | Its unwritten parts read as lost. Delete it once more. |
+| The same, if a release before 0.9.0 created the name, or the container is from 0.2.0. | The name existed at the lost epoch, or shares its id with one that did. | The same. |
+| A deleted name is created again, and 0.4.0 accepted the loss. Known only from reading. | The marker stands for data of the new object. | The same. |
+| Two concurrent epochs create a name that has a loss marker, or that a release before 0.9.0 discarded. | Each must erase the remains, which also erases the other's writes. | The later one aborts with a conflict. Repeat it. |

@@ -7,16 +7,55 @@
 #include "protocol/data/stored_object.h"
 
 namespace epochstore::client {
+namespace {
 
-Task<Result<EpochNumber>> read_replacement_epoch(ClusterContext& context, Dispatcher& dispatcher,
-                                                 ReadTarget target) {
+struct Replacement {
+  EpochNumber epoch = 0;
+  bool has_left_remains = false;
+};
+
+Task<Result<Replacement>> read_replacement(ClusterContext& context, Dispatcher& dispatcher,
+                                           ReadTarget target) {
   target.object = get_replacement_object_id();
   const auto value =
       co_await context.reads.get_value(dispatcher, target, std::string(kReplacementKey));
   CO_RETURN_IF_ERROR(value);
-  const EpochNumber epoch = ByteReader(value->value_or("")).read_varint();
+  if (!*value) co_return Replacement();
+  ByteReader reader(**value);
+  const EpochNumber epoch = reader.read_varint();
   // A writer's view is a lower bound, so another server may not have a replacement above it yet.
-  co_return epoch <= target.epoch ? epoch : 0;
+  co_return Replacement{epoch <= target.epoch ? epoch : 0, reader.read_varint() != 1};
+}
+
+// Answers a listing that has failed with `error` from the surviving names, if they are complete.
+Task<Result<Page<KeyValuePair>>> list_verified_page(ClusterContext& context, Dispatcher& dispatcher,
+                                                    ReadTarget view, ListOptions options,
+                                                    Status error) {
+  const auto catalog = co_await dispatcher.call(context.catalog_verifier.verify_catalog(view));
+  CO_RETURN_IF_ERROR(catalog);
+  if (!(*catalog)->is_complete) co_return error;
+  const std::vector<KeyValuePair>& entries = (*catalog)->entries;
+  Page<KeyValuePair> page;
+  for (auto entry = std::ranges::lower_bound(entries, std::max(options.prefix, options.start_key),
+                                             {}, &KeyValuePair::key);
+       entry != entries.end() && entry->key.starts_with(options.prefix); ++entry) {
+    if (page.entries.size() == options.limit) {
+      page.next_start_key = entry->key;
+      break;
+    }
+    if (entry->value.empty()) co_return error;
+    page.entries.push_back(*entry);
+  }
+  co_return page;
+}
+
+}  // namespace
+
+Task<Result<EpochNumber>> read_replacement_epoch(ClusterContext& context, Dispatcher& dispatcher,
+                                                 ReadTarget target) {
+  const auto replacement = co_await read_replacement(context, dispatcher, std::move(target));
+  CO_RETURN_IF_ERROR(replacement);
+  co_return replacement->epoch;
 }
 
 Task<Status> check_for_lost_keys(ClusterContext& context, ReadTarget target,
@@ -50,24 +89,60 @@ Task<Result<std::vector<GroupId>>> list_groups_with_lost_keys(ClusterContext& co
   co_return groups;
 }
 
+Task<Result<Page<KeyValuePair>>> list_complete_catalog_page(ClusterContext& context,
+                                                            Dispatcher& dispatcher, ReadTarget view,
+                                                            ListOptions options) {
+  view.object = kCatalogObject;
+  const auto list = [&](const ReadTarget& target) {
+    return list_key_page(context, target, list_all_groups(context), options);
+  };
+  auto page = co_await list_complete_names(context, dispatcher, view, list);
+  if (page.status().code() != ErrorCode::kDataLost) co_return page;
+  co_return co_await list_verified_page(context, dispatcher, view, options, page.status());
+}
+
+Task<Result<std::vector<KeyValuePair>>> list_complete_catalog(ClusterContext& context,
+                                                              Dispatcher& dispatcher,
+                                                              ReadTarget view) {
+  std::vector<KeyValuePair> entries;
+  for (std::optional<std::string> start_key = ""; start_key;) {
+    const ListOptions options{.start_key = *start_key, .limit = UINT32_MAX, .include_values = true};
+    auto page = co_await list_complete_catalog_page(context, dispatcher, view, options);
+    CO_RETURN_IF_ERROR(page);
+    std::ranges::move(page->entries, std::back_inserter(entries));
+    start_key = std::move(page->next_start_key);
+  }
+  co_return entries;
+}
+
 Task<Result<ObjectState>> resolve_lost_name(ClusterContext& context, Dispatcher& dispatcher,
                                             ReadTarget catalog, std::string name, Status error) {
-  const Result<EpochNumber> replacement =
-      co_await read_replacement_epoch(context, dispatcher, catalog);
-  CO_RETURN_IF_ERROR(replacement);
-  const EpochNumber epoch = *replacement;
-  if (epoch == 0) co_return error;
-
-  catalog.min_lost_name_epoch = epoch;
-  const std::vector groups{get_catalog_group(name, context.monitor.get_group_count())};
-  const ListOptions options{.prefix = name, .limit = 1, .include_values = true};
-  const auto page = co_await dispatcher.call(list_key_page(context, catalog, groups, options));
-  if (page.status().code() == ErrorCode::kDataLost) co_return error;
-  CO_RETURN_IF_ERROR(page);
-  if (page->entries.empty() || page->entries.front().key != name) {
-    co_return ObjectState{.may_have_remains = true};
+  Result<Replacement> replacement = co_await read_replacement(context, dispatcher, catalog);
+  if (replacement.status().code() == ErrorCode::kDataLost) {
+    replacement = Replacement{.has_left_remains = true};
   }
-  co_return decode_object_state(name, page->entries.front().value);
+  CO_RETURN_IF_ERROR(replacement);
+  ObjectState absence{.may_have_remains = replacement->has_left_remains};
+
+  if (const EpochNumber epoch = replacement->epoch; epoch != 0) {
+    catalog.min_lost_name_epoch = epoch;
+    const std::vector groups{get_catalog_group(name, context.monitor.get_group_count())};
+    const ListOptions options{.prefix = name, .limit = 1, .include_values = true};
+    const auto page = co_await dispatcher.call(list_key_page(context, catalog, groups, options));
+    if (page.status().code() != ErrorCode::kDataLost) {
+      CO_RETURN_IF_ERROR(page);
+      if (page->entries.empty() || page->entries.front().key != name) co_return absence;
+      co_return decode_object_state(name, page->entries.front().value);
+    }
+  }
+  const auto survivors = co_await dispatcher.call(context.catalog_verifier.verify_catalog(catalog));
+  CO_RETURN_IF_ERROR(survivors);
+  if (!(*survivors)->is_complete) co_return error;
+  const std::vector<KeyValuePair>& entries = (*survivors)->entries;
+  const auto entry = std::ranges::lower_bound(entries, name, {}, &KeyValuePair::key);
+  if (entry != entries.end() && entry->key == name) co_return error;
+  absence.absent_at = (*survivors)->epoch;
+  co_return absence;
 }
 
 }  // namespace epochstore::client

@@ -10,19 +10,21 @@
 #include "common/task.h"
 #include "protocol/data/placement.h"
 
-// A lost epoch may have created objects that no intact record names. The lookup of any unlisted
-// name in a group that lost its catalog therefore fails with kDataLost, in all later epochs. So
-// does a listing of the objects, and likewise one of the container's attributes.
+// A lost epoch may have created objects that no intact record names. Servers therefore fail the
+// lookup of any unlisted name in a group that lost its catalog with kDataLost, in all later epochs.
+// So does a listing of the objects, and likewise one of the container's attributes. Two stated
+// facts override that error:
 //
-// An epoch that replaces the container's contents, or discards its lost names, deletes those
-// objects, but cannot send tombstones without their names. It stores its number instead. From then
-// on, a name that only earlier losses hide is absent, and the rank that creates it first erases
-// what is left of it.
+// - The surviving object names match the epoch's name digest; see CatalogVerifier.
+// - An epoch that replaces the container's contents, or discards its lost names, stores its number.
+//   From then on, a name that only earlier losses hide is absent.
 namespace epochstore::client {
 
 struct ClusterContext;
 
-// The record with that number, as a varint. No object has a name with a NUL.
+// The record with that number, as a varint. A second varint is 1 if that epoch has erased the
+// records of the lost names. Otherwise, the rank that creates such a name erases them. No object
+// has a name with a NUL.
 inline ObjectId get_replacement_object_id() { return get_object_id({"\0", 1}); }
 inline constexpr std::string_view kReplacementKey = "replacement_epoch";
 
@@ -61,8 +63,17 @@ auto list_complete_names(ClusterContext& context, Dispatcher& dispatcher, ReadTa
                        result.status().message());
 }
 
-// The lookup of `name` in the view of `catalog` has failed with kDataLost. Returns that error
-// again, unless a replacement has followed the loss. Runs on the caller's side.
+// These fail with kDataLost if the result may lack an object or a definition. The `object` of
+// `view` is ignored. They run on the caller's side.
+Task<Result<Page<KeyValuePair>>> list_complete_catalog_page(ClusterContext& context,
+                                                            Dispatcher& dispatcher, ReadTarget view,
+                                                            ListOptions options);
+Task<Result<std::vector<KeyValuePair>>> list_complete_catalog(ClusterContext& context,
+                                                              Dispatcher& dispatcher,
+                                                              ReadTarget view);
+
+// The lookup of `name` in the view of `catalog` has failed with `error`, a kDataLost. Returns that
+// error again, unless the loss provably hides no such object. Runs on the caller's side.
 Task<Result<ObjectState>> resolve_lost_name(ClusterContext& context, Dispatcher& dispatcher,
                                             ReadTarget catalog, std::string name, Status error);
 

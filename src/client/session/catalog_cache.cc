@@ -5,6 +5,7 @@
 
 #include "client/array/object_metadata.h"
 #include "common/error.h"
+#include "protocol/data/catalog.h"
 
 namespace epochstore::client {
 namespace {
@@ -18,7 +19,8 @@ Result<ObjectState> decode_object_state(std::string_view name,
   if (!value) return ObjectState();
   auto spec = decode_catalog_entry(name, *value);
   RETURN_IF_ERROR(spec);
-  return ObjectState{true, *std::move(spec)};
+  return ObjectState{
+      .exists = true, .array = *std::move(spec), .absent_at = decode_absent_epoch(*value)};
 }
 
 std::optional<ObjectState> find_listed_object(const CatalogListing& listing,

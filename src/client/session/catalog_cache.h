@@ -18,6 +18,7 @@ struct ObjectState {
   std::optional<ArraySpec> array;  // Empty for a key-value object.
   // It does not exist, but a lost epoch may have left data under its name; see read/lost_names.h.
   bool may_have_remains = false;
+  EpochNumber absent_at = 0;  // See wire::CatalogValue. Also for a name that does not exist.
 };
 using ObjectStates = std::map<std::string, ObjectState>;  // By object name.
 

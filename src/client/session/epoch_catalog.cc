@@ -8,15 +8,13 @@ std::optional<ObjectState> EpochCatalog::find_declared(std::string_view name) co
   const std::scoped_lock lock(mutex_);
   const auto declaration = declarations_.find(name);
   if (declaration == declarations_.end()) return std::nullopt;
-  return ObjectState{declaration->second.user_count != 0, declaration->second.array};
+  return declaration->second.get_state();
 }
 
 ObjectStates EpochCatalog::list_declared() const {
   const std::scoped_lock lock(mutex_);
   ObjectStates states;
-  for (const auto& [name, declaration] : declarations_) {
-    states[name] = {declaration.user_count != 0, declaration.array};
-  }
+  for (const auto& [name, declaration] : declarations_) states[name] = declaration.get_state();
   return states;
 }
 
@@ -28,11 +26,13 @@ std::optional<std::string> EpochCatalog::find_name(uint64_t object_hash) const {
   return std::nullopt;
 }
 
-void EpochCatalog::add_user(std::string_view name, const std::optional<ArraySpec>& array) {
+void EpochCatalog::add_user(std::string_view name, const std::optional<ArraySpec>& array,
+                            EpochNumber absent_at) {
   const std::scoped_lock lock(mutex_);
   Declaration& declaration = declarations_[std::string(name)];
   ++declaration.user_count;
   declaration.array = array;
+  declaration.absent_at = absent_at;
 }
 
 void EpochCatalog::update_spec(std::string_view name, const std::optional<ArraySpec>& array) {
@@ -47,7 +47,8 @@ void EpochCatalog::record_deletion(std::string_view name, bool was_user) {
 
 void EpochCatalog::record_final_spec(std::string_view name, const std::optional<ArraySpec>& array) {
   const std::scoped_lock lock(mutex_);
-  final_states_[std::string(name)] = {true, array};
+  final_states_[std::string(name)] = {
+      .exists = true, .array = array, .absent_at = declarations_[std::string(name)].absent_at};
 }
 
 ObjectStates EpochCatalog::take_final_states() {

@@ -22,7 +22,8 @@ class EpochCatalog {
   // Returns the name that a local rank has used and that has this WriteSet hash.
   std::optional<std::string> find_name(uint64_t object_hash) const;
   // A rank starts to use the object, changes its shape, or deletes it.
-  void add_user(std::string_view name, const std::optional<ArraySpec>& array);
+  void add_user(std::string_view name, const std::optional<ArraySpec>& array,
+                EpochNumber absent_at);
   void update_spec(std::string_view name, const std::optional<ArraySpec>& array);
   void record_deletion(std::string_view name, bool was_user);
   // A rank finishes with the object. If the epoch commits, all ranks that kept it agree on `array`.
@@ -37,6 +38,11 @@ class EpochCatalog {
   struct Declaration {
     size_t user_count = 0;
     std::optional<ArraySpec> array;
+    EpochNumber absent_at = 0;
+
+    ObjectState get_state() const {
+      return {.exists = user_count != 0, .array = array, .absent_at = absent_at};
+    }
   };
 
   mutable std::mutex mutex_;

@@ -67,8 +67,9 @@ struct EpochSession : BatchEpoch {
   const std::shared_ptr<ContainerState> container;
   EpochCatalog catalog;
   CatalogReader catalog_reader;
-  CatalogCache catalog_at_abort;           // For the ranks that continue after an abort.
-  std::atomic<bool> has_progress = false;  // Since the last heartbeat.
+  CatalogCache catalog_at_abort;  // For the ranks that continue after an abort.
+  std::atomic<bool> should_record_name_digest = false;  // Until a rank has finished.
+  std::atomic<bool> has_progress = false;               // Since the last heartbeat.
   // Calls that wait for servers: for a catalog lookup, or for buffer space that any epoch holds.
   std::atomic<size_t> server_wait_count = 0;
 

@@ -1,6 +1,7 @@
 #include "client/write/declarations.h"
 
 #include "client/context.h"
+#include "client/read/lost_names.h"
 #include "client/write/rank_buffer.h"
 #include "common/coding.h"
 #include "common/hash.h"
@@ -55,7 +56,32 @@ Task<> claim_and_finish(Context& context, FinishingRank rank) {
   context.epochs.finish_rank(*rank.session, rank.buffer->flush(), rank.writes);
 }
 
+Task<> record_name_digest(Context& context, ContainerId container, EpochNumber epoch) {
+  const auto entries = co_await list_complete_catalog(context, context.direct_dispatcher,
+                                                      {.container = container, .epoch = epoch});
+  if (!entries.is_ok()) co_return;
+  wire::Message request;
+  wire::RecordNameDigestRequest& body = *request.mutable_record_name_digest();
+  body.set_container(container.value);
+  body.set_epoch(epoch);
+  body.set_sum(sum_name_hashes(*entries));
+  static_cast<void>(co_await context.monitor.call(std::move(request), wire::Message::kEmpty));
+}
+
+// The client's shutdown waits for the listing, but not for the decision.
+Task<> wait_and_record_name_digest(Context& context, std::shared_ptr<RankSession> rank) {
+  if (!(co_await EpochTracker::wait_for_decision(rank)).is_ok()) co_return;
+  context.cleanup.spawn(
+      record_name_digest(context, rank->epoch->container->id, rank->epoch->epoch));
+}
+
 }  // namespace
+
+void record_name_digest_after_commit(Context& context, std::shared_ptr<RankSession> rank) {
+  context.dispatcher.post([&context, rank = std::move(rank)] {
+    context.tasks.spawn(wait_and_record_name_digest(context, rank));
+  });
+}
 
 void declare_and_finish(Context& context, FinishingRank rank) {
   const uint32_t writer_count = rank.session->writer_count;

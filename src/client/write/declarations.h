@@ -33,4 +33,8 @@ struct FinishingRank {
 // commit without that rank. Runs on the caller's side, and does not block.
 void declare_and_finish(Context& context, FinishingRank rank);
 
+// Once the epoch of `rank` has committed, lists its objects in the background, and reports their
+// name digest. A failure only leaves the digest as it was.
+void record_name_digest_after_commit(Context& context, std::shared_ptr<RankSession> rank);
+
 }  // namespace epochstore::client

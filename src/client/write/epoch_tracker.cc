@@ -315,6 +315,7 @@ Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request)
     session->unfinished_rank_count += join->ranks.size();
     for (const auto& rank : join->ranks) {
       rank->epoch = session;
+      if (rank->rank == 0 && body.lacks_name_digest()) session->should_record_name_digest = true;
       session->ranks.push_back(rank);
       Ranks& history = join->caller->rank_histories[rank->rank];
       add_late_dependencies(rank, prune_history(history));

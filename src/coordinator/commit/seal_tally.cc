@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/data/write_set.h"
+#include "protocol/name_digest.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -52,7 +53,10 @@ void SealTally::add_report(ServerId server, const wire::SealReport& report,
          .catalog_conflict = entry.catalog_conflict(),
          .implicit_creations = entry.has_implicit_creations()
                                    ? std::make_shared<wire::WriteSet>(entry.implicit_creations())
-                                   : nullptr});
+                                   : nullptr,
+         .name_change = entry.has_name_change()
+                            ? std::make_shared<wire::NameChange>(entry.name_change())
+                            : nullptr});
   }
 }
 
@@ -155,6 +159,9 @@ void SealTally::add_certificates(stored::CommitEpoch& command) const {
     *certificate.mutable_digest() = encode_digest(group.candidate);
     for (const Replica& replica : group.replicas) {
       if (!group.is_copy(replica)) continue;
+      if (replica.name_change && certificate.servers().empty()) {
+        add_name_change(*replica.name_change, *command.mutable_name_change());
+      }
       certificate.add_servers(replica.server.value);
       certificate.add_assignments(replica.assignment);
       if (replica.implicit_creations) creations.add_writes(*replica.implicit_creations);

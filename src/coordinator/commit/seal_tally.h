@@ -29,6 +29,7 @@ class SealTally {
     uint64_t finished_repair_attempt = 0;
     std::string catalog_conflict;
     std::shared_ptr<const wire::WriteSet> implicit_creations;  // Null if there are none.
+    std::shared_ptr<const wire::NameChange> name_change;       // Likewise.
   };
   struct Group {
     absl::InlinedVector<Replica, kReplicaCount> replicas;

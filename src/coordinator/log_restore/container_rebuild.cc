@@ -212,6 +212,8 @@ Status add_confirmed_commit(EpochNumber epoch, const ContainerInventory& invento
   range.set_first(epoch);
   range.set_last(epoch);
   newest.mutable_info()->set_highest_committed_epoch(epoch);
+  // No record has the names of this epoch, so its sum is unknown.
+  newest.mutable_info()->add_name_digests()->set_first_epoch(epoch);
   newest.mutable_info()->set_next_epoch(std::max(newest.info().next_epoch(), epoch + 1));
   return {};
 }

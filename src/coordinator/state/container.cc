@@ -9,6 +9,7 @@
 #include "coordinator/state/validation.h"
 #include "protocol/container_record.h"
 #include "protocol/data/catalog.h"
+#include "protocol/name_digest.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -193,6 +194,7 @@ Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochReque
   if (epoch.get_deferral()) *response.mutable_deferral() = *epoch.get_deferral();
   response.set_highest_committed_epoch(get_committed_epoch());
   response.set_has_accepted_loss(info_.has_accepted_loss());
+  response.set_lacks_name_digest(lacks_name_digest(info_));
   response.set_map_version(epoch.get_open_map_version());
   response.set_open_unix_ms(epoch.describe_epoch().open_unix_ms());
   if (!opening_positions_.empty()) *response.mutable_opening_position() = opening_positions_.back();
@@ -405,6 +407,7 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
   histories_.append_commit(command);
   retain_replicated_epoch(epoch, command);
   retain_visible_commit();
+  apply_name_change(command.epoch(), command.name_change());
   info_.set_highest_committed_epoch(command.epoch());
   advance_next_epoch(command.epoch());
   info_.set_commit_unix_ms(context.unix_ms);

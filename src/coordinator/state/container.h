@@ -65,6 +65,7 @@ class Container {
   stored::Container save_state() const;
 
   Status update_settings(const wire::ContainerSettings& settings, ApplyContext& context);
+  void record_name_digest(const wire::RecordNameDigestRequest& request, ApplyContext& context);
   void record_accepted_loss() { info_.set_has_accepted_loss(true); }
 
   Status check_takeover(const wire::TakeOverRequest& request) const;
@@ -158,6 +159,8 @@ class Container {
   EpochNumber find_unrelated_update(uint64_t run, const std::set<EpochNumber>& dependencies) const;
   Status apply_base_rule(const OpenEpoch& epoch, ApplyContext& context);
   // Sets other_run_epoch in `info`, which describes `epoch`.
+  void apply_name_change(EpochNumber epoch, const wire::NameChange& change);
+  void append_name_digest(wire::NameDigest digest);
   void record_writes(const OpenEpoch& epoch, const wire::WriteSet& implicit_creations,
                      wire::EpochInfo& info, ApplyContext& context);
   // See wire::TakeOverResponse.

@@ -412,6 +412,9 @@ Reply StateMachine::apply_container_request(const Message& request, ApplyContext
       return make_reply(
           container.acquire_pin(request.acquire_pin(), context, /*may_refuse_for_space=*/true),
           &Message::mutable_pin_info);
+    case Message::kRecordNameDigest:
+      container.record_name_digest(request.record_name_digest(), context);
+      return make_reply(Status());
     case Message::kRenewPin:
       return make_reply(container.renew_pin(request.renew_pin(), context));
     case Message::kPrunePins:

@@ -176,6 +176,12 @@ std::string describe_object_spec(const std::optional<ArraySpec>& array) {
   return text;
 }
 
+EpochNumber decode_absent_epoch(std::string_view value) {
+  wire::CatalogValue decoded;
+  const bool is_valid = decoded.ParseFromArray(value.data(), static_cast<int>(value.size()));
+  return is_valid ? decoded.absent_at() : 0;
+}
+
 Status check_catalog_updates(std::string_view name, const std::optional<std::string>& previous,
                              std::span<const CatalogUpdate> updates) {
   std::optional<ObjectSpec> committed;

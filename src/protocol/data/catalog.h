@@ -31,6 +31,9 @@ Result<std::optional<ArraySpec>> decode_object_spec(const wire::ObjectSpec& enco
 Status validate_array_spec(const ArraySpec& spec);
 std::string describe_object_spec(const std::optional<ArraySpec>& array);
 
+// Returns the `absent_at` of an encoded CatalogValue, or 0 if that is malformed.
+EpochNumber decode_absent_epoch(std::string_view value);
+
 struct CatalogUpdate {
   OrderKey order;
   std::string value;  // An encoded CatalogValue.

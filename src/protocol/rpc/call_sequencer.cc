@@ -39,6 +39,7 @@ bool needs_log_position(const wire::Message& request) {
     case Message::kIssueCredential:
     case Message::kJoinEpoch:
     case Message::kPrunePins:
+    case Message::kRecordNameDigest:
     case Message::kRenewCredential:
     case Message::kRenewPin:
     case Message::kRevokeCredential:

@@ -42,6 +42,11 @@ wire::LossReport encode_loss(GroupId group, const storage::SalvageLoss& loss) {
     encoded.set_byte_count(size.byte_count);
   }
   for (const std::string& name : loss.object_names) report.add_object_names(name);
+  for (const auto& [name, absent_at] : loss.creations) {
+    wire::Creation& creation = *report.add_creations();
+    creation.set_object(name);
+    creation.set_absent_at(absent_at);
+  }
   return report;
 }
 
@@ -268,6 +273,9 @@ Task<Result<Salvager::Copy>> Salvager::merge_streams(Attempt& attempt) {
     for (const auto& absence : acceptance->absences()) {
       for (const std::string& object : absence.objects())
         merger.add_absent_object(absence.epoch(), object);
+    }
+    for (const wire::Creation& creation : acceptance->creations()) {
+      merger.add_creation(creation.object(), creation.absent_at());
     }
   }
   const storage::SalvageLoss& loss = merger.get_loss();

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "common/lookup.h"
 #include "epochstore/limits.h"
+#include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"
 #include "storage/read/chunk_overlay.h"
 #include "storage/read/visibility.h"
@@ -293,9 +295,12 @@ void SalvageMerger::add_lost_keys(const std::string& object) {
       has_loss = true;
     }
     // Omitting the marker would reveal the object's earlier records if its deletion is lost.
-    if (has_loss && absent_objects_.contains({epoch, object})) {
+    const bool is_absent = absent_objects_.contains({epoch, object});
+    const EpochNumber* const absent_at = find_or_null(creations_, object);
+    if (has_loss && (is_absent || (absent_at != nullptr && *absent_at >= gaps.last_epoch))) {
       part_.add_record(prefix,
-                       {.kind = RecordKind::kEraseObject, .order = {epoch, 0, kUpdateSequence}});
+                       {.kind = RecordKind::kEraseObject,
+                        .order = {is_absent ? epoch : gaps.last_epoch, 0, kUpdateSequence}});
     }
   }
 }
@@ -507,7 +512,19 @@ void SalvageMerger::merge_value() {
   add_record(*update, get_written_epoch(*update), kUpdateSequence);
   const ObjectId object = get_sort_key_object(sort_key_);
   name_epoch_ = is_permanent_object(object) && update->kind != RecordKind::kDeleteKey ? epoch_ : 0;
-  if (object == kCatalogObject) loss_.object_names.insert(sort_key_.substr(kObjectPrefixBytes));
+  if (object == kCatalogObject) record_catalog_update(*update);
+}
+
+void SalvageMerger::record_catalog_update(const Record& update) {
+  const std::string& name = *loss_.object_names.insert(sort_key_.substr(kObjectPrefixBytes)).first;
+  if (update.kind != RecordKind::kPut) return;
+  BufferPool heap_pool(0);
+  const EpochNumber absent_at = decode_absent_epoch(
+      update.block_table.empty()
+          ? update.payload
+          : decode_payload(update.block_table, update.payload, heap_pool).value().view());
+  EpochNumber& lowest_epoch = loss_.creations.try_emplace(name, absent_at).first->second;
+  lowest_epoch = std::min(lowest_epoch, absent_at);
 }
 
 void SalvageMerger::merge_chunk() {

@@ -27,9 +27,10 @@ struct SalvageLoss {
   };
 
   std::map<Extent, Size> extents;
-  uint64_t fingerprint = 0;            // Of the exact keys, bytes and epochs.
-  std::set<std::string> object_names;  // All keys of the catalog that a source knows.
-  bool has_gaps = false;               // Some source does not know all of its records.
+  uint64_t fingerprint = 0;                      // Of the exact keys, bytes and epochs.
+  std::set<std::string> object_names;            // All keys of the catalog that a source knows.
+  std::map<std::string, EpochNumber> creations;  // By name; see wire::Creation.
+  bool has_gaps = false;                         // Some source does not know all of its records.
 };
 
 // Combines salvage streams into the parts of a full transfer. It takes each byte and value from any
@@ -47,6 +48,10 @@ class SalvageMerger {
   // records end there.
   void add_absent_object(EpochNumber epoch, std::string object) {
     absent_objects_.emplace(epoch, std::move(object));
+  }
+  // Likewise. No epoch up to `absent_at` has written data of `object`, so their loss spares it.
+  void add_creation(std::string object, EpochNumber absent_at) {
+    creations_[std::move(object)] = absent_at;
   }
 
   // Returns the next part, of about `max_bytes`; an empty one at the end. One call at a time.
@@ -102,12 +107,14 @@ class SalvageMerger {
   void add_value_part(const Record& record);
   std::optional<CompressedPayload> take_value(EpochNumber written_epoch);
   void merge_value();
+  void record_catalog_update(const Record& update);
   void merge_chunk();
 
   const GroupId group_;
   std::vector<Source> sources_;
   std::set<std::string> objects_;  // Those that add_lost_keys() has yet to see.
   std::set<std::pair<EpochNumber, std::string>> absent_objects_;
+  std::map<std::string, EpochNumber> creations_;
   bool has_read_gaps_ = false;
   bool has_read_changes_ = false;
   Gaps common_gaps_;
