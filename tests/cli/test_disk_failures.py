@@ -202,7 +202,8 @@ class DiskFailureTest(CliTestCase):
         self.run_command("put", "ocean", "state", stdin=encode_bytes(b"3333"))
         self.assertEqual(self.read_array(0, 4), b"3333")
         self.assertEqual(self.read_array(0, 4, "--snapshot", "before-loss-1"), b"1111")
-        self.assertIn("loss discard", self.run_command("ls", "ocean", exit_code=6))
+        # The only hidden name is declared again, so the name digest matches.
+        self.assertEqual([entry["name"] for entry in self.run_json("ls", "ocean")], ["state"])
         self.run_command("loss", "discard", "ocean")
         self.assertEqual([entry["name"] for entry in self.run_json("ls", "ocean")], ["state"])
         wait_until(lambda: self.run_json("cluster", "status")["healthy"])
