@@ -18,7 +18,8 @@ entry, or a part of it.
 | [commit-time](measurements/commit-time.md) | where a commit's time goes on one machine | |
 | [deferred-replication](design/deferred-replication.md) | a commit with two copies, and the third afterwards | |
 | [erasure-coded-commit](design/erasure-coded-commit.md) | a commit with a 2+1 code: built, measured and reverted | |
-| [runs](design/runs.md) | the base rule, the takeover and the checkpointer | |
+| [runs](design/runs.md) | the base rule, the takeover and the checkpointer | the base rule, by [read-epoch](design/read-epoch.md) |
+| [read-epoch](design/read-epoch.md) | the program states what it has read | |
 | [restart-after-loss](design/restart-after-loss.md) | keeping launches apart after lost data or a lost log | |
 | [timeouts](design/timeouts.md) | timeouts across leaders; one table, clock and connection class | |
 | [pin-lifetime](design/pin-lifetime.md) | time to live, and the pins of killed readers | |

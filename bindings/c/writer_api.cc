@@ -48,6 +48,8 @@ epochstore_status epochstore_open_conditional_epoch(const epochstore_container* 
                            options->independent, to_optional_timeout(options->writer_timeout_ms)};
     if (conditions != nullptr) {
       if (conditions->has_base_epoch) converted.base_epoch = conditions->base_epoch;
+      if (conditions->has_read_epoch) converted.read_epoch = conditions->read_epoch;
+      converted.overwrite = conditions->overwrite;
       converted.owner_generation = conditions->owner_generation;
     }
     return store_handle(container->container.open_epoch(number, converted), epoch);

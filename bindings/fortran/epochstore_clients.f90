@@ -209,7 +209,8 @@ contains
   end function
 
   !> Joins epoch `number` as one rank; the first caller creates it. Closes `epoch` first.
-  subroutine open_epoch(self, number, job, epoch, independent, writer_timeout, status, base_epoch)
+  subroutine open_epoch(self, number, job, epoch, independent, writer_timeout, status, base_epoch, &
+                        read_epoch, overwrite)
     class(epochstore_container), intent(in) :: self
     integer(int64), intent(in) :: number
     type(epochstore_job), intent(in) :: job
@@ -217,7 +218,8 @@ contains
     logical, intent(in), optional :: independent
     real(real64), intent(in), optional :: writer_timeout
     integer, intent(out), optional :: status
-    integer(int64), intent(in), optional :: base_epoch
+    integer(int64), intent(in), optional :: base_epoch, read_epoch
+    logical, intent(in), optional :: overwrite
     character(:, c_char), allocatable, target :: run_id
     type(c_epoch_conditions) :: conditions
     type(c_epoch_options) :: options
@@ -233,6 +235,12 @@ contains
       conditions%has_base_epoch = .true.
       conditions%base_epoch = base_epoch
     end if
+    if (present(read_epoch)) then
+      call check_minimum('read_epoch', [read_epoch], 0, code)
+      conditions%has_read_epoch = .true.
+      conditions%read_epoch = read_epoch
+    end if
+    if (present(overwrite)) conditions%overwrite = overwrite
     run_id = get_c_run_id(job)
     options = c_epoch_options(c_loc(run_id), job%rank, job%writer_count)
     if (present(independent)) options%independent = independent

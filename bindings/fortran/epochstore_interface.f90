@@ -25,6 +25,9 @@ module epochstore_interface
   type, bind(c) :: c_epoch_conditions
     logical(c_bool) :: has_base_epoch = .false.
     integer(c_int64_t) :: base_epoch = 0, owner_generation = 0
+    logical(c_bool) :: has_read_epoch = .false.
+    integer(c_int64_t) :: read_epoch = 0
+    logical(c_bool) :: overwrite = .false.
   end type
 
   type, bind(c) :: c_takeover

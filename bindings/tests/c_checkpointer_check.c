@@ -1,4 +1,4 @@
-// Takeovers, the base rule and the checkpointer, on at least two MPI ranks. The argument names a
+// Takeovers, conflicts and the checkpointer, on at least two MPI ranks. The argument names a
 // new container. fortran_checkpointer_check.f90 makes the same calls.
 
 #include <epochstore/epochstore_mpi.h>
@@ -44,6 +44,18 @@ static void write_checkpoints(epochstore_checkpointer* checkpointer, int rank) {
   }
 }
 
+static epochstore_status commit_deletion(const epochstore_container* container, uint64_t number,
+                                         const char* run_id,
+                                         epochstore_epoch_conditions conditions) {
+  const epochstore_epoch_options options = {.run_id = run_id, .writer_count = 1};
+  epochstore_epoch* epoch = NULL;
+  CHECK_OK(epochstore_open_conditional_epoch(container, number, &options, &conditions, &epoch));
+  CHECK_OK(epochstore_delete_object(epoch, "scratch"));
+  const epochstore_status status = epochstore_commit(epoch, NULL);
+  epochstore_close_epoch(epoch);
+  return status;
+}
+
 static void check_explicit_calls(const epochstore_container* container) {
   epochstore_takeover takeover;
   CHECK_OK(epochstore_take_over(container, "explicit", false, &takeover));
@@ -55,10 +67,17 @@ static void check_explicit_calls(const epochstore_container* container) {
   CHECK(epochstore_open_conditional_epoch(container, 5, &options, &conditions, &epoch) ==
         EPOCHSTORE_FENCED);
   conditions.owner_generation = takeover.owner_generation;
-  CHECK_OK(epochstore_open_conditional_epoch(container, 5, &options, &conditions, &epoch));
-  CHECK(epochstore_commit(epoch, NULL) == EPOCHSTORE_EPOCH_ABORTED);
-  epochstore_close_epoch(epoch);
+  CHECK(epochstore_open_conditional_epoch(container, 5, &options, &conditions, &epoch) ==
+        EPOCHSTORE_EPOCH_ABORTED);
   CHECK_OK(epochstore_release_ownership(container, "explicit", takeover.owner_generation));
+
+  CHECK_OK(commit_deletion(container, 6, "first", (epochstore_epoch_conditions){0}));
+  CHECK(commit_deletion(container, 7, "second", (epochstore_epoch_conditions){0}) ==
+        EPOCHSTORE_EPOCH_ABORTED);
+  CHECK_OK(commit_deletion(container, 8, "second",
+                           (epochstore_epoch_conditions){.has_read_epoch = true, .read_epoch = 6}));
+  CHECK_OK(
+      commit_deletion(container, 9, "third", (epochstore_epoch_conditions){.overwrite = true}));
 }
 
 int main(int argument_count, char** arguments) {

@@ -19,7 +19,8 @@ program fortran_api_check
   call read_array()
   call read_metadata()
   call snapshot%release()
-  call container%open_epoch(2_int64, epochstore_job(epochstore_generate_run_id()), epoch)
+  call container%open_epoch(2_int64, epochstore_job(epochstore_generate_run_id()), epoch, &
+    read_epoch=1_int64)
   call write_sections()
   call write_types()
   call write_metadata()

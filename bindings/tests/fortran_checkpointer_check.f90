@@ -75,10 +75,24 @@ contains
     call container%open_epoch(next_epoch, epochstore_job('explicit', owner_generation=2), epoch, &
       status=status)
     if (status /= epochstore_fenced) error stop 'the earlier generation is not fenced'
-    call container%open_epoch(next_epoch, job, epoch, base_epoch=0_int64)
-    call epoch%commit(status=status)
+    call container%open_epoch(next_epoch, job, epoch, base_epoch=0_int64, status=status)
     if (status /= epochstore_epoch_aborted) error stop 'base_epoch has no effect'
-    call epoch%close()
     call container%release_ownership(job)
+
+    call container%open_epoch(next_epoch + 1, epochstore_job('first'), epoch)
+    call epoch%delete_object('scratch')
+    call epoch%commit()
+    call container%open_epoch(next_epoch + 2, epochstore_job('second'), epoch)
+    call epoch%delete_object('scratch')
+    call epoch%commit(status=status)
+    if (status /= epochstore_epoch_aborted) error stop 'the default read_epoch is not 0'
+    call container%open_epoch(next_epoch + 3, epochstore_job('second'), epoch, &
+      read_epoch=next_epoch + 1)
+    call epoch%delete_object('scratch')
+    call epoch%commit()
+    call container%open_epoch(next_epoch + 4, epochstore_job('third'), epoch, overwrite=.true.)
+    call epoch%delete_object('scratch')
+    call epoch%commit()
+    call epoch%close()
   end subroutine
 end program

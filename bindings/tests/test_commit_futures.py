@@ -3,7 +3,6 @@
 import asyncio
 import concurrent.futures
 import gc
-import pickle
 import sys
 import threading
 import weakref
@@ -131,21 +130,3 @@ def test_finished_future_keeps_no_client(container, should_abort):
     del client, ranks
     wait_until(lambda: gc.collect() >= 0 and reference() is None)
     assert isinstance(future.exception(), epochstore.EpochAbortedError) == should_abort
-
-
-def test_abort_of_a_dropped_container_starts_a_retry(container, monkeypatch):
-    def commit_step(source):
-        epoch = source.open_epoch(source.get_next_epoch())
-        epoch.attrs["step"] = epoch.number
-        return epoch.commit_async()
-
-    monkeypatch.setattr("epochstore.client._BOUND_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
-    client = epochstore.connect()
-    copy = pickle.loads(pickle.dumps(client.open_container(container.name)))
-    commit_step(container).result()
-    future = commit_step(client.open_container(container.name))
-    gc.collect()
-    assert isinstance(future.exception(), epochstore.EpochAbortedError)
-    with copy.acquire_snapshot() as snapshot:
-        pickle.loads(pickle.dumps(snapshot))
-    assert commit_step(client.open_container(container.name)).result().epoch == 3

@@ -1,6 +1,7 @@
 """Dask workers survive errors of the store, and datasets keep their pins across processes."""
 
 import asyncio
+import contextlib
 import gc
 import os
 import pickle
@@ -24,7 +25,6 @@ from harness import (
     start_process,
     wait_until,
 )
-from test_base_rule import open_multiple
 from test_xarray import start_dask_cluster
 
 import epochstore
@@ -41,9 +41,13 @@ def dask_client(client, output_directory):
         yield dask_client
 
 
-def commit_values(container, values):
+def open_multiple(source, **options):
+    return xarray.open_mfdataset([source], engine="epochstore", **options)
+
+
+def commit_values(container, values, **options):
     for value in values:
-        write_dataset(container, xarray.Dataset({"sst": ("x", np.full(4, value))}))
+        write_dataset(container, xarray.Dataset({"sst": ("x", np.full(4, value))}), **options)
 
 
 def test_dataset_that_a_worker_opened_keeps_its_pin_until_it_is_closed(container, dask_client):
@@ -78,9 +82,9 @@ def test_copies_of_many_clients_share_one_connection(container, dask_client):
     assert dask_client.submit(count_descriptors, containers, pure=False).result() < first_count + 20
 
 
-def write_lazy_dataset(container):
+def write_lazy_dataset(container, **options):
     dataset = xarray.Dataset({"sst": ("x", dask.array.arange(10, chunks=5))})
-    return write_dataset(container, dataset).epoch
+    return write_dataset(container, dataset, **options).epoch
 
 
 def test_tasks_that_write_datasets_leave_threads_for_the_blocks(client, container, dask_client):
@@ -127,7 +131,8 @@ def test_worker_writes_for_a_client_that_connected_after_a_log_rebuild(ocean, ou
         with run_without_logs(directory):
             run_command(EXECUTABLE, "cluster", "rebuild-log", "--directory", directory)
         run_command(EXECUTABLE, "cluster", "up", "--directory", directory)
-        assert write_lazy_dataset(epochstore.connect().open_container(ocean.name)) > 1
+        reopened = epochstore.connect().open_container(ocean.name)
+        assert write_lazy_dataset(reopened, overwrite=True) > 1
 
 
 def count_pins(container):
@@ -213,148 +218,44 @@ def test_variable_that_the_client_passes_on_keeps_its_pin(container, dask_client
     wait_until(lambda: run_lease_round(container, dask_client))
 
 
-@pytest.mark.parametrize("has_failed_call", [False, True])
-def test_parallel_open_moves_the_base_of_the_caller(container, dask_client, has_failed_call):
+def test_increment_of_a_parallel_open_loses_no_update(container, dask_client):
     other = epochstore.connect().open_container(container.name)
     commit_values(other, [0])
     with open_multiple(container, parallel=True) as dataset:
         commit_values(other, [100])
-        if has_failed_call:
-            with pytest.raises(ValueError, match="not in list"):
-                open_multiple(container, parallel=True, attrs_file="absent")
-        with pytest.raises(epochstore.EpochAbortedError, match="conflict"):
-            write_dataset(container, dataset + 1)
+        for options in {}, {"read_epoch": 1}:
+            with pytest.raises(epochstore.EpochAbortedError, match="conflict"):
+                write_dataset(container, dataset + 1, **options)
     with open_multiple(container, parallel=True) as dataset:
-        write_dataset(container, dataset + 1)
+        write_dataset(container, dataset + 1, read_epoch=2)
     assert xarray.load_dataset(other)["sst"].values.tolist() == [101] * 4
 
 
-def test_parallel_open_keeps_the_base_of_a_container_that_is_no_source(container, dask_client):
-    other = epochstore.connect().open_container(container.name)
-    commit_values(container, [0])
-    commit_values(other, [100])
-    open_multiple(other, parallel=True, preprocess=lambda dataset, _=container: dataset).close()
-    with (
-        pytest.raises(epochstore.EpochAbortedError, match="conflict"),
-        container.open_epoch(3) as epoch,
-    ):
-        epoch.open_array("sst")[0] = 1
-
-
-def test_variable_that_a_task_returns_moves_the_base_of_the_caller(container, dask_client):
-    other = epochstore.connect().open_container(container.name)
-    commit_values(other, [0])
-    variable = open_variable_in_task(container, dask_client)
-    commit_values(other, [100])
-    with pytest.raises(epochstore.EpochAbortedError, match="conflict"):
-        write_dataset(container, (variable + 1).to_dataset())
-
-
-CACHED_RESULT_BUG = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/conflicts/repeated-submit-loses-update.md",
-)
-
-
-@pytest.mark.parametrize(
-    "form",
-    [
-        "container",
-        "client",
-        "closure",
-        "client_closure",
-        "scattered",
-        "scattered_client",
-        "scattered_attribute",
-        "scattered_without_hash",
-        "task_result",
-        pytest.param("task_attribute", marks=CACHED_RESULT_BUG),
-    ],
-)
+@pytest.mark.parametrize("form", ["container", "closure", "scattered", "task_result", "name"])
 def test_repeated_submit_loses_no_update(container, dask_client, form):
-    def load_values(source):
-        return xarray.load_dataset(source, engine="epochstore")["sst"].values
+    def load_value(source):
+        dataset = xarray.load_dataset(source, engine="epochstore")
+        return dataset["sst"].values[0], dataset.encoding["epoch"]
 
-    def load_from_client(source):
-        return load_values(source.open_container(name))
-
-    def load_attribute(settings):
-        return load_values(settings.source)
-
-    class Settings:
-        def __init__(self, source):
-            self.source = source
-
-    client, name = epochstore.connect(), container.name
-    original = client.open_container(name)
     function, make_argument = {
-        "container": (load_values, lambda: original),
-        "client": (load_from_client, lambda: client),
-        "closure": (lambda _: load_values(original), int),
-        "client_closure": (lambda _: load_from_client(client), int),
-        "scattered": (load_values, lambda: dask_client.scatter(original)),
-        "scattered_client": (load_from_client, lambda: dask_client.scatter(client)),
-        "scattered_attribute": (load_attribute, lambda: dask_client.scatter(Settings(original))),
-        "scattered_without_hash": (
-            load_attribute,
-            lambda: dask_client.scatter(Settings(original), hash=False),
-        ),
-        "task_result": (load_values, lambda: dask_client.submit(lambda: original)),
-        "task_attribute": (load_attribute, lambda: dask_client.submit(Settings, original)),
+        "container": (load_value, lambda: container),
+        "closure": (lambda _: load_value(container), int),
+        "scattered": (load_value, lambda: dask_client.scatter(container)),
+        "task_result": (load_value, lambda: dask_client.submit(lambda: container)),
+        "name": (load_value, lambda: container.name),
     }[form]
     task = function, make_argument()
-    futures = []  # Dask keeps their results.
-    for value in 0, 100:
-        commit_values(epochstore.connect().open_container(name), [value])
-        original.acquire_snapshot().release()
-        for _ in range(2):
-            futures.append(dask_client.submit(*task))
-            commit_values(original, [futures[-1].result(TIMEOUT_SECONDS)[0] + 1])
-        assert load_values(name).tolist() == [value + 2] * 4
-
-
-@pytest.mark.parametrize(
-    "form",
-    [
-        "published",
-        "persisted",
-        "delayed_future",
-        "delayed_container",
-        pytest.param("computed", marks=CACHED_RESULT_BUG),
-    ],
-)
-def test_repeated_pure_delayed_call_loses_no_update(container, dask_client, form):
-    def load_values(source):
-        return xarray.load_dataset(source, engine="epochstore")["sst"].values
-
     commit_values(container, [0])
-    if form == "published":
-        dask_client.publish_dataset(source=dask_client.scatter(container))
-        wait_until(lambda: not dask_client.futures)  # Dask forgets the future's type.
-        source = dask_client.get_dataset("source")
-    elif form == "computed":
-        source = dask.delayed([container])[0]
-    elif form == "persisted":
-        source = dask_client.persist(dask.delayed(container))
-    else:
-        source = dask.delayed(
-            dask_client.scatter(container) if form == "delayed_future" else container
-        )
-    futures = []  # Dask keeps their results.
+    futures, commit_count = [], 0  # Dask keeps the results of the futures.
     for _ in range(3):
-        futures.append(dask_client.compute(dask.delayed(load_values, pure=True)(source)))
-        commit_values(container, [futures[-1].result(TIMEOUT_SECONDS)[0] + 1])
-    assert load_values(container).tolist() == [3] * 4
-
-
-def test_only_the_future_of_a_container_changes_its_token(container, dask_client):
-    futures = [dask_client.scatter(container), dask_client.scatter(np.zeros(1))]
-    tokens = [dask.base.tokenize(future) for future in futures]
-    assert [dask.base.tokenize(future) for future in futures] == tokens
-    container.acquire_snapshot().release()
-    assert dask.base.tokenize(futures[0]) != tokens[0]
-    assert dask.base.tokenize(futures[1]) == tokens[1]
+        futures.append(dask_client.submit(*task))
+        value, read_epoch = futures[-1].result(TIMEOUT_SECONDS)
+        with contextlib.suppress(epochstore.EpochAbortedError):
+            commit_values(container, [value + 1], read_epoch=read_epoch)
+            commit_count += 1
+    assert load_value(container)[0] == commit_count
+    # Only a task whose pickle has the container itself is computed again.
+    assert commit_count == (3 if form in ("container", "closure") else 1)
 
 
 @pytest.mark.parametrize("is_async", [False, True])
@@ -504,7 +405,9 @@ def test_dataset_that_a_forked_pool_opened_keeps_its_pin(container):
         dataset = open_multiple(container, parallel=True)
     with dataset:
         # A new client prunes the pins of processes that have exited.
-        commit_values(epochstore.connect().open_container(container.name), [2, 3, 4])
+        commit_values(
+            epochstore.connect().open_container(container.name), [2, 3, 4], overwrite=True
+        )
         assert count_pins(container) == 1
         assert dataset["sst"].values.tolist() == [1] * 4
 

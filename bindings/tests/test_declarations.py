@@ -92,9 +92,9 @@ def test_two_runs_can_create_the_same_object(container, other_container):
     assert list_names(container) == ["field", "new"]
 
 
-@pytest.mark.parametrize("base_epoch", [2, None])
+@pytest.mark.parametrize("argument", ["base_epoch", "read_epoch"])
 def test_creation_after_an_overlapping_deletion_counts_as_an_update(
-    container, other_container, base_epoch
+    container, other_container, argument
 ):
     with container.open_epoch(2) as deleting_epoch:
         deleting_epoch.delete_object("field")
@@ -106,7 +106,7 @@ def test_creation_after_an_overlapping_deletion_counts_as_an_update(
     assert list_names(container) == ["field"]
     with (
         pytest.raises(epochstore.EpochAbortedError),
-        third_container.open_epoch(4, base_epoch=base_epoch) as epoch,
+        third_container.open_epoch(4, **{argument: 2}) as epoch,
     ):
         epoch.delete_object("field")
 

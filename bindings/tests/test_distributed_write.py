@@ -2,6 +2,7 @@
 
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import dask.array
 import numpy as np
@@ -142,21 +143,30 @@ def test_worker_without_a_rank_returns_its_blocks(container, dask_client, monkey
         assert_identical(load_dataset(container), sign * EXPECTED)
 
 
-def test_base_is_that_of_the_calling_process(client, container):
+def test_read_epoch_is_that_of_the_calling_process(client, container):
     other_container = epochstore.connect(client.config_path).open_container(container.name)
     with xarray.open_dataset(container, chunks={}) as outdated:
-        write_dataset(other_container, PREVIOUS * 10)
+        write_dataset(other_container, PREVIOUS * 10, overwrite=True)
         with pytest.raises(epochstore.EpochAbortedError, match="field"):
-            write_dataset(container, outdated + 1)
+            write_dataset(container, outdated + 1, read_epoch=outdated.encoding["epoch"])
     with xarray.open_dataset(container, chunks={}) as current:
-        write_dataset(container, current + 1)
+        write_dataset(container, current + 1, read_epoch=current.encoding["epoch"])
     assert load_dataset(container)["field"].values.tolist() == [11, 21]
 
 
-def test_repeated_epoch_keeps_the_base(client, container, output_directory):
-    kill_once = make_single_fault(output_directory, lambda: os.kill(os.getpid(), signal.SIGKILL))
-    other_container = epochstore.connect(client.config_path).open_container(container.name)
-    write_dataset(other_container, PREVIOUS * 10)
-    with pytest.raises(epochstore.EpochAbortedError, match="epoch 4.*field"):
-        write_dataset(container, make_lazy_dataset(kill_once))
+def test_repeated_epoch_keeps_its_read_epoch(client, container, output_directory):
+    def kill_worker():
+        os.kill(os.getpid(), signal.SIGKILL)
+
+    # This epoch commits only after the first attempt has checked its conflicts.
+    other = epochstore.connect(client.config_path).open_container(container.name)
+    lower = other.open_epoch(2, overwrite=True)
+    write_dataset(lower, PREVIOUS * 10)
+    dataset = make_lazy_dataset(make_single_fault(output_directory, kill_worker))
+    with ThreadPoolExecutor() as executor:
+        write = executor.submit(write_dataset, container, dataset, read_epoch=1)
+        wait_until(lambda: container.get_next_epoch() > 4)
+        lower.commit()
+        with pytest.raises(epochstore.EpochAbortedError, match="epoch 4.*field"):
+            write.result()
     assert load_dataset(container)["field"].values.tolist() == [10, 20]

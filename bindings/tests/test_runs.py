@@ -1,4 +1,4 @@
-"""The base rule, takeovers and the checkpointer. Each run has a client of its own."""
+"""Conflicts, takeovers and the checkpointer. Each run has a client of its own."""
 
 import os
 import signal
@@ -77,8 +77,10 @@ def model(container):
     ],
 )
 @pytest.mark.parametrize("commits_before_join", [True, False])
-def test_base_rule(model, other_update, own_update, is_conflict, commits_before_join):
-    other_epoch = connect_again(model).open_epoch(2)
+def test_conflict_needs_a_common_item(
+    model, other_update, own_update, is_conflict, commits_before_join
+):
+    other_epoch = connect_again(model).open_epoch(2, read_epoch=1)
     UPDATES[other_update](other_epoch)
     if commits_before_join:
         other_epoch.commit()
@@ -89,16 +91,15 @@ def test_base_rule(model, other_update, own_update, is_conflict, commits_before_
     if not is_conflict:
         assert own_epoch.commit().epoch == 3
         return
-    with pytest.raises(epochstore.EpochAbortedError, match="conflict: its base is epoch 1"):
+    with pytest.raises(epochstore.EpochAbortedError, match="conflict: its read_epoch is 0"):
         own_epoch.commit()
     with pytest.raises(epochstore.EpochAbortedError, match="conflict"):
         commit_update(model, own_update)
-    model.acquire_snapshot().release()
-    commit_update(model, own_update)
+    commit_update(model, own_update, read_epoch=2)
 
 
 def test_explicit_base_conflicts_with_any_update_and_independent_with_none(model):
-    commit_update(connect_again(model), "element")
+    commit_update(connect_again(model), "element", overwrite=True)
     with pytest.raises(epochstore.EpochAbortedError, match="conflict"):
         commit_update(model, "key", base_epoch=1)
     with pytest.raises(epochstore.EpochAbortedError, match="epoch 3, which was aborted"):
@@ -106,17 +107,17 @@ def test_explicit_base_conflicts_with_any_update_and_independent_with_none(model
     with pytest.raises(epochstore.InvalidArgumentError, match="base_epoch 99"):
         commit_update(model, "key", base_epoch=99)
     commit_update(model, "element", independent=True)
-    commit_update(model, "element", base_epoch=2)
+    commit_update(model, "element", base_epoch=5)
 
 
-def test_base_is_the_lowest_of_the_ranks_and_covers_abbreviated_write_sets(model):
-    commit_update(connect_again(model), "element")
+def test_read_epoch_is_the_lowest_of_the_ranks_and_covers_abbreviated_write_sets(model):
+    commit_update(connect_again(model), "element", overwrite=True)
     other_rank = connect_again(model)
     # Rank 1 first misses, and then hits, the coordinator's cache of write sets.
     for number in 3, 4:
         job = {"run_id": "job", "writer_count": 2}
         future = model.open_epoch(number, rank=0, **job).commit_async()
-        epoch = other_rank.open_epoch(number, rank=1, **job)
+        epoch = other_rank.open_epoch(number, rank=1, read_epoch=2, **job)
         UPDATES["element"](epoch)
         epoch.attrs.update({f"parameter{index}": index for index in range(50)})
         with pytest.raises(epochstore.EpochAbortedError, match=r'conflict.*object "uvel1"'):
@@ -141,7 +142,7 @@ def test_takeover_fences_undecided_epochs_and_needs_force_while_the_owner_lives(
     successor.release_ownership(successor.take_over(force=True))
     with pytest.raises(epochstore.FencedError):
         commit_update(owner, "element")
-    commit_update(connect_again(model), "element")
+    commit_update(connect_again(model), "element", overwrite=True)
 
 
 def test_takeover_of_a_paused_owner_needs_no_force_after_writer_timeout(client):

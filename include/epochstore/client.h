@@ -56,17 +56,10 @@ class Container {
   // 0. A later rebuild fences the client's writes.
   uint64_t get_rebuild_id() const;
 
-  // These four are for a library between the client and its callers.
-  // Returns a handle with a base of its own (see EpochOptions::independent), as a new client's has.
+  // Returns a handle whose epochs do not depend on this one's, like the handle of a new client.
   Container create_separate_handle() const;
-  // Moves the base as opening a snapshot of the committed `epoch` does. Does not block.
-  Status record_snapshot(EpochNumber epoch) const;
-  // Lowers the base to `max_epoch`, which also becomes the base of a handle that has none, and
-  // raises it to `min_epoch`. Both are committed epochs. Does not block.
-  Status clamp_base(EpochNumber min_epoch, std::optional<EpochNumber> max_epoch) const;
-  // Returns a function that moves the base back to its present value, for a call whose result does
-  // not reach the caller. Neither blocks.
-  Result<std::function<void()>> save_base() const;
+  // Returns the highest committed epoch that this client has seen. Does not block.
+  EpochNumber get_observed_epoch() const;
 
   // Collective; call it once per launch. Takes the container over, and returns the checkpointer
   // that restarts the job and numbers its epochs.
@@ -145,9 +138,6 @@ class Client {
 
   // Differs between clusters, also if one replaces another at the same addresses.
   std::string get_cluster_identity() const;
-  // Each container's highest committed epoch, by Container::get_identity(). For a library between
-  // the client and its callers.
-  Result<std::map<std::string, EpochNumber>> list_committed_epochs() const;
   // This client's counters and gauges, by Prometheus series name.
   Result<std::map<std::string, double>> get_metrics() const;
 

@@ -102,11 +102,17 @@ typedef struct epochstore_epoch_options {
   uint64_t writer_timeout_ms;
 } epochstore_epoch_options;
 
+// Set at most one of `has_base_epoch`, `has_read_epoch` and `overwrite`.
 typedef struct epochstore_epoch_conditions {
-  // The epoch aborts if another run has updated anything since `base_epoch`.
+  // The epoch aborts if another run has updated anything after `base_epoch`.
   bool has_base_epoch;
   uint64_t base_epoch;
   uint64_t owner_generation;  // Of this run's takeover. The join fails after any later one.
+  // The epoch aborts if another run has updated one of its arrays, keys or attributes after
+  // `read_epoch`. The default is 0, or for the owner the epoch of its takeover.
+  bool has_read_epoch;
+  uint64_t read_epoch;
+  bool overwrite;  // Uses the highest committed epoch at the join as `read_epoch`.
 } epochstore_epoch_conditions;
 
 typedef struct epochstore_takeover {

@@ -166,20 +166,27 @@ struct EpochOptions {
   std::string run_id;  // Unique per job launch, equal on all ranks.
   uint32_t rank = 0;
   uint32_t writer_count = 1;
-  // By default an epoch is an increment. It aborts if it updates an array, key or attribute that
-  // another run has updated since this client last opened a snapshot (or else first joined an
-  // epoch) and last committed that item. It also aborts with an earlier epoch of this rank whose
-  // outcome the caller has not observed. An independent epoch, such as a full checkpoint, does
-  // neither.
+  // For an epoch that depends on no earlier one, such as a full checkpoint. It has no conflicts,
+  // and does not abort with an earlier epoch of this rank whose outcome is unobserved.
   bool independent = false;
   std::optional<std::chrono::milliseconds> writer_timeout;
-  // Replaces the default base. The epoch then aborts if another run has since updated anything.
+  // Like `read_epoch`, but an update of any item of the container by another run conflicts.
   std::optional<EpochNumber> base_epoch;
   // Of this run's Takeover, or 0. The join fails with kFenced after any later takeover.
   uint64_t owner_generation = 0;
   // For tools that write once. The join fails with kConflict while the run that opened the last
   // epoch is alive, since that run may count on the next epoch number.
   bool yields_to_active_run = false;
+  // The epoch that the program has read. This epoch aborts with a conflict if another run has
+  // updated one of its arrays, keys or attributes after that. The default is 0, or for the owner
+  // the epoch of its takeover. A rank sets at most one of `independent`, `base_epoch`, `read_epoch`
+  // and `overwrite`.
+  std::optional<EpochNumber> read_epoch;
+  // Uses the highest committed epoch at the join as `read_epoch`.
+  bool overwrite = false;
+  // Conflicts are checked as if no other epoch had this `run_id`. For threads that share a
+  // `run_id`, and must not overwrite each other's updates.
+  bool is_separate_run = false;
 };
 
 struct TakeoverOptions {

@@ -78,6 +78,10 @@ class Epoch {
   // Aborts a Checkpoint without ending this rank's updates, and returns true. Any other epoch, or a
   // finished rank, is left unchanged.
   Result<bool> discard_updates(std::string_view reason);
+  // Aborts the epoch now if this rank's updates so far conflict with a committed epoch, such as
+  // before a long computation. With `uses_default_read_epoch`, they are checked as if no rank had
+  // passed `read_epoch` or `overwrite`.
+  Status check_conflict(bool uses_default_read_epoch = false);
 
   // An empty `object_name` means the container itself.
   Status set_attribute(std::string_view object_name, std::string_view name, const Attribute& value);

@@ -80,16 +80,13 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [A stale increment committed after its client had changed its `run_id`](conflicts/changed-run-id-loses-update.md) |
-| open | [A failed `open_mfdataset` moves the base](conflicts/failed-mfdataset-moves-base.md) |
-| open | [`open_mfdataset(parallel=True)` hid a conflict](conflicts/parallel-open-hides-conflict.md) |
-| open | [A repeated `submit` lost an update](conflicts/repeated-submit-loses-update.md) |
-| open | [The epochs of task results reached too few or too many callers](conflicts/task-epochs-reach-wrong-client.md) |
 | fixed | [A client's base moved without a read by its caller](conflicts/base-moves-without-a-read.md) |
+| fixed | [A stale increment committed after its client had changed its `run_id`](conflicts/changed-run-id-loses-update.md) |
 | fixed | [Rank 0's clean-up after a model conflicted with its own job](conflicts/cleanup-after-model-conflicts.md) |
 | fixed | [A dependency hid an earlier update of its run from `base_epoch`](conflicts/dependency-hides-update-of-its-run.md) |
 | fixed | [A commit with `base_epoch` hid a peer's update from the client's next run](conflicts/explicit-base-in-shared-run-loses-update.md) |
 | fixed | [`base_epoch` turned off the check for another rank's update](conflicts/explicit-base-loses-peer-update.md) |
+| fixed | [A failed `open_mfdataset` moves the base](conflicts/failed-mfdataset-moves-base.md) |
 | fixed | [An `open_dataset` that failed in xarray moved the base](conflicts/failed-open-dataset-moves-base.md) |
 | fixed | [A failed takeover dropped the dependency on an unobserved abort](conflicts/failed-takeover-drops-dependency.md) |
 | fixed | [A forked child blocked on the mutex of `ReadItems`](conflicts/forked-child-blocks-on-read-items.md) |
@@ -98,13 +95,16 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [An open in `preprocess` hid a conflict](conflicts/mfdataset-base-is-last-open.md) |
 | fixed | [New ranks could follow an undecided setup epoch only with their first join](conflicts/new-ranks-abort-second-pipelined-epoch.md) |
 | fixed | [After a large job, a rank conflicted over new keys and its own](conflicts/own-keys-conflict-after-large-job.md) |
+| fixed | [`open_mfdataset(parallel=True)` hid a conflict](conflicts/parallel-open-hides-conflict.md) |
 | fixed | [A commit of another client of the same run hid a conflict](conflicts/peer-commit-hides-other-run.md) |
 | fixed | [One rank's dependency hid a conflict from the other ranks](conflicts/peer-dependency-hides-conflict.md) |
+| fixed | [A repeated `submit` lost an update](conflicts/repeated-submit-loses-update.md) |
 | fixed | [A retry that selected the same epoch again lost an update](conflicts/retry-of-selected-epoch-loses-update.md) |
 | fixed | [A scattered or delayed source of `open_mfdataset` got no base](conflicts/scattered-source-sets-no-base.md) |
 | fixed | [A shared connection or rank 0 hid a conflict](conflicts/shared-client-hides-conflict.md) |
 | fixed | [A job conflicts with its own single-rank epoch after a change of `run_id`](conflicts/single-rank-epoch-conflicts-with-next-run.md) |
 | fixed | [A stale increment committed beyond the write-set limits](conflicts/stale-increment-beyond-write-set-limits.md) |
+| fixed | [The epochs of task results reached too few or too many callers](conflicts/task-epochs-reach-wrong-client.md) |
 | fixed | [Plain values of a Dask task hid a conflict](conflicts/task-values-hide-conflict.md) |
 | fixed | [The record of read items exempted too much](conflicts/unrecorded-read-loses-peer-update.md) |
 | fixed | [A large epoch of another client of the run hid a conflict](conflicts/widened-epoch-of-same-run-hides-conflict.md) |

@@ -42,7 +42,8 @@ Status write_epoch(Session& session, const PutArguments& arguments,
   RETURN_IF_ERROR(container);
   auto epoch = container->open_epoch(
       *number, {.run_id = fmt::format("put-{:016x}", session.generate_token()),
-                .yields_to_active_run = !arguments.epoch});
+                .yields_to_active_run = !arguments.epoch,
+                .overwrite = true});
   if (epoch.status().code() == ErrorCode::kConflict && !arguments.epoch) {
     return make_error(ErrorCode::kConflict, "{}: wait until it ends, or give --epoch",
                       epoch.status().message());

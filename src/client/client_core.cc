@@ -20,6 +20,22 @@ using SnapshotPointer = std::shared_ptr<SnapshotReader>;
 // By how much wait_for_epoch() may exceed its timeout.
 constexpr Duration kFinalQueryTimeout = std::chrono::seconds(2);
 
+Status validate_condition(EpochNumber epoch, const EpochOptions& options) {
+  std::vector<std::string_view> names;
+  if (options.read_epoch) names.emplace_back("read_epoch");
+  if (options.base_epoch) names.emplace_back("base_epoch");
+  if (options.overwrite) names.emplace_back("overwrite");
+  if (options.independent) names.emplace_back("independent");
+  if (names.size() > 1) {
+    return make_error(ErrorCode::kInvalidArgument, "{} and {} are mutually exclusive", names[0],
+                      names[1]);
+  }
+  const std::optional<EpochNumber> read_epoch = std::max(options.read_epoch, options.base_epoch);
+  if (!read_epoch || *read_epoch < epoch) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{} {} must be below epoch {}", names[0],
+                    *read_epoch, epoch);
+}
+
 Status validate_join(EpochNumber epoch, std::span<const EpochOptions> options) {
   if (epoch > kMaxEpoch) {
     return make_error(ErrorCode::kLimitExceeded, "epoch {} exceeds the limit of {}", epoch,
@@ -34,13 +50,7 @@ Status validate_join(EpochNumber epoch, std::span<const EpochOptions> options) {
       return make_error(ErrorCode::kInvalidArgument, "rank {} must be below writer_count {}",
                         rank.rank, rank.writer_count);
     }
-    if (rank.base_epoch && rank.independent) {
-      return {ErrorCode::kInvalidArgument, "base_epoch and independent are mutually exclusive"};
-    }
-    if (rank.base_epoch && *rank.base_epoch >= epoch) {
-      return make_error(ErrorCode::kInvalidArgument, "base_epoch {} must be below epoch {}",
-                        *rank.base_epoch, epoch);
-    }
+    RETURN_IF_ERROR(validate_condition(epoch, rank));
     if (rank.run_id != first.run_id || rank.writer_count != first.writer_count ||
         rank.writer_timeout != first.writer_timeout ||
         rank.owner_generation != first.owner_generation) {
@@ -92,7 +102,7 @@ Task<Result<EpochNumber>> fetch_next_epoch(Context& context, std::shared_ptr<Con
                                            CallerState& caller) {
   const auto info = co_await fetch_container_info(context, state);
   CO_RETURN_IF_ERROR(info);
-  caller.update_base([&](Base& base) { base.queried_epoch = info->highest_committed_epoch(); });
+  caller.queried_epoch = info->highest_committed_epoch();
   co_return info->next_epoch();
 }
 
@@ -229,14 +239,6 @@ Task<Status> wait_until_cleaned_up(Context& context, Duration timeout) {
                        timeout / std::chrono::milliseconds(1));
 }
 
-// Runs on the caller's side.
-Task<Response> fetch_container_list(Context& context) {
-  wire::Message request;
-  request.mutable_list_containers();
-  co_return co_await context.dispatcher.call(
-      context.monitor.call(std::move(request), wire::Message::kContainerList));
-}
-
 Task<Result<Metrics::Values>> collect_metrics(Context& context) {
   co_return co_await context.transport.collect_metrics();
 }
@@ -268,8 +270,12 @@ ContainerClient ContainerClient::create_separate_handle() const {
   return {*context_, state_, std::make_shared<CallerState>()};
 }
 
-void ContainerClient::record_snapshot(EpochNumber epoch) const {
-  caller_->record_snapshot(epoch, state_->observed_epoch);
+EpochNumber ContainerClient::get_observed_epoch() const { return state_->observed_epoch; }
+
+void ContainerClient::record_query() const {
+  context_->dispatcher.post([caller = caller_, epoch = get_observed_epoch()] {
+    caller->queried_epoch = std::max(caller->queried_epoch, epoch);
+  });
 }
 
 Task<Result<std::unique_ptr<RankWriter>>> ContainerClient::open_epoch(EpochNumber epoch,
@@ -304,7 +310,7 @@ Task<Result<SnapshotPointer>> ContainerClient::acquire_snapshot(SnapshotOptions 
     snapshot =
         co_await context_->dispatcher.call(acquire_pin(*context_, state_, std::move(options)));
   }
-  if (snapshot.is_ok()) record_snapshot((*snapshot)->get_epoch());
+  if (snapshot.is_ok()) record_query();
   co_return snapshot;
 }
 
@@ -317,7 +323,7 @@ Task<Result<SnapshotPointer>> ContainerClient::borrow_snapshot(EpochNumber epoch
                          "epoch {} is not retained: highest_committed_epoch is {}", epoch,
                          info->highest_committed_epoch());
   }
-  record_snapshot(epoch);
+  record_query();
   const auto snapshot = std::make_shared<SnapshotReader>(*context_, state_, /*pin=*/0);
   snapshot->set_epoch(epoch);
   co_return snapshot;
@@ -407,18 +413,11 @@ Task<Result<ContainerClient>> ClientCore::open_container(std::string name) {
   co_return co_await context_->dispatcher.call(fetch_container(*context_, std::move(request)));
 }
 
-Task<Result<std::map<ContainerId, EpochNumber>>> ClientCore::list_committed_epochs() {
-  const Response response = co_await fetch_container_list(*context_);
-  CO_RETURN_IF_ERROR(response);
-  std::map<ContainerId, EpochNumber> epochs;
-  for (const auto& info : response->message.container_list().containers()) {
-    epochs[ContainerId(info.id())] = info.highest_committed_epoch();
-  }
-  co_return epochs;
-}
-
 Task<Result<std::vector<std::string>>> ClientCore::list_containers() {
-  const Response response = co_await fetch_container_list(*context_);
+  wire::Message request;
+  request.mutable_list_containers();
+  const Response response = co_await context_->dispatcher.call(
+      context_->monitor.call(std::move(request), wire::Message::kContainerList));
   CO_RETURN_IF_ERROR(response);
   std::vector<std::string> names;
   for (const auto& info : response->message.container_list().containers()) {

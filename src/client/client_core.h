@@ -21,7 +21,7 @@
 // sends nothing more, like a killed process.
 namespace epochstore::client {
 
-class CallerState;
+struct CallerState;
 struct Context;
 struct ContainerState;
 
@@ -43,9 +43,8 @@ class ContainerClient {
   const std::string& get_name() const;
   ContainerId get_id() const;
   uint64_t get_rebuild_id() const;
-  CallerState& get_caller() const { return *caller_; }
+  EpochNumber get_observed_epoch() const;
   ContainerClient create_separate_handle() const;
-  void record_snapshot(EpochNumber epoch) const;
 
   // Neither examines nor restores an epoch after a loss; see api/restart.h.
   Task<Result<Takeover>> take_over(TakeoverOptions options) const;
@@ -82,6 +81,9 @@ class ContainerClient {
                                            std::optional<std::chrono::milliseconds> timeout) const;
 
  private:
+  // The caller has asked for a snapshot, and thus knows the highest committed epoch.
+  void record_query() const;
+
   Context* context_;
   std::shared_ptr<ContainerState> state_;
   std::shared_ptr<CallerState> caller_;
@@ -107,7 +109,6 @@ class ClientCore {
   Task<Result<ContainerClient>> create_container(std::string name, ContainerOptions options = {});
   Task<Result<ContainerClient>> open_container(std::string name);
   Task<Result<std::vector<std::string>>> list_containers();
-  Task<Result<std::map<ContainerId, EpochNumber>>> list_committed_epochs();
   Task<Status> delete_container(std::string name, bool force = false);
 
  private:

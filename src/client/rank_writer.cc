@@ -225,6 +225,7 @@ Task<Status> RankWriter::update_chunks(WritableObject& array, const Selection& s
         group, record, piece.byte_count,
         [&](char* payload) { gather_piece(piece, source->data, payload); },
         choose_layout(array.array.value(), piece));
+    start_conflict_check_if_due();
   }
   guard.dismiss();
   co_return Status();
@@ -241,6 +242,7 @@ void RankWriter::add_key_record(WritableObject& object, RecordKind kind, std::st
   buffer_->add_record(get_group(object.id, key, group_count_),
                       {.kind = kind, .object = object.id, .key = key, .payload = value},
                       choose_layout(value));
+  start_conflict_check_if_due();
 }
 
 Task<Status> RankWriter::put(WritableObject& object, std::string_view key,
@@ -294,12 +296,32 @@ Task<Status> RankWriter::delete_keys(WritableObject& object,
   co_return make_allocation_error();
 }
 
+// Only rank 0 checks, each time that its bytes have doubled, which bounds the coordinator's load.
+void RankWriter::start_conflict_check_if_due() {
+  if (!session_->may_conflict || session_->rank != 0 ||
+      session_->logical_bytes < next_conflict_check_bytes_) {
+    return;
+  }
+  next_conflict_check_bytes_ = 2 * session_->logical_bytes;
+  context_.dispatcher.post([&context = context_, session = session_, writes = writes_]() mutable {
+    context.tasks.spawn(context.epochs.check_conflict(session, std::move(writes), false),
+                        [](const Status&) {});
+  });
+}
+
+Task<Status> RankWriter::check_conflict(bool uses_default_read_epoch) {
+  if (!is_writable()) co_return co_await get_closed_error();
+  if (!session_->may_conflict && !uses_default_read_epoch) co_return Status();
+  const Status status = co_await context_.dispatcher.call(
+      context_.epochs.check_conflict(session_, writes_, uses_default_read_epoch));
+  if (status.code() != ErrorCode::kEpochAborted) co_return status;
+  // The decision names the item.
+  co_return is_abort_deferred_ ? Status() : get_status(co_await observe_outcome());
+}
+
 void RankWriter::finish() {
   session_->is_commit_called = true;
   if (is_finished_.exchange(true) || session_->epoch->is_closed) return;
-  if (const auto caller = session_->join_base->caller.lock()) {
-    session_->snapshot_epoch = caller->get_base().snapshot_epoch;
-  }
   if (session_->epoch->should_record_name_digest.exchange(false)) {
     record_name_digest_after_commit(context_, session_);
   }

@@ -94,6 +94,7 @@ class RankWriter {
   // Adds the attributes of the container's last_legacy_epoch under their current object ids.
   Task<Status> migrate_attributes();
 
+  Task<Status> check_conflict(bool uses_default_read_epoch);
   // Sends the remaining records and starts the commit, without waiting. Idempotent.
   void finish();
   // finish(), then the decision. An outcome that commit(), abort() or a refused write returns
@@ -148,6 +149,8 @@ class RankWriter {
   Task<Status> get_closed_error();
   Task<Result<CommitResult>> observe_outcome();
   Status check_object(const WritableObject& object) const;
+  // Has a conflict abort the epoch before the job has written all its data. Does not wait.
+  void start_conflict_check_if_due();
   bool is_out_of_space() const;
   // Fails if the process is short of memory.
   Task<Status> wait_for_space();
@@ -189,6 +192,7 @@ class RankWriter {
   std::map<std::string, CatalogEntry, std::less<>> catalog_;
   std::map<std::string, Absence, std::less<>> absences_;  // Of the names that lookups did not find.
   RankWrites writes_;
+  uint64_t next_conflict_check_bytes_ = uint64_t{1} << 20;
   bool has_lookup_timed_out_ = false;
   std::atomic<bool> is_finished_ = false;
   std::atomic<bool> is_abort_deferred_ = false;

@@ -422,7 +422,6 @@ std::vector<Declaration> RankWriter::list_declarations() {
     value.set_replaces_any_base(entry.replaces_any_base);
     value.set_expects_no_object(entry.expects_no_object);
     if (entry.was_deleted) add_declaration(RecordKind::kEraseKey, value);
-    if (!entry.object) writes_.add_removal(name);
     if (!entry.object || !entry.object->is_declared) continue;
     if (entry.is_created) writes_.add_creation(name, get_epoch());
     value.set_expects_object(!entry.is_required);

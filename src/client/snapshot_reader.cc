@@ -163,14 +163,11 @@ Task<Result<ReadableObject>> SnapshotReader::open_object(std::string_view name) 
     CO_RETURN_IF_ERROR(state);
     if (state->exists) {
       CO_RETURN_IF_ERROR(co_await check_id_is_unique(name));
-      // Other processes may read the elements on this one's behalf.
-      if (state->array) container_->read_items.add_elements(name);
       co_return ReadableObject{container_->get_data_id(name), std::move(state->array),
                                std::string(name)};
     }
   }
   CO_RETURN_IF_ERROR(co_await check_legacy_epoch_has_data());
-  container_->read_items.add_object(name);
   co_return make_error(ErrorCode::kNotFound, "object {} does not exist at epoch {}",
                        quote_text(name), epoch_);
 }
@@ -272,7 +269,6 @@ Task<Result<Attributes>> SnapshotReader::get_attributes(std::string_view object_
                                                         bool may_omit_lost_names) const try {
   CO_RETURN_IF_ERROR(check_held());
   if (!object_name.empty()) CO_RETURN_IF_ERROR(co_await open_object(object_name));
-  container_->read_items.add_attributes(object_name);
   const ObjectId id = get_attribute_object_id(object_name);
   const auto read = [&](const ReadTarget& target) {
     return read_attributes(target, object_name, may_omit_lost_names);
@@ -385,11 +381,8 @@ Task<Status> SnapshotReader::run_reads(std::vector<Task<Status>> reads) const {
 
 Task<Result<SnapshotReader::Values>> SnapshotReader::get_many(
     const ReadableObject& object, std::span<const std::string> keys) const {
-  // Only the task may take a lock: a forked child creates it too, but never runs it.
-  return read_object(object.name, object.id, [this, &object, keys](const ReadTarget& target) {
-    container_->read_items.add_keys(object.name, keys);
-    return read_values(target, keys);
-  });
+  return read_object(object.name, object.id,
+                     [this, keys](const ReadTarget& target) { return read_values(target, keys); });
 }
 
 Task<Result<SnapshotReader::Values>> SnapshotReader::read_values(
@@ -423,8 +416,7 @@ Task<Result<SnapshotReader::Values>> SnapshotReader::read_values(
 Task<Result<Page<KeyValuePair>>> SnapshotReader::list_keys(const ReadableObject& object,
                                                            ListOptions options) const {
   return read_object(object.name, object.id,
-                     [this, &object, options = std::move(options)](const ReadTarget& target) {
-                       container_->read_items.add_object(object.name);
+                     [this, options = std::move(options)](const ReadTarget& target) {
                        return list_page(target, options);
                      });
 }

@@ -49,10 +49,9 @@ Task<> run_takeover(Context& context, std::shared_ptr<TakeoverCall> call, wire::
   }
   const wire::TakeOverResponse& takeover = response->message.take_over_response();
   snapshot->set_epoch(takeover.restart_epoch());
-  call->caller->record_snapshot(takeover.restart_epoch(),
-                                container.observe_epoch(takeover.restart_epoch()));
-  call->caller->update_base(
-      [&](Base& base) { base.takeover_count = ++call->caller->takeover_count; });
+  call->caller->queried_epoch = container.observe_epoch(takeover.restart_epoch());
+  ++call->caller->takeover_count;
+  call->caller->is_takeover_abandoned = false;
   context.epochs.start_run(container.id, takeover.writer_timeout_ms());
   call->on_result(
       Takeover{std::move(snapshot),
@@ -130,10 +129,11 @@ Task<Status> ContainerClient::release_ownership(std::string run_id,
 }
 
 void ContainerClient::abandon_ownership(std::string run_id, uint64_t owner_generation) const {
-  context_->dispatcher.post(
-      [&context = *context_, id = state_->id, run_id = std::move(run_id), owner_generation] {
-        context.cleanup.spawn(end_abandoned_run(context, id, run_id, owner_generation));
-      });
+  context_->dispatcher.post([&context = *context_, id = state_->id, caller = caller_,
+                             run_id = std::move(run_id), owner_generation] {
+    caller->is_takeover_abandoned = true;
+    context.cleanup.spawn(end_abandoned_run(context, id, run_id, owner_generation));
+  });
 }
 
 }  // namespace epochstore::client

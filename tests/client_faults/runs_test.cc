@@ -1,5 +1,5 @@
-// The base rule and the restart epoch, as clients see them.
-#include "client/session/caller_state.h"
+// Conflicts and the restart epoch, as clients see them.
+#include "client/write/epoch_tracker.h"
 #include "tests/client_faults/client_fixture.h"
 
 namespace epochstore::client {
@@ -43,8 +43,6 @@ class RunsTest : public ClientFaultsTest {
     return run(put_keys(container, first_key, key_count, options)->commit()).status().to_string();
   }
 
-  void read_snapshot() { ASSERT_TRUE(run(container_->acquire_snapshot({})).is_ok()); }
-
   // As `epochstore loss accept` does.
   void record_loss(EpochNumber intact_epoch, EpochNumber last_lost_epoch,
                    bool has_lost_names = false) {
@@ -70,106 +68,64 @@ class RunsTest : public ClientFaultsTest {
   EpochNumber last_epoch_ = 0;
 };
 
-TEST_F(RunsTest, CommitOfAnotherArrayDoesNotMoveTheBase) {
-  for (const bool independent : {false, true}) {
-    read_snapshot();
-    ASSERT_EQ(
-        commit_element(*other_container_, "temperature", {.run_id = "old", .independent = true}),
-        "ok");
-    ASSERT_EQ(
-        commit_element(*container_, "salinity", {.run_id = "new", .independent = independent}),
-        "ok");
-    EXPECT_THAT(commit_element(*container_, "temperature", {"new"}), HasSubstr("conflict"));
-    read_snapshot();
-    EXPECT_EQ(commit_element(*container_, "temperature", {"new"}), "ok");
-  }
-}
-
-TEST_F(RunsTest, UpdateOfASeparateHandleOfTheConnectionIsAConflict) {
-  read_snapshot();
-  ASSERT_EQ(commit_element(container_->create_separate_handle(), "temperature", {"other"}), "ok");
-  ASSERT_EQ(commit_element(*container_, "salinity", {"own"}), "ok");
-  EXPECT_THAT(commit_element(*container_, "temperature", {"own"}), HasSubstr("conflict"));
-}
-
-TEST_F(RunsTest, UpdateOfARunThatSharesOnlyRankZeroIsAConflict) {
-  const ContainerClient driver = other_container_->create_separate_handle();
-  const auto commit_with_driver = [&](const ContainerClient& worker, size_t key,
-                                      const std::string& run_id) {
-    const auto writer = put_keys(worker, key, 1, {.run_id = run_id, .rank = 1, .writer_count = 2});
-    const auto first_rank =
-        *run(driver.open_epoch(last_epoch_, {.run_id = run_id, .writer_count = 2}));
-    writer->finish();
-    std::ignore = run(first_rank->commit());
-    return run(writer->commit()).status().to_string();
-  };
-  read_snapshot();
-  ASSERT_EQ(commit_with_driver(*other_container_, 0, "other"), "ok");
-  ASSERT_EQ(commit_with_driver(*container_, 1, "step-1"), "ok");
-  EXPECT_EQ(commit_with_driver(*container_, 1, "step-2"), "ok");
-  EXPECT_THAT(commit_with_driver(*container_, 0, "step-2"), HasSubstr("conflict"));
-}
-
-TEST_F(RunsTest, IndependentEpochIsTheBaseOfItsArrays) {
-  read_snapshot();
+TEST_F(RunsTest, NeitherASnapshotNorACommitMovesTheReadEpoch) {
   ASSERT_EQ(commit_element(*other_container_, "temperature", {"old"}), "ok");
+  ASSERT_TRUE(run(container_->acquire_snapshot({})).is_ok());
+  ASSERT_EQ(commit_element(*container_, "salinity", {.run_id = "new", .read_epoch = 1}), "ok");
   ASSERT_EQ(commit_element(*container_, "temperature", {.run_id = "new", .independent = true}),
             "ok");
-  EXPECT_EQ(commit_element(*container_, "temperature", {"new"}), "ok");
+  EXPECT_THAT(commit_element(*container_, "temperature", {"new"}),
+              HasSubstr("its read_epoch is 0, but epoch 1 of run \"old\" has since updated"));
+  EXPECT_EQ(commit_element(*container_, "temperature", {.run_id = "new", .read_epoch = 1}), "ok");
+  EXPECT_EQ(commit_element(*container_, "temperature", {.run_id = "new", .overwrite = true}), "ok");
 }
 
-TEST_F(RunsTest, IndependentEpochBeyondTheKeyLimitIsNotTheBaseOfOtherKeys) {
-  read_snapshot();
+TEST_F(RunsTest, UpdateByAnotherClientOfTheRunHidesNoConflict) {
+  ASSERT_EQ(commit_keys(*other_container_, 0, 1, {"other"}), "ok");
+  ASSERT_EQ(commit_keys(*other_container_, 0, 1, {.run_id = "job", .read_epoch = 1}), "ok");
+  EXPECT_THAT(commit_keys(*container_, 0, 1, {"job"}), HasSubstr("epoch 1 of run \"other\""));
+}
+
+TEST_F(RunsTest, SeparateRunsWithOneRunIdConflict) {
+  const EpochOptions options{.run_id = "job", .read_epoch = 0, .is_separate_run = true};
+  ASSERT_EQ(commit_keys(*container_, 0, 1, options), "ok");
+  EXPECT_THAT(commit_keys(*container_, 0, 1, options), HasSubstr("epoch 1, a separate run,"));
+  EXPECT_THAT(commit_keys(*container_, 0, 1, {"job"}), HasSubstr("conflict"));
+}
+
+TEST_F(RunsTest, EpochBeyondTheKeyLimitHidesNoUpdateOfAnotherRun) {
   ASSERT_EQ(commit_keys(*other_container_, 0, 1, {"old"}), "ok");
   ASSERT_EQ(commit_keys(*container_, 1, kExcessKeyCount, {.run_id = "new", .independent = true}),
             "ok");
   EXPECT_THAT(commit_keys(*container_, 0, 1, {"new"}), HasSubstr("conflict"));
-  read_snapshot();
-  EXPECT_EQ(commit_keys(*container_, 0, 1, {"new"}), "ok");
+  EXPECT_EQ(commit_keys(*container_, 0, 1, {.run_id = "new", .read_epoch = 1}), "ok");
+  // The history no longer distinguishes the keys.
+  EXPECT_THAT(commit_keys(*other_container_, kExcessKeyCount + 1, 1, {"old"}),
+              HasSubstr("overwrite=True"));
 }
 
-TEST_F(RunsTest, DependenciesBeyondTheKeyLimitHideNoUpdateOfAnotherRun) {
-  for (const bool has_other_update : {false, true}) {
-    read_snapshot();
-    if (has_other_update)
-      ASSERT_EQ(commit_keys(*other_container_, 0, kExcessKeyCount, {"old"}), "ok");
-    const auto first =
-        put_keys(*container_, 1, kExcessKeyCount, {.run_id = "step-1", .independent = true});
-    const auto second =
-        put_keys(*container_, 1, kExcessKeyCount, {.run_id = "step-2", .independent = true});
-    const auto increment = put_keys(*container_, 0, 1, {"step-3"});
-    first->finish();
-    second->finish();
-    EXPECT_THAT(run(increment->commit()).status().to_string(),
-                HasSubstr(has_other_update ? "conflict" : "ok"));
-  }
-}
-
-TEST_F(RunsTest, IndependentDeletionIsTheBaseOfAllKeys) {
-  read_snapshot();
+TEST_F(RunsTest, RankZeroAbortsAConflictingEpochBeforeItFinishes) {
   ASSERT_EQ(commit_keys(*other_container_, 0, 1, {"old"}), "ok");
-  const auto writer =
-      *run(container_->open_epoch(++last_epoch_, {.run_id = "new", .independent = true}));
-  ASSERT_TRUE(run(writer->delete_object("state")).is_ok());
-  ASSERT_TRUE(run(writer->commit()).is_ok());
-  EXPECT_EQ(commit_keys(*container_, 0, 1, {"new"}), "ok");
+  const auto writer = *run(container_->open_epoch(2, {.run_id = "new", .writer_count = 2}));
+  const auto table = *run(writer->require_key_value("state"));
+  ASSERT_TRUE(run(writer->put(*table, "0", std::string(size_t{1} << 20, 'x'))).is_ok());
+  EXPECT_THAT(run(EpochTracker::wait_for_decision(writer->get_session())).status().to_string(),
+              HasSubstr("(the item is key \"0\" of object \"state\")"));
 }
 
-TEST_F(RunsTest, ExplicitBaseAlsoServesLaterEpochs) {
-  read_snapshot();
-  ASSERT_EQ(commit_element(*other_container_, "temperature", {"old"}), "ok");
-  ASSERT_EQ(commit_element(*container_, "salinity", {.run_id = "new", .base_epoch = 1}), "ok");
-  EXPECT_EQ(commit_element(*container_, "temperature", {"new"}), "ok");
-}
-
-TEST_F(RunsTest, WritersOfDistinctArraysNeverConflictEvenWithChangingRunIds) {
+TEST_F(RunsTest, WritersOfDistinctArraysNeverConflict) {
   for (int step = 0; step < 4; ++step) {
-    EXPECT_EQ(commit_element(*container_, "temperature", {fmt::format("ocean-{}", step)}), "ok");
-    EXPECT_EQ(commit_element(*other_container_, "thickness", {fmt::format("ice-{}", step)}), "ok");
+    EXPECT_EQ(commit_element(*container_, "temperature", {"ocean"}), "ok");
+    EXPECT_EQ(commit_element(*other_container_, "thickness", {"ice"}), "ok");
   }
-  const auto writer = open_epoch(++last_epoch_);
-  ASSERT_TRUE(run(writer->delete_object("temperature")).is_ok());
-  EXPECT_EQ(run(writer->commit()).status().to_string(), "ok");
+}
+
+TEST_F(RunsTest, OwnerDefaultsToTheEpochOfItsTakeover) {
+  ASSERT_EQ(commit_element(*other_container_, "state", {"old"}), "ok");
+  const Takeover takeover = *run(container_->take_over({"new"}));
+  EXPECT_EQ(commit_element(container_->create_separate_handle(), "state", {"new"}), "ok");
+  ASSERT_TRUE(run(container_->release_ownership("new", takeover.owner_generation)).is_ok());
+  EXPECT_THAT(commit_element(*container_, "state", {"new"}), HasSubstr("conflict"));
 }
 
 TEST_F(RunsTest, TakeoverRestartsBeforeALossUntilAFullCheckpoint) {

@@ -207,7 +207,7 @@ class TestCluster {
                                   uint64_t first_chunk, uint64_t chunk_count) {
     const auto container = co_await client.open_container("ocean");
     CO_RETURN_IF_ERROR(container);
-    const EpochOptions options{.run_id = "run"};
+    const EpochOptions options{.run_id = "run", .overwrite = true};
     const auto writer = co_await container->open_epoch(epoch, options);
     CO_RETURN_IF_ERROR(writer);
     const ArraySpec spec{.data_type = DataType::kUint8,

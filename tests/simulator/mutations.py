@@ -28,10 +28,10 @@ _SKIP_REMOVAL_WITNESSES = Edit(
 )
 
 MUTATIONS: dict[str, list[Edit]] = {
-    "base_rule": [
+    "conflict_check": [
         Edit(
             "src/coordinator/state/container.cc",
-            "RETURN_IF_ERROR(apply_base_rule(epoch, context));",
+            "RETURN_IF_ERROR(abort_on_conflict(epoch, context));",
             "",
         )
     ],
@@ -80,11 +80,11 @@ MUTATIONS: dict[str, list[Edit]] = {
             "Coverage::kAll;",
         )
     ],
-    "base_of_unread_items": [
+    "lowest_read_epoch": [
         Edit(
             "src/coordinator/state/write_history.cc",
-            "std::min(max_base, epoch_writes.read_epoch)",
-            "max_base",
+            "read_epoch = std::min(epoch, read_epoch.value_or(epoch));",
+            "read_epoch = std::max(epoch, read_epoch.value_or(epoch));",
         )
     ],
     "flush_at_seal": [

@@ -97,7 +97,7 @@ Task<> RelaunchWorkload::supervise_job(Job& job) {
     }
     for (Rank& rank : job.ranks) {
       rank.process->restart(CrashKind::kProcess);
-      rank.base_epoch.reset();
+      rank.read_epoch = 0;
     }
   }
 }
@@ -120,9 +120,8 @@ Task<Status> RelaunchWorkload::take_over(Rank& rank, EpochOptions& options, bool
   const auto takeover = co_await container->take_over({options.run_id, force});
   CO_RETURN_IF_ERROR(takeover);
   options.owner_generation = takeover->owner_generation;
-  rank.base_epoch = takeover->snapshot->get_epoch();
-  rank.read_epoch = *rank.base_epoch;
-  takeovers_.push_back({*rank.base_epoch, takeover->next_epoch, takeover->owner_generation});
+  rank.read_epoch = restart_epochs_[options.run_id] = takeover->snapshot->get_epoch();
+  takeovers_.push_back({rank.read_epoch, takeover->next_epoch, takeover->owner_generation});
   co_return Status();
 }
 
@@ -135,9 +134,8 @@ Task<Status> RelaunchWorkload::open_snapshot(Rank& rank) {
     snapshot = co_await container->acquire_snapshot({});
   }
   CO_RETURN_IF_ERROR(snapshot);
-  rank.base_epoch = (*snapshot)->get_epoch();
-  rank.read_epoch = *rank.base_epoch;
-  observed_epoch_ = std::max(observed_epoch_, *rank.base_epoch);
+  rank.read_epoch = (*snapshot)->get_epoch();
+  observed_epoch_ = std::max(observed_epoch_, rank.read_epoch);
   co_return Status();
 }
 
@@ -152,8 +150,7 @@ Task<Status> RelaunchWorkload::write_epochs(Job& job, EpochOptions options) {
     const Result<EpochNumber> epoch = co_await container->get_next_epoch();
     CO_RETURN_IF_ERROR(epoch);
     options.independent = random_.generate_bool(0.2);
-    options.base_epoch =
-        !options.independent && random_.generate_bool(0.2) ? first.base_epoch : std::nullopt;
+    options.is_separate_run = random_.generate_bool(0.1);
     if (options.writer_count == 2) second.process->spawn(run_second_rank(second, *epoch, options));
     // A fenced launch continues, so that the checks cover its later epochs too.
     check_error(co_await write_rank(first, *epoch, options));
@@ -170,24 +167,34 @@ Task<> RelaunchWorkload::run_second_rank(Rank& rank, EpochNumber epoch, EpochOpt
   check_error(co_await write_rank(rank, epoch, options));
 }
 
+EpochOptions RelaunchWorkload::choose_condition(const Rank& rank, EpochNumber epoch,
+                                                EpochOptions options) {
+  if (options.independent || rank.read_epoch >= epoch) return options;
+  const uint64_t choice = random_.generate_between(0, 9);
+  if (choice < 5) options.read_epoch = rank.read_epoch;
+  if (choice == 5) options.base_epoch = rank.read_epoch;
+  options.overwrite = choice == 6;
+  return options;
+}
+
 Task<Status> RelaunchWorkload::write_rank(Rank& rank, EpochNumber epoch, EpochOptions options) {
   const auto container = co_await rank.process->open_container(container_);
   CO_RETURN_IF_ERROR(container);
-  const EpochNumber observed_before_join = observed_epoch_;
+  options = choose_condition(rank, epoch, std::move(options));
+  const EpochNumber stated_epoch =
+      std::max(options.read_epoch, options.base_epoch).value_or(restart_epochs_[options.run_id]);
+  // The record precedes the join, which can find the conflict. Two launches can try one number.
+  EpochRecord& record = records_[{epoch, options.run_id}];
+  record.options = options;
+  record.min_read_epoch =
+      std::min(record.min_read_epoch, options.overwrite ? observed_epoch_ : stated_epoch);
+  if (!options.overwrite) record.max_read_epoch = std::min(record.max_read_epoch, stated_epoch);
+  record.base_epoch = std::min(record.base_epoch, options.base_epoch.value_or(kMaxEpoch));
   const auto writer = co_await container->open_epoch(epoch, options);
   CO_RETURN_IF_ERROR(writer);
-  EpochRecord& record = epochs_[epoch];
-  record.options = options;
-  const std::optional<EpochNumber> base = options.base_epoch ? options.base_epoch : rank.base_epoch;
-  record.min_base = std::min(record.min_base, base.value_or(observed_before_join));
-  record.min_read_epoch = std::min(
-      record.min_read_epoch,
-      options.base_epoch.value_or(rank.base_epoch ? rank.read_epoch : observed_before_join));
-  // The snapshot bounds the default base of this first join, and replaces it for later ones.
-  if (!rank.base_epoch) CO_RETURN_IF_ERROR(co_await open_snapshot(rank));
-  record.max_base = std::min(record.max_base, base.value_or(rank.base_epoch.value()));
-  record.max_read_epoch =
-      std::min(record.max_read_epoch, options.base_epoch.value_or(rank.read_epoch));
+  if (options.overwrite) {
+    record.max_read_epoch = std::min(record.max_read_epoch, container->get_observed_epoch());
+  }
 
   for (uint32_t count = random_.generate_between(0, 3); count > 0; --count) {
     const auto cell = static_cast<uint32_t>(random_.generate_between(0, kCellCount - 1));
@@ -197,8 +204,6 @@ Task<Status> RelaunchWorkload::write_rank(Rank& rank, EpochNumber epoch, EpochOp
   co_await rank.process->get_node().sleep_for(
       random_.generate_duration({}, random_.pick_value<Duration>({1ms, 200ms})));
   CO_RETURN_IF_ERROR(co_await (*writer)->commit());
-  rank.base_epoch = epoch;
-  if (options.base_epoch) rank.read_epoch = epoch;
   observed_epoch_ = std::max(observed_epoch_, epoch);
   co_return Status();
 }
@@ -224,28 +229,24 @@ Task<Status> RelaunchWorkload::fetch_outcomes() {
   const Response response = co_await environment_.administrator.call_leader(std::move(request));
   CO_RETURN_IF_ERROR(response);
   for (const wire::EpochInfo& info : response->message.epoch_list().epochs()) {
-    epochs_[info.epoch()].outcome = info;
+    EpochRecord& record = epochs_[info.epoch()] = records_[{info.epoch(), info.run_id()}];
+    record.outcome = info;
   }
   co_return Status();
 }
 
-bool RelaunchWorkload::has_conflict(EpochNumber epoch, EpochNumber base_epoch,
-                                    EpochNumber read_epoch) const {
+bool RelaunchWorkload::has_conflict(EpochNumber epoch, EpochNumber read_epoch) const {
   const EpochRecord& record = epochs_.at(epoch);
   if (record.options.independent) return false;
-  std::set<uint32_t> unread_cells;
-  for (const auto& [number, other] : epochs_) {
-    if (number <= read_epoch || number >= epoch || !is_committed(other.outcome)) continue;
-    for (const uint32_t cell : other.cells) {
-      if (other.options.run_id == record.options.run_id) {
-        unread_cells.erase(cell);
-      } else if (record.options.base_epoch || record.cells.contains(cell)) {
-        if (number > base_epoch) return true;
-        unread_cells.insert(cell);
-      }
-    }
-  }
-  return !unread_cells.empty();
+  return std::ranges::any_of(epochs_, [&](const auto& entry) {
+    const auto& [number, other] = entry;
+    const bool is_same_run = other.options.run_id == record.options.run_id &&
+                             !other.options.is_separate_run && !record.options.is_separate_run;
+    if (number >= epoch || is_same_run || !is_committed(other.outcome)) return false;
+    return std::ranges::any_of(other.cells, [&](uint32_t cell) {
+      return number > record.base_epoch || (number > read_epoch && record.cells.contains(cell));
+    });
+  });
 }
 
 void RelaunchWorkload::check_outcome(EpochNumber epoch, const EpochRecord& record) {
@@ -255,16 +256,16 @@ void RelaunchWorkload::check_outcome(EpochNumber epoch, const EpochRecord& recor
     if (record.outcome.is_fenced()) environment_.count_event("takeover_aborts");
     if (!record.outcome.detail().starts_with("conflict")) return;
     environment_.count_event("base_conflicts");
-    if (has_conflict(epoch, record.min_base, record.min_read_epoch)) return;
+    if (has_conflict(epoch, record.min_read_epoch)) return;
     return history.report_violation("{} has a false {}", id, record.outcome.detail());
   }
   if (!is_committed(record.outcome)) {
     return history.report_violation("{} is undecided after a takeover", id);
   }
   environment_.count_event("relaunch_commits");
-  if (has_conflict(epoch, record.max_base, record.max_read_epoch)) {
-    history.report_violation("{} with base {} committed on an update of another run", id,
-                             record.max_base);
+  if (has_conflict(epoch, record.max_read_epoch)) {
+    history.report_violation("{} with read_epoch {} committed on an update of another run", id,
+                             record.max_read_epoch);
   }
   for (const TakeoverRecord& takeover : takeovers_) {
     const uint64_t generation = record.options.owner_generation;

@@ -29,12 +29,10 @@ def client():
         pytest.MonkeyPatch.context() as patch,
     ):
         patch.setenv("EPOCHSTORE_CONFIG", str(config_path))
-        yield (shared_client := epochstore.connect(config_path))
+        shared_client = epochstore.connect(config_path)
+        yield shared_client
         # Handles in reference cycles would otherwise wait at exit for the stopped cluster.
         epochstore._lifetime._close_handles()
-        assert shared_client._base_trackers._copy_epochs is None, (
-            "a test has pickled the shared client, which sets the base of later tests' containers"
-        )
 
 
 @pytest.fixture

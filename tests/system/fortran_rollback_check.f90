@@ -24,7 +24,8 @@ program fortran_rollback_check
   if (new_epoch /= 6) error stop 'new_epoch is not 6'
   call snapshot%release()
 
-  call container%open_epoch(new_epoch + 1, epochstore_create_job(MPI_COMM_WORLD), epoch)
+  call container%open_epoch(new_epoch + 1, epochstore_create_job(MPI_COMM_WORLD), epoch, &
+    read_epoch=new_epoch)
   call epoch%open_array('tiles', writer)
   call writer%clear()
   call writer%write([real(rank + 1, real64)], [int(rank + 1, int64)])

@@ -133,7 +133,8 @@ def probe_state(directory, client):
     for name in client.list_containers():
         container = client.open_container(name)
         if name.endswith("-owned"):
-            outcomes[f"{name} fenced run"] = get_outcome(commit_key, container, "fenced", "key")
+            commit = functools.partial(commit_key, independent=True)
+            outcomes[f"{name} fenced run"] = get_outcome(commit, container, "fenced", "key")
             outcomes[f"{name} takeover"] = get_outcome(take_over, container)
         if name.endswith("-history"):
             for base_epoch in [11, 12]:  # Only the highest committed epoch has no conflict.

@@ -262,7 +262,7 @@ def test_names_of_a_lost_epoch_are_absent_after_recovery(
 ):
     with ocean.start_checkpointer() as checkpointer, checkpointer.open_checkpoint() as epoch:
         write_objects(epoch, "old", 1)
-    with lose_epoch(output_directory, 2, servers), ocean.open_epoch(2) as epoch:
+    with lose_epoch(output_directory, 2, servers), ocean.open_epoch(2, read_epoch=1) as epoch:
         write_objects(epoch, "new", 2)
         for index in INDEXES:
             epoch.delete_object(f"old-table{index}")

@@ -64,7 +64,7 @@ def test_open_handles_report_the_loss(ocean, output_directory, monkeypatch, agen
 
 def test_attributes_stay_lost_when_the_name_is_declared_again(ocean, output_directory):
     ocean = lose_creation(ocean, output_directory)
-    with ocean.open_epoch(3) as epoch:
+    with ocean.open_epoch(3, overwrite=True) as epoch:
         epoch.require_array("field", (8,), np.int8)[...] = 3
     with ocean.acquire_snapshot() as snapshot:
         assert snapshot.open_array("field")[...].tolist() == [3] * 8
@@ -105,7 +105,10 @@ def test_declaration_does_not_undo_an_overlapping_deletion(ocean, output_directo
 @pytest.mark.parametrize("deleting_rank", [0, 1])
 def test_deletion_by_one_rank_ends_the_loss(ocean, output_directory, deleting_rank):
     ocean = lose_creation(ocean, output_directory)
-    ranks = [ocean.open_epoch(3, run_id="job", rank=rank, writer_count=2) for rank in range(2)]
+    ranks = [
+        ocean.open_epoch(3, run_id="job", rank=rank, writer_count=2, overwrite=True)
+        for rank in range(2)
+    ]
     ranks[deleting_rank].delete_object("table")
     for index, rank in enumerate(ranks):
         rank.require_key_value("table")[f"rank{index}"] = b""
@@ -147,7 +150,7 @@ def test_discard_keeps_what_is_readable_and_deletes_lost_definitions(ocean, outp
     with lose_epoch(output_directory, 2), ocean.open_epoch(2) as epoch:
         create_objects(epoch)
     source = """
-        with container.open_epoch(3) as epoch:
+        with container.open_epoch(3, overwrite=True) as epoch:
             epoch.require_array("field", (8,), "int8", chunk_shape=(1,))[:4] = 3
             epoch.attrs["step"] = 3
     """
@@ -190,7 +193,7 @@ def test_new_file_tree_has_no_lost_data(ocean, output_directory):
 def test_restart_skips_the_epoch_of_a_discard(ocean, output_directory):
     run_command(EXECUTABLE, "put", "ocean", "log", "step", "1")
     source = f"""
-        with container.open_epoch(2) as epoch:
+        with container.open_epoch(2, overwrite=True) as epoch:
             epoch.require_key_value("log")["step"] = b"2"
             epoch.require_array("field", (1,), "S17", fill_value={make_block(2)[:17].tobytes()})
     """
@@ -241,7 +244,7 @@ def test_lost_elements_stay_lost_when_the_array_grows_again(
     ocean, output_directory, initial_length
 ):
     ocean = lose_creation(ocean, output_directory)
-    with ocean.open_epoch(3) as epoch:
+    with ocean.open_epoch(3, overwrite=True) as epoch:
         epoch.require_array("field", (initial_length,), np.int8, chunk_shape=(1,)).resize((8,))
     with ocean.acquire_snapshot() as snapshot:
         for index in range(8):

@@ -140,7 +140,9 @@ def test_released_data_opens_whole(output_directory):
 
             with pytest.raises(epochstore.EpochAbortedError):
                 container.open_epoch(EPOCH_COUNT + 1, run_id="fixture")
-            with container.open_epoch(container.get_next_epoch(), run_id="later") as epoch:
+            with container.open_epoch(
+                container.get_next_epoch(), run_id="later", overwrite=True
+            ) as epoch:
                 epoch.require_key_value("table")["later"] = b"1"
             with container.acquire_snapshot() as snapshot:
                 assert snapshot.open_key_value("table")["later"] == b"1"

@@ -180,7 +180,10 @@ def test_cleared_array_shows_only_the_writes_of_its_epoch(container):
         array = epoch.require_array("tiles", 4, chunk_shape=2, fill_value=-1)
         array[...] = 9
         array.attrs["units"] = "K"
-    ranks = [container.open_epoch(2, run_id="job", rank=rank, writer_count=2) for rank in (0, 1)]
+    ranks = [
+        container.open_epoch(2, run_id="job", rank=rank, writer_count=2, read_epoch=1)
+        for rank in (0, 1)
+    ]
     ranks[0].open_array("tiles")[0] = 1
     array = ranks[1].open_array("tiles")
     array[3] = 5

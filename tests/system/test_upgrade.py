@@ -62,7 +62,7 @@ def check_random_updates_change_only_the_named_object(directory):
     generator = random.Random(1)
     container.open_epoch(FIRST_EPOCH).abort()
     for number in range(FIRST_EPOCH + 1, FIRST_EPOCH + 30):
-        with container.open_epoch(number) as epoch:
+        with container.open_epoch(number, overwrite=True) as epoch:
             if generator.random() < 0.5:
                 delete_object(epoch, model, generator.choice(OBJECT_NAMES))
             for name in generator.sample(["", *OBJECT_NAMES], 2):
@@ -76,7 +76,9 @@ def check_random_updates_change_only_the_named_object(directory):
 
 def check_repeated_migration_does_not_undo_an_earlier_epoch(directory):
     container, model = open_container(directory, "pipelined")
-    first, second = (container.open_epoch(FIRST_EPOCH + offset) for offset in range(2))
+    first, second = (
+        container.open_epoch(FIRST_EPOCH + offset, overwrite=True) for offset in range(2)
+    )
     generator = random.Random(2)
     delete_object(first, model, "uvel2")
     for name in ["", *OBJECT_NAMES]:
@@ -92,7 +94,7 @@ def check_another_rank_deletes_objects_in_the_migrating_epoch(directory):
     container, model = open_container(directory, "deleted")
     old_model = copy.deepcopy(model)
     first, second = (
-        container.open_epoch(FIRST_EPOCH, run_id="run", rank=rank, writer_count=2)
+        container.open_epoch(FIRST_EPOCH, run_id="run", rank=rank, writer_count=2, overwrite=True)
         for rank in range(2)
     )
     for name in ["vvel2", "uvel2", "uflux1", "vbt2"]:
@@ -108,8 +110,8 @@ def check_another_rank_deletes_objects_in_the_migrating_epoch(directory):
 def check_migrations_of_concurrent_runs_do_not_conflict(directory):
     container, model = open_container(directory, "concurrent")
     other_container, _ = open_container(directory, "concurrent")
-    first = container.open_epoch(FIRST_EPOCH, run_id="first")
-    second = other_container.open_epoch(FIRST_EPOCH + 1, run_id="second")
+    first = container.open_epoch(FIRST_EPOCH, run_id="first", overwrite=True)
+    second = other_container.open_epoch(FIRST_EPOCH + 1, run_id="second", overwrite=True)
     generator = random.Random(3)
     update_object(first, model, "uvel1", generator, ATTRIBUTE_NAMES)
     update_object(second, model, "vvel2", generator, KEYS)
@@ -130,7 +132,7 @@ def read_table(container, name):
 def check_name_with_the_id_of_an_object_does_not_change_it(directory):
     container, _ = open_container(directory, "pipelined")
     first_name, second_name = COLLIDING_NAMES
-    epochs = [container.open_epoch(number) for number in (100, 101)]
+    epochs = [container.open_epoch(number, overwrite=True) for number in (100, 101)]
     epochs[0].require_key_value(first_name)["key"] = b"first"
     for index in range(3):  # The same epoch, a dependent one, and one after the commits.
         with epochs[index] if index < len(epochs) else open_next_epoch(container) as epoch:
@@ -258,7 +260,7 @@ def check_lost_attributes_do_not_prevent_the_migration(directory):
         for owner in [snapshot, snapshot.open_key_value("table")]:
             with pytest.raises(epochstore.DataLostError):
                 dict(owner.attrs)
-    with container.open_epoch(3) as epoch:
+    with container.open_epoch(3, overwrite=True) as epoch:
         epoch.attrs["history"] = "new"
         epoch.delete_object("table")
         epoch.require_key_value("table")
@@ -303,7 +305,7 @@ def check_full_servers_admit_the_migration_and_deletions(original_directory):
     config_path.write_text(config_path.read_text().replace("[settings]", settings))
     with run_cluster(directory) as client:
         container = client.open_container("damaged")
-        with container.open_epoch(2) as epoch:
+        with container.open_epoch(2, overwrite=True) as epoch:
             del epoch.attrs["history"], epoch.require_key_value("table").attrs["units"]
         updates = [
             lambda epoch: epoch.attrs.update({"history": "new"}),
@@ -313,7 +315,7 @@ def check_full_servers_admit_the_migration_and_deletions(original_directory):
         for number, update in enumerate(updates, 3):
             with (
                 pytest.raises(epochstore.EpochAbortedError, match="no.space"),
-                container.open_epoch(number) as epoch,
+                container.open_epoch(number, overwrite=True) as epoch,
             ):
                 update(epoch)
         with container.acquire_snapshot() as snapshot:

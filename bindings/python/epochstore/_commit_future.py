@@ -5,7 +5,6 @@ at a cost that is quadratic in their number.
 """
 
 import asyncio
-import functools
 import os
 import sys
 import threading
@@ -14,10 +13,9 @@ from concurrent.futures import Future
 from typing import NamedTuple
 
 from . import _core
-from ._base_tracker import BaseTracker
 from ._call_stack import get_module_name
 from ._lifetime import abort_blocking_epochs, register_handle
-from .errors import EpochAbortedError, InvalidArgumentError
+from .errors import InvalidArgumentError
 
 
 class CommitResult(NamedTuple):
@@ -29,17 +27,8 @@ class CommitResult(NamedTuple):
 class CommitFuture(Future[CommitResult]):
     """The outcome counts as observed only once result() or exception() has delivered it."""
 
-    def __init__(
-        self,
-        handle: _core.CommitFuture,
-        container_identity: str,
-        epoch: int,
-        base_tracker: BaseTracker,
-        fetch_epoch: Callable[[], int],
-    ) -> None:
+    def __init__(self, handle: _core.CommitFuture, container_identity: str, epoch: int) -> None:
         super().__init__()
-        self._base_tracker = base_tracker
-        self._record_abort = functools.partial(base_tracker.record_abort, epoch, fetch_epoch)
         self._handle = handle
         self._has_callbacks = False
         self._is_wrapper_finished = False
@@ -61,8 +50,6 @@ class CommitFuture(Future[CommitResult]):
                 wrapper.add_done_callback(self._finish_wrapper)
             else:
                 self._handle.mark_observed()
-            if isinstance(error, EpochAbortedError):
-                self._record_abort()
         return error
 
     def add_done_callback(self, fn: Callable[[Future[CommitResult]], object]) -> None:
@@ -104,7 +91,6 @@ class CommitFuture(Future[CommitResult]):
         except Exception as error:
             self.set_exception(error)
         else:
-            self._base_tracker.change_version()
             self.set_result(CommitResult(result.epoch, result.min_copy_count))
 
 

@@ -61,16 +61,6 @@ def find_graph_keys() -> Collection[object]:
     return ()
 
 
-def is_forwarded_by_dask() -> bool:
-    """Returns whether the event loop of a worker or scheduler pickles an object, for no caller."""
-    if asyncio._get_running_loop() is None:
-        return False
-    names = set(map(get_module_name, iterate_stack(sys._getframe(1))))
-    return "distributed.client" not in names and any(
-        name.startswith("distributed.") for name in names
-    )
-
-
 def hold_snapshot(snapshot: Snapshot) -> str:
     """Keeps the pin until this worker exits, or a HeldPinReleaser of the result is called."""
     _held_snapshots[snapshot._token] = snapshot

@@ -1,6 +1,6 @@
 """Commits a Schema as one epoch, in which each worker of a Dask cluster is a rank.
 
-The calling process is rank 0. It writes the metadata, supplies the epoch's base, and finishes last,
+The calling process is rank 0. It writes the metadata, supplies read_epoch, and finishes last,
 after every task has succeeded. A task writes one whole block in one call, so a retry or a duplicate
 only overwrites that block. A lost worker never finishes its rank, so its epoch cannot commit.
 """
@@ -20,8 +20,9 @@ import numpy as np
 from dask.layers import ArraySliceDep
 
 from ._dask_worker import is_in_dask_task
-from ._schema import Schema, Slab
-from ._schema_writer import DaskWrite, replace_array, write_schema
+from ._dataset_commit import DatasetCommit
+from ._schema import Slab
+from ._schema_writer import DaskWrite, replace_array
 from .client import Container
 from .errors import EpochAbortedError
 from .writer import ArrayWriter, CommitResult, Epoch
@@ -42,16 +43,14 @@ _RankKey = tuple[str, str]
 _worker_ranks: dict[_RankKey, _WorkerRank] = {}
 
 
-def commit_from_workers(
-    container: Container, schema: Schema, slab_bytes: int, dask_client: Any
-) -> CommitResult:
+def commit_from_workers(commit: DatasetCommit, dask_client: Any) -> CommitResult:
     """Repeats the write in a new epoch if it aborts and a worker was lost."""
     attempt_count = 0
     while True:
         attempt_count += 1
         with _release_worker_thread(), contextlib.closing(_Attempt(dask_client)) as attempt:
             try:
-                return attempt.commit_schema(container, schema, slab_bytes)
+                return attempt.commit_schema(commit)
             except EpochAbortedError:
                 if attempt_count == _MAX_ATTEMPT_COUNT or not attempt.has_lost_worker():
                     raise
@@ -71,10 +70,11 @@ class _Attempt:
         self._ranks = {address: rank for rank, address in enumerate(dask_client.nthreads(), 1)}
         self._lost_addresses: set[str] = set()
 
-    def commit_schema(self, container: Container, schema: Schema, slab_bytes: int) -> CommitResult:
-        number, run_id = container.get_next_epoch(), container._client._default_run_id
+    def commit_schema(self, commit: DatasetCommit) -> CommitResult:
+        container, run_id = commit.container, commit.container._client._default_run_id
         writer_count = len(self._ranks) + 1
-        with container.open_epoch(number, run_id=run_id, writer_count=writer_count) as epoch:
+        with commit.open_epoch(writer_count) as epoch:
+            number = epoch.number
             epoch._declares_all_arrays = True
 
             def write_blocks(writes: list[DaskWrite]) -> None:
@@ -89,7 +89,7 @@ class _Attempt:
                 self._run_on_workers(_finish_rank)
                 self._check_workers(number)
 
-            write_schema(epoch, schema, slab_bytes, write_blocks)
+            commit.write_updates(epoch, write_blocks)
             return epoch.commit()
 
     def has_lost_worker(self) -> bool:
@@ -199,7 +199,7 @@ def _join_epoch(
     if key[1] not in ranks:
         return False
     container: Container = pickle.loads(pickled_container)
-    # An independent rank has no base, so the epoch's base is that of rank 0.
+    # An independent rank has no read_epoch, so the epoch's is that of rank 0.
     epoch = container.open_epoch(
         number, run_id=run_id, rank=ranks[key[1]], writer_count=writer_count, independent=True
     )

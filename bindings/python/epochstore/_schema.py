@@ -249,12 +249,12 @@ def read_snapshot_schema(
         [(array.name, array.shape, array.dimension_names) for array in arrays], is_for_xarray
     )
     for array, names in zip(arrays, dimensions, strict=True):
-        schema.variables[array.name] = _read_variable(array, tuple(names))
+        schema.variables[array.name] = read_variable(array, tuple(names))
     _add_global_coordinates(schema.attributes, schema.variables)
     return schema
 
 
-def _read_variable(array: ArrayReader, dimensions: tuple[str, ...]) -> Variable:
+def read_variable(array: ArrayReader, dimensions: tuple[str, ...]) -> Variable:
     """Reconciles the array's fill_value with the attributes that mark missing values."""
     attributes = array._snapshot._read_all_attributes(array.name)
     layout = json.loads(attributes.pop(_VARIABLE_LAYOUT_ATTRIBUTE, "{}"))

@@ -24,10 +24,12 @@ def write_schema(
     schema: Schema,
     slab_bytes: int,
     write_dask_arrays: Callable[[list[DaskWrite]], None] | None = None,
+    begin_updates: Callable[[], None] | None = None,
 ) -> None:
     """Invalid metadata is refused before the first update. A later failure aborts the epoch.
 
-    `write_dask_arrays` is called last. By default, this process writes all blocks.
+    `begin_updates` is called before the first update, and `write_dask_arrays` after the last. By
+    default, this process writes all blocks.
     """
     _check_schema(schema)
     inherited_attributes = epoch._read_stored_state(
@@ -39,6 +41,8 @@ def write_schema(
     )
 
     def write_objects() -> None:
+        if begin_updates:
+            begin_updates()
         for name, attributes in (inherited_attributes or {}).items():
             epoch.open_array(name).attrs.update(attributes)
             epoch._dataset_attributes[name] = attributes
@@ -58,6 +62,8 @@ def write_schema(
             writer.attrs.update(source.attributes)
             writer.update(source.pairs)
         epoch.attrs.update(schema.encode_attributes())
+        if dask_writes and not begin_updates:  # A conflict must not wait for the computation.
+            epoch._read_stored_state(partial(epoch._handle.check_conflict, False))
         if write_dask_arrays:
             write_dask_arrays(dask_writes)
         elif dask_writes:

@@ -119,13 +119,18 @@ def _read_attributes(epoch: Epoch, name: str) -> dict[str, Any] | None:
 def read_stored_array(
     epoch: Epoch, name: str, read: Callable[[ArrayReader], _Result]
 ) -> _Result | None:
-    """Returns None unless the newest snapshot has a readable array `name`. Moves no base epoch."""
+    """Returns None unless the newest snapshot has a readable array `name`."""
+    return read_newest_snapshot(epoch, lambda snapshot: read(snapshot.open_array(name)))
+
+
+def read_newest_snapshot(epoch: Epoch, read: Callable[[Snapshot], _Result]) -> _Result | None:
+    """Returns None if `read` needs an object that is absent, lost, or of another kind."""
     container = epoch._container
     number = container.get_committed_epoch()
     while True:
         try:
             with Snapshot(container, container._borrow_handle(number)) as snapshot:
-                return read(snapshot.open_array(name))
+                return read(snapshot)
         except (ConflictError, DataLostError, InvalidArgumentError, NotFoundError):
             return None
         except SnapshotReleasedError:  # Without a pin, a commit can release the epoch.

@@ -73,7 +73,6 @@ class Checkpointer:
         Checkpoint.is_full. If the previous one aborted and wait_for_checkpoint() was not called,
         rank 0 prints the reason to standard error.
         """
-        self._container._update_base()
         return Checkpoint(
             self._container,
             *self._get_handle().open_checkpoint(bool(incremental)),

@@ -1,34 +1,24 @@
 """Connections and containers. Threads may share both. Timeouts are in seconds."""
 
 import contextlib
-import copy
 import functools
-import operator
 import os
 import uuid
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from datetime import UTC, datetime
-from typing import Any, Literal, NamedTuple, Self, cast
+from typing import Any, Literal, NamedTuple, Self
 
 from . import _core
-from ._base_tracker import BaseTrackers, client_trackers, make_task_epoch
 from ._commit_future import mark_awaited_failures
 from ._conversion import check_optional_unsigned, check_unsigned
-from ._dask_futures import record_scattered_types, versioned_types
-from ._dask_worker import is_forwarded_by_dask
 from ._lazy_handle import HandleOwner
-from ._timed_call import call_with_timeout
-from ._xarray_calls import drop_ended_frames
 from .checkpointer import Checkpointer
-from .errors import Error, InvalidArgumentError, NotFoundError
+from .errors import InvalidArgumentError, NotFoundError
 from .mpi import Communicator, reduce_max
 from .reader import Snapshot
 from .retention import AgeRule, Quota, RetainedEpoch, RetentionPolicy
 from .writer import CommitResult, Epoch
-
-# After this time, a bound of the base is the highest committed epoch that the client already knows.
-_BOUND_TIMEOUT_SECONDS = 1.0
 
 
 class Takeover(NamedTuple):
@@ -58,8 +48,7 @@ class Container(HandleOwner[_core.Container]):
         self._client = client
         self._identity = identity
         self._cluster_identity = client._key.cluster_identity
-        self._base_tracker = client._base_trackers[identity]
-        client._containers[self] = None
+        self._pickled_epoch = 0  # The observed epoch of the container that this is a copy of.
 
     def start_checkpointer(
         self,
@@ -73,11 +62,8 @@ class Container(HandleOwner[_core.Container]):
         Collective; call it once per launch. `force` is as in take_over().
         """
         rank, size, reduction = _unpack_communicator(communicator)
-        with self._restore_base_on_failure():
-            handle = self._handle.start_checkpointer(
-                rank, size, reduction, bool(force), writer_timeout
-            )
-            return Checkpointer(self, handle, size)
+        handle = self._handle.start_checkpointer(rank, size, reduction, bool(force), writer_timeout)
+        return Checkpointer(self, handle, size)
 
     def take_over(self, run_id: str | None = None, *, force: bool = False) -> Takeover:
         """Makes a run the owner; one of its processes calls this.
@@ -95,8 +81,7 @@ class Container(HandleOwner[_core.Container]):
             return Takeover(run_id, Snapshot(self, snapshot), next_epoch, generation)
 
         try:
-            with self._restore_base_on_failure():
-                return self._handle.take_over(run_id, bool(force), make_takeover)
+            return self._handle.take_over(run_id, bool(force), make_takeover)
         except BaseException:
             if granted_generation is not None:
                 self._handle.abandon_ownership(run_id, granted_generation)
@@ -129,9 +114,9 @@ class Container(HandleOwner[_core.Container]):
         if thread_count is not None:
             thread_count = check_unsigned("thread_count", thread_count, 32)
         rank, size, reduction = _unpack_communicator(communicator)
-        with self._restore_base_on_failure(), contextlib.ExitStack() as stack:
+        with contextlib.ExitStack() as stack:
             if snapshot is None:
-                snapshot = stack.enter_context(self._pin_snapshot(epoch, name, None))
+                snapshot = stack.enter_context(self.acquire_snapshot(epoch, name=name))
             result = self._handle.rollback(
                 snapshot._handle, rank, size, reduction, bool(force), thread_count
             )
@@ -146,37 +131,40 @@ class Container(HandleOwner[_core.Container]):
         writer_count: int = 1,
         independent: bool = False,
         writer_timeout: float | None = None,
+        read_epoch: int | None = None,
         base_epoch: int | None = None,
+        overwrite: bool = False,
         owner_generation: int = 0,
     ) -> Epoch:
         """Joins `epoch` as one rank; the first caller creates it.
 
-        `run_id` is unique per job launch and equal on all ranks; a single writer may omit it.
+        `run_id` is unique per job launch and equal on all ranks. A single writer may omit it: the
+        client's epochs then form one run, but each with a `read_epoch` or `base_epoch` is a
+        separate run for the conflict check.
 
-        Unless it is `independent`, the epoch is an increment to the one that this client last
-        opened as a snapshot or committed. It aborts if another run has since updated an array, key
-        or attribute that it updates, or anything since an explicit `base_epoch`. It also aborts if
-        an earlier epoch of this rank aborts whose outcome the caller has not observed. With the
-        `owner_generation` of a Takeover, the call raises FencedError after any later takeover.
+        The epoch aborts with a conflict if another run has updated one of its arrays, keys or
+        attributes after `read_epoch`, the epoch that the program has read. The default is 0, or
+        for the owner the epoch of its takeover; `overwrite` stands for the highest committed
+        epoch. After a `base_epoch`, any update of the container conflicts. The epoch also aborts
+        if an earlier epoch of this rank aborts whose outcome the caller has not observed. An
+        `independent` epoch aborts for neither reason.
+
+        With the `owner_generation` of a Takeover, the call raises FencedError after any later one.
         """
-        if run_id is None:
-            if writer_count != 1:
-                raise InvalidArgumentError(f"run_id is required if writer_count is {writer_count}")
-            run_id = self._client._default_run_id
-        number = check_unsigned("epoch", epoch)
-        self._update_base()
-        handle = self._handle.open_epoch(
-            number,
-            run_id,
-            check_unsigned("rank", rank, 32),
-            check_unsigned("writer_count", writer_count, 32),
-            bool(independent),
-            writer_timeout,
-            check_optional_unsigned("base_epoch", base_epoch),
-            check_unsigned("owner_generation", owner_generation),
+        if run_id is None and writer_count != 1:
+            raise InvalidArgumentError(f"run_id is required if writer_count is {writer_count}")
+        return self._join_epoch(
+            epoch,
+            run_id=run_id,
+            rank=rank,
+            writer_count=writer_count,
+            independent=independent,
+            writer_timeout=writer_timeout,
+            read_epoch=read_epoch,
+            base_epoch=base_epoch,
+            overwrite=overwrite,
+            owner_generation=owner_generation,
         )
-        self._base_tracker.record_join(number)
-        return Epoch(self, number, handle, writer_count)
 
     def acquire_snapshot(
         self,
@@ -186,12 +174,11 @@ class Container(HandleOwner[_core.Container]):
         time_to_live: float | None = None,
     ) -> Snapshot:
         """Pins the highest committed epoch, a retained `epoch`, or the snapshot called `name`."""
-        return self._record_snapshot(self._pin_snapshot(epoch, name, time_to_live))
+        return self._pin_snapshot(epoch, name, time_to_live)
 
     def borrow_snapshot(self, epoch: int) -> Snapshot:
         """Returns a snapshot that relies on a pin that another process of the job holds."""
-        handle = self._borrow_handle(check_unsigned("epoch", epoch))
-        return self._record_snapshot(Snapshot(self, handle))
+        return Snapshot(self, self._handle.borrow_snapshot(check_unsigned("epoch", epoch)))
 
     def create_named_snapshot(self, name: str, epoch: int | None = None) -> int:
         """Retains `epoch` (default: the highest committed one) under `name`, and returns it."""
@@ -246,16 +233,12 @@ class Container(HandleOwner[_core.Container]):
         return self._handle.wait_for_epoch(check_unsigned("epoch", epoch), timeout)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        record_scattered_types()
-        if self._has_handle() or not is_forwarded_by_dask():
-            self._base_tracker.record_copy(self._fetch_epoch_bound)
-        state = {"_original_version": self._base_tracker.version}
-        return Container, (self._client._pickler, self.name, self._identity), state
+        state = {"_pickled_epoch": self._get_observed_epoch()}
+        return Container, (self._client, self.name, self._identity), state
 
     def __dask_tokenize__(self) -> tuple[object, ...]:
-        record_scattered_types()
-        # Dask's default compares two pickles, between which another thread can change the version.
-        return self._client._origin_id, self._identity, self._base_tracker.version
+        # Dask reuses the result of an equal task, but must not once the client knows a later epoch.
+        return self._client._id, self._identity, self._get_observed_epoch()
 
     def __deepcopy__(self, memo: object) -> Self:
         return self
@@ -269,61 +252,48 @@ class Container(HandleOwner[_core.Container]):
     def _pin_snapshot(
         self, epoch: int | None, name: str | None, time_to_live: float | None
     ) -> Snapshot:
-        """Like acquire_snapshot(), but leaves the base unchanged."""
         number = check_optional_unsigned("epoch", epoch)
-        handle = self._handle.create_separate_handle()
-        return Snapshot(self, handle.acquire_snapshot(number, name, time_to_live))
+        return Snapshot(self, self._handle.acquire_snapshot(number, name, time_to_live))
 
     def _borrow_handle(self, epoch: int) -> _core.Snapshot:
+        """For the library's own reads, which do not tell a replaced run about later commits."""
         return self._handle.create_separate_handle().borrow_snapshot(epoch)
 
-    def _record_snapshot(self, snapshot: Snapshot) -> Snapshot:
-        """Moves the base. This is a call's last step, since a signal can fail any earlier one."""
-        self._base_tracker.record_read(snapshot.epoch)
-        self._update_base()
-        return snapshot
+    def _get_observed_epoch(self) -> int:
+        native_epoch = self._handle.get_observed_epoch() if self._has_handle() else 0
+        return max(native_epoch, self._pickled_epoch)
 
-    def _update_base(self) -> None:
-        """Must precede each native call that uses or sets the base."""
+    def _join_epoch(
+        self,
+        epoch: int,
+        *,
+        run_id: str | None = None,
+        rank: int = 0,
+        writer_count: int = 1,
+        independent: bool = False,
+        writer_timeout: float | None = None,
+        read_epoch: int | None = None,
+        base_epoch: int | None = None,
+        overwrite: bool = False,
+        owner_generation: int = 0,
+    ) -> Epoch:
+        """Like open_epoch(), but the client's default run_id can have several ranks."""
+        number = check_unsigned("epoch", epoch)
         mark_awaited_failures()
-        self._base_tracker.update_handle(self._handle)
-
-    def _tag_epoch(self, epoch: int) -> int:
-        return make_task_epoch(epoch, self._client._ancestor_ids, self._identity)
-
-    def _make_bound_fetcher(self) -> Callable[[], int]:
-        """Returns a _fetch_epoch_bound() that does not keep the client and its descriptors."""
-        reference, name, identity = weakref.ref(self._client), self.name, self._identity
-
-        def fetch_bound() -> int:
-            client = reference()
-            return Container(client, name, identity)._fetch_epoch_bound() if client else 0
-
-        return fetch_bound
-
-    def _fetch_epoch_bound(self) -> int:
-        """Returns the highest committed epoch, or a lower one if the cluster does not answer."""
-        if not self._has_handle():
-            return call_with_timeout(self.get_committed_epoch, _BOUND_TIMEOUT_SECONDS) or 0
-        return self._get_known_epoch(_BOUND_TIMEOUT_SECONDS)
-
-    def _get_known_epoch(self, refresh_timeout: float) -> int:
-        try:
-            return self.wait_for_epoch(0, refresh_timeout)
-        except Error:
-            return 0
-
-    @contextlib.contextmanager
-    def _restore_base_on_failure(self) -> Iterator[None]:
-        """Python raises a pending signal's exception even after a successful native call."""
-        self._update_base()
-        restore_base = self._handle.save_base()
-        try:
-            yield
-        except BaseException:
-            restore_base()
-            raise
-        self._base_tracker.record_join()
+        handle = self._handle.open_epoch(
+            number,
+            self._client._default_run_id if run_id is None else run_id,
+            check_unsigned("rank", rank, 32),
+            check_unsigned("writer_count", writer_count, 32),
+            bool(independent),
+            writer_timeout,
+            check_optional_unsigned("base_epoch", base_epoch),
+            check_unsigned("owner_generation", owner_generation),
+            check_optional_unsigned("read_epoch", read_epoch),
+            bool(overwrite),
+            is_separate_run=run_id is None and (read_epoch is not None or base_epoch is not None),
+        )
+        return Epoch(self, number, handle, writer_count)
 
 
 class _ConnectionKey(NamedTuple):
@@ -338,38 +308,21 @@ class _ConnectionKey(NamedTuple):
     rebuild_ids: tuple[int, ...] | int
 
 
-class _ClientPickler:
-    """Unpickles as a copy of `client`. Unlike that, it sets the base of none of its containers."""
-
-    def __init__(self, client: "Client") -> None:
-        self._client = weakref.proxy(client)
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        client = self._client
-        return Client, (client._key,), {"_ancestor_ids": (*client._ancestor_ids, client._origin_id)}
-
-
 class Client(HandleOwner[_core.Client]):
     """One library thread and its connections. After fork() the child must connect again.
 
-    An unpickled copy is a client of its own for the base rule, with another default run_id.
+    An unpickled copy is a client of its own, with another default run_id.
     """
 
     def __init__(self, key: _ConnectionKey, handle: _core.Client | None = None) -> None:
         super().__init__(handle or (lambda: _get_shared_connection(key, os.getpid())))
-        # Dask merges tasks whose arguments have equal pickles.
-        self._origin_id = uuid.uuid4().hex
-        self._ancestor_ids: tuple[str, ...] = ()  # Of the clients that this is a copy of.
-        self._pickler = _ClientPickler(self)
-        self._containers = weakref.WeakKeyDictionary[Container, None]()
+        self._id = uuid.uuid4().hex
         self.config_path = key.config_path
         self._key = key
         self._default_run_id = uuid.uuid4().hex
         self._is_connection_shared = handle is None
         # By container identity, for a shared connection.
         self._container_handles: dict[str, _core.Container] = {}
-        self._base_trackers = BaseTrackers()
-        client_trackers[self._origin_id, os.getpid()] = self._base_trackers
 
     def create_container(
         self,
@@ -408,7 +361,6 @@ class Client(HandleOwner[_core.Client]):
 
     def delete_container(self, name: str, *, force: bool = False) -> None:
         """Pins prevent it; so do named snapshots and open epochs, unless `force` is set."""
-        drop_ended_frames()
         self._handle.delete_container(name, force)
 
     def get_metrics(self) -> dict[str, float]:
@@ -416,40 +368,23 @@ class Client(HandleOwner[_core.Client]):
         return self._handle.get_metrics()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        record_scattered_types()
-        if self._has_handle() or not is_forwarded_by_dask():
-            self._base_trackers.record_copy(self._fetch_epoch_bounds)
-        return operator.getitem, ((self._pickler, self._base_trackers.sum_versions()), 0)
+        # Dask merges tasks whose arguments have equal pickles.
+        return Client, (self._key,), {"_original_id": self._id}
 
     def __dask_tokenize__(self) -> tuple[object, ...]:
-        record_scattered_types()
-        return self._origin_id, self._base_trackers.sum_versions()
-
-    def __copy__(self) -> "Client":
-        return cast(Client, copy.copy(self._pickler))
+        return "epochstore.Client", self._id
 
     def __deepcopy__(self, memo: object) -> Self:
-        return self  # A copy through __reduce__ would not have the base.
+        return self  # A copy through __reduce__ would be another run.
 
     def __repr__(self) -> str:
         return f"<epochstore.Client {self.config_path!r}>"
-
-    def _fetch_epoch_bounds(self) -> dict[str, int]:
-        """Like Container._fetch_epoch_bound(), for all containers by identity."""
-        epochs = call_with_timeout(
-            lambda: self._handle.list_committed_epochs(), _BOUND_TIMEOUT_SECONDS
-        )
-        return epochs or {
-            container._identity: container._get_known_epoch(0)
-            for reference in self._containers.keyrefs()
-            if (container := reference()) is not None and container._has_handle()
-        }
 
     def _wrap_container(self, name: str, handle: _core.Container) -> Container:
         known_ids = self._key.rebuild_ids if isinstance(self._key.rebuild_ids, tuple) else ()
         rebuild_ids = {*known_ids, handle.get_rebuild_id()} - {0}
         self._key = self._key._replace(rebuild_ids=tuple(sorted(rebuild_ids)))
-        return Container(self, name, handle.get_identity(), self._attach_base(handle))
+        return Container(self, name, handle.get_identity(), self._get_own_handle(handle))
 
     def _reopen_container(self, name: str, identity: str) -> _core.Container:
         handle = self._handle.open_container(name)
@@ -458,17 +393,15 @@ class Client(HandleOwner[_core.Client]):
                 f"the pickled container {name!r} (identity {identity}) no longer exists; "
                 f"that name now belongs to another container (identity {handle.get_identity()})"
             )
-        return self._attach_base(handle)
+        return self._get_own_handle(handle)
 
-    def _attach_base(self, handle: _core.Container) -> _core.Container:
-        """Returns the handle of the same container that has this client's base."""
+    def _get_own_handle(self, handle: _core.Container) -> _core.Container:
+        """Returns the handle of the same container that tracks this client's dependencies."""
         if not self._is_connection_shared:
             return handle
         identity, handle = handle.get_identity(), handle.create_separate_handle()
         return self._container_handles.setdefault(identity, handle)
 
-
-versioned_types.update((Container, Client))
 
 _Options = tuple[int | None, float | None, float | None]
 

@@ -15,6 +15,7 @@ from typing import Any, overload
 import xarray
 
 from ._cf_encoding import encode_dataset
+from ._dataset_commit import DatasetCommit
 from ._schema import Schema, read_snapshot_schema
 from ._schema_writer import write_schema
 from .client import Container
@@ -29,8 +30,21 @@ _SLAB_BYTES = 64 << 20
 @overload
 def write_dataset(epoch: Epoch, dataset: xarray.Dataset) -> None: ...
 @overload
-def write_dataset(container: Container, /, dataset: xarray.Dataset) -> CommitResult: ...
-def write_dataset(epoch: Epoch | Container, dataset: xarray.Dataset) -> CommitResult | None:
+def write_dataset(
+    container: Container,
+    /,
+    dataset: xarray.Dataset,
+    *,
+    read_epoch: int | None = None,
+    overwrite: bool = False,
+) -> CommitResult: ...
+def write_dataset(
+    epoch: Epoch | Container,
+    dataset: xarray.Dataset,
+    *,
+    read_epoch: int | None = None,
+    overwrite: bool = False,
+) -> CommitResult | None:
     """Writes the variables and attributes of `dataset`, encoded by the CF conventions.
 
     Each variable replaces the object of its name. Other objects and container attributes stay.
@@ -38,26 +52,35 @@ def write_dataset(epoch: Epoch | Container, dataset: xarray.Dataset) -> CommitRe
     `scale_factor` or a narrower floating-point `dtype`); any other change of a value is refused.
 
     Given a Container instead of an Epoch, the call commits the container's next epoch, and the
-    workers of an active `distributed.Client` write the blocks that they compute.
+    workers of an active `distributed.Client` write the blocks that they compute. `read_epoch` and
+    `overwrite` are then as in open_epoch(). Without them, the call can also repeat the coordinates
+    and container attributes that another run has stored, but it cannot change them.
     """
     if not isinstance(epoch, Epoch | Container):
         raise TypeError(f"write_dataset() received {epoch!r}; expected an Epoch or a Container")
     if not isinstance(dataset, xarray.Dataset):
         raise TypeError(f"dataset has type {type(dataset).__name__}; expected an xarray.Dataset")
+    if isinstance(epoch, Epoch) and (read_epoch is not None or overwrite):
+        raise InvalidArgumentError(
+            "read_epoch and overwrite apply only to a Container; pass them to open_epoch()"
+        )
     schema = encode_dataset(dataset, _SLAB_BYTES)
-    if isinstance(epoch, Container):
-        return _commit_schema(epoch, schema)
-    write_schema(epoch, schema, _SLAB_BYTES)
-    return None
+    if isinstance(epoch, Epoch):
+        write_schema(epoch, schema, _SLAB_BYTES)
+        return None
+    coordinate_names = frozenset(map(str, dataset.coords))
+    return _commit_schema(
+        DatasetCommit(epoch, schema, _SLAB_BYTES, coordinate_names, read_epoch, overwrite)
+    )
 
 
-def _commit_schema(container: Container, schema: Schema) -> CommitResult:
-    if dask_client := _find_dask_client(schema):
+def _commit_schema(commit: DatasetCommit) -> CommitResult:
+    if dask_client := _find_dask_client(commit.schema):
         from ._distributed_writer import commit_from_workers
 
-        return commit_from_workers(container, schema, _SLAB_BYTES, dask_client)
-    with container.open_epoch(container.get_next_epoch()) as epoch:
-        write_schema(epoch, schema, _SLAB_BYTES)
+        return commit_from_workers(commit, dask_client)
+    with commit.open_epoch(writer_count=1) as epoch:
+        commit.write_updates(epoch)
         return epoch.commit()
 
 

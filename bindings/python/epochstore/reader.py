@@ -198,14 +198,11 @@ class Snapshot(HandleOwner[_core.Snapshot]):
         self._container = container
         self._lease: object = None  # See _pin_lease.py.
         if isinstance(source, int):
-            self.epoch = int(source)
+            self.epoch = source
             super().__init__(partial(_reopen_snapshot, container, self.epoch))
-            self._tagged_epoch = source
-            container._base_tracker.lower_base(self.epoch)
         else:
             super().__init__(source)
             self.epoch = source.get_epoch()
-            self._tagged_epoch = container._tag_epoch(self.epoch)
             register_handle(self)
 
     @property
@@ -259,7 +256,7 @@ class Snapshot(HandleOwner[_core.Snapshot]):
             self._close_at_exit()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Snapshot, (self._container, self._tagged_epoch), {"_lease": self._lease}
+        return Snapshot, (self._container, self.epoch), {"_lease": self._lease}
 
     def __deepcopy__(self, memo: object) -> Self:
         # A copy through __reduce__ would not keep the pin alive.

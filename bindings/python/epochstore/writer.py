@@ -31,7 +31,7 @@ from ._conversion import (
 from ._dimensions import check_dimension_lengths
 from ._indexing import list_parts, parse_index
 from ._lifetime import CLEANUP_TIMEOUT_SECONDS, register_handle, run_cleanup
-from .errors import EpochAbortedError, InvalidArgumentError, TimeoutError
+from .errors import InvalidArgumentError, TimeoutError
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -336,25 +336,13 @@ class Epoch:
         EpochAbortedError is definite. After TimeoutError or KeyboardInterrupt the outcome is
         unknown, and another call waits for it again.
         """
-        base_tracker = self._container._base_tracker
-        try:
-            result = self._finish_rank(self._handle.commit)
-        except EpochAbortedError:
-            base_tracker.record_abort(self.number, self._container._fetch_epoch_bound)
-            raise
-        base_tracker.change_version()
+        result = self._finish_rank(self._handle.commit)
         return CommitResult(result.epoch, result.min_copy_count)
 
     def commit_async(self) -> Future[CommitResult]:
         """Finishes this rank. The interpreter waits for the decision before it exits."""
-        handle, container = self._finish_rank(self._handle.commit_async), self._container
-        return CommitFuture(
-            handle,
-            container._identity,
-            self.number,
-            container._base_tracker,
-            container._make_bound_fetcher(),
-        )
+        handle = self._finish_rank(self._handle.commit_async)
+        return CommitFuture(handle, self._container._identity, self.number)
 
     def abort(self, reason: str = "abort() was called") -> None:
         """Aborts the epoch for all ranks. Raises EpochClosedError if it has committed."""

@@ -21,7 +21,7 @@ from xarray.coding.variables import lazy_elemwise_func  # type: ignore[attr-defi
 from xarray.core import indexing
 
 from ._casting import check_exact_masking
-from ._dataset_lifetime import PinReleaser, attach_snapshot, record_open, tag_dataset
+from ._dataset_lifetime import PinReleaser, attach_snapshot
 from ._schema import Schema, Variable, read_snapshot_schema
 from ._time_bounds import _Arrays, find_bounds_parents, link_time_bounds, select_time_attributes
 from ._time_decoding import (
@@ -219,10 +219,6 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
                 attach_snapshot(dataset, snapshot, time_to_live)
             else:
                 dataset.set_close(PinReleaser())
-            if isinstance(filename_or_obj, Container):
-                record_open(snapshot)
-            elif isinstance(source, Container):  # Nobody else has this client.
-                source._record_snapshot(snapshot)
             release_on_failure.pop_all()
         return dataset
 
@@ -342,5 +338,5 @@ def _decode_snapshot(
         elif array.dtype in ("int64", "uint64") and decoded.dtype.kind == "f":
             missing_values = schema.variables[name].find_missing_values()
             array.require_exact_masking(missing_values.attributes.values())
-    tag_dataset(dataset, snapshot)
+    dataset.encoding["epoch"] = snapshot.epoch
     return dataset

@@ -2,7 +2,6 @@
 // classes wrap it in Python; _core.pyi has the signatures.
 
 #include <nanobind/nanobind.h>
-#include <nanobind/stl/function.h>
 #include <nanobind/stl/map.h>
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
@@ -213,6 +212,10 @@ void bind_epoch(nb::module_& module) {
       .def("discard_updates",
            [](Epoch& self, std::string_view reason) {
              return call_blocking([&] { return self.discard_updates(reason); });
+           })
+      .def("check_conflict",
+           [](Epoch& self, bool uses_default_read_epoch) {
+             call_blocking([&] { return self.check_conflict(uses_default_read_epoch); });
            })
       .def("list_arrays",
            [](Epoch& self) {
@@ -460,18 +463,7 @@ void bind_container(nb::module_& module) {
   container.def("get_identity", &Container::get_identity)
       .def("get_rebuild_id", &Container::get_rebuild_id)
       .def("create_separate_handle", &Container::create_separate_handle)
-      .def("record_snapshot",
-           [](const Container& self, EpochNumber epoch) {
-             raise_if_failed(self.record_snapshot(epoch));
-           })
-      .def(
-          "clamp_base",
-          [](const Container& self, EpochNumber min_epoch, std::optional<EpochNumber> max_epoch) {
-            raise_if_failed(self.clamp_base(min_epoch, max_epoch));
-          },
-          nb::arg(), nb::arg().none())
-      .def("save_base",
-           [](const Container& self) { return call_blocking([&] { return self.save_base(); }); })
+      .def("get_observed_epoch", &Container::get_observed_epoch)
       .def(
           "start_checkpointer",
           [](const Container& self, uint32_t rank, uint32_t size, nb::object reduce_max, bool force,
@@ -520,19 +512,25 @@ void bind_container(nb::module_& module) {
           "open_epoch",
           [](const Container& self, EpochNumber epoch, const std::string& run_id, uint32_t rank,
              uint32_t writer_count, bool independent, Seconds writer_timeout,
-             std::optional<EpochNumber> base_epoch, uint64_t owner_generation) {
-            const EpochOptions options{run_id,
-                                       rank,
-                                       writer_count,
-                                       independent,
-                                       to_milliseconds("writer_timeout", writer_timeout),
-                                       base_epoch,
-                                       owner_generation};
+             std::optional<EpochNumber> base_epoch, uint64_t owner_generation,
+             std::optional<EpochNumber> read_epoch, bool overwrite, bool is_separate_run) {
+            const EpochOptions options{
+                .run_id = run_id,
+                .rank = rank,
+                .writer_count = writer_count,
+                .independent = independent,
+                .writer_timeout = to_milliseconds("writer_timeout", writer_timeout),
+                .base_epoch = base_epoch,
+                .owner_generation = owner_generation,
+                .read_epoch = read_epoch,
+                .overwrite = overwrite,
+                .is_separate_run = is_separate_run};
             return call_blocking([&] { return self.open_epoch(epoch, options); });
           },
           nb::arg("epoch"), nb::arg("run_id"), nb::arg("rank"), nb::arg("writer_count"),
           nb::arg("independent"), nb::arg("writer_timeout").none(), nb::arg("base_epoch").none(),
-          nb::arg("owner_generation"))
+          nb::arg("owner_generation"), nb::arg("read_epoch").none(), nb::arg("overwrite"),
+          nb::arg("is_separate_run"))
       .def(
           "acquire_snapshot",
           [](const Container& self, std::optional<EpochNumber> epoch,
@@ -614,10 +612,6 @@ void bind_client(nb::module_& module) {
            })
       .def("list_containers",
            [](const Client& self) { return call_blocking([&] { return self.list_containers(); }); })
-      .def("list_committed_epochs",
-           [](const Client& self) {
-             return call_blocking([&] { return self.list_committed_epochs(); });
-           })
       .def("get_metrics",
            [](const Client& self) { return call_blocking([&] { return self.get_metrics(); }); })
       .def("delete_container", [](const Client& self, std::string_view name, bool force) {

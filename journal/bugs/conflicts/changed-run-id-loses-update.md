@@ -1,6 +1,8 @@
 # A stale increment committed after its client had changed its `run_id`
 
-Status: open
+Status: fixed
+
+Fixed in 0.9.0, where [`read_epoch`](../../design/read-epoch.md) replaces the base rule; see `bindings/tests/test_conflicts.py`. The rest describes 0.8.0.
 
 - **Status:** fixed for values that were read from a snapshot.
 - **Found by** the model tester `elections`.

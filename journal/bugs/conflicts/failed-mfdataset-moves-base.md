@@ -1,6 +1,8 @@
 # A failed `open_mfdataset` moves the base
 
-Status: open
+Status: fixed
+
+Fixed in 0.9.0, where [`read_epoch`](../../design/read-epoch.md) replaces the base rule; see `bindings/tests/test_conflicts.py`. The rest describes 0.8.0.
 
 Found by the model tester `encodings`.
 

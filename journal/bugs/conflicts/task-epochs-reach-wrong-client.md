@@ -1,6 +1,8 @@
 # The epochs of task results reached too few or too many callers
 
-Status: open
+Status: fixed
+
+Fixed in 0.9.0, where [`read_epoch`](../../design/read-epoch.md) replaces the base rule; see `bindings/tests/test_conflicts.py`. The rest describes 0.8.0.
 
 Found by the model tester `increments`, in the unreleased [fix of task results](parallel-open-hides-conflict.md).
 

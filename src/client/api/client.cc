@@ -20,16 +20,13 @@ Result<Snapshot> wrap_snapshot(const std::shared_ptr<Client::State>& owner,
   return Snapshot(std::make_shared<Snapshot::State>(owner, *std::move(snapshot)));
 }
 
-std::string format_identity(const Client& owner, ContainerId container) {
-  return fmt::format("{}/{}", owner.get_cluster_identity(), container.value);
-}
-
 }  // namespace
 
 const std::string& Container::get_name() const { return state_->container.get_name(); }
 
 std::string Container::get_identity() const {
-  return format_identity(Client(state_->client), state_->container.get_id());
+  return fmt::format("{}/{}", Client(state_->client).get_cluster_identity(),
+                     state_->container.get_id().value);
 }
 
 uint64_t Container::get_rebuild_id() const { return state_->container.get_rebuild_id(); }
@@ -39,24 +36,7 @@ Container Container::create_separate_handle() const {
       std::make_shared<State>(state_->client, state_->container.create_separate_handle()));
 }
 
-Status Container::record_snapshot(EpochNumber epoch) const {
-  RETURN_IF_ERROR(state_->client->check_process());
-  state_->container.record_snapshot(epoch);
-  return {};
-}
-
-Status Container::clamp_base(EpochNumber min_epoch, std::optional<EpochNumber> max_epoch) const {
-  RETURN_IF_ERROR(state_->client->check_process());
-  state_->container.get_caller().clamp_base(min_epoch, max_epoch);
-  return {};
-}
-
-Result<std::function<void()>> Container::save_base() const {
-  RETURN_IF_ERROR(state_->client->check_process());
-  return std::function<void()>([state = state_, base = state_->container.get_caller().get_base()] {
-    state->container.get_caller().restore_base(base);
-  });
-}
+EpochNumber Container::get_observed_epoch() const { return state_->container.get_observed_epoch(); }
 
 Result<Takeover> Container::take_over(const TakeoverOptions& options) const {
   const Result<client::Restart> restart = client::start_run(state_, options, {});
@@ -166,14 +146,6 @@ Result<Container> Client::open_container(std::string_view name) const {
 
 Result<std::vector<std::string>> Client::list_containers() const {
   return state_->run(state_->get_core().list_containers());
-}
-
-Result<std::map<std::string, EpochNumber>> Client::list_committed_epochs() const {
-  const auto listed = state_->run(state_->get_core().list_committed_epochs());
-  RETURN_IF_ERROR(listed);
-  std::map<std::string, EpochNumber> epochs;
-  for (const auto& [container, epoch] : *listed) epochs[format_identity(*this, container)] = epoch;
-  return epochs;
 }
 
 Status Client::delete_container(std::string_view name, bool force) const {

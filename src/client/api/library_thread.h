@@ -112,16 +112,6 @@ struct Client::State {
 struct Container::State {
   std::shared_ptr<Client::State> client;
   client::ContainerClient container;
-
-  // Returns `call()`. If that fails, the caller receives none of the snapshots that it has opened.
-  template <typename Function>
-  auto restore_base_on_failure(Function call) const -> decltype(call()) {
-    RETURN_IF_ERROR(client->check_process());
-    const client::Base base = container.get_caller().get_base();
-    auto result = call();
-    if (!result.is_ok()) container.get_caller().restore_base(base);
-    return result;
-  }
 };
 
 // A core object with the client that it needs. In a forked child it leaks the object, whose

@@ -217,8 +217,7 @@ class RunStarter {
 
 Result<Restart> start_run(const std::shared_ptr<Container::State>& container,
                           const TakeoverOptions& options, const Communicator& communicator) {
-  return container->restore_base_on_failure(
-      [&] { return RunStarter(container, options, communicator).start_run(); });
+  return RunStarter(container, options, communicator).start_run();
 }
 
 }  // namespace epochstore::client

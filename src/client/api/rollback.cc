@@ -32,9 +32,10 @@ Result<client::CopyPlan> plan_rollback(const Snapshot& source, const Communicato
 
 std::string make_run_id(int64_t token) { return fmt::format("rollback-{:016x}", token); }
 
-Result<CommitResult> run_rollback(const Container& container, const Snapshot& source,
-                                  const Communicator& communicator,
-                                  const RollbackOptions& options) {
+}  // namespace
+
+Result<CommitResult> rollback(const Container& container, const Snapshot& source,
+                              const Communicator& communicator, const RollbackOptions& options) {
   RETURN_IF_ERROR(client::validate_communicator(communicator));
   const client::WorkShare share = client::make_work_share(communicator, options.thread_count);
   const auto plan = plan_rollback(source, communicator, share.thread_count);
@@ -67,18 +68,10 @@ Result<CommitResult> run_rollback(const Container& container, const Snapshot& so
       client::commit_copy(container, static_cast<EpochNumber>(epoch), make_run_id(token),
                           generation, source, *plan, communicator, share);
   if (unreleased_generation &&
-      container.release_ownership(make_run_id(token), generation).is_ok()) {
+      container.release_ownership(make_run_id(token), generation).is_ok() && result.is_ok()) {
     unreleased_generation.reset();
   }
   return result;
-}
-
-}  // namespace
-
-Result<CommitResult> rollback(const Container& container, const Snapshot& source,
-                              const Communicator& communicator, const RollbackOptions& options) {
-  return container.get_state().restore_base_on_failure(
-      [&] { return run_rollback(container, source, communicator, options); });
 }
 
 }  // namespace epochstore

@@ -137,6 +137,10 @@ Result<bool> Epoch::discard_updates(std::string_view reason) {
   return state_->run_update(state_->object->discard_updates(std::string(reason)));
 }
 
+Status Epoch::check_conflict(bool uses_default_read_epoch) {
+  return state_->run_update(state_->object->check_conflict(uses_default_read_epoch));
+}
+
 Result<std::vector<ObjectInfo>> Epoch::list_objects() {
   return state_->run_update(state_->object->list_objects());
 }

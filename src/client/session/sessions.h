@@ -7,7 +7,6 @@
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -15,7 +14,6 @@
 #include "client/read/catalog_reader.h"
 #include "client/session/caller_state.h"
 #include "client/session/epoch_catalog.h"
-#include "client/session/read_items.h"
 #include "client/write/outgoing_batch.h"
 #include "client/write/rank_writes.h"
 #include "common/identifiers.h"
@@ -40,7 +38,6 @@ struct ContainerState {
   std::map<EpochNumber, std::map<uint64_t, std::function<void(Status)>>> commit_waiters;
   mutable CatalogCache catalog;
   mutable LegacyIdCache legacy_id_cache;
-  mutable ReadItems read_items;
 
   bool is_upgraded() const { return last_legacy_epoch != 0; }
   ObjectId get_data_id(std::string_view object_name) const {
@@ -75,10 +72,6 @@ struct EpochSession : BatchEpoch {
 
   // The remaining fields belong to the loop.
   wire::EpochOrigin origin;
-  std::string run_id;
-  std::set<std::shared_ptr<OwnUpdates>> own_updates;  // Of the callers with a finished rank.
-  // The callers that have joined, and the lowest explicit base_epoch of each.
-  std::map<std::weak_ptr<CallerState>, std::optional<EpochNumber>, std::owner_less<>> callers;
   Duration writer_timeout{};
   std::vector<std::weak_ptr<RankSession>> ranks;
   std::optional<std::vector<GroupId>> groups_with_lost_keys;  // Listed at the first creation.
@@ -86,8 +79,10 @@ struct EpochSession : BatchEpoch {
   size_t unfinished_rank_count = 0;
   uint64_t added_bytes = 0;  // The sum over its ranks.
   std::vector<wire::FinishEpochRequest::Rank> unsent_finishes;
-  RankWrites unsent_writes;  // Cover at least `unsent_finishes`.
+  RankWrites unsent_writes;          // Cover at least `unsent_finishes`.
+  RankWrites::PartNames part_names;  // Of the ranks' updates, for the message of a conflict.
   bool is_abort_requested = false;
+  bool has_conflict = false;  // The cause of the abort in `outcome`.
   std::optional<Result<CommitResult>> outcome;
   Status last_unreachable_error;
   Notifier on_change;  // Of `outcome` or `last_unreachable_error`.
@@ -116,34 +111,24 @@ class DependencyList {
   std::vector<std::shared_ptr<EpochSession>> sessions_;
 };
 
-// What the caller had read when a rank joined. The ranks of one join share it.
-struct JoinBase {
-  std::weak_ptr<CallerState> caller;
-  std::shared_ptr<OwnUpdates> own_updates;
-  Base base;
-  std::vector<EpochNumber> undecided_epochs;  // Those that the caller has joined.
-};
-
 struct RankSession {
   const uint32_t rank;
   const uint64_t id;
   const bool is_independent;
   const uint32_t writer_count = 1;
-  const std::optional<EpochNumber> explicit_base;
-  const std::shared_ptr<const JoinBase> join_base;
   std::shared_ptr<EpochSession> epoch;  // Set by the join, before a caller sees the session.
+  bool may_conflict = false;            // Likewise. See wire::JoinEpochResponse.
   DependencyList dependencies;
   std::atomic<bool> is_commit_called = false;
   std::atomic<bool> is_outcome_observed = false;
   uint64_t logical_bytes = 0;  // Belongs to the rank's task until it finishes, then to the loop.
-  std::optional<EpochNumber> snapshot_epoch;  // Likewise. Its caller's, at commit().
-  std::atomic<bool> adds_data = false;        // It has written an element, a value or an attribute.
+  std::atomic<bool> adds_data = false;  // It has written an element, a value or an attribute.
 
   // The remaining fields belong to the loop.
   uint64_t takeover_count = 0;  // Its caller's, at the join.
   size_t pending_batch_count = 0;
   std::vector<wire::FinishEpochRequest::Dependency> late_dependencies;
-  std::optional<wire::RankBase> base;  // From the final digest until the finish is queued.
+  bool is_conflict_reported = false;   // By a later open_epoch().
   std::optional<Digest> final_digest;  // Set once the rank has submitted its last batch.
   bool is_finished = false;            // Its finish has been, or will be, sent.
   Time acknowledgement_time;

@@ -6,8 +6,8 @@
 #include <algorithm>
 
 #include "client/session/active_run.h"
-#include "client/write/rank_base.h"
 #include "common/error.h"
+#include "common/lookup.h"
 #include "epochstore/limits.h"
 #include "protocol/data/catalog.h"
 
@@ -18,7 +18,6 @@ namespace {
 constexpr Duration kFinishDelay = std::chrono::milliseconds(10);
 constexpr Duration kRefusalRetryDelay = std::chrono::seconds(1);
 constexpr size_t kMaxReasonBytes = 1024;
-constexpr size_t kMaxMissedRangeCount = 16;  // Each finish lists them.
 
 bool is_committed(const EpochSession& session) {
   return session.outcome && session.outcome->is_ok();
@@ -51,27 +50,43 @@ Duration decode_writer_timeout(uint64_t timeout_ms) {
       std::clamp<uint64_t>(timeout_ms, 1, std::numeric_limits<uint32_t>::max()));
 }
 
-// The coordinator knows objects only by their hashes.
-std::string describe_conflicting_object(const EpochSession& session, const wire::EpochInfo& info) {
-  if (info.conflicting_object() == 0) return "";
-  const std::optional<std::string> name = session.catalog.find_name(info.conflicting_object());
-  return name ? fmt::format(" (object {})", quote_text(*name)) : "";
+// The coordinator knows items only by their hashes.
+std::string describe_conflicting_item(const EpochSession& session, const wire::EpochInfo& info) {
+  const wire::EpochInfo::Conflict& conflict = info.conflict();
+  if (!conflict.has_object()) return "";
+  std::string object = "the container";
+  if (conflict.object() != WriteSet::hash_object("")) {
+    const std::optional<std::string> name = session.catalog.find_name(conflict.object());
+    if (!name) return "";
+    object = "object " + quote_text(*name);
+  }
+  const std::string* part_name = find_or_null(session.part_names, conflict.part());
+  if (!part_name) return fmt::format(" (the item is {})", object);
+  return fmt::format(" (the item is {} {} of {})",
+                     WriteSet::is_attribute(conflict.part()) ? "attribute" : "key",
+                     quote_text(*part_name), object);
 }
 
-wire::JoinEpochRequest::Run encode_run(const Base& caller_base,
+wire::JoinEpochRequest::Run encode_run(const CallerState& caller,
                                        std::span<const EpochOptions> options) {
   wire::JoinEpochRequest::Run run;
   run.set_owner_generation(options.front().owner_generation);
-  run.set_queried_epoch(caller_base.queried_epoch);
-  for (const EpochOptions& rank : options) {
-    if (rank.yields_to_active_run) run.set_yields_to_active_run(true);
-    if (rank.independent) continue;
-    const EpochNumber base = rank.base_epoch.value_or(caller_base.epoch.value_or(kMaxEpoch));
-    run.set_base_epoch(run.has_base_epoch() ? std::min(run.base_epoch(), base) : base);
-    if (rank.base_epoch) run.set_is_base_explicit(true);
-    if (!rank.base_epoch && caller_base.epoch) run.set_read_epoch(caller_base.read_epoch);
-  }
+  run.set_queried_epoch(caller.queried_epoch);
+  run.set_yields_to_active_run(std::ranges::any_of(options, &EpochOptions::yields_to_active_run));
+  run.set_is_separate(std::ranges::any_of(options, &EpochOptions::is_separate_run));
   return run;
+}
+
+void encode_condition(const EpochOptions& options, wire::JoinEpochRequest::Rank& entry) {
+  if (options.read_epoch) entry.set_read_epoch(*options.read_epoch);
+  if (options.base_epoch) entry.set_base_epoch(*options.base_epoch);
+  if (options.overwrite) entry.set_overwrite(true);
+  if (options.independent) entry.set_independent(true);
+  // The program may have computed its updates from those of an epoch that is still undecided.
+  if (const EpochNumber epoch = std::max(entry.read_epoch(), entry.base_epoch()); epoch != 0) {
+    entry.add_dependencies(epoch);
+    entry.add_dependency_open_unix_ms(0);
+  }
 }
 
 Result<CommitResult> decode_outcome(const EpochSession& session, const Response& response) {
@@ -82,50 +97,47 @@ Result<CommitResult> decode_outcome(const EpochSession& session, const Response&
   if (info.state() == wire::EpochInfo::ABORTED) {
     return make_error(info.is_fenced() ? ErrorCode::kFenced : ErrorCode::kEpochAborted,
                       "epoch {} was aborted: {}{}{}", epoch, info.detail(),
-                      describe_other_ranks(info), describe_conflicting_object(session, info));
+                      describe_other_ranks(info), describe_conflicting_item(session, info));
   }
   return make_error(ErrorCode::kTimeout, "the outcome of epoch {} is no longer recorded", epoch);
 }
 
-void advance_base(const EpochSession& session, const wire::EpochInfo& info) {
-  if (info.state() != wire::EpochInfo::COMMITTED) return;
-  session.container->observe_epoch(session.epoch);
-  for (const auto& [weak_caller, explicit_base] : session.callers) {
-    const std::shared_ptr<CallerState> caller = weak_caller.lock();
-    if (!caller) continue;
-    caller->update_base([&, declared_epoch = explicit_base](Base& base) {
-      const EpochNumber previous_epoch =
-          info.has_previous_update_epoch() ? info.previous_update_epoch() : session.epoch - 1;
-      base.missed_epochs.add_range(base.epoch.value_or(0) + 1, previous_epoch);
-      // The outcome of a higher epoch can arrive first.
-      base.missed_epochs.remove_range(session.epoch, session.epoch);
-      base.missed_epochs.merge_lowest_ranges(kMaxMissedRangeCount);
-      base.epoch = std::max(base.epoch.value_or(0), session.epoch);
-      // An explicit base excludes later updates of other runs only, not those of the same run.
-      base.read_epoch = std::max(base.read_epoch, declared_epoch.value_or(0));
-      base.snapshot_epoch = std::max(base.snapshot_epoch, declared_epoch);
-      if (info.has_previous_update_epoch() && info.previous_update_epoch() <= base.read_epoch) {
-        base.read_epoch = std::max(base.read_epoch, session.epoch);
-      }
-    });
-  }
+bool precedes_takeover(const RankSession& rank, const CallerState& caller) {
+  return rank.takeover_count < caller.takeover_count && !caller.is_takeover_abandoned;
 }
 
-// Drops what later epochs of a rank need not depend on, and returns the rest.
-const EpochTracker::Ranks& prune_history(EpochTracker::Ranks& history) {
-  // A committed independent epoch is a new base, whatever happened before it.
-  EpochNumber base_epoch = 0;
+// Drops what later epochs of `rank` need not depend on, and returns the rest.
+EpochTracker::Ranks& prune_history(CallerState& caller, uint32_t rank) {
+  EpochTracker::Ranks& history = caller.rank_histories[rank];
+  // A committed independent epoch replaces whatever happened before it.
+  EpochNumber independent_epoch = 0;
   for (const auto& earlier : history) {
     if (earlier->is_independent && is_committed(*earlier->epoch)) {
-      base_epoch = std::max(base_epoch, earlier->epoch->epoch);
+      independent_epoch = std::max(independent_epoch, earlier->epoch->epoch);
     }
   }
   std::erase_if(history, [&](const auto& earlier) {
     return earlier->is_outcome_observed || is_committed(*earlier->epoch) ||
-           earlier->epoch->epoch < base_epoch;
+           earlier->epoch->epoch < independent_epoch;
   });
   std::ranges::sort(history, {}, [](const auto& earlier) { return earlier->epoch->epoch; });
   return history;
+}
+
+// A program that ignores the results of its commits would otherwise not notice that it stores
+// nothing. This also fails a join that is independent, but only once.
+Status report_unobserved_conflict(CallerState& caller, std::span<const EpochOptions> options) {
+  Status status;
+  for (const EpochOptions& rank : options) {
+    for (const auto& earlier : prune_history(caller, rank.rank)) {
+      const EpochSession& session = *earlier->epoch;
+      if (!session.has_conflict || precedes_takeover(*earlier, caller)) continue;
+      if (std::exchange(earlier->is_conflict_reported, true)) continue;
+      status = make_error(ErrorCode::kEpochAborted, "rank {} has not observed that {}", rank.rank,
+                          session.outcome.value().status().message());
+    }
+  }
+  return status;
 }
 
 // A join names only the lower epochs that were open before it began. The finish names the others.
@@ -145,7 +157,7 @@ void add_late_dependencies(const std::shared_ptr<RankSession>& joined,
   }
 }
 
-// The dependency is not cleared here: a retry loop would then commit on the base that vanished.
+// The dependency is not cleared here: a retry loop would then commit on the updates that vanished.
 Status explain_join_error(const Status& error, const EpochTracker::Ranks& ranks) {
   if (error.code() != ErrorCode::kEpochAborted) return error;
   for (const auto& rank : ranks) {
@@ -158,6 +170,11 @@ Status explain_join_error(const Status& error, const EpochTracker::Ranks& ranks)
     }
   }
   return error;
+}
+
+void record_part_names(const RankWrites& writes, EpochSession& session) {
+  if (session.outcome) return;
+  session.part_names.insert(writes.get_part_names().begin(), writes.get_part_names().end());
 }
 
 wire::WriteCost encode_cost(const RankSession& rank) {
@@ -193,14 +210,13 @@ struct EpochTracker::Join {
   Ranks ranks;
   Callback<Status> on_result;
   wire::EpochOrigin origin;
-  std::string run_id;
-  std::optional<EpochNumber> explicit_base;
   bool is_abandoned = false;  // The caller has stopped waiting.
 };
 
 Task<Result<EpochTracker::Ranks>> EpochTracker::join_epoch(
     std::shared_ptr<ContainerState> container, std::shared_ptr<CallerState> caller,
     EpochNumber epoch, std::span<const EpochOptions> options) {
+  CO_RETURN_IF_ERROR(report_unobserved_conflict(*caller, options));
   Completion<Status> completion;
   const auto join = std::make_shared<Join>(Join{.container = std::move(container),
                                                 .caller = std::move(caller),
@@ -228,40 +244,25 @@ wire::Message EpochTracker::prepare_join(Join& join, std::span<const EpochOption
   body.set_epoch(join.epoch);
   body.set_rebuild_id(join.container->rebuild_id);
   join.origin.set_rebuild_id(join.container->rebuild_id);
-  join.run_id = options.front().run_id;
-  body.set_run_id(join.run_id);
+  body.set_run_id(options.front().run_id);
   body.set_writer_count(options.front().writer_count);
   if (const auto& timeout = options.front().writer_timeout) {
     body.set_writer_timeout_ms(static_cast<uint64_t>(timeout->count()));
   }
   *body.mutable_process() = options_.process;
-  const Base caller_base = join.caller->get_base();
-  *body.mutable_run() = encode_run(caller_base, options);
-  if (join.caller->number == 0) join.caller->number = ++caller_count_;
-  body.mutable_run()->set_caller_number(join.caller->number);
-  if (body.run().is_base_explicit()) join.explicit_base = body.run().base_epoch();
-  const auto join_base =
-      std::make_shared<JoinBase>(join.caller, join.caller->own_updates, caller_base);
-  for (const auto& [key, open_epoch] : open_epochs_) {
-    if (open_epoch.session->callers.contains(join.caller))
-      join_base->undecided_epochs.push_back(key.second);
-  }
+  *body.mutable_run() = encode_run(*join.caller, options);
 
   for (const EpochOptions& rank_options : options) {
-    const auto rank = std::make_shared<RankSession>(
-        rank_options.rank, runtime_.generate_random() | 1, rank_options.independent,
-        rank_options.writer_count, rank_options.base_epoch, join_base);
+    const auto rank =
+        std::make_shared<RankSession>(rank_options.rank, runtime_.generate_random() | 1,
+                                      rank_options.independent, rank_options.writer_count);
     rank->takeover_count = join.caller->takeover_count;
     wire::JoinEpochRequest::Rank& entry = *body.add_ranks();
     entry.set_rank(rank->rank);
     entry.set_session(rank->id);
-    if (const EpochNumber base = rank_options.base_epoch.value_or(0); base != 0) {
-      entry.add_dependencies(base);
-      entry.add_dependency_open_unix_ms(0);
-    }
-    for (const auto& earlier : prune_history(join.caller->rank_histories[rank->rank])) {
-      // The snapshot of a takeover shows the outcome of all earlier epochs.
-      if (earlier->takeover_count < caller_base.takeover_count) continue;
+    encode_condition(rank_options, entry);
+    for (const auto& earlier : prune_history(*join.caller, rank->rank)) {
+      if (precedes_takeover(*earlier, *join.caller)) continue;
       if (rank->is_independent || earlier->epoch->epoch >= join.epoch) break;
       entry.add_dependencies(earlier->epoch->epoch);
       entry.add_dependency_open_unix_ms(earlier->epoch->origin.open_unix_ms());
@@ -288,22 +289,12 @@ Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request)
       if (body.has_accepted_loss())
         join->container->catalog.limit_unchanged_range(body.catalog_epoch());
     }
-    join->caller->update_base([&](Base& base) {
-      if (base.epoch) return;
-      base.epoch = base.read_epoch = body.highest_committed_epoch();
-      base.first_joined_epoch = join->epoch;
-    });
     const std::shared_ptr<EpochSession> session = open_session(*join);
     session->writer_timeout = decode_writer_timeout(body.writer_timeout_ms());
     if (body.progress_timeout_ms() != 0) {  // Heartbeats report the progress too.
       session->writer_timeout =
           std::min(session->writer_timeout, decode_writer_timeout(body.progress_timeout_ms()));
     }
-    if (join->ranks.front()->writer_count > join->ranks.size()) {
-      join->caller->own_updates->record_shared_epoch(join->epoch, join->run_id);
-    }
-    std::optional<EpochNumber>& min_base = session->callers[join->caller];
-    if (const auto base = join->explicit_base) min_base = std::min(*base, min_base.value_or(*base));
     if (body.is_active_process()) {
       active_run_timeouts_[join->container->id] = session->writer_timeout;
     } else {
@@ -317,8 +308,9 @@ Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request)
       rank->epoch = session;
       if (rank->rank == 0 && body.lacks_name_digest()) session->should_record_name_digest = true;
       session->ranks.push_back(rank);
-      Ranks& history = join->caller->rank_histories[rank->rank];
-      add_late_dependencies(rank, prune_history(history));
+      rank->may_conflict = body.may_conflict();
+      Ranks& history = prune_history(*join->caller, rank->rank);
+      add_late_dependencies(rank, history);
       history.push_back(rank);
     }
     update_lease_timeout();
@@ -340,7 +332,6 @@ std::shared_ptr<EpochSession> EpochTracker::open_session(const Join& join) {
   if (session) return session;
   session = std::make_shared<EpochSession>(join.container, join.epoch);
   session->origin = join.origin;
-  session->run_id = join.run_id;
   // Waiting from the start tells writers of an abort before they have sent everything.
   wire::Message request;
   request.mutable_get_epoch()->set_container(join.container->id.value);
@@ -352,16 +343,24 @@ std::shared_ptr<EpochSession> EpochTracker::open_session(const Join& join) {
   return session;
 }
 
+Task<Status> EpochTracker::check_conflict(std::shared_ptr<RankSession> rank, RankWrites writes,
+                                          bool uses_default_read_epoch) {
+  record_part_names(writes, *rank->epoch);
+  wire::Message request;
+  wire::CheckConflictRequest& body = *request.mutable_check_conflict();
+  body.set_container(rank->epoch->container->id.value);
+  body.set_epoch(rank->epoch->epoch);
+  body.set_rank(rank->rank);
+  body.set_session(rank->id);
+  *body.mutable_writes() = writes.encode_writes();
+  body.set_uses_default_read_epoch(uses_default_read_epoch);
+  co_return get_status(co_await monitor_.call(std::move(request), wire::Message::kEmpty));
+}
+
 void EpochTracker::finish_rank(RankSession& rank, const Digest& digest, const RankWrites& writes) {
   buffer_.forward_batches();
   rank.epoch->unsent_writes.add_writes(writes);
-  if (!rank.epoch->outcome) {
-    if (!rank.is_independent) rank.base = encode_rank_base(rank, writes);
-    const std::shared_ptr<OwnUpdates>& own_updates = rank.join_base->own_updates;
-    for (const WriteSet* set : writes.list_sets())
-      own_updates->record_finish(rank.epoch->epoch, *set);
-    rank.epoch->own_updates.insert(own_updates);
-  }
+  record_part_names(writes, *rank.epoch);
   rank.final_digest = digest;
   rank.flush_time = runtime_.get_time();
   if (rank.pending_batch_count == 0) queue_finish(rank);
@@ -408,7 +407,6 @@ void EpochTracker::queue_finish(RankSession& rank) {
   *finish.mutable_digest() = encode_digest(*rank.final_digest);
   *finish.mutable_cost() = encode_cost(rank);
   finish.set_added_bytes(rank.added_bytes);
-  if (auto base = std::exchange(rank.base, {})) *finish.mutable_base() = *std::move(base);
   finish.mutable_late_dependencies()->Add(rank.late_dependencies.begin(),
                                           rank.late_dependencies.end());
 
@@ -487,7 +485,7 @@ Task<> EpochTracker::request_decision(std::shared_ptr<EpochSession> session,
     if (session->outcome) co_return;
     const ErrorCode code = response.status().code();
     if (response.is_ok() || code == ErrorCode::kNotFound) {
-      if (response.is_ok()) advance_base(*session, response->message.epoch_info());
+      session->has_conflict = response.is_ok() && response->message.epoch_info().has_conflict();
       record_outcome(*session, decode_outcome(*session, response));
       co_return;
     }
@@ -507,6 +505,7 @@ Task<> EpochTracker::request_decision(std::shared_ptr<EpochSession> session,
 void EpochTracker::record_outcome(EpochSession& session, Result<CommitResult> outcome) {
   ContainerState& container = *session.container;
   if (outcome.is_ok()) {
+    container.observe_epoch(session.epoch);
     for (auto& [name, state] : session.catalog.take_final_states()) {
       container.catalog.add_object(name, session.epoch, std::move(state));
     }
@@ -514,9 +513,7 @@ void EpochTracker::record_outcome(EpochSession& session, Result<CommitResult> ou
     // The cause may be a lost catalog entry, which no commit announces.
     container.catalog.move_entries_to(session.catalog_at_abort);
   }
-  for (const auto& own_updates : std::exchange(session.own_updates, {})) {
-    own_updates->record_outcome(session.epoch, outcome.is_ok());
-  }
+  session.part_names = {};
   session.outcome = std::move(outcome);
   session.is_closed = true;
   open_epochs_.erase({session.container->id, session.epoch});

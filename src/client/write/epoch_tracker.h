@@ -27,7 +27,7 @@ class EpochTracker {
         buffer_(buffer),
         cleanup_(cleanup) {}
 
-  // `options` are valid and agree on everything but `rank` and the base. If the task is
+  // `options` are valid and agree on everything but `rank` and the condition. If the task is
   // cancelled, the ranks may have joined, so the epoch is aborted.
   Task<Result<Ranks>> join_epoch(std::shared_ptr<ContainerState> container,
                                  std::shared_ptr<CallerState> caller, EpochNumber epoch,
@@ -36,6 +36,9 @@ class EpochTracker {
   void start_run(ContainerId container, uint64_t writer_timeout_ms);
   // `container` has been deleted.
   void forget_run(ContainerId container);
+  // See wire::CheckConflictRequest.
+  Task<Status> check_conflict(std::shared_ptr<RankSession> rank, RankWrites writes,
+                              bool uses_default_read_epoch);
   // The rank has submitted its last batch. It finishes once all of them are acknowledged.
   void finish_rank(RankSession& rank, const Digest& digest, const RankWrites& writes);
   // The epoch can still commit if the rank has finished.
@@ -77,7 +80,6 @@ class EpochTracker {
   std::map<EpochKey, OpenEpoch> open_epochs_;
   // The writer_timeout of each container whose active run depends on this client's heartbeats.
   std::map<ContainerId, Duration> active_run_timeouts_;
-  uint64_t caller_count_ = 0;
   TaskScope tasks_;
 };
 

@@ -95,8 +95,8 @@ TEST(CallIdentityTest, EveryLoggedRequestNeedsAPositionOrIsHarmless) {
     if (!bodies->field(index)->message_type()) continue;
     wire::Message request;
     wire::Message::GetReflection()->MutableMessage(&request, bodies->field(index));
-    const bool is_harmless =
-        request.has_finish_epoch() || request.has_release_pin() || request.has_end_calls();
+    const bool is_harmless = request.has_check_conflict() || request.has_finish_epoch() ||
+                             request.has_release_pin() || request.has_end_calls();
     const auto traits = get_request_traits(request);
     EXPECT_EQ(needs_log_position(request), traits && traits->is_logged && !is_harmless)
         << request.ShortDebugString();

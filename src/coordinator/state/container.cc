@@ -27,6 +27,14 @@ std::string describe_rank(const wire::EpochInfo::Rank& rank) {
                      quote_text(rank.host()));
 }
 
+// Includes the detail of a conflict, whose remedy the program may not have seen.
+std::string describe_dependency(const wire::EpochInfo& info) {
+  const bool is_aborted = info.state() == wire::EpochInfo::ABORTED;
+  return fmt::format("it depends on epoch {}, which {}{}", info.epoch(),
+                     is_aborted ? "was aborted" : "has no recorded commit",
+                     info.has_conflict() ? ": " + info.detail() : "");
+}
+
 // Returns the minimum copy count, if the certificates are current and account for `expected`.
 Result<uint32_t> check_certificates(const stored::CommitEpoch& command, const Digest& expected,
                                     const ApplyContext& context) {
@@ -201,8 +209,11 @@ Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochReque
   response.set_writer_timeout_ms(
       epoch.join_ranks(request, timeout_ms, context.principal.credential_id, context.unix_ms));
   RETURN_IF_ERROR(add_dependencies(request, context));
-  if (std::optional<EpochWrites>& writes = epoch.get_writes()) {
-    writes->add_base(request.run(), get_committed_epoch());
+  epoch.get_writes().add_conditions(request, get_default_read_epoch(epoch), get_committed_epoch());
+  // The updates of finished ranks are not checked again for each of the others' joins.
+  RETURN_IF_ERROR(abort_on_conflict(epoch, {}, epoch.get_writes().read_epoch, context));
+  response.set_may_conflict(may_conflict(epoch));
+  if (request.has_run()) {
     if (is_new_epoch) {
       ownership_.record_new_epoch(request, timeout_ms, context.principal.credential_id);
     }
@@ -236,14 +247,8 @@ Status Container::add_dependencies(const wire::JoinEpochRequest& request, ApplyC
         }
       }
       const auto state = outcomes_.get_state(dependency);
-      if (state == wire::EpochInfo::COMMITTED) {
-        // The base rule exempts it.
-        if (request.has_run() && dependency > request.run().base_epoch() &&
-            epoch.get_dependencies().size() < kMaxDependencyCount) {
-          epoch.add_dependency(dependency);
-        }
-        continue;
-      }
+      // A retained epoch can be so old that its outcome is forgotten.
+      if (state == wire::EpochInfo::COMMITTED || retention_.is_retained(dependency)) continue;
       if (state == wire::EpochInfo::ABORTED || dependency <= get_committed_epoch() ||
           epoch.get_dependencies().size() >= kMaxDependencyCount) {
         return abort_for_dependency(request.epoch(), dependency, context);
@@ -264,7 +269,7 @@ Status Container::add_late_dependencies(const wire::FinishEpochRequest& request,
           (!is_undecided && outcomes_.get_state(number) != wire::EpochInfo::COMMITTED)) {
         return abort_for_dependency(request.epoch(), number, context);
       }
-      if (is_undecided) open_epochs_.at(request.epoch()).add_late_dependency(number);
+      if (is_undecided) open_epochs_.at(request.epoch()).add_dependency(number);
     }
   }
   return {};
@@ -273,9 +278,7 @@ Status Container::add_late_dependencies(const wire::FinishEpochRequest& request,
 Status Container::abort_for_dependency(EpochNumber epoch, EpochNumber dependency,
                                        ApplyContext& context) {
   wire::EpochInfo info = open_epochs_.at(epoch).describe_epoch();
-  const bool is_aborted = outcomes_.get_state(dependency) == wire::EpochInfo::ABORTED;
-  info.set_detail(fmt::format("it depends on epoch {}, which {}", dependency,
-                              is_aborted ? "was aborted" : "has no recorded commit"));
+  info.set_detail(describe_dependency(outcomes_.describe_epoch(dependency)));
   abort_with_dependents(std::move(info), context);
   return make_aborted_error(epoch);
 }
@@ -291,11 +294,12 @@ Status Container::finish_epoch(const wire::FinishEpochRequest& request, ApplyCon
   }
   RETURN_IF_ERROR(epoch->check_finish(request));
   if (epoch->is_sealed()) return {};
-  if (std::optional<EpochWrites>& writes = epoch->get_writes()) {
-    RETURN_IF_ERROR(write_history_.collect_writes(request, writes->writes));
-    writes->add_rank_bases(request);
-  }
+  RETURN_IF_ERROR(write_history_.collect_writes(request, epoch->get_writes().writes));
   if (!add_late_dependencies(request, context).is_ok()) return {};  // The epoch has aborted.
+  // The commit checks all updates. Those of rank 0 mostly reveal a conflict sooner.
+  const bool has_first_rank =
+      std::ranges::any_of(request.ranks(), [](const auto& rank) { return rank.rank() == 0; });
+  if (has_first_rank && !abort_on_conflict(*epoch, context).is_ok()) return {};
   epoch->finish_ranks(request, context.unix_ms);
   if (epoch->is_sealed()) context.changes.sealed_epochs.push_back({get_id(), request.epoch()});
   return {};
@@ -349,12 +353,12 @@ void Container::abort_with_dependents(wire::EpochInfo info, ApplyContext& contex
   // Dependencies point to lower epochs, so one ascending pass finds the transitive ones.
   for (auto next = open_epochs_.upper_bound(*aborted.begin()); next != open_epochs_.end();) {
     const OpenEpoch& epoch = (next++)->second;
-    const auto dependencies = epoch.list_all_dependencies();
+    const auto& dependencies = epoch.get_dependencies();
     const auto cause = std::ranges::find_if(
         dependencies, [&](EpochNumber base) { return aborted.contains(base); });
     if (cause == dependencies.end()) continue;
     wire::EpochInfo dependent = epoch.describe_epoch();
-    dependent.set_detail(fmt::format("it depends on epoch {}, which was aborted", *cause));
+    dependent.set_detail(describe_dependency(outcomes_.describe_epoch(*cause)));
     aborted.insert(dependent.epoch());
     close_epoch(std::move(dependent), wire::EpochInfo::ABORTED, context);
   }
@@ -393,11 +397,11 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
     return make_error(ErrorCode::kConflict, "base_epoch is {}, but highest_committed_epoch is {}",
                       command.base_epoch(), get_committed_epoch());
   }
-  for (const EpochNumber dependency : epoch.list_all_dependencies()) {
+  for (const EpochNumber dependency : epoch.get_dependencies()) {
     if (outcomes_.get_state(dependency) == wire::EpochInfo::COMMITTED) continue;
     return abort_for_dependency(command.epoch(), dependency, context);
   }
-  RETURN_IF_ERROR(apply_base_rule(epoch, context));
+  RETURN_IF_ERROR(abort_on_conflict(epoch, context));
   const auto min_copy_count = check_certificates(command, epoch.get_digest(), context);
   RETURN_IF_ERROR(min_copy_count);
 
@@ -416,7 +420,7 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
       [&](EpochNumber dropped_epoch) { retain_until_publication(dropped_epoch); });
   wire::EpochInfo info = epoch.describe_epoch();
   info.set_min_copy_count(*min_copy_count);
-  record_writes(epoch, command.implicit_creations(), info, context);
+  record_writes(epoch, command, context);
   ownership_.record_commit(epoch.get_run_id(), command.epoch());
   close_epoch(std::move(info), wire::EpochInfo::COMMITTED, context);
   return {};

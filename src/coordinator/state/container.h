@@ -55,7 +55,7 @@ struct ApplyContext {
 bool can_prune_pin(const Principal& principal, const stored::Pin& pin);
 
 // The replicated state of one container. A method that returns an error changes nothing, except
-// that a join or commit whose dependency has not committed, or a commit that breaks the base rule,
+// that a join or commit whose dependency has not committed, or a request that finds a conflict,
 // aborts its epoch.
 class Container {
  public:
@@ -80,6 +80,7 @@ class Container {
   Status check_join(const wire::JoinEpochRequest& request) const;
   Result<wire::JoinEpochResponse> join_epoch(const wire::JoinEpochRequest& request,
                                              ApplyContext& context);
+  Status check_conflict(const wire::CheckConflictRequest& request, ApplyContext& context);
   Status finish_epoch(const wire::FinishEpochRequest& request, ApplyContext& context);
   Result<wire::EpochInfo> abort_epoch(const wire::AbortEpochRequest& request,
                                       ApplyContext& context);
@@ -153,16 +154,20 @@ class Container {
   void advance_next_epoch(EpochNumber used_epoch);
   Status add_dependencies(const wire::JoinEpochRequest& request, ApplyContext& context);
   Status add_late_dependencies(const wire::FinishEpochRequest& request, ApplyContext& context);
-  // Aborts `epoch`, the lowest undecided one, if it conflicts with another run's.
-  // Returns the last update that is neither of `run` nor in `dependencies`, or 0. An epoch whose
-  // outcome has no details counts as such an update.
-  EpochNumber find_unrelated_update(uint64_t run, const std::set<EpochNumber>& dependencies) const;
-  Status apply_base_rule(const OpenEpoch& epoch, ApplyContext& context);
-  // Sets other_run_epoch in `info`, which describes `epoch`.
+  EpochNumber get_default_read_epoch(const OpenEpoch& epoch) const;
+  bool may_conflict(const OpenEpoch& epoch) const;  // See wire::JoinEpochResponse.
+  // Names the run of the committed `epoch`, for the message of a conflict.
+  std::string describe_author(EpochNumber epoch, const OpenEpoch& conflicting) const;
+  // Aborts `epoch`, and returns that error, if its base_epoch or `writes` conflict with a committed
+  // epoch. No later join or commit can remove a conflict, so this may precede the epoch's seal.
+  Status abort_on_conflict(const OpenEpoch& epoch, const WriteSet& writes,
+                           std::optional<EpochNumber> read_epoch, ApplyContext& context);
+  // The same for its own read_epoch, and the updates of its finished ranks.
+  Status abort_on_conflict(const OpenEpoch& epoch, ApplyContext& context);
   void apply_name_change(EpochNumber epoch, const wire::NameChange& change);
   void append_name_digest(wire::NameDigest digest);
-  void record_writes(const OpenEpoch& epoch, const wire::WriteSet& implicit_creations,
-                     wire::EpochInfo& info, ApplyContext& context);
+  void record_writes(const OpenEpoch& epoch, const stored::CommitEpoch& command,
+                     ApplyContext& context);
   // See wire::TakeOverResponse.
   std::vector<EpochNumber> list_restart_candidates() const;
   // Sets wire::PinInfo::recovery_epoch where last_full_epoch has passed the loss.

@@ -1,4 +1,4 @@
-// How a container keeps runs apart: the base rule, the takeover, and the identity of an epoch.
+// How a container keeps runs apart: the takeover, and the identity of an epoch.
 #include <algorithm>
 
 #include "common/error.h"
@@ -73,63 +73,16 @@ Status Container::check_join(const wire::JoinEpochRequest& request) const {
   return open_epochs_.contains(request.epoch()) ? Status() : ownership_.check_new_epoch(request);
 }
 
-EpochNumber Container::find_unrelated_update(uint64_t run,
-                                             const std::set<EpochNumber>& dependencies) const {
-  EpochNumber epoch = write_history_.get_epoch_of_others(run);
-  while (epoch != 0) {
-    const wire::EpochInfo info = outcomes_.describe_epoch(epoch);
-    if (!dependencies.contains(epoch) && hash_run_id(info.run_id()) != run) break;
-    epoch = info.has_previous_update_epoch() ? info.previous_update_epoch() : epoch - 1;
-  }
-  return epoch;
-}
-
-Status Container::apply_base_rule(const OpenEpoch& epoch, ApplyContext& context) {
-  const std::optional<EpochWrites>& writes = epoch.get_writes();
-  if (!writes || !writes->base_epoch) return {};
-  std::set<EpochNumber> dependencies = epoch.get_dependencies();
-  // One rank's dependency is no base of a rank that has neither read nor joined it.
-  std::erase_if(dependencies, [&](EpochNumber dependency) {
-    return writes->rank_bases && writes->rank_bases->unread_epochs.contains_epoch(dependency);
-  });
-  const Author author = epoch.get_author();
-  const EpochNumber unrelated_epoch = find_unrelated_update(author.run, dependencies);
-  std::optional<WriteConflict> conflict =
-      write_history_.find_conflict(*writes, author, dependencies, unrelated_epoch);
-  if (!conflict) conflict = write_history_.find_peer_conflict(*writes, author);
-  if (!conflict) return {};
-  const std::string other_run_id = outcomes_.describe_epoch(conflict->epoch).run_id();
-  wire::EpochInfo info = epoch.describe_epoch();
-  info.set_conflicting_object(conflict->object);
-  info.set_detail(fmt::format(
-      "conflict: its base is epoch {}, but epoch {} of {} has since updated {}; read the newest "
-      "snapshot and write again, or open an independent epoch",
-      conflict->base_epoch, conflict->epoch,
-      other_run_id.empty() ? "another run" : "run " + quote_text(other_run_id),
-      conflict->object == 0 ? "the container" : "an array, key or attribute that it updates"));
-  const EpochNumber number = info.epoch();
-  abort_with_dependents(std::move(info), context);
-  return make_aborted_error(number);
-}
-
-void Container::record_writes(const OpenEpoch& epoch, const wire::WriteSet& implicit_creations,
-                              wire::EpochInfo& info, ApplyContext& context) {
-  const EpochNumber number = info.epoch();
-  if (const std::optional<EpochWrites>& writes = epoch.get_writes()) {
-    const Author author = epoch.get_author();
-    info.set_previous_update_epoch(write_history_.get_last_update_epoch());
-    write_history_.add_commit(number, author, writes->writes, /*distrusts_widening=*/true);
-    WriteSet creations;
-    creations.add_writes(implicit_creations);
-    if (!creations.is_empty()) {
-      write_history_.add_commit(number, author, creations, /*distrusts_widening=*/true);
-    }
-    if (!writes->base_epoch && epoch.get_run_id() == ownership_.get_state().owner_run_id()) {
-      info_.set_last_full_epoch(number);
-      record_recovery_epochs(context);
-    }
-  } else {
-    write_history_.add_unknown_commit(number);
+void Container::record_writes(const OpenEpoch& epoch, const stored::CommitEpoch& command,
+                              ApplyContext& context) {
+  WriteSet creations;
+  creations.add_writes(command.implicit_creations());
+  write_history_.add_commit(command.epoch(), epoch.get_run(), epoch.get_writes().writes);
+  write_history_.add_commit(command.epoch(), epoch.get_run(), creations);
+  const bool is_independent = !epoch.get_writes().read_epoch;
+  if (is_independent && epoch.get_run_id() == ownership_.get_state().owner_run_id()) {
+    info_.set_last_full_epoch(command.epoch());
+    record_recovery_epochs(context);
   }
 }
 

@@ -2,9 +2,7 @@
 
 #include <algorithm>
 
-#include "common/coding.h"
 #include "common/error.h"
-#include "common/hash.h"
 #include "common/lookup.h"
 #include "protocol/data/catalog.h"
 
@@ -25,9 +23,7 @@ OpenEpoch::OpenEpoch(const wire::JoinEpochRequest& request, uint64_t unix_ms, ui
       run_id_(request.run_id()),
       writer_count_(request.writer_count()),
       open_unix_ms_(unix_ms),
-      open_map_version_(map_version) {
-  if (request.has_run()) writes_.emplace();
-}
+      open_map_version_(map_version) {}
 
 OpenEpoch::OpenEpoch(const stored::OpenEpoch& saved)
     : epoch_(saved.epoch()),
@@ -38,18 +34,16 @@ OpenEpoch::OpenEpoch(const stored::OpenEpoch& saved)
       digest_(decode_digest(saved.digest())),
       added_bytes_(saved.added_bytes()),
       dependencies_(saved.dependencies().begin(), saved.dependencies().end()),
-      late_dependencies_(saved.late_dependencies().begin(), saved.late_dependencies().end()) {
+      writes_(saved.writes()) {
   if (saved.has_open_uptime_ms()) open_uptime_ms_ = saved.open_uptime_ms();
   if (saved.has_deferral()) deferral_ = saved.deferral();
-  if (saved.has_writes()) writes_.emplace(saved.writes());
   timeline_ = EpochTimeline(saved.timeline());
   for (const auto& process : saved.processes()) {
     Process& entry = processes_[process.identity().client_id()] = {process};
     entry.host_index = timeline_.add_host(process.identity().host());
   }
   for (const auto& rank : saved.ranks()) {
-    ranks_[rank.rank()] = {rank.session(), rank.client_id(), rank.is_finished(), rank.join_ms(),
-                           rank.caller_number()};
+    ranks_[rank.rank()] = {rank.session(), rank.client_id(), rank.is_finished(), rank.join_ms()};
     ++(rank.is_finished() ? finished_count_ : processes_[rank.client_id()].unfinished_count);
   }
 }
@@ -65,9 +59,8 @@ stored::OpenEpoch OpenEpoch::save_state() const {
   *saved.mutable_digest() = encode_digest(digest_);
   saved.set_added_bytes(added_bytes_);
   saved.mutable_dependencies()->Add(dependencies_.begin(), dependencies_.end());
-  saved.mutable_late_dependencies()->Add(late_dependencies_.begin(), late_dependencies_.end());
   if (deferral_) *saved.mutable_deferral() = *deferral_;
-  if (writes_) *saved.mutable_writes() = writes_->save_state();
+  *saved.mutable_writes() = writes_.save_state();
   *saved.mutable_timeline() = timeline_.save_state();
   for (const auto& [client_id, process] : processes_) *saved.add_processes() = process.record;
   for (const auto& [number, rank] : ranks_) {
@@ -77,7 +70,6 @@ stored::OpenEpoch OpenEpoch::save_state() const {
     saved_rank.set_client_id(rank.client_id);
     saved_rank.set_is_finished(rank.is_finished);
     saved_rank.set_join_ms(rank.join_ms);
-    saved_rank.set_caller_number(rank.caller_number);
   }
   return saved;
 }
@@ -103,7 +95,7 @@ uint64_t OpenEpoch::join_ranks(const wire::JoinEpochRequest& request, uint64_t w
   const uint64_t join_ms = get_age_ms(unix_ms);
   const uint64_t client_id = request.process().client_id();
   for (const auto& claim : request.ranks()) {
-    const Rank rank{claim.session(), client_id, false, join_ms, request.run().caller_number()};
+    const Rank rank{claim.session(), client_id, false, join_ms};
     if (!ranks_.try_emplace(claim.rank(), rank).second) continue;
     const auto [entry, is_new] = processes_.try_emplace(client_id);
     auto& record = entry->second.record;
@@ -121,26 +113,6 @@ uint64_t OpenEpoch::join_ranks(const wire::JoinEpochRequest& request, uint64_t w
   }
   const Process* process = find_or_null(processes_, client_id);
   return process ? process->record.writer_timeout_ms() : writer_timeout_ms;
-}
-
-std::set<EpochNumber> OpenEpoch::list_all_dependencies() const {
-  std::set<EpochNumber> epochs = dependencies_;
-  epochs.insert(late_dependencies_.begin(), late_dependencies_.end());
-  return epochs;
-}
-
-Author OpenEpoch::get_author() const {
-  const Rank& first_rank = ranks_.at(0);
-  // Entries of an earlier format apply as they did in their release.
-  if (first_rank.caller_number == 0) return {hash_run_id(run_id_), first_rank.client_id};
-  std::set<std::pair<uint64_t, uint64_t>> callers;
-  for (const auto& [number, rank] : ranks_) callers.emplace(rank.client_id, rank.caller_number);
-  std::string encoded;
-  for (const auto& [client_id, caller_number] : callers) {
-    append_fixed(encoded, client_id);
-    append_fixed(encoded, caller_number);
-  }
-  return {hash_run_id(run_id_), compute_hash64(encoded) | 1, callers.size() > 1};
 }
 
 Status OpenEpoch::check_session(uint32_t rank, uint64_t session) const {

@@ -36,7 +36,6 @@ class OpenEpoch {
   // Requires check_finish().
   void finish_ranks(const wire::FinishEpochRequest& request, uint64_t unix_ms);
   void add_dependency(EpochNumber epoch) { dependencies_.insert(epoch); }
-  void add_late_dependency(EpochNumber epoch) { late_dependencies_.insert(epoch); }
 
   void set_deferral(wire::Deferral deferral) { deferral_ = std::move(deferral); }
 
@@ -66,14 +65,11 @@ class OpenEpoch {
   // The sum over the finished ranks; see wire::FinishEpochRequest::Rank.
   uint64_t get_added_bytes() const { return added_bytes_; }
   const std::set<EpochNumber>& get_dependencies() const { return dependencies_; }
-  // Includes the late ones. The base rule does not exempt those: the rank may have written first.
-  std::set<EpochNumber> list_all_dependencies() const;
   const std::string& get_run_id() const { return run_id_; }
-  // Requires is_sealed().
-  Author get_author() const;
-  // Empty if an entry of format version 1 or 2 opened the epoch.
-  const std::optional<EpochWrites>& get_writes() const { return writes_; }
-  std::optional<EpochWrites>& get_writes() { return writes_; }
+  // Its run in the write history.
+  uint64_t get_run() const { return writes_.is_separate_run ? kUniqueRun : hash_run_id(run_id_); }
+  const EpochWrites& get_writes() const { return writes_; }
+  EpochWrites& get_writes() { return writes_; }
   // By client id.
   const std::map<uint64_t, Process>& get_processes() const { return processes_; }
 
@@ -83,7 +79,6 @@ class OpenEpoch {
     uint64_t client_id = 0;
     bool is_finished = false;
     uint64_t join_ms = 0;
-    uint64_t caller_number = 0;
   };
 
   uint64_t get_age_ms(uint64_t unix_ms) const { return unix_ms - std::min(open_unix_ms_, unix_ms); }
@@ -99,8 +94,7 @@ class OpenEpoch {
   Digest digest_;
   uint64_t added_bytes_ = 0;
   std::set<EpochNumber> dependencies_;
-  std::set<EpochNumber> late_dependencies_;
-  std::optional<EpochWrites> writes_;
+  EpochWrites writes_;
   std::map<uint64_t, Process> processes_;
   std::map<uint32_t, Rank> ranks_;
   EpochTimeline timeline_;

@@ -3,7 +3,6 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
-#include <set>
 #include <vector>
 
 #include "common/bounded_map.h"

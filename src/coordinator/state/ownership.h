@@ -16,7 +16,7 @@ namespace epochstore::coordinator {
 //
 // A takeover fences the earlier runs permanently, which depends on no clock. The other refusals
 // last only while the active run is alive, so a container whose job was killed stays writable. They
-// protect a job's progress; the base rule (write_history.h) protects its data.
+// protect a job's progress; the conflict check (write_history.h) protects its data.
 class Ownership {
  public:
   Ownership() = default;

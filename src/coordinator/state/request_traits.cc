@@ -63,6 +63,8 @@ std::optional<RequestTraits> get_request_traits(const wire::Message& request) {
       return describe_write(kReadWrite, request.finish_epoch().container());
     case Message::kRecordNameDigest:
       return describe_write(kReadWrite, request.record_name_digest().container());
+    case Message::kCheckConflict:
+      return describe_write(kReadWrite, request.check_conflict().container());
     case Message::kAbortEpoch:
       return describe_write(request.abort_epoch().has_rank() ? kReadWrite : kCluster,
                             request.abort_epoch().container());

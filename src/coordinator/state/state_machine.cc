@@ -405,6 +405,8 @@ Reply StateMachine::apply_container_request(const Message& request, ApplyContext
     }
     case Message::kFinishEpoch:
       return make_reply(container.finish_epoch(request.finish_epoch(), context));
+    case Message::kCheckConflict:
+      return make_reply(container.check_conflict(request.check_conflict(), context));
     case Message::kAbortEpoch:
       return make_reply(container.abort_epoch(request.abort_epoch(), context),
                         &Message::mutable_epoch_info);

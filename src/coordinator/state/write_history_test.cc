@@ -19,13 +19,12 @@ struct Commit {
   std::vector<Update> updates;
 };
 
-EpochWrites make_writes(EpochNumber base_epoch, const std::vector<Update>& updates) {
-  EpochWrites epoch;
-  epoch.base_epoch = base_epoch;
+WriteSet make_writes(const std::vector<Update>& updates) {
+  WriteSet writes;
   for (const auto& [object, part] : updates) {
-    part ? epoch.writes.add_part(object, *part) : epoch.writes.add_object(object);
+    part ? writes.add_part(object, *part) : writes.add_object(object);
   }
-  return epoch;
+  return writes;
 }
 
 WriteHistory restore_history(const WriteHistory& history) {
@@ -47,33 +46,43 @@ TEST(WriteHistoryTest, AgreesWithAListOfAllCommits) {
   WriteHistory history;
   std::vector<Commit> commits;
   for (EpochNumber epoch = 1; epoch <= 3000; ++epoch) {
-    Commit next{epoch, 1 + random() % 3};
+    Commit next{epoch, random() % 4};
     for (uint64_t count = random() % 4; count > 0; --count) {
       next.updates.push_back({1 + random() % 4, random() % 3});
       if (random() % 8 == 0) next.updates.back().part.reset();
     }
-    const EpochNumber base_epoch = epoch - 1 - random() % std::min<uint64_t>(epoch, 12);
-    EpochWrites writes = make_writes(base_epoch, next.updates);
-    writes.is_base_explicit = random() % 5 == 0;
+    const EpochNumber read_epoch = epoch - 1 - random() % std::min<uint64_t>(epoch, 12);
+    const WriteSet writes = make_writes(next.updates);
     const bool expected = std::ranges::any_of(commits, [&](const Commit& other) {
-      return other.epoch > base_epoch && other.run != next.run &&
-             (writes.is_base_explicit ? !other.updates.empty() : has_overlap(other, next));
+      return other.epoch > read_epoch && (other.run != next.run || next.run == kUniqueRun) &&
+             has_overlap(other, next);
     });
     history = restore_history(history);
-    ASSERT_EQ(history.find_conflict(EpochWrites(writes.save_state()), {next.run}, {}).has_value(),
-              expected)
+    ASSERT_EQ(history.find_conflict(writes, next.run, read_epoch).has_value(), expected)
         << "epoch " << epoch;
-    history.add_commit(epoch, {next.run}, writes.writes);
+    history.add_commit(epoch, next.run, writes);
     commits.push_back(std::move(next));
   }
 }
 
-TEST(WriteHistoryTest, ExemptsOnlyTheDependency) {
-  WriteHistory history;
-  history.add_commit(1, {.run = 1}, make_writes(0, {{7, 0}}).writes);
-  history.add_commit(2, {.run = 2}, make_writes(0, {{7, 0}}).writes);
-  EXPECT_FALSE(history.find_conflict(make_writes(1, {{7, 0}}), {.run = 3}, {2}));
-  EXPECT_EQ(history.find_conflict(make_writes(0, {{7, 0}}), {.run = 3}, {2}).value().epoch, 1);
+TEST(WriteHistoryTest, SavedConditionsAreTheLowestOfTheRanks) {
+  const auto add_ranks = [](const EpochWrites& earlier, std::string_view ranks) {
+    EpochWrites writes(earlier.save_state());
+    writes.add_conditions(parse_text<wire::JoinEpochRequest>("{}", ranks), /*default_read_epoch=*/2,
+                          /*highest_committed_epoch=*/9);
+    return EpochWrites(writes.save_state());
+  };
+  EpochWrites writes = add_ranks({}, "ranks <independent: true>");
+  EXPECT_EQ(writes.read_epoch, std::nullopt);
+  writes = add_ranks(writes, "ranks <overwrite: true>");
+  EXPECT_EQ(writes.read_epoch, 9);
+  writes = add_ranks(writes, "ranks <base_epoch: 7> ranks <read_epoch: 8>");
+  EXPECT_EQ(writes.read_epoch, 7);
+  writes = add_ranks(writes, "ranks <> run <is_separate: true>");
+  writes = add_ranks(writes, "ranks <read_epoch: 5>");
+  EXPECT_EQ(writes.read_epoch, 2);
+  EXPECT_EQ(writes.base_epoch, 7);
+  EXPECT_TRUE(writes.is_separate_run);
 }
 
 TEST(WriteHistoryTest, StaysBoundedAndMissesNoConflict) {
@@ -89,51 +98,49 @@ TEST(WriteHistoryTest, StaysBoundedAndMissesNoConflict) {
       uint64_t index = first_indexes.back();
       for (Update& update : updates) update = make_update(index++);
       first_indexes.push_back(index);
-      history.add_commit(epoch, {.run = 1}, make_writes(0, updates).writes);
+      history.add_commit(epoch, /*run=*/1, make_writes(updates));
     }
     const stored::WriteHistory saved = history.save_state();
     EXPECT_LE(saved.objects_size(), WriteHistory::kMaxObjectCount);
     EXPECT_LE(saved.objects(0).parts_size(), WriteHistory::kMaxPartCount);
-    for (EpochNumber base_epoch = 0; base_epoch < 12; ++base_epoch) {
-      const EpochWrites writes = make_writes(base_epoch, {make_update(first_indexes[base_epoch])});
-      EXPECT_TRUE(history.find_conflict(writes, {.run = 2}, {}));
-      EXPECT_FALSE(history.find_conflict(writes, {.run = 1}, {}));
+    for (EpochNumber read_epoch = 0; read_epoch < 12; ++read_epoch) {
+      const WriteSet writes = make_writes({make_update(first_indexes[read_epoch])});
+      EXPECT_TRUE(history.find_conflict(writes, /*run=*/2, read_epoch));
+      EXPECT_FALSE(history.find_conflict(writes, /*run=*/1, read_epoch));
     }
-    EXPECT_FALSE(history.find_conflict(make_writes(11, {make_update(0)}), {.run = 2}, {}));
+    EXPECT_FALSE(history.find_conflict(make_writes({make_update(0)}), /*run=*/2, 11));
   }
 }
 
 TEST(WriteHistoryTest, MergedOwnUpdatesHideNoUnreadUpdate) {
   WriteHistory history;
-  history.add_commit(1, {1, 1}, make_writes(0, {{7, 0}}).writes);
+  history.add_commit(1, /*run=*/1, make_writes({{7, 0}}));
   uint64_t part = 1;
   for (EpochNumber epoch = 2; epoch <= 7; ++epoch) {
     std::vector<Update> updates(30'000);
     for (Update& update : updates) update = {7, part++};
-    history.add_commit(epoch, {2, 2}, make_writes(0, updates).writes);
+    history.add_commit(epoch, /*run=*/2, make_writes(updates));
     for (const Update& update : {Update{7, 0}, Update{7}}) {
-      EpochWrites writes = make_writes(epoch, {update});
-      writes.read_epoch = 0;
-      EXPECT_TRUE(history.find_conflict(writes, {2, 2}, {}));
+      EXPECT_TRUE(history.find_conflict(make_writes({update}), /*run=*/2, 0));
     }
   }
 }
 
 TEST(WriteHistoryTest, UncheckedEpochBeyondTheObjectLimitHidesNoUnreadUpdate) {
   WriteHistory history;
-  history.add_commit(1, {1, 1}, make_writes(0, {{0, 0}}).writes);
+  history.add_commit(1, /*run=*/1, make_writes({{0, 0}}));
   std::vector<Update> updates;
   while (updates.size() <= WriteSet::kMaxObjectCount) updates.push_back({updates.size() + 1, 0});
-  history.add_commit(2, {2, 2}, make_writes(0, updates).writes, /*distrusts_widening=*/true);
-  EpochWrites writes = make_writes(2, {{0, 0}});
-  writes.read_epoch = 0;
-  EXPECT_TRUE(restore_history(history).find_conflict(writes, {2, 2}, {}));
+  history.add_commit(2, /*run=*/2, make_writes(updates));
+  EXPECT_TRUE(restore_history(history).find_conflict(make_writes({{0, 0}}), /*run=*/2, 0));
 }
 
 TEST(WriteHistoryTest, TreatsEpochsWithoutAHistoryAsUpdatesOfEverything) {
   const WriteHistory history(parse_text<stored::Container>("info <highest_committed_epoch: 5>"));
-  EXPECT_TRUE(history.find_conflict(make_writes(4, {{7, 0}}), {.run = 1}, {}));
-  EXPECT_FALSE(history.find_conflict(make_writes(5, {{7, 0}}), {.run = 1}, {}));
+  for (const uint64_t run : {kUniqueRun, uint64_t{1}}) {
+    EXPECT_TRUE(history.find_conflict(make_writes({{7, 0}}), run, 4));
+    EXPECT_FALSE(history.find_conflict(make_writes({{7, 0}}), run, 5));
+  }
 }
 
 TEST(WriteHistoryTest, ResolvesAFingerprintOnlyAfterItsSetWasSent) {

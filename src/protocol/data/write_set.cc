@@ -1,6 +1,7 @@
 #include "protocol/data/write_set.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "common/hash.h"
@@ -25,22 +26,12 @@ void WriteSet::add_part(uint64_t object, uint64_t part) {
 void WriteSet::add_object(uint64_t object) {
   if (has_all_objects_) return;
   part_count_ -= std::exchange(objects_[object], {}).size();
-  widened_objects_.erase(object);
   enforce_limits();
-}
-
-void WriteSet::add_widened_object(uint64_t object) {
-  if (const auto entry = objects_.find(object); entry != objects_.end() && entry->second.empty()) {
-    return;
-  }
-  add_object(object);
-  if (!has_all_objects_) widened_objects_.insert(object);
 }
 
 void WriteSet::add_all_objects() {
   has_all_objects_ = true;
   objects_.clear();
-  widened_objects_.clear();
   part_count_ = 0;
 }
 
@@ -57,18 +48,13 @@ void WriteSet::enforce_limits() {
     if (part_count_ <= max_part_count_ - max_part_count_ / 4) break;
     part_count_ -= count;
     objects_[object].clear();
-    widened_objects_.insert(object);
   }
 }
 
 void WriteSet::add_writes(const wire::WriteSet& writes) {
   if (writes.has_all_objects()) add_all_objects();
   for (const wire::WriteSet::Object& entry : writes.objects()) {
-    if (entry.is_widened()) {
-      add_widened_object(entry.object());
-    } else if (entry.parts().empty()) {
-      add_object(entry.object());
-    }
+    if (entry.parts().empty()) add_object(entry.object());
     for (const uint64_t part : entry.parts()) add_part(entry.object(), part);
   }
 }
@@ -83,18 +69,9 @@ wire::WriteSet WriteSet::encode_writes() const {
   for (const auto& [object, parts] : objects_) {
     wire::WriteSet::Object& entry = *writes.add_objects();
     entry.set_object(object);
-    entry.set_is_widened(is_widened(object));
     for (const uint64_t part : parts) entry.add_parts(part);
   }
   return writes;
-}
-
-wire::RankBase::Item encode_item_base(const WriteSet::Item& item, uint64_t epoch) {
-  wire::RankBase::Item encoded;
-  encoded.set_object(item.first);
-  if (item.second) encoded.set_part(*item.second);
-  encoded.set_epoch(epoch);
-  return encoded;
 }
 
 }  // namespace epochstore
