@@ -13,12 +13,13 @@ string(REGEX MATCH "[0-9]+" fmt_version ${fmt_version})
 find_file(EPOCHSTORE_FMT_SOURCE format.cc HINTS ${dependency_cache_hints}
           PATH_SUFFIXES fmt-${fmt_version} NO_DEFAULT_PATH REQUIRED)
 
-# Defines the imported target `external::<name>` for the static library lib<name>.a.
+# Defines the imported target `external::<name>` for the static library lib<name>.a. Further
+# arguments are prefixes to search first.
 function(epochstore_import_static_library name header)
-  set(prefix ${PROJECT_SOURCE_DIR}/build/dependencies/usr)
-  find_library(${name}_LIBRARY lib${name}.a HINTS ${prefix}/lib/${CMAKE_LIBRARY_ARCHITECTURE}
-               REQUIRED)
-  find_path(${name}_INCLUDE_DIRECTORY ${header} HINTS ${prefix}/include REQUIRED)
+  set(prefixes ${ARGN} ${PROJECT_SOURCE_DIR}/build/dependencies/usr)
+  find_library(${name}_LIBRARY lib${name}.a HINTS ${prefixes}
+               PATH_SUFFIXES lib/${CMAKE_LIBRARY_ARCHITECTURE} lib REQUIRED)
+  find_path(${name}_INCLUDE_DIRECTORY ${header} HINTS ${prefixes} PATH_SUFFIXES include REQUIRED)
   add_library(external::${name} STATIC IMPORTED GLOBAL)
   set_target_properties(external::${name} PROPERTIES
     IMPORTED_LOCATION ${${name}_LIBRARY}
@@ -31,6 +32,10 @@ endif()
 epochstore_import_static_library(lz4 lz4.h)
 epochstore_import_static_library(sodium sodium.h)
 epochstore_import_static_library(uring liburing.h)
+list(TRANSFORM dependency_cache_hints APPEND /openssl-3.5/usr OUTPUT_VARIABLE openssl_prefixes)
+epochstore_import_static_library(crypto openssl/crypto.h ${openssl_prefixes})
+epochstore_import_static_library(ssl openssl/ssl.h ${openssl_prefixes})
+target_link_libraries(external::ssl INTERFACE external::crypto)
 
 if(EPOCHSTORE_BUILD_TESTS)
   find_package(GTest REQUIRED)

@@ -123,6 +123,7 @@ entry, or a part of it.
 |---|---|---|
 | [local-process-management](design/local-process-management.md) | identifying and stopping node processes | |
 | [portable-build](design/portable-build.md) | building for glibc 2.28, and testing under Slurm | |
+| [encryption](design/encryption.md) | TLS 1.3 with pre-shared keys, and what it costs | |
 | [key-rotation](design/key-rotation.md) | replacing the cluster key under running jobs | |
 | [upgrades](design/upgrades.md) | a format fingerprint in the handshake | |
 

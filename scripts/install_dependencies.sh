@@ -10,7 +10,7 @@ boost_package=libboost-dev
 [[ $codename != bookworm ]] || boost_package=libboost1.81-dev  # The default there is 1.74.
 
 readonly build_packages=(
-  clang-19 cmake dpkg-dev lld-19 ninja-build protobuf-compiler "$boost_package"
+  clang-19 cmake dpkg-dev lld-19 make ninja-build perl protobuf-compiler "$boost_package"
   libabsl-dev libcli11-dev libfmt-dev liblz4-dev libprotobuf-dev libsodium-dev
   libtomlplusplus-dev liburing-dev libxxhash-dev nlohmann-json3-dev
 )
@@ -39,6 +39,12 @@ readonly compare_packages=(
 )
 # Pinned, because later versions change the memory ownership rules of raft_step().
 readonly raft_version=0.22.1
+readonly openssl_omitted_features=(
+  apps argon2 aria async atexit autoload-config bf blake2 camellia cast cmac cmp cms comp ct
+  deprecated des dgram dh docs dsa dso dtls ec2m engine http idea legacy md4 mdc2 ml-dsa ml-kem module
+  multiblock ocb ocsp posix-io quic rc2 rc4 rmd160 scrypt secure-memory seed shared siphash siv slh-dsa
+  sm2 sm3 sm4 sock srp srtp ssl-trace stdio tests thread-pool tls1 tls1_1 tls1_2 ts ui-console whirlpool
+)
 readonly dependency_directory=$PWD/build/dependencies
 # Outside the checkout, so that `pip install` finds it too. cmake/dependencies.cmake has this path.
 readonly cache_directory=${EPOCHSTORE_CACHE_DIRECTORY:-${XDG_CACHE_HOME:-$HOME/.cache}/epochstore}
@@ -141,6 +147,21 @@ download_fmt_source() (
   mv fmtlib-*/src/format.cc "$1"
 )
 
+# Builds OpenSSL into the directory $1, from the source of Debian 13. That of Debian 12 lacks the
+# AVX-512 code of AES-GCM. This build loads no configuration or module and registers no exit
+# handler, so it shares nothing with an application's own OpenSSL.
+build_openssl() (
+  echo "Building OpenSSL into $1"
+  prepare_download "$1" deb-src trixie
+  apt-get "${options[@]}" source openssl >/dev/null
+  cd openssl-*/
+  CC=clang-19 ./Configure --prefix="$PWD/root" --libdir=lib --with-rand-seed=getrandom -fPIC \
+    -ffunction-sections -fdata-sections "${openssl_omitted_features[@]/#/no-}" >/dev/null
+  make --silent --jobs "$(nproc)" install_dev &>make.log || exit_with_error "$(tail make.log)"
+  rm -rf "$1/usr"
+  mv root "$1/usr"
+)
+
 unpack_slurm() (
   echo "Unpacking Slurm into $dependency_directory/slurm"
   prepare_download "$dependency_directory" deb "$codename"
@@ -198,5 +219,6 @@ esac
 protobuf_version=$(/usr/bin/protoc --version)
 protobuf_directory=$cache_directory/protobuf-${protobuf_version#libprotoc }
 [[ -f $protobuf_directory/libprotobuf.a ]] || build_protobuf "$protobuf_directory"
+[[ -d $cache_directory/openssl-3.5/usr ]] || build_openssl "$cache_directory/openssl-3.5"
 fmt_directory=$cache_directory/fmt-$(sed -n 's/^#define FMT_VERSION //p' /usr/include/fmt/core.h)
 [[ -f $fmt_directory/format.cc ]] || download_fmt_source "$fmt_directory"

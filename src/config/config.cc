@@ -125,6 +125,7 @@ Status parse_document(const toml::table& document, Config& config) {
   reader.get_unsigned("format_version", kRequired);
   read_hex(reader, "cluster_id", config.credentials.cluster_id);
   config.key_file = read_path(reader, "key_file", directory);
+  config.credentials.is_network_trusted = reader.get_flag("trusted_network");
   config.group_count =
       static_cast<uint32_t>(reader.get_unsigned("group_count", kOptional, kMaxGroupCount));
   const auto* settings = reader.find_value<toml::table>("settings", "a table", kOptional);
@@ -199,6 +200,7 @@ std::string format_config(const Config& config) {
                        {"cluster_id", encode_hex(config.credentials.cluster_id)},
                        {"settings", format_changed_settings(config.settings)},
                        {"coordinators", format_nodes(config.coordinators, directory)}};
+  if (config.credentials.is_network_trusted) document.insert("trusted_network", true);
   if (config.group_count != 0) document.insert("group_count", config.group_count);
   if (!config.servers.empty()) document.insert("servers", format_nodes(config.servers, directory));
   if (const Principal& principal = config.credentials.principal; config.key_file.empty()) {

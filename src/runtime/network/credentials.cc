@@ -60,7 +60,8 @@ Secret derive_secret(const Secret& cluster_key, const Principal& principal) {
 
 Credentials derive_credentials(const Credentials& cluster_credentials, const Principal& principal) {
   return {cluster_credentials.cluster_id, principal,
-          derive_secret(cluster_credentials.secret, principal)};
+          derive_secret(cluster_credentials.secret, principal), std::nullopt,
+          cluster_credentials.is_network_trusted};
 }
 
 }  // namespace epochstore

@@ -23,6 +23,7 @@ struct Credentials {
   Secret secret{};  // The cluster key for Access::kCluster, otherwise derived from it.
   // During a key rotation: the cluster key that `secret` replaces.
   std::optional<Secret> previous_secret;
+  bool is_network_trusted = false;  // See Protection::kHeaders.
 
   // Returns the secrets that a peer may prove, newest first.
   std::vector<Secret> list_secrets() const;
@@ -41,7 +42,7 @@ void append_principal(std::string& output, const Principal& principal);
 
 // Returns a random cluster id and cluster key.
 Credentials generate_cluster_credentials();
-// Names `cluster_key` without revealing it.
+// Names a cluster key or a derived secret without revealing it.
 uint64_t compute_key_id(const Secret& cluster_key);
 // A node derives the same secret from the claimed principal, so it stores none but the key.
 Secret derive_secret(const Secret& cluster_key, const Principal& principal);

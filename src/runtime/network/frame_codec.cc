@@ -14,15 +14,14 @@ uint64_t compute_frame_checksum(std::string_view header, uint64_t payload_bytes)
   return compute_hash64(header, payload_bytes << 32 | header.size());
 }
 
-// Moves bytes from `input` until `output` has `size`, and returns whether it has.
+}  // namespace
+
 bool fill_string(std::string& output, size_t size, std::string_view& input) {
   const std::string_view part = input.substr(0, size - output.size());
   output.append(part);
   input.remove_prefix(part.size());
   return output.size() == size;
 }
-
-}  // namespace
 
 Buffer encode_frame_head(std::string_view header, size_t payload_bytes) {
   Buffer head = Buffer::allocate(kFramePrefixBytes + header.size());

@@ -15,6 +15,9 @@ namespace epochstore {
 
 inline constexpr size_t kFramePrefixBytes = 16;
 
+// Moves bytes from `input` until `output` has `size`, and returns whether it has.
+bool fill_string(std::string& output, size_t size, std::string_view& input);
+
 // Returns all of a frame that precedes its payload.
 Buffer encode_frame_head(std::string_view header, size_t payload_bytes);
 

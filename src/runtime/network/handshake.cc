@@ -1,82 +1,76 @@
 #include "runtime/network/handshake.h"
 
-#include <sodium.h>
-
 #include <algorithm>
+#include <cstring>
 
-#include "common/coding.h"
 #include "common/error.h"
 #include "common/version.h"
+#include "runtime/network/frame_codec.h"
 
 namespace epochstore {
 namespace {
 
 constexpr std::string_view kMagic = "EPOCHSTR";
-constexpr size_t kNonceBytes = 20;
 constexpr size_t kBuildVersionBytes = 8;
-constexpr size_t kMacBytes = sizeof(Secret);
-constexpr size_t kHalfMacBytes = kMacBytes / 2;
-constexpr size_t kPreambleBytes = kMagic.size() + sizeof(kWireVersion) + sizeof(ClusterId) +
-                                  kBuildVersionBytes + sizeof(uint32_t);
-constexpr size_t kHelloBytes = kPreambleBytes + 17 + kNonceBytes;
-constexpr size_t kChallengeBytes = kPreambleBytes + kNonceBytes + kMacBytes;
 // A peer of any wire version reads this many bytes before it can report a mismatch.
-static_assert(kHelloBytes == 77 && kChallengeBytes == 92);
+constexpr size_t kInitiatorGreetingBytes = 77;
+constexpr size_t kAcceptorGreetingBytes = 92;
 
-std::string make_preamble(const ClusterId& cluster_id) {
-  std::string preamble(kMagic);
-  append_fixed(preamble, kWireVersion);
-  append_fixed(preamble, cluster_id);
-  std::string build_version(get_build_version());
-  build_version.resize(kBuildVersionBytes);
-  preamble += build_version;
-  append_fixed(preamble, get_format_fingerprint());
-  return preamble;
-}
-
-void append_nonce(std::string& output) {
-  std::array<uint8_t, kNonceBytes> nonce{};
-  generate_random_bytes(nonce);
-  append_fixed(output, nonce);
-}
-
-// Compares bytes [offset, offset + size) in constant time.
-bool is_equal_mac(std::string_view received, const Secret& expected, size_t offset, size_t size) {
-  return sodium_memcmp(received.data() + offset, expected.data() + offset, size) == 0;
+std::string encode_secret_id(const Secret& secret) {
+  std::string id;
+  append_fixed(id, compute_key_id(secret));
+  return id;
 }
 
 }  // namespace
 
-Handshake::Handshake(Role role, const Credentials& credentials,
+Handshake::Handshake(Role role, const Credentials& credentials, Protection min_protection,
                      std::function<Status()> reload_credentials)
-    : credentials_(credentials),
-      reload_credentials_(std::move(reload_credentials)),
-      expected_bytes_(kHelloBytes) {
+    : role_(role),
+      credentials_(credentials),
+      protection_(min_protection),
+      reload_credentials_(std::move(reload_credentials)) {
   if (role == Role::kAcceptor) return;
   principal_ = credentials.principal;
-  output_ = make_preamble(credentials.cluster_id);
+  output_ = make_greeting_prefix();
   append_principal(output_, principal_);
-  append_nonce(output_);
-  transcript_ = output_;
-  expected_bytes_ = kChallengeBytes;
+  output_.resize(kInitiatorGreetingBytes);
+  initiator_greeting_ = output_;
+}
+
+std::string Handshake::make_greeting_prefix() const {
+  std::string prefix(kMagic);
+  append_fixed(prefix, kWireVersion);
+  append_fixed(prefix, credentials_.cluster_id);
+  std::string build_version(get_build_version());
+  build_version.resize(kBuildVersionBytes);
+  prefix += build_version;
+  append_fixed(prefix, get_format_fingerprint());
+  append_fixed(prefix, protection_);
+  return prefix;
 }
 
 Status Handshake::receive_bytes(std::string_view& input) {
-  while (!is_complete() && !input.empty()) {
-    const std::string_view part = input.substr(0, expected_bytes_ - message_.size());
-    message_.append(part);
-    input.remove_prefix(part.size());
-    if (message_.size() < expected_bytes_) break;
-    RETURN_IF_ERROR(expected_bytes_ == kHelloBytes       ? receive_hello()
-                    : expected_bytes_ == kChallengeBytes ? receive_challenge()
-                                                         : receive_proof());
-    message_.clear();
+  if (is_complete_) return {};
+  if (!tls_) {
+    const bool is_acceptor = role_ == Role::kAcceptor;
+    if (!(is_acceptor ? fill_string(initiator_greeting_, kInitiatorGreetingBytes, input)
+                      : fill_string(acceptor_greeting_, kAcceptorGreetingBytes, input))) {
+      return {};
+    }
+    RETURN_IF_ERROR(is_acceptor ? answer_initiator() : answer_acceptor());
   }
+  const Result<bool> is_complete = tls_->advance_handshake(input, output_);
+  RETURN_IF_ERROR(is_complete);
+  // The secret may have been retired since it was selected.
+  if (*is_complete && std::ranges::count(credentials_.list_secrets(), secret_) == 0) {
+    return {ErrorCode::kUnavailable, "its key was retired"};
+  }
+  is_complete_ = *is_complete;
   return {};
 }
 
-Status Handshake::check_preamble(std::string_view message) const {
-  ByteReader reader(message);
+Status Handshake::check_preamble(ByteReader& reader) const {
   if (reader.read_bytes(kMagic.size()) != kMagic) {
     return make_error(ErrorCode::kUnavailable, "the peer is not an EpochStore node");
   }
@@ -103,13 +97,17 @@ Status Handshake::check_preamble(std::string_view message) const {
   return {};
 }
 
-Status Handshake::receive_hello() {
-  output_ = make_preamble(credentials_.cluster_id);
-  if (Status status = check_preamble(message_); !status.is_ok()) {
-    output_.resize(kChallengeBytes);
-    return status;
-  }
-  ByteReader reader(std::string_view(message_).substr(kPreambleBytes));
+Status Handshake::read_greeting_prefix(ByteReader& reader) {
+  RETURN_IF_ERROR(check_preamble(reader));
+  protection_ = std::clamp(Protection{reader.read_fixed<uint8_t>()}, protection_, Protection::kAll);
+  return {};
+}
+
+Status Handshake::answer_initiator() {
+  std::string greeting = output_ = make_greeting_prefix();
+  output_.resize(kAcceptorGreetingBytes);  // A refused peer gets this.
+  ByteReader reader(initiator_greeting_);
+  RETURN_IF_ERROR(read_greeting_prefix(reader));
   const auto access = reader.read_fixed<uint8_t>();
   if (access > static_cast<uint8_t>(Access::kReadOnly)) {
     return make_error(ErrorCode::kPermissionDenied, "the peer claims unknown access {}", access);
@@ -117,59 +115,51 @@ Status Handshake::receive_hello() {
   principal_.access = static_cast<Access>(access);
   principal_.container = ContainerId(reader.read_fixed<uint64_t>());
   principal_.credential_id = reader.read_fixed<uint64_t>();
-
-  append_nonce(output_);
-  const std::string text = "acceptor" + message_ + output_;
-  Secret mac = compute_mac(derive_secret(credentials_.secret, principal_), text);
-  if (const auto& previous_key = credentials_.previous_secret) {
-    const Secret previous_mac = compute_mac(derive_secret(*previous_key, principal_), text);
-    std::copy_n(previous_mac.begin() + kHalfMacBytes, kHalfMacBytes, mac.begin() + kHalfMacBytes);
+  for (const Secret& key : credentials_.list_secrets()) {
+    greeting += encode_secret_id(derive_secret(key, principal_));
   }
-  append_fixed(output_, mac);
-  transcript_ = message_ + output_;
-  expected_bytes_ = kMacBytes;
+  greeting.resize(kAcceptorGreetingBytes);
+  output_ = acceptor_greeting_ = greeting;
+  auto session = TlsSession::create_server([this](std::string_view id) -> std::optional<Secret> {
+    for (const Secret& key : credentials_.list_secrets()) {
+      const Secret secret = derive_secret(key, principal_);
+      if (encode_secret_id(secret) != id) continue;
+      secret_ = key;
+      return derive_pre_shared_key(secret);
+    }
+    return std::nullopt;
+  });
+  RETURN_IF_ERROR(session);
+  tls_ = *std::move(session);
   return {};
 }
 
-std::optional<Secret> Handshake::find_challenge_secret() const {
-  const size_t mac_offset = kChallengeBytes - kMacBytes;
-  const std::string_view mac = std::string_view(message_).substr(mac_offset);
-  for (const Secret& secret : credentials_.list_secrets()) {
-    const Secret expected =
-        compute_mac(secret, "acceptor" + transcript_ + message_.substr(0, mac_offset));
-    if (is_equal_mac(mac, expected, 0, kHalfMacBytes) ||
-        is_equal_mac(mac, expected, kHalfMacBytes, kHalfMacBytes)) {
-      return secret;
+Status Handshake::answer_acceptor() {
+  ByteReader reader(acceptor_greeting_);
+  RETURN_IF_ERROR(read_greeting_prefix(reader));
+  // The second id is 0 except during a key rotation.
+  const std::array ids = {reader.read_fixed<uint64_t>(), reader.read_fixed<uint64_t>()};
+  const auto select_secret = [&] {
+    const std::vector<Secret> secrets = credentials_.list_secrets();
+    const auto newest = std::ranges::find_first_of(secrets, ids, {}, compute_key_id);
+    if (newest != secrets.end()) secret_ = *newest;
+    return newest != secrets.end();
+  };
+  if (!select_secret()) {
+    if (reload_credentials_) RETURN_IF_ERROR(reload_credentials_());
+    if (!select_secret()) {
+      return {ErrorCode::kPermissionDenied, "wrong key: it does not match the peer's key"};
     }
   }
-  return std::nullopt;
-}
-
-Status Handshake::receive_challenge() {
-  RETURN_IF_ERROR(check_preamble(message_));
-  std::optional<Secret> secret = find_challenge_secret();
-  if (!secret && reload_credentials_) {
-    RETURN_IF_ERROR(reload_credentials_());
-    secret = find_challenge_secret();
-  }
-  if (!secret) {
-    return make_error(ErrorCode::kPermissionDenied, "wrong key: it does not match the peer's key");
-  }
-  secret_ = *secret;
-  append_fixed(output_, compute_mac(secret_, "initiator" + transcript_ + message_));
-  expected_bytes_ = 0;
+  auto session =
+      TlsSession::create_client(encode_secret_id(secret_), derive_pre_shared_key(secret_));
+  RETURN_IF_ERROR(session);
+  tls_ = *std::move(session);
   return {};
 }
 
-Status Handshake::receive_proof() {
-  for (const Secret& key : credentials_.list_secrets()) {
-    const Secret expected = compute_mac(derive_secret(key, principal_), "initiator" + transcript_);
-    if (!is_equal_mac(message_, expected, 0, kMacBytes)) continue;
-    secret_ = key;
-    expected_bytes_ = 0;
-    return {};
-  }
-  return make_error(ErrorCode::kPermissionDenied, "wrong key: the peer's proof is invalid");
+Secret Handshake::derive_pre_shared_key(const Secret& secret) const {
+  return compute_mac(secret, "tls" + initiator_greeting_ + acceptor_greeting_);
 }
 
 }  // namespace epochstore

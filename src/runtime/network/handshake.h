@@ -1,58 +1,69 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <string>
 #include <string_view>
 
+#include "common/coding.h"
 #include "epochstore/status.h"
 #include "runtime/network/credentials.h"
+#include "runtime/network/protection.h"
+#include "runtime/network/tls_session.h"
 
 namespace epochstore {
 
 inline constexpr uint32_t kWireVersion = 8;
 
-// Mutual proof of a secret in three fixed-size messages, without I/O:
-//   initiator: preamble, principal, nonce
-//   acceptor:  preamble, nonce, MAC("acceptor", all that precedes it)
-//   initiator: MAC("initiator", both messages)
+// Starts a connection, without I/O. Two plaintext greetings select a secret, and let a refused peer
+// name the cause. A TLS handshake then proves that secret. Its pre-shared key covers both
+// greetings, so it fails if either was altered.
+//   initiator: preamble, minimum protection, principal
+//   acceptor:  preamble, minimum protection, the ids of the secrets that it accepts
 // A preamble is magic, wire version, cluster id, build version and format fingerprint.
-//
-// During a key rotation the acceptor has two keys, and each half of its MAC proves one of them. The
-// initiator answers with its newest secret that matches either half.
 class Handshake {
  public:
   enum class Role : uint8_t { kInitiator, kAcceptor };
 
   // `credentials` outlive the handshake, and their secrets may change during it. An initiator calls
-  // `reload_credentials` before it gives up on an acceptor that proves none of them, and fails
+  // `reload_credentials` before it gives up on an acceptor that has none of them, and fails
   // with that call's error if it has one.
-  Handshake(Role role, const Credentials& credentials,
+  Handshake(Role role, const Credentials& credentials, Protection min_protection = Protection::kAll,
             std::function<Status()> reload_credentials = nullptr);
+  Handshake(const Handshake&) = delete;
 
   // Consumes the handshake's part of `input`. After a failure, take_output() may still return a
   // message that tells the peer the cause.
   Status receive_bytes(std::string_view& input);
   std::string take_output() { return std::exchange(output_, {}); }
-  bool is_complete() const { return expected_bytes_ == 0; }
-  // The initiator's; proved once is_complete().
-  const Principal& get_principal() const { return principal_; }
-  // Once is_complete(): the one of `credentials.list_secrets()` that authenticated the peer.
+  bool is_complete() const { return is_complete_; }
+
+  // These require is_complete().
+  const Principal& get_principal() const { return principal_; }  // The initiator's.
+  // The one of `credentials.list_secrets()` that authenticated the peer.
   const Secret& get_secret() const { return secret_; }
+  Protection get_protection() const { return protection_; }
+  std::unique_ptr<TlsSession> take_session() { return std::move(tls_); }
 
  private:
-  Status receive_hello();
-  Status receive_challenge();
-  Status receive_proof();
-  Status check_preamble(std::string_view message) const;
-  std::optional<Secret> find_challenge_secret() const;
+  std::string make_greeting_prefix() const;
+  Status answer_initiator();
+  Status answer_acceptor();
+  // Reads the peer's preamble and minimum protection.
+  Status read_greeting_prefix(ByteReader& reader);
+  Status check_preamble(ByteReader& reader) const;
+  Secret derive_pre_shared_key(const Secret& secret) const;
 
+  const Role role_;
   const Credentials& credentials_;
+  Protection protection_;
   std::function<Status()> reload_credentials_;
   Principal principal_;
   Secret secret_{};
-  size_t expected_bytes_ = 0;
-  std::string message_;  // The part of the expected message that has arrived.
-  std::string transcript_;
+  std::string initiator_greeting_;
+  std::string acceptor_greeting_;
+  std::unique_ptr<TlsSession> tls_;  // Null during the greetings.
+  bool is_complete_ = false;
   std::string output_;
 };
 

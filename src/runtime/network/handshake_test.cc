@@ -11,19 +11,24 @@ namespace {
 using ::testing::HasSubstr;
 using Role = Handshake::Role;
 
+constexpr size_t kInitiatorGreetingBytes = 77;
+constexpr size_t kAcceptorGreetingBytes = 92;
+
 struct Outcome {
   Status initiator_status;
   bool is_accepted = false;
   Principal principal;
   std::string initiator_bytes;
   size_t total_bytes = 0;
+  Protection protection = Protection::kNone;
 };
 
 // Delivers one byte at a time. `corrupt_offset` counts the bytes of both directions.
 Outcome run_handshake(const Credentials& client, const Credentials& server,
-                      size_t corrupt_offset = SIZE_MAX) {
-  Handshake initiator(Role::kInitiator, client);
-  Handshake acceptor(Role::kAcceptor, server);
+                      size_t corrupt_offset = SIZE_MAX,
+                      std::array<Protection, 2> minimums = {Protection::kAll, Protection::kAll}) {
+  Handshake initiator(Role::kInitiator, client, minimums[0]);
+  Handshake acceptor(Role::kAcceptor, server, minimums[1]);
   Outcome outcome;
   const auto deliver_output = [&](Handshake& source, Handshake& target) {
     Status status;
@@ -35,9 +40,15 @@ Outcome run_handshake(const Credentials& client, const Credentials& server,
     }
     return status;
   };
-  std::ignore = deliver_output(initiator, acceptor);
-  outcome.initiator_status = deliver_output(acceptor, initiator);
-  std::ignore = deliver_output(initiator, acceptor);
+  // A socket closes at its first error.
+  Status acceptor_status = deliver_output(initiator, acceptor);
+  for (int round = 0; round < 2; ++round) {
+    outcome.initiator_status = deliver_output(acceptor, initiator);
+    if (!acceptor_status.is_ok() || !outcome.initiator_status.is_ok()) break;
+    acceptor_status = deliver_output(initiator, acceptor);
+  }
+  outcome.protection = acceptor.get_protection();
+  if (acceptor.is_complete()) EXPECT_EQ(initiator.get_protection(), outcome.protection);
   outcome.is_accepted = acceptor.is_complete();
   outcome.principal = acceptor.get_principal();
   return outcome;
@@ -89,18 +100,49 @@ TEST_F(HandshakeTest, SucceedsExactlyIfBothEndsShareAKey) {
 }
 
 TEST_F(HandshakeTest, RefusesAKeyThatIsRetiredBeforeTheProofArrives) {
-  Credentials node{cluster_.cluster_id, {}, Secret{1}, cluster_.secret};
-  Handshake initiator(Role::kInitiator, cluster_);
-  Handshake acceptor(Role::kAcceptor, node);
-  const auto deliver_output = [](Handshake& source, Handshake& target) {
-    const std::string output = source.take_output();
-    std::string_view input = output;
-    return target.receive_bytes(input).code();
-  };
-  ASSERT_EQ(deliver_output(initiator, acceptor), ErrorCode::kOk);
-  ASSERT_EQ(deliver_output(acceptor, initiator), ErrorCode::kOk);
-  node.previous_secret.reset();
-  EXPECT_EQ(deliver_output(initiator, acceptor), ErrorCode::kPermissionDenied);
+  for (const int round_count : {1, 2}) {
+    Credentials node{cluster_.cluster_id, {}, Secret{1}, cluster_.secret};
+    Handshake initiator(Role::kInitiator, cluster_);
+    Handshake acceptor(Role::kAcceptor, node);
+    const auto deliver_output = [](Handshake& source, Handshake& target) {
+      const std::string output = source.take_output();
+      std::string_view input = output;
+      return target.receive_bytes(input).code();
+    };
+    for (int round = 0; round < round_count; ++round) {
+      ASSERT_EQ(deliver_output(initiator, acceptor), ErrorCode::kOk);
+      ASSERT_EQ(deliver_output(acceptor, initiator), ErrorCode::kOk);
+    }
+    node.previous_secret.reset();
+    EXPECT_NE(deliver_output(initiator, acceptor), ErrorCode::kOk);
+    EXPECT_FALSE(acceptor.is_complete());
+  }
+}
+
+TEST_F(HandshakeTest, UsesTheHigherMinimumProtection) {
+  constexpr std::array kLevels = {Protection::kNone, Protection::kHeaders, Protection::kAll};
+  for (const Protection first : kLevels) {
+    for (const Protection second : kLevels) {
+      const Outcome outcome = run_handshake(reader_, cluster_, SIZE_MAX, {first, second});
+      EXPECT_TRUE(outcome.is_accepted);
+      EXPECT_EQ(outcome.protection, std::max(first, second));
+    }
+  }
+}
+
+// The secret ids of the greetings are public, and must prove nothing.
+TEST_F(HandshakeTest, RefusesAPeerThatKnowsOnlyTheSecretId) {
+  const std::string recorded = run_handshake(cluster_, cluster_).initiator_bytes;
+  std::string_view greeting = std::string_view(recorded).substr(0, kInitiatorGreetingBytes);
+  Handshake acceptor(Role::kAcceptor, cluster_);
+  ASSERT_TRUE(acceptor.receive_bytes(greeting).is_ok());
+  std::string id;
+  append_fixed(id, compute_key_id(cluster_.secret));
+  std::string client_hello;
+  ASSERT_TRUE(
+      (*TlsSession::create_client(id, {}))->advance_handshake(greeting, client_hello).is_ok());
+  std::string_view input = client_hello;
+  EXPECT_THAT(acceptor.receive_bytes(input).message(), HasSubstr("binder does not verify"));
 }
 
 TEST_F(HandshakeTest, NamesAClusterIdMismatch) {
@@ -133,9 +175,16 @@ TEST_F(HandshakeTest, RefusesABuildWithOtherFormatsInBothRoles) {
 }
 
 TEST_F(HandshakeTest, FailsAfterTheCorruptionOfAnyByte) {
-  const size_t total_bytes = run_handshake(reader_, cluster_).total_bytes;
-  ASSERT_EQ(total_bytes, 77 + 92 + 32);
-  for (size_t offset = 0; offset < total_bytes; ++offset) {
+  const Outcome intact = run_handshake(reader_, cluster_);
+  ASSERT_TRUE(intact.is_accepted);
+  // TLS 1.3 ignores legacy_record_version in the records of ClientHello and ServerHello.
+  const size_t client_hello = kInitiatorGreetingBytes + kAcceptorGreetingBytes;
+  const std::string_view size =
+      std::string_view(intact.initiator_bytes).substr(kInitiatorGreetingBytes + 3);
+  const size_t server_hello = client_hello + 5 + size_t{256} * static_cast<uint8_t>(size[0]) +
+                              static_cast<uint8_t>(size[1]);
+  for (size_t offset = 0; offset < intact.total_bytes; ++offset) {
+    if (offset - client_hello - 1 < 2 || offset - server_hello - 1 < 2) continue;
     EXPECT_FALSE(run_handshake(reader_, cluster_, offset).is_accepted) << "offset " << offset;
   }
 }
@@ -144,7 +193,7 @@ TEST_F(HandshakeTest, RefusesAReplay) {
   const std::string recorded = run_handshake(cluster_, cluster_).initiator_bytes;
   std::string_view input = recorded;
   Handshake acceptor(Role::kAcceptor, cluster_);
-  EXPECT_EQ(acceptor.receive_bytes(input).code(), ErrorCode::kPermissionDenied);
+  EXPECT_THAT(acceptor.receive_bytes(input).message(), HasSubstr("TLS handshake failed"));
   EXPECT_FALSE(acceptor.is_complete());
 }
 

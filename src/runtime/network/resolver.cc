@@ -46,6 +46,17 @@ Result<SocketAddresses> look_up_host(const std::string& host, int flags) {
 
 }  // namespace
 
+bool SocketAddress::is_loopback() const {
+  if (storage.ss_family == AF_INET) {
+    const in_addr address = reinterpret_cast<const sockaddr_in&>(storage).sin_addr;
+    return ntohl(address.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+  }
+  const in6_addr& address = reinterpret_cast<const sockaddr_in6&>(storage).sin6_addr;
+  return storage.ss_family == AF_INET6 &&
+         (IN6_IS_ADDR_LOOPBACK(&address) ||
+          (IN6_IS_ADDR_V4MAPPED(&address) && address.s6_addr[12] == IN_LOOPBACKNET));
+}
+
 Result<SocketAddresses> resolve_address(const std::string& address) {
   const Result<HostAndPort> parts = split_address(address);
   RETURN_IF_ERROR(parts);

@@ -14,6 +14,7 @@ namespace epochstore {
 
 struct SocketAddress {
   const sockaddr* get_sockaddr() const { return reinterpret_cast<const sockaddr*>(&storage); }
+  bool is_loopback() const;
 
   sockaddr_storage storage{};
   socklen_t size = 0;

@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 
 #include <list>
+#include <random>
 
 #include "common/file.h"
 #include "runtime/network/frame_codec.h"
@@ -96,7 +97,7 @@ class TcpNetworkTest : public ::testing::Test {
   // The server's end is the last of `accepted_`.
   ScopedDescriptor connect_authenticated_socket() {
     ScopedDescriptor descriptor = connect_raw_socket();
-    Handshake handshake(Handshake::Role::kInitiator, credentials_);
+    Handshake handshake(Handshake::Role::kInitiator, credentials_, Protection::kNone);
     const size_t expected_count = accepted_.size() + 1;
     EPOCHSTORE_CHECK(run_both_until([&] {
       std::array<char, 256> buffer{};
@@ -115,7 +116,7 @@ class TcpNetworkTest : public ::testing::Test {
     return accepted_.back();
   }
 
-  const Credentials credentials_ = generate_cluster_credentials();
+  Credentials credentials_ = generate_cluster_credentials();
   const ScopedDescriptor reservation_{socket(AF_INET, SOCK_STREAM, 0)};
   sockaddr_in socket_address_{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   std::unique_ptr<SystemRuntime> client_ = *SystemRuntime::create({credentials_});
@@ -125,7 +126,52 @@ class TcpNetworkTest : public ::testing::Test {
   std::list<Endpoint> connected_;
 };
 
-TEST_F(TcpNetworkTest, RetiringAKeyClosesOnlyItsConnections) {
+class ProtectionTest : public TcpNetworkTest, public ::testing::WithParamInterface<Protection> {
+ protected:
+  void SetUp() override {
+    setenv(kVariable, GetParam() == Protection::kNone ? "0" : "1", /*overwrite=*/1);
+    credentials_.is_network_trusted = GetParam() == Protection::kHeaders;
+    client_ = *SystemRuntime::create({credentials_});
+    TcpNetworkTest::SetUp();
+  }
+  void TearDown() override { unsetenv(kVariable); }
+
+  static constexpr const char* kVariable = "EPOCHSTORE_ENCRYPT_LOOPBACK";
+};
+
+INSTANTIATE_TEST_SUITE_P(Levels, ProtectionTest,
+                         ::testing::Values(Protection::kNone, Protection::kHeaders,
+                                           Protection::kAll));
+
+TEST_P(ProtectionTest, DeliversRandomFramesInOrder) {
+  Endpoint& client = connect_client(get_address());
+  std::mt19937_64 random(1);
+  const auto draw_size = [&] { return random() % (size_t{1} << random() % 20); };
+  std::vector<std::pair<std::string, std::string>> expected;
+  while (expected.size() < 1000) {
+    for (size_t count = 1 + random() % 40; count > 0; --count) {
+      auto& [header, payload] =
+          expected.emplace_back(generate_bytes(1 + draw_size() / 8, random()), "");
+      BufferList parts(random() % 4);
+      for (Buffer& part : parts) {
+        part = Buffer::copy_from(generate_bytes(draw_size(), random()));
+        payload += part.view();
+      }
+      client.connection->send_frame(header, std::move(parts));
+    }
+    ASSERT_TRUE(run_both_until([&] { return client.frames.size() >= expected.size() * 9 / 10; }));
+  }
+  ASSERT_TRUE(run_both_until([&] { return client.frames.size() == expected.size(); }));
+  for (size_t index = 0; index < expected.size(); ++index) {
+    ASSERT_TRUE(client.frames[index].header == expected[index].first) << index;
+    ASSERT_TRUE(client.frames[index].payload.view() == expected[index].second) << index;
+  }
+  EXPECT_EQ(client.connection->get_queued_bytes(), 0);
+  EXPECT_EQ(client_->get_metrics().get_series("network_encrypted_handshakes_total"),
+            GetParam() == Protection::kNone ? 0 : 1);
+}
+
+TEST_P(ProtectionTest, RetiringAKeyClosesOnlyItsConnections) {
   const Credentials both_keys{credentials_.cluster_id, {}, Secret{1}, credentials_.secret};
   const Credentials new_key{credentials_.cluster_id, {}, Secret{1}};
   for (SystemRuntime* retiring_end : {server_.get(), client_.get()}) {
@@ -171,7 +217,7 @@ TEST_F(TcpNetworkTest, RefusalIsNotFinalWhileTheKeyFileIsBeingCopied) {
   EXPECT_TRUE(exchange_frame(connect_client(get_address())));
 }
 
-TEST_F(TcpNetworkTest, DeliversFramesOfAllSizesInOrder) {
+TEST_P(ProtectionTest, DeliversFramesOfAllSizesInOrder) {
   Endpoint& client = connect_client(get_address());
   const std::vector<size_t> sizes = {0, 1, 32 << 10, 7, 20 << 20, 0, (32 << 10) - 17, 100'001};
   std::vector<std::string> payloads;
@@ -191,7 +237,7 @@ TEST_F(TcpNetworkTest, DeliversFramesOfAllSizesInOrder) {
   EXPECT_EQ(client.connection->get_queued_bytes(), 0);
 }
 
-TEST_F(TcpNetworkTest, CoalescesTheFramesOfOneIteration) {
+TEST_P(ProtectionTest, CoalescesTheFramesOfOneIteration) {
   Endpoint& client = connect_client(get_address());
   ASSERT_TRUE(exchange_frame(client));
   const double& call_count = client_->get_metrics().get_series("network_system_calls_total");
@@ -270,7 +316,7 @@ TEST_F(TcpNetworkTest, ClosesOnInvalidFramesAndKeepsServing) {
   EXPECT_TRUE(exchange_frame(connect_client(get_address())));
 }
 
-TEST_F(TcpNetworkTest, StopsCallbacksWhenOneDestroysTheConnection) {
+TEST_P(ProtectionTest, StopsCallbacksWhenOneDestroysTheConnection) {
   Endpoint& client = connect_client(get_address());
   int frame_count = 0;
   client.connection->set_handlers({.on_frame = [&](std::string_view, Buffer) {
@@ -282,7 +328,7 @@ TEST_F(TcpNetworkTest, StopsCallbacksWhenOneDestroysTheConnection) {
   EXPECT_EQ(frame_count, 1);
 }
 
-TEST_F(TcpNetworkTest, ReportsASendToAClosedPeerWithoutSigpipe) {
+TEST_P(ProtectionTest, ReportsASendToAClosedPeerWithoutSigpipe) {
   Endpoint& client = connect_client(get_address());
   ASSERT_TRUE(exchange_frame(client));
   client.connection->send_frame("header", {Buffer::copy_from(std::string(8 << 20, 'x'))});

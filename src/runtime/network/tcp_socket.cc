@@ -11,6 +11,7 @@
 
 #include "common/error.h"
 #include "runtime/network/refusal.h"
+#include "runtime/network/resolver.h"
 
 namespace epochstore {
 namespace {
@@ -25,6 +26,7 @@ constexpr size_t kMaxBytesPerIteration = size_t{4} << 20;  // Per socket, for fa
 constexpr size_t kMinLowWaterBytes = size_t{16} << 10;
 constexpr size_t kMaxLowWaterBytes = size_t{1} << 20;
 constexpr size_t kMaxVectorCount = 1024;
+constexpr size_t kCiphertextBufferBytes = size_t{256} << 10;
 
 void set_socket_options(int descriptor) {
   const auto set_option = [descriptor](int level, int name, int value) {
@@ -35,6 +37,12 @@ void set_socket_options(int descriptor) {
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, 60);
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, 15);
   set_option(IPPROTO_TCP, TCP_KEEPCNT, 4);
+}
+
+bool has_loopback_peer(int descriptor) {
+  SocketAddress peer{.size = sizeof peer.storage};
+  return getpeername(descriptor, reinterpret_cast<sockaddr*>(&peer.storage), &peer.size) == 0 &&
+         peer.is_loopback();
 }
 
 Status make_socket_error(int error_number) {
@@ -58,7 +66,7 @@ class TcpSocket::Handle final : public Connection {
   void send_frame(std::string header, BufferList payload) override {
     socket_->send_frame(header, std::move(payload));
   }
-  size_t get_queued_bytes() const override { return socket_->queued_bytes_; }
+  size_t get_queued_bytes() const override { return socket_->output_.get_byte_count(); }
   uint64_t get_received_bytes() const override { return socket_->received_bytes_; }
   uint64_t get_retransmitted_bytes() const override {
     // Older headers end before tcpi_dsack_dups, which Linux 4.19 added and older ones leave at 0.
@@ -90,9 +98,6 @@ TcpSocket::TcpSocket(SocketContext& context, Handshake::Role role, std::string p
     : context_(context),
       role_(role),
       peer_name_(std::move(peer_name)),
-      handshake_(
-          std::make_unique<Handshake>(role, context.key_ring.get_credentials(),
-                                      [&context] { return context.key_ring.reload_secrets(); })),
       timer_(context.loop.start_timer(kHandshakeTimeout, [this] {
         fail({ErrorCode::kUnavailable, "the handshake timed out"});
       })) {}
@@ -105,6 +110,7 @@ void TcpSocket::attach(ScopedDescriptor descriptor, Callback<int> on_connect) {
   set_socket_options(descriptor_.get());
   if (role_ == Handshake::Role::kAcceptor) {
     activity_position_ = context_.evictable_sockets.insert(context_.evictable_sockets.end(), this);
+    start_handshake();
   }
   // The initiator sends its first message once the socket is writable.
   is_waiting_to_write_ = role_ == Handshake::Role::kInitiator;
@@ -117,8 +123,7 @@ void TcpSocket::close() {
   timer_.reset();
   flush_timer_.reset();
   low_water_timer_.reset();
-  output_.clear();
-  output_index_ = queued_bytes_ = 0;
+  output_ = {};
   if (activity_position_) context_.evictable_sockets.erase(*std::exchange(activity_position_, {}));
   if (secret_use_) context_.key_ring.remove_use(*std::exchange(secret_use_, {}));
   close_descriptor();
@@ -128,8 +133,22 @@ void TcpSocket::finish_connecting() {
   int error_number = 0;
   socklen_t size = sizeof error_number;
   getsockopt(descriptor_.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
-  if (error_number != 0) close_descriptor();
+  if (error_number == 0) {
+    start_handshake();
+  } else {
+    close_descriptor();
+  }
   std::exchange(on_connect_, nullptr)(error_number);
+}
+
+void TcpSocket::start_handshake() {
+  const Credentials& credentials = context_.key_ring.get_credentials();
+  const Protection min_protection =
+      !context_.encrypts_loopback && has_loopback_peer(descriptor_.get()) ? Protection::kNone
+      : credentials.is_network_trusted                                    ? Protection::kHeaders
+                                                                          : Protection::kAll;
+  handshake_ = std::make_unique<Handshake>(role_, credentials, min_protection,
+                                           [this] { return context_.key_ring.reload_secrets(); });
 }
 
 void TcpSocket::close_descriptor() {
@@ -174,9 +193,11 @@ void TcpSocket::receive_available_bytes() {
     context_.evictable_sockets.splice(context_.evictable_sockets.end(), context_.evictable_sockets,
                                       *activity_position_);
   }
-  const Buffer& buffer = context_.receive_buffer;
   for (size_t total_bytes = 0; total_bytes < kMaxBytesPerIteration && !is_closed_;) {
-    const std::span<char> payload = decoder_.get_missing_payload();
+    const bool is_encrypted = tls_ && protection_ == Protection::kAll;
+    const Buffer& buffer = is_encrypted ? context_.ciphertext_buffer : context_.receive_buffer;
+    const std::span<char> payload =
+        is_encrypted ? std::span<char>() : decoder_.get_missing_payload();
     std::array<iovec, 2> vectors{
         {{payload.data(), payload.size()}, {buffer.data(), buffer.size()}}};
     ++context_.system_calls;
@@ -192,14 +213,19 @@ void TcpSocket::receive_available_bytes() {
     context_.received_bytes += static_cast<double>(byte_count);
     const size_t payload_bytes = std::min(byte_count, payload.size());
     decoder_.add_payload_bytes(payload_bytes);
-    decode_input(buffer.view().substr(0, byte_count - payload_bytes));
+    process_input(buffer.view().substr(0, byte_count - payload_bytes));
     if (byte_count < payload.size() + buffer.size()) break;
   }
   if (is_closed_) return;
   const size_t missing_bytes = decoder_.get_missing_payload().size();
-  set_low_water_mark(
-      missing_bytes < kMinLowWaterBytes ? 1 : std::min(missing_bytes, kMaxLowWaterBytes));
-  if (missing_bytes != 0 && queued_bytes_ == 0 &&
+  // An incomplete TLS record holds bytes that have already left the socket.
+  const size_t unread_bytes =
+      protection_ == Protection::kAll
+          ? missing_bytes - std::min(missing_bytes, TlsSession::kMaxRecordBytes)
+          : missing_bytes;
+  set_low_water_mark(unread_bytes < kMinLowWaterBytes ? 1
+                                                      : std::min(unread_bytes, kMaxLowWaterBytes));
+  if ((missing_bytes != 0 || has_incomplete_record_) && output_.get_byte_count() == 0 &&
       std::chrono::steady_clock::now() - last_send_time_ > kLivenessInterval) {
     send_frame({}, {});
   }
@@ -219,10 +245,40 @@ void TcpSocket::set_low_water_mark(size_t byte_count) {
   }
 }
 
-void TcpSocket::decode_input(std::string_view input) {
+void TcpSocket::process_input(std::string_view input) {
   if (handshake_) advance_handshake(input);
-  while (!handshake_ && !is_closed_) {
-    Result<std::optional<Frame>> frame = decoder_.decode_frame(input);
+  if (!is_authenticated_) return;
+  if (!tls_) return decode_frames(input);
+  decode_frames({});  // The system call may have completed a payload.
+  std::array<char, TlsSession::kMaxRecordBytes> record;
+  has_incomplete_record_ = false;
+  while (!is_closed_) {
+    const std::span<char> payload = decoder_.get_missing_payload();
+    if (!payload.empty() && protection_ == Protection::kHeaders) {
+      if (input.empty()) return;
+      const std::string_view part = input.substr(0, payload.size());
+      input.remove_prefix(part.size());
+      decode_frames(part);
+      continue;
+    }
+    const bool has_input = !input.empty();
+    const Result<size_t> size = tls_->decrypt_record(input, payload.empty() ? record : payload);
+    if (!size.is_ok()) {
+      context_.metrics.increment("network_invalid_frames_total");
+      return fail(size.status());
+    }
+    if (*size == 0) {
+      has_incomplete_record_ = has_input;
+      return;
+    }
+    if (!payload.empty()) decoder_.add_payload_bytes(*size);
+    decode_frames({record.data(), payload.empty() ? *size : 0});
+  }
+}
+
+void TcpSocket::decode_frames(std::string_view plaintext) {
+  while (!is_closed_) {
+    Result<std::optional<Frame>> frame = decoder_.decode_frame(plaintext);
     if (!frame.is_ok()) {
       context_.metrics.increment("network_invalid_frames_total");
       fail(frame.status());
@@ -252,7 +308,16 @@ void TcpSocket::advance_handshake(std::string_view& input) {
   secret_use_ = context_.key_ring.add_use({handshake_->get_secret(), [this] {
                                              fail({ErrorCode::kUnavailable, "its key was retired"});
                                            }});
+  protection_ = handshake_->get_protection();
+  if (protection_ != Protection::kNone) {
+    tls_ = handshake_->take_session();
+    context_.metrics.increment("network_encrypted_handshakes_total");
+  }
+  if (protection_ == Protection::kAll && context_.ciphertext_buffer.empty()) {
+    context_.ciphertext_buffer = Buffer::allocate(kCiphertextBufferBytes);
+  }
   handshake_.reset();
+  is_authenticated_ = true;
   if (context_.can_evict_initiators && !activity_position_) {
     activity_position_ = context_.evictable_sockets.insert(context_.evictable_sockets.end(), this);
   }
@@ -269,11 +334,7 @@ void TcpSocket::send_frame(std::string_view header, BufferList payload) {
                     header.size(), payload_bytes));
     return;
   }
-  output_.push_back(encode_frame_head(header, payload_bytes));
-  queued_bytes_ += output_.back().size() + payload_bytes;
-  for (Buffer& buffer : payload) {
-    if (!buffer.empty()) output_.push_back(std::move(buffer));
-  }
+  output_.add_frame(header, std::move(payload));
   ++context_.sent_frames;
   if (flush_timer_ || is_waiting_to_write_) return;
   flush_timer_ = context_.loop.start_timer({}, [this] { flush_output(); });
@@ -281,18 +342,16 @@ void TcpSocket::send_frame(std::string_view header, BufferList payload) {
 
 void TcpSocket::flush_output() {
   flush_timer_.reset();
-  if (handshake_ || is_closed_) return;
-  for (size_t total_bytes = 0; queued_bytes_ != 0 && total_bytes < kMaxBytesPerIteration;) {
-    std::array<iovec, kMaxVectorCount> vectors;
-    msghdr message{.msg_iov = vectors.data()};
+  if (!is_authenticated_ || is_closed_) return;
+  for (size_t total_bytes = 0;
+       output_.get_byte_count() != 0 && total_bytes < kMaxBytesPerIteration;) {
+    std::array<iovec, kMaxVectorCount> storage;
+    const Result<std::span<iovec>> vectors =
+        output_.prepare_bytes(protection_, tls_.get(), storage, kMaxBytesPerIteration);
+    if (!vectors.is_ok()) return fail(vectors.status());
     size_t offered_bytes = 0;
-    for (size_t index = output_index_;
-         index < output_.size() && message.msg_iovlen < kMaxVectorCount &&
-         offered_bytes < kMaxBytesPerIteration;
-         ++index) {
-      vectors[message.msg_iovlen++] = {output_[index].data(), output_[index].size()};
-      offered_bytes += output_[index].size();
-    }
+    for (const iovec& vector : *vectors) offered_bytes += vector.iov_len;
+    const msghdr message{.msg_iov = vectors->data(), .msg_iovlen = vectors->size()};
     ++context_.system_calls;
     const ssize_t result = sendmsg(descriptor_.get(), &message, MSG_NOSIGNAL);
     if (result < 0) {
@@ -300,30 +359,13 @@ void TcpSocket::flush_output() {
       fail(make_socket_error(errno));
       return;
     }
-    drop_sent_bytes(static_cast<size_t>(result));
+    context_.sent_bytes += static_cast<double>(result);
+    output_.drop_sent_bytes(static_cast<size_t>(result));
     total_bytes += static_cast<size_t>(result);
     if (static_cast<size_t>(result) < offered_bytes) break;
   }
   last_send_time_ = std::chrono::steady_clock::now();
-  set_write_interest(queued_bytes_ != 0);
-}
-
-void TcpSocket::drop_sent_bytes(size_t byte_count) {
-  context_.sent_bytes += static_cast<double>(byte_count);
-  queued_bytes_ -= byte_count;
-  while (byte_count != 0) {
-    Buffer& buffer = output_[output_index_];
-    if (byte_count < buffer.size()) {
-      buffer = buffer.slice(byte_count, buffer.size() - byte_count);
-      break;
-    }
-    byte_count -= std::exchange(buffer, {}).size();
-    ++output_index_;
-  }
-  if (2 * output_index_ >= output_.size()) {
-    const auto unsent = output_.begin() + static_cast<ptrdiff_t>(std::exchange(output_index_, 0));
-    output_ = BufferList(std::make_move_iterator(unsent), std::make_move_iterator(output_.end()));
-  }
+  set_write_interest(output_.get_byte_count() != 0);
 }
 
 void TcpSocket::set_write_interest(bool is_interested) {

@@ -10,6 +10,7 @@
 #include "runtime/network/frame_codec.h"
 #include "runtime/network/handshake.h"
 #include "runtime/network/key_ring.h"
+#include "runtime/network/output_queue.h"
 
 namespace epochstore {
 
@@ -28,6 +29,9 @@ struct SocketContext {
   double& system_calls = metrics.get_series("network_system_calls_total");
   double& socket_count = metrics.get_series("network_connections");
   Buffer receive_buffer = Buffer::allocate(size_t{32} << 10);
+  // Allocated for the first encrypted connection. It fits in the CPU cache.
+  Buffer ciphertext_buffer;
+  bool encrypts_loopback = false;
   bool can_evict_initiators = false;
   std::list<TcpSocket*> evictable_sockets;  // Least recently active first.
 };
@@ -59,13 +63,15 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
   bool is_bulk() const override { return has_bulk_input_ && role_ == Handshake::Role::kAcceptor; }
   void finish_connecting();
   void close_descriptor();
+  void start_handshake();
   void receive_available_bytes();
   void set_low_water_mark(size_t byte_count);
-  void decode_input(std::string_view input);
+  void process_input(std::string_view input);
+  // Delivers the frames that `plaintext` completes.
+  void decode_frames(std::string_view plaintext);
   void advance_handshake(std::string_view& input);
   void send_frame(std::string_view header, BufferList payload);
   void flush_output();
-  void drop_sent_bytes(size_t byte_count);
   void set_write_interest(bool is_interested);
 
   SocketContext& context_;
@@ -75,7 +81,10 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
   bool is_closed_ = false;
   std::optional<std::list<TcpSocket*>::iterator> activity_position_;
 
-  std::unique_ptr<Handshake> handshake_;  // Null once complete.
+  std::unique_ptr<Handshake> handshake_;  // From the connection until is_authenticated_.
+  bool is_authenticated_ = false;
+  Protection protection_ = Protection::kAll;
+  std::unique_ptr<TlsSession> tls_;  // Null for Protection::kNone.
   Principal principal_;
   std::optional<KeyRing::UsePosition> secret_use_;
   Callback<int> on_connect_;
@@ -84,15 +93,14 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
   std::unique_ptr<Timer> timer_;  // The handshake's timeout, then the report of a failure.
 
   FrameDecoder decoder_{context_.buffer_pool};
+  bool has_incomplete_record_ = false;
   uint64_t received_bytes_ = 0;
   bool has_bulk_input_ = false;
   Time last_send_time_;
   int low_water_bytes_ = 1;  // SO_RCVLOWAT.
   std::unique_ptr<Timer> low_water_timer_;
 
-  BufferList output_;
-  size_t output_index_ = 0;  // Buffers before it have been sent.
-  size_t queued_bytes_ = 0;
+  OutputQueue output_;
   bool is_waiting_to_write_ = false;
   std::unique_ptr<Timer> flush_timer_;
 };

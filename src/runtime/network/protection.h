@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdint>
+
+namespace epochstore {
+
+// What TLS encrypts and authenticates after a connection's handshake. A connection uses the higher
+// of its two ends' minimums. The values are part of the wire format.
+enum class Protection : uint8_t {
+  kNone = 0,     // Both ends see a loopback address.
+  kHeaders = 1,  // Both ends have trusted_network set, so payloads bypass TLS.
+  kAll = 2,
+};
+
+}  // namespace epochstore

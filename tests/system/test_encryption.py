@@ -1,0 +1,42 @@
+"""What a proxy between two network namespaces can see and change."""
+
+import json
+import sys
+
+import proxied_cluster
+import pytest
+from harness import BUILD_DIRECTORY, run_command
+from test_operator_commands import run_isolated_script
+
+
+def run_scenario(directory, scenario):
+    command = f"{sys.executable} {proxied_cluster.__file__} {directory} {scenario}"
+    return json.loads(run_isolated_script(directory, command))
+
+
+def test_altered_traffic_gives_no_wrong_answer_and_shows_no_data(output_directory):
+    report = run_scenario(output_directory, "alter")
+    assert report["invalid_frame_count"] > 0
+    assert not report["has_seen_data"] and not report["has_seen_container_name"]
+
+
+def test_replayed_connections_are_refused(output_directory):
+    report = run_scenario(output_directory, "replay")
+    assert report["refusal_count"] >= report["connection_count"] > 0
+
+
+def test_proxy_cannot_turn_encryption_off(output_directory):
+    report = run_scenario(output_directory, "downgrade")
+    assert not report["has_downgraded"]
+    assert not report["has_seen_data"] and not report["has_seen_container_name"]
+
+
+def test_trusted_network_exposes_only_bulk_data(output_directory):
+    report = run_scenario(output_directory, "trusted")
+    assert report["has_seen_data"] and not report["has_seen_container_name"]
+
+
+@pytest.mark.parametrize("option", ["--defined-only", "--undefined-only"])
+def test_client_library_shares_no_openssl_symbol(option):
+    symbols = run_command("nm", "--dynamic", option, BUILD_DIRECTORY / "lib/libepochstore.so")
+    assert symbols and not any(prefix in symbols for prefix in [" SSL_", " EVP_", " OPENSSL_"])
