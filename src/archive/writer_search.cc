@@ -120,8 +120,14 @@ Status check_no_hdf5_writer(int descriptor, const fs::path& path) {
   constexpr int kWriteAccessFlag = 1;
   constexpr int kConsistencyFlag = 2;
   std::array<char, 24> superblock{};
-  RETURN_IF_ERROR(read_at(descriptor, 0, superblock, path));
-  if (std::string_view(superblock.data(), kSignature.size()) != kSignature) return {};
+  // A user block of 512 bytes, or a higher power of two, can precede the superblock.
+  for (uint64_t offset = 0;
+       !std::string_view(superblock.data(), superblock.size()).starts_with(kSignature);
+       offset = std::max<uint64_t>(2 * offset, 512)) {
+    const Result<size_t> byte_count = read_at(descriptor, offset, superblock, path);
+    RETURN_IF_ERROR(byte_count);
+    if (*byte_count < superblock.size()) return {};
+  }
   const char version = superblock[kSignature.size()];
   const char flags = superblock[version < 2 ? 20 : 11];
   if ((flags & (kWriteAccessFlag | kConsistencyFlag)) != kWriteAccessFlag) return {};

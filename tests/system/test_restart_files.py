@@ -320,8 +320,10 @@ def test_unlocked_hdf5_writer_of_another_host_is_found(
     run_cli(*command, env=environment)
 
 
-def test_hdf5_file_of_a_killed_writer_is_refused(container, output_directory):
-    source = "import h5py, os; file = h5py.File('state.h5', 'w'); file.flush(); os._exit(0)"
+@pytest.mark.parametrize("user_block_size", [0, 512, 8192])
+def test_hdf5_file_of_a_killed_writer_is_refused(container, output_directory, user_block_size):
+    source = f"import h5py, os; file = h5py.File('state.h5', 'w', userblock_size={user_block_size})"
+    source += "; file.flush(); os._exit(0)"
     run_command(sys.executable, "-c", source, cwd=output_directory)
     assert "HDF5 marks" in run_cli("put-files", container.name, output_directory, exit_code=1)
 
