@@ -18,6 +18,8 @@ from harness import EXECUTABLE, run_command, wait_until
 from killed_cluster import describe_state, extract_archive, list_differences, probe_state
 from test_released_formats import run_cluster
 
+import epochstore
+
 ARCHIVE_DIRECTORY = Path(__file__).parent / "released_formats/killed"
 ARCHIVES = sorted(ARCHIVE_DIRECTORY.glob("*.tar.xz"))
 COORDINATORS = [f"coordinator-{index}" for index in range(3)]
@@ -63,6 +65,33 @@ def test_killed_cluster_opens_whole(archive_path, output_directory):
     with extract_archive(archive_path, output_directory):
         check_restart(output_directory)
         check_restart(output_directory, should_probe=True)  # It reads what the first start stored.
+
+
+@pytest.mark.parametrize("name", ["early-history", "late-history"], ids=["snapshot", "tail"])
+def test_updates_of_the_release_still_conflict(name, output_directory):
+    def update_item(container, update, **options):
+        with container.open_epoch(container.get_next_epoch(), **options) as epoch:
+            update(epoch)
+
+    # Epoch 12 has updated each of these items.
+    updates = [
+        lambda epoch: epoch.require_key_value("table").update({"hot": b""}),
+        lambda epoch: epoch.open_array("series").clear(),
+        lambda epoch: epoch.open_array("field").attrs.__setitem__("step", 0),
+        lambda epoch: epoch.attrs.__setitem__("title", ""),
+    ]
+    with (
+        extract_cluster("long-tails", output_directory, 16),
+        run_cluster(output_directory) as client,
+    ):
+        container = client.open_container(name)
+        for update in updates:
+            with pytest.raises(epochstore.EpochAbortedError, match="conflict"):
+                update_item(container, update, read_epoch=11)
+        update_item(container, lambda epoch: epoch.attrs.__setitem__("new", 1), read_epoch=11)
+        update_item(container, updates[0], run_id="history")  # The run of epoch 12.
+        for update in updates[1:]:
+            update_item(container, update, read_epoch=12)
 
 
 @with_snapshot_entry_counts
