@@ -21,6 +21,9 @@ entry, or a part of it.
 | [runs](design/runs.md) | the base rule, the takeover and the checkpointer | the base rule, by [read-epoch](design/read-epoch.md) |
 | [read-epoch](design/read-epoch.md) | the program states what it has read | |
 | [restart-after-loss](design/restart-after-loss.md) | keeping launches apart after lost data or a lost log | |
+| [runs](design/runs.md) | the base rule, the takeover and the checkpointer | |
+| [restart-after-loss](design/restart-after-loss.md) | keeping launches apart after lost data or a lost log | the search for an intact epoch, by [restart-choice](design/restart-choice.md) |
+| [restart-choice](design/restart-choice.md) | an operator chooses the restart epoch; the write epoch of an object | |
 | [timeouts](design/timeouts.md) | timeouts across leaders; one table, clock and connection class | |
 | [pin-lifetime](design/pin-lifetime.md) | time to live, and the pins of killed readers | |
 | [retention-by-age](design/retention-by-age.md) | age rules, and the clock that they use | |

@@ -99,6 +99,18 @@ epochstore_status epochstore_list_objects(const epochstore_snapshot* snapshot, c
   });
 }
 
+epochstore_status epochstore_get_write_epoch(const epochstore_snapshot* snapshot, const char* name,
+                                             uint64_t* epoch) {
+  return run_call([&]() -> Status {
+    RETURN_IF_NULL(snapshot);
+    RETURN_IF_NULL(name);
+    RETURN_IF_NULL(epoch);
+    const Result<EpochNumber> write_epoch = snapshot->snapshot.get_write_epoch(name);
+    if (write_epoch.is_ok()) *epoch = *write_epoch;
+    return write_epoch.status();
+  });
+}
+
 epochstore_status epochstore_get_attribute(const epochstore_snapshot* snapshot,
                                            const char* object_name, const char* name,
                                            epochstore_data_type* data_type,

@@ -25,6 +25,21 @@ Communicator to_communicator(const epochstore_communicator* source) {
   return communicator;
 }
 
+epochstore_status run_rollback(const epochstore_container* container,
+                               const epochstore_snapshot* source,
+                               const epochstore_communicator* communicator,
+                               const RollbackOptions& options, epochstore_commit_result* result) {
+  return run_call([&]() -> Status {
+    RETURN_IF_NULL(container);
+    RETURN_IF_NULL(source);
+    const Result<CommitResult> commit =
+        rollback(container->container, source->snapshot, to_communicator(communicator), options);
+    RETURN_IF_ERROR(commit);
+    if (result != nullptr) *result = {commit->epoch, commit->min_copy_count};
+    return {};
+  });
+}
+
 }  // namespace
 
 epochstore_status epochstore_take_over(const epochstore_container* container, const char* run_id,
@@ -54,15 +69,14 @@ epochstore_status epochstore_rollback(const epochstore_container* container,
                                       const epochstore_snapshot* source,
                                       const epochstore_communicator* communicator, bool force,
                                       epochstore_commit_result* result) {
-  return run_call([&]() -> Status {
-    RETURN_IF_NULL(container);
-    RETURN_IF_NULL(source);
-    const Result<CommitResult> commit =
-        rollback(container->container, source->snapshot, to_communicator(communicator), {force});
-    RETURN_IF_ERROR(commit);
-    if (result != nullptr) *result = {commit->epoch, commit->min_copy_count};
-    return {};
-  });
+  return run_rollback(container, source, communicator, {.force = force}, result);
+}
+
+epochstore_status epochstore_rollback_omitting_lost(const epochstore_container* container,
+                                                    const epochstore_snapshot* source,
+                                                    const epochstore_communicator* communicator,
+                                                    bool force, epochstore_commit_result* result) {
+  return run_rollback(container, source, communicator, {.force = force, .omit_lost = true}, result);
 }
 
 epochstore_status epochstore_start_checkpointer(const epochstore_container* container,

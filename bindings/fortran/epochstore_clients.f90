@@ -180,18 +180,25 @@ contains
 
   !> Takes the container over, commits a new epoch whose contents equal those of `source`, and
   !> yields its number. With `communicator` it is collective; see epochstore_get_mpi_communicator.
-  subroutine rollback(self, source, epoch, communicator, force, status)
+  !> `omit_lost` leaves out the objects, attributes and keys that `source` has lost.
+  subroutine rollback(self, source, epoch, communicator, force, status, omit_lost)
     class(epochstore_container), intent(in) :: self
     type(epochstore_snapshot), intent(in) :: source
     integer(int64), intent(out), optional :: epoch
     type(epochstore_communicator), intent(in), optional :: communicator
     logical, intent(in), optional :: force
     integer, intent(out), optional :: status
+    logical, intent(in), optional :: omit_lost
     type(c_commit_result) :: commit
     logical(c_bool) :: c_force
+    procedure(c_rollback), pointer :: run_rollback
     c_force = .false.
     if (present(force)) c_force = force
-    call finish_call(c_rollback(self%handle, source%handle, communicator, c_force, commit), status)
+    run_rollback => c_rollback
+    if (present(omit_lost)) then
+      if (omit_lost) run_rollback => c_rollback_omitting_lost
+    end if
+    call finish_call(run_rollback(self%handle, source%handle, communicator, c_force, commit), status)
     if (present(epoch)) epoch = commit%epoch
   end subroutine
 

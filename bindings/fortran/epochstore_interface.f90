@@ -316,6 +316,15 @@ module epochstore_interface
       type(c_commit_result), intent(inout) :: decision
     end function
 
+    integer(c_int32_t) function c_rollback_omitting_lost(container, source, communicator, force, &
+        decision) bind(c, name='epochstore_rollback_omitting_lost')
+      import
+      type(c_ptr), value :: container, source
+      type(epochstore_communicator), intent(in), optional :: communicator
+      logical(c_bool), value :: force
+      type(c_commit_result), intent(inout) :: decision
+    end function
+
     integer(c_int32_t) function c_open_epoch(container, number, options, conditions, epoch) &
         bind(c, name='epochstore_open_conditional_epoch')
       import
@@ -486,6 +495,14 @@ module epochstore_interface
         bind(c, name='epochstore_get_snapshot_epoch')
       import
       type(c_ptr), value :: snapshot
+      integer(c_int64_t), intent(inout) :: epoch
+    end function
+
+    integer(c_int32_t) function c_get_write_epoch(snapshot, name, epoch) &
+        bind(c, name='epochstore_get_write_epoch')
+      import
+      type(c_ptr), value :: snapshot
+      character(kind=c_char), intent(in) :: name(*)
       integer(c_int64_t), intent(inout) :: epoch
     end function
 

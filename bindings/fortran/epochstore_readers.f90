@@ -30,6 +30,7 @@ module epochstore_readers
     type(c_ptr) :: handle = c_null_ptr
   contains
     procedure :: get_epoch, open_array, open_key_value, get_attribute, get_text_attribute
+    procedure :: get_write_epoch
     procedure :: run_queued_reads, renew, release
   end type
 
@@ -149,6 +150,16 @@ contains
     get_epoch = 0
     call finish_call(c_get_snapshot_epoch(self%handle, get_epoch))
   end function
+
+  !> Yields the last epoch that required or updated the object `name`, or 0 if that is unknown.
+  subroutine get_write_epoch(self, name, epoch, status)
+    class(epochstore_snapshot), intent(in) :: self
+    character(*), intent(in) :: name
+    integer(int64), intent(out) :: epoch
+    integer, intent(out), optional :: status
+    epoch = 0
+    call finish_call(c_get_write_epoch(self%handle, to_c_string(name), epoch), status)
+  end subroutine
 
   subroutine open_array(self, name, array, status)
     class(epochstore_snapshot), intent(in) :: self

@@ -107,6 +107,10 @@ int main(int argument_count, char** arguments) {
   CHECK_OK(epochstore_open_restart(second, &snapshot));
   CHECK_OK(epochstore_get_snapshot_epoch(snapshot, &snapshot_epoch));
   CHECK(restart_epoch == 4 && snapshot_epoch == 4);
+  uint64_t write_epoch = 0;
+  CHECK_OK(epochstore_get_write_epoch(snapshot, "steps", &write_epoch));
+  CHECK(write_epoch == 4);
+  CHECK(epochstore_get_write_epoch(snapshot, "absent", &write_epoch) == EPOCHSTORE_NOT_FOUND);
   epochstore_close_snapshot(snapshot);
   CHECK_OK(epochstore_finish_restart(second));
   CHECK_OK(epochstore_finish_run(second));

@@ -7,6 +7,7 @@ program fortran_checkpointer_check
   implicit none
   character(256) :: container_name
   integer :: rank, status
+  integer(int64) :: write_epoch
   type(epochstore_client) :: client
   type(epochstore_container) :: container
   type(epochstore_checkpointer) :: first, second
@@ -27,6 +28,10 @@ program fortran_checkpointer_check
   call second%open_restart(snapshot)
   if (second%get_restart_epoch() /= 4) error stop 'wrong restart epoch'
   if (snapshot%get_epoch() /= 4) error stop 'wrong restart snapshot'
+  call snapshot%get_write_epoch('steps', write_epoch)
+  if (write_epoch /= 4) error stop 'wrong write epoch'
+  call snapshot%get_write_epoch('absent', write_epoch, status)
+  if (status /= epochstore_not_found) error stop 'an absent object has a write epoch'
   call snapshot%release()
   call second%finish_restart()
   call second%finish_run()

@@ -37,8 +37,8 @@ struct ClientOptions {
 
 struct Takeover {
   // The epoch to restart from: the highest committed one, and no epoch of an earlier run follows
-  // it. If that has lost data, it is the newest intact one; the takeover has then committed a copy
-  // of it, and the next epoch must be independent. Once a later takeover has fenced this run,
+  // it. If an operator has chosen a restart epoch, the takeover has committed this one as a copy of
+  // that. Once a later takeover has fenced this run,
   // and this process is silent for epoch_timeout, this snapshot's pin can also end to free space.
   Snapshot snapshot;
   EpochNumber next_epoch = 0;

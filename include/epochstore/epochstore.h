@@ -304,6 +304,12 @@ epochstore_status epochstore_rollback(const epochstore_container* container,
                                       const epochstore_snapshot* source,
                                       const epochstore_communicator* communicator, bool force,
                                       epochstore_commit_result* result);
+// The same, but leaves out the objects, attributes and keys that `source` has lost, and lists them
+// on standard error.
+epochstore_status epochstore_rollback_omitting_lost(const epochstore_container* container,
+                                                    const epochstore_snapshot* source,
+                                                    const epochstore_communicator* communicator,
+                                                    bool force, epochstore_commit_result* result);
 
 epochstore_status epochstore_open_epoch(const epochstore_container* container, uint64_t number,
                                         const epochstore_epoch_options* options,
@@ -386,6 +392,9 @@ void epochstore_close_snapshot(epochstore_snapshot* snapshot);
 // `prefix` may be NULL.
 epochstore_status epochstore_list_objects(const epochstore_snapshot* snapshot, const char* prefix,
                                           epochstore_name_callback callback, void* context);
+// Yields the last epoch that required or updated the object `name`, or 0 if that is unknown.
+epochstore_status epochstore_get_write_epoch(const epochstore_snapshot* snapshot, const char* name,
+                                             uint64_t* epoch);
 epochstore_status epochstore_get_attribute(const epochstore_snapshot* snapshot,
                                            const char* object_name, const char* name,
                                            epochstore_data_type* data_type,

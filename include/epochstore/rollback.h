@@ -11,6 +11,10 @@ struct RollbackOptions {
   bool force = false;  // See TakeoverOptions.
   // Per process, and equal in all of them. Default: 8 for a single process, and otherwise 1.
   std::optional<uint32_t> thread_count;
+  // After an accepted loss: leaves out the objects, attributes and keys that `source` has lost,
+  // instead of failing with kDataLost, and lists them on standard error. Lost array elements still
+  // fail. Equal in all processes.
+  bool omit_lost = false;
 };
 
 // Takes `container` over, and commits a new epoch whose objects and attributes equal those of

@@ -192,8 +192,8 @@ struct EpochOptions {
 struct TakeoverOptions {
   std::string run_id;
   bool force = false;  // Also fences an owner that is alive.
-  // The run's first epoch replaces all contents, as an import does. After a loss, the takeover then
-  // neither looks for an intact epoch nor restores one.
+  // The run's first epoch replaces all contents, as an import does. The takeover then does not
+  // copy the restart epoch that an operator has chosen.
   bool replaces_contents = false;
   // Without `force`, also fails with kConflict while a run that is no owner is alive or has an
   // undecided epoch.

@@ -1,6 +1,9 @@
 #include "cli/age_rule_text.h"
 #include "cli/command.h"
+#include "cli/data_access.h"
 #include "cli/output.h"
+#include "client/api/warning.h"
+#include "client/copy/copy.h"
 #include "coordinator/state/age_rules.h"
 
 namespace epochstore::cli {
@@ -17,6 +20,9 @@ struct ContainerArguments {
   std::string replication;
   std::optional<uint64_t> quota_bytes;  // 0 removes the quota.
   bool force = false;
+  std::optional<uint64_t> restart_epoch;  // 0 ends the choice.
+  bool omit_lost = false;
+  bool skip_data_check = false;
 };
 
 Result<wire::ContainerSettings> encode_settings(const ContainerArguments& arguments) {
@@ -37,6 +43,12 @@ Result<wire::ContainerSettings> encode_settings(const ContainerArguments& argume
   return settings;
 }
 
+Json describe_restart_choice(const wire::ContainerInfo& container) {
+  if (!container.has_restart_choice()) return {};
+  const wire::RestartChoice& choice = container.restart_choice();
+  return choice.has_epoch() ? Json(choice.epoch()) : Json("undecided");
+}
+
 Json describe_container(const wire::ContainerInfo& container) {
   const bool has_commit = container.highest_committed_epoch() != 0;
   const uint64_t quota_bytes = container.settings().quota_bytes();
@@ -51,6 +63,8 @@ Json describe_container(const wire::ContainerInfo& container) {
       {"last_run_id", container.has_active_run() ? Json(container.active_run().run_id()) : Json()},
       {"is_owned", container.active_run().is_owner()},
       {"owner_generation", container.owner_generation()},
+      {"restart_from", describe_restart_choice(container)},
+      {"restart_omits_lost", container.restart_choice().omits_lost()},
       {"retained_epochs", container.retained_epochs()},
       {"retain_count", container.settings().retain_count()},
       {"retain_by_age", format_age_rules(container.settings().retain_by_age())},
@@ -103,22 +117,68 @@ Status run_show(Session& session, const ContainerArguments& arguments) {
   return {};
 }
 
+// Checks that a job can copy `snapshot`, and returns what the copy omits. An error here saves the
+// job a wait in the batch queue.
+Result<std::vector<std::string>> check_restart_source(const Snapshot& snapshot,
+                                                      const wire::ContainerInfo& container,
+                                                      const ContainerArguments& arguments) {
+  const Result<client::CopyPlan> plan = client::plan_copy(snapshot, arguments.omit_lost);
+  RETURN_IF_ERROR(plan);
+  if (container.has_accepted_loss() && !arguments.skip_data_check) {
+    ProgressBar progress("reading");
+    client::WorkShare share;
+    share.report_progress = [&](uint64_t completed_count, uint64_t task_count) {
+      progress.show_progress(static_cast<double>(completed_count), static_cast<double>(task_count));
+      return check_interrupt();
+    };
+    RETURN_IF_ERROR(client::check_readable(snapshot, *plan, share));
+  }
+  return plan->omissions;
+}
+
+Status update_container(Session& session, const wire::UpdateContainerRequest& update) {
+  wire::Message request;
+  *request.mutable_update_container() = update;
+  const auto response = session.call_leader(std::move(request));
+  RETURN_IF_ERROR(response);
+  const wire::ContainerInfo& container = response->container_info();
+  print_record(describe_container(container), session.use_json());
+  if (update.restart_choice().has_epoch() && !container.open_epochs().empty()) {
+    client::print_warning(fmt::format(
+        "epoch {} is open, and any commit ends the choice; stop its job, and choose again",
+        container.open_epochs(0)));
+  }
+  return {};
+}
+
 Status run_set(Session& session, const ContainerArguments& arguments) {
   const auto settings = encode_settings(arguments);
   RETURN_IF_ERROR(settings);
-  if (settings->ByteSizeLong() == 0) {
+  if (settings->ByteSizeLong() == 0 && !arguments.restart_epoch) {
     return {ErrorCode::kInvalidArgument, "no setting was given (see --help)"};
   }
   const auto container = session.get_container(arguments.name);
   RETURN_IF_ERROR(container);
-  wire::Message request;
-  auto& body = *request.mutable_update_container();
-  body.set_container(container->id());
-  *body.mutable_settings() = *settings;
-  const auto response = session.call_leader(std::move(request));
-  RETURN_IF_ERROR(response);
-  print_record(describe_container(response->container_info()), session.use_json());
-  return {};
+  wire::UpdateContainerRequest update;
+  update.set_container(container->id());
+  *update.mutable_settings() = *settings;
+  if (arguments.restart_epoch) update.mutable_restart_choice();
+  if (arguments.restart_epoch.value_or(0) == 0) return update_container(session, update);
+
+  update.mutable_restart_choice()->set_epoch(*arguments.restart_epoch);
+  update.mutable_restart_choice()->set_omits_lost(arguments.omit_lost);
+  const SnapshotSelector source{arguments.name, {.epoch = arguments.restart_epoch}};
+  return read_snapshot(session, source, [&](const Snapshot& snapshot) {
+    const auto omissions = check_restart_source(snapshot, *container, arguments);
+    if (!omissions.is_ok()) {
+      return make_error(omissions.status().code(), "a job cannot restart from epoch {}: {}",
+                        snapshot.get_epoch(), omissions.status().message());
+    }
+    for (const std::string& omission : *omissions) {
+      client::print_warning("the restart will omit " + omission);
+    }
+    return update_container(session, update);
+  });
 }
 
 Status run_delete(Session& session, const ContainerArguments& arguments) {
@@ -131,6 +191,33 @@ Status run_delete(Session& session, const ContainerArguments& arguments) {
   print_result({{"name", arguments.name}}, session.use_json(),
                fmt::format("deleted container {}", escape_text(arguments.name)));
   return {};
+}
+
+// Accepts a number from 1 to `maximum`, or "none", which becomes 0.
+CLI::Validator make_number_or_none_validator(uint64_t maximum) {
+  const auto parse_text = [validate = make_decimal_validator(1, maximum)](std::string& text) {
+    if (text != "none") return validate(text);
+    text = "0";
+    return std::string();
+  };
+  return {parse_text, ""};
+}
+
+void add_restart_options(const CommandTable::Command<ContainerArguments>& command) {
+  const auto& [parser, arguments] = command;
+  CLI::Option* restart_from =
+      parser
+          .add_option("--restart-from", arguments.restart_epoch,
+                      "The next job restarts from a copy of this retained epoch; or `none`")
+          ->transform(make_number_or_none_validator(kMaxEpoch));
+  parser
+      .add_flag("--omit-lost", arguments.omit_lost,
+                "List the objects, attributes and keys that the epoch has lost, and leave them out")
+      ->needs(restart_from);
+  parser
+      .add_flag("--skip-data-check", arguments.skip_data_check,
+                "Do not read the epoch's data; the job's copy then finds any lost elements")
+      ->needs(restart_from);
 }
 
 void add_name(const CommandTable::Command<ContainerArguments>& command) {
@@ -152,16 +239,10 @@ void add_name_and_settings(const CommandTable::Command<ContainerArguments>& comm
   add_number(parser, "--epoch-timeout-ms", arguments.epoch_timeout_ms,
              "Abort an epoch that makes no progress, or blocks a later one, for this long", 1,
              kMaxTimeoutValue);
-  const auto parse_quota = [validate =
-                                make_decimal_validator(1, kMaxQuotaBytes)](std::string& text) {
-    if (text != "none") return validate(text);
-    text = "0";
-    return std::string();
-  };
   parser
       .add_option("--quota-bytes", arguments.quota_bytes,
                   "Limit on one compressed copy of the retained epochs and a new one; or `none`")
-      ->transform(CLI::Validator(parse_quota, ""));
+      ->transform(make_number_or_none_validator(kMaxQuotaBytes));
   parser
       .add_option("--replication", arguments.replication,
                   "deferred: commit with two copies, and make the third afterwards")
@@ -175,7 +256,10 @@ void add_container_commands(CommandTable& table) {
   add_name_and_settings(table.add_json_command(group, "create", "Create a container", run_create));
   table.add_json_command(group, "list", "List the containers", run_list);
   add_name(table.add_json_command(group, "show", "Show a container", run_show));
-  add_name_and_settings(table.add_json_command(group, "set", "Change settings", run_set));
+  const auto set =
+      table.add_json_command(group, "set", "Change settings, or choose the restart epoch", run_set);
+  add_name_and_settings(set);
+  add_restart_options(set);
   const auto remove =
       table.add_json_command(group, "delete", "Delete a container and its data", run_delete);
   add_name(remove);

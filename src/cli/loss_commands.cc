@@ -1,5 +1,6 @@
 #include <fmt/ranges.h>
 
+#include <iostream>
 #include <ranges>
 #include <thread>
 
@@ -7,8 +8,8 @@
 #include "cli/data_access.h"
 #include "cli/loss_survey.h"
 #include "client/api/library_thread.h"
+#include "client/copy/copy_plan.h"
 #include "client/copy/work_share.h"
-#include "protocol/current_loss.h"
 
 namespace epochstore::cli {
 namespace {
@@ -20,6 +21,7 @@ constexpr int kMaxUnreportedPollCount = 20;
 struct LossArguments {
   std::string container;
   bool skip_snapshot = false;
+  bool force = false;
 };
 
 Json describe_losses(const wire::ContainerInfo& container, const GroupLosses& losses,
@@ -31,26 +33,15 @@ Json describe_losses(const wire::ContainerInfo& container, const GroupLosses& lo
           {"objects", survey.describe_objects()}};
 }
 
-// The losses that first appear after one retained epoch, and before or at the next.
-struct LaterLosses {
-  uint64_t last_epoch = 0;
-  bool has_lost_names = false;
-};
-
-// An epoch can be intact again once lost data is overwritten, so the newest intact epoch is either
-// the highest committed one or directly precedes a loss. Returns the latter by retained epoch, with
-// the key 0 for losses that none precedes.
-std::map<uint64_t, LaterLosses> find_epochs_before_losses(const wire::ContainerInfo& container,
-                                                          const GroupLosses& losses,
-                                                          const LossSurvey& survey) {
+// Returns the last retained epoch before each loss, and 0 for a loss that none precedes.
+std::set<uint64_t> find_epochs_before_losses(const wire::ContainerInfo& container,
+                                             const GroupLosses& losses) {
   const auto& retained_epochs = container.retained_epochs();
-  std::map<uint64_t, LaterLosses> epochs;
+  std::set<uint64_t> epochs;
   for (const auto& [group, loss] : losses) {
     for (const auto& extent : loss.report.extents()) {
       const auto next = std::ranges::lower_bound(retained_epochs, extent.epoch());
-      LaterLosses& later = epochs[next == retained_epochs.begin() ? 0 : *std::prev(next)];
-      later.last_epoch = std::max(later.last_epoch, extent.epoch());
-      later.has_lost_names |= survey.can_hide_names(group, extent);
+      epochs.insert(next == retained_epochs.begin() ? 0 : *std::prev(next));
     }
   }
   return epochs;
@@ -59,19 +50,16 @@ std::map<uint64_t, LaterLosses> find_epochs_before_losses(const wire::ContainerI
 std::string make_snapshot_name(uint64_t epoch) { return fmt::format("before-loss-{}", epoch); }
 
 // Later epochs would release the epoch from which the affected objects can be restored.
-Result<std::string> keep_epoch(Session& session, const wire::ContainerInfo& container,
-                               uint64_t epoch, const LaterLosses& losses) {
+Status keep_epoch(Session& session, const wire::ContainerInfo& container, uint64_t epoch) {
   const std::string name = make_snapshot_name(epoch);
   wire::Message request;
   auto& body = *request.mutable_create_named_snapshot();
   body.set_container(container.id());
   body.set_name(name);
   body.set_epoch(epoch);
-  body.set_last_lost_epoch(losses.last_epoch);
-  body.set_has_lost_names(losses.has_lost_names);
   body.set_token(session.generate_token());
   const Status status = session.call_leader(std::move(request)).status();
-  if (status.is_ok() || status.code() == ErrorCode::kAlreadyExists) return name;
+  if (status.is_ok() || status.code() == ErrorCode::kAlreadyExists) return {};
   return make_error(
       status.code(),
       "cannot keep the epoch before a loss as snapshot {} (--no-snapshot omits it): {}", name,
@@ -95,7 +83,7 @@ Status accept_losses(Session& session, const wire::ContainerInfo& container,
       return make_error(
           ErrorCode::kUnavailable,
           "group {} is neither rebuilt nor reported as lost; follow `cluster status`, and accept "
-          "any loss again. If `verify` succeeds instead, delete the new before-loss snapshots",
+          "any loss again",
           unfinished->first);
     }
     std::vector<cluster::NodeCall> calls;
@@ -126,28 +114,6 @@ Status accept_losses(Session& session, const wire::ContainerInfo& container,
   }
 }
 
-// A salvage that finds the data ignores the acceptance. This deletes the snapshots of the
-// `new_snapshot_epochs` that then precede no loss.
-Status delete_obsolete_snapshots(Session& session, const wire::ContainerInfo& container,
-                                 const std::set<uint64_t>& new_snapshot_epochs,
-                                 const std::map<uint64_t, LaterLosses>& earlier_epochs) {
-  for (const uint64_t epoch : new_snapshot_epochs) {
-    if (earlier_epochs.contains(epoch)) continue;
-    wire::Message request;
-    auto& body = *request.mutable_delete_named_snapshot();
-    body.set_container(container.id());
-    body.set_name(make_snapshot_name(epoch));
-    body.set_token(session.generate_token());
-    const Status status = session.call_leader(request).status();
-    if (status.is_ok() || status.code() == ErrorCode::kNotFound) continue;
-    return make_error(
-        status.code(),
-        "the data after snapshot {} was recovered, but that snapshot was not deleted: {}",
-        body.name(), status.message());
-  }
-  return {};
-}
-
 // Removes the groups that were repaired without a loss from `losses`, which `survey` describes.
 Status keep_epochs_and_accept(Session& session, const LossArguments& arguments,
                               const wire::ContainerInfo& container, GroupLosses& losses,
@@ -164,15 +130,9 @@ Status keep_epochs_and_accept(Session& session, const LossArguments& arguments,
                       "reported as lost; follow `cluster status`, and try again",
                       groups.size(), *groups.begin());
   }
-  const auto pins = session.list_pins(container.id());
-  RETURN_IF_ERROR(pins);
-  std::set<uint64_t> new_snapshot_epochs;
-  for (const auto& [epoch, later_losses] : find_epochs_before_losses(container, losses, survey)) {
-    if (epoch == 0 || arguments.skip_snapshot) continue;
-    const Result<std::string> name = keep_epoch(session, container, epoch, later_losses);
-    RETURN_IF_ERROR(name);
-    if (std::ranges::count(pins->pins(), *name, &wire::PinInfo::name) == 0)
-      new_snapshot_epochs.insert(epoch);
+  for (const uint64_t epoch : find_epochs_before_losses(container, losses)) {
+    if (epoch != 0 && !arguments.skip_snapshot)
+      RETURN_IF_ERROR(keep_epoch(session, container, epoch));
   }
   wire::Message request;
   request.mutable_update_container()->set_container(container.id());
@@ -183,8 +143,40 @@ Status keep_epochs_and_accept(Session& session, const LossArguments& arguments,
   std::erase_if(losses, [&](const auto& entry) {
     return survey.is_group_intact(**session.get_admin_client(), entry.first);
   });
-  return delete_obsolete_snapshots(session, container, new_snapshot_epochs,
-                                   find_epochs_before_losses(container, losses, survey));
+  return {};
+}
+
+// `record` describes the losses that wait for the acceptance, or that it has just covered.
+std::string make_verdict(const wire::ContainerInfo& container, const Json& record,
+                         bool is_accepted) {
+  const std::string name = escape_text(container.name());
+  if (record["groups"].empty()) {
+    if (is_accepted) return "no data is lost: the servers have recovered all of it";
+    if (!container.has_accepted_loss())
+      return fmt::format("no server reports lost data of {}", name);
+    return fmt::format(
+        "no server reports a new loss in {0}; `epochstore verify {0}` shows whether an accepted "
+        "one "
+        "still affects it",
+        name);
+  }
+  const Json& intact_epoch = record["last_intact_epoch"];
+  const std::string extent = fmt::format(
+      "{} has lost data in {} group(s), and {}", name, record["groups"].size(),
+      intact_epoch.is_null()
+          ? "no retained epoch precedes the loss"
+          : fmt::format("epoch {} is the last one before the loss", intact_epoch.dump()));
+  if (!is_accepted) {
+    return fmt::format(
+        "{}.\nCommits wait until a disk with the data returns, or until `epochstore loss accept "
+        "{}`.",
+        extent, name);
+  }
+  return fmt::format(
+      "{}.\nCommits continue. A job restarts from the newest epoch, and stops if it reads lost "
+      "data.\nTo restart it from an earlier one, run `epochstore container set {} --restart-from "
+      "EPOCH`.",
+      extent, name);
 }
 
 Status run_command(Session& session, const LossArguments& arguments, bool should_accept) {
@@ -198,18 +190,19 @@ Status run_command(Session& session, const LossArguments& arguments, bool should
   if (should_accept)
     RETURN_IF_ERROR(keep_epochs_and_accept(session, arguments, *container, losses, *survey));
   Json record = describe_losses(*container, losses, *survey);
-  auto earlier_epochs = find_epochs_before_losses(*container, losses, *survey);
+  auto earlier_epochs = find_epochs_before_losses(*container, losses);
   const bool has_intact_epoch = earlier_epochs.erase(0) == 0 && !earlier_epochs.empty();
-  if (has_intact_epoch) record["last_intact_epoch"] = earlier_epochs.begin()->first;
+  if (has_intact_epoch) record["last_intact_epoch"] = *earlier_epochs.begin();
   if (!should_accept || arguments.skip_snapshot) earlier_epochs.clear();
-  for (const uint64_t epoch : std::views::keys(earlier_epochs)) {
+  for (const uint64_t epoch : earlier_epochs) {
     if (record["last_intact_epoch"] == epoch) {
       record["snapshot"] = make_snapshot_name(epoch);
     } else {
       record["later_snapshots"].push_back(make_snapshot_name(epoch));
     }
   }
-  print_record(record, session.use_json());
+  if (session.use_json() || !losses.empty()) print_record(record, session.use_json());
+  if (!session.use_json()) std::cout << make_verdict(*container, record, should_accept) << '\n';
   return {};
 }
 
@@ -221,60 +214,56 @@ Status run_accept(Session& session, const LossArguments& arguments) {
   return run_command(session, arguments, /*should_accept=*/true);
 }
 
-// The epoch of a discard lacks objects without any read error, so a restart must count it as a
-// loss. Returns the name of the snapshot that says so, or an empty one if no restart is affected.
-Result<std::string> keep_epoch_before_discard(Session& session, const std::string& container_name,
-                                              EpochNumber base_epoch, EpochNumber discard_epoch,
-                                              bool has_deleted_known_names) {
-  const auto container = session.get_container(container_name);
-  RETURN_IF_ERROR(container);
-  const auto pins = session.list_pins(container->id());
-  RETURN_IF_ERROR(pins);
-  bool has_lost_names = false;
-  bool ends_current_loss = false;  // Any commit does, in a container without a full checkpoint.
-  for (const wire::PinInfo& pin : pins->pins()) {
-    if (!is_loss_current(pin, container->last_full_epoch(), base_epoch)) continue;
-    has_lost_names |= has_deleted_known_names || pin.has_lost_names();
-    ends_current_loss |= !is_loss_current(pin, container->last_full_epoch(), discard_epoch);
-  }
-  if (!has_lost_names && !ends_current_loss) return std::string();
-  return keep_epoch(session, *container, base_epoch,
-                    {.last_epoch = discard_epoch, .has_lost_names = has_lost_names});
-}
-
-Status run_discard(Session& session, const LossArguments& arguments) {
-  const auto container = open_container(session, arguments.container);
-  RETURN_IF_ERROR(container);
-  const Result<EpochNumber> base_epoch = container->get_committed_epoch();
-  RETURN_IF_ERROR(base_epoch);
-  const Result<EpochNumber> number = container->get_next_epoch();
+// Commits an epoch that follows `base_epoch`, and lacks the names that it has lost.
+Result<CommitResult> commit_discard(Session& session, const Container& container,
+                                    EpochNumber base_epoch) {
+  const Result<EpochNumber> number = container.get_next_epoch();
   RETURN_IF_ERROR(number);
-  auto epoch = container->open_epoch(
+  auto epoch = container.open_epoch(
       *number, {.run_id = fmt::format("discard-{:016x}", session.generate_token()),
-                .base_epoch = *base_epoch,
+                .base_epoch = base_epoch,
                 .yields_to_active_run = true});
   RETURN_IF_ERROR(epoch);
   const Epoch::State& rank = epoch->get_state();
-  const Result<bool> has_deleted = rank.client->run(rank.object->discard_lost_names());
-  Result<std::string> snapshot = has_deleted.is_ok() ? Result(std::string()) : has_deleted.status();
-  if (has_deleted.is_ok() && !arguments.skip_snapshot) {
-    snapshot =
-        keep_epoch_before_discard(session, arguments.container, *base_epoch, *number, *has_deleted);
-  }
+  const Status status = rank.client->run(rank.object->discard_lost_names());
   const CleanupScope cleanup;
-  const auto commit = client::finish_thread_ranks(
-      {&*epoch, 1}, snapshot.is_ok() ? check_interrupt() : snapshot.status());
-  RETURN_IF_ERROR(commit);
-  Json record{{"epoch", commit->epoch}};
-  std::string text = fmt::format("committed epoch {}", commit->epoch);
-  if (!snapshot->empty()) {
-    record["snapshot"] = *snapshot;
-    text += fmt::format(
-        "; while the snapshot {} exists, a restart can return to an epoch before the loss",
-        *snapshot);
+  return client::finish_thread_ranks({&*epoch, 1}, status.is_ok() ? check_interrupt() : status);
+}
+
+Status run_discard(Session& session, const LossArguments& arguments) {
+  const auto info = session.get_container(arguments.container);
+  RETURN_IF_ERROR(info);
+  if (info->has_restart_choice()) {
+    return {ErrorCode::kConflict,
+            "a restart choice is pending, and the commit of a discard would end it; relaunch the "
+            "job, or end the choice with `container set --restart-from none`"};
   }
-  print_result(record, session.use_json(), text);
-  return {};
+  const auto container = open_container(session, arguments.container);
+  RETURN_IF_ERROR(container);
+  const Result<Snapshot> snapshot = container->borrow_snapshot(info->highest_committed_epoch());
+  RETURN_IF_ERROR(snapshot);
+  const auto deletions = client::list_lost_names(*snapshot);
+  RETURN_IF_ERROR(deletions);
+  Json record{{"epoch", nullptr}, {"deletions", *deletions}};
+  std::string text;
+  for (const std::string& deletion : *deletions) {
+    text += fmt::format("{} {}\n", arguments.force ? "deleted" : "would delete", deletion);
+  }
+  if (arguments.force) {
+    const Result<CommitResult> commit = commit_discard(session, *container, snapshot->get_epoch());
+    RETURN_IF_ERROR(commit);
+    record["epoch"] = commit->epoch;
+    text += fmt::format("committed epoch {}\n", commit->epoch);
+  } else if (deletions->empty()) {
+    text = fmt::format("epoch {} has lost no object and no container attribute\n",
+                       snapshot->get_epoch());
+  }
+  std::cout << (session.use_json() ? format_json(record, 2) + '\n' : text);
+  if (arguments.force || deletions->empty()) return {};
+  return {
+      ErrorCode::kInvalidArgument,
+      "nothing was deleted. Repeat the command with --force, after which a job restarts without "
+      "these; or choose an earlier epoch with `container set --restart-from`"};
 }
 
 }  // namespace
@@ -286,14 +275,15 @@ void add_loss_commands(CommandTable& table) {
   const auto accept = table.add_json_command(
       group, "accept", "Go on without the lost data, which then reads as an error", run_accept);
   const auto discard = table.add_json_command(
-      group, "discard", "Delete the objects whose names or definitions are lost", run_discard);
+      group, "discard", "List or delete the objects whose names or definitions are lost",
+      run_discard);
   for (const auto& command : {show, accept, discard}) {
     command.parser.add_option("container", command.options.container, "Container name")->required();
   }
-  for (const auto& command : {accept, discard}) {
-    command.parser.add_flag("--no-snapshot", command.options.skip_snapshot,
-                            "Do not keep the epoch before each loss as a named snapshot");
-  }
+  accept.parser.add_flag("--no-snapshot", accept.options.skip_snapshot,
+                         "Do not keep the epoch before each loss as a named snapshot");
+  discard.parser.add_flag("--force", discard.options.force,
+                          "Delete them; without it, only list them");
 }
 
 }  // namespace epochstore::cli

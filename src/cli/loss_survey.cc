@@ -296,13 +296,6 @@ void LossSurvey::add_absences(wire::AcceptLossRequest& request) const {
   }
 }
 
-bool LossSurvey::can_hide_names(uint32_t group, const wire::LossReport::Extent& extent) const {
-  return extent.is_key_range() && std::ranges::any_of(parts_.at(group), [&](const auto& entry) {
-           const auto& [id, part] = entry;
-           return part.name.empty() && extent.first_object() <= id && id <= extent.last_object();
-         });
-}
-
 bool LossSurvey::is_group_intact(AdminClient& admin, uint32_t group) const {
   const auto& extents = losses_.at(group).report.extents();
   // A loss is accepted as a whole, and the marker of a key range shows in every later view. That

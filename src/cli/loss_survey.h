@@ -45,9 +45,6 @@ class LossSurvey {
   // Adds the objects whose names provably do not exist at the lost key ranges of the request's
   // group, and the epochs after which the others were created.
   void add_absences(wire::AcceptLossRequest& request) const;
-  // Whether `extent` of `group` can have created objects or container attributes that no listing of
-  // a later epoch shows.
-  bool can_hide_names(uint32_t group, const wire::LossReport::Extent& extent) const;
   // After the acceptance: whether `group` has provably recovered all data of its loss.
   bool is_group_intact(cluster::AdminClient& admin, uint32_t group) const;
   // Groups without a reported loss whose part of the catalog no server could list.

@@ -1,3 +1,4 @@
+#include <iostream>
 #include <set>
 #include <thread>
 
@@ -46,16 +47,28 @@ class Verifier {
 
   Status get_verdict() const {
     if (!mismatched_groups_.empty() || corrupt_replica_count_ != 0) {
-      return make_error(ErrorCode::kCorruption, "{} groups differ and {} replicas are corrupt",
-                        mismatched_groups_.size(), corrupt_replica_count_);
+      return make_error(ErrorCode::kCorruption,
+                        "epoch {} is damaged: {} groups differ and {} replicas are corrupt; "
+                        "`cluster status` shows their repair",
+                        view_.epoch(), mismatched_groups_.size(), corrupt_replica_count_);
     }
     if (!groups_with_lost_data_.empty()) {
-      return make_error(ErrorCode::kDataLost, "{} groups have lost data",
-                        groups_with_lost_data_.size());
+      return make_error(ErrorCode::kDataLost,
+                        "epoch {} is incomplete: {} groups have lost data; a job can restart from "
+                        "an earlier epoch after `container set --restart-from`",
+                        view_.epoch(), groups_with_lost_data_.size());
     }
     if (unverified_replica_count_ == 0) return {};
-    return make_error(ErrorCode::kUnavailable, "{} replicas could not be verified",
-                      unverified_replica_count_);
+    return make_error(ErrorCode::kUnavailable,
+                      "no damage was found in epoch {}, but {} replicas could not be verified; "
+                      "`cluster status` shows their servers",
+                      view_.epoch(), unverified_replica_count_);
+  }
+
+  std::string describe_success() const {
+    return fmt::format("epoch {} is intact: all {} replicas of its {} groups agree ({} read)",
+                       view_.epoch(), verified_replica_count_, map_.groups_size(),
+                       format_bytes(static_cast<double>(verified_bytes_)));
   }
 
  private:
@@ -202,11 +215,22 @@ Status run_verify(Session& session, const SnapshotSelector& selector) {
     RETURN_IF_ERROR(wait_for_replication(session, view));
     Verifier verifier(session, view);
     RETURN_IF_ERROR(verifier.verify_groups());
-    print_record(verifier.get_report(), session.use_json());
+    const Json report = verifier.get_report();
+    if (session.use_json()) {
+      print_record(report, /*use_json=*/true);
+    } else if (!report["problems"].empty()) {
+      std::cout << format_table(report["problems"], {"group", "server", "detail"});
+    }
     RETURN_IF_ERROR(verifier.get_verdict());
     // Servers know no shapes, so they cannot tell whether later epochs have overwritten such a
     // loss.
-    return verifier.has_lost_key_range() ? client::check_readable(snapshot) : Status();
+    if (verifier.has_lost_key_range()) {
+      const Result<client::CopyPlan> plan = client::plan_copy(snapshot);
+      RETURN_IF_ERROR(plan);
+      RETURN_IF_ERROR(client::check_readable(snapshot, *plan));
+    }
+    if (!session.use_json()) std::cout << verifier.describe_success() << '\n';
+    return {};
   });
 }
 

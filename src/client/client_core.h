@@ -25,12 +25,17 @@ struct CallerState;
 struct Context;
 struct ContainerState;
 
+// See wire::RestartChoice.
+struct RestartChoice {
+  std::optional<EpochNumber> epoch;
+  bool omits_lost = false;
+};
+
 struct Takeover {
-  std::shared_ptr<SnapshotReader> snapshot;
+  std::shared_ptr<SnapshotReader> snapshot;  // Of the highest committed epoch.
   EpochNumber next_epoch = 0;
   uint64_t owner_generation = 0;
-  EpochNumber highest_committed_epoch = 0;
-  std::vector<EpochNumber> restart_candidates;  // See wire::TakeOverResponse.
+  std::optional<RestartChoice> restart_choice;
 };
 
 // A copyable handle.
@@ -46,12 +51,10 @@ class ContainerClient {
   EpochNumber get_observed_epoch() const;
   ContainerClient create_separate_handle() const;
 
-  // Neither examines nor restores an epoch after a loss; see api/restart.h.
-  Task<Result<Takeover>> take_over(TakeoverOptions options) const;
-  // Takes the container over again, and pins `epoch` instead. Fails with kConflict if another
-  // takeover has followed that of `owner_generation`.
-  Task<Result<Takeover>> change_restart_epoch(TakeoverOptions options, uint64_t owner_generation,
-                                              EpochNumber epoch) const;
+  // Only reports an operator's restart choice; api/restart.h carries it out. With an
+  // `expected_generation`, it fails with kConflict if the container has another owner_generation.
+  Task<Result<Takeover>> take_over(TakeoverOptions options,
+                                   std::optional<uint64_t> expected_generation = {}) const;
   Task<Status> release_ownership(std::string run_id, uint64_t owner_generation) const;
   // Starts release_ownership() in the background, for a destructor.
   void abandon_ownership(std::string run_id, uint64_t owner_generation) const;
@@ -75,8 +78,6 @@ class ContainerClient {
 
   Task<Result<EpochNumber>> get_committed_epoch() const;
   Task<Result<EpochNumber>> get_next_epoch() const;
-  // The last independent epoch of an owner, or 0.
-  Task<Result<EpochNumber>> get_last_full_epoch() const;
   Task<Result<EpochNumber>> wait_for_epoch(EpochNumber epoch,
                                            std::optional<std::chrono::milliseconds> timeout) const;
 

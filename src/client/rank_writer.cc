@@ -113,6 +113,10 @@ void RankWriter::abandon() {
 
 EpochNumber RankWriter::get_epoch() const { return session_->epoch->epoch; }
 
+ContainerIdentity RankWriter::get_container_identity() const {
+  return {context_.options.cluster_id, session_->epoch->container->id};
+}
+
 bool RankWriter::is_writable() const {
   return !is_finished_ && (is_abort_deferred_ || !session_->epoch->is_closed);
 }

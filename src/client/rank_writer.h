@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "client/session/container_identity.h"
 #include "client/write/declarations.h"
 #include "client/write/rank_writes.h"
 #include "common/identifiers.h"
@@ -33,6 +34,15 @@ struct WritableObject {
   bool is_deleted = false;
   bool has_records = false;
   bool is_declared = false;  // The rank has required or updated it, and not only opened it.
+  // The write epoch that the rank declares. Empty for the rank's own epoch.
+  std::optional<EpochNumber> write_epoch;
+
+  // For an object that this epoch only carries over from `source_epoch`, where its write epoch is
+  // `source_write_epoch`. This epoch takes the place of the source, so an object that was current
+  // there is current here, and an outdated one stays outdated.
+  void inherit_write_epoch(EpochNumber source_write_epoch, EpochNumber source_epoch) {
+    if (source_write_epoch != source_epoch) write_epoch = source_write_epoch;
+  }
 };
 
 // What an epoch must delete or replace so that nothing of earlier epochs remains.
@@ -40,6 +50,7 @@ struct ContainerContents {
   std::vector<ObjectInfo> objects;             // Ascending by name.
   std::vector<std::string> lost_object_names;  // Of further objects, whose definitions are lost.
   std::vector<std::string> attribute_names;    // Of the container, also if their values are lost.
+  std::map<std::string, EpochNumber> write_epochs;  // Of `objects`, by name.
   bool has_commit = false;
 };
 
@@ -56,6 +67,7 @@ class RankWriter {
   ~RankWriter();
 
   EpochNumber get_epoch() const;
+  ContainerIdentity get_container_identity() const;
 
   Task<Result<Object>> require_array(std::string_view name, const ArraySpec& spec);
   Task<Result<Object>> require_key_value(std::string_view name);
@@ -71,12 +83,10 @@ class RankWriter {
   // first.
   Task<Status> record_replacement(const ContainerContents& contents);
   // Deletes the objects and container attributes whose names, definitions or values are lost, and
-  // keeps the others. The epoch's base_epoch must be the highest committed epoch. Returns whether
-  // it may have deleted any.
-  Task<Result<bool>> discard_lost_names();
-  // Writes the container's readable attributes again, and deletes the lost ones. Returns whether
-  // there were any of those.
-  Task<Result<bool>> rewrite_container_attributes();
+  // keeps the others. The epoch's base_epoch must be the highest committed epoch.
+  Task<Status> discard_lost_names();
+  // Writes the container's readable attributes again, and deletes the lost ones.
+  Task<Status> rewrite_container_attributes();
   bool is_container_upgraded() const;
   Task<Status> set_attribute(std::string_view object_name, std::string_view name,
                              const Attribute& value);

@@ -426,6 +426,7 @@ std::vector<Declaration> RankWriter::list_declarations() {
     if (entry.is_created) writes_.add_creation(name, get_epoch());
     value.set_expects_object(!entry.is_required);
     value.set_is_creation(entry.is_created);
+    value.set_write_epoch(entry.object->write_epoch.value_or(get_epoch()));
     *value.mutable_spec() = encode_object_spec(entry.object->array);
     if (entry.object->array == entry.base) value.clear_base();
     add_declaration(RecordKind::kPut, value);

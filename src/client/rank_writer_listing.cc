@@ -8,6 +8,7 @@
 #include "client/rank_writer.h"
 #include "client/read/key_lister.h"
 #include "client/read/lost_names.h"
+#include "client/read/readable_keys.h"
 #include "client/session/active_run.h"
 #include "client/write/rank_buffer.h"
 #include "common/coding.h"
@@ -96,16 +97,6 @@ Task<Status> check_for_lost_names(Context& context, const ContainerState& contai
   co_return (co_await list_key_page(context, target, groups, options)).status();
 }
 
-Task<Status> check_value(Context& context, ReadTarget target, GroupId group, std::string key) {
-  bool is_requested = false;
-  const auto source = [&](ReadItem& item) {
-    item = {.group = group, .key = key};
-    return !std::exchange(is_requested, true);
-  };
-  const auto sink = [](uint64_t /*number*/, std::optional<std::string_view> /*bytes*/) {};
-  co_return co_await context.reads.read_items(context.dispatcher, std::move(target), source, sink);
-}
-
 }  // namespace
 
 Task<Result<std::vector<ObjectInfo>>> RankWriter::list_objects() {
@@ -166,7 +157,7 @@ Task<Result<ContainerContents>> RankWriter::list_committed_contents() {
       contents.lost_object_names.push_back(name);
       continue;
     }
-    auto spec = decode_catalog_entry(name, value);
+    auto spec = decode_catalog_entry(name, value, &contents.write_epochs[name]);
     CO_RETURN_IF_ERROR(spec);
     contents.objects.push_back({name, *std::move(spec)});
   }
@@ -230,24 +221,25 @@ Task<Status> RankWriter::erase_unnamed_records(const ContainerContents& contents
 
 // The replacement also ends a loss of an earlier epoch that is found later. So that such a loss
 // hides no name, this epoch has a record of each name that it keeps.
-Task<Result<bool>> RankWriter::discard_lost_names() {
+Task<Status> RankWriter::discard_lost_names() {
+  const EpochNumber source_epoch = session_->epoch->container->observed_epoch;
   const Result<ContainerContents> contents = co_await list_committed_contents();
   CO_RETURN_IF_ERROR(contents);
   CO_RETURN_IF_ERROR(co_await record_replacement(*contents));
   for (const ObjectInfo& object : contents->objects) {
-    CO_RETURN_IF_ERROR(co_await require_object(object.name, object.array));
+    const Result<Object> kept = co_await require_object(object.name, object.array);
+    CO_RETURN_IF_ERROR(kept);
+    (*kept)->inherit_write_epoch(contents->write_epochs.at(object.name), source_epoch);
   }
   for (const std::string& name : contents->lost_object_names) {
     CO_RETURN_IF_ERROR(co_await delete_object(name));
   }
-  const Result<bool> had_lost_attributes = co_await rewrite_container_attributes();
-  CO_RETURN_IF_ERROR(had_lost_attributes);
-  co_return *had_lost_attributes || !contents->lost_object_names.empty();
+  co_return co_await rewrite_container_attributes();
 }
 
 bool RankWriter::is_container_upgraded() const { return session_->epoch->container->is_upgraded(); }
 
-Task<Result<bool>> RankWriter::rewrite_container_attributes() {
+Task<Status> RankWriter::rewrite_container_attributes() {
   EpochSession& session = *session_->epoch;
   const ObjectId object = get_attribute_object_id("");
   const EpochNumber epoch = session.container->observed_epoch;
@@ -262,15 +254,13 @@ Task<Result<bool>> RankWriter::rewrite_container_attributes() {
   const auto records = co_await list_committed_keys(context_, session, target.epoch, target.object,
                                                     std::vector{group});
   CO_RETURN_IF_ERROR(records);
-  bool has_lost_value = false;
   for (const KeyValuePair& listed : *records) {
     const bool was_lost_before_migration =
         listed.key == kLostAttributesKey ||
         (listed.key.starts_with(kMigratedKeyPrefix) && listed.value == kLostAttributeValue);
     // The listing does not distinguish a lost value from an empty one.
-    Status status = co_await check_value(context_, target, group, listed.key);
+    Status status = co_await check_value(context_, context_.dispatcher, target, group, listed.key);
     if (status.is_ok() && was_lost_before_migration) status = {ErrorCode::kDataLost, {}};
-    has_lost_value |= !status.is_ok();
     Record record = make_maintenance_put(object, listed.key, {});
     if (status.is_ok()) {
       record.payload = listed.value;
@@ -284,7 +274,7 @@ Task<Result<bool>> RankWriter::rewrite_container_attributes() {
     if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
     buffer_->add_record(group, record);
   }
-  co_return has_lost_value;
+  co_return Status();
 }
 
 }  // namespace epochstore::client

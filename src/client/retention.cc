@@ -69,13 +69,6 @@ Task<Result<RetentionPolicy>> ContainerClient::get_retention() const {
   co_return policy;
 }
 
-Task<Result<EpochNumber>> ContainerClient::get_last_full_epoch() const {
-  const Response response = co_await context_->dispatcher.call(
-      fetch_info(*context_, state_->id, /*include_commit_times=*/false));
-  CO_RETURN_IF_ERROR(response);
-  co_return response->message.container_info().last_full_epoch();
-}
-
 Task<Result<std::vector<RetainedEpoch>>> ContainerClient::list_retained_epochs() const {
   const Response response = co_await context_->dispatcher.call(
       fetch_info(*context_, state_->id, /*include_commit_times=*/true));

@@ -71,6 +71,10 @@ void SnapshotReader::set_epoch(EpochNumber epoch) {
   legacy_view_ = std::make_unique<LegacyView>(context_, container_->id, epoch);
 }
 
+ContainerIdentity SnapshotReader::get_container_identity() const {
+  return {context_.options.cluster_id, container_->id};
+}
+
 Task<Status> SnapshotReader::release() {
   is_released_ = true;
   if (pin_ == 0 || is_release_confirmed_) co_return Status();
@@ -164,7 +168,7 @@ Task<Result<ReadableObject>> SnapshotReader::open_object(std::string_view name) 
     if (state->exists) {
       CO_RETURN_IF_ERROR(co_await check_id_is_unique(name));
       co_return ReadableObject{container_->get_data_id(name), std::move(state->array),
-                               std::string(name)};
+                               std::string(name), state->write_epoch};
     }
   }
   CO_RETURN_IF_ERROR(co_await check_legacy_epoch_has_data());
@@ -186,8 +190,14 @@ Task<Result<ReadableObject>> SnapshotReader::open_key_value(std::string_view nam
                        quote_text(name));
 }
 
-Task<Result<Page<KeyValuePair>>> SnapshotReader::list_page(ReadTarget target, ListOptions options,
-                                                           bool may_omit_lost_names) const {
+Task<Result<EpochNumber>> SnapshotReader::get_write_epoch(std::string_view name) const {
+  const Result<ReadableObject> object = co_await open_object(name);
+  CO_RETURN_IF_ERROR(object);
+  co_return object->write_epoch;
+}
+
+Task<Result<Page<KeyValuePair>>> SnapshotReader::list_page(ReadTarget target,
+                                                           ListOptions options) const {
   CO_RETURN_IF_ERROR(check_held());
   CO_RETURN_IF_ERROR(validate_size("prefix", options.prefix, kMaxKeyBytes));
   CO_RETURN_IF_ERROR(validate_size("start_key", options.start_key, kMaxKeyBytes));
@@ -197,18 +207,16 @@ Task<Result<Page<KeyValuePair>>> SnapshotReader::list_page(ReadTarget target, Li
     co_return co_await context_.dispatcher.call(
         legacy_view_->list_keys(target.object, std::move(options)));
   }
-  if (target.object != kCatalogObject || may_omit_lost_names) {
+  if (target.object != kCatalogObject) {
     co_return co_await context_.dispatcher.call(
         list_key_page(context_, target, list_all_groups(context_), options));
   }
   co_return co_await list_complete_catalog_page(context_, context_.dispatcher, target, options);
 }
 
-Task<Result<Page<ObjectInfo>>> SnapshotReader::list_objects(ListOptions options,
-                                                            bool may_omit_lost_names) const try {
+Task<Result<Page<ObjectInfo>>> SnapshotReader::list_objects(ListOptions options) const try {
   options.include_values = true;
-  auto entries =
-      co_await list_page(make_target(kCatalogObject), std::move(options), may_omit_lost_names);
+  auto entries = co_await list_page(make_target(kCatalogObject), std::move(options));
   CO_RETURN_IF_ERROR(entries);
   if (entries->entries.empty()) CO_RETURN_IF_ERROR(co_await check_legacy_epoch_has_data());
   Page<ObjectInfo> page{.next_start_key = std::move(entries->next_start_key)};
@@ -248,13 +256,13 @@ Task<Result<std::vector<KeyValuePair>>> SnapshotReader::list_attribute_records(
 }
 
 Task<Result<std::map<std::string, std::string>>> SnapshotReader::read_attributes(
-    ReadTarget target, std::string_view object_name, bool may_omit_lost_names) const try {
+    ReadTarget target, std::string_view object_name) const try {
   if (epoch_ == 0) co_return std::map<std::string, std::string>();
   const auto list = [&](const ReadTarget& listed) {
     return list_attribute_records(listed, object_name);
   };
   Result<std::vector<KeyValuePair>> records = std::vector<KeyValuePair>();
-  if (!object_name.empty() || may_omit_lost_names) {
+  if (!object_name.empty()) {
     records = co_await context_.dispatcher.call(list(target));
   } else {
     records = co_await list_complete_names(context_, context_.dispatcher, target, list);
@@ -265,14 +273,11 @@ Task<Result<std::map<std::string, std::string>>> SnapshotReader::read_attributes
   co_return make_allocation_error();
 }
 
-Task<Result<Attributes>> SnapshotReader::get_attributes(std::string_view object_name,
-                                                        bool may_omit_lost_names) const try {
+Task<Result<Attributes>> SnapshotReader::get_attributes(std::string_view object_name) const try {
   CO_RETURN_IF_ERROR(check_held());
   if (!object_name.empty()) CO_RETURN_IF_ERROR(co_await open_object(object_name));
   const ObjectId id = get_attribute_object_id(object_name);
-  const auto read = [&](const ReadTarget& target) {
-    return read_attributes(target, object_name, may_omit_lost_names);
-  };
+  const auto read = [&](const ReadTarget& target) { return read_attributes(target, object_name); };
   const auto values =
       co_await (object_name.empty() ? read(make_target(id)) : read_object(object_name, id, read));
   CO_RETURN_IF_ERROR(values);
@@ -287,21 +292,21 @@ Task<Result<Attributes>> SnapshotReader::get_attributes(std::string_view object_
   co_return make_allocation_error();
 }
 
-Task<Status> SnapshotReader::check_names(EpochNumber min_lost_name_epoch) const {
-  ReadTarget target = make_target(kCatalogObject);
-  target.min_lost_name_epoch = min_lost_name_epoch;
-  for (std::optional<std::string> start_key = ""; start_key;) {
-    const ListOptions options{.start_key = *start_key, .include_values = true};
-    auto page = co_await list_page(target, options, /*may_omit_lost_names=*/true);
-    CO_RETURN_IF_ERROR(page);
-    start_key = std::move(page->next_start_key);
+Task<Result<ReadablePage>> SnapshotReader::list_readable_entries(
+    ObjectId object, ListOptions options, std::optional<std::string> attribute_owner) const {
+  CO_RETURN_IF_ERROR(check_held());
+  // There, a lost attribute would uncover its value from before the upgrade.
+  if (container_->is_upgraded() && object != kCatalogObject) {
+    co_return Status(ErrorCode::kDataLost,
+                     "attributes or keys are lost, and a container from before release 0.3.0 "
+                     "cannot list the remaining ones");
   }
-  target.object = get_attribute_object_id("");
-  co_return get_status(co_await read_attributes(target, "", /*may_omit_lost_names=*/true));
-}
-
-Task<Result<EpochNumber>> SnapshotReader::read_replacement_epoch() const {
-  return client::read_replacement_epoch(context_, context_.dispatcher, make_target({}));
+  std::optional<GroupId> group;
+  if (attribute_owner) {
+    group = get_catalog_group(*attribute_owner, context_.monitor.get_group_count());
+  }
+  co_return co_await list_readable_page(context_, context_.dispatcher, make_target(object), group,
+                                        std::move(options));
 }
 
 Task<Status> SnapshotReader::read(const ReadableObject& array, const Selection& selection,

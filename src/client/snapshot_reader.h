@@ -12,6 +12,8 @@
 
 #include "client/legacy/legacy_id_index.h"
 #include "client/read/catalog_reader.h"
+#include "client/read/readable_keys.h"
+#include "client/session/container_identity.h"
 #include "common/identifiers.h"
 #include "common/task.h"
 #include "epochstore/status.h"
@@ -23,12 +25,12 @@ namespace epochstore::client {
 struct ContainerState;
 struct Context;
 class LegacyView;
-struct ReadTarget;
 
 struct ReadableObject {
   ObjectId id;
   std::optional<ArraySpec> array;  // Empty for a key-value object.
   std::string name;
+  EpochNumber write_epoch = 0;
 };
 
 // See Snapshot, ArrayReader and KeyValueReader. Thread-safe; any number of tasks may run at once.
@@ -46,20 +48,17 @@ class SnapshotReader {
   // Called once, before the first read.
   void set_epoch(EpochNumber epoch);
   EpochNumber get_epoch() const { return epoch_; }
+  ContainerIdentity get_container_identity() const;
 
   Task<Result<ReadableObject>> open_array(std::string_view name) const;
   Task<Result<ReadableObject>> open_key_value(std::string_view name) const;
-  // With `may_omit_lost_names`, these two omit the objects and container attributes that only an
-  // earlier, lost epoch names, instead of failing with kDataLost.
-  Task<Result<Page<ObjectInfo>>> list_objects(ListOptions options,
-                                              bool may_omit_lost_names = false) const;
-  Task<Result<Attributes>> get_attributes(std::string_view object_name,
-                                          bool may_omit_lost_names = false) const;
-  // Lists the objects and the container's attributes. Fails with kDataLost if one of them is lost,
-  // or if an epoch from `min_lost_name_epoch` on has lost names, even before a replacement.
-  Task<Status> check_names(EpochNumber min_lost_name_epoch) const;
-  // The last epoch that replaced lost names, or 0; see read/lost_names.h.
-  Task<Result<EpochNumber>> read_replacement_epoch() const;
+  Task<Result<EpochNumber>> get_write_epoch(std::string_view name) const;
+  Task<Result<Page<ObjectInfo>>> list_objects(ListOptions options) const;
+  Task<Result<Attributes>> get_attributes(std::string_view object_name) const;
+  // For a listing that has failed with kDataLost: the encoded entries of `object` that the loss has
+  // left. If `object` holds attributes, `attribute_owner` is the name that they belong to.
+  Task<Result<ReadablePage>> list_readable_entries(
+      ObjectId object, ListOptions options, std::optional<std::string> attribute_owner = {}) const;
 
   Task<Status> read(const ReadableObject& array, const Selection& selection,
                     const MutableMemoryView& destination) const;
@@ -95,15 +94,13 @@ class SnapshotReader {
                                  const Selection& selection, const MutableMemoryView& destination,
                                  bool should_always_fill) const;
   Task<Result<Values>> read_values(ReadTarget target, std::span<const std::string> keys) const;
-  Task<Result<Page<KeyValuePair>>> list_page(ReadTarget target, ListOptions options,
-                                             bool may_omit_lost_names = false) const;
+  Task<Result<Page<KeyValuePair>>> list_page(ReadTarget target, ListOptions options) const;
   // Runs on the loop. Only the `target` of the container's attributes has a min_lost_name_epoch.
   Task<Result<std::vector<KeyValuePair>>> list_attribute_records(
       ReadTarget target, std::string_view object_name) const;
   // Returns the encoded values by attribute name.
-  Task<Result<std::map<std::string, std::string>>> read_attributes(ReadTarget target,
-                                                                   std::string_view object_name,
-                                                                   bool may_omit_lost_names) const;
+  Task<Result<std::map<std::string, std::string>>> read_attributes(
+      ReadTarget target, std::string_view object_name) const;
 
   Context& context_;
   std::shared_ptr<const ContainerState> container_;

@@ -53,23 +53,37 @@ Task<> run_takeover(Context& context, std::shared_ptr<TakeoverCall> call, wire::
   ++call->caller->takeover_count;
   call->caller->is_takeover_abandoned = false;
   context.epochs.start_run(container.id, takeover.writer_timeout_ms());
-  call->on_result(
-      Takeover{std::move(snapshot),
-               takeover.next_epoch(),
-               takeover.owner_generation(),
-               takeover.highest_committed_epoch(),
-               {takeover.restart_candidates().begin(), takeover.restart_candidates().end()}});
+  Takeover result{std::move(snapshot), takeover.next_epoch(), takeover.owner_generation()};
+  if (takeover.has_restart_choice()) {
+    const wire::RestartChoice& choice = takeover.restart_choice();
+    result.restart_choice = {choice.has_epoch() ? std::optional(choice.epoch()) : std::nullopt,
+                             choice.omits_lost()};
+  }
+  call->on_result(std::move(result));
 }
 
-// `request` has the run_id and what the takeover depends on.
 Task<Result<Takeover>> request_takeover(Context& context, std::shared_ptr<ContainerState> container,
                                         std::shared_ptr<CallerState> caller,
-                                        wire::Message request) {
+                                        TakeoverOptions options,
+                                        std::optional<uint64_t> expected_generation) {
+  wire::Message request;
+  if (!expected_generation) {
+    request.mutable_get_container()->set_container(container->id.value);
+    const Response info = co_await context.monitor.call(request, wire::Message::kContainerInfo);
+    CO_RETURN_IF_ERROR(info);
+    expected_generation = info->message.container_info().owner_generation();
+  }
   wire::TakeOverRequest& body = *request.mutable_take_over();
   body.set_container(container->id.value);
   body.set_rebuild_id(container->rebuild_id);
   body.set_pin(context.runtime.generate_random() | 1);
   *body.mutable_process() = context.options.process;
+  body.set_run_id(std::move(options.run_id));
+  body.set_writer_timeout_ms(encode_timeout(options.writer_timeout));
+  body.set_expected_generation(*expected_generation);
+  body.set_force(options.force);
+  body.set_yields_to_active_run(options.yields_to_active_run);
+  body.set_replaced_run_id(std::move(options.replaced_run_id));
 
   Completion<Result<Takeover>> completion;
   const auto call = std::make_shared<TakeoverCall>(std::move(container), std::move(caller),
@@ -79,46 +93,14 @@ Task<Result<Takeover>> request_takeover(Context& context, std::shared_ptr<Contai
   co_return co_await completion;
 }
 
-Task<Result<Takeover>> replace_current_owner(Context& context,
-                                             std::shared_ptr<ContainerState> container,
-                                             std::shared_ptr<CallerState> caller,
-                                             TakeoverOptions options) {
-  wire::Message request;
-  request.mutable_get_container()->set_container(container->id.value);
-  const Response info = co_await context.monitor.call(request, wire::Message::kContainerInfo);
-  CO_RETURN_IF_ERROR(info);
-  wire::TakeOverRequest& body = *request.mutable_take_over();
-  body.set_run_id(std::move(options.run_id));
-  body.set_writer_timeout_ms(encode_timeout(options.writer_timeout));
-  body.set_expected_generation(info->message.container_info().owner_generation());
-  body.set_force(options.force);
-  body.set_yields_to_active_run(options.yields_to_active_run);
-  body.set_replaced_run_id(std::move(options.replaced_run_id));
-  co_return co_await request_takeover(context, std::move(container), std::move(caller),
-                                      std::move(request));
-}
-
 }  // namespace
 
-Task<Result<Takeover>> ContainerClient::take_over(TakeoverOptions options) const {
+Task<Result<Takeover>> ContainerClient::take_over(
+    TakeoverOptions options, std::optional<uint64_t> expected_generation) const {
   CO_RETURN_IF_ERROR(validate_name("run_id", options.run_id));
   CO_RETURN_IF_ERROR(validate_timeout("writer_timeout", options.writer_timeout));
   co_return co_await context_->dispatcher.call(
-      replace_current_owner(*context_, state_, caller_, std::move(options)));
-}
-
-Task<Result<Takeover>> ContainerClient::change_restart_epoch(TakeoverOptions options,
-                                                             uint64_t owner_generation,
-                                                             EpochNumber epoch) const {
-  wire::Message request;
-  wire::TakeOverRequest& body = *request.mutable_take_over();
-  body.set_run_id(std::move(options.run_id));
-  body.set_writer_timeout_ms(encode_timeout(options.writer_timeout));
-  body.set_expected_generation(owner_generation);
-  body.set_force(true);
-  body.set_restart_epoch(epoch);
-  co_return co_await context_->dispatcher.call(
-      request_takeover(*context_, state_, caller_, std::move(request)));
+      request_takeover(*context_, state_, caller_, std::move(options), expected_generation));
 }
 
 Task<Status> ContainerClient::release_ownership(std::string run_id,

@@ -24,9 +24,9 @@ Result<uint32_t> read_format_version(std::string_view bytes) {
 
 // The current schema reads the last old snapshot, because it keeps every field number or reserves
 // it. State whose meaning has changed since 0.8.0 is converted here. No epoch is undecided.
-Result<StateMachine> convert_snapshot(const std::string& old_snapshot) {
+Result<StateMachine> convert_snapshot(migration::OldLogState& old_state, uint64_t unix_ms) {
   stored::Snapshot snapshot;
-  if (!snapshot.ParseFromString(old_snapshot)) {
+  if (!snapshot.ParseFromString(old_state.finish_log(unix_ms))) {
     return Status(ErrorCode::kCorruption, "the state of the earlier release does not parse");
   }
   snapshot.DiscardUnknownFields();
@@ -34,6 +34,13 @@ Result<StateMachine> convert_snapshot(const std::string& old_snapshot) {
   // These answer the retries of the earlier release's clients, which can no longer connect.
   snapshot.clear_token_results();
   snapshot.mutable_calls()->clear_callers();
+  const std::set<uint64_t> undecided_ids = old_state.list_containers_with_lost_names();
+  for (stored::Container& container : *snapshot.mutable_containers()) {
+    wire::ContainerInfo& info = *container.mutable_info();
+    if (!undecided_ids.contains(info.id())) continue;
+    // A choice without an epoch, which the operator must complete.
+    info.mutable_restart_choice()->set_highest_committed_epoch(info.highest_committed_epoch());
+  }
   return StateMachine::restore_snapshot(snapshot.SerializeAsString());
 }
 
@@ -67,7 +74,7 @@ Result<std::vector<Reply>> VersionedState::apply_entry(std::string_view entry, C
     return make_error(ErrorCode::kCorruption, "its {} bytes do not parse", entry.size());
   }
   if (old_state_) {
-    Result<StateMachine> state = convert_snapshot(old_state_->finish_log(parsed.unix_ms()));
+    Result<StateMachine> state = convert_snapshot(*old_state_, parsed.unix_ms());
     RETURN_IF_ERROR(state);
     state_ = *std::move(state);
     old_state_.reset();

@@ -189,6 +189,24 @@ TEST_F(VersionedStateTest, CommitOfFormat6ReleasesEpochsAtItsDecision) {
   EXPECT_THAT(get_container().get_retention().list_retained_epochs(), ElementsAre(2, 3));
 }
 
+TEST_F(VersionedStateTest, OnlyAPendingLossOfNamesNeedsARestartChoice) {
+  const std::map<std::string_view, bool> needs_choice{
+      {"last_lost_epoch: 3 has_lost_names: true", true},
+      {"last_lost_epoch: 2 has_lost_names: true", false},
+      {"last_lost_epoch: 3", false}};
+  for (const auto& [fields, expected] : needs_choice) {
+    create_log(migration::kLastOldLogFormat);
+    commit_epoch(1);
+    apply_request(fmt::format("create_named_snapshot <container: 1 name: 'loss' {}>", fields));
+    for (const EpochNumber epoch : {2, 3}) commit_epoch(epoch);
+    upgrade_log();
+    reload_state();
+    EXPECT_EQ(get_container().get_info().has_restart_choice(), expected) << fields;
+    EXPECT_FALSE(get_container().get_info().restart_choice().has_epoch());
+    EXPECT_EQ(get_container().get_retention().get_named_snapshots().at("loss").epoch(), 1);
+  }
+}
+
 TEST_F(VersionedStateTest, FullDriveInFormat6RefusesExistingNamesToo) {
   for (const uint32_t version : {6, 7}) {
     create_log(version);

@@ -1,6 +1,7 @@
 #include "migration/old_log_state.h"
 
 #include "common/error.h"
+#include "migration/log_v8/current_loss.h"
 #include "migration/log_v8/state_machine.h"
 
 namespace epochstore::migration {
@@ -36,6 +37,22 @@ Status OldLogState::apply_entry(std::string_view entry) {
 }
 
 std::string OldLogState::save_snapshot() const { return state_->save_snapshot(); }
+
+std::set<uint64_t> OldLogState::list_containers_with_lost_names() const {
+  log_v8::stored::Snapshot saved;
+  EPOCHSTORE_CHECK(saved.ParseFromString(save_snapshot()));
+  std::set<uint64_t> ids;
+  for (const log_v8::stored::Container& container : saved.containers()) {
+    const uint64_t committed_epoch = container.info().highest_committed_epoch();
+    for (const auto& snapshot : container.retention().named_snapshots()) {
+      if (snapshot.has_lost_names() && snapshot.epoch() < committed_epoch &&
+          log_v8::is_loss_current(snapshot, container.info().last_full_epoch(), committed_epoch)) {
+        ids.insert(container.info().id());
+      }
+    }
+  }
+  return ids;
+}
 
 std::string OldLogState::finish_log(uint64_t unix_ms) {
   log_v8::Changes changes;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -26,6 +27,9 @@ class OldLogState {
   Status restore_snapshot(std::string_view snapshot);
   Status apply_entry(std::string_view entry);
   std::string save_snapshot() const;
+  // Returns the containers in which 0.8.0 would not restart a job from the highest committed epoch,
+  // because of lost names. After `loss discard`, that epoch lacks objects without any read error.
+  std::set<uint64_t> list_containers_with_lost_names() const;
 
   // Aborts the undecided epochs, whose clients the new release refuses, and returns the last
   // snapshot. `unix_ms` is the time of the first log entry of a newer format.

@@ -204,7 +204,7 @@ class DiskFailureTest(CliTestCase):
         self.assertEqual(self.read_array(0, 4, "--snapshot", "before-loss-1"), b"1111")
         # The only hidden name is declared again, so the name digest matches.
         self.assertEqual([entry["name"] for entry in self.run_json("ls", "ocean")], ["state"])
-        self.run_command("loss", "discard", "ocean")
+        self.run_command("loss", "discard", "ocean", "--force")
         self.assertEqual([entry["name"] for entry in self.run_json("ls", "ocean")], ["state"])
         wait_until(lambda: self.run_json("cluster", "status")["healthy"])
 

@@ -43,22 +43,6 @@ class RunsTest : public ClientFaultsTest {
     return run(put_keys(container, first_key, key_count, options)->commit()).status().to_string();
   }
 
-  // As `epochstore loss accept` does.
-  void record_loss(EpochNumber intact_epoch, EpochNumber last_lost_epoch,
-                   bool has_lost_names = false) {
-    wire::Message request;
-    auto& body = *request.mutable_create_named_snapshot();
-    body.set_container(container_->get_id().value);
-    body.set_name(fmt::format("before-loss-{}", intact_epoch));
-    body.set_epoch(intact_epoch);
-    body.set_last_lost_epoch(last_lost_epoch);
-    body.set_has_lost_names(has_lost_names);
-    LeaderChannel channel(client_node_, cluster_);
-    Completion<Response> completion;
-    channel.call(request, {}, completion.make_callback());
-    ASSERT_EQ(simulation_.run_task(std::move(completion)).status().to_string(), "ok");
-  }
-
   EpochNumber take_over(const std::string& run_id) {
     return run(container_->take_over({run_id, /*force=*/true}))->snapshot->get_epoch();
   }
@@ -128,47 +112,13 @@ TEST_F(RunsTest, OwnerDefaultsToTheEpochOfItsTakeover) {
   EXPECT_THAT(commit_element(*container_, "state", {"new"}), HasSubstr("conflict"));
 }
 
-TEST_F(RunsTest, TakeoverRestartsBeforeALossUntilAFullCheckpoint) {
-  take_over("first");
-  for (const bool independent : {true, false}) {
-    ASSERT_EQ(commit_element(*container_, "state", {.run_id = "first", .independent = independent}),
-              "ok");
-  }
-  record_loss(/*intact_epoch=*/1, /*last_lost_epoch=*/2);
-  ASSERT_EQ(commit_element(*container_, "state", {"first"}), "ok");
-  EXPECT_EQ(take_over("second"), 1);
-  EXPECT_THAT(commit_element(*container_, "state", {"second"}), HasSubstr("conflict"));
-  ASSERT_EQ(commit_element(*container_, "state", {.run_id = "second", .independent = true}), "ok");
-  EXPECT_EQ(take_over("third"), 5);
-  record_loss(/*intact_epoch=*/1, /*last_lost_epoch=*/5);
-  EXPECT_EQ(take_over("fourth"), 1);
-  ASSERT_TRUE(run(container_->delete_named_snapshot("before-loss-1")).is_ok());
-  EXPECT_EQ(take_over("fifth"), 5);
-}
-
-TEST_F(RunsTest, NoEpochAboveLostNamesIsARestartCandidate) {
-  const auto list_candidates = [&] {
-    return run(container_->take_over({"first", /*force=*/true}))->restart_candidates;
-  };
-  EXPECT_THAT(list_candidates(), testing::IsEmpty());
-  ASSERT_EQ(commit_element(*container_, "state", {.run_id = "first", .independent = true}), "ok");
-  record_loss(/*intact_epoch=*/1, /*last_lost_epoch=*/2);
-  for (int step = 0; step < 3; ++step)
-    ASSERT_EQ(commit_element(*container_, "state", {"first"}), "ok");
-  EXPECT_THAT(list_candidates(), testing::ElementsAre(4, 3, 1));
-  record_loss(/*intact_epoch=*/3, /*last_lost_epoch=*/4, /*has_lost_names=*/true);
-  EXPECT_THAT(list_candidates(), testing::ElementsAre(3, 1));
-
-  // Full checkpoints end those losses. A later loss brings their snapshots back as candidates.
-  ASSERT_TRUE(run(container_->create_named_snapshot("incomplete", 4)).is_ok());
-  ASSERT_EQ(commit_element(*container_, "state", {"first"}), "ok");
-  ASSERT_TRUE(run(container_->create_named_snapshot("also incomplete", 5)).is_ok());
-  for (int step = 0; step < 2; ++step) {
-    ASSERT_EQ(commit_element(*container_, "state", {.run_id = "first", .independent = true}), "ok");
-  }
-  EXPECT_THAT(list_candidates(), testing::IsEmpty());
-  record_loss(/*intact_epoch=*/6, /*last_lost_epoch=*/7);
-  EXPECT_THAT(list_candidates(), testing::ElementsAre(7, 6, 3, 1));
+TEST_F(RunsTest, TakeoverWithAnExpectedGenerationYieldsToALaterLaunch) {
+  const TakeoverOptions options{"first", /*force=*/true};
+  const uint64_t generation = run(container_->take_over(options))->owner_generation;
+  EXPECT_EQ(run(container_->take_over(options, generation))->owner_generation, generation + 1);
+  take_over("second");
+  EXPECT_EQ(run(container_->take_over(options, generation + 1)).status().code(),
+            ErrorCode::kConflict);
 }
 
 TEST_F(RunsTest, TimeoutNamesEachRankOnce) {

@@ -16,6 +16,7 @@ Usage: check_launches.py DIRECTORY    Exits with 1 if there is a violation.
     outcome         what one rank was told about its `epoch`
     damage          every copy of the value with this `tag` is about to be damaged
     epoch_loss      all servers are about to lose these `epochs`, which are not read again
+    choice          the operator has chosen to restart from `epoch`, at this `committed_epoch`
     log_loss        the coordinators have lost their disks
     read            the contents of a committed `epoch`; the driver reads each at least once
     policy          the `retain_count` and the age `rule` that are now in force
@@ -34,7 +35,7 @@ from model import Event
 
 ONE_LAUNCH = "an epoch holds the state of one launch"
 OWN_DECISION = "a decision belongs to one launch"
-NEWEST_RESTART = "a restart uses the newest intact epoch"
+NEWEST_RESTART = "a restart uses the highest committed epoch, after the copy of a chosen one"
 FENCING = "a takeover fences earlier launches"
 RESTART_PIN = "a takeover ends no pin of a live launch"
 LOSS = "only damaged data is lost"
@@ -90,18 +91,23 @@ class LaunchChecker:
             *self.check_progress(),
         ]
 
-    def find_restart_epoch(self, launch: str) -> int:
-        """Returns the newest retained epoch without lost data that preceded the launch."""
-        start_time = self.list_events("start", launch)[0]["time"]
-        audits = [audit for audit in self.events["audit"] if audit["time"] < start_time]
-        lost = {
-            read["epoch"]
+    def find_chosen_epoch(self, committed_epoch: int, time: int) -> int | None:
+        """Returns the choice that was pending at `time`, if `committed_epoch` was the highest."""
+        epochs = [
+            choice["epoch"]
+            for choice in self.events["choice"]
+            if choice["committed_epoch"] == committed_epoch and choice["time"] < time
+        ]
+        return epochs[-1] if epochs else None
+
+    def has_lost_data(self, epoch: int, time: int) -> bool:
+        """Whether the driver had found that out before `time`."""
+        return any(
+            read["epoch"] == epoch and read["lost_objects"] and read["time"] < time
             for read in self.events["read"]
-            if read["lost_objects"] and read["time"] < start_time
-        }
-        for loss in self.events["epoch_loss"]:
-            lost.update(loss["epochs"] if loss["time"] < start_time else [])
-        return int(max(set(audits[-1]["retained_epochs"] if audits else []) - lost, default=0))
+        ) or any(
+            epoch in loss["epochs"] and loss["time"] < time for loss in self.events["epoch_loss"]
+        )
 
     def list_candidates(self, epoch: int, previous_epoch: int) -> Iterator[tuple[Event, Items]]:
         """Yields each launch that may have committed `epoch`, with the state that it would have."""
@@ -119,8 +125,8 @@ class LaunchChecker:
         previous_time = self.first_reads.get(previous_epoch, {}).get("time", 0)
         for start in self.events["start"]:
             if previous_time < start["time"] < self.first_reads[epoch]["time"]:
-                source = self.find_restart_epoch(start["launch"])
-                if source < previous_epoch:
+                source = self.find_chosen_epoch(previous_epoch, start["time"])
+                if source is not None:
                     yield start, self.states[source]
 
     def find_authors(self) -> Iterator[Violation]:
@@ -171,18 +177,19 @@ class LaunchChecker:
                 yield Violation(LOSS, f"epoch {read['epoch']} has lost {sorted(names)}")
 
     def check_restarts(self) -> Iterator[Violation]:
-        for takeover in self.events["takeover"]:
-            launch = takeover["launch"]
-            expected_epoch = self.find_restart_epoch(launch)
-            for restart in self.list_events("restart", launch)[:1]:
-                # A checkpoint that was in flight at the audit can make the restart epoch higher.
-                if restart["epoch"] < expected_epoch or (
-                    restart["lost_objects"] and expected_epoch
-                ):
-                    problem = f"restarted from epoch {restart['epoch']}"
-                    yield Violation(
-                        NEWEST_RESTART, f"{launch} {problem}; epoch {expected_epoch} is intact"
-                    )
+        for restart in self.events["restart"]:
+            launch, epoch = restart["launch"], restart["epoch"]
+            start_time = self.list_events("start", launch)[0]["time"]
+            audits = [audit for audit in self.events["audit"] if audit["time"] < start_time]
+            # A checkpoint that was in flight at the audit can make the restart epoch higher.
+            committed_epoch = max(audits[-1]["retained_epochs"] if audits else [], default=0)
+            problem = f"{launch} restarted from epoch {epoch}"
+            if epoch < committed_epoch:
+                yield Violation(NEWEST_RESTART, f"{problem}; epoch {committed_epoch} was committed")
+            elif (chosen_epoch := self.find_chosen_epoch(epoch, start_time)) is not None:
+                yield Violation(NEWEST_RESTART, f"{problem}; epoch {chosen_epoch} was chosen")
+            elif restart["lost_objects"] and not self.has_lost_data(epoch, start_time):
+                yield Violation(NEWEST_RESTART, f"{problem}, which had lost no data at its start")
 
     def check_fencing(self) -> Iterator[Violation]:
         """Between a model's takeover and its checkpoint, only put-files may commit."""
@@ -252,6 +259,11 @@ class LaunchChecker:
                 for time in self.list_fence_times(takeover)
             )
             error = event.get("error", "EpochAbortedError")
+            if error == "DataLostError" and any(
+                self.has_lost_data(takeover["committed_epoch"], takeover["time"])
+                for takeover in takeovers
+            ):
+                continue  # The launch stops until the operator chooses an epoch.
             if not is_fenced or error not in (
                 "FencedError",
                 "EpochAbortedError",

@@ -201,6 +201,17 @@ class LaunchDriver:
     def list_intact_epochs(self) -> list[int]:
         return [epoch for epoch, contents in self.contents.items() if not contents["lost_objects"]]
 
+    def is_newest_epoch_lost(self) -> bool:
+        return max(self.contents) not in self.list_intact_epochs()
+
+    def choose_restart_epoch(self) -> None:
+        """Acts as the operator, who chooses the newest intact epoch."""
+        epoch = max(self.list_intact_epochs())
+        description = self.run_command("container", "set", CONTAINER, "--restart-from", epoch)
+        self.history.record_event(
+            "choice", epoch=epoch, committed_epoch=description["committed_epoch"]
+        )
+
     def read_epoch(self, epoch: int) -> dict[str, Any]:
         with self.container.acquire_snapshot(epoch) as snapshot:
             contents = read_contents(snapshot)

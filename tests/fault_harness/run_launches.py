@@ -147,12 +147,18 @@ class Episodes:
         self.driver.set_retention(RETAIN_COUNT)
 
     def relaunch_model(self, next_action: str) -> None:
+        if self.driver.is_newest_epoch_lost():
+            self.run_launch("model")  # It stops at its restart.
+            self.driver.choose_restart_epoch()
         if next_action == "killed takeover":
             ModelLaunch(self.driver).kill_during_step("take_over")
         elif next_action == "rebuild-log":
             self.driver.rebuild_log()
         elif next_action in TOOLS:
             self.run_launch(next_action)
+            # Its commit has ended the choice, and that of put-files keeps the lost data.
+            if self.driver.is_newest_epoch_lost():
+                self.driver.choose_restart_epoch()
         self.run_launch("model")
 
     def list_fixed_episodes(self) -> list[partial[None]]:

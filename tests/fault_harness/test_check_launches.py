@@ -14,8 +14,9 @@ TREE = {"tree/file": "files"}
 def make_history() -> Events:
     """Events are in time order, by label.
 
-    Model a commits epochs 1 and 3, around a put-files. Epoch 3 is lost, so model b restarts from
-    a copy of epoch 2. Model c fences it during its restart. A rollback restores epoch 1.
+    Model a commits epochs 1 and 3, around a put-files. Epoch 3 is lost, which stops model s. The
+    operator chooses epoch 2, so model b restarts from a copy of it. Model c fences it during its
+    restart. A rollback restores epoch 1.
     """
     events: Events = {}
 
@@ -51,6 +52,11 @@ def make_history() -> Events:
     add_event("damage", 3, tag="a.2")
     add_event("read", "lost", epoch=3, items={"mean/0": "a.mean"} | TREE, lost_objects=["state"])
     add_event("audit", "a", retained_epochs=[1, 2, 3], pin_pids=[])
+    add_restart("s", 3, {"mean/0": "a.mean"})
+    events["restart s"]["lost_objects"] = ["state"]
+    add_event("error", "s", launch="s", error="DataLostError")
+    add_event("exit", "s", launch="s")
+    add_event("choice", 2, epoch=2, committed_epoch=3)
     add_restart("b", 4, first_state)
     add_read(4, first_state | TREE)
     add_event("audit", "b", retained_epochs=[2, 3, 4], pin_pids=[ord("b")] * 2)
@@ -86,7 +92,11 @@ class LaunchCheckerTest(unittest.TestCase):
             ("outcome 5", {"epoch": 7}, promises.OWN_DECISION),
             ("restart b", {"epoch": 1}, promises.NEWEST_RESTART),
             ("restart b", {"epoch": 3, "lost_objects": ["state"]}, promises.NEWEST_RESTART),
-            ("damage 3", {"type": "epoch_loss", "epochs": [2, 3]}, promises.ONE_LAUNCH),
+            ("restart c", {"lost_objects": ["state"]}, promises.NEWEST_RESTART),
+            ("restart s", {"epoch": 2}, promises.NEWEST_RESTART),
+            ("choice 2", {"epoch": 1}, promises.ONE_LAUNCH),
+            ("choice 2", {"committed_epoch": 2}, promises.ONE_LAUNCH),
+            ("error b", {"error": "DataLostError"}, promises.PROGRESS),
             ("checkpoint 5", {"launch": "a"}, promises.FENCING),
             ("audit b", {"pin_pids": [ord("b")]}, promises.RESTART_PIN),
             ("audit c", {"pin_pids": [ord("b"), ord("c")]}, promises.RESTART_PIN),

@@ -1,6 +1,7 @@
 // Rebuilding the coordinators' log from the servers.
 #include <gtest/gtest-spi.h>
 
+#include "coordinator/state/container.h"
 #include "coordinator/state/lineage.h"
 #include "coordinator/test_messages.h"
 #include "log_loss/test_cluster.h"
@@ -376,12 +377,16 @@ TEST_F(RebuildTest, CommitStaysReadableIfTheLeaderFailsAsItReturns) {
   EXPECT_EQ(check_snapshot(), "epoch 2");
 }
 
-// See journal/bugs/losses/confirmed-commit-is-no-full-checkpoint.md.
-TEST_F(RebuildTest, KnownIssueConfirmedCommitRemainsAFullCheckpoint) {
+TEST_F(RebuildTest, RestartChoiceSurvivesARebuildUnlessItKeepsALaterCommit) {
   {
+    wire::Message request;
+    request.mutable_update_container()->set_container(1);
+    request.mutable_update_container()->mutable_restart_choice()->set_epoch(1);
+    request.mutable_update_container()->mutable_restart_choice()->set_omits_lost(true);
+    ASSERT_EQ(call_leader(request).status().to_string(), "ok");
     const auto client = make_client();
     const auto container = *simulation.run_task(client->open_container("ocean"));
-    ASSERT_TRUE(simulation.run_task(container.take_over({"run"})).is_ok());
+    ASSERT_TRUE(simulation.run_task(container.take_over({"run"}))->restart_choice);
     const auto writer =
         *simulation.run_task(container.open_epoch(2, {.run_id = "run", .independent = true}));
     ASSERT_TRUE(simulation.run_task(writer->require_key_value("table")).is_ok());
@@ -392,10 +397,13 @@ TEST_F(RebuildTest, KnownIssueConfirmedCommitRemainsAFullCheckpoint) {
     replace_logs({});
   }
   start_nodes();
-  ASSERT_THAT(rebuild_log()->undecided, ElementsAre(HasSubstr("it is complete")));
-  const coordinator::RebuiltLog log = *rebuild_log({{"ocean", {2}}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(log.snapshot.containers(0).info().last_full_epoch(), 2),
-                          "last_full_epoch");
+  const auto get_choice = [](const coordinator::RebuiltLog& log) {
+    return coordinator::Container(log.snapshot.containers(0)).get_info().restart_choice();
+  };
+  const coordinator::RebuiltLog log = *rebuild_log();
+  ASSERT_THAT(log.undecided, ElementsAre(HasSubstr("it is complete")));
+  EXPECT_EQ(get_choice(log).epoch(), 1);
+  EXPECT_FALSE(get_choice(*rebuild_log({{"ocean", {2}}})).has_epoch());
 }
 
 TEST_F(RebuildTest, ReadOnlyServersConfirmARecordedEmptyCommit) {

@@ -482,26 +482,15 @@ MUTATIONS: dict[str, list[Edit]] = {
     "release_of_fenced_pin": [
         Edit("src/coordinator/state/container_runs.cc", "retention_.release_pin(fenced_pin);", "")
     ],
-    "restart_below_lost_names": [
+    "end_of_restart_choice": [
         Edit(
-            "src/coordinator/state/container_runs.cc",
-            "if (!snapshot.has_lost_names()) continue;",
-            "continue;",
-        )
-    ],
-    "restart_below_an_earlier_loss": [
-        Edit(
-            "src/coordinator/state/container_runs.cc",
-            "!is_current && snapshot.last_lost_epoch() == 0",
-            "!is_current",
+            "src/coordinator/state/container.cc",
+            "replace_restart_choice(std::nullopt);",
+            "",
         )
     ],
     "copy_of_restart_epoch": [
-        Edit(
-            "src/client/api/restart.cc",
-            "if (*epoch == committed_epoch_) return {};",
-            "if (true) return {};",
-        )
+        Edit("src/client/api/restart.cc", "choice_ && !options_.replaces_contents", "false")
     ],
     "erasure_conflict_of_lost_name": [
         Edit("src/protocol/data/catalog.cc", "committed && change->expects_no_object", "false")
@@ -599,7 +588,6 @@ MUTATIONS: dict[str, list[Edit]] = {
 # The tests for the safeguards that only real processes reach.
 PROCESS_TESTS: dict[str, str] = {
     "copy_of_restart_epoch": "tests/system/test_losses.py",
-    "restart_below_an_earlier_loss": "tests/system/test_losses.py",
     "erasure_conflict_of_lost_name": "tests/system/test_lost_names.py",
     "loss_after_assumed_name": "tests/system/test_name_digest.py",
     "creation_before_loss": "tests/system/test_lost_names.py",

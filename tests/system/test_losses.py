@@ -1,4 +1,4 @@
-"""Restarts and rollbacks after `loss accept`. Each test damages a cluster of its own."""
+"""Rollbacks and restart copies after `loss accept`. Each test damages a cluster of its own."""
 
 import contextlib
 import functools
@@ -27,7 +27,10 @@ def make_block(step):
 def damage_blocks(directory, epochs_by_step):
     """Stops the cluster, and damages every replica of each step's block."""
     for epoch in set(epochs_by_step.values()):
-        run_command(EXECUTABLE, "verify", "ocean", "--epoch", epoch)
+        # It waits until every replica has the epoch. Exit code 6 reports an earlier loss.
+        command = [EXECUTABLE, "verify", "ocean", "--epoch", str(epoch)]
+        result = subprocess.run(command, capture_output=True)
+        assert result.returncode in (0, 6), result.stderr
     run_command(EXECUTABLE, "cluster", "down")
     for path in directory.rglob("*.segment"):
         contents = path.read_bytes()
@@ -111,6 +114,14 @@ def accept_loss(epoch):
     wait_until(is_loss_accepted)
 
 
+def choose_restart(epoch, *options, should_succeed=True):
+    """Returns both output streams of `container set --restart-from`."""
+    command = [EXECUTABLE, "container", "set", "ocean", "--restart-from", str(epoch), *options]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert (result.returncode == 0) == should_succeed, result.stderr
+    return result.stdout + result.stderr
+
+
 def write_state(checkpointer, step):
     with checkpointer.open_checkpoint(incremental=True) as epoch:
         epoch.require_array("state", (40_000,), np.uint8)[...] = make_block(step)
@@ -128,14 +139,14 @@ RELAUNCHES = {
     "checkpointer": """
         from mpi4py import MPI
         with container.start_checkpointer(MPI.COMM_WORLD) as checkpointer:
-            assert checkpointer.restart_epoch == 2
+            assert checkpointer.restart_epoch == 6
             with checkpointer.open_checkpoint() as epoch:
                 epoch.require_key_value("log")["step3"] = b"second"
     """,
     "takeover": """
         takeover = container.take_over()
-        assert takeover.snapshot.epoch == 2
-        with container.open_epoch(takeover.next_epoch, independent=True) as epoch:
+        assert takeover.snapshot.epoch == 6
+        with container.open_epoch(takeover.next_epoch) as epoch:
             epoch.require_key_value("log")["step3"] = b"second"
     """,
 }
@@ -153,6 +164,7 @@ def test_next_checkpoint_has_nothing_of_the_abandoned_epochs(ocean, output_direc
                 if step == 4:
                     epoch.delete_object("mean1")
     assert lose_blocks(output_directory, {3: 3})["snapshot"] == "before-loss-2"
+    choose_restart(2)
 
     source = "import epochstore\ncontainer = epochstore.connect().open_container('ocean')\n"
     launcher = [MPIEXEC, "-n", 3] if relaunch == "checkpointer" else []
@@ -173,28 +185,6 @@ def test_restart_uses_the_newest_epoch_if_the_lost_data_was_overwritten(ocean, o
     with ocean.start_checkpointer() as checkpointer:
         assert checkpointer.restart_epoch == ocean.get_committed_epoch() == 5
         assert [pin["epoch"] for pin in list_pins(ocean) if pin.get("pin")] == [5]
-
-
-def test_restart_finds_an_intact_epoch_between_two_losses(ocean, output_directory):
-    with ocean.start_checkpointer() as checkpointer:
-        for step in range(1, 6):
-            write_state(checkpointer, step)
-    assert lose_blocks(output_directory, {1: 1, 5: 5})["later_snapshots"] == ["before-loss-4"]
-    with ocean.start_checkpointer() as checkpointer, checkpointer.open_restart() as snapshot:
-        assert snapshot.epoch == 4
-        assert (snapshot.open_array("state")[...] == make_block(4)).all()
-
-
-def test_restart_returns_to_an_earlier_loss_if_its_recovery_is_lost(ocean, output_directory):
-    with ocean.start_checkpointer() as checkpointer:
-        for step in 1, 2:
-            write_state(checkpointer, step)
-    lose_blocks(output_directory, {2: 2})
-    with lose_epoch(output_directory, 3), ocean.start_checkpointer() as checkpointer:
-        assert checkpointer.restart_epoch == 1
-    with ocean.start_checkpointer() as checkpointer, checkpointer.open_restart() as snapshot:
-        assert snapshot.epoch == 1
-        assert (snapshot.open_array("state")[...] == make_block(1)).all()
 
 
 def test_array_is_restored_from_the_snapshot_before_a_loss(ocean, output_directory):
@@ -269,6 +259,8 @@ def test_names_of_a_lost_epoch_are_absent_after_recovery(
 
     if recovery == "rollback":
         ocean.rollback(1)
+    else:
+        choose_restart(1)
     with ocean.start_checkpointer() as checkpointer:
         assert_objects_have_only(ocean, "old", 1)
         with ocean.acquire_snapshot() as snapshot:
@@ -335,6 +327,7 @@ def test_names_of_older_epochs_are_empty_after_a_restart(ocean, output_directory
                 epoch.delete_object(entry.name)
     with lose_epoch(output_directory, 3, "[012]"), ocean.open_epoch(3) as epoch:
         write_objects(epoch, "new", 3)
+    choose_restart(2)
     with ocean.start_checkpointer() as checkpointer, checkpointer.open_checkpoint() as epoch:
         write_objects(epoch, "deleted", 4)
     assert_objects_have_only(ocean, "deleted", 4)
@@ -376,7 +369,7 @@ def report_recoverable_loss(directory, epoch=2):
 
 
 @pytest.mark.parametrize("has_snapshot", [False, True])
-def test_acceptance_of_a_loss_that_has_ended_keeps_no_snapshot(
+def test_acceptance_of_a_loss_that_has_ended_does_not_affect_the_restart(
     ocean, output_directory, has_snapshot
 ):
     for step in 1, 2:
@@ -395,7 +388,7 @@ def test_acceptance_of_a_loss_that_has_ended_keeps_no_snapshot(
     with ocean.take_over(force=True).snapshot as snapshot:
         assert snapshot.epoch == 2
     assert not json.loads(result.stdout)["objects"]
-    assert len(ocean.list_named_snapshots()) == has_snapshot
+    assert list(ocean.list_named_snapshots()) == ["before-loss-1"]
 
 
 def test_restart_uses_the_newest_epoch_if_only_the_names_were_recovered(ocean, output_directory):
@@ -441,6 +434,7 @@ def test_second_loss_does_not_revive_the_lost_names_of_the_first(ocean, output_d
         write_state(checkpointer, 1)
     with lose_epoch(output_directory, 2), ocean.open_epoch(2) as epoch:
         write_objects(epoch, "lost", 2)
+    choose_restart(1)
     with ocean.start_checkpointer() as checkpointer:  # Epoch 3 is a copy of epoch 1.
         for step in range(4, 13):
             write_state(checkpointer, step)
@@ -451,42 +445,3 @@ def test_second_loss_does_not_revive_the_lost_names_of_the_first(ocean, output_d
     assert list(ocean.list_named_snapshots()) == ["before-loss-1"]
     with ocean.start_checkpointer() as checkpointer:
         assert checkpointer.restart_epoch == ocean.get_committed_epoch() == 12
-
-
-def write_full_checkpoints(container, steps):
-    with container.start_checkpointer() as checkpointer:
-        for step in steps:
-            with checkpointer.open_checkpoint() as epoch:
-                epoch.delete_object("state")  # Also ends a loss of its attributes.
-                epoch.require_array("state", (40_000,), np.uint8)[...] = make_block(step)
-            assert not checkpointer.wait_for_checkpoint().is_aborted
-
-
-def test_restart_finds_a_checkpoint_between_an_earlier_restart_and_a_loss(ocean, output_directory):
-    write_full_checkpoints(ocean, [1])
-    with lose_epoch(output_directory, 2), ocean.open_epoch(2) as epoch:
-        write_objects(epoch, "lost", 2)
-    write_full_checkpoints(ocean, range(4, 13))  # Epoch 3 is a copy of epoch 1.
-    wait_until(lambda: [entry.epoch for entry in ocean.list_retained_epochs()][:2] == [1, 5])
-    damage_blocks(output_directory, {5: 5, 12: 12})
-    for number in 12, 5:
-        accept_loss(number)
-    with ocean.start_checkpointer() as checkpointer:
-        assert checkpointer.restart_epoch == 11
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/losses/late-loss-skips-full-checkpoints.md",
-)
-def test_restart_finds_a_checkpoint_between_lost_names_and_a_lost_block(ocean, output_directory):
-    write_full_checkpoints(ocean, range(1, 6))
-    damage_blocks(output_directory, {5: 5})
-    for path in output_directory.rglob("*-2.segment"):
-        path.unlink()
-    for number in 5, 2:
-        accept_loss(number)
-    with ocean.start_checkpointer() as checkpointer:
-        if checkpointer.restart_epoch != 4:
-            pytest.fail(f"restart_epoch is {checkpointer.restart_epoch}; expected 4")

@@ -9,7 +9,6 @@ import numpy as np
 import pytest
 from harness import EXECUTABLE, make_python_command, run_command, wait_until
 from test_losses import (
-    accept_loss,
     damage_blocks,
     lose_blocks,
     lose_epoch,
@@ -134,7 +133,7 @@ def test_listings_and_copies_fail_until_the_lost_names_are_discarded(ocean, outp
     ]
     assert [get_exit_code(*command) for command in commands] == [6, 6, 6]
 
-    run_command(EXECUTABLE, "loss", "discard", "ocean")
+    run_command(EXECUTABLE, "loss", "discard", "ocean", "--force")
     assert [get_exit_code(*command) for command in commands] == [0, 0, 0]
     with ocean.open_epoch(ocean.get_next_epoch(), independent=True) as epoch:
         epoch.require_key_value("table")
@@ -155,7 +154,7 @@ def test_discard_keeps_what_is_readable_and_deletes_lost_definitions(ocean, outp
             epoch.attrs["step"] = 3
     """
     run_command(*make_python_command(ocean, source))
-    run_command(EXECUTABLE, "loss", "discard", "ocean")
+    run_command(EXECUTABLE, "loss", "discard", "ocean", "--force")
     with ocean.acquire_snapshot() as snapshot:
         assert [entry.name for entry in snapshot.list_objects()] == ["field"]
         assert dict(snapshot.attrs) == {"step": 3}
@@ -182,44 +181,12 @@ def test_new_file_tree_has_no_lost_data(ocean, output_directory):
     run_command("diff", "-r", tree, output_directory / "before_discard")
     with ocean.acquire_snapshot() as snapshot:
         assert len(list(snapshot.open_key_value("_epochstore/file_blocks"))) == 32
-    run_command(EXECUTABLE, "loss", "discard", "ocean")
+    run_command(EXECUTABLE, "loss", "discard", "ocean", "--force")
     run_command(EXECUTABLE, "verify", "ocean")
     run_command(EXECUTABLE, "export", "ocean", output_directory / "archive")
     run_command(EXECUTABLE, "container", "rollback", "ocean", "--target", "clone")
     run_command(EXECUTABLE, "get-files", "clone", output_directory / "restored")
     run_command("diff", "-r", tree, output_directory / "restored")
-
-
-def test_restart_skips_the_epoch_of_a_discard(ocean, output_directory):
-    run_command(EXECUTABLE, "put", "ocean", "log", "step", "1")
-    source = f"""
-        with container.open_epoch(2, overwrite=True) as epoch:
-            epoch.require_key_value("log")["step"] = b"2"
-            epoch.require_array("field", (1,), "S17", fill_value={make_block(2)[:17].tobytes()})
-    """
-    run_command(*make_python_command(ocean, source))
-    damage_blocks(output_directory, {2: 2})  # The definition of `field` has the block's start.
-    accept_loss(2)
-    run_command(EXECUTABLE, "loss", "discard", "ocean")
-    snapshot = epochstore.connect().open_container("ocean").take_over().snapshot
-    with snapshot:
-        assert dict(snapshot.open_key_value("log").items()) == {"step": b"1"}
-
-
-def test_restart_skips_a_discard_whose_lost_epoch_is_released(ocean, output_directory):
-    source = """
-        checkpointer = container.start_checkpointer()
-        with checkpointer.open_checkpoint() as epoch:
-            epoch.require_key_value("log")["step"] = b"1"
-        checkpointer.finish_run()
-    """
-    run_command(*make_python_command(ocean, source))
-    with lose_epoch(output_directory, 2):
-        run_command(EXECUTABLE, "put", "ocean", "table", "key", "value")
-    run_command(EXECUTABLE, "container", "set", "ocean", "--retain-count", 1)
-    run_command(EXECUTABLE, "loss", "discard", "ocean", "--no-snapshot")
-    with epochstore.connect().open_container("ocean").take_over().snapshot as snapshot:
-        assert snapshot.epoch == 1
 
 
 @pytest.mark.parametrize("lengths", [[1], [8, 1]], ids=["small", "shrunk"])
@@ -264,14 +231,14 @@ def test_discard_that_deletes_nothing_does_not_hide_later_epochs(ocean, output_d
     """
     run_command(*make_python_command(ocean, source))
     lose_blocks(output_directory, {2: 2})
-    run_command(EXECUTABLE, "loss", "discard", "ocean")
+    run_command(EXECUTABLE, "loss", "discard", "ocean", "--force")
     run_command(EXECUTABLE, "put", "ocean", "state", "block", "repaired", "--replace")
     with epochstore.connect().open_container("ocean").take_over().snapshot as snapshot:
         assert snapshot.open_key_value("state")["block"] == b"repaired"
 
 
 REPLACEMENTS = {
-    "discard": ("loss", "discard", "ocean"),
+    "discard": ("loss", "discard", "ocean", "--force"),
     "rollback": ("container", "rollback", "ocean", "--snapshot", "before-loss-2", "--force"),
 }
 TABLE_NAMES = [f"table-{index}" for index in range(16)]
@@ -547,19 +514,6 @@ def test_concurrent_epochs_create_a_discarded_name(ocean, output_directory):
     for epoch in epochs:
         epoch.commit()
     assert list_readable_tables(ocean, ["results"]) == {"results": ["22", "23"]}
-
-
-def test_discard_that_deletes_nothing_keeps_the_restart_before_the_loss(ocean, output_directory):
-    for step in 1, 2:
-        with ocean.open_epoch(step) as epoch:
-            epoch.require_array("state", (40_000,), np.uint8)[...] = make_block(step)
-    takeover = ocean.take_over()
-    takeover.snapshot.release()
-    ocean.release_ownership(takeover)
-    lose_blocks(output_directory, {2: 2})
-    run_command(EXECUTABLE, "loss", "discard", "ocean")
-    with ocean.take_over().snapshot as snapshot:
-        assert snapshot.epoch == 1
 
 
 def test_loss_survey_is_linear_in_the_lost_epochs(ocean, output_directory):

@@ -101,7 +101,7 @@ def test_discard_resets_the_digest(ocean, output_directory):
     ocean.open_epoch(1).commit()
     lose_and_rewrite_log(output_directory, ["hidden"])
     run_command(EXECUTABLE, "put", "ocean", "log", "step", "20", "--replace", "--epoch", 20)
-    run_command(EXECUTABLE, "loss", "discard", "ocean")
+    run_command(EXECUTABLE, "loss", "discard", "ocean", "--force")
     run_command(EXECUTABLE, "put", "ocean", "new", "key", "value")
     lose_and_rewrite_log(output_directory)
     delete_lost_definitions(["new"])

@@ -216,7 +216,7 @@ def check_attributes_report_the_loss_of_an_old_epoch(original_directory):
             assert snapshot.epoch == 9
             with pytest.raises(epochstore.DataLostError, match="part of the listing.*loss discard"):
                 dict(snapshot.attrs)
-        run_command(EXECUTABLE, "loss", "discard", "concurrent", *options)
+        run_command(EXECUTABLE, "loss", "discard", "concurrent", "--force", *options)
         with container.acquire_snapshot() as snapshot:
             assert dict(snapshot.attrs)
             # The old release re-created only "temperature" after the lost epoch.
@@ -249,7 +249,9 @@ def migrate_lost_attributes(directory):
 
 def check_discard_deletes_a_lost_migrated_attribute(directory):
     container = migrate_lost_attributes(directory)
-    run_command(EXECUTABLE, "loss", "discard", "damaged", "--config", directory / "cluster.toml")
+    run_command(
+        EXECUTABLE, "loss", "discard", "damaged", "--force", "--config", directory / "cluster.toml"
+    )
     with container.acquire_snapshot() as snapshot:
         assert dict(snapshot.attrs) == {"units": "m"}
 

@@ -100,12 +100,14 @@ class Container(HandleOwner[_core.Container]):
         communicator: Communicator | None = None,
         force: bool = False,
         thread_count: int | None = None,
+        omit_lost: bool = False,
     ) -> CommitResult:
         """Takes the container over, and commits a new epoch with the contents of an earlier one.
 
         The source is a retained `epoch`, the snapshot called `name`, or a `snapshot` of any
         container, which is thereby cloned. With an mpi4py `communicator` the call is collective,
-        and each rank copies a share. `force` is as in take_over().
+        and each rank copies a share. `force` is as in take_over(). `omit_lost` leaves out the
+        objects, attributes and keys that the source has lost, and lists them on standard error.
         """
         if sum(source is not None for source in (epoch, name, snapshot)) != 1:
             raise InvalidArgumentError("rollback() needs exactly one of epoch, name and snapshot")
@@ -118,7 +120,7 @@ class Container(HandleOwner[_core.Container]):
             if snapshot is None:
                 snapshot = stack.enter_context(self.acquire_snapshot(epoch, name=name))
             result = self._handle.rollback(
-                snapshot._handle, rank, size, reduction, bool(force), thread_count
+                snapshot._handle, rank, size, reduction, bool(force), thread_count, bool(omit_lost)
             )
         return CommitResult(result.epoch, result.min_copy_count)
 

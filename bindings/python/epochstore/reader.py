@@ -238,6 +238,10 @@ class Snapshot(HandleOwner[_core.Snapshot]):
         entries = _iterate_pages(partial(self._handle.list_objects, encode_key(prefix)))
         return [ObjectInfo(*entry) for entry in entries]
 
+    def get_write_epoch(self, name: str) -> int:
+        """Returns the last epoch that required or updated the object, or 0 if that is unknown."""
+        return self._handle.get_write_epoch(name)
+
     def renew(self, time_to_live: float | None = None) -> None:
         """Keeps the pin for at least `time_to_live` more seconds (default: the original value)."""
         self._handle.renew(time_to_live)

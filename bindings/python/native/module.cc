@@ -321,6 +321,10 @@ void bind_snapshot(nb::module_& module) {
              }
              return pack_tuple(entries, to_optional_bytes(page.next_start_key));
            })
+      .def("get_write_epoch",
+           [](const Snapshot& self, std::string_view name) {
+             return call_blocking([&] { return self.get_write_epoch(name); });
+           })
       .def("get_attributes",
            [](const Snapshot& self, std::string_view object_name) {
              nb::list entries;
@@ -478,13 +482,14 @@ void bind_container(nb::module_& module) {
       .def(
           "rollback",
           [](const Container& self, const Snapshot& source, uint32_t rank, uint32_t size,
-             nb::object reduce_max, bool force, std::optional<uint32_t> thread_count) {
+             nb::object reduce_max, bool force, std::optional<uint32_t> thread_count,
+             bool omit_lost) {
             const Communicator communicator = make_communicator(rank, size, std::move(reduce_max));
-            const RollbackOptions options{force, thread_count};
+            const RollbackOptions options{force, thread_count, omit_lost};
             return call_blocking([&] { return rollback(self, source, communicator, options); });
           },
           nb::arg("source"), nb::arg("rank"), nb::arg("size"), nb::arg("reduce_max").none(),
-          nb::arg("force"), nb::arg("thread_count").none())
+          nb::arg("force"), nb::arg("thread_count").none(), nb::arg("omit_lost"))
       .def("take_over",
            [](const Container& self, const std::string& run_id, bool force,
               const nb::callable& make_result) {

@@ -1,8 +1,8 @@
 # A restart discards an epoch that `rebuild-log --commit` has kept
 
-Status: open
+Status: fixed
 
-- **Status: open.** Also in 0.7.0.
+- Also in 0.7.0.
 - **Found by** the model tester `backups`.
 - **Symptom.** After an accepted loss of names, an import committed epoch 3. The log and every server's record of that decision were lost, and
   `rebuild-log --commit` kept the epoch. The next checkpointer said that epoch 3 had lost data, and committed a copy of epoch 1. The snapshot
@@ -11,4 +11,5 @@ Status: open
 - **Rejected.** Counting every such epoch as full would restart a job from an increment that lacks the lost objects.
 - **Tried.** The seal order names a full checkpoint, and servers store that beside the digest in the segment's trailer. That makes the test pass. It changes
   the storage format and the commit path, and was not merged for lack of time to test an upgrade.
-- **Expected to fail:** `RebuildTest.KnownIssueConfirmedCommitRemainsAFullCheckpoint`.
+- **Fix:** a restart [uses the highest committed epoch](../../design/restart-choice.md), and the kept commit ends any restart choice.
+- **Test:** `RebuildTest.RestartChoiceSurvivesARebuildUnlessItKeepsALaterCommit`.

@@ -1,6 +1,6 @@
-# A restart skips the full checkpoints between a loss of names and a damaged newest checkpoint (open)
+# A restart skips the full checkpoints between a loss of names and a damaged newest checkpoint
 
-Status: open
+Status: fixed
 
 - **Found by** the model tester `restarts`.
 - **Symptom:** of five full checkpoints, the files of epoch 2 and one block of epoch 5 are lost on all replicas. The restart commits a copy of
@@ -10,6 +10,5 @@ Status: open
   after several of them, its `recovery_epoch` is that last one.
 - **Tried:** the takeover [examines the omitted epochs](second-loss-revives-lost-names.md) from the last full checkpoint and from the last
   replacement. Neither covers this case. Treating every readable epoch as a candidate would restart an increment without the lost objects.
-- **Possible fix,** not built: a flag per retained epoch in the log, which needs a new format, and would not cover existing epochs.
-- **Remedy:** delete the earlier `before-loss` snapshot before the restart, if the later epochs are full checkpoints.
-- **Test:** `test_restart_finds_a_checkpoint_between_lost_names_and_a_lost_block` in `tests/system/test_losses.py` is expected to fail.
+- **Fix:** a restart [no longer infers its epoch](../../design/restart-choice.md). It stops, and the operator chooses epoch 4.
+- **Test:** `test_checkpoint_between_lost_names_and_a_lost_block` in `tests/system/test_restart_choice.py`.

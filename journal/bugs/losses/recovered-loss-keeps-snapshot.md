@@ -25,3 +25,5 @@ repair. If one group recovered and another was lost, their snapshot also kept th
   `test_earlier_loss_of_names_does_not_hide_a_recovered_epoch`, and `test_restart_skips_a_discard_whose_lost_epoch_is_released`.
 
 Marking the snapshot only after the acceptance was not built: an interruption would then let a job restart without the lost objects.
+
+**Since 0.9.0,** a snapshot [has no effect on a restart](../../design/restart-choice.md), and the last of these tests is gone.

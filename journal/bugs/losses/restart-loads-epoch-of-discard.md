@@ -13,4 +13,5 @@ Status: fixed
   restart loaded the damaged epoch. It now extends the loss, without lost names; see `test_discard_that_deletes_nothing_keeps_the_restart_before_the_loss`.
 - **Rejected:** refusing the discard while such a snapshot exists, which would make operators delete the only intact epoch.
 - **Cost:** one more named snapshot, which shares all its data with the discard's epoch apart from the deleted objects.
-- **Test:** `test_restart_skips_the_epoch_of_a_discard` in `tests/system/test_lost_names.py`.
+- **Since 0.9.0,** the operator [confirms the deletions](../../design/restart-choice.md) instead.
+- **Test:** `test_discard_needs_a_confirmation_and_no_pending_choice` in `tests/system/test_restart_choice.py`.

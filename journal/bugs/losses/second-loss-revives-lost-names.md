@@ -12,4 +12,4 @@ Status: fixed
   It also ignores those before the last restart's copy or rollback, which the model tester `restarts` showed to matter if that checkpoint has a loss too.
 - **Cost:** three more requests, and one listing per retained epoch from that checkpoint on, in a restart after a loss.
 - **Tests:** `test_second_loss_does_not_revive_the_lost_names_of_the_first` and
-  `test_restart_finds_a_checkpoint_between_an_earlier_restart_and_a_loss` in `tests/system/test_losses.py`.
+  `test_checkpoint_between_an_earlier_restart_and_a_loss` in `tests/system/test_restart_choice.py`.

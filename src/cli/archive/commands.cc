@@ -8,6 +8,7 @@
 #include "archive/file_tree.h"
 #include "cli/archive/parallel_command.h"
 #include "client/api/library_thread.h"
+#include "client/api/warning.h"
 #include "common/hash.h"
 #include "protocol/container_record.h"
 #include "runtime/thread_pool.h"
@@ -24,6 +25,7 @@ struct LaunchArguments {
 struct RollbackArguments {
   SnapshotSelector source;
   std::optional<std::string> target;
+  bool omit_lost = false;
   WriteArguments write;
 };
 
@@ -88,7 +90,7 @@ Status run_rollback(Session& session, const RollbackArguments& arguments) {
     std::atomic<bool> is_plan_cancelled = false;
     std::packaged_task make_plan([&] {
       const client::InterruptScope scope(&is_plan_cancelled);
-      return client::plan_copy(snapshot);
+      return client::plan_copy(snapshot, arguments.omit_lost);
     });
     const auto plan = make_plan.get_future().share();
     ThreadPool planner(1);
@@ -105,7 +107,11 @@ Status run_rollback(Session& session, const RollbackArguments& arguments) {
       RETURN_IF_ERROR(plan.get());
       return replace_contents(ranks, *plan.get(), source, share);
     };
-    return print_commit(session, commit_shared_epoch(session, arguments.write, write));
+    RETURN_IF_ERROR(print_commit(session, commit_shared_epoch(session, arguments.write, write)));
+    for (const std::string& omission : plan.get()->omissions) {
+      client::print_warning("omitted " + omission);
+    }
+    return {};
   });
 }
 
@@ -292,6 +298,8 @@ void add_archive_commands(CommandTable& table) {
                              "Commit a new epoch that equals a retained one", run_rollback);
   add_snapshot_selector(parser, arguments.source);
   parser.get_option("--epoch")->description("A retained epoch");
+  parser.add_flag("--omit-lost", arguments.omit_lost,
+                  "List and leave out the objects, attributes and keys that the epoch has lost");
   parser.add_option("--target", arguments.target, "Clone into this container instead");
   add_force_flag(parser, arguments.write.launch);
   add_write_options(parser, arguments.write);

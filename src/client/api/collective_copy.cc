@@ -1,6 +1,7 @@
 #include "client/api/collective_copy.h"
 
 #include "client/api/collective.h"
+#include "client/api/warning.h"
 #include "common/error.h"
 
 namespace epochstore::client {
@@ -23,6 +24,11 @@ Result<CommitResult> commit_copy(const Container& container, EpochNumber epoch,
                                  const std::string& run_id, uint64_t owner_generation,
                                  const Snapshot& source, const CopyPlan& plan,
                                  const Communicator& communicator, const WorkShare& share) {
+  if (communicator.rank == 0) {
+    for (const std::string& omission : plan.omissions) {
+      print_warning(fmt::format("the copy of epoch {} omits {}", source.get_epoch(), omission));
+    }
+  }
   const EpochOptions join{
       .run_id = run_id, .independent = true, .owner_generation = owner_generation};
   auto ranks = open_thread_ranks(container, epoch, join, share);

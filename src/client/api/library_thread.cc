@@ -176,6 +176,7 @@ Result<std::shared_ptr<Client::State>> Client::State::start(
   client::CoreOptions core_options{options.write_buffer_bytes, options.unreachable_timeout,
                                    client::get_process_identity(), is_proven_dead};
   core_options.prunes_pins = options.prunes_pins;
+  core_options.cluster_id = config->credentials.cluster_id;
   RETURN_IF_ERROR(client::configure_agent(**runtime, *config, core_options));
 
   auto state = std::make_shared<State>();

@@ -107,6 +107,10 @@ Result<Page<ObjectInfo>> Snapshot::list_objects(const ListOptions& options) cons
   return state_->client->run(state_->object->list_objects(options));
 }
 
+Result<EpochNumber> Snapshot::get_write_epoch(std::string_view name) const {
+  return state_->client->run(state_->object->get_write_epoch(name));
+}
+
 Result<Attributes> Snapshot::get_attributes(std::string_view object_name) const {
   return state_->client->run(state_->object->get_attributes(object_name));
 }

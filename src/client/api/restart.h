@@ -15,11 +15,11 @@ struct Restart {
   std::optional<Snapshot> pin;  // Of `epoch`; only on rank 0.
 };
 
-// Collective. Takes the container over, and chooses the epoch to restart from.
+// Collective. Takes the container over, and restarts from its highest committed epoch.
 //
-// After an accepted loss, that is the newest candidate of which every object can be read. If it is
-// not the highest committed epoch, a copy of it is committed first. A checkpoint replaces only what
-// it writes, so it would otherwise keep the arrays and keys of the epochs that the job abandons.
+// If an operator has chosen a restart epoch, a copy of that one is committed first. The job cannot
+// just read the chosen epoch: a checkpoint replaces only what it writes, so the next one would keep
+// the arrays and keys of the abandoned epochs.
 Result<Restart> start_run(const std::shared_ptr<Container::State>& container,
                           const TakeoverOptions& options, const Communicator& communicator);
 

@@ -14,10 +14,10 @@ namespace {
 
 // Collective. Everything that can be refused is checked here, before a takeover fences a job.
 Result<client::CopyPlan> plan_rollback(const Snapshot& source, const Communicator& communicator,
-                                       uint32_t thread_count) {
+                                       uint32_t thread_count, bool omit_lost) {
   Result<client::CopyPlan> plan =
       thread_count >= 1 && thread_count <= client::kMaxThreadCount
-          ? client::plan_copy(source)
+          ? client::plan_copy(source, omit_lost)
           : make_error(ErrorCode::kInvalidArgument, "thread_count is {}; it must be from 1 to {}",
                        thread_count, client::kMaxThreadCount);
   const auto epoch = static_cast<int64_t>(source.get_epoch());
@@ -38,7 +38,7 @@ Result<CommitResult> rollback(const Container& container, const Snapshot& source
                               const Communicator& communicator, const RollbackOptions& options) {
   RETURN_IF_ERROR(client::validate_communicator(communicator));
   const client::WorkShare share = client::make_work_share(communicator, options.thread_count);
-  const auto plan = plan_rollback(source, communicator, share.thread_count);
+  const auto plan = plan_rollback(source, communicator, share.thread_count, options.omit_lost);
   RETURN_IF_ERROR(plan);
 
   std::array<int64_t, 3> shared_values{};

@@ -138,8 +138,10 @@ Status check_compatible(std::string_view name, const std::optional<ArraySpec>& r
 }
 
 Result<std::optional<ArraySpec>> decode_catalog_entry(std::string_view name,
-                                                      const std::string& value) {
+                                                      const std::string& value,
+                                                      EpochNumber* write_epoch) {
   if (wire::CatalogValue decoded; decoded.ParseFromString(value) && decoded.has_spec()) {
+    if (write_epoch != nullptr) *write_epoch = decoded.write_epoch();
     Result<std::optional<ArraySpec>> spec = decode_object_spec(decoded.spec());
     if (spec.is_ok()) return spec;
   }

@@ -23,7 +23,8 @@ Status check_compatible(std::string_view name, const std::optional<ArraySpec>& r
 
 // Decodes the value of a committed catalog entry.
 Result<std::optional<ArraySpec>> decode_catalog_entry(std::string_view name,
-                                                      const std::string& value);
+                                                      const std::string& value,
+                                                      EpochNumber* write_epoch = nullptr);
 
 Result<std::string> encode_attribute(const Attribute& attribute);
 Result<Attribute> decode_attribute(std::string_view name, const std::string& value);

@@ -33,6 +33,15 @@ Task<Result<RankWriter::Object>> declare_object(RankWriter& rank, const ObjectIn
                       : rank.require_key_value(object.name);
 }
 
+Task<Result<Page<KeyValuePair>>> list_pairs(const SnapshotReader& snapshot,
+                                            const ReadableObject& object, ListOptions options,
+                                            bool omits_lost_keys) {
+  if (!omits_lost_keys) co_return co_await snapshot.list_keys(object, std::move(options));
+  auto page = co_await snapshot.list_readable_entries(object.id, std::move(options));
+  CO_RETURN_IF_ERROR(page);
+  co_return Page<KeyValuePair>{std::move(page->entries), std::move(page->next_start_key)};
+}
+
 }  // namespace
 
 Task<Status> ignore_pairs(std::span<const KeyValuePair> /*pairs*/) { co_return Status(); }
@@ -57,8 +66,8 @@ Task<Status> SnapshotSource::read_pairs(const CopyTask& task, PairVisitor visit)
   auto [start_key, remaining_count] = task.object.key_ranges[task.part_index];
   while (remaining_count > 0) {
     const auto limit = static_cast<uint32_t>(std::min(remaining_count, kMaxPageKeyCount));
-    const auto page = co_await snapshot_.list_keys(
-        *object, {.start_key = start_key, .limit = limit, .include_values = true});
+    const ListOptions options{.start_key = start_key, .limit = limit, .include_values = true};
+    const auto page = co_await list_pairs(snapshot_, *object, options, task.object.omits_lost_keys);
     CO_RETURN_IF_ERROR(page);
     CO_RETURN_IF_ERROR(co_await visit(page->entries));
     remaining_count -= page->entries.size();
@@ -78,19 +87,16 @@ Task<Status> SnapshotSource::read_part(const CopyTask& task, Block& block) const
   co_return make_allocation_error();
 }
 
-Status check_readable(const Snapshot& snapshot) {
-  const Result<CopyPlan> plan = plan_copy(snapshot);
-  RETURN_IF_ERROR(plan);
+Status check_readable(const Snapshot& snapshot, const CopyPlan& plan, const WorkShare& share) {
   const SnapshotSource source(snapshot);
-  const WorkShare share;
   std::vector<Block> blocks(share.thread_count);
   const Client::State& client = *snapshot.get_state().client;
   const auto read_part = [&](uint32_t thread_index, uint64_t task_index) {
-    const CopyTask task = plan->get_task(task_index);
+    const CopyTask task = plan.get_task(task_index);
     return add_object_name(client.run(source.read_part(task, blocks[thread_index])),
                            task.object.name);
   };
-  return run_tasks(share, plan->task_count, read_part, &client);
+  return run_tasks(share, plan.task_count, read_part, &client);
 }
 
 Task<Status> RankCopier::prepare_container() {
@@ -101,8 +107,7 @@ Task<Status> RankCopier::prepare_container() {
     if (plan_.attributes.contains(name)) continue;
     CO_RETURN_IF_ERROR(co_await rank_.delete_attribute("", name));
   }
-  // The names that are lost in the source must not become absent.
-  if (!plan_.may_omit_lost_names) CO_RETURN_IF_ERROR(co_await rank_.record_replacement(previous_));
+  CO_RETURN_IF_ERROR(co_await rank_.record_replacement(previous_));
   std::vector<std::string> names = previous_.lost_object_names;
   for (const ObjectInfo& object : previous_.objects) names.push_back(object.name);
   for (const std::string& name : names) {
@@ -148,6 +153,11 @@ Task<Status> RankCopier::copy_part(const CopyTask& task) try {
   }
   const auto target = co_await declare_object(rank_, object);
   CO_RETURN_IF_ERROR(target);
+  (*target)->inherit_write_epoch(object.write_epoch, plan_.source_epoch);
+  // An epoch number of another container could equal a later one of this container.
+  if ((*target)->write_epoch && plan_.source_container != rank_.get_container_identity()) {
+    (*target)->write_epoch = 0;
+  }
   if (object.array) {
     block_.select_block(*object.array, object.block_shape, task.part_index);
     CO_RETURN_IF_ERROR(co_await source_.read_block(task, block_));

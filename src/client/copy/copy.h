@@ -45,8 +45,8 @@ class SnapshotSource : public CopySource {
   const SnapshotReader& snapshot_;
 };
 
-// Reads all objects and attributes, as a copy would.
-Status check_readable(const Snapshot& snapshot);
+// Reads the data of `plan`, as a copy would.
+Status check_readable(const Snapshot& snapshot, const CopyPlan& plan, const WorkShare& share = {});
 
 // Writes one rank's part of `plan`. `previous` is the result of list_committed_contents().
 class RankCopier {

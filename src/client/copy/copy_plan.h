@@ -23,6 +23,8 @@ struct PlannedObject : ObjectInfo {
   Attributes attributes;
   Shape block_shape;                 // Of an array. One task copies one block.
   std::vector<KeyRange> key_ranges;  // Of a key-value object. One task copies one range.
+  bool omits_lost_keys = false;      // Then the ranges count only the keys that can be read.
+  EpochNumber write_epoch = 0;       // In the source snapshot.
   uint64_t first_task_index = 0;     // Even an empty object has one task.
 };
 
@@ -41,11 +43,19 @@ struct CopyPlan {
   Attributes attributes;  // Of the container.
   std::vector<PlannedObject> objects;
   uint64_t task_count = 0;
-  bool may_omit_lost_names = false;  // See SnapshotReader::list_objects().
+  // Of a snapshot. Those of an archive are 0, like the write epochs of its objects.
+  ContainerIdentity source_container;
+  EpochNumber source_epoch = 0;
+  std::vector<std::string> omissions;  // Describes each lost part that the plan leaves out.
 };
 
-Task<Result<CopyPlan>> plan_copy(const SnapshotReader& snapshot, bool may_omit_lost_names = false);
-Result<CopyPlan> plan_copy(const Snapshot& snapshot, bool may_omit_lost_names = false);
+// Fails with kDataLost if the snapshot has lost objects, attributes or the names of keys, unless
+// `omit_lost` is set. Lost array elements are never omitted: the copy's read of them fails.
+Task<Result<CopyPlan>> plan_copy(const SnapshotReader& snapshot, bool omit_lost = false);
+Result<CopyPlan> plan_copy(const Snapshot& snapshot, bool omit_lost = false);
+
+// Returns those omissions of a plan that are whole objects or attributes of the container.
+Result<std::vector<std::string>> list_lost_names(const Snapshot& snapshot);
 
 // Prefixes the message of an error with the object's name.
 Status add_object_name(const Status& status, std::string_view name);

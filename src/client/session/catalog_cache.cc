@@ -17,10 +17,13 @@ constexpr size_t kMaxEntryCount = 65'536;
 Result<ObjectState> decode_object_state(std::string_view name,
                                         const std::optional<std::string>& value) {
   if (!value) return ObjectState();
-  auto spec = decode_catalog_entry(name, *value);
+  EpochNumber write_epoch = 0;
+  auto spec = decode_catalog_entry(name, *value, &write_epoch);
   RETURN_IF_ERROR(spec);
-  return ObjectState{
-      .exists = true, .array = *std::move(spec), .absent_at = decode_absent_epoch(*value)};
+  return ObjectState{.exists = true,
+                     .array = *std::move(spec),
+                     .absent_at = decode_absent_epoch(*value),
+                     .write_epoch = write_epoch};
 }
 
 std::optional<ObjectState> find_listed_object(const CatalogListing& listing,

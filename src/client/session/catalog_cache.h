@@ -19,6 +19,8 @@ struct ObjectState {
   // It does not exist, but a lost epoch may have left data under its name; see read/lost_names.h.
   bool may_have_remains = false;
   EpochNumber absent_at = 0;  // See wire::CatalogValue. Also for a name that does not exist.
+  // See wire::CatalogValue. Outdated in a CatalogCache, whose entries outlive their epoch.
+  EpochNumber write_epoch = 0;
 };
 using ObjectStates = std::map<std::string, ObjectState>;  // By object name.
 

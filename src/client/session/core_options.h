@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "protocol/schema/common.pb.h"
+#include "runtime/network/credentials.h"
 #include "runtime/runtime.h"
 
 namespace epochstore::client {
@@ -23,6 +24,7 @@ struct CoreOptions {
   std::shared_ptr<AgentConnector> agent_connector;  // If null, the client never uses an agent.
   std::shared_ptr<BatchMemory> batch_memory;        // If null, batches are in private memory.
   bool prunes_pins = true;
+  ClusterId cluster_id{};
 };
 
 }  // namespace epochstore::client

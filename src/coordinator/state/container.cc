@@ -117,6 +117,11 @@ Container::Container(const stored::Container& saved)
     retention_.add_reference(commit.epoch());
     for (const EpochNumber epoch : commit.dropped_epochs()) retention_.add_reference(epoch);
   }
+  // `cluster rebuild-log --commit` can have added a commit.
+  if (info_.restart_choice().highest_committed_epoch() != get_committed_epoch()) {
+    info_.clear_restart_choice();
+  }
+  if (info_.restart_choice().has_epoch()) retention_.add_reference(info_.restart_choice().epoch());
 }
 
 stored::Container Container::save_state() const {
@@ -412,6 +417,7 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
   retain_replicated_epoch(epoch, command);
   retain_visible_commit();
   apply_name_change(command.epoch(), command.name_change());
+  replace_restart_choice(std::nullopt);
   info_.set_highest_committed_epoch(command.epoch());
   advance_next_epoch(command.epoch());
   info_.set_commit_unix_ms(context.unix_ms);
@@ -420,7 +426,7 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
       [&](EpochNumber dropped_epoch) { retain_until_publication(dropped_epoch); });
   wire::EpochInfo info = epoch.describe_epoch();
   info.set_min_copy_count(*min_copy_count);
-  record_writes(epoch, command, context);
+  record_writes(epoch, command);
   ownership_.record_commit(epoch.get_run_id(), command.epoch());
   close_epoch(std::move(info), wire::EpochInfo::COMMITTED, context);
   return {};

@@ -66,7 +66,7 @@ class Container {
 
   Status update_settings(const wire::ContainerSettings& settings, ApplyContext& context);
   void record_name_digest(const wire::RecordNameDigestRequest& request, ApplyContext& context);
-  void record_accepted_loss() { info_.set_has_accepted_loss(true); }
+  Status update_container(const wire::UpdateContainerRequest& request, ApplyContext& context);
 
   Status check_takeover(const wire::TakeOverRequest& request) const;
   Result<wire::TakeOverResponse> take_over(const wire::TakeOverRequest& request,
@@ -166,12 +166,9 @@ class Container {
   Status abort_on_conflict(const OpenEpoch& epoch, ApplyContext& context);
   void apply_name_change(EpochNumber epoch, const wire::NameChange& change);
   void append_name_digest(wire::NameDigest digest);
-  void record_writes(const OpenEpoch& epoch, const stored::CommitEpoch& command,
-                     ApplyContext& context);
-  // See wire::TakeOverResponse.
-  std::vector<EpochNumber> list_restart_candidates() const;
-  // Sets wire::PinInfo::recovery_epoch where last_full_epoch has passed the loss.
-  void record_recovery_epochs(ApplyContext& context);
+  void record_writes(const OpenEpoch& epoch, const stored::CommitEpoch& command);
+  // The epoch of a new `choice` must be retained.
+  void replace_restart_choice(std::optional<wire::RestartChoice> choice);
   Status apply_takeover(const wire::TakeOverRequest& request, ApplyContext& context);
   // A launch that was killed during its restart cannot release its pin, and a live one still reads.
   void fence_restart_pin(uint64_t fenced_pin, ApplyContext& context);

@@ -114,12 +114,11 @@ Result<wire::PinInfo> Container::create_named_snapshot(
     const wire::CreateNamedSnapshotRequest& request, ApplyContext& context) {
   RETURN_IF_ERROR(validate_name("snapshot name", request.name()));
   const auto& snapshots = retention_.get_named_snapshots();
-  const wire::PinInfo* existing = find_or_null(snapshots, request.name());
-  if (existing && (request.last_lost_epoch() == 0 || existing->epoch() != request.epoch())) {
+  if (const wire::PinInfo* existing = find_or_null(snapshots, request.name())) {
     return make_error(ErrorCode::kAlreadyExists, "snapshot {} already exists, at epoch {}",
                       quote_text(request.name()), existing->epoch());
   }
-  if (!existing && snapshots.size() >= Retention::kMaxNamedSnapshotCount) {
+  if (snapshots.size() >= Retention::kMaxNamedSnapshotCount) {
     return make_error(ErrorCode::kLimitExceeded, "container {} has {} named snapshots, the limit",
                       quote_text(get_name()), Retention::kMaxNamedSnapshotCount);
   }
@@ -129,11 +128,7 @@ Result<wire::PinInfo> Container::create_named_snapshot(
   snapshot.set_acquire_unix_ms(context.unix_ms);
   RETURN_IF_ERROR(check_epoch_is_retained(snapshot.epoch()));
   RETURN_IF_ERROR(admit_held_epoch(snapshot.epoch(), /*is_pin=*/false, context));
-  snapshot.set_last_lost_epoch(
-      std::max(request.last_lost_epoch(), existing ? existing->last_lost_epoch() : 0));
-  snapshot.set_has_lost_names(request.has_lost_names() || (existing && existing->has_lost_names()));
   retention_.add_named_snapshot(snapshot);
-  if (snapshot.has_lost_names()) record_recovery_epochs(context);
   context.changes.containers.insert(get_id());
   context.changes.snapshot_containers.insert(get_id());
   return snapshot;

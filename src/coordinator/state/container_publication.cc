@@ -12,7 +12,6 @@ void Container::retain_visible_commit() {
   stored::SupersededCommit& commit = superseded_commits_.emplace_back();
   commit.set_epoch(get_committed_epoch());
   commit.set_commit_unix_ms(info_.commit_unix_ms());
-  commit.set_last_full_epoch(info_.last_full_epoch());
   retention_.add_reference(commit.epoch());
 }
 
@@ -87,7 +86,6 @@ void Container::hide_unpublished_commits(wire::ContainerInfo& info) const {
   const stored::SupersededCommit& visible = superseded_commits_.front();
   info.set_highest_committed_epoch(visible.epoch());
   info.set_commit_unix_ms(visible.commit_unix_ms());
-  info.set_last_full_epoch(visible.last_full_epoch());
   if (info.replicated_epoch() > visible.epoch()) info.set_replicated_epoch(visible.epoch());
   const auto& epochs = info.retained_epochs();
   const auto count =

@@ -1,4 +1,6 @@
-// How a container keeps runs apart: the takeover, and the identity of an epoch.
+// How a container keeps runs apart: the takeover, the restart choice, and the identity of an epoch.
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "common/error.h"
@@ -6,7 +8,6 @@
 #include "coordinator/state/container.h"
 #include "coordinator/state/validation.h"
 #include "protocol/container_record.h"
-#include "protocol/current_loss.h"
 #include "protocol/data/catalog.h"
 
 namespace epochstore::coordinator {
@@ -73,56 +74,46 @@ Status Container::check_join(const wire::JoinEpochRequest& request) const {
   return open_epochs_.contains(request.epoch()) ? Status() : ownership_.check_new_epoch(request);
 }
 
-void Container::record_writes(const OpenEpoch& epoch, const stored::CommitEpoch& command,
-                              ApplyContext& context) {
+void Container::record_writes(const OpenEpoch& epoch, const stored::CommitEpoch& command) {
   WriteSet creations;
   creations.add_writes(command.implicit_creations());
   write_history_.add_commit(command.epoch(), epoch.get_run(), epoch.get_writes().writes);
   write_history_.add_commit(command.epoch(), epoch.get_run(), creations);
-  const bool is_independent = !epoch.get_writes().read_epoch;
-  if (is_independent && epoch.get_run_id() == ownership_.get_state().owner_run_id()) {
-    info_.set_last_full_epoch(command.epoch());
-    record_recovery_epochs(context);
-  }
 }
 
-std::vector<EpochNumber> Container::list_restart_candidates() const {
-  // The response waits for the publication.
-  std::vector<EpochNumber> epochs = list_epochs_retained_after_publication();
-  EpochNumber oldest = get_committed_epoch();
-  bool has_current_loss = false;
-  for (const auto& [name, snapshot] : retention_.get_named_snapshots()) {
-    const bool is_current =
-        is_loss_current(snapshot, info_.last_full_epoch(), get_committed_epoch());
-    // The epochs before a current loss can have an earlier one.
-    if (!is_current && snapshot.last_lost_epoch() == 0) continue;
-    has_current_loss |= is_current && snapshot.epoch() < get_committed_epoch();
-    oldest = std::min(oldest, snapshot.epoch());
-    if (!snapshot.has_lost_names()) continue;
-    const EpochNumber end = std::max(snapshot.recovery_epoch(), snapshot.last_lost_epoch() + 1);
-    std::erase_if(epochs, [&](EpochNumber epoch) {
-      return epoch > snapshot.epoch() && (is_current || epoch < end);
-    });
+void Container::replace_restart_choice(std::optional<wire::RestartChoice> choice) {
+  if (choice) retention_.add_reference(choice->epoch());
+  if (info_.restart_choice().has_epoch()) {
+    retain_until_publication(info_.restart_choice().epoch());
+    retention_.drop_reference(info_.restart_choice().epoch());
   }
-  if (!has_current_loss) return {};
-  std::erase_if(epochs, [&](EpochNumber epoch) { return epoch < oldest; });
-  std::ranges::reverse(epochs);
-  return epochs;
+  info_.clear_restart_choice();
+  if (!choice) return;
+  choice->set_highest_committed_epoch(get_committed_epoch());
+  *info_.mutable_restart_choice() = *std::move(choice);
 }
 
-void Container::record_recovery_epochs(ApplyContext& context) {
-  std::vector<wire::PinInfo> recovered;
-  for (const auto& [name, snapshot] : retention_.get_named_snapshots()) {
-    if (snapshot.has_lost_names() && snapshot.recovery_epoch() == 0 &&
-        snapshot.last_lost_epoch() < info_.last_full_epoch()) {
-      recovered.push_back(snapshot);
-    }
+Status Container::update_container(const wire::UpdateContainerRequest& request,
+                                   ApplyContext& context) {
+  const wire::RestartChoice& choice = request.restart_choice();
+  if (choice.has_epoch()) RETURN_IF_ERROR(check_epoch_is_retained(choice.epoch()));
+  // The new settings may release the chosen epoch.
+  if (choice.has_epoch()) retention_.add_reference(choice.epoch());
+  const absl::Cleanup release_epoch = [&] {
+    if (choice.has_epoch()) retention_.drop_reference(choice.epoch());
+  };
+  RETURN_IF_ERROR(update_settings(request.settings(), context));
+  if (request.has_restart_choice()) {
+    const bool needs_copy =
+        choice.has_epoch() && (choice.epoch() != get_committed_epoch() || choice.omits_lost());
+    replace_restart_choice(needs_copy ? std::optional(choice) : std::nullopt);
   }
-  for (wire::PinInfo& snapshot : recovered) {
-    snapshot.set_recovery_epoch(info_.last_full_epoch());
-    retention_.add_named_snapshot(std::move(snapshot));
-    context.changes.snapshot_containers.insert(get_id());
+  if (request.has_accepted_loss()) {
+    info_.set_has_accepted_loss(true);
+    // The operator has seen and confirmed only the omissions of earlier losses.
+    if (info_.has_restart_choice()) info_.mutable_restart_choice()->clear_omits_lost();
   }
+  return {};
 }
 
 Status Container::check_takeover(const wire::TakeOverRequest& request) const {
@@ -149,11 +140,9 @@ void Container::fence_restart_pin(uint64_t fenced_pin, ApplyContext& context) {
 }
 
 Status Container::apply_takeover(const wire::TakeOverRequest& request, ApplyContext& context) {
-  const std::vector<EpochNumber> candidates = list_restart_candidates();
   wire::AcquirePinRequest pin;
   pin.set_pin(request.pin());
-  pin.set_epoch(candidates.empty() ? get_committed_epoch() : candidates.back());
-  if (request.has_restart_epoch()) pin.set_epoch(request.restart_epoch());
+  pin.set_epoch(get_committed_epoch());
   *pin.mutable_holder() = request.process();
   RETURN_IF_ERROR(validate_takeover(request));
   RETURN_IF_ERROR(validate_acquire(pin));
@@ -177,6 +166,7 @@ Status Container::apply_takeover(const wire::TakeOverRequest& request, ApplyCont
   wire::TakeOverResponse response;
   response.set_restart_epoch(pin.epoch());
   response.set_next_epoch(info_.next_epoch());
+  if (info_.has_restart_choice()) *response.mutable_restart_choice() = info_.restart_choice();
   response.set_writer_timeout_ms(request.writer_timeout_ms() != 0
                                      ? request.writer_timeout_ms()
                                      : get_settings().writer_timeout_ms());
@@ -189,10 +179,7 @@ Status Container::apply_takeover(const wire::TakeOverRequest& request, ApplyCont
 Result<wire::TakeOverResponse> Container::take_over(const wire::TakeOverRequest& request,
                                                     ApplyContext& context) {
   RETURN_IF_ERROR(apply_takeover(request, context));
-  wire::TakeOverResponse response = ownership_.get_state().takeover();
-  response.set_highest_committed_epoch(get_committed_epoch());
-  for (const EpochNumber epoch : list_restart_candidates()) response.add_restart_candidates(epoch);
-  return response;
+  return ownership_.get_state().takeover();
 }
 
 }  // namespace epochstore::coordinator

@@ -39,8 +39,6 @@ Status check_log_space(const stored::Request& request, const Container* containe
       request.has_full_manifests() &&
       (message.has_create_container() || message.has_create_named_snapshot());
   if (!lacks_manifest_space && !is_refused(request, container)) return {};
-  // `loss accept` only marks the existing snapshot.
-  if (has_existing_name && message.create_named_snapshot().last_lost_epoch() != 0) return {};
   // The messages are short, since the call table stores one for each caller.
   if (has_existing_name) return {ErrorCode::kAlreadyExists, "the name already exists"};
   return {ErrorCode::kNoSpace, lacks_manifest_space ? "the servers' drives are full"

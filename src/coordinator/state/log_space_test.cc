@@ -38,9 +38,6 @@ TEST_F(LogSpaceTest, RefusesOnlyNewNamesForSpace) {
     EXPECT_THAT(create_container("old", flags), has_code(kAlreadyExists));
     EXPECT_THAT(create_snapshot("name: 'new'", flags), has_code(kNoSpace));
     EXPECT_THAT(create_snapshot("name: 'old'", flags), has_code(kAlreadyExists));
-    const Reply reply = create_snapshot("name: 'old' epoch: 0 last_lost_epoch: 3", flags);
-    ASSERT_THAT(reply, is_ok());
-    EXPECT_EQ(reply->pin_info().last_lost_epoch(), 3);
   }
 }
 

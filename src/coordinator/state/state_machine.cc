@@ -430,8 +430,7 @@ Reply StateMachine::apply_container_request(const Message& request, ApplyContext
       return make_reply(
           container.delete_named_snapshot(request.delete_named_snapshot().name(), context));
     case Message::kUpdateContainer:
-      RETURN_IF_ERROR(container.update_settings(request.update_container().settings(), context));
-      if (request.update_container().has_accepted_loss()) container.record_accepted_loss();
+      RETURN_IF_ERROR(container.update_container(request.update_container(), context));
       return make_reply(Result(container.describe_container()), &Message::mutable_container_info);
     case Message::kDeleteContainer:
       RETURN_IF_ERROR(container.check_deletion(request.delete_container().force()));

@@ -380,15 +380,48 @@ TEST_F(StateMachineTest, LowerRetainCountReleasesEpochsAtThePublication) {
   EXPECT_THAT(list_visible_epochs(), ElementsAre(3, 4));
 }
 
-TEST_F(StateMachineTest, TakeoverListsNoCandidateThatThePublicationReleases) {
-  commit_epoch(1);
-  expect_success(
-      parse_text("create_named_snapshot <container: 1 name: 'loss' last_lost_epoch: 4>"));
-  for (const EpochNumber epoch : {2, 3}) commit_epoch(epoch);
+TEST_F(StateMachineTest, RestartChoiceRetainsItsEpochUntilTheNextCommitIsPublished) {
+  for (const EpochNumber epoch : {1, 2, 3}) commit_epoch(epoch);
+  expect_refusal(parse_text("update_container <container: 1 restart_choice <epoch: 1>>"),
+                 kSnapshotReleased);
+  expect_refusal(parse_text("update_container <container: 1 restart_choice <epoch: 4>>"),
+                 kNotFound);
+  expect_success(parse_text(
+      "update_container <container: 1 settings <retain_count: 1> restart_choice <epoch: 2>>"));
+  state_ = *StateMachine::restore_snapshot(save_snapshot(state_));
+  EXPECT_THAT(list_visible_epochs(), ElementsAre(2, 3));
+
+  const Reply reply = apply_request(parse_text("take_over <container: 1 run_id: 'run' pin: 7>"));
+  EXPECT_EQ(reply->take_over_response().restart_epoch(), 3);
+  EXPECT_EQ(reply->take_over_response().restart_choice().epoch(), 2);
+  expect_success(parse_text("release_pin <container: 1 pin: 7>"));
+  expect_success(parse_text("end_run <container: 1 run_id: 'run' owner_generation: 1>"));
   seal_epoch(4);
   ASSERT_THAT(apply_command(make_commit(4)), is_ok());
-  const Reply reply = apply_request(parse_text("take_over <container: 1 run_id: 'model' pin: 7>"));
-  EXPECT_THAT(reply->take_over_response().restart_candidates(), ElementsAre(4, 3, 1));
+  EXPECT_FALSE(get_container().get_info().has_restart_choice());
+  EXPECT_THAT(list_visible_epochs(), ElementsAre(2, 3));
+  publish_epoch(4);
+  EXPECT_THAT(list_visible_epochs(), ElementsAre(4));
+}
+
+TEST_F(StateMachineTest, RestartChoiceThatNeedsNoCopyEndsTheEarlierOne) {
+  for (const EpochNumber epoch : {1, 2}) commit_epoch(epoch);
+  for (const char* fields : {"", "epoch: 2"}) {
+    expect_success(parse_text("update_container <container: 1 restart_choice <epoch: 1>>"));
+    expect_success(parse_text("update_container <container: 1 restart_choice <{}>>", fields));
+    EXPECT_FALSE(get_container().get_info().has_restart_choice());
+    EXPECT_EQ(get_container().get_retention().get_reference_count(1), 1);
+  }
+}
+
+TEST_F(StateMachineTest, AcceptedLossWithdrawsTheConsentToOmissions) {
+  commit_epoch(1);
+  expect_success(
+      parse_text("update_container <container: 1 restart_choice <epoch: 1 omits_lost: true>>"));
+  EXPECT_TRUE(get_container().get_info().restart_choice().omits_lost());
+  expect_success(parse_text("update_container <container: 1 has_accepted_loss: true>"));
+  EXPECT_EQ(get_container().get_info().restart_choice().epoch(), 1);
+  EXPECT_FALSE(get_container().get_info().restart_choice().omits_lost());
 }
 
 TEST_F(StateMachineTest, PinsAreIdempotent) {

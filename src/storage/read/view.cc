@@ -110,8 +110,9 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
 
   Status make_loss_error(std::string_view subject) const {
     return make_error(ErrorCode::kDataLost,
-                      "at epoch {}, group {} has lost {}; it stays unreadable until a later epoch "
-                      "overwrites or deletes it",
+                      "at epoch {}, group {} has lost {}. A job can restart from an earlier epoch "
+                      "after `epochstore container set --restart-from`. The data stays unreadable "
+                      "until a later epoch overwrites or deletes it",
                       epoch_, source_.id.group, subject);
   }
   Status make_lost_key_error(const KeyVersions& versions) const {
