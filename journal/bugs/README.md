@@ -221,21 +221,23 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | Status | Bug |
 |---|---|
 | open | [Damage in different aggregated epochs is declared lost](losses/aggregated-epochs-declared-lost.md) |
-| open | [A restart discards an epoch that `rebuild-log --commit` has kept](losses/confirmed-commit-is-no-full-checkpoint.md) |
-| open | [A restart skips the full checkpoints between a loss of names and a damaged newest checkpoint (open)](losses/late-loss-skips-full-checkpoints.md) |
 | limit | [A rollback or discard after a loss left records under names that it did not know](losses/unnamed-records-remain.md) |
 | fixed | [A verification kept reading after its caller had disconnected](losses/abandoned-verification-continues.md) |
 | fixed | [Aggregation dropped a punch over lost data](losses/aggregation-restores-punched-loss.md) |
 | fixed | [One bad sector kept a server from starting](losses/bad-sector-prevents-start.md) |
 | fixed | [Restoring an array from a `before-loss` snapshot aborted at every attempt](losses/cached-definition-outlives-loss.md) |
+| fixed | [A restart discards an epoch that `rebuild-log --commit` has kept](losses/confirmed-commit-is-no-full-checkpoint.md) |
 | fixed | [One bad byte made a server discard intact committed data](losses/damage-discards-committed-data.md) |
 | fixed | [Deleting a small array left its loss markers in other groups](losses/deletion-leaves-loss-markers.md) |
+| fixed | [After `loss discard --no-snapshot`, a relaunch silently lacked an array](losses/discard-without-snapshot-hides-object.md) |
 | fixed | [An earlier loss kept a nearly full group from reporting a second one](losses/earlier-loss-hides-second-loss.md) |
 | fixed | [A snapshot that one server holds whole was declared lost](losses/intact-snapshot-declared-lost.md) |
 | fixed | [`verify` and salvages of large values exceeded the memory budget](losses/large-values-exceed-memory-in-salvage.md) |
+| fixed | [A restart skips the full checkpoints between a loss of names and a damaged newest checkpoint](losses/late-loss-skips-full-checkpoints.md) |
 | fixed | [`loss accept` succeeded without a rebuild, or never ended](losses/loss-accept-follows-one-report.md) |
 | fixed | [`loss accept` waited for a member whose flush kept failing](losses/loss-accept-waits-for-failing-flush.md) |
 | fixed | [After `loss accept`, declaring a name marked new data as lost](losses/loss-marker-covers-new-data.md) |
+| fixed | [After two losses, a relaunch loaded step 1 instead of step 19](losses/lost-attributes-skip-checkpoints.md) |
 | fixed | [After `loss accept`, lost data read as zeros or as absent](losses/lost-data-reads-as-absent.md) |
 | fixed | [A restart discarded intact epochs after `loss accept` of recovered data](losses/recovered-loss-keeps-snapshot.md) |
 | fixed | [After `loss discard`, a restart loaded a checkpoint without the lost objects](losses/restart-loads-epoch-of-discard.md) |

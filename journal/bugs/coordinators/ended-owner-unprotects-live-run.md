@@ -9,4 +9,4 @@ Status: fixed
 - **Fix (log format 7).** The state keeps the displaced run until the next epoch or takeover. It is active again once the owner ends or
   exits, or once the leader logs `SuspendOwner` for the owner's silence. Until then, no verdict says that the owner is dead.
 - **Cost.** One log entry per such silence.
-- **Tests.** `*DisplacedRun*` in `TakeoverTest` and `OwnershipTest`.
+- **Tests.** `*DisplacedRun*` in `TakeoverTest` and `RunTableTest`.

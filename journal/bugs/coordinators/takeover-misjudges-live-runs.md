@@ -15,7 +15,7 @@ Found by the model testers `history`, `tools` and `control`.
 
 **Cost.** A few timer entries in the log after a run ends without releasing the container, and two more per election. A relaunch waits for both processes of an owner.
 
-**Tests.** `TakeoverTest`; in `OwnershipTest`: `OwnerOutlivesTheWorkerThatOpenedItsEpoch`, `YieldingTakeoverFencesNoLiveRun`,
+**Tests.** `TakeoverTest`; in `RunTableTest`: `OwnerOutlivesTheWorkerThatOpenedItsEpoch`, `YieldingTakeoverFencesNoLiveRun`,
 `TakeoverThatNamesARunFencesNoOther` and `ReplacedRunStaysFencedAfterOneRankOpenedAnotherEpoch`.
 The tester's script for the probe epoch waits for that epoch, and so cannot run any more. `test_rollback_after_another_run_aborts_no_epoch`
 replaces it: the command uses no epoch but its own. The repetition by rank 0 has no test.

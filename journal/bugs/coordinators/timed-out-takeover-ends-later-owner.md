@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** after a timeout, the client ends the run with the generation that its takeover would have produced. If that takeover was
   never applied, a relaunch with the same `run_id` has this generation.
 - **Fix:** the request names the takeover's random pin, and applies only to that takeover.
-- **Test:** `OwnershipTest.EndOfAnUnappliedTakeoverKeepsALaterOwnerWithTheSameRunId`.
+- **Test:** `RunTableTest.EndOfAnUnappliedTakeoverKeepsALaterOwnerWithTheSameRunId`.

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** the log kept only the run's first lost epoch, and a query after that one lifted the fence.
 - **Fix:** it keeps the first and the last, and only a query or commit after the last lifts the fence.
 - **Cost:** one more field in log format 5.
-- **Test:** `OwnershipTest.RunThatLosesASecondEpochIsFencedAgain`.
+- **Test:** `RunTableTest.RunThatLosesASecondEpochIsFencedAgain`.

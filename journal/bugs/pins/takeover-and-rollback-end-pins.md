@@ -30,10 +30,10 @@ Status: open
   (`test_dataset_that_a_process_pool_opened_keeps_its_pin`), and a borrower prevented its container's deletion
   (`test_deleted_container_is_not_an_absent_key_or_object`). Both are ordinary use, so it was not kept. A pin that ends with the holder's release but
   survives its pruning was not built: those workers would still keep a killed job's epoch.
-- **Changed tests:** `OwnershipTest.TakeoverEndsOnlyTheRestartPinOfTheRunThatItFences` and the launch checker required the bug. The checker
+- **Changed tests:** `RunTableTest.TakeoverEndsOnlyTheRestartPinOfTheRunThatItFences` and the launch checker required the bug. The checker
   now requires that the pin stays. `FencedOwnerKeepsItsRestartSnapshotUntilItIsSilentForEpochTimeout` required the end of a paused holder's
   pin. `FencedPinOnHalfFullServersEndsOnceItsHolderIsSilentForEpochTimeout` has its schedule. It replaces
   `OldestOfThreeFencedPinsEndsOnceAllAreSilentForEpochTimeout`, which required the bug of the fourth fix.
 - **Tests:** that one, `FencedOwnerKeepsItsRestartSnapshotDuringALongPause`, `PausedFencedOwnerKeepsItsRestartSnapshotWhileLaterOwnersAreSilentToo` and the `PinOfASilentFencedOwner*` and `QuotaEndsNoSilentPin*` tests of `TakeoverTest`;
-  `OwnershipTest.TakeoverEndsOnlyTheRestartPinOfAnOwnerThatHasExited`; the two `test_rollback_to_*` tests.
+  `RunTableTest.TakeoverEndsOnlyTheRestartPinOfAnOwnerThatHasExited`; the two `test_rollback_to_*` tests.
 - **Expected to fail:** `test_borrowed_snapshot_is_readable_after_its_holder_is_killed` in `tests/system/test_rollback.py`.

@@ -13,7 +13,7 @@ ContactTable::ClientKey get_client(const stored::Ownership::Process& process) {
 
 // Calls `visit` with the id, the holder and the holder's timeout of each one that is still held.
 void visit_fenced_pins(const Container& container, auto visit) {
-  for (const uint64_t id : container.get_ownership().get_state().fenced_pins()) {
+  for (const uint64_t id : container.get_runs().get_state().fenced_pins()) {
     const stored::Pin* pin = find_or_null(container.get_retention().get_pins(), id);
     if (!pin) continue;
     visit(id, ContactTable::ClientKey(pin->credential(), pin->info().holder().client_id()),
@@ -31,23 +31,22 @@ bool ActiveRunMonitor::has_timed_out(const ContactTable::ClientKey& client,
          context_.extend_timeout(timeout, contacts_.get_time()) == timeout;
 }
 
-void ActiveRunMonitor::set_verdict(const Ownership& ownership,
-                                   wire::LivenessCheck& liveness) const {
+void ActiveRunMonitor::set_verdict(const RunTable& runs, wire::LivenessCheck& liveness) const {
   // The margin excludes a heartbeat that was in transit when the requester began to wait.
   const auto get_age_ms = [&](Time time) -> uint64_t {
     return (context_.runtime.get_time() - time + context_.settings.suspect_timeout) /
            milliseconds(1);
   };
   // After a silent owner's suspension, the displaced run gets a verdict of its own.
-  bool is_dead = !ownership.get_state().has_displaced_run();
+  bool is_dead = !runs.get_state().has_displaced_run();
   liveness.set_is_alive(false);
-  for (const stored::Ownership::Process& process : ownership.list_active_processes()) {
+  for (const stored::Ownership::Process& process : runs.list_active_processes()) {
     if (has_timed_out(get_client(process), milliseconds(process.timeout_ms()))) continue;
     is_dead = false;
     const std::optional<Time> time = contacts_.get_contact(get_client(process)).monotonic_time;
     if (time && get_age_ms(*time) < liveness.waited_ms()) liveness.set_is_alive(true);
   }
-  liveness.set_client_id(is_dead || liveness.is_alive() ? ownership.get_active_client() : 0);
+  liveness.set_client_id(is_dead || liveness.is_alive() ? runs.get_active_client() : 0);
 }
 
 bool ActiveRunMonitor::needs_space(const Container& container) const {
@@ -114,29 +113,29 @@ bool ActiveRunMonitor::expire_silent_pins(const Container& container) {
 }
 
 void ActiveRunMonitor::resume_owner_if_alive(const Container& container) {
-  const Ownership& ownership = container.get_ownership();
-  const stored::Ownership::Process& owner = ownership.get_state().owner_process();
+  const RunTable& runs = container.get_runs();
+  const stored::Ownership::Process& owner = runs.get_state().owner_process();
   const uint64_t id = container.get_id();
-  if (!ownership.has_inactive_owner() || !contacts_.get_contact(get_client(owner)).monotonic_time ||
+  if (!runs.has_inactive_owner() || !contacts_.get_contact(get_client(owner)).monotonic_time ||
       has_timed_out(get_client(owner), milliseconds(owner.timeout_ms()))) {
     return;
   }
   stored::Command command;
   command.mutable_resume_owner()->set_container(id);
-  command.mutable_resume_owner()->set_owner_generation(ownership.get_generation());
+  command.mutable_resume_owner()->set_owner_generation(runs.get_generation());
   propose_run_change(id, std::move(command));
 }
 
 void ActiveRunMonitor::suspend_owner_if_silent(const Container& container) {
-  const Ownership& ownership = container.get_ownership();
-  const stored::Ownership::Process& owner = ownership.get_state().owner_process();
-  if (!ownership.get_state().has_displaced_run() ||
+  const RunTable& runs = container.get_runs();
+  const stored::Ownership::Process& owner = runs.get_state().owner_process();
+  if (!runs.get_state().has_displaced_run() ||
       !has_timed_out(get_client(owner), milliseconds(owner.timeout_ms()))) {
     return;
   }
   stored::Command command;
   command.mutable_suspend_owner()->set_container(container.get_id());
-  command.mutable_suspend_owner()->set_owner_generation(ownership.get_generation());
+  command.mutable_suspend_owner()->set_owner_generation(runs.get_generation());
   propose_run_change(container.get_id(), std::move(command));
 }
 
@@ -158,7 +157,7 @@ void ActiveRunMonitor::handle_tick() {
 
 void ActiveRunMonitor::collect_timers(TimerSet& timers) const {
   for (const auto& [id, container] : context_.state.get_containers()) {
-    for (const auto& process : container.get_ownership().list_monitored_processes()) {
+    for (const auto& process : container.get_runs().list_monitored_processes()) {
       contacts_.collect_silence(get_client(process), milliseconds(process.timeout_ms()), timers);
     }
     visit_fenced_pins(container, [&](uint64_t /*pin*/, const auto& holder, Duration timeout) {
@@ -174,13 +173,13 @@ Status ActiveRunMonitor::add_verdict(wire::Message& request) const {
       find_or_null(context_.state.get_containers(),
                    is_join ? request.join_epoch().container() : request.take_over().container());
   if (!container) return {};
-  const Ownership& ownership = container->get_ownership();
+  const RunTable& runs = container->get_runs();
   Status status;
   if (is_join) {
-    set_verdict(ownership, *request.mutable_join_epoch()->mutable_run()->mutable_liveness());
+    set_verdict(runs, *request.mutable_join_epoch()->mutable_run()->mutable_liveness());
     status = container->check_join(request.join_epoch());
   } else {
-    set_verdict(ownership, *request.mutable_take_over()->mutable_liveness());
+    set_verdict(runs, *request.mutable_take_over()->mutable_liveness());
     status = container->check_takeover(request.take_over());
   }
   return status.code() == ErrorCode::kUnavailable ? status : Status();

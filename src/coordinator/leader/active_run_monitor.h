@@ -5,7 +5,7 @@
 
 namespace epochstore::coordinator {
 
-// Judges whether each container's active run (state/ownership.h) is alive. It is alive if one of
+// Judges whether each container's active run (state/run_table.h) is alive. It is alive if one of
 // its processes has sent a heartbeat since the requester began to wait, so a job that was just
 // killed never counts as alive. It is dead once they have been silent for their writer_timeout.
 //
@@ -33,7 +33,7 @@ class ActiveRunMonitor {
     return contacts_.get_time() - contacts_.get_contact(client).time;
   }
   bool has_timed_out(const ContactTable::ClientKey& client, Duration timeout) const;
-  void set_verdict(const Ownership& ownership, wire::LivenessCheck& liveness) const;
+  void set_verdict(const RunTable& runs, wire::LivenessCheck& liveness) const;
   void resume_owner_if_alive(const Container& container);
   void suspend_owner_if_silent(const Container& container);
   void propose_run_change(uint64_t container, stored::Command command);

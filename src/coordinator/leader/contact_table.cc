@@ -65,8 +65,8 @@ void ContactTable::erase_unused_entries() {
     ++visited_count;
   };
   for (const auto& [id, container] : context_.state.get_containers()) {
-    const stored::Ownership& ownership = container.get_ownership().get_state();
-    for (const auto& process : container.get_ownership().list_monitored_processes())
+    const stored::Ownership& ownership = container.get_runs().get_state();
+    for (const auto& process : container.get_runs().list_monitored_processes())
       keep_contact(process.credential(), process.identity().client_id());
     keep_contact(ownership.owner_process().credential(),
                  ownership.owner_process().identity().client_id());

@@ -106,7 +106,7 @@ Container::Container(const stored::Container& saved)
       profiles_(saved.profiles()),
       retention_(saved.retention()),
       write_history_(saved),
-      ownership_(saved.ownership()),
+      runs_(saved.ownership()),
       opening_positions_(saved.opening_positions().begin(), saved.opening_positions().end()),
       histories_(saved.histories()) {
   for (const auto& epoch : saved.open_epochs()) open_epochs_.try_emplace(epoch.epoch(), epoch);
@@ -132,7 +132,7 @@ stored::Container Container::save_state() const {
   *saved.mutable_profiles() = profiles_.save_state();
   *saved.mutable_retention() = retention_.save_state();
   *saved.mutable_write_history() = write_history_.save_state();
-  *saved.mutable_ownership() = ownership_.get_state();
+  *saved.mutable_ownership() = runs_.get_state();
   saved.mutable_opening_positions()->Add(opening_positions_.begin(), opening_positions_.end());
   *saved.mutable_total() = encode_digest(total_digest_);
   saved.set_published_epoch(published_epoch_);
@@ -220,9 +220,9 @@ Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochReque
   response.set_may_conflict(may_conflict(epoch));
   if (request.has_run()) {
     if (is_new_epoch) {
-      ownership_.record_new_epoch(request, timeout_ms, context.principal.credential_id);
+      runs_.record_new_epoch(request, timeout_ms, context.principal.credential_id);
     }
-    response.set_is_active_process(ownership_.is_active_client(request.process().client_id()));
+    response.set_is_active_process(runs_.is_active_client(request.process().client_id()));
   }
   return response;
 }
@@ -323,7 +323,7 @@ Result<wire::EpochInfo> Container::abort_epoch(const wire::AbortEpochRequest& re
       epoch->list_rank(request.rank(), info);
       detail = describe_rank(info.ranks(0)) + " aborted it";
     } else {
-      ownership_.record_lost_epoch(epoch->get_run_id(), request.epoch());
+      runs_.record_lost_epoch(epoch->get_run_id(), request.epoch());
     }
     if (!request.reason().empty()) detail += ": " + request.reason().substr(0, kMaxReasonBytes);
     info.set_detail(std::move(detail));
@@ -345,7 +345,7 @@ Status Container::abort_epoch(const stored::AbortEpoch& command, ApplyContext& c
     if (info.ranks().empty()) return {ErrorCode::kConflict, "the blamed ranks have finished"};
     detail += ": " + describe_rank(info.ranks(0));
     if (info.rank_count() > 1) detail += fmt::format(" and {} more", info.rank_count() - 1);
-    ownership_.record_lost_epoch(epoch->get_run_id(), command.epoch());
+    runs_.record_lost_epoch(epoch->get_run_id(), command.epoch());
   }
   info.set_detail(std::move(detail));
   abort_with_dependents(std::move(info), context);
@@ -427,7 +427,7 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
   wire::EpochInfo info = epoch.describe_epoch();
   info.set_min_copy_count(*min_copy_count);
   record_writes(epoch, command);
-  ownership_.record_commit(epoch.get_run_id(), command.epoch());
+  runs_.record_commit(epoch.get_run_id(), command.epoch());
   close_epoch(std::move(info), wire::EpochInfo::COMMITTED, context);
   return {};
 }
@@ -469,7 +469,7 @@ wire::ContainerInfo Container::describe_container() const {
     info.set_next_epoch(std::max(info.next_epoch(), open_epochs_.rbegin()->first + 1));
   }
   if (const auto epoch = retention_.get_replicated_epoch()) info.set_replicated_epoch(*epoch);
-  ownership_.describe_ownership(info);
+  runs_.describe_ownership(info);
   return info;
 }
 

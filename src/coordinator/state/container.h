@@ -9,9 +9,9 @@
 #include "coordinator/state/membership.h"
 #include "coordinator/state/open_epoch.h"
 #include "coordinator/state/outcomes.h"
-#include "coordinator/state/ownership.h"
 #include "coordinator/state/profile_history.h"
 #include "coordinator/state/retention.h"
+#include "coordinator/state/run_table.h"
 #include "coordinator/state/write_history.h"
 #include "runtime/network/network.h"
 
@@ -68,12 +68,14 @@ class Container {
   void record_name_digest(const wire::RecordNameDigestRequest& request, ApplyContext& context);
   Status update_container(const wire::UpdateContainerRequest& request, ApplyContext& context);
 
-  Status check_takeover(const wire::TakeOverRequest& request) const;
+  Status check_takeover(const wire::TakeOverRequest& request) const {
+    return runs_.check_takeover(request, open_epochs_);
+  }
   Result<wire::TakeOverResponse> take_over(const wire::TakeOverRequest& request,
                                            ApplyContext& context);
-  void end_run(const wire::EndRunRequest& request) { ownership_.end_run(request); }
-  void resume_owner(const stored::ResumeOwner& command) { ownership_.resume_owner(command); }
-  void suspend_owner(const stored::SuspendOwner& command) { ownership_.suspend_owner(command); }
+  void end_run(const wire::EndRunRequest& request) { runs_.end_run(request); }
+  void resume_owner(const stored::ResumeOwner& command) { runs_.resume_owner(command); }
+  void suspend_owner(const stored::SuspendOwner& command) { runs_.suspend_owner(command); }
 
   // Fails with kFenced if the log was rebuilt after the rebuild with `rebuild_id`.
   Status check_rebuild_id(uint64_t rebuild_id) const;
@@ -124,7 +126,7 @@ class Container {
   EpochNumber get_committed_epoch() const { return info_.highest_committed_epoch(); }
   const std::map<EpochNumber, OpenEpoch>& get_open_epochs() const { return open_epochs_; }
   uint64_t get_commit_unix_ms() const { return info_.commit_unix_ms(); }
-  const Ownership& get_ownership() const { return ownership_; }
+  const RunTable& get_runs() const { return runs_; }
   const Outcomes& get_outcomes() const { return outcomes_; }
   const wire::EpochTotals& get_epoch_totals() const { return profiles_.get_totals(); }
   const Retention& get_retention() const { return retention_; }
@@ -169,7 +171,6 @@ class Container {
   void record_writes(const OpenEpoch& epoch, const stored::CommitEpoch& command);
   // The epoch of a new `choice` must be retained.
   void replace_restart_choice(std::optional<wire::RestartChoice> choice);
-  Status apply_takeover(const wire::TakeOverRequest& request, ApplyContext& context);
   // A launch that was killed during its restart cannot release its pin, and a live one still reads.
   void fence_restart_pin(uint64_t fenced_pin, ApplyContext& context);
   void defer_replication(OpenEpoch& epoch, const ApplyContext& context) const;
@@ -200,7 +201,7 @@ class Container {
   ProfileHistory profiles_;
   Retention retention_;
   WriteHistory write_history_;
-  Ownership ownership_;
+  RunTable runs_;
   std::vector<wire::OpeningPosition> opening_positions_;  // See stored::Container.
   GroupHistories histories_;
   Digest total_digest_;

@@ -7,7 +7,7 @@
 namespace epochstore::coordinator {
 
 EpochNumber Container::get_default_read_epoch(const OpenEpoch& epoch) const {
-  const stored::Ownership& ownership = ownership_.get_state();
+  const stored::Ownership& ownership = runs_.get_state();
   return epoch.get_run_id() == ownership.owner_run_id() ? ownership.takeover().restart_epoch() : 0;
 }
 

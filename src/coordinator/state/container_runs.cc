@@ -69,9 +69,9 @@ void Container::record_opening(uint64_t leadership) {
 Status Container::check_join(const wire::JoinEpochRequest& request) const {
   RETURN_IF_ERROR(validate_join(request));
   RETURN_IF_ERROR(check_rebuild_id(request.rebuild_id()));
-  RETURN_IF_ERROR(ownership_.check_not_fenced(request));
+  RETURN_IF_ERROR(runs_.check_not_fenced(request));
   RETURN_IF_ERROR(check_epoch_is_joinable(request));
-  return open_epochs_.contains(request.epoch()) ? Status() : ownership_.check_new_epoch(request);
+  return open_epochs_.contains(request.epoch()) ? Status() : runs_.check_new_epoch(request);
 }
 
 void Container::record_writes(const OpenEpoch& epoch, const stored::CommitEpoch& command) {
@@ -116,30 +116,17 @@ Status Container::update_container(const wire::UpdateContainerRequest& request,
   return {};
 }
 
-Status Container::check_takeover(const wire::TakeOverRequest& request) const {
-  const wire::ActiveRun& active = ownership_.get_state().active_run();
-  const bool names_run = !request.replaced_run_id().empty();
-  if (names_run || (request.yields_to_active_run() && !request.force())) {
-    // The process that opened an epoch may have exited while the run's other ranks still write.
-    for (const auto& [number, epoch] : open_epochs_) {
-      if (epoch.get_run_id() == active.run_id() && (names_run || active.is_owner())) continue;
-      return make_error(ErrorCode::kConflict, "another writer has epoch {} open", number);
-    }
-  }
-  return ownership_.check_takeover(request);
-}
-
 void Container::fence_restart_pin(uint64_t fenced_pin, ApplyContext& context) {
   const auto is_held = [this](uint64_t pin) { return retention_.get_pins().contains(pin); };
   if (!is_held(fenced_pin)) return;
-  if (ownership_.get_state().has_owner_process())
-    return ownership_.add_fenced_pin(fenced_pin, is_held);
+  if (runs_.get_state().has_owner_process()) return runs_.add_fenced_pin(fenced_pin, is_held);
   const size_t retained_count = retention_.get_retained_count();
   retention_.release_pin(fenced_pin);
   note_retention_change(retained_count, context);
 }
 
-Status Container::apply_takeover(const wire::TakeOverRequest& request, ApplyContext& context) {
+Result<wire::TakeOverResponse> Container::take_over(const wire::TakeOverRequest& request,
+                                                    ApplyContext& context) {
   wire::AcquirePinRequest pin;
   pin.set_pin(request.pin());
   pin.set_epoch(get_committed_epoch());
@@ -147,21 +134,12 @@ Status Container::apply_takeover(const wire::TakeOverRequest& request, ApplyCont
   RETURN_IF_ERROR(validate_takeover(request));
   RETURN_IF_ERROR(validate_acquire(pin));
   RETURN_IF_ERROR(check_rebuild_id(request.rebuild_id()));
-  if (ownership_.is_applied(request)) return {};
+  if (runs_.is_applied(request)) return runs_.get_takeover();
   RETURN_IF_ERROR(check_takeover(request));
   RETURN_IF_ERROR(acquire_pin(pin, context, /*may_refuse_for_space=*/false));
 
-  if (ownership_.get_owner_pin() != request.pin()) {
-    fence_restart_pin(ownership_.get_owner_pin(), context);
-  }
-  while (!open_epochs_.empty()) {
-    wire::EpochInfo info = open_epochs_.begin()->second.describe_epoch();
-    ownership_.fence_run(info.run_id());
-    info.set_is_fenced(true);
-    info.set_detail(fmt::format("run {} (pid {} on host {}) took the container over",
-                                quote_text(request.run_id()), request.process().pid(),
-                                quote_text(request.process().host())));
-    close_epoch(std::move(info), wire::EpochInfo::ABORTED, context);
+  if (runs_.get_owner_pin() != request.pin()) {
+    fence_restart_pin(runs_.get_owner_pin(), context);
   }
   wire::TakeOverResponse response;
   response.set_restart_epoch(pin.epoch());
@@ -170,16 +148,19 @@ Status Container::apply_takeover(const wire::TakeOverRequest& request, ApplyCont
   response.set_writer_timeout_ms(request.writer_timeout_ms() != 0
                                      ? request.writer_timeout_ms()
                                      : get_settings().writer_timeout_ms());
-  ownership_.record_takeover(request, response, context.principal.credential_id);
+  runs_.record_takeover(request, open_epochs_, std::move(response),
+                        context.principal.credential_id);
+  while (!open_epochs_.empty()) {
+    wire::EpochInfo info = open_epochs_.begin()->second.describe_epoch();
+    info.set_is_fenced(true);
+    info.set_detail(fmt::format("run {} (pid {} on host {}) took the container over",
+                                quote_text(request.run_id()), request.process().pid(),
+                                quote_text(request.process().host())));
+    close_epoch(std::move(info), wire::EpochInfo::ABORTED, context);
+  }
   // Servers then refuse a restored log that lacks the takeover.
   context.changes.containers.insert(get_id());
-  return {};
-}
-
-Result<wire::TakeOverResponse> Container::take_over(const wire::TakeOverRequest& request,
-                                                    ApplyContext& context) {
-  RETURN_IF_ERROR(apply_takeover(request, context));
-  return ownership_.get_state().takeover();
+  return runs_.get_takeover();
 }
 
 }  // namespace epochstore::coordinator

@@ -11,9 +11,9 @@ namespace {
 using enum ErrorCode;
 
 // Run r has run_id "r", and client_id and pid r. Each request applies to a restored snapshot.
-class OwnershipTest : public ::testing::Test {
+class RunTableTest : public ::testing::Test {
  protected:
-  OwnershipTest() {
+  RunTableTest() {
     EXPECT_THAT(apply_request(parse_text("create_container <name: 'ocean'>")), is_ok());
   }
 
@@ -58,7 +58,7 @@ class OwnershipTest : public ::testing::Test {
   StateMachine state_;
 };
 
-TEST_F(OwnershipTest, TakeoverAbortsFencesAndPins) {
+TEST_F(RunTableTest, TakeoverAbortsFencesAndPins) {
   ASSERT_THAT(join_epoch(1, 5), is_ok());
   const Reply reply = take_over(2, 0);
   ASSERT_THAT(reply, is_ok());
@@ -68,7 +68,7 @@ TEST_F(OwnershipTest, TakeoverAbortsFencesAndPins) {
   EXPECT_THAT(join_epoch(1, 6, make_verdict(2, false)), has_code(kFenced));
 }
 
-TEST_F(OwnershipTest, TakeoverEndsOnlyTheRestartPinOfAnOwnerThatHasExited) {
+TEST_F(RunTableTest, TakeoverEndsOnlyTheRestartPinOfAnOwnerThatHasExited) {
   const auto list_pins = [&] {
     const auto pins = std::views::keys(get_container().get_retention().get_pins());
     return std::vector(pins.begin(), pins.end());
@@ -88,10 +88,10 @@ TEST_F(OwnershipTest, TakeoverEndsOnlyTheRestartPinOfAnOwnerThatHasExited) {
   ASSERT_THAT(take_over(3, 2), is_ok());
   ASSERT_THAT(take_over(4, 3, "force: true"), is_ok());
   EXPECT_THAT(list_pins(), testing::ElementsAre(7, 21, 32, 43));
-  EXPECT_THAT(get_container().get_ownership().get_state().fenced_pins(), testing::ElementsAre(32));
+  EXPECT_THAT(get_container().get_runs().get_state().fenced_pins(), testing::ElementsAre(32));
 }
 
-TEST_F(OwnershipTest, OwnerOutlivesTheWorkerThatOpenedItsEpoch) {
+TEST_F(RunTableTest, OwnerOutlivesTheWorkerThatOpenedItsEpoch) {
   ASSERT_THAT(take_over(1, 0), is_ok());
   ASSERT_THAT(
       apply_request(parse_text("join_epoch <container: 1 epoch: 1 run_id: '1' writer_count: 1 "
@@ -106,7 +106,7 @@ TEST_F(OwnershipTest, OwnerOutlivesTheWorkerThatOpenedItsEpoch) {
   EXPECT_THAT(take_over(2, 1), is_ok());
 }
 
-TEST_F(OwnershipTest, DisplacedRunIsActiveAfterTheOwnerExits) {
+TEST_F(RunTableTest, DisplacedRunIsActiveAfterTheOwnerExits) {
   displace_run();
   for (int count = 0; count < 2; ++count) report_exit(1, /*pid=*/1);
   EXPECT_THAT(take_over(3, 1, "yields_to_active_run: true " + make_verdict(2, true)),
@@ -115,14 +115,14 @@ TEST_F(OwnershipTest, DisplacedRunIsActiveAfterTheOwnerExits) {
   EXPECT_THAT(take_over(3, 1, "yields_to_active_run: true"), is_ok());
 }
 
-TEST_F(OwnershipTest, NewEpochOfTheOwnerReplacesTheDisplacedRun) {
+TEST_F(RunTableTest, NewEpochOfTheOwnerReplacesTheDisplacedRun) {
   displace_run();
   ASSERT_THAT(join_epoch(1, 2), is_ok());
   report_exit(1, /*pid=*/1);
   EXPECT_FALSE(get_container().describe_container().has_active_run());
 }
 
-TEST_F(OwnershipTest, YieldingTakeoverFencesNoLiveRun) {
+TEST_F(RunTableTest, YieldingTakeoverFencesNoLiveRun) {
   const std::string yields = "yields_to_active_run: true ";
   ASSERT_THAT(join_epoch(1, 1), is_ok());
   EXPECT_THAT(take_over(2, 0, yields + make_verdict(1, false)), has_code(kConflict));
@@ -135,7 +135,7 @@ TEST_F(OwnershipTest, YieldingTakeoverFencesNoLiveRun) {
   EXPECT_THAT(take_over(3, 1, yields + make_verdict(2, false)), is_ok());
 }
 
-TEST_F(OwnershipTest, TakeoverThatNamesARunFencesNoOther) {
+TEST_F(RunTableTest, TakeoverThatNamesARunFencesNoOther) {
   ASSERT_THAT(join_epoch(1, 1), is_ok());
   ASSERT_THAT(take_over(2, 0), is_ok());
   EXPECT_THAT(take_over(3, 1, "replaced_run_id: '1'"), has_code(kConflict));
@@ -146,7 +146,7 @@ TEST_F(OwnershipTest, TakeoverThatNamesARunFencesNoOther) {
   EXPECT_THAT(take_over(3, 1, "replaced_run_id: '4' " + make_verdict(4, true)), is_ok());
 }
 
-TEST_F(OwnershipTest, ReplacedRunStaysFencedAfterOneRankOpenedAnotherEpoch) {
+TEST_F(RunTableTest, ReplacedRunStaysFencedAfterOneRankOpenedAnotherEpoch) {
   ASSERT_THAT(join_epoch(1, 1), is_ok());
   ASSERT_THAT(apply_request(make_abort(1)), is_ok());
   ASSERT_THAT(join_epoch(1, 2), is_ok());
@@ -156,7 +156,7 @@ TEST_F(OwnershipTest, ReplacedRunStaysFencedAfterOneRankOpenedAnotherEpoch) {
   EXPECT_THAT(join_epoch(1, 4, make_verdict(2, true)), has_code(kFenced));
 }
 
-TEST_F(OwnershipTest, RunThatLosesASecondEpochIsFencedAgain) {
+TEST_F(RunTableTest, RunThatLosesASecondEpochIsFencedAgain) {
   for (const EpochNumber epoch : {1, 3}) {
     ASSERT_THAT(join_epoch(1, epoch), is_ok());
     ASSERT_THAT(apply_request(make_abort(epoch)), is_ok());
@@ -165,7 +165,7 @@ TEST_F(OwnershipTest, RunThatLosesASecondEpochIsFencedAgain) {
   EXPECT_THAT(join_epoch(1, 5, make_verdict(2, true) + "queried_epoch: 2"), has_code(kFenced));
 }
 
-TEST_F(OwnershipTest, DuplicateOfATakeoverChangesNothing) {
+TEST_F(RunTableTest, DuplicateOfATakeoverChangesNothing) {
   ASSERT_THAT(take_over(1, 0, "force: true"), is_ok());
   ASSERT_THAT(join_epoch(1, 1), is_ok());
   EXPECT_EQ(take_over(1, 0, "force: true")->take_over_response().next_epoch(), 1);
@@ -175,7 +175,7 @@ TEST_F(OwnershipTest, DuplicateOfATakeoverChangesNothing) {
   EXPECT_THAT(take_over(1, 0, "force: true"), has_code(kConflict));
 }
 
-TEST_F(OwnershipTest, OwnerRefusesOthersOnlyWhileItIsAlive) {
+TEST_F(RunTableTest, OwnerRefusesOthersOnlyWhileItIsAlive) {
   ASSERT_THAT(take_over(1, 0), is_ok());
   EXPECT_THAT(take_over(2, 1), has_code(kUnavailable));
   EXPECT_THAT(take_over(2, 1, make_verdict(9, false)), has_code(kUnavailable));
@@ -189,7 +189,7 @@ TEST_F(OwnershipTest, OwnerRefusesOthersOnlyWhileItIsAlive) {
   EXPECT_THAT(join_epoch(2, 3), is_ok());
 }
 
-TEST_F(OwnershipTest, GenerationFencesAnEarlierLaunchWithTheSameRunId) {
+TEST_F(RunTableTest, GenerationFencesAnEarlierLaunchWithTheSameRunId) {
   ASSERT_THAT(take_over(1, 0), is_ok());
   ASSERT_THAT(take_over(1, 1, "force: true"), is_ok());
   EXPECT_THAT(join_epoch(1, 1, "owner_generation: 1"), has_code(kFenced));
@@ -203,7 +203,7 @@ TEST_F(OwnershipTest, GenerationFencesAnEarlierLaunchWithTheSameRunId) {
   }
 }
 
-TEST_F(OwnershipTest, ReplacedRunYieldsToItsSuccessorWithoutATakeover) {
+TEST_F(RunTableTest, ReplacedRunYieldsToItsSuccessorWithoutATakeover) {
   ASSERT_THAT(join_epoch(1, 1), is_ok());
   ASSERT_THAT(apply_request(make_abort(1)), is_ok());
   ASSERT_THAT(join_epoch(1, 2), is_ok());
@@ -215,7 +215,7 @@ TEST_F(OwnershipTest, ReplacedRunYieldsToItsSuccessorWithoutATakeover) {
   EXPECT_THAT(join_epoch(1, 4, verdict + "queried_epoch: 3"), is_ok());
 }
 
-TEST_F(OwnershipTest, EndOfAnUnappliedTakeoverKeepsALaterOwnerWithTheSameRunId) {
+TEST_F(RunTableTest, EndOfAnUnappliedTakeoverKeepsALaterOwnerWithTheSameRunId) {
   ASSERT_THAT(take_over(1, 0), is_ok());
   for (const int pin : {99, 10}) {
     ASSERT_THAT(
@@ -226,7 +226,7 @@ TEST_F(OwnershipTest, EndOfAnUnappliedTakeoverKeepsALaterOwnerWithTheSameRunId) 
   }
 }
 
-TEST_F(OwnershipTest, ReadOnlyCredentialCannotTakeOverOrEndARun) {
+TEST_F(RunTableTest, ReadOnlyCredentialCannotTakeOverOrEndARun) {
   const Principal reader{Access::kReadOnly, ContainerId(1), 1};
   EXPECT_THAT(apply_request(parse_text("take_over <container: 1 run_id: '1' pin: 1>"), reader),
               has_code(kPermissionDenied));

@@ -2,9 +2,11 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <string>
 #include <vector>
 
+#include "coordinator/state/open_epoch.h"
 #include "coordinator/state/stored.pb.h"
 #include "epochstore/status.h"
 #include "epochstore/types.h"
@@ -17,16 +19,18 @@ namespace epochstore::coordinator {
 // A takeover fences the earlier runs permanently, which depends on no clock. The other refusals
 // last only while the active run is alive, so a container whose job was killed stays writable. They
 // protect a job's progress; the conflict check (write_history.h) protects its data.
-class Ownership {
+class RunTable {
  public:
-  Ownership() = default;
-  explicit Ownership(stored::Ownership saved) : state_(std::move(saved)) {}
+  using OpenEpochs = std::map<EpochNumber, OpenEpoch>;
+
+  RunTable() = default;
+  explicit RunTable(stored::Ownership saved) : state_(std::move(saved)) {}
   const stored::Ownership& get_state() const { return state_; }
 
   Status check_not_fenced(const wire::JoinEpochRequest& request) const;
   // These two fail with kUnavailable if they need a verdict that the request's LivenessCheck lacks.
   Status check_new_epoch(const wire::JoinEpochRequest& request) const;
-  Status check_takeover(const wire::TakeOverRequest& request) const;
+  Status check_takeover(const wire::TakeOverRequest& request, const OpenEpochs& open_epochs) const;
   bool is_applied(const wire::TakeOverRequest& request) const;
 
   void record_new_epoch(const wire::JoinEpochRequest& request, uint64_t writer_timeout_ms,
@@ -36,17 +40,18 @@ class Ownership {
   // A timeout or an operator has aborted the epoch, so its run may be considered dead, and
   // replaced.
   void record_lost_epoch(const std::string& run_id, EpochNumber epoch);
-  // Requires check_takeover(). Sets the generation of `response`.
-  void record_takeover(const wire::TakeOverRequest& request, wire::TakeOverResponse& response,
-                       uint64_t credential);
+  // Requires check_takeover(). Fences the previous owner and the runs of `open_epochs`, and stores
+  // `response` with the next generation, for get_takeover().
+  void record_takeover(const wire::TakeOverRequest& request, const OpenEpochs& open_epochs,
+                       wire::TakeOverResponse response, uint64_t credential);
   // Also forgets the earlier ones for which `is_held` is false.
   void add_fenced_pin(uint64_t pin, absl::FunctionRef<bool(uint64_t)> is_held);
-  void fence_run(const std::string& run_id);
   void end_run(const wire::EndRunRequest& request);
   void resume_owner(const stored::ResumeOwner& command);
   void suspend_owner(const stored::SuspendOwner& command);
 
-  uint64_t get_generation() const { return state_.takeover().owner_generation(); }
+  const wire::TakeOverResponse& get_takeover() const { return state_.takeover(); }  // The last.
+  uint64_t get_generation() const { return get_takeover().owner_generation(); }
   // The restart pin of the current owner, which may have released it. 0 if there is no owner.
   uint64_t get_owner_pin() const {
     return state_.owner_run_id().empty() ? 0 : state_.takeover_pin();
@@ -74,6 +79,7 @@ class Ownership {
                     uint64_t writer_timeout_ms, uint64_t credential);
   // The displaced run, if any, becomes the active one.
   void deactivate_run();
+  void fence_run(const std::string& run_id);
   void erase_lost_epoch(const std::string& run_id);
   void record_process_exit(const wire::ProcessIdentity& process);
 

@@ -1,4 +1,4 @@
-#include "coordinator/state/ownership.h"
+#include "coordinator/state/run_table.h"
 
 #include <algorithm>
 #include <functional>
@@ -28,7 +28,7 @@ bool is_same_process(wire::ProcessIdentity left, wire::ProcessIdentity right) {
 
 }  // namespace
 
-Status Ownership::check_not_fenced(const wire::JoinEpochRequest& request) const {
+Status RunTable::check_not_fenced(const wire::JoinEpochRequest& request) const {
   const uint64_t generation = request.run().owner_generation();
   // A log that is rebuilt from the servers counts generations from 0 again.
   const bool has_other_owner =
@@ -43,8 +43,8 @@ Status Ownership::check_not_fenced(const wire::JoinEpochRequest& request) const 
                     quote_text(request.run_id()), get_generation());
 }
 
-Status Ownership::refuse_if_active(const wire::LivenessCheck& liveness, ErrorCode code,
-                                   std::string_view consequence) const {
+Status RunTable::refuse_if_active(const wire::LivenessCheck& liveness, ErrorCode code,
+                                  std::string_view consequence) const {
   const wire::ActiveRun& active = state_.active_run();
   const bool has_verdict = liveness.client_id() == get_active_client();
   if (has_verdict && !liveness.is_alive()) return {};
@@ -54,7 +54,7 @@ Status Ownership::refuse_if_active(const wire::LivenessCheck& liveness, ErrorCod
   return make_error(code, "{} is running {}", run, consequence);
 }
 
-Status Ownership::check_new_epoch(const wire::JoinEpochRequest& request) const {
+Status RunTable::check_new_epoch(const wire::JoinEpochRequest& request) const {
   if (!state_.has_active_run() || request.run_id() == state_.active_run().run_id() ||
       request.run_id() == state_.owner_run_id()) {
     return {};
@@ -80,20 +80,30 @@ Status Ownership::check_new_epoch(const wire::JoinEpochRequest& request) const {
                                       quote_text(request.run_id()), lost->epoch()));
 }
 
-bool Ownership::is_applied(const wire::TakeOverRequest& request) const {
+bool RunTable::is_applied(const wire::TakeOverRequest& request) const {
   return request.pin() == state_.takeover_pin() &&
          request.expected_generation() + 1 == get_generation();
 }
 
-Status Ownership::check_takeover(const wire::TakeOverRequest& request) const {
+Status RunTable::check_takeover(const wire::TakeOverRequest& request,
+                                const OpenEpochs& open_epochs) const {
+  const wire::ActiveRun& active = state_.active_run();
+  const bool names_run = !request.replaced_run_id().empty();
+  if (names_run || (request.yields_to_active_run() && !request.force())) {
+    // The process that opened an epoch may have exited while the run's other ranks still write.
+    for (const auto& [number, epoch] : open_epochs) {
+      if (epoch.get_run_id() == active.run_id() && (names_run || active.is_owner())) continue;
+      return make_error(ErrorCode::kConflict, "another writer has epoch {} open", number);
+    }
+  }
   if (request.expected_generation() != get_generation()) {
     return make_error(ErrorCode::kConflict,
                       "another launch took the container over at the same time: owner_generation "
                       "is {}, not {}",
                       get_generation(), request.expected_generation());
   }
-  if (!request.replaced_run_id().empty()) {
-    if (request.replaced_run_id() == state_.active_run().run_id()) return {};
+  if (names_run) {
+    if (request.replaced_run_id() == active.run_id()) return {};
     return make_error(ErrorCode::kConflict, "run {} is not the active run",
                       quote_text(request.replaced_run_id()));
   }
@@ -106,8 +116,8 @@ Status Ownership::check_takeover(const wire::TakeOverRequest& request) const {
   return refuse_if_active(request.liveness(), ErrorCode::kConflict, "and may open another epoch");
 }
 
-void Ownership::activate_run(const std::string& run_id, const wire::ProcessIdentity& process,
-                             uint64_t writer_timeout_ms, uint64_t credential) {
+void RunTable::activate_run(const std::string& run_id, const wire::ProcessIdentity& process,
+                            uint64_t writer_timeout_ms, uint64_t credential) {
   wire::ActiveRun& active = *state_.mutable_active_run();
   active.set_run_id(run_id);
   *active.mutable_process() = process;
@@ -117,31 +127,31 @@ void Ownership::activate_run(const std::string& run_id, const wire::ProcessIdent
   state_.clear_displaced_run();
 }
 
-void Ownership::deactivate_run() {
+void RunTable::deactivate_run() {
   if (!state_.has_displaced_run()) return state_.clear_active_run();
   const stored::Ownership::Run run = state_.displaced_run();
   const stored::Ownership::Process& process = run.process();
   activate_run(run.run_id(), process.identity(), process.timeout_ms(), process.credential());
 }
 
-void Ownership::erase_lost_epoch(const std::string& run_id) {
+void RunTable::erase_lost_epoch(const std::string& run_id) {
   if (const auto lost = find_lost_epoch(state_, run_id); lost != state_.lost_epochs().end()) {
     state_.mutable_lost_epochs()->erase(lost);
   }
 }
 
-void Ownership::record_new_epoch(const wire::JoinEpochRequest& request, uint64_t writer_timeout_ms,
-                                 uint64_t credential) {
+void RunTable::record_new_epoch(const wire::JoinEpochRequest& request, uint64_t writer_timeout_ms,
+                                uint64_t credential) {
   activate_run(request.run_id(), request.process(), writer_timeout_ms, credential);
   state_.set_active_epoch(request.epoch());
 }
 
-void Ownership::record_commit(const std::string& run_id, EpochNumber epoch) {
+void RunTable::record_commit(const std::string& run_id, EpochNumber epoch) {
   const auto lost = find_lost_epoch(state_, run_id);
   if (lost != state_.lost_epochs().end() && get_last_epoch(*lost) < epoch) erase_lost_epoch(run_id);
 }
 
-void Ownership::record_lost_epoch(const std::string& run_id, EpochNumber epoch) {
+void RunTable::record_lost_epoch(const std::string& run_id, EpochNumber epoch) {
   auto& lost_epochs = *state_.mutable_lost_epochs();
   if (const auto lost = find_lost_epoch(state_, run_id); lost != lost_epochs.cend()) {
     if (epoch > get_last_epoch(*lost)) {
@@ -155,15 +165,16 @@ void Ownership::record_lost_epoch(const std::string& run_id, EpochNumber epoch) 
   lost.set_epoch(epoch);
 }
 
-void Ownership::fence_run(const std::string& run_id) {
+void RunTable::fence_run(const std::string& run_id) {
   auto& runs = *state_.mutable_fenced_runs();
   if (std::ranges::count(runs, hash_run_id(run_id)) > 0) return;
   if (runs.size() == kMaxRunCount) runs.erase(runs.begin());
   runs.Add(hash_run_id(run_id));
 }
 
-void Ownership::record_takeover(const wire::TakeOverRequest& request,
-                                wire::TakeOverResponse& response, uint64_t credential) {
+void RunTable::record_takeover(const wire::TakeOverRequest& request, const OpenEpochs& open_epochs,
+                               wire::TakeOverResponse response, uint64_t credential) {
+  for (const auto& [number, epoch] : open_epochs) fence_run(epoch.get_run_id());
   if (!state_.owner_run_id().empty()) fence_run(state_.owner_run_id());
   auto& runs = *state_.mutable_fenced_runs();
   runs.erase(std::remove(runs.begin(), runs.end(), hash_run_id(request.run_id())), runs.end());
@@ -179,13 +190,13 @@ void Ownership::record_takeover(const wire::TakeOverRequest& request,
   process.set_timeout_ms(response.writer_timeout_ms());
 }
 
-void Ownership::add_fenced_pin(uint64_t pin, absl::FunctionRef<bool(uint64_t)> is_held) {
+void RunTable::add_fenced_pin(uint64_t pin, absl::FunctionRef<bool(uint64_t)> is_held) {
   auto& pins = *state_.mutable_fenced_pins();
   pins.erase(std::remove_if(pins.begin(), pins.end(), std::not_fn(is_held)), pins.end());
   pins.Add(pin);
 }
 
-void Ownership::end_run(const wire::EndRunRequest& request) {
+void RunTable::end_run(const wire::EndRunRequest& request) {
   if (request.owner_generation() != get_generation()) return;
   if (request.takeover_pin() != 0 && request.takeover_pin() != state_.takeover_pin()) return;
   if (request.has_exited_process()) return record_process_exit(request.exited_process());
@@ -197,7 +208,7 @@ void Ownership::end_run(const wire::EndRunRequest& request) {
   }
 }
 
-void Ownership::resume_owner(const stored::ResumeOwner& command) {
+void RunTable::resume_owner(const stored::ResumeOwner& command) {
   if (!has_inactive_owner() || command.owner_generation() != get_generation()) return;
   std::optional<stored::Ownership::Run> displaced_run;
   if (state_.has_active_run()) {
@@ -209,12 +220,12 @@ void Ownership::resume_owner(const stored::ResumeOwner& command) {
   if (displaced_run) *state_.mutable_displaced_run() = *std::move(displaced_run);
 }
 
-void Ownership::suspend_owner(const stored::SuspendOwner& command) {
+void RunTable::suspend_owner(const stored::SuspendOwner& command) {
   if (state_.has_displaced_run() && command.owner_generation() == get_generation())
     deactivate_run();
 }
 
-void Ownership::record_process_exit(const wire::ProcessIdentity& process) {
+void RunTable::record_process_exit(const wire::ProcessIdentity& process) {
   const stored::Ownership::Process owner = state_.owner_process();
   if (is_same_process(owner.identity(), process)) state_.clear_owner_process();
   if (!is_same_process(state_.active_run().process(), process)) return;
@@ -225,7 +236,7 @@ void Ownership::record_process_exit(const wire::ProcessIdentity& process) {
   }
 }
 
-std::vector<stored::Ownership::Process> Ownership::list_active_processes() const {
+std::vector<stored::Ownership::Process> RunTable::list_active_processes() const {
   if (!state_.has_active_run()) return {};
   std::vector<stored::Ownership::Process> processes(1);
   *processes[0].mutable_identity() = state_.active_run().process();
@@ -238,19 +249,19 @@ std::vector<stored::Ownership::Process> Ownership::list_active_processes() const
   return processes;
 }
 
-std::vector<stored::Ownership::Process> Ownership::list_monitored_processes() const {
+std::vector<stored::Ownership::Process> RunTable::list_monitored_processes() const {
   std::vector<stored::Ownership::Process> processes = list_active_processes();
   if (state_.has_displaced_run()) processes.push_back(state_.displaced_run().process());
   return processes;
 }
 
-bool Ownership::is_active_client(uint64_t client_id) const {
+bool RunTable::is_active_client(uint64_t client_id) const {
   return client_id == get_active_client() ||
          (state_.active_run().is_owner() && state_.has_owner_process() &&
           client_id == state_.owner_process().identity().client_id());
 }
 
-void Ownership::describe_ownership(wire::ContainerInfo& info) const {
+void RunTable::describe_ownership(wire::ContainerInfo& info) const {
   info.set_owner_generation(get_generation());
   if (!state_.has_active_run()) return;
   *info.mutable_active_run() = state_.active_run();
