@@ -14,7 +14,7 @@ Where the product checks a rule twice, the mutation removes both checks, and the
 
 | Safeguard removed | Caught by |
 |---|---|
-| `base_rule` | simulator, seed 6 |
+| `conflict_check` | simulator, seed 28 |
 | `age_by_wall_clock` | simulator, seed 9 |
 | `age_keeps_duration` | simulator, seed 19 |
 | `age_keeps_one_per_interval` | simulator, seed 8 |
@@ -22,7 +22,7 @@ Where the product checks a rule twice, the mutation removes both checks, and the
 | `rollback_deletes_other_objects` | simulator, seed 53 |
 | `rollback_erases_earlier_data` | simulator, seed 4 |
 | `rollback_keeps_elements_unwritten` | simulator, seed 7 |
-| `base_of_unread_items` | simulator, seed 66 |
+| `lowest_read_epoch` | simulator, seed 67 |
 | `flush_at_seal` | simulator, seed 10 |
 | `segment_directory_sync` | simulator, seed 1 |
 | `spare_file_epoch_order` | `SparePoolCrashTest.ScanFindsNoStaleBatch` |
