@@ -36,6 +36,7 @@ entry, or a part of it.
 | [consensus-library](design/consensus-library.md) | libraft, and its workarounds | the recovery rule, by [coordinator-recovery](design/coordinator-recovery.md) |
 | [coordinator-recovery](design/coordinator-recovery.md) | recovery with a coordinator missing, and replacement | |
 | [log-identity](design/log-identity.md) | detecting a stale log, and rebuilding it from the servers | |
+| [witnesses](design/witnesses.md) | intersecting quorums for confirming a change and for accepting a log | |
 | [log-migration](design/log-migration.md) | old log formats in a frozen copy of the state machine | |
 | [coordinator-liveness](design/coordinator-liveness.md) | three ways in which the coordinators stalled | the leader's handover, by [control-plane](design/control-plane.md) |
 | [control-plane](design/control-plane.md) | gateways, so that overload only queues | |

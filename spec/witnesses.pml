@@ -1,20 +1,22 @@
 /*
  * The witnesses of the coordinators' log, with changes of their set, restores of any earlier state
- * of the log, and one server whose disk is replaced by an old or empty one. A log that serves must
- * have every confirmed revision, and must hold its epochs if it lacks a pin that one witness has.
+ * of the log, and, among six or more witnesses, one server that gets an old or empty disk. A log
+ * that serves must have every confirmed revision, and must hold its epochs if it lacks a pin that
+ * one witness has.
  *
  * Revisions form a tree, because a restored log continues on a branch of its own. A set of servers
  * records or accepts in one step: further records could only add refusals.
  *
  * Defining WITHOUT_<SAFEGUARD> removes one safeguard, after which the search must find a violation.
  */
-#define SERVER_COUNT 6
+#define SERVER_COUNT 7
 #define MAX_REVISION 4
 #define MAX_RESTORE_COUNT 2
 
 /* Sets of servers and of revisions are bit masks. */
-#define COUNT(set) \
-  ((set & 1) + (set >> 1 & 1) + (set >> 2 & 1) + (set >> 3 & 1) + (set >> 4 & 1) + (set >> 5 & 1))
+#define COUNT(set)                                                                          \
+  ((set & 1) + (set >> 1 & 1) + (set >> 2 & 1) + (set >> 3 & 1) + (set >> 4 & 1) + (set >> 5 & 1) + \
+   (set >> 6 & 1))
 
 /* By revision. Revision 0 is that of an empty disk too. */
 byte ancestors[MAX_REVISION + 1]; /* Includes the revision. */
@@ -34,18 +36,21 @@ byte pin_servers;  /* They have recorded it. */
 byte restore_count;
 bool has_replaced_disk;
 
+#define IS_LARGE_CLUSTER (witnesses[0] == 63)
 #define OLD_SET witnesses[log_revision]
 #define NEW_SET next_witnesses[log_revision]
 #define LOG_HAS(revision) (ancestors[log_revision] >> revision & 1)
 #define ACCEPTS(server) (LOG_HAS(recorded_revisions[server]) << server)
 #define ACCEPTING_SERVERS \
-  (ACCEPTS(0) | ACCEPTS(1) | ACCEPTS(2) | ACCEPTS(3) | ACCEPTS(4) | ACCEPTS(5))
+  (ACCEPTS(0) | ACCEPTS(1) | ACCEPTS(2) | ACCEPTS(3) | ACCEPTS(4) | ACCEPTS(5) | ACCEPTS(6))
 
 #ifdef WITHOUT_SECOND_COMMON_WITNESS
-#define IS_RECORD_QUORUM(servers, set) (COUNT((servers & set)) > COUNT(set) / 2)
+#define COMMON_COUNT(set) 1
 #else
-#define IS_RECORD_QUORUM(servers, set) (COUNT((servers & set)) > (COUNT(set) + 1) / 2)
+#define COMMON_COUNT(set) (COUNT(set) >= 6 -> 2 : 1)
 #endif
+#define RECORD_QUORUM_SIZE(set) ((COUNT(set) - 1) / 2 + COMMON_COUNT(set))
+#define IS_RECORD_QUORUM(servers, set) (COUNT((servers & set)) >= RECORD_QUORUM_SIZE(set))
 
 #ifdef WITHOUT_ACCEPTING_MAJORITY
 #define IS_ACCEPTANCE_QUORUM(servers, set) (COUNT((servers & set)) >= COUNT(set) / 2)
@@ -98,11 +103,11 @@ inline record_revision() {
   server = 0
 }
 
-/* `choice` is any subset of the servers that accept the log. The others are down or slow. */
+/* `choice` is any subset of the witnesses that accept the log. The others are down or slow. */
 inline choose_servers() {
   for (server : 0 .. SERVER_COUNT - 1) {
     if
-    :: choice = choice | ACCEPTS(server)
+    :: choice = choice | ACCEPTS(server) & (OLD_SET | NEW_SET)
     :: skip
     fi
   }
@@ -116,8 +121,11 @@ inline start_change(new_set) {
 init {
   byte server, choice;
   ancestors[0] = 1;
-  witnesses[0] = 15;
-  next_witnesses[0] = 15;
+  if
+  :: witnesses[0] = 63
+  :: witnesses[0] = 7
+  fi;
+  next_witnesses[0] = witnesses[0];
 end:
   do
   :: atomic {
@@ -131,7 +139,7 @@ end:
                       record_revision();
                       confirmed_revisions = confirmed_revisions | 1 << log_revision }
           :: d_step { pin_revision == 0 && COUNT((choice & OLD_SET)) == 1 &&
-                      COUNT((choice & NEW_SET)) == 1 && (choice & ~(OLD_SET | NEW_SET)) == 0 ->
+                      COUNT((choice & NEW_SET)) == 1 ->
                       add_revision(OLD_SET, NEW_SET);
                       record_revision();
                       pin_revision = log_revision;
@@ -139,9 +147,9 @@ end:
           :: else
           fi
 
-       /* Sets of four and five servers, which share as few as two. */
-       :: start_change(60)
-       :: start_change(31)
+       /* Sets of six and seven servers, or of three, four and five. */
+       :: start_change((IS_LARGE_CLUSTER -> 126 : 15))
+       :: start_change((IS_LARGE_CLUSTER -> 127 : 62))
        :: CAN_ADD_REVISION && OLD_SET != NEW_SET ->
           choose_servers();
           if
@@ -160,7 +168,7 @@ end:
        :: is_serving -> awaited_servers = awaited_servers & ~ACCEPTING_SERVERS
 
        /* An empty disk accepts every log that an old one does. */
-       :: !has_replaced_disk ->
+       :: !has_replaced_disk && IS_LARGE_CLUSTER ->
           has_replaced_disk = true;
           select(server : 0 .. SERVER_COUNT - 1);
           recorded_revisions[server] = 0;

@@ -113,7 +113,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [An inherited commit blocked readers while a drive hung](coordinators/inherited-commit-blocks-readers.md) |
+| limit | [An inherited commit blocked readers while a drive hung](coordinators/inherited-commit-blocks-readers.md) |
 | fixed | [A command reported a missing leader while servers were down](coordinators/command-timeout-blames-coordinators.md) |
 | fixed | [A directive or report above the frame limit locked out every server](coordinators/control-messages-exceed-frame-limit.md) |
 | fixed | [Elections repeated with 400 servers and 4,000 containers](coordinators/election-loop-with-many-containers.md) |
@@ -202,9 +202,8 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [After `rebuild-log`, a repeated export cannot restore a missing manifest](log-recovery/export-after-rebuild-needs-manifest.md) |
-| open | [A restored coordinator log was served](log-recovery/restored-log-is-served.md) |
 | open | [After a first start of 0.9.0 on a stale log, a server refuses the current log](log-recovery/upgrade-of-stale-log-makes-revision.md) |
+| fixed | [After `rebuild-log`, a repeated export cannot restore a missing manifest](log-recovery/export-after-rebuild-needs-manifest.md) |
 | fixed | [Two hung drives blocked `snapshot create` although other failure domains worked](log-recovery/hung-witnesses-block-named-snapshot.md) |
 | fixed | [A new leader held its answers about a commit that had returned](log-recovery/new-leader-forgets-published-commit.md) |
 | fixed | [A client never learned of a commit that was 1,024 decisions old](log-recovery/old-commit-reads-as-unknown.md) |
@@ -214,6 +213,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [`rebuild-log` counts a rolled-back server as present](log-recovery/rebuild-trusts-rolled-back-server.md) |
 | fixed | [Repeated record requests delayed busy servers](log-recovery/record-requests-delay-busy-servers.md) |
 | fixed | [A restored log hid a commit that had returned](log-recovery/restored-log-hides-returned-commit.md) |
+| fixed | [A restored coordinator log was served](log-recovery/restored-log-is-served.md) |
 | fixed | [A leader with a stale log aborted a committed epoch](log-recovery/stale-leader-aborts-committed-epoch.md) |
 
 ## losses
@@ -277,7 +277,6 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [The clean-up after `rebuild-log` released the history of the age rules](pins/rebuild-advice-releases-aged-epochs.md) |
 | open | [A takeover ended a live run's restart pin, and a rollback released its own source](pins/takeover-and-rollback-end-pins.md) |
 | fixed | [An outage of the servers released the epochs of an age rule](pins/age-rules-count-server-outage.md) |
 | fixed | [A leader change widened an age rule's interval](pins/age-rules-omit-idle-time.md) |
@@ -291,6 +290,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A dataset from a process pool lost its pin](pins/process-pool-result-loses-pin.md) |
 | fixed | [The pins of a read-only credential aborted checkpoints through the quota](pins/read-only-pin-aborts-checkpoints.md) |
 | fixed | [The tombstones of objects that only a read-only pin retained counted toward the quota](pins/read-only-pin-charges-object-tombstones.md) |
+| fixed | [The clean-up after `rebuild-log` released the history of the age rules](pins/rebuild-advice-releases-aged-epochs.md) |
 | fixed | [A list of retained epochs had a released one](pins/retained-list-has-released-epoch.md) |
 | fixed | [A variable that passed through the client and a second task lost its pin](pins/returned-variable-loses-lease.md) |
 | fixed | [A silent fenced pin delayed a deferred commit by stall_timeout](pins/silent-pin-delays-deferred-commit.md) |

@@ -34,6 +34,7 @@ void add_server_fields(const wire::ClusterStatus::Server& server, Json& record) 
   record["failure_domain"] = server.entry().failure_domain();
   record["is_draining"] = server.entry().state() == wire::ServerEntry::DRAINING;
   record["is_slow"] = server.is_slow();
+  record["is_witness"] = server.is_witness();
   record["group_count"] = server.group_count();
   record["incomplete_group_count"] = server.incomplete_group_count();
   record["weight_bytes"] = server.weight_bytes();

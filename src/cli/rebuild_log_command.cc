@@ -154,8 +154,7 @@ std::string format_report(const Json& report) {
   if (!report["is_installed"]) return text + "nothing was changed";
   return text +
          "the log is rebuilt: issue new credentials, and delete the snapshots named "
-         "recovered-EPOCH once no reader needs them. Only they retain the earlier epochs of "
-         "retain_by_age, so keep those for the duration of the age rules";
+         "recovered-EPOCH once no reader needs them";
 }
 
 Status run_rebuild(Session& session, const RebuildOptions& options) {

@@ -46,17 +46,16 @@ Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMa
                      return outage_ms_;
                    })},
       map_version_(state.get_membership().get_map().version()),
-      verifier_(context_, has_no_predecessor),
+      verifier_(context_, continuity, has_no_predecessor),
       monitor_(context_),
       sessions_(
           context_, monitor_,
           [this](ServerId server, const Container& container, wire::ContainerDirective& directive) {
             commits_.add_seal_orders(server, container, directive);
             directive.set_requests_analysis(quotas_.is_awaiting_analysis(container));
-            directive.set_requests_record(publisher_.is_awaiting_record(container));
           }),
       commits_(context_, verifier_, monitor_, sessions_, quotas_),
-      publisher_(context_, monitor_, sessions_, continuity),
+      publisher_(context_, witnesses_, continuity),
       pruner_(context_, monitor_, sessions_),
       pins_(context_),
       membership_(context_, monitor_),
@@ -247,6 +246,7 @@ void Leader::end_session(ServerId server) {
   sessions_.erase_session(server);
   monitor_.end_session(server);
   commits_.handle_session_end(server);
+  witnesses_.handle_session_end(server);
 }
 
 void Leader::handle_report(ConnectionId connection, wire::ServerReport& report) {
@@ -255,12 +255,11 @@ void Leader::handle_report(ConnectionId connection, wire::ServerReport& report) 
     context_.connections.close_connection(connection);
     return;
   }
-  publisher_.record_report(*server, report);
-  revisions_.record_report(*server, report);
   profiler_.record_report(*server, report);
   monitor_.record_report(*server, report, [this](uint64_t container, GroupId group) {
     pruner_.note_progress(container, group);
   });
+  witnesses_.record_report(*server, report);
   for (wire::SealReport& seal : *report.mutable_seals()) {
     catalogs_.record_report(seal);
     commits_.handle_report(*server, std::move(seal));
@@ -294,7 +293,7 @@ void Leader::handle_entry(std::vector<Reply> replies, const Changes& changes) {
   queries_.handle_changes(changes);
   sessions_.publish_changes(changes, has_map_changed);
   quotas_.handle_changes(changes);
-  if (changes.has_pin_change) publish_pin_revision();
+  if (has_map_changed) witnesses_.handle_map_change();
   commits_.handle_changes(changes, has_map_changed);
   leases_.handle_changes(changes);
   catalogs_.handle_changes(changes);
@@ -304,16 +303,6 @@ void Leader::handle_entry(std::vector<Reply> replies, const Changes& changes) {
   release_held_requests();
   acknowledge_relayed_batches();
   for (const EpochId& id : changes.decided_epochs) record_decision(id);
-}
-
-// Readers pin all the time, so only RevisionPublisher's witnesses get further revisions before
-// their next heartbeats.
-void Leader::publish_pin_revision() {
-  if (context_.get_time() < next_pin_revision_time_) return;
-  next_pin_revision_time_ = context_.get_time() + context_.timeouts.idle_report_interval;
-  for (const ServerId server : context_.get_membership().get_server_ids()) {
-    sessions_.request_directive(server);
-  }
 }
 
 void Leader::record_decision(EpochId id) {
@@ -340,7 +329,7 @@ void Leader::step_down(const Status& error) {
   context_.connections.close_relay_links();
   context_.proposer.fail_all(error);
   queries_.fail_held_requests(error);
-  revisions_.fail_waits(error);
+  witnesses_.fail_waits(error);
   publisher_.fail_held_responses(error);
   for (const HeldRequest& held : held_requests_) {
     context_.connections.send_response(held.requester, error);
@@ -369,8 +358,7 @@ bool Leader::update_gateway_pause(Duration elapsed) {
 // Only a state in which no container can commit counts, so the age rules miss no interval.
 void Leader::update_outage(uint64_t uptime_ms) {
   outage_ms_ += uptime_ms - outage_start_uptime_ms_.value_or(uptime_ms);
-  const bool can_commit =
-      verifier_.is_log_current() && monitor_.select_witnesses().size() >= kMinCopyCount;
+  const bool can_commit = verifier_.is_log_current() && witnesses_.is_quorum_up();
   outage_start_uptime_ms_ = can_commit ? std::nullopt : std::optional(uptime_ms);
 }
 
@@ -385,7 +373,7 @@ void Leader::handle_tick() {
                         is_waiting_for_gateway);
   verifier_.handle_tick();
   update_outage(context_.get_uptime_ms());
-  revisions_.handle_tick();
+  witnesses_.handle_tick();
   publisher_.handle_tick();
   if (verifier_.is_log_current()) {
     leases_.handle_tick();
@@ -393,7 +381,7 @@ void Leader::handle_tick() {
     quotas_.handle_tick(std::bind_front(&ActiveRunMonitor::expire_silent_pins, &active_runs_));
     pins_.handle_tick();
     pruner_.propose_drops();
-    publisher_.request_overdue_records();
+    witness_planner_.handle_tick();
     publisher_.propose_publications();
   }
   propose_registrations();

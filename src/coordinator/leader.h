@@ -11,9 +11,9 @@
 #include "coordinator/leader/lease_monitor.h"
 #include "coordinator/leader/log_verifier.h"
 #include "coordinator/leader/pin_monitor.h"
-#include "coordinator/leader/revision_publisher.h"
 #include "coordinator/leader/server_prober.h"
 #include "coordinator/leader/timer_recorder.h"
+#include "coordinator/leader/witness_planner.h"
 #include "coordinator/logged_request_service.h"
 #include "coordinator/placement/membership_planner.h"
 #include "coordinator/query_service.h"
@@ -32,6 +32,7 @@ class Leader {
   void handle_request(const Requester& requester, wire::Message request);
   void describe_log_problems(wire::NodeStatus& status) const {
     verifier_.describe_problems(status);
+    if (verifier_.is_log_current()) witnesses_.describe_problems(status);
   }
   bool has_lost_most_servers() const { return monitor_.is_majority_down(); }
   void handle_close(ConnectionId connection);
@@ -61,7 +62,6 @@ class Leader {
   void open_session(const Requester& requester, const wire::RegisterServerRequest& request);
   void end_session(ServerId server);
   void handle_report(ConnectionId connection, wire::ServerReport& report);
-  void publish_pin_revision();
   void record_decision(EpochId id);
   bool update_gateway_pause(Duration elapsed);
   // See stored::LogEntry. `uptime_ms` is the current one.
@@ -77,8 +77,9 @@ class Leader {
   ServerProber prober_{context_, monitor_, sessions_};
   QuotaMonitor quotas_{context_, monitor_, sessions_};
   CommitDriver commits_;
+  WitnessTracker witnesses_{context_, monitor_, sessions_};
+  WitnessPlanner witness_planner_{context_, monitor_, witnesses_};
   CommitPublisher publisher_;
-  RevisionPublisher revisions_{context_, monitor_, sessions_};
   DigestPruner pruner_;
   ContactTable contacts_{context_};
   LeaseMonitor leases_{context_, contacts_};
@@ -90,14 +91,13 @@ class Leader {
   QueryService queries_;
   LoggedRequestService logged_requests_{
       context_,
-      {verifier_, monitor_.get_space(), active_runs_, profiler_, commits_, publisher_, revisions_,
+      {verifier_, monitor_.get_space(), active_runs_, profiler_, commits_, publisher_, witnesses_,
        contacts_, leases_, catalogs_, pins_}};
   std::vector<Requester> unacknowledged_batches_;
   std::deque<std::pair<Requester, wire::RegisterServerRequest>> waiting_registrations_;
   size_t proposed_registration_count_ = 0;
   std::deque<HeldRequest> held_requests_;  // Until the servers confirm the log.
   size_t held_byte_count_ = 0;
-  Duration next_pin_revision_time_{};
   Duration gateway_pause_time_{};                        // Not yet repaid.
   uint64_t outage_ms_ = context_.state.get_outage_ms();  // Until the last update.
   std::optional<uint64_t> outage_start_uptime_ms_;       // Of that update, during an outage.

@@ -24,10 +24,8 @@ class LogContinuity {
   // Has no effect unless this coordinator leads.
   void update_leader_uptime(const consensus::ReplicatedLog& log);
   wire::ContinuityReport make_report() const;
-  // At the leader: whether the log may have lost a successor of the entry with `uptime_ms`.
-  bool may_lack_entries_after(uint64_t uptime_ms) const {
-    return uptime_ms <= leader_uptime_ms_.value_or(kUnknownUptime);
-  }
+  // At the leader: the log may have lost successors of the entries up to this uptime.
+  uint64_t get_restart_uptime_ms() const { return leader_uptime_ms_.value_or(kUnknownUptime); }
 
  private:
   static constexpr uint64_t kUnknownUptime = UINT64_MAX;

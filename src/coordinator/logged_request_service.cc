@@ -44,7 +44,7 @@ void LoggedRequestService::send_response(const Requester& requester, uint64_t co
     return components_.publisher.send_responses(container, {requester}, std::move(reply),
                                                 plan.publication_fallback);
   }
-  components_.revisions.wait_for_record(
+  components_.witnesses.wait_for_record(
       *plan.record_fallback,
       [this, requester, container, reply = std::move(reply)](const Status& status) {
         components_.publisher.send_responses(container, {requester},
@@ -65,18 +65,20 @@ Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_command
     case Message::kAcquirePin:
       return prepare_acquire_pin(request);
     case Message::kRenewPin:
-      return ResponsePlan{.record_fallback = RevisionPublisher::Fallback::kSuccess,
+      return ResponsePlan{.record_fallback = WitnessTracker::Fallback::kSuccess,
                           .publication_fallback = CommitPublisher::Fallback::kPublishedState};
     case Message::kCreateNamedSnapshot:
       return prepare_create_named_snapshot(request);
     case Message::kUpdateContainer:
       return prepare_update_container(request);
-    case Message::kDeleteNamedSnapshot:
     case Message::kCreateContainer:
-    case Message::kDeleteContainer:
     case Message::kIssueCredential:
     case Message::kRevokeCredential:
-      return ResponsePlan{.record_fallback = RevisionPublisher::Fallback::kSuccess};
+      return ResponsePlan{.record_fallback = WitnessTracker::Fallback::kTimeout};
+    // These free space, so they must not depend on drives that can write.
+    case Message::kDeleteNamedSnapshot:
+    case Message::kDeleteContainer:
+      return ResponsePlan{.record_fallback = WitnessTracker::Fallback::kSuccess};
     default:
       return ResponsePlan{};
   }
@@ -127,7 +129,7 @@ Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_take_ov
                             components_.contacts.record_contact(principal, client);
                             if (pin != 0) components_.pins.record_pin(container, pin);
                           },
-                      .record_fallback = RevisionPublisher::Fallback::kSuccess};
+                      .record_fallback = WitnessTracker::Fallback::kTimeout};
 }
 
 LoggedRequestService::ResponsePlan LoggedRequestService::prepare_acquire_pin(
@@ -140,15 +142,14 @@ LoggedRequestService::ResponsePlan LoggedRequestService::prepare_acquire_pin(
               },
           // The epoch of an existing name does not depend on a publication.
           .selects_newest_epoch = !acquire.has_name(),
-          .record_fallback = RevisionPublisher::Fallback::kSuccess,
+          .record_fallback = WitnessTracker::Fallback::kSuccess,
           .publication_fallback = CommitPublisher::Fallback::kPublishedState};
 }
 
-// A name retains data for good, so it needs two failure domains, like a commit.
 LoggedRequestService::ResponsePlan LoggedRequestService::prepare_create_named_snapshot(
     stored::Request& request) {
   set_space_limit(request);
-  return {.selects_newest_epoch = true, .record_fallback = RevisionPublisher::Fallback::kTimeout};
+  return {.selects_newest_epoch = true, .record_fallback = WitnessTracker::Fallback::kTimeout};
 }
 
 LoggedRequestService::ResponsePlan LoggedRequestService::prepare_update_container(
@@ -156,7 +157,7 @@ LoggedRequestService::ResponsePlan LoggedRequestService::prepare_update_containe
   const wire::UpdateContainerRequest& update = request.message().update_container();
   if (update.has_accepted_loss()) components_.catalogs.record_accepted_loss(update.container());
   set_space_limit(request, components_.active_runs.list_releasable_epochs());
-  return {.record_fallback = RevisionPublisher::Fallback::kSuccess};
+  return {.record_fallback = WitnessTracker::Fallback::kTimeout};
 }
 
 void LoggedRequestService::set_space_limit(stored::Request& request,

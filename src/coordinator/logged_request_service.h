@@ -9,7 +9,6 @@
 #include "coordinator/leader/lease_monitor.h"
 #include "coordinator/leader/log_verifier.h"
 #include "coordinator/leader/pin_monitor.h"
-#include "coordinator/leader/revision_publisher.h"
 #include "coordinator/leader/server_profiler.h"
 
 namespace epochstore::coordinator {
@@ -25,7 +24,7 @@ class LoggedRequestService {
     ServerProfiler& profiler;
     CommitDriver& commits;
     CommitPublisher& publisher;
-    RevisionPublisher& revisions;
+    WitnessTracker& witnesses;
     ContactTable& contacts;
     LeaseMonitor& leases;
     CatalogMonitor& catalogs;
@@ -47,7 +46,7 @@ class LoggedRequestService {
     // may be known to clients; see CommitPublisher::may_hide_commits().
     bool selects_newest_epoch = false;
     // Set if the client relies on the effect, and no commit follows that would record it.
-    std::optional<RevisionPublisher::Fallback> record_fallback;
+    std::optional<WitnessTracker::Fallback> record_fallback;
     CommitPublisher::Fallback publication_fallback = CommitPublisher::Fallback::kNone;
   };
 

@@ -158,6 +158,9 @@ Reply QueryService::query_cluster(const Principal& principal, const Message& req
       return sessions_.make_map_response(request.get_cluster_map());
     case Message::kGetClusterStatus:
       *response.mutable_cluster_status() = monitor_.describe_cluster();
+      for (const ServerId server : list_witnesses(context_.get_membership().get_map())) {
+        response.mutable_cluster_status()->mutable_servers(server.value)->set_is_witness(true);
+      }
       commits_.get_replication().describe_cluster(*response.mutable_cluster_status());
       for (const auto& [id, container] : context_.state.get_containers()) {
         for (wire::Problem& problem : find_replica_problems(monitor_, container)) {

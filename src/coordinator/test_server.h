@@ -160,7 +160,6 @@ class TestServer {
     report.set_progress_counter(progress_counter_ += reports_progress);
     wire::ContainerReport& progress = *report.add_containers();
     progress.set_container(1);
-    progress.set_recorded_epoch(container.highest_committed_epoch());
     for (int index = 0; reports_seals && index < container.seals_size(); ++index) {
       *report.add_seals() = parse_text<wire::SealReport>("container: 1 epoch: {} base_epoch: {}",
                                                          container.seals(index).epoch(),

@@ -2,7 +2,10 @@
 
 #include <google/protobuf/io/coded_stream.h>
 
+#include <algorithm>
+
 #include "common/error.h"
+#include "coordinator/state/witness_set.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -22,6 +25,17 @@ Result<uint32_t> read_format_version(std::string_view bytes) {
                     kFormatVersion);
 }
 
+// The earlier releases did not store the revision of a commit, but the newest revision includes it.
+void add_unpublished_commits(stored::Snapshot& snapshot) {
+  const uint64_t revision = Lineage(snapshot.lineage()).get_revision().number();
+  for (stored::Container& container : *snapshot.mutable_containers()) {
+    if (container.published_epoch() >= container.info().highest_committed_epoch()) continue;
+    stored::UnpublishedCommit& commit = *container.add_unpublished_commits();
+    commit.set_epoch(container.info().highest_committed_epoch());
+    commit.set_revision(std::max<uint64_t>(revision, 1));  // The log of 0.2.0 has no revision yet.
+  }
+}
+
 // The current schema reads the last old snapshot, because it keeps every field number or reserves
 // it. State whose meaning has changed since 0.8.0 is converted here. No epoch is undecided.
 Result<StateMachine> convert_snapshot(migration::OldLogState& old_state, uint64_t unix_ms) {
@@ -34,6 +48,8 @@ Result<StateMachine> convert_snapshot(migration::OldLogState& old_state, uint64_
   // These answer the retries of the earlier release's clients, which can no longer connect.
   snapshot.clear_token_results();
   snapshot.mutable_calls()->clear_callers();
+  add_initial_witnesses(*snapshot.mutable_map());
+  add_unpublished_commits(snapshot);
   const std::set<uint64_t> undecided_ids = old_state.list_containers_with_lost_names();
   for (stored::Container& container : *snapshot.mutable_containers()) {
     wire::ContainerInfo& info = *container.mutable_info();

@@ -299,8 +299,8 @@ Task<> Sealer::run_reports(SealPointer seal) {
   seal->is_reporting = false;
 }
 
-// The leader decides an empty epoch once two domains report it, and expects them to record the
-// commit. Its flush writes nothing, and would also succeed on a failed drive.
+// The leader decides an empty epoch once a quorum of the witnesses reports it, and expects them to
+// record the commit. Its flush writes nothing, and would also succeed on a failed drive.
 Task<bool> Sealer::can_record_commit(const Seal& seal) {
   const wire::SealOrder& order = *find_order(seal);
   if (!order.has_digest() || order.digest().batch_count() != 0) co_return true;

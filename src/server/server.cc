@@ -66,11 +66,8 @@ class ServerCore {
     if (has_map_change(directive) || directive.is_complete() ||
         !directive.deleted_containers().empty()) {
       reconciler_.drop_unassigned_replicas();
-      const auto is_deleted = [&](const auto& entry) {
-        return context_.cluster.is_deleted(entry.first);
-      };
-      std::erase_if(sent_reports_, is_deleted);
-      std::erase_if(recorded_epochs_, is_deleted);
+      std::erase_if(sent_reports_,
+                    [&](const auto& entry) { return context_.cluster.is_deleted(entry.first); });
     }
     if (has_map_change(directive)) {
       for (const auto& [id, container] : context_.cluster.get_containers()) {
@@ -92,11 +89,6 @@ class ServerCore {
         context_.store.request_analysis(ContainerId(container.container()));
     }
     context_.recorder.record_directive(directive);
-    for (const wire::ContainerDirective& container : directive.containers()) {
-      if (!container.requests_record()) continue;
-      tasks_.spawn(
-          flush_record(ContainerId(container.container()), container.highest_committed_epoch()));
-    }
     if (directive.requests_revision_record()) {
       tasks_.spawn(flush_revision(directive.revision().number()));
     }
@@ -104,18 +96,14 @@ class ServerCore {
   }
 
   // After a failure, the leader repeats its request.
-  Task<> flush_record(ContainerId id, EpochNumber committed_epoch) {
-    const Status status = co_await context_.store.flush_metadata();
-    if (!status.is_ok() || context_.cluster.is_deleted(id)) co_return;
-    recorded_epochs_[id] = committed_epoch;
-    unreported_containers_.insert(id);
-    schedule_report();
-  }
-
   Task<> flush_revision(uint64_t number) {
-    const Status status = co_await context_.store.flush_metadata();
+    Status status = co_await context_.store.flush_metadata();
+    // On a full drive, a forced write that fails gives the next one the blocks of the reserve.
+    if (status.code() == ErrorCode::kNoSpace)
+      status = co_await context_.store.force_manifest_write();
     if (!status.is_ok()) co_return;
-    unreported_revision_ = std::max(unreported_revision_, number);
+    recorded_revision_ = std::max(recorded_revision_, number);
+    has_unreported_revision_ = true;
     schedule_report();
   }
 
@@ -146,7 +134,6 @@ class ServerCore {
       const ContainerId id = unreported_containers_.extract(unreported_containers_.begin()).value();
       if (context_.cluster.find_container(id) == nullptr) continue;
       wire::ContainerReport container = reconciler_.build_report(id);
-      if (recorded_epochs_.contains(id)) container.set_recorded_epoch(recorded_epochs_[id]);
       std::string encoded = container.SerializeAsString();
       if (sent_reports_[id] == encoded) continue;
       byte_count += encoded.size();
@@ -168,7 +155,9 @@ class ServerCore {
     report.set_progress_counter(context_.progress_counter);
     *report.mutable_inbound_load() =
         router_.get_write_service().describe_load(report.transferred_bytes());
-    report.set_recorded_revision(std::exchange(unreported_revision_, 0));
+    if (std::exchange(has_unreported_revision_, false) || is_first) {
+      report.set_recorded_revision(recorded_revision_);
+    }
     report.set_disk_error(disk_.get_failure());
   }
 
@@ -227,11 +216,10 @@ class ServerCore {
   ServerContext context_;
   std::set<ContainerId> outdated_containers_;
   std::set<ContainerId> unreported_containers_;
-  // See wire::ContainerReport. It starts with the record that the store has just loaded.
-  std::map<ContainerId, EpochNumber> recorded_epochs_ =
-      context_.store.is_recovery_durable() ? context_.recorder.list_committed_epochs()
-                                           : std::map<ContainerId, EpochNumber>();
-  uint64_t unreported_revision_ = 0;                 // See wire::ServerReport::recorded_revision.
+  // See wire::ServerReport. It starts with the record that the store has just loaded.
+  uint64_t recorded_revision_ =
+      context_.store.is_recovery_durable() ? context_.recorder.get_revision().number() : 0;
+  bool has_unreported_revision_ = false;
   std::map<ContainerId, std::string> sent_reports_;  // Encoded, of the current session.
   std::unique_ptr<Timer> update_timer_;
   std::unique_ptr<Timer> tick_timer_;

@@ -164,6 +164,7 @@ void StateRecorder::record_map() {
   const wire::ClusterMap& map = cluster_.get_map();
   record_.set_map_version(map.version());
   record_.set_placement(map.placement());
+  *record_.mutable_witnesses() = map.witnesses();
   record_.set_server_count(static_cast<uint32_t>(map.servers_size()));
   record_.set_group_count(static_cast<uint32_t>(map.groups_size()));
   if (self_.value < record_.server_count()) {
@@ -186,7 +187,6 @@ void StateRecorder::record_container(wire::ContainerDirective container) {
     container = *std::move(stored);
   }
   container.clear_requests_analysis();
-  container.clear_requests_record();
   container.clear_named_snapshots();
   container.clear_has_earlier_snapshots();
   container.clear_has_later_snapshots();
@@ -222,15 +222,6 @@ std::vector<uint64_t> StateRecorder::list_containers() const {
         ByteReader(std::string_view(key).substr(kContainerPrefix.size())).read_fixed<uint64_t>());
   }
   return containers;
-}
-
-std::map<ContainerId, EpochNumber> StateRecorder::list_committed_epochs() const {
-  std::map<ContainerId, EpochNumber> epochs;
-  for (const uint64_t id : list_containers()) {
-    if (const auto stored = load_container(id))
-      epochs.emplace(id, stored->highest_committed_epoch());
-  }
-  return epochs;
 }
 
 std::optional<wire::ContainerDirective> StateRecorder::load_container(uint64_t container) const {

@@ -30,8 +30,6 @@ class StateRecorder {
   // wrote to the replica. Between a directive and record_directive(), that is the earlier record.
   std::map<GroupId, EpochNumber> find_complete_epochs(ContainerId container) const;
 
-  std::map<ContainerId, EpochNumber> list_committed_epochs() const;
-
   // Returns one page.
   wire::Inventory build_inventory(const wire::GetInventoryRequest& request) const;
 

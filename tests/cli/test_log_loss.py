@@ -26,7 +26,7 @@ class LogLossTest(CliTestCase):
         shutil.rmtree(self.directory / "cluster/data/coordinator-0")
         self.assertIn("has no log", self.run_command("cluster", "up", exit_code=4))
         wait_until(lambda: all(node["state"] != "down" for node in self.get_nodes().values()))
-        self.assertIn(b"duration of the age rules", self.run_command("cluster", "rebuild-log"))
+        self.assertIn(b"the log is rebuilt", self.run_command("cluster", "rebuild-log"))
         self.run_command("cluster", "up")
         self.assertEqual(self.run_command("get", "ocean", "table", "year"), b"1950")
 

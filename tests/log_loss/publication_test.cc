@@ -73,8 +73,9 @@ class PublicationTest : public testing::Test, public TestCluster {
     start_epoch(3);
     simulation.run_for(2s);
     set_disk_failure(DiskFailure::kReadOnly);
-    ASSERT_TRUE(create_container("scratch").is_ok());  // Its record fails on those drives.
-    ASSERT_TRUE(call_leader(parse_text("delete_container <container: 2>")).is_ok());
+    // Its record fails on those drives.
+    ASSERT_TRUE(call_leader(coordinator::make_acquire(9)).is_ok());
+    ASSERT_TRUE(call_leader(coordinator::make_release(9)).is_ok());
     simulation.run_for(10s);
     ASSERT_THAT(describe_problems(*server_nodes[1]), StartsWith("disk_failed"));
     ASSERT_TRUE(call_leader(parse_text("abort_epoch <container: 1 epoch: 2>")).is_ok());
@@ -254,11 +255,34 @@ TEST_F(PublicationTest, KnownIssueRestartOfAllCoordinatorsDoesNotDelayOpenContai
   stop_leader_during_hung_record();
   replace_logs(replace_logs({}));
   start_coordinators();
-  const Time start_time = server_nodes[0]->get_time();
-  ASSERT_TRUE(simulation.run_task(writer_.open_container("ocean")).is_ok());
-  const Duration elapsed_time = server_nodes[0]->get_time() - start_time;
-  EXPECT_LT(elapsed_time, 40s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(elapsed_time, 10s), "elapsed_time");
+  const auto open_container = [this] {
+    return simulation.run_task(make_client()->open_container("ocean")).status().to_string();
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(open_container(), "ok"), "timeout");
+  start_server(2);
+  EXPECT_EQ(open_container(), "ok");
+  EXPECT_EQ(check_snapshot(), "epoch 2");
+}
+
+// The running nodes cannot tell this history from that of the previous test.
+TEST_F(PublicationTest, BackupThatLacksAPublicationHidesNoCommitWhileADriveHasFailed) {
+  stop_server(2);
+  ASSERT_TRUE(name_snapshot("first").is_ok());  // The publication then makes no revision.
+  start_epoch(2);
+  ASSERT_TRUE(simulation.run_until([&] { return count_commits() == 2; }));
+  set_latency(1, 100ms);
+  simulation.run_for(100ms);
+  const Images backup = copy_logs();
+  ASSERT_TRUE(simulation.run_until([&] { return outcome_ == "ok"; }));
+  replace_logs(backup);
+  stop_servers();
+  server_nodes[2]->get_disk().get_options().failure = DiskFailure::kMountedReadOnly;
+  for (const uint32_t server : {0, 2}) start_server(server);
+  start_coordinators();
+  simulation.run_for(1min);
+  EXPECT_THAT(check_snapshot(), StartsWith("timeout"));
+  start_server(1);
+  EXPECT_EQ(check_snapshot(), "epoch 2");
 }
 
 TEST_F(PublicationTest, UnpublishedCommitReleasesNoEpoch) {

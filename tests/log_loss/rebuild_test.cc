@@ -82,14 +82,13 @@ TEST_F(RebuildTest, KeepsPinnedEpochsUnderANamedSnapshot) {
   EXPECT_EQ(check_snapshot({.name = "recovered-5"}), "epoch 5");
 }
 
-// See journal/bugs/pins/rebuild-advice-releases-aged-epochs.md.
-TEST_F(RebuildTest, KnownIssueAgeRuleRetainsAnEpochFromBeforeTheRebuild) {
+TEST_F(RebuildTest, AgeRuleRetainsAnEpochFromBeforeTheRebuild) {
   wire::Message request;
   request.mutable_update_container()->set_container(1);
   wire::AgeRule& rule =
       *request.mutable_update_container()->mutable_settings()->mutable_retain_by_age()->add_rules();
   rule.set_interval_ms(1000);
-  rule.set_duration_ms(3'600'000);
+  rule.set_duration_ms(60'000);
   ASSERT_EQ(call_leader(request).status().to_string(), "ok");
   for (EpochNumber epoch = 2; epoch <= 5; ++epoch) {
     ASSERT_TRUE(commit_epoch(epoch).is_ok());
@@ -100,7 +99,14 @@ TEST_F(RebuildTest, KnownIssueAgeRuleRetainsAnEpochFromBeforeTheRebuild) {
   request.mutable_delete_named_snapshot()->set_container(1);
   request.mutable_delete_named_snapshot()->set_name("recovered-2");
   ASSERT_EQ(call_leader(request).status().to_string(), "ok");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(check_snapshot({.epoch = 2}), "epoch 2"), "snapshot_released");
+  EXPECT_EQ(check_snapshot({.epoch = 2}), "epoch 2");
+  // The uptime continues, so later commits keep the epoch for the rule's duration, and no longer.
+  simulation.run_for(30s);
+  ASSERT_TRUE(commit_epoch(6).is_ok());
+  EXPECT_EQ(check_snapshot({.epoch = 2}), "epoch 2");
+  simulation.run_for(30s);
+  ASSERT_TRUE(commit_epoch(7).is_ok());
+  EXPECT_THAT(check_snapshot({.epoch = 2}), StartsWith("snapshot_released"));
 }
 
 TEST_F(RebuildTest, RetainsTheNewestEpochWithThreeCopiesWithoutItsSnapshot) {

@@ -321,26 +321,23 @@ TEST_F(RefusalTest, NameIsRecordedByOtherServersIfTheDrivesOfTwoWitnessesHang) {
 TEST_F(RefusalTest, NameThatOnlyOneFailureDomainCanRecordFails) {
   for (const uint32_t server : {1, 2, 3}) stop_server(server);
   for (int count = 0; count < 2; ++count) {
-    EXPECT_THAT(name_snapshot("third").to_string(), HasSubstr("fewer than 2 failure domains"));
+    EXPECT_THAT(name_snapshot("third").to_string(), HasSubstr("too few witnesses"));
   }
   start_nodes();
   EXPECT_EQ(name_snapshot("third").code(), ErrorCode::kAlreadyExists);
 }
 
-// See journal/bugs/log-recovery/restored-log-is-served.md.
-TEST_F(RefusalTest, KnownIssueBackupIsRefusedWhileTheOnlyServerWithALaterPinIsDown) {
+TEST_F(RefusalTest, BackupHoldsItsEpochsWhileTheOnlyServerWithALaterPinIsDown) {
   const Images backup = copy_logs();
   for (const uint32_t server : {1, 2, 3}) stop_server(server);
-  ASSERT_TRUE(call_leader(coordinator::make_acquire(7)).is_ok());
+  ASSERT_EQ(call_leader(coordinator::make_acquire(7))->message.pin_info().epoch(), 3);
   simulation.run_for(2s);
   stop_server(0);
   replace_logs(backup);
   start_coordinators();
   for (const uint32_t server : {1, 2, 3}) start_server(server);
-  wire::Message request;
-  request.mutable_get_container()->set_container(1);
-  const std::string outcome = call_leader(request).status().to_string();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome, StartsWith("unavailable")), "\"ok\"");
+  commit_epochs(4, 6);
+  EXPECT_EQ(check_snapshot({.epoch = 3}), "epoch 3");
   start_server(0);
   simulation.run_for(5s);
   EXPECT_THAT(check_snapshot(), StartsWith("unavailable"));

@@ -23,7 +23,8 @@ class TestCluster {
   static constexpr uint64_t kChunkBytes = 512;
   using Images = std::array<simulation::DiskImage, kCoordinatorCount>;
 
-  explicit TestCluster(uint32_t server_count = 3, uint64_t seed = 1, uint32_t group_count = 8)
+  explicit TestCluster(uint32_t server_count = 3, uint64_t seed = 1, uint32_t group_count = 8,
+                       uint32_t domain_count = 1000)
       : simulation(seed), servers_(server_count) {
     definition.group_count = group_count;
     definition.settings.log_snapshot_entry_count = 16;
@@ -34,7 +35,7 @@ class TestCluster {
     for (uint32_t index = 0; index < server_count; ++index) {
       server_nodes.push_back(&simulation.add_node(fmt::format("server-{}:1", index)));
       definition.initial_servers.push_back(
-          {server_nodes.back()->get_name(), fmt::format("rack{}", index)});
+          {server_nodes.back()->get_name(), fmt::format("rack{}", index % domain_count)});
     }
     start_nodes();
   }

@@ -434,6 +434,34 @@ MUTATIONS: dict[str, list[Edit]] = {
             ";",
         )
     ],
+    "record_quorum_of_witnesses": [
+        Edit(
+            "src/coordinator/state/witness_set.cc",
+            "return has_quorum(map, get_record_quorum_size, is_counted);",
+            "return has_quorum(map, [](int) { return 1; }, is_counted);",
+        )
+    ],
+    "record_of_a_witness_change": [
+        Edit(
+            "src/coordinator/leader/witness_planner.cc",
+            "if (tracker_.get_recorded_revision() < *change_revision_) return;",
+            "",
+        )
+    ],
+    "epoch_hold_after_restart": [
+        Edit(
+            "src/coordinator/leader/log_verifier.cc",
+            "if (is_confirmed_) propose_hold();",
+            "",
+        )
+    ],
+    "proof_of_an_unpublished_commit": [
+        Edit(
+            "src/coordinator/leader/witness_tracker.cc",
+            "progress->first_revision != 0 && progress->first_revision < revision;",
+            "revision != 0;",
+        )
+    ],
     "owner_fence_after_log_rebuild": [
         Edit(
             "src/coordinator/log_restore/log_rebuild.cc",

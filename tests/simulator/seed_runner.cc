@@ -4,6 +4,7 @@
 #include "simulator/disk_failure_phases.h"
 #include "simulator/final_checks.h"
 #include "simulator/full_disk_workload.h"
+#include "simulator/log_restore_phase.h"
 #include "simulator/name_digest_checker.h"
 #include "simulator/quota_workload.h"
 #include "simulator/reader_workload.h"
@@ -76,6 +77,9 @@ class SeedRun {
     if (environment_.random.generate_bool(0.05)) {
       run_phase("waiting for health", wait_for_health());
       run_phase("filling the disks", run_full_disk_workload(environment_));
+    } else if (environment_.random.generate_bool(0.3)) {
+      run_phase("waiting for health", wait_for_health());
+      run_phase("restoring the log from a backup", restore_log_from_backup(environment_));
     }
     if (const size_t read_count = environment_.history.count_unchecked_reads()) {
       environment_.history.report_violation("{} reads are at epochs without an outcome",

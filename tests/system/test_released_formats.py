@@ -158,11 +158,6 @@ if __name__ == "__main__":
     create_archive(Path(sys.argv[1]))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/log-recovery/export-after-rebuild-needs-manifest.md",
-)
 def test_export_restores_its_manifest_after_a_log_rebuild(ocean, output_directory):
     directory, archive_path = output_directory / "cluster", output_directory / "ocean.zarr"
     run_command(EXECUTABLE, "put", "ocean", "table", "key", "value")
@@ -172,10 +167,8 @@ def test_export_restores_its_manifest_after_a_log_rebuild(ocean, output_director
     with run_without_logs(directory):
         run_command(EXECUTABLE, "cluster", "rebuild-log", "--directory", directory)
     run_command(EXECUTABLE, "cluster", "up", "--directory", directory)
-    (archive_path / "_epochstore/manifest.json").unlink()
-    try:
-        run_command(*export)
-    except AssertionError as error:
-        if "neither empty nor an export" in str(error):
-            pytest.fail(str(error))
-        raise
+    manifest_path = archive_path / "_epochstore/manifest.json"
+    expected_manifest = manifest_path.read_bytes()
+    manifest_path.unlink()
+    run_command(*export)
+    assert manifest_path.read_bytes() == expected_manifest

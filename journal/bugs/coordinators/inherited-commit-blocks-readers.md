@@ -1,6 +1,6 @@
 # An inherited commit blocked readers while a drive hung
 
-Status: open
+Status: limit
 
 - **Found by** the model tester `fences`, in [a fix](../log-recovery/restored-log-hides-returned-commit.md) that was not yet released.
 - **Symptom:** one of three servers was down, the drive of a second hung after a decision, and the leader was killed. Opening the
@@ -12,9 +12,11 @@ Status: open
   sends that with its Raft messages. A leader hides a commit if a majority of the processes that follow it vouch for the time since its
   decision. A coordinator that restarts takes the value from the leader once it has recovered, so it survives a rolling restart.
 - **Cost:** about 12 bytes per Raft message.
-- **Open:** readers still wait if a majority of the coordinators restarts together, with the same two faults of the servers. The running
+- **Limit:** readers still wait if a majority of the coordinators restarts together, with the same two faults of the servers. The running
   nodes then have the same state as after a restore of a backup that lacks the publication, with the stopped server as the second witness.
   Hiding the commit would lower the epoch in that history, and showing it would publish a commit that one domain has recorded.
+- **The wait has no bound since 0.9.0.** It used to end when the drives counted as failed, and the leader then hid the commit. In the history with the restore,
+  that lowered the epoch: `BackupThatLacksAPublicationHidesNoCommitWhileADriveHasFailed`. The leader now hides the commit only if a majority of the witnesses had not recorded it.
 
 | Rejected | Reason |
 |---|---|

@@ -1,6 +1,6 @@
 # A restored coordinator log was served
 
-Status: open
+Status: fixed
 
 - **Found by** the model testers `replay` and `control`.
 - **Symptoms:** the committed epoch went down although a running server had the later ones; a restore lost pins and takeovers
@@ -19,13 +19,14 @@ Status: open
   6.0, 7.5 and 7.3 ms, against 3.1, 2.2 and 2.2 ms in alternating runs of 0.5.0.
 - **Third fix:** a name could be confirmed with one witness, or none if the servers took longer than `suspect_timeout`. A restore then lost the
   snapshot's data. Its creation now always waits for two domains. Cost: it times out while fewer can record it, although the name may exist.
-- **Open:** a pin, takeover or setting that was confirmed while fewer than two domains could record it within `suspect_timeout` has at most one witness, until the next commit.
-  A restore of all coordinators loses it unnoticed until that server returns. A build that always waited for two domains refused every
-  new reader while one domain was up, and so failed `RebuildTest.EmptyEpochBlocksNoReaderWhileOneDomainIsUp`. That breaks a promise within
-  the fault model for a fault outside it. The running servers' records equal those of a correct restart with one server down.
+- **Fourth fix:** two servers confirmed a change, while half of all replicas accepted a log. Of 12 healthy servers, three had recorded a takeover when the power failed,
+  and the other nine accepted a backup without it. Both quorums now come from [one set of witnesses](../../design/witnesses.md), and intersect. Pins keep their fallback, and a hold of
+  the retained epochs makes a lost one harmless.
+- **Limit:** a pin that no witness could record leaves no trace. A build that always waited for two domains refused every
+  new reader while one domain was up, which breaks a promise within the fault model for a fault outside it.
 - **Changed test:** `RefusalTest.CurrentBackupIsAccepted` took its backup before a pin, so that backup was not current. Two cases of `PublicationTest` required that a name
   is confirmed while two of three drives fail. They only needed a manifest write, and now create and delete a container instead.
 - **Tests:** `SingleRefusalTest`; `PinRefusalTest`, with and without a restart of the servers; `RefusalTest.BackupThatLacksOnlyAPin` and
   `BackupThatLacksOnlyATakeover`; the two `RefusalTest.Name*` tests; `RebuildTest.ContainerAndNameAreRecordedWhenTheirCallsReturn`;
   `StaleLaunchTest.CommitWithAForgottenOriginIsNotItsOwn`.
-- **Expected to fail:** `RefusalTest.KnownIssueBackupIsRefusedWhileTheOnlyServerWithALaterPinIsDown`.
+- **Tests of the fourth fix:** `tests/log_loss/witness_test.cc`, `RefusalTest.BackupHoldsItsEpochsWhileTheOnlyServerWithALaterPinIsDown`, and the simulator's last phase.

@@ -6,6 +6,7 @@
 
 #include "common/lookup.h"
 #include "coordinator/leader/replica_problems.h"
+#include "coordinator/state/witness_set.h"
 #include "protocol/space_remedy.h"
 
 namespace epochstore::coordinator {
@@ -202,16 +203,13 @@ std::optional<stored::Command> Certifier::decide_epoch(bool may_commit) {
   return make_commit();
 }
 
-// An empty epoch needs no certificate, but a commit that the servers cannot record would block
+// An empty epoch needs no certificate, but a commit that the witnesses cannot record would block
 // joins and takeovers; see CommitPublisher.
 bool Certifier::can_record_commit() const {
-  DomainSet domains;
-  for (const ServerId server : incarnations_.get_ids()) {
-    if (incarnations_[server] == 0 || monitor_.is_suspected(server)) continue;
-    domains.add_domain(context_.get_membership().get_domain(server));
-    if (domains.get_count() >= kMinCopyCount) return true;
-  }
-  return false;
+  return has_record_quorum(context_.get_membership().get_map(), [this](ServerId server) {
+    return incarnations_.contains(server) && incarnations_[server] != 0 &&
+           !monitor_.is_suspected(server);
+  });
 }
 
 bool Certifier::is_third_copy_awaited() {
@@ -322,9 +320,10 @@ stored::Command Certifier::make_commit() const {
 std::string Certifier::describe_wait() const {
   std::vector<ServerId> servers;
   for (const ServerId server : incarnations_.get_ids()) {
-    const bool has_groups = !context_.get_membership().get_groups_of(server).empty();
+    const bool is_needed = !context_.get_membership().get_groups_of(server).empty() ||
+                           is_witness(context_.get_membership().get_map(), server);
     if (tally_->is_awaited(server) ||
-        (has_groups && (incarnations_[server] == 0 || monitor_.is_suspected(server)))) {
+        (is_needed && (incarnations_[server] == 0 || monitor_.is_suspected(server)))) {
       servers.push_back(server);
     }
   }

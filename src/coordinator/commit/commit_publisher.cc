@@ -2,23 +2,10 @@
 
 #include <algorithm>
 
-#include "common/error.h"
 #include "common/lookup.h"
 
 namespace epochstore::coordinator {
 namespace {
-
-bool is_newest_epoch_empty(const Container& container) {
-  return container.get_histories().get_newest_epoch() != container.get_committed_epoch();
-}
-
-// A client repeats its request after this error, until its unreachable_timeout.
-Status make_unrecorded_error() {
-  return make_error(ErrorCode::kTimeout,
-                    "servers of fewer than {} failure domains have recorded the container's newest "
-                    "decision; see `epochstore cluster status`",
-                    kMinCopyCount);
-}
 
 // An upper bound of the commits that a client can learn of from `reply`.
 EpochNumber get_max_revealed_epoch(const Reply& reply) {
@@ -46,22 +33,20 @@ void refresh_descriptions(const Container& container, wire::Message& response) {
 
 }  // namespace
 
-CommitPublisher::CommitPublisher(LeaderContext& context, const ServerMonitor& monitor,
-                                 ServerSessions& sessions, const LogContinuity& continuity)
-    : context_(context), monitor_(monitor), sessions_(sessions), continuity_(continuity) {
-  for (const auto& [id, container] : context.state.get_containers()) {
-    if (container.has_unpublished_commit()) request_times_[id] = context.get_time();
-  }
+CommitPublisher::CommitPublisher(LeaderContext& context, WitnessTracker& witnesses,
+                                 const LogContinuity& continuity)
+    : context_(context), witnesses_(witnesses), continuity_(continuity) {
+  for (const auto& [id, container] : context.state.get_containers()) request_record(container);
 }
 
 bool CommitPublisher::may_hide_commits(const Container& container) const {
   const std::optional<uint64_t> uptime_ms = container.find_hidden_commit_uptime_ms();
-  return !uptime_ms || !continuity_.may_lack_entries_after(*uptime_ms) ||
-         monitor_.select_witnesses().size() < kMinCopyCount;
+  return !uptime_ms || *uptime_ms > continuity_.get_restart_uptime_ms() ||
+         witnesses_.was_never_recorded(container.get_unpublished_commits().front().revision());
 }
 
 void CommitPublisher::defer_request(uint64_t container, const Requester& requester) {
-  send_responses(container, {requester}, make_unrecorded_error());
+  send_responses(container, {requester}, WitnessTracker::make_unrecorded_error());
 }
 
 std::vector<const Container*> CommitPublisher::list_awaited_containers(uint64_t container,
@@ -114,7 +99,7 @@ void CommitPublisher::send_responses(uint64_t container, std::vector<Requester> 
     return state->get_visible_epoch() <= state->get_published_epoch() && may_hide_commits(*state);
   };
   const auto is_overdue = [this](const Container* state) {
-    return progress_[state->get_id()].overdue_epoch > state->get_published_epoch();
+    return overdue_epochs_[state->get_id()] > state->get_published_epoch();
   };
   std::optional<Reply> published_reply;
   if (fallback == Fallback::kPublishedState && std::ranges::all_of(awaited, has_published_state)) {
@@ -137,60 +122,20 @@ void CommitPublisher::complete_response(PendingResponse& pending, const Reply& r
 }
 
 void CommitPublisher::request_record(const Container& container) {
-  progress_[container.get_id()].requested_epoch = container.get_committed_epoch();
-  request_times_[container.get_id()] = context_.get_time();
-  context_.increment_metric("record_requests_total");
-  sessions_.publish_container(container.get_id());
-}
-
-void CommitPublisher::request_overdue_records() {
-  for (const auto& [id, time] : request_times_) {
-    const Container& container = context_.state.get_containers().at(id);
-    // A repetition helps only after a failed write, and its directive delays a busy server further.
-    const Duration awaited_interval = is_awaiting_record(container)
-                                          ? context_.settings.suspect_timeout
-                                          : context_.settings.heartbeat_interval;
-    const Duration interval =
-        held_responses_.contains(id) ? awaited_interval : context_.timeouts.idle_report_interval;
-    if (context_.get_time() - time >= interval &&
-        progress_[id].recorded_epoch < container.get_committed_epoch()) {
-      request_record(container);
-    }
-  }
-}
-
-bool CommitPublisher::is_awaiting_record(const Container& container) const {
-  const Progress* progress = find_or_null(progress_, container.get_id());
-  return progress && progress->requested_epoch > progress->recorded_epoch;
-}
-
-void CommitPublisher::record_report(ServerId server, const wire::ServerReport& report) {
-  const uint32_t domain = context_.get_membership().get_domain(server);
-  for (const wire::ContainerReport& container : report.containers()) {
-    if (!context_.state.get_containers().contains(container.container())) continue;
-    EpochNumber epoch = container.recorded_epoch();
-    for (const auto& group : container.groups()) epoch = std::max(epoch, group.durable_through());
-    Progress& progress = progress_[container.container()];
-    if (domain != progress.domain) {
-      progress.recorded_epoch =
-          std::max(progress.recorded_epoch, std::min(epoch, progress.highest_epoch));
-    }
-    if (epoch > progress.highest_epoch) {
-      progress.highest_epoch = epoch;
-      progress.domain = domain;
-    }
-    unlogged_containers_.insert(container.container());
-  }
+  if (!container.has_unpublished_commit()) return;
+  proposed_epochs_.try_emplace(container.get_id());
+  witnesses_.request_record(container.get_unpublished_commits().back().revision());
 }
 
 void CommitPublisher::propose_publications() {
-  for (const uint64_t id : std::exchange(unlogged_containers_, {})) {
-    const Container* container = find_or_null(context_.state.get_containers(), id);
-    if (!container) continue;
-    Progress& progress = progress_[id];
-    const EpochNumber epoch = std::min(progress.recorded_epoch, container->get_committed_epoch());
-    if (epoch <= std::max(progress.proposed_epoch, container->get_published_epoch())) continue;
-    progress.proposed_epoch = epoch;
+  for (auto& [id, proposed_epoch] : proposed_epochs_) {
+    EpochNumber epoch = 0;
+    for (const auto& commit : context_.state.get_containers().at(id).get_unpublished_commits()) {
+      if (commit.revision() > witnesses_.get_recorded_revision()) break;
+      epoch = commit.epoch();
+    }
+    if (epoch <= proposed_epoch) continue;
+    proposed_epoch = epoch;
     stored::Command command;
     command.mutable_record_publication()->set_container(id);
     command.mutable_record_publication()->set_epoch(epoch);
@@ -216,24 +161,15 @@ void CommitPublisher::handle_changes(const Changes& changes) {
     const Container* container = find_or_null(context_.state.get_containers(), id);
     if (!container) continue;
     release_responses(id, container->get_published_epoch());
-    if (container->has_unpublished_commit()) {
-      request_times_[id] = context_.get_time();
-    } else {
-      request_times_.erase(id);
-    }
+    if (!container->has_unpublished_commit()) proposed_epochs_.erase(id);
   }
   for (const uint64_t id : changes.containers) {
-    const Container* container = find_or_null(context_.state.get_containers(), id);
-    if (!container) {
+    if (const Container* container = find_or_null(context_.state.get_containers(), id)) {
+      request_record(*container);
+    } else {
       release_responses(id, kMaxEpoch);
-      progress_.erase(id);
-      request_times_.erase(id);
-    } else if (container->has_unpublished_commit()) {
-      request_times_.try_emplace(id, context_.get_time());
-      if (progress_[id].requested_epoch < container->get_committed_epoch() &&
-          is_newest_epoch_empty(*container)) {
-        request_record(*container);
-      }
+      proposed_epochs_.erase(id);
+      overdue_epochs_.erase(id);
     }
   }
 }
@@ -245,12 +181,12 @@ void CommitPublisher::handle_tick() {
   for (auto& [id, responses] : held_responses_) {
     for (const HeldResponse& held : responses) {
       if (now - held.time < fallback_delay) break;
-      progress_[id].overdue_epoch = held.committed_epoch;
+      overdue_epochs_[id] = held.committed_epoch;
       if (const auto& reply = held.pending->published_reply)
         complete_response(*held.pending, *reply);
     }
     while (!responses.empty() && now - responses.front().time >= context_.settings.lag_timeout) {
-      complete_response(*responses.front().pending, make_unrecorded_error());
+      complete_response(*responses.front().pending, WitnessTracker::make_unrecorded_error());
       responses.pop_front();
     }
   }

@@ -5,13 +5,17 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "coordinator/state/witness_set.h"
 #include "protocol/problem.h"
 
 namespace epochstore::coordinator {
 
 // CreationGuard has confirmed a log that this leader formats.
-LogVerifier::LogVerifier(LeaderContext& context, bool has_no_predecessor)
-    : context_(context), is_confirmed_(context.get_membership().get_map().version() == 0) {
+LogVerifier::LogVerifier(LeaderContext& context, const LogContinuity& continuity,
+                         bool has_no_predecessor)
+    : context_(context),
+      continuity_(continuity),
+      is_confirmed_(context.get_membership().get_map().version() == 0) {
   if (has_no_predecessor) min_partial_time_ = context.timeouts.server_registration;
 }
 
@@ -51,7 +55,7 @@ void LogVerifier::record_report(ServerId server) {
     command.set_end_refusal(server.value);
     context_.proposer.propose_command(std::move(command));
   }
-  if (!is_confirmed_ && confirming_servers_.insert(server).second) update_confirmation();
+  if (confirming_servers_.insert(server).second && !is_confirmed_) update_confirmation();
 }
 
 void LogVerifier::handle_tick() {
@@ -62,41 +66,52 @@ void LogVerifier::handle_tick() {
   std::erase_if(later_servers_,
                 [this](ServerId server) { return !refusal_times_.contains(server); });
   if (!is_confirmed_) update_confirmation();
+  if (is_log_current()) end_hold();
+}
+
+bool LogVerifier::is_awaited(ServerId server) const {
+  return !confirming_servers_.contains(server) &&
+         context_.get_membership().get_server(server).state() != wire::ServerEntry::REMOVED;
 }
 
 void LogVerifier::update_confirmation() {
   const Membership& membership = context_.get_membership();
-  const auto is_awaited = [&](ServerId server) {
-    return !confirming_servers_.contains(server) &&
-           membership.get_server(server).state() != wire::ServerEntry::REMOVED;
-  };
-  if (context_.get_time() < min_partial_time_ &&
-      std::ranges::any_of(membership.get_server_ids(), is_awaited)) {
+  if (!has_acceptance_quorum(membership.get_map(), [this](ServerId server) {
+        return confirming_servers_.contains(server);
+      })) {
     return;
   }
-  is_confirmed_ = has_replica_majority() &&
-                  (context_.get_time() >= min_majority_time_ || has_quorum_in_every_group());
+  if (context_.get_time() < min_partial_time_ &&
+      std::ranges::any_of(membership.get_server_ids(),
+                          [this](ServerId server) { return is_awaited(server); })) {
+    return;
+  }
+  is_confirmed_ = context_.get_time() >= min_majority_time_ || has_quorum_in_every_group();
+  if (is_confirmed_) propose_hold();
 }
 
-// One failure domain can have most of the servers, and half of the members while replicas move
-// within it. So a group's members in one domain count as one replica.
-bool LogVerifier::has_replica_majority() const {
-  const Membership& membership = context_.get_membership();
-  IdVector<ServerId, uint8_t> has_confirmed(membership.get_server_count());
-  for (const ServerId server : confirming_servers_) has_confirmed[server] = 1;
-  const auto is_counted = [&](const wire::Member& member) {
-    return membership.get_server(ServerId(member.server())).state() != wire::ServerEntry::REMOVED;
-  };
-  const auto is_confirming = [&](const wire::Member& member) {
-    return has_confirmed[ServerId(member.server())] != 0 && is_counted(member);
-  };
-  int replica_count = 0;
-  int confirming_count = 0;
-  for (const GroupId group : membership.get_group_ids()) {
-    replica_count += membership.count_domains(group, is_counted);
-    confirming_count += membership.count_domains(group, is_confirming);
+// This command precedes every one that could release an epoch. It is logged even if no witness is
+// awaited, so that later leaders know that the restart has been handled.
+void LogVerifier::propose_hold() {
+  const uint64_t uptime_ms = continuity_.get_restart_uptime_ms();
+  if (uptime_ms <= context_.state.get_lineage().get_hold().restart_uptime_ms()) return;
+  stored::Command command;
+  stored::EpochHold& hold = *command.mutable_hold_epochs();
+  hold.set_restart_uptime_ms(uptime_ms);
+  for (const ServerId server : list_witnesses(context_.get_membership().get_map())) {
+    if (is_awaited(server)) hold.add_awaited_servers(server.value);
   }
-  return 2 * confirming_count > replica_count || replica_count == 0;
+  if (!hold.awaited_servers().empty()) context_.increment_metric("epoch_holds_total");
+  context_.proposer.propose_command(std::move(command));
+}
+
+void LogVerifier::end_hold() {
+  for (const uint32_t server : context_.state.get_lineage().get_hold().awaited_servers()) {
+    if (is_awaited(ServerId(server))) continue;
+    stored::Command command;
+    command.set_end_hold(server);
+    context_.proposer.propose_command(std::move(command));
+  }
 }
 
 bool LogVerifier::has_quorum_in_every_group() const {
@@ -116,9 +131,13 @@ Status LogVerifier::make_refusal() const {
                       "cluster status`",
                       list_refusing_servers().size());
   }
+  std::set<ServerId> witnesses = list_witnesses(context_.get_membership().get_map());
+  std::erase_if(witnesses, [this](ServerId server) { return !is_awaited(server); });
   return make_error(ErrorCode::kTimeout,
-                    "only {} of {} servers have confirmed that the coordinators' log is current",
-                    confirming_servers_.size(), context_.get_membership().get_server_count());
+                    "only {} of {} servers have confirmed that the coordinators' log is current; "
+                    "the missing witnesses are servers {}",
+                    confirming_servers_.size(), context_.get_membership().get_server_count(),
+                    fmt::join(witnesses, ", "));
 }
 
 void LogVerifier::describe_problems(wire::NodeStatus& status) const {
@@ -134,7 +153,26 @@ void LogVerifier::describe_problems(wire::NodeStatus& status) const {
     *status.add_problems() = make_problem(
         "log_unconfirmed", "answers no client, because " + make_refusal().message(),
         "start the servers that are down, on empty data directories if theirs are lost");
+  } else if (is_confirmed_) {
+    describe_hold(status);
   }
+}
+
+void LogVerifier::describe_hold(wire::NodeStatus& status) const {
+  const auto& servers = context_.state.get_lineage().get_hold().awaited_servers();
+  if (servers.empty()) return;
+  size_t epoch_count = 0;
+  for (const auto& [id, container] : context_.state.get_containers()) {
+    epoch_count += container.get_retention().get_hold_epochs().size();
+  }
+  if (epoch_count == 0) return;
+  wire::Problem& problem = *status.add_problems() = make_problem(
+      "epochs_held",
+      fmt::format("retains all {} epochs that were retained when most coordinators restarted, "
+                  "because the witness servers {} have not checked its log for lost pins",
+                  epoch_count, fmt::join(servers, ", ")),
+      "start those servers, or retire them with `epochstore node remove`");
+  problem.set_allows_restart(true);
 }
 
 }  // namespace epochstore::coordinator

@@ -4,16 +4,18 @@
 #include <set>
 
 #include "coordinator/leader/leader_context.h"
+#include "coordinator/log_continuity.h"
 
 namespace epochstore::coordinator {
 
 // A leader cannot tell a log that was restored from a backup from the current one, but the servers
-// can. This collects their verdicts. Until it has enough, the leader holds its clients' requests.
+// can. This collects their verdicts. Until an acceptance quorum of the witnesses has accepted the
+// log, the leader holds its clients' requests.
 class LogVerifier {
  public:
   // A restore restarts all coordinators. A leader that `has_no_predecessor` therefore gives every
   // running server the time to refuse the log.
-  LogVerifier(LeaderContext& context, bool has_no_predecessor);
+  LogVerifier(LeaderContext& context, const LogContinuity& continuity, bool has_no_predecessor);
 
   void record_registration(const wire::RegisterServerRequest& request, const Status& result);
   // A server reports only after it has checked the log against its own record and data.
@@ -34,16 +36,21 @@ class LogVerifier {
  private:
   std::set<ServerId> list_refusing_servers() const;
   void update_confirmation();
-  bool has_replica_majority() const;
+  bool is_awaited(ServerId server) const;
+  // See stored::EpochHold.
+  void propose_hold();
+  void end_hold();
+  void describe_hold(wire::NodeStatus& status) const;
   bool has_quorum_in_every_group() const;
 
   LeaderContext& context_;
+  const LogContinuity& continuity_;
   bool is_confirmed_;
   std::set<ServerId> confirming_servers_;
   std::map<ServerId, Duration> refusal_times_;
   std::set<ServerId> later_servers_;  // Those of `refusal_times_` with a later state of this log.
   Duration min_partial_time_{};       // Before it, only all servers together confirm the log.
-  Duration min_majority_time_{};      // Before it, a majority of the replicas does not suffice.
+  Duration min_majority_time_{};      // Before it, the witnesses do not suffice.
 };
 
 }  // namespace epochstore::coordinator

@@ -236,27 +236,8 @@ bool ServerMonitor::is_suspected(ServerId id) const {
   return server.was_seen || delay >= context_.timeouts.server_registration;
 }
 
-bool ServerMonitor::can_be_witness(ServerId server) const {
-  return is_up(server) &&
-         context_.get_membership().get_server(server).state() != wire::ServerEntry::REMOVED;
-}
-
-std::vector<ServerId> ServerMonitor::select_witnesses() const {
-  const Membership& membership = context_.get_membership();
-  std::vector<ServerId> servers;
-  DomainSet domains;
-  for (const ServerId server : get_server_ids()) {
-    if (!can_be_witness(server) || domains.has_domain(membership.get_domain(server))) continue;
-    domains.add_domain(membership.get_domain(server));
-    servers.push_back(server);
-    if (servers.size() == kReplicaCount) break;
-  }
-  return servers;
-}
-
 bool ServerMonitor::is_up(ServerId server) const {
-  const std::optional<Session>& session = servers_[server].session;
-  return session && session->has_report && !is_suspected(server);
+  return has_report(server) && !is_suspected(server);
 }
 
 Duration ServerMonitor::get_down_duration(ServerId server) const {

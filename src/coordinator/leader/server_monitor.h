@@ -46,11 +46,12 @@ class ServerMonitor {
   // Its connection closed, its disk has failed, or its report is late by
   // Timeouts::overdue_report; after a recent false alarm, by a multiple of that.
   bool is_suspected(ServerId server) const;
+  // In its current session.
+  bool has_report(ServerId server) const {
+    return servers_[server].session && servers_[server].session->has_report;
+  }
   // It has reported in its current session, and is not suspected.
   bool is_up(ServerId server) const;
-  // One server that is up in each of at most kReplicaCount failure domains.
-  std::vector<ServerId> select_witnesses() const;
-  bool can_be_witness(ServerId server) const;
   // Zero unless it is suspected, and while it may still be starting.
   Duration get_down_duration(ServerId server) const;
   // The same, but zero during an outage of most servers, and counted from the end of the last one.

@@ -1,6 +1,7 @@
 #include "coordinator/leader/server_sessions.h"
 
 #include "common/lookup.h"
+#include "coordinator/state/witness_set.h"
 #include "protocol/directive_pages.h"
 #include "protocol/packed_map.h"
 
@@ -25,6 +26,16 @@ void add_encoded_field(google::protobuf::Message& message, int field_number,
       ->MutableUnknownFields(&message)
       ->AddLengthDelimited(field_number)
       ->assign(encoded);
+}
+
+// A container can retain thousands of epochs, so only the witnesses record all of their times.
+void add_commit_times(const Container& container, bool is_witness,
+                      wire::ContainerDirective& output) {
+  const auto& times = container.get_retention().get_commit_times();
+  for (auto time = times.lower_bound(is_witness ? 0 : container.get_committed_epoch());
+       time != times.end(); ++time) {
+    *output.add_commit_times() = time->second;
+  }
 }
 
 }  // namespace
@@ -155,6 +166,7 @@ void ServerSessions::request_report(ServerId server) {
 
 void ServerSessions::request_revision_record(ServerId server) {
   sessions_.at(server).needs_revision_record = true;
+  urgent_servers_.insert(server);
   request_directive(server);
 }
 
@@ -178,6 +190,9 @@ void ServerSessions::schedule_directives() {
 // The servers take turns, so that further changes delay none of them indefinitely.
 void ServerSessions::send_directives() {
   timer_.reset();
+  for (const ServerId server : std::exchange(urgent_servers_, {})) {
+    if (pending_servers_.erase(server) != 0) send_directive(server);
+  }
   size_t count = pending_servers_.size();
   if (is_after_decision_) count = std::min(count, kDirectivesPerIterationAfterDecision);
   for (; count > 0; --count) {
@@ -293,6 +308,7 @@ void ServerSessions::fill_container(ServerId server, const Container& container,
   add_seals_(server, container, output);
 
   *output.mutable_info() = container.get_info();
+  add_commit_times(container, is_witness(context_.get_membership().get_map(), server), output);
   *output.mutable_total() = encode_digest(container.get_total_digest());
   for (auto& range : container.get_outcomes().list_committed_ranges(kRecordedCommitRangeCount)) {
     *output.add_committed_epochs() = std::move(range);

@@ -83,6 +83,7 @@ class ServerSessions {
   std::map<ServerId, Session> sessions_;
   std::map<ConnectionId, ServerId> servers_;
   std::set<ServerId> pending_servers_;
+  std::set<ServerId> urgent_servers_;  // Clients wait for their record, so they are served first.
   ServerId last_served_server_;
   bool is_after_decision_ = false;  // Until `pending_servers_` is empty.
   std::unique_ptr<Timer> timer_;

@@ -49,6 +49,7 @@ class SpaceMonitor {
   bool has_half_full_server() const;
   // Whether servers in so many failure domains report a full manifest that commits depend on them.
   bool has_full_manifests() const;
+  bool has_full_manifest(ServerId server) const { return full_manifest_servers_.contains(server); }
   // The number of distinct epochs that the container's pins and named snapshots may hold. Empty
   // until a server has reported.
   std::optional<stored::SpaceLimit> find_held_epoch_limit(const Container& container) const;

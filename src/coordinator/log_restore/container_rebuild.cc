@@ -8,6 +8,7 @@
 
 #include "common/error.h"
 #include "common/lookup.h"
+#include "coordinator/state/age_rules.h"
 #include "coordinator/state/container.h"
 #include "protocol/container_record.h"
 #include "protocol/data/catalog.h"
@@ -156,6 +157,25 @@ void rebuild_outcomes(const wire::ContainerDirective& newest, const ContainerInv
   }
 }
 
+// An epoch's time never changes, so any record that has it will do.
+void rebuild_commit_times(const wire::ContainerDirective& newest,
+                          const ContainerInventory& inventory, stored::Retention& retention) {
+  std::map<EpochNumber, const wire::CommitTime*> times;
+  for (const auto& [server, record] : inventory.records) {
+    for (const wire::CommitTime& time : record->commit_times()) times[time.epoch()] = &time;
+  }
+  std::map<EpochNumber, uint64_t> uptimes_ms;
+  for (const EpochNumber epoch : newest.retained_epochs()) {
+    if (!times.contains(epoch)) continue;
+    *retention.add_commit_times() = *times[epoch];
+    uptimes_ms[epoch] = times[epoch]->uptime_ms();
+  }
+  for (const EpochNumber epoch :
+       select_aged_epochs(newest.info().settings().retain_by_age(), uptimes_ms)) {
+    retention.add_aged_epochs(epoch);
+  }
+}
+
 // Servers do not know the pins, so a named snapshot takes their place for each retained epoch.
 stored::Retention rebuild_retention(const wire::ContainerDirective& newest) {
   stored::Retention retention;
@@ -226,6 +246,7 @@ stored::Container rebuild_container(const wire::ContainerDirective& newest,
   *container.mutable_info() = newest.info();
   *container.mutable_total() = newest.total();
   *container.mutable_retention() = rebuild_retention(newest);
+  rebuild_commit_times(newest, inventory, *container.mutable_retention());
   rebuild_outcomes(newest, inventory, container, undecided);
   rebuild_histories(newest, inventory, sources, container, undecided);
   return container;

@@ -9,6 +9,7 @@
 #include "coordinator/log_restore/container_rebuild.h"
 #include "coordinator/log_restore/group_rebuild.h"
 #include "coordinator/state/state_machine.h"
+#include "coordinator/state/witness_set.h"
 #include "protocol/container_record.h"
 #include "protocol/data/catalog.h"
 
@@ -77,6 +78,37 @@ Status rebuild_servers(const Inventories& inventories,
     *map.mutable_servers(static_cast<int>(inventory->server())) = inventory->cluster().server();
   }
   return {};
+}
+
+// Servers do not record publications. With the earliest revision that is known to have the newest
+// commit, the witnesses can publish it again without a write, even on read-only drives.
+void add_unpublished_commits(const Inventories& inventories, RebuiltLog& log) {
+  std::map<std::pair<uint64_t, EpochNumber>, uint64_t> revisions;  // By container and epoch.
+  for (const wire::Inventory* inventory : inventories) {           // By descending revision.
+    for (const wire::ContainerDirective& record : inventory->containers()) {
+      revisions[{record.container(), record.highest_committed_epoch()}] =
+          inventory->cluster().revision().number();
+    }
+  }
+  for (stored::Container& container : *log.snapshot.mutable_containers()) {
+    const EpochNumber epoch = container.info().highest_committed_epoch();
+    if (epoch == 0) continue;
+    stored::UnpublishedCommit& commit = *container.add_unpublished_commits();
+    commit.set_epoch(epoch);
+    commit.set_revision(
+        revisions.try_emplace({container.info().id(), epoch}, log.log_index).first->second);
+  }
+}
+
+// The age rules need an uptime that is not below that of any commit.
+void rebuild_uptime(stored::Snapshot& snapshot) {
+  for (const stored::Container& container : snapshot.containers()) {
+    for (const wire::CommitTime& time : container.retention().commit_times()) {
+      snapshot.set_uptime_ms(std::max(snapshot.uptime_ms(), time.uptime_ms()));
+    }
+  }
+  // Each retained epoch has a named snapshot, so the first leader needs no hold.
+  snapshot.mutable_lineage()->mutable_hold()->set_restart_uptime_ms(snapshot.uptime_ms());
 }
 
 // A server on an older copy of its disk has the record of one that was down. So no set of servers
@@ -192,6 +224,9 @@ Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
   map.set_version(newest.map_version() + kSkippedIdCount);
   map.set_placement(newest.placement());
   RETURN_IF_ERROR(rebuild_servers(*sorted, configured_servers, map));
+  // The same witnesses must record the rebuilt log, or they would accept backups of the lost one.
+  *map.mutable_witnesses() = newest.witnesses();
+  add_initial_witnesses(map);  // Servers of release 0.8.0 recorded none.
   const Result<GroupSources> sources = rebuild_groups(*sorted, snapshot, log.undecided);
   RETURN_IF_ERROR(sources);
   if (log.undecided.empty()) report_absent_servers(inventories, log);
@@ -222,6 +257,8 @@ Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
   for (stored::Container& container : *snapshot.mutable_containers()) {
     fence_earlier_launches(revision, container);
   }
+  add_unpublished_commits(*sorted, log);
+  rebuild_uptime(snapshot);
   return log;
 }
 

@@ -61,6 +61,9 @@ TEST_F(FailureDomainTest, GroupWithOneLiveDomainGetsALearnerInAnother) {
   const Batches batches = start_move_within_domain();
   expect_success(parse_text("add_server <address: 'server-4' failure_domain: 'domain-4'>"));
   start_server();
+  // Two of the three earlier witnesses must record that the set has grown.
+  while (get_map().witnesses().servers_size() == 3) simulation_.run_for(10ms);
+  ASSERT_LT(get_cluster_status().servers(4).group_count(), 4);
   for (const uint32_t server : {1, 2}) servers_[server]->stop_process();
   const Time start_time = get_time();
   EXPECT_EQ(finish_and_wait(2, batches).min_copy_count(), 2);

@@ -33,7 +33,7 @@ wire::ContainerSettings make_settings(uint32_t retain_count,
 class AgeRulesTest : public testing::Test {
  protected:
   void commit_epoch(uint64_t uptime_ms, uint64_t unix_ms = 1) {
-    stored::CommitTime time;
+    wire::CommitTime time;
     time.set_epoch(uptimes_ms_.size() + 1);
     time.set_uptime_ms(uptimes_ms_[time.epoch()] = uptime_ms);
     time.set_unix_ms(unix_ms);

@@ -74,8 +74,8 @@ Result<uint32_t> check_certificates(const stored::CommitEpoch& command, const Di
                     sum.batch_count, expected.batch_count);
 }
 
-stored::CommitTime make_commit_time(EpochNumber epoch, const ApplyContext& context) {
-  stored::CommitTime time;
+wire::CommitTime make_commit_time(EpochNumber epoch, const ApplyContext& context) {
+  wire::CommitTime time;
   time.set_epoch(epoch);
   time.set_unix_ms(context.unix_ms);
   time.set_uptime_ms(context.uptime_ms - context.outage_ms);
@@ -112,6 +112,8 @@ Container::Container(const stored::Container& saved)
   for (const auto& epoch : saved.open_epochs()) open_epochs_.try_emplace(epoch.epoch(), epoch);
   total_digest_ = decode_digest(saved.total());
   published_epoch_ = saved.published_epoch();
+  unpublished_commits_.assign(saved.unpublished_commits().begin(),
+                              saved.unpublished_commits().end());
   for (const auto& commit : saved.superseded_commits()) {
     superseded_commits_.push_back(commit);
     retention_.add_reference(commit.epoch());
@@ -136,6 +138,8 @@ stored::Container Container::save_state() const {
   saved.mutable_opening_positions()->Add(opening_positions_.begin(), opening_positions_.end());
   *saved.mutable_total() = encode_digest(total_digest_);
   saved.set_published_epoch(published_epoch_);
+  saved.mutable_unpublished_commits()->Add(unpublished_commits_.begin(),
+                                           unpublished_commits_.end());
   for (const auto& commit : superseded_commits_) *saved.add_superseded_commits() = commit;
   return saved;
 }
@@ -415,7 +419,7 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
   }
   histories_.append_commit(command);
   retain_replicated_epoch(epoch, command);
-  retain_visible_commit();
+  add_unpublished_commit(command.epoch(), context);
   apply_name_change(command.epoch(), command.name_change());
   replace_restart_choice(std::nullopt);
   info_.set_highest_committed_epoch(command.epoch());

@@ -27,7 +27,7 @@ struct EpochId {
 // What applying log entries changed, for the leader to act on.
 struct Changes {
   std::set<uint64_t> containers;  // Deleted, or their directives differ other than by a seal.
-  std::set<ServerId> servers;     // They joined or left a group.
+  std::set<ServerId> servers;     // They joined or left a group, or became witnesses.
   std::set<uint64_t> snapshot_containers;  // Those of `containers` whose named snapshots changed.
   std::set<uint64_t> published_containers;
   std::set<uint64_t> trimmed_containers;  // Their publication released epochs.
@@ -43,6 +43,7 @@ struct ApplyContext {
   uint64_t uptime_ms = 0;   // See stored::LogEntry.
   uint64_t outage_ms = 0;   // Likewise.
   uint64_t leadership = 0;  // Likewise.
+  uint64_t revision = 0;    // The number of the one that the entry makes, if it makes one.
   Principal principal;
   bool is_log_unconfirmed = false;  // See stored::Request.
   const stored::Observation* observation = nullptr;
@@ -91,6 +92,9 @@ class Container {
   Status drop_digests(const stored::DropDigests& command);
   Status record_replication(const stored::RecordReplication& command, ApplyContext& context);
   Status record_publication(const stored::RecordPublication& command, ApplyContext& context);
+  // See stored::EpochHold.
+  void hold_retained_epochs() { retention_.hold_retained_epochs(); }
+  void end_hold(ApplyContext& context);
 
   Result<wire::PinInfo> acquire_pin(const wire::AcquirePinRequest& request, ApplyContext& context,
                                     bool may_refuse_for_space = false);
@@ -138,6 +142,10 @@ class Container {
   // See stored::RecordPublication.
   EpochNumber get_published_epoch() const { return published_epoch_; }
   bool has_unpublished_commit() const { return published_epoch_ < get_committed_epoch(); }
+  // Ascending. Those before the newest may be missing after an upgrade or a rebuild.
+  const std::vector<stored::UnpublishedCommit>& get_unpublished_commits() const {
+    return unpublished_commits_;
+  }
   // Of the decision of the first commit above get_visible_epoch(); 0 if the log has forgotten it.
   std::optional<uint64_t> find_hidden_commit_uptime_ms() const;
   // The retained set once all commits are published. Ascending.
@@ -176,8 +184,8 @@ class Container {
   void defer_replication(OpenEpoch& epoch, const ApplyContext& context) const;
   // Precedes the commit of `epoch`.
   void retain_replicated_epoch(const OpenEpoch& epoch, const stored::CommitEpoch& command);
-  // Precedes a commit.
-  void retain_visible_commit();
+  // Precedes the commit of `epoch`.
+  void add_unpublished_commit(EpochNumber epoch, const ApplyContext& context);
   // Readers of the visible commit keep every epoch that the policy retained at that commit.
   void retain_until_publication(EpochNumber epoch);
   // The commits above get_visible_epoch(), ascending.
@@ -207,6 +215,7 @@ class Container {
   Digest total_digest_;
   EpochNumber published_epoch_ = 0;
   std::vector<stored::SupersededCommit> superseded_commits_;  // See stored::Container.
+  std::vector<stored::UnpublishedCommit> unpublished_commits_;
 };
 
 }  // namespace epochstore::coordinator

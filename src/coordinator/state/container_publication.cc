@@ -6,7 +6,10 @@
 
 namespace epochstore::coordinator {
 
-void Container::retain_visible_commit() {
+void Container::add_unpublished_commit(EpochNumber epoch, const ApplyContext& context) {
+  stored::UnpublishedCommit& unpublished = unpublished_commits_.emplace_back();
+  unpublished.set_epoch(epoch);
+  unpublished.set_revision(context.revision);
   // After an upgrade or a rebuild, clients may know of a commit above published_epoch_.
   if (superseded_commits_.empty() && has_unpublished_commit()) return;
   stored::SupersededCommit& commit = superseded_commits_.emplace_back();
@@ -53,6 +56,8 @@ std::vector<EpochNumber> Container::list_epochs_retained_after_publication() con
 Status Container::record_publication(const stored::RecordPublication& command,
                                      ApplyContext& context) {
   published_epoch_ = std::max(published_epoch_, std::min(command.epoch(), get_committed_epoch()));
+  std::erase_if(unpublished_commits_,
+                [this](const auto& commit) { return commit.epoch() <= published_epoch_; });
   const size_t retained_count = retention_.get_retained_count();
   for (const EpochNumber epoch : list_hidden_epochs()) {
     if (epoch > published_epoch_) break;
@@ -68,6 +73,12 @@ Status Container::record_publication(const stored::RecordPublication& command,
   }
   context.changes.published_containers.insert(get_id());
   return {};
+}
+
+void Container::end_hold(ApplyContext& context) {
+  const size_t retained_count = retention_.get_retained_count();
+  retention_.end_hold();
+  note_retention_change(retained_count, context);
 }
 
 void Container::refresh_description(wire::ContainerInfo& info) const {
@@ -100,7 +111,7 @@ void Container::hide_unpublished_commits(wire::ContainerInfo& info) const {
 void Container::hide_unpublished_commits(wire::EpochInfo& info) const {
   if (info.state() != wire::EpochInfo::COMMITTED || info.epoch() <= get_visible_epoch()) return;
   info.set_state(wire::EpochInfo::SEALING);
-  info.set_detail("waits for servers of two failure domains to record its decision");
+  info.set_detail("waits for the witnesses to record its decision");
   info.clear_decision_unix_ms();
   info.clear_decision_uptime_ms();
   info.clear_min_copy_count();

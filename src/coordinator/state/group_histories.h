@@ -51,9 +51,7 @@ class GroupHistories {
   wire::GroupHistory decode_history(const Entry& entry) const;
   // All histories, as the field `histories` of stored::Container.
   const Buffer& get_encoded_fields() const { return encoded_fields_; }
-  // The last epoch that wrote to any group, or 0.
-  EpochNumber get_newest_epoch() const { return newest_epoch_; }
-  // The listed digests of epochs below `epoch`, which is at least get_newest_epoch().
+  // The listed digests of epochs below `epoch`, which is at least the last that wrote to any group.
   uint64_t count_digests_below(EpochNumber epoch) const {
     return digest_count_ - (epoch == newest_epoch_ ? newest_digest_count_ : 0);
   }

@@ -74,4 +74,20 @@ void Lineage::set_refusal(uint32_t server, bool is_refusing) {
   if (is_refusing) servers.Add(server);
 }
 
+void Lineage::add_hold(const stored::EpochHold& hold) {
+  state_.mutable_hold()->set_restart_uptime_ms(hold.restart_uptime_ms());
+  auto& servers = *state_.mutable_hold()->mutable_awaited_servers();
+  for (const uint32_t server : hold.awaited_servers()) {
+    if (std::ranges::count(servers, server) == 0) servers.Add(server);
+  }
+}
+
+bool Lineage::end_hold(uint32_t server) {
+  auto& servers = *state_.mutable_hold()->mutable_awaited_servers();
+  const auto entry = std::ranges::find(servers, server);
+  if (entry == servers.end()) return false;
+  servers.erase(entry);
+  return servers.empty();
+}
+
 }  // namespace epochstore::coordinator

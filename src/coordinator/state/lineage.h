@@ -25,6 +25,10 @@ class Lineage {
   bool proves_later_state(const wire::RegisterServerRequest& request, const Status& result) const;
   const auto& get_refusing_servers() const { return state_.refusing_servers(); }
   void set_refusal(uint32_t server, bool is_refusing);
+  const stored::EpochHold& get_hold() const { return state_.hold(); }
+  void add_hold(const stored::EpochHold& hold);
+  // Returns whether the hold awaited `server` and no other.
+  bool end_hold(uint32_t server);
 
  private:
   stored::Lineage state_;

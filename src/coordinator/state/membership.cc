@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/error.h"
+#include "coordinator/state/witness_set.h"
 #include "protocol/data/catalog.h"
 
 namespace epochstore::coordinator {
@@ -44,6 +45,7 @@ Status Membership::format_cluster(const wire::ClusterMap& map) {
     }
   }
   map_ = map;
+  add_initial_witnesses(map_);
   index_groups();
   return {};
 }
@@ -152,6 +154,27 @@ Status Membership::set_placement(wire::Placement placement) {
   if (map_.version() == 0) return {ErrorCode::kUnavailable, "the cluster is not yet formatted"};
   if (placement == map_.placement()) return {};
   map_.set_placement(placement);
+  publish_map();
+  return {};
+}
+
+Status Membership::change_witnesses(const wire::WitnessSet& witnesses,
+                                    std::set<ServerId>& changed_servers) {
+  const wire::WitnessSet& current = map_.witnesses();
+  const bool is_changing = !current.next_servers().empty();
+  if (is_changing != witnesses.next_servers().empty() ||
+      !std::ranges::equal(witnesses.servers(),
+                          is_changing ? current.next_servers() : current.servers())) {
+    return {ErrorCode::kConflict, "the change does not continue the current witness set"};
+  }
+  for (const uint32_t server : witnesses.next_servers()) {
+    RETURN_IF_ERROR(check_server_id(ServerId(server)));
+  }
+  // A new witness needs the commit times of every container.
+  for (const uint32_t server : witnesses.next_servers()) {
+    if (!std::ranges::binary_search(current.servers(), server)) changed_servers.emplace(server);
+  }
+  *map_.mutable_witnesses() = witnesses;
   publish_map();
   return {};
 }

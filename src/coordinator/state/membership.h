@@ -44,6 +44,8 @@ class Membership {
   Result<ServerId> add_server(const wire::AddServerRequest& request);
   Status set_server_state(const wire::SetServerStateRequest& request);
   Status set_placement(wire::Placement placement);
+  // `witnesses` must add next_servers to the current set, or be the current next_servers.
+  Status change_witnesses(const wire::WitnessSet& witnesses, std::set<ServerId>& changed_servers);
   // Applies the parts of `command` that are valid, and returns an error if any is not. Adds the
   // servers that joined or left a group to `changed_servers`.
   Status change_members(const stored::ChangeMembers& command, CompletenessPredicate is_complete,

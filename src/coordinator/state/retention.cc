@@ -15,10 +15,12 @@ Retention::Retention() : reference_counts_{{0, 1}}, newest_epochs_{0} {}
 
 Retention::Retention(const stored::Retention& saved)
     : newest_epochs_(saved.newest_epochs().begin(), saved.newest_epochs().end()),
-      aged_epochs_(saved.aged_epochs().begin(), saved.aged_epochs().end()) {
+      aged_epochs_(saved.aged_epochs().begin(), saved.aged_epochs().end()),
+      hold_epochs_(saved.hold_epochs().begin(), saved.hold_epochs().end()) {
   for (const auto& time : saved.commit_times()) commit_times_.emplace(time.epoch(), time);
   for (const EpochNumber epoch : aged_epochs_) ++reference_counts_[epoch];
   for (const EpochNumber epoch : newest_epochs_) ++reference_counts_[epoch];
+  for (const EpochNumber epoch : hold_epochs_) ++reference_counts_[epoch];
   for (const auto& pin : saved.pins()) add_pin(pin);
   for (const auto& snapshot : saved.named_snapshots()) add_named_snapshot(snapshot);
   for (const uint64_t pin : saved.released_pins()) released_pins_.insert_entry(pin, true);
@@ -30,6 +32,7 @@ stored::Retention Retention::save_state() const {
   stored::Retention saved;
   saved.mutable_newest_epochs()->Add(newest_epochs_.begin(), newest_epochs_.end());
   saved.mutable_aged_epochs()->Add(aged_epochs_.begin(), aged_epochs_.end());
+  saved.mutable_hold_epochs()->Add(hold_epochs_.begin(), hold_epochs_.end());
   for (const auto& [epoch, time] : commit_times_) *saved.add_commit_times() = time;
   for (const auto& [id, pin] : pins_) *saved.add_pins() = pin;
   for (const auto& [name, snapshot] : snapshots_) *saved.add_named_snapshots() = snapshot;
@@ -39,7 +42,7 @@ stored::Retention Retention::save_state() const {
   return saved;
 }
 
-void Retention::add_committed_epoch(EpochNumber epoch, const stored::CommitTime& time,
+void Retention::add_committed_epoch(EpochNumber epoch, const wire::CommitTime& time,
                                     const wire::ContainerSettings& settings, DropHandler on_drop) {
   newest_epochs_.push_back(epoch);
   ++reference_counts_[epoch];
@@ -66,7 +69,7 @@ void Retention::update_aged_epochs(const wire::AgeRules& rules,
                                    const std::deque<EpochNumber>& additions, DropHandler on_drop) {
   std::map<EpochNumber, uint64_t> uptimes_ms;
   const auto add_candidate = [&](EpochNumber epoch) {
-    const stored::CommitTime* time = find_or_null(commit_times_, epoch);
+    const wire::CommitTime* time = find_or_null(commit_times_, epoch);
     if (time) uptimes_ms[epoch] = time->uptime_ms();
   };
   std::ranges::for_each(aged_epochs_, add_candidate);
@@ -91,6 +94,16 @@ void Retention::set_replicated_epoch(std::optional<EpochNumber> epoch) {
   if (epoch.value_or(0) != 0) ++reference_counts_[*epoch];
   const EpochNumber previous_epoch = std::exchange(replicated_epoch_, epoch).value_or(0);
   if (previous_epoch != 0) drop_reference(previous_epoch);
+}
+
+void Retention::hold_retained_epochs() {
+  for (auto& [epoch, count] : reference_counts_) {
+    if (epoch != 0 && hold_epochs_.insert(epoch).second) ++count;
+  }
+}
+
+void Retention::end_hold() {
+  for (const EpochNumber epoch : std::exchange(hold_epochs_, {})) drop_reference(epoch);
 }
 
 void Retention::add_pin(stored::Pin pin) {
@@ -160,7 +173,7 @@ std::vector<EpochNumber> Retention::list_policy_epochs() const {
 }
 
 uint64_t Retention::get_commit_unix_ms(EpochNumber epoch) const {
-  const stored::CommitTime* time = find_or_null(commit_times_, epoch);
+  const wire::CommitTime* time = find_or_null(commit_times_, epoch);
   return time ? time->unix_ms() : 0;
 }
 

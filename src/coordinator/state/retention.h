@@ -33,7 +33,7 @@ class Retention {
   static void ignore_drop(EpochNumber /*epoch*/) {}
 
   // An epoch without a `time` is never retained by age.
-  void add_committed_epoch(EpochNumber epoch, const stored::CommitTime& time,
+  void add_committed_epoch(EpochNumber epoch, const wire::CommitTime& time,
                            const wire::ContainerSettings& settings,
                            DropHandler on_drop = ignore_drop);
   // Counts the newest `retain_count` retained epochs among the newest ones, whatever retains them.
@@ -43,6 +43,11 @@ class Retention {
   // See wire::ContainerInfo::replicated_epoch. It must be retained or 0, and stays retained.
   void set_replicated_epoch(std::optional<EpochNumber> epoch);
   std::optional<EpochNumber> get_replicated_epoch() const { return replicated_epoch_; }
+
+  // See stored::EpochHold.
+  void hold_retained_epochs();
+  void end_hold();
+  const std::set<EpochNumber>& get_hold_epochs() const { return hold_epochs_; }
 
   // Keeps a retained epoch until drop_reference().
   void add_reference(EpochNumber epoch) { ++reference_counts_[epoch]; }
@@ -83,6 +88,7 @@ class Retention {
   std::vector<EpochNumber> list_policy_epochs() const;
   // Returns 0 if the epoch is not retained, or its time is unknown.
   uint64_t get_commit_unix_ms(EpochNumber epoch) const;
+  const std::map<EpochNumber, wire::CommitTime>& get_commit_times() const { return commit_times_; }
 
   // A committed epoch is held while it has a pin or a name.
   bool is_held(EpochNumber epoch) const { return holder_counts_.contains(epoch); }
@@ -109,7 +115,8 @@ class Retention {
   std::map<EpochNumber, size_t> reference_counts_;
   std::deque<EpochNumber> newest_epochs_;
   std::set<EpochNumber> aged_epochs_;
-  std::map<EpochNumber, stored::CommitTime> commit_times_;
+  std::set<EpochNumber> hold_epochs_;
+  std::map<EpochNumber, wire::CommitTime> commit_times_;
   std::optional<EpochNumber> replicated_epoch_;
   std::map<uint64_t, stored::Pin> pins_;
   std::map<uint64_t, size_t> pin_counts_;  // By credential.

@@ -161,6 +161,7 @@ Reply StateMachine::apply_command(const stored::Command& command, uint64_t unix_
                        .uptime_ms = uptime_ms_,
                        .outage_ms = outage_ms_,
                        .leadership = leadership,
+                       .revision = get_revision().number() + 1,
                        .membership = membership_,
                        .changes = changes};
   if (command.has_observation()) context.observation = &command.observation();
@@ -181,6 +182,17 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
       return register_server(command.register_server());
     case stored::Command::kEndRefusal:
       lineage_.set_refusal(command.end_refusal(), /*is_refusing=*/false);
+      return {};
+    case stored::Command::kChangeWitnesses:
+      return membership_.change_witnesses(command.change_witnesses(), context.changes.servers);
+    case stored::Command::kHoldEpochs:
+      lineage_.add_hold(command.hold_epochs());
+      if (command.hold_epochs().awaited_servers().empty()) return {};
+      for (auto& [id, container] : containers_) container.hold_retained_epochs();
+      return {};
+    case stored::Command::kEndHold:
+      if (!lineage_.end_hold(command.end_hold())) return {};
+      for (auto& [id, container] : containers_) container.end_hold(context);
       return {};
     case stored::Command::kRecordTimers:
       timers_ = command.record_timers();

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "simulator/test_environment.h"
+
+namespace epochstore::simulation {
+
+// Creates containers while servers are down and witnesses are replaced. Then restores all
+// coordinators from a backup, and starts only some servers. If that log serves, it must have every
+// container whose creation returned. The cluster is unusable afterwards.
+Task<Status> restore_log_from_backup(TestEnvironment& environment);
+
+}  // namespace epochstore::simulation
