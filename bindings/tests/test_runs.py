@@ -241,7 +241,7 @@ def test_c_and_fortran(container, install_prefix, output_directory, language):
     assert container.acquire_snapshot().open_key_value("steps") == {"0": b"4", "1": b"4"}
 
 
-def test_job_restarts_from_the_last_intact_epoch_after_a_loss(output_directory):
+def test_job_restarts_from_the_chosen_epoch_after_a_loss(output_directory):
     states = [np.random.default_rng(seed).integers(0, 256, 40_000, np.uint8) for seed in (1, 2)]
     states_path = output_directory / "states.npy"
     np.save(states_path, states)
@@ -281,5 +281,6 @@ def test_job_restarts_from_the_last_intact_epoch_after_a_loss(output_directory):
         run_cli("verify", "ocean", should_succeed=False)
         wait_until(lambda: '"state"' in run_cli("loss", "show", "ocean", "--json"))
         run_cli("loss", "accept", "ocean")
-        assert "restarting from epoch 1, because epoch 2 has lost data" in run_job(1, 0, [1])
-        assert run_job(4, 1, []) == ""  # Epoch 3 is the copy of epoch 1.
+        run_cli("container", "set", "ocean", "--restart-from", 1)
+        assert "restart from epoch 1; epoch 3 becomes a copy of it" in run_job(3, 0, [1])
+        assert run_job(4, 1, []) == ""

@@ -203,6 +203,9 @@ struct TakeoverOptions {
   std::string replaced_run_id{};
   // The silence after which this process counts as dead. Default: the container's.
   std::optional<std::chrono::milliseconds> writer_timeout{};
+  // If set, the takeover fails with kConflict, and fences nobody, unless the last one returned this
+  // owner_generation. That holds even with `force`.
+  std::optional<uint64_t> expected_generation{};
 };
 
 struct CommitResult {

@@ -195,6 +195,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [Repeating a killed `get-files` needed space for three checkpoints](files/repeated-get-files-lacks-space.md) |
 | fixed | [The Slurm guide's restart-file script commits epochs that another node count cannot restore](files/slurm-guide-stores-stale-restart-files.md) |
 | fixed | [An earlier launch committed its files over those of its relaunch](files/superseded-launch-commits.md) |
+| fixed | [A survivor with an expired launch token fenced the relaunch](files/survivor-fences-relaunch.md) |
 | fixed | [A surviving rank can join a relaunch with the same run id and restart count](files/survivor-joins-relaunch.md) |
 | fixed | [`put-files` stored the classic NetCDF file of a killed writer](files/truncated-netcdf-is-stored.md) |
 

@@ -51,10 +51,8 @@ class ContainerClient {
   EpochNumber get_observed_epoch() const;
   ContainerClient create_separate_handle() const;
 
-  // Only reports an operator's restart choice; api/restart.h carries it out. With an
-  // `expected_generation`, it fails with kConflict if the container has another owner_generation.
-  Task<Result<Takeover>> take_over(TakeoverOptions options,
-                                   std::optional<uint64_t> expected_generation = {}) const;
+  // Only reports an operator's restart choice; api/restart.h carries it out.
+  Task<Result<Takeover>> take_over(TakeoverOptions options) const;
   Task<Status> release_ownership(std::string run_id, uint64_t owner_generation) const;
   // Starts release_ownership() in the background, for a destructor.
   void abandon_ownership(std::string run_id, uint64_t owner_generation) const;

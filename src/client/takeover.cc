@@ -64,14 +64,13 @@ Task<> run_takeover(Context& context, std::shared_ptr<TakeoverCall> call, wire::
 
 Task<Result<Takeover>> request_takeover(Context& context, std::shared_ptr<ContainerState> container,
                                         std::shared_ptr<CallerState> caller,
-                                        TakeoverOptions options,
-                                        std::optional<uint64_t> expected_generation) {
+                                        TakeoverOptions options) {
   wire::Message request;
-  if (!expected_generation) {
+  if (!options.expected_generation) {
     request.mutable_get_container()->set_container(container->id.value);
     const Response info = co_await context.monitor.call(request, wire::Message::kContainerInfo);
     CO_RETURN_IF_ERROR(info);
-    expected_generation = info->message.container_info().owner_generation();
+    options.expected_generation = info->message.container_info().owner_generation();
   }
   wire::TakeOverRequest& body = *request.mutable_take_over();
   body.set_container(container->id.value);
@@ -80,7 +79,7 @@ Task<Result<Takeover>> request_takeover(Context& context, std::shared_ptr<Contai
   *body.mutable_process() = context.options.process;
   body.set_run_id(std::move(options.run_id));
   body.set_writer_timeout_ms(encode_timeout(options.writer_timeout));
-  body.set_expected_generation(*expected_generation);
+  body.set_expected_generation(*options.expected_generation);
   body.set_force(options.force);
   body.set_yields_to_active_run(options.yields_to_active_run);
   body.set_replaced_run_id(std::move(options.replaced_run_id));
@@ -95,12 +94,11 @@ Task<Result<Takeover>> request_takeover(Context& context, std::shared_ptr<Contai
 
 }  // namespace
 
-Task<Result<Takeover>> ContainerClient::take_over(
-    TakeoverOptions options, std::optional<uint64_t> expected_generation) const {
+Task<Result<Takeover>> ContainerClient::take_over(TakeoverOptions options) const {
   CO_RETURN_IF_ERROR(validate_name("run_id", options.run_id));
   CO_RETURN_IF_ERROR(validate_timeout("writer_timeout", options.writer_timeout));
   co_return co_await context_->dispatcher.call(
-      request_takeover(*context_, state_, caller_, std::move(options), expected_generation));
+      request_takeover(*context_, state_, caller_, std::move(options)));
 }
 
 Task<Status> ContainerClient::release_ownership(std::string run_id,

@@ -113,12 +113,12 @@ TEST_F(RunsTest, OwnerDefaultsToTheEpochOfItsTakeover) {
 }
 
 TEST_F(RunsTest, TakeoverWithAnExpectedGenerationYieldsToALaterLaunch) {
-  const TakeoverOptions options{"first", /*force=*/true};
-  const uint64_t generation = run(container_->take_over(options))->owner_generation;
-  EXPECT_EQ(run(container_->take_over(options, generation))->owner_generation, generation + 1);
+  TakeoverOptions options{"first", /*force=*/true};
+  options.expected_generation = run(container_->take_over(options))->owner_generation;
+  options.expected_generation = run(container_->take_over(options))->owner_generation;
+  EXPECT_EQ(options.expected_generation, 2);
   take_over("second");
-  EXPECT_EQ(run(container_->take_over(options, generation + 1)).status().code(),
-            ErrorCode::kConflict);
+  EXPECT_EQ(run(container_->take_over(options)).status().code(), ErrorCode::kConflict);
 }
 
 TEST_F(RunsTest, TimeoutNamesEachRankOnce) {

@@ -4,6 +4,7 @@
 // - FULL_DISK_PATH: write() to such a path fails with ENOSPC once remaining_write_count is 0.
 // - FAILING_RENAME_INDEX: the call of rename() or its variants with this index fails with EPERM.
 // - STOPPING_RENAME_INDEX: raises SIGSTOP before the call with this index.
+// - STOPPING_SEND_INDEX: likewise for sendmsg().
 // - UNSUPPORTED_CALLS: if it contains "renameat2", that call fails with EINVAL for any flag.
 // - SLOW_READ_PATH: pread() takes 100 ms for a path that contains this text.
 // - SLOW_STAT_PATH: likewise for lstat().
@@ -27,6 +28,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/epoll.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/vfs.h>
@@ -70,6 +72,12 @@ int fsync(int descriptor) {
   const int log = open(log_path, O_WRONLY | O_CREAT | O_APPEND, 0600);
   dprintf(log, "%s\n", path);
   return close(log);
+}
+
+ssize_t sendmsg(int descriptor, const struct msghdr* message, int flags) {
+  static atomic_long call_count = 0;
+  if (is_selected_index(call_count++, "STOPPING_SEND_INDEX")) (void)raise(SIGSTOP);
+  return syscall(SYS_sendmsg, descriptor, message, flags);
 }
 
 int renameat2(int old_directory, const char* old_path, int new_directory, const char* new_path,

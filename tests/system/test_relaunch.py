@@ -114,6 +114,22 @@ def test_survivor_of_a_launch_without_an_epoch_does_not_join_the_relaunch(
     assert read_launches(target) == [b"b"] * RANK_COUNT
 
 
+@pytest.mark.parametrize("command", ["import", "rollback"])
+def test_survivor_that_was_paused_at_any_request_does_not_fence_the_relaunch(
+    client, target, output_directory, make_fault_environment, command
+):
+    old, new = (make_commands(command, client, target, output_directory, name) for name in "ab")
+    for send_index in range(24):
+        environment = make_fault_environment(STOPPING_SEND_INDEX=str(send_index))
+        with start_rank(add_token(old, target)[0], 0, RANK_COUNT, env=environment) as survivor:
+            assert os.WIFSTOPPED(os.waitpid(survivor.pid, os.WUNTRACED)[1])
+            relaunch = add_token(new, target)
+            survivor.send_signal(signal.SIGCONT)
+            collect_results([survivor], should_succeed=False)
+        run_ranks(relaunch)
+    assert read_launches(target) == [b"b"] * RANK_COUNT
+
+
 @pytest.mark.parametrize("command", COMMANDS)
 def test_token_is_valid_for_one_epoch_of_one_container(client, target, output_directory, command):
     commands = make_commands(command, client, target, output_directory, "a")

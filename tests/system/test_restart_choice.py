@@ -2,10 +2,18 @@
 
 import json
 import subprocess
+from pathlib import Path
 
 import numpy as np
 import pytest
-from harness import EXECUTABLE, list_pins, make_python_command, run_command, wait_until
+from harness import (
+    EXECUTABLE,
+    compile_program,
+    list_pins,
+    make_python_command,
+    run_command,
+    wait_until,
+)
 from test_losses import (
     MPIEXEC,
     accept_loss,
@@ -215,8 +223,10 @@ def write_steps_after_a_lost_epoch(container, directory):
         write_step(open_container(), step)
 
 
-@pytest.mark.parametrize("recovery", ["restart", "mpi_restart", "command", "api"])
-def test_omit_lost_recovers_a_checkpoint_with_lost_attributes(ocean, output_directory, recovery):
+@pytest.mark.parametrize("recovery", ["restart", "mpi_restart", "command", "python", "fortran"])
+def test_omit_lost_recovers_a_checkpoint_with_lost_attributes(
+    ocean, output_directory, install_prefix, recovery
+):
     write_steps_after_a_lost_epoch(ocean, output_directory)
     assert load_restart_step() == 5  # The job needs nothing that is lost.
     lose_items(output_directory, 5, [5])
@@ -228,9 +238,16 @@ def test_omit_lost_recovers_a_checkpoint_with_lost_attributes(ocean, output_dire
     if recovery.endswith("restart"):
         output = choose_restart(4, "--omit-lost")
     else:
-        source = "container.rollback(4, omit_lost=True)"
-        is_api = recovery == "api"
-        command = make_python_command(ocean, source) if is_api else [*rollback, "--omit-lost"]
+        command = [*rollback, "--omit-lost"]
+        if recovery == "python":
+            command = make_python_command(ocean, "container.rollback(4, omit_lost=True)")
+        elif recovery == "fortran":
+            path = Path(__file__).with_name("fortran_omit_lost_check.f90")
+            command = [
+                compile_program(
+                    "gfortran", path, "epochstore-fortran", install_prefix, output_directory
+                )
+            ]
         output = subprocess.run(command, capture_output=True, text=True, check=True).stderr
     for omission in "any objects", 'any attributes of object "state"', 'any keys of object "log"':
         assert f"{omission} whose names are lost" in output

@@ -79,14 +79,16 @@ bool has_obsolete_launch(const wire::ContainerInfo& info, const std::string& job
 
 // The log checks for other runs in the entry that takes over, so none can start in between.
 Result<Takeover> take_over(const Container& container, const wire::ContainerInfo& info,
-                           const RunName& name, bool force) {
+                           const RunName& name, bool force,
+                           std::optional<uint64_t> expected_generation = {}) {
   const bool replaces_launch = !force && has_obsolete_launch(info, name.job_name);
   auto takeover =
       container.take_over({.run_id = name.format_run_id(),
                            .force = force,
                            .replaces_contents = true,
                            .yields_to_active_run = true,
-                           .replaced_run_id = replaces_launch ? info.active_run().run_id() : ""});
+                           .replaced_run_id = replaces_launch ? info.active_run().run_id() : "",
+                           .expected_generation = expected_generation});
   // An owner's refusal has its own remedy.
   if (takeover.status().code() == ErrorCode::kConflict && !info.active_run().is_owner()) {
     return make_error(ErrorCode::kConflict, "{}: wait until it ends{}", takeover.status().message(),
@@ -210,12 +212,14 @@ class LaunchJoiner {
   // Rank 0 therefore takes over again, and that must be the next takeover.
   Status redeem_token(const Token& token) {
     if (!is_unused(token)) return make_expired_error(token);
-    const auto takeover = take_over(container_, info_, name_, options_.force);
-    RETURN_IF_ERROR(takeover);
-    if (takeover->owner_generation == token.owner_generation + 1 &&
-        takeover->next_epoch == token.epoch) {
-      return {};
+    const auto takeover =
+        take_over(container_, info_, name_, options_.force, token.owner_generation);
+    if (takeover.status().code() == ErrorCode::kConflict) {
+      RETURN_IF_ERROR(refresh_container_info());
+      if (!is_unused(token)) return make_expired_error(token);
     }
+    RETURN_IF_ERROR(takeover);
+    if (takeover->next_epoch == token.epoch) return {};
     RETURN_IF_ERROR(
         container_.release_ownership(name_.format_run_id(), takeover->owner_generation));
     return make_expired_error(token);

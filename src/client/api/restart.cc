@@ -46,8 +46,11 @@ class RunStarter {
       }
       // The copy has ended the choice, so this takeover pins the copy. It fails if another launch
       // has taken over meanwhile.
-      RETURN_IF_ERROR(request_takeover(
-          {.run_id = options_.run_id, .force = true, .writer_timeout = options_.writer_timeout}));
+      TakeoverOptions options = options_;
+      options.force = true;
+      options.replaced_run_id.clear();
+      options.expected_generation = restart_.owner_generation;
+      RETURN_IF_ERROR(request_takeover(options));
     }
     return {};
   }
@@ -60,8 +63,7 @@ class RunStarter {
     std::array<int64_t, 5> values{0, 0, 0, kNoChoice, 0};
     auto& [epoch, next_epoch, owner_generation, chosen_epoch, omits_lost] = values;
     if (communicator_.rank == 0) {
-      const Result<Takeover> takeover =
-          core_->client->run(core_->container.take_over(options, granted_generation_));
+      const Result<Takeover> takeover = core_->client->run(core_->container.take_over(options));
       status = takeover.status();
       if (status.is_ok()) {
         granted_generation_ = takeover->owner_generation;
