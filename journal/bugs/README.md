@@ -203,7 +203,6 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [After a first start of 0.9.0 on a stale log, a server refuses the current log](log-recovery/upgrade-of-stale-log-makes-revision.md) |
 | fixed | [After `rebuild-log`, a repeated export cannot restore a missing manifest](log-recovery/export-after-rebuild-needs-manifest.md) |
 | fixed | [Two hung drives blocked `snapshot create` although other failure domains worked](log-recovery/hung-witnesses-block-named-snapshot.md) |
 | fixed | [A new leader held its answers about a commit that had returned](log-recovery/new-leader-forgets-published-commit.md) |
@@ -216,6 +215,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A restored log hid a commit that had returned](log-recovery/restored-log-hides-returned-commit.md) |
 | fixed | [A restored coordinator log was served](log-recovery/restored-log-is-served.md) |
 | fixed | [A leader with a stale log aborted a committed epoch](log-recovery/stale-leader-aborts-committed-epoch.md) |
+| fixed | [After a first start of 0.9.0 on a stale log, a server refuses the current log](log-recovery/upgrade-of-stale-log-makes-revision.md) |
 
 ## losses
 

@@ -33,6 +33,21 @@ X25519 is about a third of that time. It stays, because a leaked key must not op
 A socket encrypts up to 256 KiB at a time, and only once the kernel has taken the earlier ciphertext. Small parts share a record. The receiver reads
 256 KiB at a time, and OpenSSL copies each record once before and once after decrypting it. In a profile of a server, the cipher had 8.5% of all samples and those copies 7.7%.
 
+The table compares the commits before and after the change, in three alternating runs each, on an otherwise idle 32-core AMD EPYC virtual machine.
+
+| | Without TLS | With TLS |
+|---|---|---|
+| checkpoint of 600 processes on 12 servers with 200 Mbit/s links, s | 5.42, 5.42, 5.42 | 5.42, 5.43, 5.42 |
+| launch of 6,000 processes on 30 hosts, s | 1.41, 1.15, 1.17 | 1.28, 1.20, 1.40 |
+| their first checkpoint, which opens all connections, s | 3.68, 3.51, 3.52 | 3.64, 3.81, 3.81 |
+| their restart, s | 1.65, 1.49, 1.39 | 1.74, 1.67, 1.65 |
+| one server's CPU with 16 connections, s/GB | 0.21, 0.22, 0.19 | 0.66, 0.63, 0.60 |
+| the same with 1,024 connections | 0.45, 0.48, 0.47 | 0.99, 0.97, 0.93 |
+| plain loopback after a TLS handshake, 16 connections | | 0.25, 0.20, 0.20 |
+
+All 30 hosts share the 32 cores, so their handshakes add up: the first checkpoint's median is 8% longer. The cipher's own cost on that machine was not measured.
+One connection per host and server, and decryption off the server's main thread, are the next steps.
+
 **Traps**
 - OpenSSL never updates its keys by itself, and AES-GCM allows only about 380 GB per key. A server's connection passes that within days.
 - Up to 16 KiB of a payload can wait inside OpenSSL, so the socket's low-water mark must not count them.

@@ -16,6 +16,7 @@ The copy omits the functions that only the leader's queries used, and the messag
 **Wrong guesses**
 - The first version treated "no entry yet" as an old log, and expected the first new entry to be empty. A new cluster whose coordinator took a snapshot before
   the first command would have crashed. The conversion now precedes whatever entry comes first, and an empty old state converts to an empty new one.
-- The aborts of the conversion must make a revision, like any other decision. The converting entry marks all containers as changed.
+- The converting entry first aborted the undecided epochs and made a revision, as earlier upgrades had done. On a stale backup, that
+  [turned a lagging server against the current log](../bugs/log-recovery/upgrade-of-stale-log-makes-revision.md).
 
 **Cost.** The frozen code is compiled into every node. A later release needs it only as long as logs of 0.8.0 must open, which is always, but it never grows.

@@ -36,8 +36,19 @@ void add_unpublished_commits(stored::Snapshot& snapshot) {
   }
 }
 
+// The log may be a stale backup, in whose successor these epochs have committed. An abort at this
+// point would make a lagging server delete their batches. With no finished rank, none can commit.
+void mark_obsolete_epochs(stored::Container& container) {
+  for (stored::OpenEpoch& epoch : *container.mutable_open_epochs()) {
+    epoch.set_is_obsolete(true);
+    epoch.clear_writes();
+    for (stored::OpenEpoch::Rank& rank : *epoch.mutable_ranks()) rank.set_is_finished(false);
+  }
+}
+
 // The current schema reads the last old snapshot, because it keeps every field number or reserves
-// it. State whose meaning has changed since 0.8.0 is converted here. No epoch is undecided.
+// it. State whose meaning has changed since 0.8.0 is converted here. The result must need no
+// revision, since the log is not yet confirmed.
 Result<StateMachine> convert_snapshot(migration::OldLogState& old_state, uint64_t unix_ms) {
   stored::Snapshot snapshot;
   if (!snapshot.ParseFromString(old_state.finish_log(unix_ms))) {
@@ -52,6 +63,7 @@ Result<StateMachine> convert_snapshot(migration::OldLogState& old_state, uint64_
   add_unpublished_commits(snapshot);
   const std::set<uint64_t> undecided_ids = old_state.list_containers_with_lost_names();
   for (stored::Container& container : *snapshot.mutable_containers()) {
+    mark_obsolete_epochs(container);
     wire::ContainerInfo& info = *container.mutable_info();
     if (!undecided_ids.contains(info.id())) continue;
     // A choice without an epoch, which the operator must complete.
@@ -94,7 +106,6 @@ Result<std::vector<Reply>> VersionedState::apply_entry(std::string_view entry, C
     RETURN_IF_ERROR(state);
     state_ = *std::move(state);
     old_state_.reset();
-    for (const auto& [id, container] : state_.get_containers()) changes.containers.insert(id);
   }
   return state_.apply_entry(parsed, changes);
 }

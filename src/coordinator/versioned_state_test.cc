@@ -77,7 +77,7 @@ class VersionedStateTest : public ::testing::Test {
   EpochNumber committed_epoch_ = 0;
 };
 
-TEST_F(VersionedStateTest, UpgradeKeepsCommitsAndAbortsUndecidedEpochs) {
+TEST_F(VersionedStateTest, UpgradeKeepsCommitsAndLetsNoOtherEpochCommit) {
   for (uint32_t version = 1; version < kFormatVersion; ++version) {
     SCOPED_TRACE(version);
     std::set<std::string> snapshots;
@@ -89,9 +89,12 @@ TEST_F(VersionedStateTest, UpgradeKeepsCommitsAndAbortsUndecidedEpochs) {
       join_epoch(3);
       upgrade_log();
       EXPECT_EQ(get_epoch_state(1), EpochInfo::COMMITTED);
-      EXPECT_EQ(get_epoch_state(2), EpochInfo::ABORTED);
-      EXPECT_EQ(get_epoch_state(3), EpochInfo::ABORTED);
-      EXPECT_EQ(state_->get_state().get_revision().leadership(), 9);
+      for (const EpochNumber epoch : {2, 3}) {
+        EXPECT_EQ(get_epoch_state(epoch), version < 3 ? EpochInfo::ABORTED : EpochInfo::OPEN);
+        EXPECT_TRUE(version < 3 || get_container().get_open_epochs().at(epoch).is_obsolete());
+      }
+      // Only a log without an id gets a revision before the servers have confirmed it.
+      EXPECT_EQ(state_->get_state().get_revision().leadership(), version < 3 ? 9 : 7);
       snapshots.insert(save_snapshot(*state_));
     }
     EXPECT_EQ(snapshots.size(), 1);

@@ -55,8 +55,7 @@ std::set<uint64_t> OldLogState::list_containers_with_lost_names() const {
 }
 
 std::string OldLogState::finish_log(uint64_t unix_ms) {
-  log_v8::Changes changes;
-  state_->begin_entry(kLastOldLogFormat + 1, unix_ms, changes);
+  state_->end_legacy_formats(unix_ms);
   return state_->save_snapshot();
 }
 

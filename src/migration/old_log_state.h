@@ -31,8 +31,7 @@ class OldLogState {
   // because of lost names. After `loss discard`, that epoch lacks objects without any read error.
   std::set<uint64_t> list_containers_with_lost_names() const;
 
-  // Aborts the undecided epochs, whose clients the new release refuses, and returns the last
-  // snapshot. `unix_ms` is the time of the first log entry of a newer format.
+  // Returns the last snapshot. `unix_ms` is the time of the first log entry of a newer format.
   std::string finish_log(uint64_t unix_ms);
 
  private:

@@ -153,11 +153,6 @@ def test_backup_from_before_the_upgrade_is_refused(output_directory):
         check_restart(output_directory, should_probe=True)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/log-recovery/upgrade-of-stale-log-makes-revision.md",
-)
 def test_current_log_is_accepted_after_a_first_start_on_a_stale_one(output_directory):
     with extract_cluster("rebuilt-log", output_directory, 16):
         shutil.copytree(output_directory / "data", output_directory / "current")
@@ -165,9 +160,4 @@ def test_current_log_is_accepted_after_a_first_start_on_a_stale_one(output_direc
         replace_disks(output_directory, COORDINATORS[1:])
         run_on_stale_log(output_directory)
         replace_disks(output_directory, COORDINATORS, "current")
-        try:
-            check_restart(output_directory, should_probe=True)
-        except AssertionError as error:
-            if "its log lacks the state that the servers hold" in str(error):
-                pytest.fail(str(error))
-            raise
+        check_restart(output_directory, should_probe=True)

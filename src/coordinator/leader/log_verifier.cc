@@ -56,6 +56,7 @@ void LogVerifier::record_report(ServerId server) {
     context_.proposer.propose_command(std::move(command));
   }
   if (confirming_servers_.insert(server).second && !is_confirmed_) update_confirmation();
+  abort_obsolete_epochs();
 }
 
 void LogVerifier::handle_tick() {
@@ -67,6 +68,22 @@ void LogVerifier::handle_tick() {
                 [this](ServerId server) { return !refusal_times_.contains(server); });
   if (!is_confirmed_) update_confirmation();
   if (is_log_current()) end_hold();
+  abort_obsolete_epochs();
+}
+
+void LogVerifier::abort_obsolete_epochs() {
+  if (!is_log_current() || std::exchange(has_aborted_obsolete_epochs_, true)) return;
+  for (const auto& [id, container] : context_.state.get_containers()) {
+    for (const auto& [number, epoch] : container.get_open_epochs()) {
+      if (!epoch.is_obsolete()) continue;
+      stored::Command command;
+      stored::AbortEpoch& abort = *command.mutable_abort_epoch();
+      abort.set_container(id);
+      abort.set_epoch(number);
+      abort.set_reason("the cluster was upgraded before the epoch committed");
+      context_.proposer.propose_command(std::move(command));
+    }
+  }
 }
 
 bool LogVerifier::is_awaited(ServerId server) const {

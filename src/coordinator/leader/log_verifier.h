@@ -40,12 +40,15 @@ class LogVerifier {
   // See stored::EpochHold.
   void propose_hold();
   void end_hold();
+  // Precedes the first request that uses the confirmed log.
+  void abort_obsolete_epochs();
   void describe_hold(wire::NodeStatus& status) const;
   bool has_quorum_in_every_group() const;
 
   LeaderContext& context_;
   const LogContinuity& continuity_;
   bool is_confirmed_;
+  bool has_aborted_obsolete_epochs_ = false;
   std::set<ServerId> confirming_servers_;
   std::map<ServerId, Duration> refusal_times_;
   std::set<ServerId> later_servers_;  // Those of `refusal_times_` with a later state of this log.

@@ -31,6 +31,7 @@ OpenEpoch::OpenEpoch(const stored::OpenEpoch& saved)
       writer_count_(saved.writer_count()),
       open_unix_ms_(saved.open_unix_ms()),
       open_map_version_(saved.open_map_version()),
+      is_obsolete_(saved.is_obsolete()),
       digest_(decode_digest(saved.digest())),
       added_bytes_(saved.added_bytes()),
       dependencies_(saved.dependencies().begin(), saved.dependencies().end()),
@@ -56,6 +57,7 @@ stored::OpenEpoch OpenEpoch::save_state() const {
   saved.set_open_unix_ms(open_unix_ms_);
   if (open_uptime_ms_) saved.set_open_uptime_ms(*open_uptime_ms_);
   saved.set_open_map_version(open_map_version_);
+  saved.set_is_obsolete(is_obsolete_);
   *saved.mutable_digest() = encode_digest(digest_);
   saved.set_added_bytes(added_bytes_);
   saved.mutable_dependencies()->Add(dependencies_.begin(), dependencies_.end());

@@ -55,6 +55,7 @@ class OpenEpoch {
   void list_blamed_ranks(const stored::AbortEpoch& abort, wire::EpochInfo& info) const;
 
   bool has_joined(uint32_t rank) const { return ranks_.contains(rank); }
+  bool is_obsolete() const { return is_obsolete_; }  // See stored::OpenEpoch.
   bool is_sealed() const { return finished_count_ == writer_count_; }
   bool is_finished(uint32_t rank) const;
   uint32_t get_writer_count() const { return writer_count_; }
@@ -89,6 +90,7 @@ class OpenEpoch {
   uint64_t open_unix_ms_;
   std::optional<uint64_t> open_uptime_ms_;
   uint64_t open_map_version_;
+  bool is_obsolete_ = false;
   std::optional<wire::Deferral> deferral_;
   uint32_t finished_count_ = 0;
   Digest digest_;

@@ -134,6 +134,11 @@ void StateMachine::begin_entry(uint32_t format_version, uint64_t unix_ms, Change
   }
 }
 
+void StateMachine::end_legacy_formats(uint64_t unix_ms) {
+  Changes changes;
+  if (format_version_ <= kLastLegacyFormatVersion) begin_entry(kFormatVersion, unix_ms, changes);
+}
+
 void StateMachine::end_entry(uint64_t leadership, const Changes& changes) {
   if (leadership == 0) return;  // An entry of an earlier format.
   if (!changes.containers.empty() || !changes.trimmed_containers.empty() ||

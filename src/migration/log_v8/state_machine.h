@@ -34,6 +34,8 @@ class StateMachine {
 
   // Precedes the commands of each log entry. The first entry of a newer format upgrades the state.
   void begin_entry(uint32_t format_version, uint64_t unix_ms, Changes& changes);
+  // Applies the upgrade from format version 1 or 2, if the last entry had one of those.
+  void end_legacy_formats(uint64_t unix_ms);
   // Call with each entry's uptime_ms, before its commands.
   void advance_uptime(uint64_t uptime_ms) { uptime_ms_ = std::max(uptime_ms_, uptime_ms); }
   void set_outage_ms(uint64_t outage_ms) { outage_ms_ = std::min(outage_ms, uptime_ms_); }
