@@ -186,6 +186,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [`put-files` stored the mixture that a killed `get-files` had left](files/get-files-cleanup-mixes-checkpoints.md) |
 | fixed | [`get-files` did not restore the modes of directories](files/get-files-directory-modes.md) |
 | fixed | [A failed rename in `get-files` left files of two checkpoints](files/get-files-fails-between-renames.md) |
+| fixed | [`get-files` ignored the operator's restart choice](files/get-files-ignores-restart-choice.md) |
 | fixed | [`put-files` stored a killed writer's HDF5 file that had a user block](files/hdf5-user-block.md) |
 | fixed | [An inherited Slurm step let two MPICH launches share an epoch](files/inherited-slurm-step-hides-mpich-address.md) |
 | fixed | [A killed `get-files` left files of two checkpoints](files/killed-get-files-mixes-checkpoints.md) |

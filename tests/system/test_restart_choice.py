@@ -1,6 +1,7 @@
 """A job restarts from the highest committed epoch, unless an operator has chosen another one."""
 
 import json
+import re
 import subprocess
 from pathlib import Path
 
@@ -8,10 +9,12 @@ import numpy as np
 import pytest
 from harness import (
     EXECUTABLE,
+    REPOSITORY,
     compile_program,
     list_pins,
     make_python_command,
     run_command,
+    start_process,
     wait_until,
 )
 from test_losses import (
@@ -22,7 +25,6 @@ from test_losses import (
     lose_blocks,
     lose_epoch,
     make_block,
-    stop_servers,
 )
 
 import epochstore
@@ -126,6 +128,35 @@ def test_rollback_replaces_a_choice_without_copying_it(ocean):
     assert load_restart_step() == 2
 
 
+def test_restart_files_come_from_the_chosen_epoch(ocean, output_directory):
+    def put_step(step):
+        path = output_directory / f"output{step}" / f"step{step}"
+        path.parent.mkdir()
+        path.write_text("state")
+        run_command(EXECUTABLE, "put-files", "ocean", path.parent, "--assume-closed")
+
+    def restore_names(directory_name, *options):
+        directory = output_directory / directory_name
+        run_command(EXECUTABLE, "get-files", "ocean", directory, *options)
+        return [path.name for path in directory.iterdir()]
+
+    def get_job_script_epoch():
+        guide = (REPOSITORY / "docs/guides/slurm.md").read_text()
+        command = re.search(r"^epoch=\$\((.*?')\)$", guide, re.MULTILINE | re.DOTALL)[1]
+        command = command.replace("epochstore", str(EXECUTABLE)).replace("restarts", "ocean")
+        return int(run_command("sh", "-c", command))
+
+    for step in 1, 2, 3:
+        put_step(step)
+    choose_restart(1)
+    assert (restore_names("chosen"), get_job_script_epoch()) == (["step1"], 1)
+    assert restore_names("explicit", "--epoch", 2) == ["step2"]
+    command = [EXECUTABLE, "get-files", "ocean", output_directory / "refused", "--epoch", 3]
+    assert "has restart_from 1" in run_command(*command, should_succeed=False)
+    put_step(4)
+    assert (restore_names("newest"), get_job_script_epoch()) == (["step4"], 4)
+
+
 def test_waiting_increment_ends_the_choice(ocean, output_directory):
     write_checkpoints([1, 2])
     lose_blocks(output_directory, {2: 2})
@@ -141,14 +172,18 @@ def test_waiting_increment_ends_the_choice(ocean, output_directory):
 def test_next_launch_repeats_a_killed_copy(ocean):
     write_checkpoints([1, 2])
     choose_restart(1)
-    stop_servers()  # The launch waits for them after its takeover.
-    command = make_python_command(ocean, "container.start_checkpointer()")
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as launch:
-        try:
-            assert any("becomes a copy" in line for line in launch.stderr)
-        finally:
-            launch.kill()
-    run_command(EXECUTABLE, "cluster", "up")
+    source = """
+        class Communicator:  # Its rank 1 never joins, so the copy stays undecided.
+            rank, size = 0, 2
+
+            def Allreduce(self, *arguments):
+                pass
+
+        container.start_checkpointer(Communicator())
+    """
+    with start_process(*make_python_command(ocean, source)) as launch:
+        wait_until(lambda: launch.poll() is not None or ocean.get_next_epoch() == 4)
+        assert launch.poll() is None, launch.stderr.read()
     assert (get_restart_choice(), ocean.get_committed_epoch()) == (1, 2)
     assert load_restart_step() == 1
 

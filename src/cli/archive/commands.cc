@@ -217,11 +217,33 @@ Status run_put_files(Session& session, const UploadArguments& arguments) {
   return print_commit(session, commit, &totals);
 }
 
+// get-files is the restart of a job that keeps files, and that job's next put-files ends the
+// choice. A job script that names the highest committed epoch must not bypass the choice unnoticed.
+Status apply_restart_choice(Session& session, SnapshotSelector& source) {
+  const auto container = session.get_container(source.container);
+  RETURN_IF_ERROR(container);
+  if (!container->has_restart_choice() || source.snapshot.name) return {};
+  const wire::RestartChoice& choice = container->restart_choice();
+  const EpochNumber newest_epoch = container->highest_committed_epoch();
+  if (!source.snapshot.epoch && choice.has_epoch()) source.snapshot.epoch = choice.epoch();
+  if (source.snapshot.epoch.value_or(newest_epoch) != newest_epoch ||
+      choice.epoch() == newest_epoch)
+    return {};
+  return make_error(ErrorCode::kConflict,
+                    "epoch {} is not the restart epoch: `container show` has restart_from {}. Give "
+                    "that as --epoch, or change it with `container set --restart-from`",
+                    newest_epoch,
+                    choice.has_epoch() ? std::to_string(choice.epoch()) : "undecided");
+}
+
 Status run_get_files(Session& session, const DownloadArguments& arguments) {
   EpochNumber epoch = 0;
   archive::FileTotals totals;
-  RETURN_IF_ERROR(run_download(
-      session, arguments.source, arguments.share, [&](const auto& snapshot, const auto& share) {
+  SnapshotSelector source = arguments.source;
+  RETURN_IF_ERROR(check_common_epoch(arguments.share, source.snapshot));
+  RETURN_IF_ERROR(apply_restart_choice(session, source));
+  RETURN_IF_ERROR(
+      run_download(session, source, arguments.share, [&](const auto& snapshot, const auto& share) {
         const auto restored = archive::get_files(snapshot, arguments.source.container,
                                                  arguments.directory, arguments.is_shared, share);
         epoch = snapshot.get_epoch();

@@ -26,8 +26,7 @@ struct JoinOptions {
   std::string command;
   std::optional<std::string> token;  // Only a single process can do without one.
   uint64_t input_fingerprint = 0;    // The epoch aborts unless this is equal in all processes.
-  // The run becomes the owner, whose independent epoch counts as a full checkpoint after a loss.
-  bool takes_over = false;
+  bool takes_over = false;           // The run becomes the owner, since it replaces all contents.
   bool force = false;
 };
 
