@@ -281,11 +281,7 @@ void Leader::handle_close(ConnectionId connection) {
 void Leader::handle_entry(std::vector<Reply> replies, const Changes& changes) {
   const uint64_t map_version = context_.get_membership().get_map().version();
   const bool has_map_changed = std::exchange(map_version_, map_version) != map_version;
-  if (has_map_changed) monitor_.handle_map_change();
-  for (const uint64_t container : changes.containers) {
-    if (context_.state.get_containers().contains(container)) continue;
-    monitor_.handle_container_deletion(container);
-  }
+  monitor_.handle_changes(changes);
   for (const uint64_t credential : changes.revoked_credentials) {
     context_.connections.close_connections_of(credential);
   }

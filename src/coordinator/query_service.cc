@@ -161,7 +161,6 @@ Reply QueryService::query_cluster(const Principal& principal, const Message& req
       for (const ServerId server : list_witnesses(context_.get_membership().get_map())) {
         response.mutable_cluster_status()->mutable_servers(server.value)->set_is_witness(true);
       }
-      commits_.get_replication().describe_cluster(*response.mutable_cluster_status());
       for (const auto& [id, container] : context_.state.get_containers()) {
         for (wire::Problem& problem : find_replica_problems(monitor_, container)) {
           *response.mutable_cluster_status()->add_problems() = std::move(problem);

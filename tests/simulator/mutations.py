@@ -231,8 +231,8 @@ MUTATIONS: dict[str, list[Edit]] = {
     "third_copy_before_release": [
         Edit(
             "src/coordinator/commit/replication_tracker.cc",
-            "GroupId(history.group()), kReplicaCount);",
-            "GroupId(history.group()), kMinCopyCount);",
+            "entry.group, kReplicaCount);",
+            "entry.group, kMinCopyCount);",
         )
     ],
     "repair_of_deferred_batches": [

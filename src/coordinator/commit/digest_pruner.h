@@ -1,8 +1,9 @@
 #pragma once
 
 #include <map>
-#include <set>
+#include <vector>
 
+#include "coordinator/leader/round_robin.h"
 #include "coordinator/leader/server_monitor.h"
 #include "coordinator/leader/server_sessions.h"
 
@@ -19,10 +20,12 @@ class DigestPruner {
   DigestPruner(LeaderContext& context, const ServerMonitor& monitor, ServerSessions& sessions)
       : context_(context), monitor_(monitor), sessions_(sessions) {}
 
-  void note_progress(uint64_t container, GroupId group) { groups_[container].insert(group); }
+  void note_progress(uint64_t container, GroupId group);
   void propose_drops();
 
  private:
+  // Returns the number of groups that it has visited.
+  size_t propose_drop(const Container& container, const std::vector<bool>& groups);
   // Ignores learners, which no snapshot has counted as a copy.
   EpochNumber find_lowest_installed_epoch(uint64_t container, GroupId group) const;
   // Returns 0 if no digest can be dropped.
@@ -32,7 +35,10 @@ class DigestPruner {
   LeaderContext& context_;
   const ServerMonitor& monitor_;
   ServerSessions& sessions_;
-  std::map<uint64_t, std::set<GroupId>> groups_;  // With progress since the last proposal.
+  // By container, whether each group has progress since the last proposal.
+  std::map<uint64_t, std::vector<bool>> groups_;
+  RoundRobin round_robin_;
+  size_t proposed_group_count_ = 0;  // In the commands that have not applied.
 };
 
 }  // namespace epochstore::coordinator

@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "coordinator/leader/round_robin.h"
 #include "coordinator/leader/server_monitor.h"
 
 namespace epochstore::coordinator {
@@ -23,8 +24,6 @@ class ReplicationTracker {
 
   // Sets unreplicated_group_count and is_replication_under_way.
   void describe_epoch(const Container& container, wire::EpochInfo& info) const;
-  // Moves groups from degraded_group_count to replicating_group_count.
-  void describe_cluster(wire::ClusterStatus& status) const;
 
  private:
   struct Backlog {
@@ -36,11 +35,9 @@ class ReplicationTracker {
 
   const Backlog& get_backlog(const Container& container) const;
   EpochNumber find_replicated_epoch(const Container& container,
-                                    const wire::GroupHistory& history) const;
-  // Whether the member is up, and lacks at most the group's last commit, which is deferred and
-  // recent.
-  bool is_member_on_time(const Container& container, const wire::GroupHistory& history,
-                         const wire::Member& member) const;
+                                    const GroupHistories::Entry& entry) const;
+  // Returns the number of groups that it has visited.
+  size_t propose_replication(const Container& container);
 
   LeaderContext& context_;
   const ServerMonitor& monitor_;
@@ -48,6 +45,10 @@ class ReplicationTracker {
   mutable std::map<uint64_t, Backlog> backlogs_;
   mutable uint64_t backlog_log_index_ = 0;
   std::set<uint64_t> proposing_containers_;
+  // By container with a backlog: what the last result of propose_replication() depended on.
+  std::map<uint64_t, std::tuple<uint64_t /*progress*/, uint64_t /*map*/, EpochNumber>>
+      checked_versions_;
+  RoundRobin round_robin_;
 };
 
 }  // namespace epochstore::coordinator

@@ -62,11 +62,13 @@ void QuotaMonitor::handle_tick(SpaceReleaser release_space) {
            context_.state.get_containers().at(entry.first.container).get_settings().quota_bytes() ==
                0;
   });
-  for (const auto& [id, container] : context_.state.get_containers()) {
-    if (container.get_settings().quota_bytes() == 0) continue;
+  round_robin_.visit_entries(context_.state.get_containers(), [&](uint64_t /*id*/,
+                                                                  const Container& container) {
+    if (container.get_settings().quota_bytes() == 0) return size_t{0};
     for (const auto& [number, epoch] : container.get_open_epochs())
       check_epoch(container, number, release_space);
-  }
+    return container.get_open_epochs().empty() ? 0 : container.get_histories().get_entries().size();
+  });
 }
 
 bool QuotaMonitor::is_awaiting_analysis(const Container& container) const {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "coordinator/leader/round_robin.h"
 #include "coordinator/leader/server_monitor.h"
 #include "coordinator/leader/server_sessions.h"
 #include "coordinator/leader/space_monitor.h"
@@ -53,6 +54,7 @@ class QuotaMonitor {
   const SpaceMonitor& space_;
   ServerSessions& sessions_;
   std::map<EpochId, Watch> watches_;
+  RoundRobin round_robin_;
 };
 
 }  // namespace epochstore::coordinator

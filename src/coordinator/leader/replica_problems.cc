@@ -51,8 +51,10 @@ std::vector<wire::Problem> find_replica_problems(const ServerMonitor& monitor,
   const auto is_up = [&](ServerId server) {
     return server.value >= monitor.get_server_count() || monitor.is_up(server);
   };
-  for (const ServerId server : monitor.get_server_ids()) {
-    for (const auto& replica : monitor.list_impaired_replicas(server, container.get_id())) {
+  for (const auto& [server, replicas] :
+       monitor.get_replicas().get_impaired_replicas(container.get_id())) {
+    if (!monitor.is_up(server)) continue;
+    for (const auto& replica : replicas) {
       if (!replica.repair_error().empty()) {
         failed.groups.insert(GroupId(replica.group()));
         failed.servers.insert(server);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/lookup.h"
 #include "coordinator/leader/space_problems.h"
 #include "protocol/problem.h"
 
@@ -23,23 +22,22 @@ wire::Problem describe_stuck_learners(ServerId server) {
 
 }  // namespace
 
-ServerMonitor::ServerMonitor(LeaderContext& context) : context_(context) { handle_map_change(); }
+ServerMonitor::ServerMonitor(LeaderContext& context) : context_(context) { handle_changes({}); }
 
-void ServerMonitor::handle_map_change() {
+void ServerMonitor::handle_changes(const Changes& changes) {
   servers_.resize(
       context_.get_membership().get_server_count(),
       Server{.max_report_delay = {context_.timeouts.overdue_report, kMaxReportDelayFactor},
              .due_time = context_.get_time()});
-}
-
-void ServerMonitor::handle_container_deletion(uint64_t container) {
-  space_.handle_container_deletion(container);
-  for (Server& server : servers_) {
-    if (server.session) server.session->containers.erase(container);
+  replicas_.handle_changes(changes);
+  for (const uint64_t container : changes.containers) {
+    if (!context_.state.get_containers().contains(container))
+      space_.handle_container_deletion(container);
   }
 }
 
 void ServerMonitor::handle_tick() {
+  replicas_.handle_tick();
   const std::vector<ServerId> previous_servers = std::exchange(suspected_servers_, {});
   size_t active_count = 0;
   size_t down_count = 0;
@@ -72,14 +70,12 @@ void ServerMonitor::handle_tick() {
 
 void ServerMonitor::record_learner_waits(Duration elapsed) {
   const Membership& membership = context_.get_membership();
-  std::optional<IdVector<GroupId, MemberMask>> lagging_members;
   IdVector<ServerId, uint8_t> has_waiting_learner(servers_.size());
   for (const GroupId group : membership.get_group_ids()) {
     const auto& members = membership.get_group(group).members();
     for (int index = 0; index < members.size(); ++index) {
       if (!members[index].is_learner()) continue;
-      if (!lagging_members) lagging_members = find_lagging_members();
-      const MemberMask mask = (*lagging_members)[group];
+      const MemberMask mask = find_lagging_members(group);
       // With a single source, the fault may be the source's, and any other learner would wait too.
       if (mask[index] && members.size() - static_cast<int>(mask.count()) >= kMinCopyCount)
         has_waiting_learner[ServerId(members[index].server())] = 1;
@@ -105,6 +101,7 @@ void ServerMonitor::record_suspicion(ServerId server) const {
 void ServerMonitor::start_session(ServerId id) {
   Server& server = servers_[id];
   slow_server_detector_.end_session(id);
+  if (server.session) replicas_.end_session(id);
   server.session = Session{context_.get_membership().get_process(id).incarnation()};
   server.contact_time = server.progress_time = context_.get_time();
   server.due_time = server.contact_time + context_.settings.heartbeat_interval;
@@ -114,6 +111,7 @@ void ServerMonitor::start_session(ServerId id) {
 
 void ServerMonitor::end_session(ServerId server) {
   servers_[server].session.reset();
+  replicas_.end_session(server);
   expect_report(server);
   slow_server_detector_.end_session(server);
 }
@@ -160,8 +158,8 @@ void ServerMonitor::record_report(ServerId id, const wire::ServerReport& report,
   session.has_failing_learner = report.has_failing_learner();
   session.remaining_transfer_bytes = report.remaining_transfer_bytes();
   for (const auto& container : report.containers()) {
-    if (!context_.state.get_containers().contains(container.container())) continue;
-    record_container(session, container, on_progress);
+    replicas_.record_report(id, container,
+                            [&](GroupId group) { on_progress(container.container(), group); });
   }
 }
 
@@ -169,37 +167,7 @@ void ServerMonitor::expect_report(ServerId server) {
   servers_[server].due_time = std::min(servers_[server].due_time, context_.get_time());
 }
 
-void ServerMonitor::record_container(Session& session, const wire::ContainerReport& report,
-                                     absl::FunctionRef<void(uint64_t, GroupId)> on_progress) const {
-  ContainerProgress& progress = session.containers[report.container()];
-  const auto previous_replicas = std::exchange(progress.replicas, {});
-  progress.impaired_replicas.clear();
-  // The report omits a replica that has installed nothing, although it may have certified a commit.
-  for (const auto& [group, replica] : previous_replicas) {
-    if (replica.durable_through == 0) progress.replicas.emplace(group, replica);
-  }
-  for (const auto& group : report.groups()) {
-    if (group.group() >= context_.get_membership().get_group_count()) continue;
-    if (group.is_damaged() || group.has_missing_epochs() || !group.repair_error().empty())
-      progress.impaired_replicas.push_back(group);
-    const Replica* previous = find_or_null(previous_replicas, GroupId(group.group()));
-    if (!previous && group.durable_through() == 0) continue;
-    Replica& replica = progress.replicas[GroupId(group.group())] = {};
-    // A lower durable_through means damage, which voids an earlier certificate.
-    if (previous && previous->assignment == group.assignment() &&
-        previous->durable_through <= group.durable_through()) {
-      replica = *previous;
-    }
-    replica.assignment = group.assignment();
-    if (std::exchange(replica.durable_through, group.durable_through()) !=
-        group.durable_through()) {
-      on_progress(report.container(), GroupId(group.group()));
-    }
-  }
-}
-
 void ServerMonitor::record_commit(const stored::CommitEpoch& commit) {
-  const Duration now = context_.get_time();
   for (const auto& certificate : commit.certificates()) {
     const GroupId group(certificate.group());
     const auto has_certified = [&](const wire::Member& member) {
@@ -212,19 +180,11 @@ void ServerMonitor::record_commit(const stored::CommitEpoch& commit) {
                                                                   commit.epoch()};
       }
     }
-    for (int index = 0; index < certificate.servers_size(); ++index) {
-      const ServerId server(certificate.servers(index));
-      std::optional<Session>& session = servers_[server].session;
-      if (!session || session->incarnation != commit.incarnations(server.value)) continue;
-      Replica& replica =
-          session->containers[commit.container()].replicas[GroupId(certificate.group())];
-      if (replica.assignment != certificate.assignments(index)) {
-        replica = {certificate.assignments(index)};
-      }
-      replica.certified_through = commit.epoch();
-      replica.certified_time = now;
-    }
   }
+  replicas_.record_certificates(commit, [&](ServerId server) {
+    const std::optional<Session>& session = servers_[server].session;
+    return session && session->incarnation == commit.incarnations(server.value);
+  });
 }
 
 bool ServerMonitor::is_suspected(ServerId id) const {
@@ -281,20 +241,6 @@ bool ServerMonitor::has_reported_incarnation(ServerId server) const {
              context_.get_membership().get_process(server).incarnation();
 }
 
-const ServerMonitor::Replica* ServerMonitor::find_replica(uint64_t container, GroupId group,
-                                                          const wire::Member& member) const {
-  const std::optional<Session>& session = servers_[ServerId(member.server())].session;
-  const auto* progress = session ? find_or_null(session->containers, container) : nullptr;
-  const Replica* replica = progress ? find_or_null(progress->replicas, group) : nullptr;
-  return replica && replica->assignment == member.assignment() ? replica : nullptr;
-}
-
-EpochNumber ServerMonitor::get_durable_through(uint64_t container, GroupId group,
-                                               const wire::Member& member) const {
-  const Replica* replica = find_replica(container, group, member);
-  return replica ? replica->durable_through : 0;
-}
-
 EpochNumber ServerMonitor::find_epoch_in_domains(uint64_t container, GroupId group,
                                                  int domain_count) const {
   const Membership& membership = context_.get_membership();
@@ -312,54 +258,20 @@ EpochNumber ServerMonitor::find_epoch_in_domains(uint64_t container, GroupId gro
   return 0;
 }
 
-bool ServerMonitor::is_caught_up(const Container& container, GroupId group,
-                                 const wire::Member& member) const {
-  const EpochNumber last_written = container.get_histories().get_last_written(group);
-  if (last_written == 0) return true;
-  const Replica* replica = find_replica(container.get_id(), group, member);
-  if (!replica) return false;
-  return replica->durable_through >= last_written ||
-         (replica->certified_through >= last_written &&
-          context_.get_time() - replica->certified_time < context_.settings.lag_timeout);
+MemberMask ServerMonitor::find_lagging_members(GroupId group, ReplicaTracker::Lag max_lag) const {
+  return find_lagging_members(group, max_lag, [this](ServerId server) { return is_up(server); });
 }
 
-IdVector<GroupId, MemberMask> ServerMonitor::find_lagging_members() const {
-  return find_lagging_members(
-      [this](const auto& container, const auto& history, const auto& member) {
-        return is_caught_up(container, history.group, member);
-      });
-}
-
-IdVector<GroupId, MemberMask> ServerMonitor::find_lagging_members(
-    absl::FunctionRef<bool(const Container&, const GroupHistories::Entry&, const wire::Member&)>
-        is_current) const {
-  const Membership& membership = context_.get_membership();
-  IdVector<GroupId, MemberMask> masks(membership.get_group_count());
-  const auto mark_members = [&](GroupId group, auto is_lagging) {
-    const auto& members = membership.get_group(group).members();
-    for (int index = 0; index < members.size(); ++index) {
-      if (is_lagging(members[index])) masks[group].set(index);
-    }
-  };
-  for (const GroupId group : masks.get_ids()) {
-    mark_members(group,
-                 [this](const wire::Member& member) { return !is_up(ServerId(member.server())); });
+MemberMask ServerMonitor::find_lagging_members(
+    GroupId group, ReplicaTracker::Lag max_lag,
+    absl::FunctionRef<bool(ServerId)> is_server_up) const {
+  const auto& members = context_.get_membership().get_group(group).members();
+  MemberMask mask;
+  for (int index = 0; index < members.size(); ++index) {
+    mask[index] = !is_server_up(ServerId(members[index].server())) ||
+                  replicas_.get_lag(group, members[index]) > max_lag;
   }
-  for (const auto& [id, container] : context_.state.get_containers()) {
-    for (const auto& history : container.get_histories().get_entries()) {
-      mark_members(history.group,
-                   [&](const auto& member) { return !is_current(container, history, member); });
-    }
-  }
-  return masks;
-}
-
-std::span<const wire::ContainerReport::Group> ServerMonitor::list_impaired_replicas(
-    ServerId server, uint64_t container) const {
-  const std::optional<Session>& session = servers_[server].session;
-  const auto* progress = session ? find_or_null(session->containers, container) : nullptr;
-  if (!progress || !is_up(server)) return {};
-  return progress->impaired_replicas;
+  return mask;
 }
 
 stored::Witness ServerMonitor::make_witness(GroupId group, const wire::Member& member) const {
@@ -369,12 +281,11 @@ stored::Witness ServerMonitor::make_witness(GroupId group, const wire::Member& m
   const std::optional<Session>& session = servers_[ServerId(member.server())].session;
   if (!session) return witness;
   witness.set_incarnation(session->incarnation);
-  for (const auto& [container, progress] : session->containers) {
-    const Replica* replica = find_or_null(progress.replicas, group);
-    if (!replica || replica->assignment != member.assignment() || replica->durable_through == 0)
-      continue;
-    witness.add_containers(container);
-    witness.add_durable_through(replica->durable_through);
+  for (const auto& [id, container] : context_.state.get_containers()) {
+    const EpochNumber epoch = get_durable_through(id, group, member);
+    if (epoch == 0) continue;
+    witness.add_containers(id);
+    witness.add_durable_through(epoch);
   }
   return witness;
 }
@@ -403,22 +314,32 @@ wire::ClusterStatus ServerMonitor::describe_cluster() const {
     }
     if (has_stuck_learners(id)) *status.add_problems() = describe_stuck_learners(id);
   }
-  const IdVector<GroupId, MemberMask> lagging_members = find_lagging_members();
+  const auto is_server_up = [&](ServerId id) { return status.servers(id.value).is_up(); };
   for (const GroupId group : membership.get_group_ids()) {
     const auto& members = membership.get_group(group).members();
-    const int complete_count = membership.count_domains(group, ~lagging_members[group]);
+    const MemberMask lagging_members =
+        find_lagging_members(group, ReplicaTracker::Lag::kNone, is_server_up);
+    const int complete_count = membership.count_domains(group, ~lagging_members);
     bool is_moving = members.size() > kReplicaCount;
     for (int index = 0; index < members.size(); ++index) {
       const wire::Member& member = members[index];
       auto& server = *status.mutable_servers(member.server());
-      is_moving |=
-          server.entry().state() != wire::ServerEntry::ACTIVE || is_lost(ServerId(member.server()));
-      if (lagging_members[group][index]) {
+      is_moving |= server.entry().state() != wire::ServerEntry::ACTIVE ||
+                   (!server.is_up() && is_lost(ServerId(member.server())));
+      if (lagging_members[index]) {
         server.set_incomplete_group_count(server.incomplete_group_count() + 1);
       }
     }
-    status.set_degraded_group_count(status.degraded_group_count() +
-                                    (complete_count < kReplicaCount));
+    if (complete_count < kReplicaCount) {
+      const MemberMask late_members =
+          find_lagging_members(group, ReplicaTracker::Lag::kDeferred, is_server_up);
+      if (complete_count >= kMinCopyCount &&
+          membership.count_domains(group, ~late_members) >= kReplicaCount) {
+        status.set_replicating_group_count(status.replicating_group_count() + 1);
+      } else {
+        status.set_degraded_group_count(status.degraded_group_count() + 1);
+      }
+    }
     status.set_unavailable_group_count(status.unavailable_group_count() + (complete_count == 0));
     status.set_moving_group_count(status.moving_group_count() + is_moving);
   }

@@ -1,12 +1,10 @@
 #pragma once
 
-#include <map>
 #include <optional>
-#include <span>
-#include <unordered_map>
 #include <vector>
 
 #include "coordinator/leader/leader_context.h"
+#include "coordinator/leader/replica_tracker.h"
 #include "coordinator/leader/slow_server_detector.h"
 #include "coordinator/leader/space_monitor.h"
 #include "protocol/rpc/adaptive_timeout.h"
@@ -19,14 +17,14 @@ class ServerMonitor {
  public:
   explicit ServerMonitor(LeaderContext& context);
 
-  void handle_map_change();
-  void handle_container_deletion(uint64_t container);
+  // Must follow each log entry, before any other call.
+  void handle_changes(const Changes& changes);
   void handle_tick();
   void collect_timers(TimerSet& timers) const;
 
   void start_session(ServerId server);
   void end_session(ServerId server);
-  // Calls `on_progress` for each container and group whose durable_through changed.
+  // Calls `on_progress` for each container and group with a newly installed listed digest.
   void record_report(ServerId server, const wire::ServerReport& report,
                      absl::FunctionRef<void(uint64_t, GroupId)> on_progress);
   // The server was probed, so its next report is due now.
@@ -92,44 +90,32 @@ class ServerMonitor {
   const std::vector<ServerId>& get_suspected_servers() const { return suspected_servers_; }
 
   EpochNumber get_durable_through(uint64_t container, GroupId group,
-                                  const wire::Member& member) const;
+                                  const wire::Member& member) const {
+    return replicas_.get_durable_through(container, group, member);
+  }
   // The highest epoch that members in `domain_count` failure domains have installed durably, or 0.
   EpochNumber find_epoch_in_domains(uint64_t container, GroupId group, int domain_count) const;
   // Whether the member has installed the group's last write, or has just certified it and is about
   // to. This guides decisions and status; only a witness permits a removal.
-  bool is_caught_up(const Container& container, GroupId group, const wire::Member& member) const;
-  // Bit i of a group's mask is set if its member i is not up, or not caught up in some container.
-  // Takes time in proportion to the groups that containers have written.
-  IdVector<GroupId, MemberMask> find_lagging_members() const;
-  // The same with another test than is_caught_up().
-  IdVector<GroupId, MemberMask> find_lagging_members(
-      absl::FunctionRef<bool(const Container&, const GroupHistories::Entry&, const wire::Member&)>
-          is_current) const;
-  // The server's last reports of the replicas that are damaged or miss data.
-  std::span<const wire::ContainerReport::Group> list_impaired_replicas(ServerId server,
-                                                                       uint64_t container) const;
+  bool is_caught_up(const Container& container, GroupId group, const wire::Member& member) const {
+    return replicas_.compute_lag(container, group, member) == ReplicaTracker::Lag::kNone;
+  }
+  // Bit i is set if the group's member i is not up, or lags by more than `max_lag` in some
+  // container.
+  MemberMask find_lagging_members(GroupId group,
+                                  ReplicaTracker::Lag max_lag = ReplicaTracker::Lag::kNone) const;
   stored::Witness make_witness(GroupId group, const wire::Member& member) const;
 
   const SlowServerDetector& get_slow_server_detector() const { return slow_server_detector_; }
+  const ReplicaTracker& get_replicas() const { return replicas_; }
   const SpaceMonitor& get_space() const { return space_; }
   wire::ClusterStatus describe_cluster() const;
 
  private:
-  struct Replica {
-    uint64_t assignment = 0;
-    EpochNumber durable_through = 0;
-    EpochNumber certified_through = 0;
-    Duration certified_time{};
-  };
-  struct ContainerProgress {
-    std::unordered_map<GroupId, Replica> replicas;  // Never iterated.
-    std::vector<wire::ContainerReport::Group> impaired_replicas;
-  };
   struct Session {
     uint64_t incarnation = 0;
     bool has_report = false;
     uint64_t map_version = 0;
-    std::map<uint64_t, ContainerProgress> containers;
     uint64_t progress_counter = 0;
     uint64_t used_bytes = 0;
     uint64_t available_bytes = 0;
@@ -157,11 +143,12 @@ class ServerMonitor {
   Duration get_inherited_down_duration(ServerId server) const;
   void record_suspicion(ServerId server) const;
   void record_learner_waits(Duration elapsed);
-  void record_container(Session& session, const wire::ContainerReport& report,
-                        absl::FunctionRef<void(uint64_t, GroupId)> on_progress) const;
-  const Replica* find_replica(uint64_t container, GroupId group, const wire::Member& member) const;
+  MemberMask find_lagging_members(GroupId group, ReplicaTracker::Lag max_lag,
+                                  absl::FunctionRef<bool(ServerId)> is_server_up) const;
 
   LeaderContext& context_;
+  ReplicaTracker replicas_{context_.state, context_.settings.lag_timeout,
+                           [this] { return context_.get_uptime_ms(); }};
   SpaceMonitor space_{context_, [this](ServerId server) { return is_up(server); }};
   SlowServerDetector slow_server_detector_{context_.settings.slow_server_timeout};
   IdVector<ServerId, Server> servers_;

@@ -28,6 +28,13 @@ int clamp_count(double count) { return static_cast<int>(std::clamp(count, 0.0, k
 
 }  // namespace
 
+void SpaceMonitor::Demand::add_demand(const Demand& other, double sign) {
+  for (const auto member : {&Demand::retained_bytes, &Demand::required_bytes, &Demand::unheld_bytes,
+                            &Demand::unfilled_bytes}) {
+    this->*member += sign * other.*member;
+  }
+}
+
 void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& report) {
   if (!spaces_.contains(server)) spaces_.resize(server.value + 1);
   ServerSpace& space = spaces_[server];
@@ -52,7 +59,9 @@ void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& repo
              .stored_bytes = container.stored_bytes(),
              .logical_bytes = container.logical_bytes(),
              .live_bytes = container.live_bytes(),
-             .counts_dropped_replica = container.counts_dropped_replica()};
+             .counts_dropped_replica = container.counts_dropped_replica(),
+             .demand = entry.demand};
+    entry.replicas.reserve(container.groups_size());
     for (const auto& epoch : container.retained_bytes()) {
       entry.retained_bytes.emplace_back(epoch.epoch(), epoch.byte_count());
     }
@@ -63,6 +72,9 @@ void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& repo
     }
     if (entry.replicas != previous_replicas) usage_weights_.erase(container.container());
     update_holders(container.container(), server, entry);
+    if (const RetentionPlan* plan = find_or_null(plans_, container.container())) {
+      update_demand(server, entry, *plan);
+    }
   }
 }
 
@@ -88,7 +100,12 @@ void SpaceMonitor::update_holders(uint64_t container, ServerId server,
 }
 
 void SpaceMonitor::handle_container_deletion(uint64_t container) {
-  for (ServerSpace& space : spaces_) space.containers.erase(container);
+  for (ServerSpace& space : spaces_) {
+    if (const auto node = space.containers.extract(container)) {
+      space.demand.add_demand(node.mapped().demand, -1);
+    }
+  }
+  plans_.erase(container);
   holders_.erase(container);
   usage_weights_.erase(container);
 }
@@ -223,17 +240,13 @@ bool SpaceMonitor::is_active(const Container& container) const {
              container.get_commit_unix_ms() + kActivityPeriodMs;
 }
 
-void SpaceMonitor::add_to_forecasts(const Container& container,
-                                    const std::vector<ServerId>& holders) const {
+SpaceMonitor::RetentionPlan SpaceMonitor::make_plan(const Container& container) const {
   const Retention& retention = container.get_retention();
-  const std::vector<EpochNumber> retained_epochs =
-      container.list_epochs_retained_after_publication();
   const std::vector<EpochNumber> policy_epochs = retention.list_policy_epochs();
   const auto held_count = static_cast<double>(std::ranges::count_if(
       policy_epochs, [&](EpochNumber epoch) { return retention.is_held(epoch); }));
   const auto unfilled_count = static_cast<double>(
       count_max_retained_epochs(container.get_settings()) - policy_epochs.size());
-  const bool has_next_checkpoint = is_active(container);
   // While a server is down, the newest epoch with three copies falls behind the newest epochs.
   // A held one stays when a later epoch takes its place, so it does not count as that extra epoch.
   const EpochNumber replicated_epoch = retention.get_replicated_epoch().value_or(0);
@@ -241,23 +254,28 @@ void SpaceMonitor::add_to_forecasts(const Container& container,
                                std::ranges::count(policy_epochs, replicated_epoch) == 0;
   const double reserved_count =
       container.get_settings().is_replication_deferred() && !has_extra_epoch ? 1 : 0;
-  for (const ServerId server : holders) {
-    const ContainerSpace* space = &spaces_[server].containers.at(container.get_id());
-    const double checkpoint_bytes =
-        has_next_checkpoint ? static_cast<double>(space->checkpoint_bytes) : 0;
-    Forecast& forecast = forecasts_[server];
-    const double next_bytes =
-        has_next_checkpoint ? static_cast<double>(space->max_checkpoint_bytes) : 0;
-    const double retained_bytes =
-        kSpaceAmplification * estimate_stored_bytes(*space, retained_epochs);
-    forecast.retained_bytes += retained_bytes;
-    forecast.unheld_bytes +=
-        next_bytes + kSpaceAmplification * estimate_stored_bytes(*space, policy_epochs);
-    forecast.required_bytes +=
-        next_bytes + retained_bytes +
-        kSpaceAmplification * (held_count + reserved_count) * checkpoint_bytes;
-    forecast.unfilled_bytes += kSpaceAmplification * unfilled_count * checkpoint_bytes;
-  }
+  return {container.list_epochs_retained_after_publication(), policy_epochs,
+          held_count + reserved_count, unfilled_count, is_active(container)};
+}
+
+void SpaceMonitor::update_demand(ServerId server, const ContainerSpace& space,
+                                 const RetentionPlan& plan) const {
+  const double checkpoint_bytes =
+      plan.has_next_checkpoint ? kSpaceAmplification * static_cast<double>(space.checkpoint_bytes)
+                               : 0;
+  const double next_bytes =
+      plan.has_next_checkpoint ? static_cast<double>(space.max_checkpoint_bytes) : 0;
+  const double retained_bytes =
+      kSpaceAmplification * estimate_stored_bytes(space, plan.retained_epochs);
+  spaces_[server].demand.add_demand(space.demand, -1);
+  space.demand = {
+      .retained_bytes = std::round(retained_bytes),
+      .required_bytes =
+          std::round(next_bytes + retained_bytes + plan.extra_count * checkpoint_bytes),
+      .unheld_bytes = std::round(next_bytes + kSpaceAmplification *
+                                                  estimate_stored_bytes(space, plan.policy_epochs)),
+      .unfilled_bytes = std::round(plan.unfilled_count * checkpoint_bytes)};
+  spaces_[server].demand.add_demand(space.demand, 1);
 }
 
 const IdVector<ServerId, SpaceMonitor::Forecast>& SpaceMonitor::get_forecasts() const {
@@ -266,23 +284,31 @@ const IdVector<ServerId, SpaceMonitor::Forecast>& SpaceMonitor::get_forecasts() 
     return forecasts_;
   }
   forecast_log_index_ = context_.applied_index;
+  size_t term_count = 0;
+  for (const auto& [id, holders] : holders_) {
+    const Container* container = find_or_null(context_.state.get_containers(), id);
+    if (!container) continue;
+    const RetentionPlan plan = make_plan(*container);
+    const auto [entry, is_new] = plans_.try_emplace(id, plan);
+    if (!is_new && std::exchange(entry->second, plan) == plan) continue;
+    for (const ServerId server : holders) {
+      update_demand(server, spaces_[server].containers.at(id), plan);
+    }
+    term_count += holders.size();
+  }
+  if (term_count != 0)
+    context_.runtime.get_metrics().set_gauge("space_forecast_terms",
+                                             static_cast<double>(term_count));
   const Membership& membership = context_.get_membership();
   forecasts_.assign(membership.get_server_count(), {});
   const IdVector<ServerId, double> weights = membership.list_weights();
   for (const ServerId server : spaces_.get_ids()) {
+    forecasts_[server].add_demand(spaces_[server].demand, 1);
     if (is_up_(server) && membership.get_server(server).state() == wire::ServerEntry::ACTIVE) {
       forecasts_[server].weight = weights[server];
       forecasts_[server].capacity_bytes = static_cast<double>(spaces_[server].capacity_bytes);
     }
   }
-  size_t term_count = 0;
-  for (const auto& [id, holders] : holders_) {
-    if (const Container* container = find_or_null(context_.state.get_containers(), id)) {
-      add_to_forecasts(*container, holders);
-      term_count += holders.size();
-    }
-  }
-  context_.runtime.get_metrics().set_gauge("space_forecast_terms", static_cast<double>(term_count));
   forecast_time_ = context_.get_time();
   return forecasts_;
 }

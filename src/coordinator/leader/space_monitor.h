@@ -14,15 +14,21 @@ namespace epochstore::coordinator {
 // that, how many further epochs and replicas fit. No safety property depends on the estimates.
 class SpaceMonitor {
  public:
-  struct Forecast {
-    double capacity_bytes = 0;  // 0 if the server is down, leaving or has not reported.
-    double weight = 0;          // See Membership::list_weights().
+  // Whole numbers, so that running sums stay exact.
+  struct Demand {
     double retained_bytes = 0;  // Of the committed epochs alone.
     // The retained epochs, the successors of held ones that the policy would have freed, and the
     // next checkpoint.
     double required_bytes = 0;
     double unheld_bytes = 0;    // The same if no epoch were held.
     double unfilled_bytes = 0;  // What containers add until they reach their policies' limits.
+
+    // `sign` is 1 or -1.
+    void add_demand(const Demand& other, double sign);
+  };
+  struct Forecast : Demand {
+    double capacity_bytes = 0;  // 0 if the server is down, leaving or has not reported.
+    double weight = 0;          // See Membership::list_weights().
   };
 
   // By container, the epochs that the leader releases once their space is needed. Ascending.
@@ -78,11 +84,23 @@ class SpaceMonitor {
     uint64_t live_bytes = 0;
     bool counts_dropped_replica = false;
     std::vector<ReplicaSpace> replicas;
+    mutable Demand demand;  // Under the container's entry in `plans_`.
   };
   struct ServerSpace {
     uint64_t capacity_bytes = 0;
     uint64_t map_version = 0;
     std::unordered_map<uint64_t, ContainerSpace> containers;  // Never iterated.
+    mutable Demand demand;                                    // The sum over `containers`.
+  };
+  // What a container's demand depends on, besides the reports.
+  struct RetentionPlan {
+    std::vector<EpochNumber> retained_epochs;
+    std::vector<EpochNumber> policy_epochs;
+    double extra_count = 0;  // Of checkpoints, for held epochs and deferred replication.
+    double unfilled_count = 0;
+    bool has_next_checkpoint = false;
+
+    bool operator==(const RetentionPlan&) const = default;
   };
   // A replica's weight is 1 divided by the number of its group's current copies, or 0 if it is
   // none.
@@ -104,7 +122,8 @@ class SpaceMonitor {
   double sum_releasable_bytes(ServerId server, const ReleasableEpochs& releasable) const;
   double compute_rebuild_fraction() const;
   bool is_active(const Container& container) const;
-  void add_to_forecasts(const Container& container, const std::vector<ServerId>& holders) const;
+  RetentionPlan make_plan(const Container& container) const;
+  void update_demand(ServerId server, const ContainerSpace& space, const RetentionPlan& plan) const;
   std::optional<stored::SpaceLimit> find_limit(const Container& container, int64_t epoch_count,
                                                bool is_retention_change,
                                                const ReleasableEpochs& releasable = {}) const;
@@ -117,6 +136,9 @@ class SpaceMonitor {
   // By container, the servers that report bytes of it, in ascending order. A forecast visits only
   // these, since one visit per container and server would stall the leader for seconds.
   std::map<uint64_t, std::vector<ServerId>> holders_;
+  // By container, as of the last forecast. A report updates one demand, and a changed plan those of
+  // the container's holders.
+  mutable std::map<uint64_t, RetentionPlan> plans_;
   // By container, until its replicas or `down_servers_` change. Each tick needs the
   // estimate of every container that has a quota and an open epoch.
   mutable std::map<uint64_t, UsageWeights> usage_weights_;

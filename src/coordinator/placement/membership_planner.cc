@@ -11,7 +11,7 @@ namespace {
 constexpr auto kMapDistributionTimePerServer = std::chrono::milliseconds(1);
 constexpr size_t kUrgentLearnersPerServer = 2;
 // A removal's witnesses cover every container, so this bounds the time to plan and apply an entry.
-constexpr size_t kMaxWitnessedContainerCount = size_t{1} << 18;
+constexpr size_t kMaxWitnessedContainerCount = size_t{1} << 15;
 
 using Members = std::vector<const wire::Member*>;
 
@@ -63,9 +63,6 @@ class Planner {
     }
     if (unsettled_groups.empty() && loads.is_balanced()) return std::move(plan_);
 
-    const SpaceMonitor& space = monitor_.get_space();
-    forecast_limits_ = space.list_max_group_counts(&SpaceMonitor::Forecast::required_bytes);
-    retained_limits_ = space.list_max_group_counts(&SpaceMonitor::Forecast::retained_bytes);
     for (const auto& [group, kept] : unsettled_groups) {
       promote_learners(group);
       const bool has_cancelled_departure = update_departures(group, kept);
@@ -109,16 +106,23 @@ class Planner {
     });
   }
 
-  // One pass over the containers serves all groups.
-  const IdVector<GroupId, MemberMask>& get_lagging_members() const {
-    if (!lagging_members_) lagging_members_ = monitor_.find_lagging_members();
-    return *lagging_members_;
+  // These take time in proportion to the cluster's size, and a server that is merely down needs
+  // neither.
+  const ServerLoads::Limits& get_forecast_limits() {
+    return get_limits(forecast_limits_, &SpaceMonitor::Forecast::required_bytes);
+  }
+  const ServerLoads::Limits& get_retained_limits() {
+    return get_limits(retained_limits_, &SpaceMonitor::Forecast::retained_bytes);
+  }
+  const ServerLoads::Limits& get_limits(ServerLoads::Limits& limits,
+                                        double SpaceMonitor::Forecast::* demand) const {
+    if (limits.empty()) limits = monitor_.get_space().list_max_group_counts(demand);
+    return limits;
   }
 
   bool is_caught_up(GroupId group, const wire::Member& member) const {
-    const auto& members = membership_.get_group(group).members();
-    const auto position = std::ranges::find(members, member.server(), &wire::Member::server);
-    return !get_lagging_members()[group][position - members.begin()];
+    return servers_[ServerId(member.server())].is_up &&
+           monitor_.get_replicas().get_lag(group, member) == ReplicaTracker::Lag::kNone;
   }
 
   bool is_live(const wire::Member& member) const {
@@ -270,8 +274,8 @@ class Planner {
     };
     // A missing copy of committed data outranks a checkpoint that is only forecast. A group with
     // one live failure domain stops all checkpoints, so it takes any space.
-    auto server = choose_server(forecast_limits_);
-    if (!server && live_count < kReplicaCount) server = choose_server(retained_limits_);
+    auto server = choose_server(get_forecast_limits());
+    if (!server && live_count < kReplicaCount) server = choose_server(get_retained_limits());
     if (!server && live_count == 1) server = choose_server({});
     if (!server || !can_join_group(*server)) return false;
     context_.increment_metric(blocks_commit ? "urgent_learners_total" : "rebuild_learners_total");
@@ -332,7 +336,9 @@ class Planner {
   // its server has no room to catch up. Other members wait until the group has none.
   std::vector<ServerLoads::Replica> list_movable_replicas(
       const std::vector<GroupId>& groups) const {
-    const auto& lagging_members = get_lagging_members();
+    IdVector<GroupId, MemberMask> lagging_members(membership_.get_group_count());
+    for (const GroupId group : groups)
+      lagging_members[group] = monitor_.find_lagging_members(group);
     std::vector<ServerLoads::Replica> replicas;
     for (const size_t lagging_count : {1, 0}) {
       for (const GroupId group : groups) {
@@ -349,7 +355,7 @@ class Planner {
 
   void rebalance_groups(const std::vector<GroupId>& groups, ServerLoads& loads) {
     for (const ServerLoads::Move& move :
-         loads.plan_moves(list_movable_replicas(groups), forecast_limits_)) {
+         loads.plan_moves(list_movable_replicas(groups), get_forecast_limits())) {
       if (!can_join_group(move.target)) continue;
       context_.increment_metric("rebalance_learners_total");
       auto& addition = *plan_.changes.add_additions();
@@ -370,7 +376,6 @@ class Planner {
   bool has_missing_server_ = false;
   size_t urgent_learner_count_ = 0;
   size_t witnessed_container_count_ = 0;
-  mutable std::optional<IdVector<GroupId, MemberMask>> lagging_members_;
   bool can_unblock_commits_ = false;             // By a learner in each group with one live domain.
   uint64_t oldest_open_version_ = kNoOpenEpoch;  // The lowest map version at which one opened.
   MembershipPlan plan_;
