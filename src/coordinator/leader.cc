@@ -9,9 +9,9 @@
 namespace epochstore::coordinator {
 namespace {
 
-// The registrations of one log entry are answered in one step of the event loop, and each answer
-// describes every container. This bounds their total, so that the step causes no election.
-constexpr size_t kMaxRegisteringContainerCount = size_t{1} << 14;
+// The registrations of one log entry are answered in one step of the event loop. This bounds the
+// sum of their estimate_registration_cost().
+constexpr size_t kMaxRegistrationCost = size_t{1} << 12;
 constexpr size_t kMaxHeldBytes = size_t{64} << 20;
 
 // These reveal nothing of a container's epochs. Operators need them while most servers are down,
@@ -19,6 +19,20 @@ constexpr size_t kMaxHeldBytes = size_t{64} << 20;
 bool may_use_unconfirmed_log(const wire::Message& request) {
   return request.has_get_cluster_status() || request.has_get_cluster_map() ||
          request.has_add_server() || request.has_set_server_state() || request.has_renew_pin();
+}
+
+// The unit is the description of one container without its groups, or a few microseconds.
+size_t estimate_registration_cost(const StateMachine& state,
+                                  const wire::RegisterServerRequest& request) {
+  constexpr size_t kSessionCost = 8;
+  constexpr size_t kMapGroupsPerUnit = 512;
+  const wire::ClusterMap& map = state.get_membership().get_map();
+  const size_t map_cost =
+      request.map_version() == map.version() ? 0 : map.groups_size() / kMapGroupsPerUnit;
+  const size_t container_count = state.get_containers().size();
+  const size_t groups_cost =
+      container_count - std::min<size_t>(container_count, request.groups_tokens_size());
+  return kSessionCost + map_cost + container_count + groups_cost;
 }
 
 wire::Message make_empty_response() {
@@ -94,7 +108,7 @@ void Leader::handle_request(const Requester& requester, wire::Message request) {
   } else if (context_.proposer.is_overloaded()) {
     context_.connections.close_overloaded_connection(requester.connection);
   } else if (request.has_register_server()) {
-    waiting_registrations_.emplace_back(requester, request.register_server());
+    waiting_registrations_.emplace_back(requester, std::move(*request.mutable_register_server()));
     propose_registrations();
   } else if ((verifier_.has_verdict() && held_requests_.empty()) ||
              may_use_unconfirmed_log(request)) {
@@ -183,35 +197,37 @@ void Leader::answer_heartbeat(const Requester& requester, const wire::HeartbeatR
 }
 
 void Leader::propose_registrations() {
-  while (!waiting_registrations_.empty() &&
-         proposed_registration_count_ * context_.state.get_containers().size() <
-             kMaxRegisteringContainerCount) {
-    const auto [requester, request] = std::move(waiting_registrations_.front());
+  while (!waiting_registrations_.empty() && proposed_registration_cost_ < kMaxRegistrationCost) {
+    auto [requester, request] = std::move(waiting_registrations_.front());
     waiting_registrations_.pop_front();
-    if (context_.connections.is_open(requester.connection)) register_server(requester, request);
+    if (context_.connections.is_open(requester.connection))
+      register_server(requester, std::move(request));
   }
 }
 
-void Leader::register_server(const Requester& requester,
-                             const wire::RegisterServerRequest& request) {
+void Leader::register_server(const Requester& requester, wire::RegisterServerRequest request) {
   stored::Command command;
   stored::RegisterServer& registration = *command.mutable_register_server();
   *registration.mutable_request() = request;
+  registration.mutable_request()->clear_token_containers();
+  registration.mutable_request()->clear_groups_tokens();
   registration.set_allow_takeover(!monitor_.has_reported_incarnation(ServerId(request.server())));
   if (request.server() < context_.get_membership().get_server_count()) {
     registration.set_judged_incarnation(
         context_.get_membership().get_process(ServerId(request.server())).incarnation());
   }
-  ++proposed_registration_count_;
-  context_.proposer.propose_command(std::move(command), [this, requester, request](Reply reply) {
-    --proposed_registration_count_;
-    verifier_.record_registration(request, reply.status());
-    if (reply.is_ok()) {
-      open_session(requester, request);
-    } else {
-      context_.connections.send_response(requester, reply);
-    }
-  });
+  const size_t cost = estimate_registration_cost(context_.state, request);
+  proposed_registration_cost_ += cost;
+  context_.proposer.propose_command(
+      std::move(command), [this, requester, cost, request = std::move(request)](Reply reply) {
+        proposed_registration_cost_ -= cost;
+        verifier_.record_registration(request, reply.status());
+        if (reply.is_ok()) {
+          open_session(requester, request);
+        } else {
+          context_.connections.send_response(requester, reply);
+        }
+      });
 }
 
 void Leader::open_session(const Requester& requester, const wire::RegisterServerRequest& request) {
@@ -229,6 +245,9 @@ void Leader::open_session(const Requester& requester, const wire::RegisterServer
     }
     if (is_usable) {
       sessions_.open_session(server, requester.connection);
+      // Reports then take turns in short time slices, between which Raft's messages are handled.
+      if (Channel* channel = context_.connections.find_channel(requester.connection))
+        channel->set_bulk(true);
       monitor_.start_session(server);
       context_.increment_metric("server_sessions_total");
     }
@@ -236,7 +255,7 @@ void Leader::open_session(const Requester& requester, const wire::RegisterServer
   if (is_usable) {
     context_.connections.send_pages(
         requester.connection, requester.request_id,
-        encode_directive_pages(sessions_.make_complete_directive(server, request.map_version())));
+        encode_directive_pages(sessions_.make_complete_directive(request)));
   } else {
     context_.connections.close_connection(requester.connection);
   }

@@ -58,7 +58,7 @@ class Leader {
   void acknowledge_relayed_batches();
   void answer_heartbeat(const Requester& requester, const wire::HeartbeatRequest& heartbeat);
   void propose_registrations();
-  void register_server(const Requester& requester, const wire::RegisterServerRequest& request);
+  void register_server(const Requester& requester, wire::RegisterServerRequest request);
   void open_session(const Requester& requester, const wire::RegisterServerRequest& request);
   void end_session(ServerId server);
   void handle_report(ConnectionId connection, wire::ServerReport& report);
@@ -95,7 +95,7 @@ class Leader {
        contacts_, leases_, catalogs_, pins_}};
   std::vector<Requester> unacknowledged_batches_;
   std::deque<std::pair<Requester, wire::RegisterServerRequest>> waiting_registrations_;
-  size_t proposed_registration_count_ = 0;
+  size_t proposed_registration_cost_ = 0;
   std::deque<HeldRequest> held_requests_;  // Until the servers confirm the log.
   size_t held_byte_count_ = 0;
   Duration gateway_pause_time_{};                        // Not yet repaid.

@@ -134,6 +134,10 @@ Timeouts::Timeouts(const Settings& settings) {
   max_third_copy_wait = 3 * lag;
   overload_learner_delay = 6 * lag;
   stuck_learner = peer_call;
+  certification_slot = scale(suspect, 2, 1, 2);
+
+  max_sealing_group_count = factors.choose_factor(48'000, 1, 48);
+  report_window_bytes = factors.choose_factor(4 << 20, 1, 4000);
 
   check_order(*this, heartbeat, election);
 }

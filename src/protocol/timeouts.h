@@ -73,6 +73,11 @@ struct Timeouts {
   Duration max_third_copy_wait;     // Even for a replica that keeps making progress.
   Duration overload_learner_delay;  // While many servers are suspected at once.
   Duration stuck_learner;           // For this long, a learner's server has copied nothing.
+  Duration certification_slot;      // An epoch that is undecided for longer delays no other seal.
+
+  // These two bound the input that waits for the leader, so that no report waits long behind it.
+  size_t max_sealing_group_count;  // The epochs that are sealed at once, times the group count.
+  size_t report_window_bytes;      // Of the unanswered container reports of all servers.
 };
 
 }  // namespace epochstore

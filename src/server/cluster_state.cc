@@ -19,6 +19,7 @@ ContainerState decode_container(const wire::ContainerDirective& directive) {
   for (const auto& history : directive.groups()) {
     state.histories[GroupId(history.group())] = history;
   }
+  state.groups_token = directive.groups_token();
   return state;
 }
 
@@ -66,6 +67,17 @@ bool is_complete_through(const wire::GroupHistory& history, EpochNumber installe
   }
   const auto* next = find_next_commit(history, installed_through);
   return next == nullptr || next->epoch() > epoch;
+}
+
+bool ClusterState::restore_omitted_groups(wire::Directive& directive) const {
+  for (wire::ContainerDirective& container : *directive.mutable_containers()) {
+    if (!container.omits_groups()) continue;
+    const ContainerState* state = find_container(ContainerId(container.container()));
+    if (state == nullptr || state->groups_token != container.groups_token()) return false;
+    container.clear_omits_groups();
+    for (const auto& [group, history] : state->histories) *container.add_groups() = history;
+  }
+  return true;
 }
 
 void ClusterState::apply_directive(const wire::Directive& directive) {

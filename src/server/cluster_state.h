@@ -23,6 +23,7 @@ struct ContainerState {
   std::map<EpochNumber, EpochNumber> aborted_ranges;  // From the first epoch to the last.
   std::map<EpochNumber, wire::SealOrder> seals;
   std::map<GroupId, wire::GroupHistory> histories;
+  uint64_t groups_token = 0;  // Of `histories`; see wire::ContainerDirective.
 
   bool is_aborted(EpochNumber epoch) const;
   bool is_retained(EpochNumber epoch) const;
@@ -48,6 +49,9 @@ class ClusterState {
  public:
   explicit ClusterState(ServerId self) : self_(self) {}
 
+  // Adds the groups that the leader has omitted. Returns false if this state lacks them.
+  bool restore_omitted_groups(wire::Directive& directive) const;
+  // `directive` omits no groups.
   void apply_directive(const wire::Directive& directive);
 
   // False until the first directive.

@@ -93,6 +93,11 @@ void LeaderSession::register_server() {
   *request.mutable_revision() = context_.recorder.get_revision();
   request.set_has_state(context_.recorder.has_state());
   request.set_refused_log_id(refused_log_id_);
+  for (const auto& [id, container] : context_.cluster.get_containers()) {
+    if (container.groups_token == 0) continue;
+    request.add_token_containers(id.value);
+    request.add_groups_tokens(container.groups_token);
+  }
   leader_.call(std::move(message), [this](Response response) { handle_registration(response); });
 }
 
@@ -120,7 +125,8 @@ void LeaderSession::handle_registration(Response& response) {
   }
   if (!directive.is_complete() || directive.has_map_delta() ||
       directive.log_index() < context_.cluster.get_log_index() ||
-      (!directive.has_map() && !context_.cluster.is_synchronized())) {
+      (!directive.has_map() && !context_.cluster.is_synchronized()) ||
+      !context_.cluster.restore_omitted_groups(directive)) {
     abandon_stale_session();
     return;
   }
@@ -137,6 +143,8 @@ void LeaderSession::handle_registration(Response& response) {
   phase_ = Phase::kRegistered;
   incarnation_ = directive.incarnation();
   is_first_report_ = true;
+  unanswered_bytes_ = 0;
+  is_awaiting_window_ = false;
   // All servers register at once after an election, so their heartbeats are spread.
   heartbeat_time_ =
       context_.runtime.get_time() -
@@ -163,7 +171,8 @@ void LeaderSession::handle_message(Envelope& envelope) {
       directive.log_index() < context_.cluster.get_log_index() ||
       directive.incarnation() > incarnation_ ||
       (directive.has_map_delta() &&
-       !can_apply_map_delta(directive.map_delta(), context_.cluster.get_map()))) {
+       !can_apply_map_delta(directive.map_delta(), context_.cluster.get_map())) ||
+      !context_.cluster.restore_omitted_groups(directive)) {
     abandon_stale_session();
     return;
   }
@@ -189,13 +198,21 @@ void LeaderSession::abandon_stale_session() {
   leader_.leave_stale_leader();
 }
 
+size_t LeaderSession::get_window_bytes() const {
+  const size_t server_count = std::max(context_.cluster.get_map().servers_size(), 1);
+  const size_t byte_count = std::clamp<size_t>(context_.timeouts.report_window_bytes / server_count,
+                                               1, kControlPageBytes);
+  return byte_count - std::min(byte_count, unanswered_bytes_);
+}
+
 void LeaderSession::send_report(bool is_tick) {
   report_timer_.reset();
   if (phase_ != Phase::kRegistered) return;
   wire::Message message;
   wire::ServerReport& report = *message.mutable_server_report();
   const bool is_first = std::exchange(is_first_report_, false);
-  handlers_.fill_report(is_first, report);
+  handlers_.fill_report(is_first, get_window_bytes(), report);
+  for (const auto& container : report.containers()) unanswered_bytes_ += container.ByteSizeLong();
   const Time now = context_.runtime.get_time();
   report.set_is_heartbeat(is_tick &&
                           (now - heartbeat_time_ >= context_.timeouts.idle_report_interval ||
@@ -216,8 +233,15 @@ void LeaderSession::send_report(bool is_tick) {
     periodic_report_time_ = now;
     sent_counters_ = get_counters(report);
   }
-  if (report.is_heartbeat()) {
-    heartbeat_time_ = now;
+  if (report.is_heartbeat()) heartbeat_time_ = now;
+  if (get_window_bytes() == 0 && !std::exchange(is_awaiting_window_, true)) {
+    context_.increment_metric("full_report_windows_total");
+    leader_.call(std::move(message), [this](const Response& /*response*/) {
+      unanswered_bytes_ = 0;
+      is_awaiting_window_ = false;
+      schedule_report();
+    });
+  } else if (report.is_heartbeat()) {
     leader_.call(std::move(message), [](const Response& /*response*/) {});
   } else {
     leader_.send(std::move(message));

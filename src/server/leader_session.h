@@ -18,7 +18,8 @@ class LeaderSession {
   struct Handlers {
     Callback<const wire::Directive&> on_directive;
     // Adds what changed since the previous report, or everything if `is_first` in its session.
-    Callback<bool /*is_first*/, wire::ServerReport&> fill_report;
+    // Container reports beyond `window_bytes` may wait; another call follows once there is room.
+    Callback<bool /*is_first*/, size_t /*window_bytes*/, wire::ServerReport&> fill_report;
   };
 
   LeaderSession(ServerContext& context, const ServerOptions& options, Handlers handlers);
@@ -42,6 +43,7 @@ class LeaderSession {
   bool assemble_directive(wire::Directive& page);
   void handle_move();
   void abandon_stale_session();
+  size_t get_window_bytes() const;
   void send_report(bool is_tick);
 
   ServerContext& context_;
@@ -57,6 +59,8 @@ class LeaderSession {
   uint64_t refused_log_id_ = 0;
   bool is_first_report_ = true;
   bool is_report_requested_ = false;
+  size_t unanswered_bytes_ = 0;      // Of container reports.
+  bool is_awaiting_window_ = false;  // The report that filled the window is unanswered.
   uint64_t sent_map_version_ = 0;
   std::string sent_disk_error_;
   uint64_t sent_capacity_bytes_ = 0;

@@ -33,8 +33,8 @@ class ServerCore {
     handlers.on_directive = [this](const wire::Directive& directive) {
       apply_directive(directive);
     };
-    handlers.fill_report = [this](bool is_first, wire::ServerReport& report) {
-      fill_report(is_first, report);
+    handlers.fill_report = [this](bool is_first, size_t window_bytes, wire::ServerReport& report) {
+      fill_report(is_first, window_bytes, report);
     };
     session_.emplace(context_, options_, std::move(handlers));
     schedule_tick();
@@ -121,27 +121,38 @@ class ServerCore {
     if (session_) session_->schedule_report();
   }
 
-  void fill_report(bool is_first, wire::ServerReport& report) {
+  // Returns the bytes that it has added.
+  size_t add_container_report(ContainerId id, wire::ServerReport& report) {
+    if (unreported_containers_.erase(id) == 0 || context_.cluster.find_container(id) == nullptr)
+      return 0;
+    wire::ContainerReport container = reconciler_.build_report(id);
+    std::string encoded = container.SerializeAsString();
+    if (sent_reports_[id] == encoded) return 0;
+    *report.add_containers() = std::move(container);
+    return (sent_reports_[id] = std::move(encoded)).size();
+  }
+
+  void fill_report(bool is_first, size_t window_bytes, wire::ServerReport& report) {
     if (is_first) {
       sent_reports_.clear();
       for (const auto& [id, container] : context_.cluster.get_containers()) {
         unreported_containers_.insert(id);
       }
     }
-    // Until the rest follows, the leader counts the unreported replicas as incomplete.
+    if (!sealer_.collect_reports(is_first, report)) schedule_report();
     size_t byte_count = 0;
-    while (!unreported_containers_.empty() && byte_count < kControlPageBytes) {
-      const ContainerId id = unreported_containers_.extract(unreported_containers_.begin()).value();
-      if (context_.cluster.find_container(id) == nullptr) continue;
-      wire::ContainerReport container = reconciler_.build_report(id);
-      std::string encoded = container.SerializeAsString();
-      if (sent_reports_[id] == encoded) continue;
-      byte_count += encoded.size();
-      sent_reports_[id] = std::move(encoded);
-      *report.add_containers() = std::move(container);
+    // A commit's quota check needs the container's usage.
+    for (const wire::SealReport& seal : report.seals()) {
+      byte_count += add_container_report(ContainerId(seal.container()), report);
     }
-    const bool has_all_seals = sealer_.collect_reports(is_first, report);
-    if (!has_all_seals || !unreported_containers_.empty()) schedule_report();
+    // Until the rest follows, the leader counts the unreported replicas as incomplete. The
+    // containers take turns, so that the changes of some delay no other indefinitely.
+    while (!unreported_containers_.empty() && byte_count < window_bytes) {
+      auto next = unreported_containers_.upper_bound(last_reported_container_);
+      if (next == unreported_containers_.end()) next = unreported_containers_.begin();
+      last_reported_container_ = *next;
+      byte_count += add_container_report(last_reported_container_, report);
+    }
 
     const storage::StoreUsage usage = context_.store.get_usage();
     report.set_map_version(context_.cluster.get_map().version());
@@ -216,6 +227,7 @@ class ServerCore {
   ServerContext context_;
   std::set<ContainerId> outdated_containers_;
   std::set<ContainerId> unreported_containers_;
+  ContainerId last_reported_container_;
   // See wire::ServerReport. It starts with the record that the store has just loaded.
   uint64_t recorded_revision_ =
       context_.store.is_recovery_durable() ? context_.recorder.get_revision().number() : 0;

@@ -186,6 +186,7 @@ void StateRecorder::record_container(wire::ContainerDirective container) {
     stored->mutable_retained_epochs()->Swap(container.mutable_retained_epochs());
     container = *std::move(stored);
   }
+  container.clear_groups_token();
   container.clear_requests_analysis();
   container.clear_named_snapshots();
   container.clear_has_earlier_snapshots();

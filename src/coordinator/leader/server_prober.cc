@@ -47,7 +47,6 @@ bool ServerProber::probe_server(ServerId server) {
   if (now < next_time) return false;
   next_time = now + context_.settings.heartbeat_interval;
   context_.increment_metric("server_probes_total");
-  monitor_.expect_report(server);
   sessions_.request_report(server);
   return true;
 }

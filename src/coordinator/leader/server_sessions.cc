@@ -1,5 +1,8 @@
 #include "coordinator/leader/server_sessions.h"
 
+#include <array>
+
+#include "common/hash.h"
 #include "common/lookup.h"
 #include "coordinator/state/witness_set.h"
 #include "protocol/directive_pages.h"
@@ -10,9 +13,11 @@ namespace {
 
 constexpr size_t kMaxQueuedBytes = size_t{1} << 20;
 // About a millisecond of work, so that a decision reaches the writers without waiting for the
-// directives of hundreds of servers. A seal is faster in one pass
+// directives of hundreds of servers. A seal is faster in fewer passes
 // (journal/measurements/control-plane-cost.md).
 constexpr size_t kDirectivesPerIterationAfterDecision = 16;
+constexpr size_t kMaxDirectivesPerIteration = 256;
+constexpr size_t kMaxDirectiveBytesPerIteration = size_t{512} << 10;
 // Further named snapshots follow once per heartbeat_interval, so they delay no commit.
 constexpr size_t kSnapshotPageBytes = kMaxQueuedBytes / 2;
 // A rebuild of the log needs those that a server's record lags behind the newest one.
@@ -36,6 +41,22 @@ void add_commit_times(const Container& container, bool is_witness,
        time != times.end(); ++time) {
     *output.add_commit_times() = time->second;
   }
+}
+
+std::string_view view_bytes(const auto& values) {
+  return {reinterpret_cast<const char*>(values.data()), std::span(values).size_bytes()};
+}
+
+// The token depends only on the state, so another leader or a restored log accepts it exactly if it
+// has the same commits. It ignores the digests of the newest epoch: a server holds that epoch
+// whether or not they are listed, and is not told of their removal.
+uint64_t compute_groups_token(uint64_t log_id, const Container& container,
+                              const std::vector<GroupId>& groups) {
+  const EpochNumber epoch = container.get_committed_epoch();
+  const Digest& total = container.get_total_digest();
+  const std::array<uint64_t, 5> values = {log_id, epoch, total.sum.high, total.sum.low,
+                                          container.get_histories().count_digests_below(epoch)};
+  return compute_hash64(view_bytes(values), compute_hash64(view_bytes(groups))) | 1;
 }
 
 }  // namespace
@@ -73,9 +94,16 @@ bool ServerSessions::is_current(ServerId server) const {
          session->incarnation == context_.get_membership().get_process(server).incarnation();
 }
 
-wire::Message ServerSessions::make_complete_directive(ServerId server, uint64_t known_map_version) {
+wire::Message ServerSessions::make_complete_directive(const wire::RegisterServerRequest& request) {
+  const ServerId server(request.server());
+  auto& tokens = sessions_.at(server).groups_tokens;
+  tokens.clear();
+  for (int index = 0;
+       index < std::min(request.token_containers_size(), request.groups_tokens_size()); ++index) {
+    tokens[request.token_containers(index)] = request.groups_tokens(index);
+  }
   Session everything{.incarnation = sessions_.at(server).incarnation,
-                     .map_version = known_map_version};
+                     .map_version = request.map_version()};
   for (const auto& [id, container] : context_.state.get_containers()) {
     everything.changed_containers.insert(id);
     sessions_.at(server).snapshot_cursors[id].clear();
@@ -193,35 +221,38 @@ void ServerSessions::send_directives() {
   for (const ServerId server : std::exchange(urgent_servers_, {})) {
     if (pending_servers_.erase(server) != 0) send_directive(server);
   }
-  size_t count = pending_servers_.size();
-  if (is_after_decision_) count = std::min(count, kDirectivesPerIterationAfterDecision);
-  for (; count > 0; --count) {
+  size_t count =
+      std::min(pending_servers_.size(), is_after_decision_ ? kDirectivesPerIterationAfterDecision
+                                                           : kMaxDirectivesPerIteration);
+  for (size_t byte_count = 0; count > 0 && byte_count < kMaxDirectiveBytesPerIteration; --count) {
     auto next = pending_servers_.upper_bound(last_served_server_);
     if (next == pending_servers_.end()) next = pending_servers_.begin();
     last_served_server_ = pending_servers_.extract(next).value();
-    send_directive(last_served_server_);
+    byte_count += send_directive(last_served_server_);
   }
   is_after_decision_ &= !pending_servers_.empty();
   schedule_directives();
 }
 
-void ServerSessions::send_directive(ServerId server) {
+size_t ServerSessions::send_directive(ServerId server) {
   Session* session = find_or_null(sessions_, server);
   ConnectionTable& connections = context_.connections;
-  if (!session || !connections.is_open(session->connection)) return;
+  if (!session || !connections.is_open(session->connection)) return 0;
+  if (session->needs_report) monitor_.expect_report(server);
   session->is_deferred = connections.get_queued_bytes(session->connection) > kMaxQueuedBytes;
   if (session->is_deferred) {
     context_.increment_metric("deferred_directives_total");
-    return;
+    return 0;
   }
-  connections.send_pages(
-      session->connection, /*request_id=*/0,
-      encode_directive_pages(make_directive(server, *session, /*is_complete=*/false)));
+  const std::vector<std::string> pages =
+      encode_directive_pages(make_directive(server, *session, /*is_complete=*/false));
+  connections.send_pages(session->connection, /*request_id=*/0, pages);
   session->map_version = context_.get_membership().get_map().version();
   session->changed_containers.clear();
   session->trimmed_containers.clear();
   session->revoked_credentials.clear();
   session->needs_report = session->needs_revision_record = false;
+  return (pages.size() - 1) * kControlPageBytes + pages.back().size();
 }
 
 wire::Message ServerSessions::make_directive(ServerId server, const Session& session,
@@ -257,6 +288,7 @@ wire::Message ServerSessions::make_directive(ServerId server, const Session& ses
       *directive.add_containers() = std::move(entry);
     } else {
       directive.add_deleted_containers(id);
+      sessions_.at(server).groups_tokens.erase(id);
     }
   }
   for (const uint64_t id : session.revoked_credentials) directive.add_revoked_credentials(id);
@@ -298,13 +330,7 @@ void ServerSessions::fill_container(ServerId server, const Container& container,
   for (auto& range : container.get_outcomes().list_aborted_above(container.get_committed_epoch())) {
     *output.add_aborted_epochs() = std::move(range);
   }
-  const GroupHistories& histories = container.get_histories();
-  for (const GroupId group : context_.get_membership().get_groups_of(server)) {
-    if (const auto* entry = histories.find_entry(group)) {
-      add_encoded_field(output, wire::ContainerDirective::kGroupsFieldNumber,
-                        histories.get_encoded_history(*entry));
-    }
-  }
+  add_groups(server, container, output);
   add_seals_(server, container, output);
 
   *output.mutable_info() = container.get_info();
@@ -312,6 +338,33 @@ void ServerSessions::fill_container(ServerId server, const Container& container,
   *output.mutable_total() = encode_digest(container.get_total_digest());
   for (auto& range : container.get_outcomes().list_committed_ranges(kRecordedCommitRangeCount)) {
     *output.add_committed_epochs() = std::move(range);
+  }
+}
+
+void ServerSessions::add_groups(ServerId server, const Container& container,
+                                wire::ContainerDirective& output) {
+  const std::vector<GroupId>& groups = context_.get_membership().get_groups_of(server);
+  const uint64_t token =
+      compute_groups_token(context_.state.get_revision().log_id(), container, groups);
+  auto& tokens = sessions_.at(server).groups_tokens;
+  if (const uint64_t* known_token = find_or_null(tokens, container.get_id());
+      known_token && *known_token == token) {
+    output.set_groups_token(token);
+    output.set_omits_groups(true);
+    return;
+  }
+  const GroupHistories& histories = container.get_histories();
+  for (const GroupId group : groups) {
+    const GroupHistories::Entry* entry = histories.find_entry(group);
+    if (!entry) continue;
+    output.set_groups_token(token);
+    add_encoded_field(output, wire::ContainerDirective::kGroupsFieldNumber,
+                      histories.get_encoded_history(*entry));
+  }
+  if (output.groups_token() == 0) {
+    tokens.erase(container.get_id());
+  } else {
+    tokens[container.get_id()] = token;
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <optional>
 #include <set>
@@ -18,7 +19,7 @@ class ServerSessions {
   // Adds the seal orders for one server and container.
   using SealSource = Callback<ServerId, const Container&, wire::ContainerDirective&>;
 
-  ServerSessions(LeaderContext& context, const ServerMonitor& monitor, SealSource add_seals)
+  ServerSessions(LeaderContext& context, ServerMonitor& monitor, SealSource add_seals)
       : context_(context), monitor_(monitor), add_seals_(std::move(add_seals)) {
     map_changes_.record_map(context.get_membership().get_map());
   }
@@ -32,15 +33,15 @@ class ServerSessions {
   // Whether the server has a session of its current incarnation.
   bool is_current(ServerId server) const;
 
-  wire::Message make_complete_directive(ServerId server, uint64_t known_map_version);
+  wire::Message make_complete_directive(const wire::RegisterServerRequest& request);
   wire::Message make_map_response(const wire::GetClusterMapRequest& request);
 
-  // These send a directive at the end of the loop iteration. After a decision they are spread over
-  // many iterations.
+  // These send a directive at the end of the loop iteration, or of a later one if many are due.
   void publish_changes(const Changes& changes, bool has_map_changed);
   void publish_container(uint64_t container);
   void publish_container(uint64_t container, ServerId server);
   void request_directive(ServerId server);
+  // The report is due from the moment at which the directive is sent.
   void request_report(ServerId server);
   void request_revision_record(ServerId server);
   // Sends changes of the suspected servers, deferred directives, and further snapshot pages.
@@ -56,6 +57,8 @@ class ServerSessions {
     // By container, the first snapshot name that the server still needs; empty if it needs all.
     std::map<uint64_t, std::string> snapshot_cursors;
     std::vector<uint64_t> revoked_credentials;
+    // By container, the wire::ContainerDirective::groups_token that the server has. Never iterated.
+    boost::unordered_flat_map<uint64_t, uint64_t> groups_tokens;
     bool needs_report = false;
     bool needs_revision_record = false;
     bool is_deferred = false;  // The last directive was not sent.
@@ -68,17 +71,19 @@ class ServerSessions {
 
   void schedule_directives();
   void send_directives();
-  void send_directive(ServerId server);
+  // Returns the bytes that it has sent.
+  size_t send_directive(ServerId server);
   wire::Message make_directive(ServerId server, const Session& session, bool is_complete);
   // The result has only the fields for named snapshots, by container.
   std::map<uint64_t, wire::ContainerDirective> take_snapshot_pages(Session& session) const;
   void fill_container(ServerId server, const Container& container,
                       wire::ContainerDirective& output);
+  void add_groups(ServerId server, const Container& container, wire::ContainerDirective& output);
   const std::string& encode_map(bool is_packed);
   const std::string& encode_map_delta(uint64_t base_version);
 
   LeaderContext& context_;
-  const ServerMonitor& monitor_;
+  ServerMonitor& monitor_;
   SealSource add_seals_;
   std::map<ServerId, Session> sessions_;
   std::map<ConnectionId, ServerId> servers_;
