@@ -39,6 +39,8 @@ constexpr std::pair<std::string_view, std::string_view> kHelpTexts[] = {
     {"container_quota_bytes", "The container's quota; infinite if it has none."},
     {"container_used_bytes", "One compressed copy of the retained epochs, as the quota counts it."},
     {"disk_written_bytes_total", "Bytes that the node has written to its disk."},
+    {"longest_step_cpu_seconds", "CPU time of the costliest event loop step in 1 to 2 minutes."},
+    {"longest_step_seconds", "Duration of the longest event loop step in 1 to 2 minutes."},
     {"network_keys", "Cluster keys that the node accepts: 2 during a rotation, otherwise 1."},
     {"network_received_bytes_total", "Bytes that the node has received."},
     {"network_sent_bytes_total", "Bytes that the node has sent."},
@@ -49,6 +51,7 @@ constexpr std::pair<std::string_view, std::string_view> kHelpTexts[] = {
     {"node_used_bytes", "Space that the server uses."},
     {"process_cpu_seconds_total", "CPU time of the node's process."},
     {"process_resident_bytes", "Resident memory of the node's process."},
+    {"queued_seal_count", "Finished epochs that wait for their turn to be certified."},
     {"seal_flush_seconds", "Duration of a server's flush of a sealed epoch."},
 };
 

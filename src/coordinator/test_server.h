@@ -83,7 +83,8 @@ class TestServer {
     if (directive.has_map()) map = unpack_map(directive.map());
     if (directive.has_map_delta()) apply_map_delta(directive.map_delta(), map);
     if (!directive.containers().empty()) {
-      const wire::ContainerDirective& entry = directive.containers(0);
+      wire::ContainerDirective entry = directive.containers(0);
+      if (entry.omits_groups()) *entry.mutable_groups() = container.groups();
       if (!entry.has_only_retained_epochs()) container = entry;
       *container.mutable_retained_epochs() = entry.retained_epochs();
     }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <ctime>
 
 #include "common/error.h"
 
@@ -15,6 +16,8 @@ constexpr size_t kMaxEventCount = 1024;
 constexpr Duration kMinBulkSlice = std::chrono::milliseconds(2);
 constexpr Duration kMaxBulkSlice = std::chrono::milliseconds(50);
 constexpr Duration kSubscriptionRetryDelay = std::chrono::milliseconds(10);
+constexpr Duration kStepWindow = std::chrono::minutes(1);
+constexpr Duration kCpuSampleInterval = std::chrono::milliseconds(1);  // Each is a system call.
 constexpr uint64_t kWakeTag = ~uint64_t{0};
 
 }  // namespace
@@ -59,7 +62,30 @@ void EventLoop::run() {
   while (!is_stopping_.exchange(false)) {
     handle_ready_events();
     run_due_timers();
+    record_step();
   }
+}
+
+void EventLoop::record_step() {
+  const Time now = std::chrono::steady_clock::now();
+  if (now - cpu_sample_time_ < kCpuSampleInterval) return;
+  cpu_sample_time_ = now;
+  timespec sample{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &sample);
+  const Duration cpu_time = std::chrono::seconds(sample.tv_sec) + Duration(sample.tv_nsec);
+  const Duration elapsed = now - poll_time_;
+  const Duration cpu = std::min(elapsed, cpu_time - std::exchange(sampled_cpu_time_, cpu_time));
+  if (now >= step_window_end_time_) {
+    step_window_end_time_ = now + kStepWindow;
+    longest_steps_ = {StepTime(), longest_steps_[0]};
+  }
+  StepTime& longest = longest_steps_[0];
+  longest = {std::max(longest.elapsed, elapsed), std::max(longest.cpu, cpu)};
+}
+
+EventLoop::StepTime EventLoop::get_longest_step() const {
+  const auto& [current, previous] = longest_steps_;
+  return {std::max(current.elapsed, previous.elapsed), std::max(current.cpu, previous.cpu)};
 }
 
 void EventLoop::stop() {

@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 
+#include <array>
 #include <atomic>
 #include <map>
 #include <memory>
@@ -29,6 +30,12 @@ class EventHandler {
 // so that a request that needs several iterations does not wait for all of them each time.
 class EventLoop {
  public:
+  // Of one iteration, without its wait for events. Input that arrives meanwhile waits that long.
+  struct StepTime {
+    Duration elapsed{};
+    Duration cpu{};  // Accurate to a millisecond.
+  };
+
   static Result<std::unique_ptr<EventLoop>> create();
 
   void run();
@@ -46,6 +53,9 @@ class EventLoop {
   void set_handler(int descriptor, uint32_t epoll_events, EventHandler& handler);
   void remove_handler(int descriptor);
 
+  // The maxima of the last one to two minutes.
+  StepTime get_longest_step() const;
+
  private:
   class LoopTimer;
   using TimerQueue = std::multimap<Time, LoopTimer*>;
@@ -57,6 +67,7 @@ class EventLoop {
   void handle_bulk_events(std::span<epoll_event> events);
   void run_posted_callbacks();
   void run_due_timers();
+  void record_step();
   std::vector<Callback<>> take_posted_callbacks();
 
   ScopedDescriptor epoll_;
@@ -74,6 +85,10 @@ class EventLoop {
   // Timers that are due before this time fire in the current iteration. It is read just after the
   // poll, so a timeout that passes during a slow handler or a pause waits for another poll.
   Time poll_time_;
+  std::array<StepTime, 2> longest_steps_;  // Of the current window, and of the previous one.
+  Time step_window_end_time_;
+  Time cpu_sample_time_;
+  Duration sampled_cpu_time_{};
   bool is_handling_events_ = false;
   std::atomic<bool> is_stopping_ = false;
   std::mutex posted_mutex_;

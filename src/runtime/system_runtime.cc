@@ -61,7 +61,13 @@ class EpollRuntime final : public SystemRuntime, EventHandler {
         loop_(std::move(loop)),
         network_(*loop_, key_ring_, metrics_, buffer_pool_, options_.is_library,
                  options_.max_socket_count) {
-    metrics_.set_collector(collect_process_metrics);
+    metrics_.set_collector([this](Metrics::Values& values) {
+      collect_process_metrics(values);
+      using Seconds = std::chrono::duration<double>;
+      const EventLoop::StepTime step = loop_->get_longest_step();
+      values["longest_step_seconds"] = Seconds(step.elapsed).count();
+      values["longest_step_cpu_seconds"] = Seconds(step.cpu).count();
+    });
     release_idle_memory();
   }
   ~EpollRuntime() override { loop_->drop_callbacks(); }

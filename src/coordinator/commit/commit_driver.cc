@@ -1,5 +1,7 @@
 #include "coordinator/commit/commit_driver.h"
 
+#include <algorithm>
+
 #include "common/lookup.h"
 
 namespace epochstore::coordinator {
@@ -11,7 +13,38 @@ CommitDriver::CommitDriver(LeaderContext& context, const LogVerifier& verifier,
       monitor_(monitor),
       sessions_(sessions),
       quotas_(quotas) {
-  for (const auto& [id, container] : context.state.get_containers()) select_epoch(id);
+  std::multimap<uint64_t /*age in ms*/, EpochId, std::greater<>> sealed_epochs;
+  const uint64_t unix_ms = context.runtime.get_unix_milliseconds();
+  for (const auto& [id, container] : context.state.get_containers()) {
+    for (const auto& [number, epoch] : container.get_open_epochs()) {
+      if (!epoch.is_sealed()) continue;
+      sealed_epochs.emplace(epoch.describe_profile(unix_ms, /*is_queued=*/true).queue_ms(),
+                            EpochId{id, number});
+    }
+  }
+  for (const auto& [age_ms, id] : sealed_epochs) enqueue_epoch(id);
+}
+
+// With two slots, the servers flush one epoch while the leader decides another.
+size_t CommitDriver::get_slot_count() const {
+  const size_t group_count = std::max(context_.get_membership().get_group_count(), 1U);
+  return std::max<size_t>(2, context_.timeouts.max_sealing_group_count / group_count);
+}
+
+void CommitDriver::enqueue_epoch(EpochId id) {
+  EpochProgress& progress = epochs_[id];
+  if (std::exchange(progress.has_entered_queue, true)) return;
+  queue_.add_epoch(id);
+  admit_epochs();
+  if (!progress.is_admitted) context_.increment_metric("queued_seals_total");
+}
+
+void CommitDriver::admit_epochs() {
+  while (const auto id = queue_.admit_epoch(get_slot_count(), context_.get_time())) {
+    epochs_.at(*id).is_admitted = true;
+    sessions_.publish_container(id->container);
+    select_epoch(id->container);
+  }
 }
 
 void CommitDriver::anticipate_finish(const wire::FinishEpochRequest& request) {
@@ -26,43 +59,54 @@ void CommitDriver::anticipate_finish(const wire::FinishEpochRequest& request) {
   if (progress.finishing_ranks.size() == epoch->get_writer_count() &&
       !std::exchange(progress.is_sealed_early, true)) {
     context_.increment_metric("early_seals_total");
-    sessions_.publish_container(id.container);
+    enqueue_epoch(id);
   }
 }
 
 void CommitDriver::handle_changes(const Changes& changes, bool has_map_changed) {
-  for (const EpochId& id : changes.decided_epochs) deleter_.add_object(epochs_.extract(id));
+  for (const EpochId& id : changes.decided_epochs) {
+    deleter_.add_object(epochs_.extract(id));
+    queue_.erase_epoch(id);
+  }
+  admit_epochs();
   for (const EpochId& id : changes.sealed_epochs) {
-    const EpochProgress* progress = find_or_null(epochs_, id);
-    if (!progress || !progress->is_sealed_early) sessions_.publish_container(id.container);
+    if (context_.state.find_open_epoch(id)) enqueue_epoch(id);
     select_epoch(id.container);
   }
   for (const uint64_t container : changes.containers) select_epoch(container);
   if (!has_map_changed) return;
   for (auto& [container, certification] : certifications_) {
-    certification.certifier->reset_reports();
-    load_reports(container, *certification.certifier);
+    certification.needs_reports = true;
+    schedule_evaluation(container);
   }
 }
 
 void CommitDriver::select_epoch(uint64_t id) {
   const Container* container = find_or_null(context_.state.get_containers(), id);
-  if (!container || container->get_open_epochs().empty() ||
-      !container->get_open_epochs().begin()->second.is_sealed()) {
+  const bool has_open_epoch = container && !container->get_open_epochs().empty();
+  const EpochId lowest{id, has_open_epoch ? container->get_open_epochs().begin()->first : 0};
+  const EpochProgress* progress = find_or_null(epochs_, lowest);
+  if (!progress || !progress->is_admitted || !context_.state.find_open_epoch(lowest)->is_sealed()) {
     if (certifications_.contains(id)) deleter_.add_object(certifications_.extract(id));
     return;
   }
-  const EpochId lowest{id, container->get_open_epochs().begin()->first};
   if (find_certifier(lowest)) return;
   certifications_[id] = {std::make_unique<Certifier>(context_, monitor_, lowest)};
-  load_reports(id, *certifications_[id].certifier);
+  load_reports(id, certifications_[id]);
+  schedule_evaluation(id);
 }
 
-void CommitDriver::load_reports(uint64_t container, Certifier& certifier) {
+void CommitDriver::load_reports(uint64_t container, Certification& certification) {
+  Certifier& certifier = *certification.certifier;
   for (const auto& [server, report] : epochs_[{container, certifier.get_epoch()}].reports) {
     if (sessions_.is_current(server)) certifier.set_report(server, &report);
   }
-  schedule_evaluation(container);
+  certification.needs_reports = false;
+}
+
+Certifier* CommitDriver::find_current_certifier(EpochId id) const {
+  Certifier* certifier = find_certifier(id);
+  return certifier && !certifications_.at(id.container).needs_reports ? certifier : nullptr;
 }
 
 Certifier* CommitDriver::find_certifier(EpochId id) const {
@@ -75,7 +119,7 @@ void CommitDriver::handle_report(ServerId server, wire::SealReport report) {
   const EpochId id{report.container(), report.epoch()};
   if (!context_.state.find_open_epoch(id)) return;
   const wire::SealReport& kept = epochs_[id].reports[server] = std::move(report);
-  if (Certifier* certifier = find_certifier(id)) {
+  if (Certifier* certifier = find_current_certifier(id)) {
     certifier->set_report(server, &kept);
     schedule_evaluation(id.container);
   }
@@ -84,17 +128,26 @@ void CommitDriver::handle_report(ServerId server, wire::SealReport report) {
 void CommitDriver::handle_session_end(ServerId server) {
   for (auto& [id, progress] : epochs_) progress.reports.erase(server);
   for (auto& [container, certification] : certifications_) {
-    certification.certifier->set_report(server, nullptr);
+    if (!certification.needs_reports) certification.certifier->set_report(server, nullptr);
     schedule_evaluation(container);
   }
 }
 
 void CommitDriver::handle_tick(bool may_commit) {
   may_commit_ = may_commit;
-  if (verifier_.is_log_current()) replication_.handle_tick();
+  if (verifier_.is_log_current()) {
+    replication_.handle_tick();
+    queue_.end_expired_slots(context_.get_time());
+    admit_epochs();
+  }
+  context_.runtime.get_metrics().set_gauge("queued_seal_count",
+                                           static_cast<double>(queue_.get_waiting_count()));
   deferral_planner_.handle_tick();
-  for (const auto& [container, certification] : certifications_)
-    evaluate_container(container, true);
+  for (auto& [container, certification] : certifications_) {
+    certification.needs_all_repairs = true;
+    pending_containers_[container] = true;
+  }
+  evaluate_pending_containers();
 }
 
 Duration CommitDriver::get_longest_wait() const {
@@ -105,6 +158,11 @@ Duration CommitDriver::get_longest_wait() const {
 }
 
 void CommitDriver::collect_timers(TimerSet& timers) const {
+  for (const auto& [id, progress] : epochs_) {
+    // The timeout of an epoch that an earlier leader has admitted pauses in the queue.
+    const TimerSet::Key key{stored::Timers::CERTIFICATION, id.container, id.epoch};
+    timers.set_elapsed(key, context_.inherited_timers.get_elapsed(key));
+  }
   for (const auto& [container, certification] : certifications_) {
     const Certifier& certifier = *certification.certifier;
     timers.set_elapsed({stored::Timers::CERTIFICATION, container, certifier.get_epoch()},
@@ -113,33 +171,56 @@ void CommitDriver::collect_timers(TimerSet& timers) const {
 }
 
 void CommitDriver::schedule_evaluation(uint64_t container) {
-  pending_containers_.insert(container);
-  if (timer_) return;
-  timer_ = context_.runtime.start_timer({}, [this] {
-    timer_.reset();
-    for (const uint64_t id : std::exchange(pending_containers_, {})) evaluate_container(id, false);
-  });
+  pending_containers_[container] = true;
+  start_evaluation_timer();
 }
 
-void CommitDriver::evaluate_container(uint64_t container, bool is_tick) {
+// Further decisions would only wait for the log, and delay all other commands.
+void CommitDriver::start_evaluation_timer() {
+  if (timer_ || pending_containers_.empty() || proposed_decision_count_ >= get_slot_count()) return;
+  timer_ = context_.runtime.start_timer({}, [this] { evaluate_pending_containers(); });
+}
+
+void CommitDriver::evaluate_pending_containers() {
+  timer_.reset();
+  round_robin_.visit_entries(pending_containers_, [this](uint64_t container, bool& is_pending) {
+    if (proposed_decision_count_ >= get_slot_count()) return RoundRobin::kMaxCostPerStep;
+    is_pending = false;
+    return evaluate_container(container);
+  });
+  std::erase_if(pending_containers_, [](const auto& entry) { return !entry.second; });
+  start_evaluation_timer();
+}
+
+size_t CommitDriver::evaluate_container(uint64_t container) {
   Certification* certification = find_or_null(certifications_, container);
-  if (!certification || certification->is_decision_proposed || !verifier_.is_log_current()) return;
+  if (!certification || certification->is_decision_proposed || !verifier_.is_log_current())
+    return 0;
   Certifier& certifier = *certification->certifier;
-  for (const auto& [server, report] : epochs_[{container, certifier.get_epoch()}].reports) {
-    if (certifier.has_suspicion_changed(server)) {
-      certifier.set_report(server, sessions_.is_current(server) ? &report : nullptr);
-    }
+  // A pass that builds or reads every group's tally takes several times as long as other visits.
+  const size_t tally_cost = 2 * size_t{context_.get_membership().get_group_count()};
+  size_t cost = context_.get_membership().get_server_count();
+  if (certification->needs_reports) {
+    certifier.reset_reports();
+    load_reports(container, *certification);
+    cost += tally_cost;
   }
-  for (const ServerId server : certifier.plan_repairs(is_tick)) {
+  const auto& reports = epochs_[{container, certifier.get_epoch()}].reports;
+  for (const ServerId server : monitor_.get_server_ids()) {
+    if (!certifier.has_suspicion_changed(server)) continue;
+    certifier.set_report(server, sessions_.is_current(server) ? &reports.at(server) : nullptr);
+  }
+  for (const ServerId server :
+       certifier.plan_repairs(std::exchange(certification->needs_all_repairs, false))) {
     sessions_.publish_container(container, server);
   }
   if (std::optional<stored::Command> command = certifier.decide_epoch(may_commit_)) {
     const EpochId id{container, certifier.get_epoch()};
+    cost += tally_cost;
     quotas_.record_certified_bytes(id, certifier.sum_data_bytes());
-    if (command->has_commit_epoch() && quotas_.describe_excess(id)) return;
+    if (command->has_commit_epoch() && quotas_.describe_excess(id)) return cost;
     certification->is_decision_proposed = true;
-    deferral_planner_.record_group_bytes(container,
-                                         epochs_[{container, certifier.get_epoch()}].reports);
+    deferral_planner_.record_group_bytes(container, reports);
     propose_decision({container, certifier.get_epoch()}, certifier.get_start_time(),
                      *std::move(command));
   } else if (context_.get_time() - certifier.get_start_time() >
@@ -148,11 +229,14 @@ void CommitDriver::evaluate_container(uint64_t container, bool is_tick) {
     context_.runtime.log(LogLevel::kWarning, "epoch {} of container {} {}", certifier.get_epoch(),
                          container, certifier.describe_wait());
   }
+  return cost;
 }
 
 void CommitDriver::propose_decision(EpochId id, Duration start_time, stored::Command command) {
   auto on_reply = [this, id, start_time,
                    commit = command.commit_epoch()](const Reply& reply) mutable {
+    --proposed_decision_count_;
+    start_evaluation_timer();
     if (!reply.is_ok()) {
       context_.increment_metric("refused_decisions_total");
       if (find_certifier(id)) certifications_.at(id.container).is_decision_proposed = false;
@@ -163,6 +247,7 @@ void CommitDriver::propose_decision(EpochId id, Duration start_time, stored::Com
           std::chrono::duration<double>(context_.get_time() - start_time).count());
     }
   };
+  ++proposed_decision_count_;
   context_.proposer.propose_command(std::move(command), std::move(on_reply));
 }
 
@@ -177,7 +262,7 @@ void CommitDriver::add_seal_orders(ServerId server, const Container& container,
   for (const auto& [number, epoch] : container.get_open_epochs()) {
     const EpochId id{container.get_id(), number};
     const EpochProgress* progress = find_or_null(epochs_, id);
-    if (!epoch.is_sealed() && !(progress && progress->is_sealed_early)) continue;
+    if (!progress || !progress->is_admitted) continue;
     wire::SealOrder& order = *directive.add_seals();
     order.set_epoch(number);
     *order.mutable_digest() =
@@ -188,6 +273,12 @@ void CommitDriver::add_seal_orders(ServerId server, const Container& container,
 }
 
 std::string CommitDriver::describe_wait(EpochId id) const {
+  if (const EpochProgress* progress = find_or_null(epochs_, id);
+      progress && progress->has_entered_queue && !progress->is_admitted) {
+    return fmt::format(
+        "waits for its turn among {} finished epochs, of which the leader certifies {} at a time",
+        queue_.get_waiting_count(), get_slot_count());
+  }
   const Certifier* certifier = find_certifier(id);
   return certifier ? quotas_.describe_excess(id).value_or(certifier->describe_wait())
                    : std::string();

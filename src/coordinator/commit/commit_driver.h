@@ -2,11 +2,11 @@
 
 #include <map>
 #include <memory>
-#include <set>
 #include <unordered_set>
 
 #include "coordinator/commit/certifier.h"
 #include "coordinator/commit/deferral_planner.h"
+#include "coordinator/commit/seal_queue.h"
 #include "coordinator/deferred_deleter.h"
 #include "coordinator/leader/log_verifier.h"
 #include "coordinator/leader/quota_monitor.h"
@@ -33,7 +33,7 @@ class CommitDriver {
 
   void add_seal_orders(ServerId server, const Container& container,
                        wire::ContainerDirective& directive) const;
-  // Empty unless the epoch is being certified.
+  // Empty unless the epoch is being certified, or waits for its turn.
   std::string describe_wait(EpochId id) const;
   const ReplicationTracker& get_replication() const { return replication_; }
   DeferralPlanner& get_deferral_planner() { return deferral_planner_; }
@@ -43,19 +43,31 @@ class CommitDriver {
     std::unordered_set<uint32_t> finishing_ranks;  // Finished, in the log or not; never iterated.
     Digest finishing_digest;                       // The sum over `finishing_ranks`.
     bool is_sealed_early = false;
+    bool has_entered_queue = false;
+    bool is_admitted = false;                      // The servers get its seal order.
     std::map<ServerId, wire::SealReport> reports;  // From each server's current session.
   };
   struct Certification {
     std::unique_ptr<Certifier> certifier;
     bool is_decision_proposed = false;
+    bool needs_reports = false;      // The certifier has an older cluster map.
+    bool needs_all_repairs = false;  // The next evaluation also plans the unchanged groups.
     int warning_count = 0;
   };
 
+  size_t get_slot_count() const;
+  void enqueue_epoch(EpochId id);
+  void admit_epochs();
   void select_epoch(uint64_t container);
-  void load_reports(uint64_t container, Certifier& certifier);
+  // Null also while Certification::needs_reports.
+  Certifier* find_current_certifier(EpochId id) const;
   Certifier* find_certifier(EpochId id) const;
   void schedule_evaluation(uint64_t container);
-  void evaluate_container(uint64_t container, bool is_tick);
+  void start_evaluation_timer();
+  void evaluate_pending_containers();
+  // Returns its cost for RoundRobin.
+  size_t evaluate_container(uint64_t container);
+  void load_reports(uint64_t container, Certification& certification);
   void propose_decision(EpochId id, Duration start_time, stored::Command command);
   Task<> record_commit(stored::CommitEpoch commit);
 
@@ -67,8 +79,11 @@ class CommitDriver {
   ReplicationTracker replication_{context_, monitor_};
   DeferralPlanner deferral_planner_{context_, monitor_, replication_};
   std::map<EpochId, EpochProgress> epochs_;
+  SealQueue queue_{context_.timeouts.certification_slot};
   std::map<uint64_t, Certification> certifications_;  // By container.
-  std::set<uint64_t> pending_containers_;
+  std::map<uint64_t, bool> pending_containers_;       // Whether each still awaits its evaluation.
+  RoundRobin round_robin_;
+  size_t proposed_decision_count_ = 0;
   bool may_commit_ = true;
   std::unique_ptr<Timer> timer_;
   DeferredDeleter deleter_{context_.runtime, context_.settings.heartbeat_interval};

@@ -32,11 +32,11 @@ size_t DigestPruner::propose_drop(const Container& container, const std::vector<
   for (const GroupHistories::Entry& entry : container.get_histories().get_entries()) {
     if (!groups[entry.group.value]) continue;
     ++visited_count;
-    const EpochNumber epoch = find_droppable_epoch(container, entry);
-    if (epoch == 0) continue;
+    const auto [through_epoch, installed_epoch] = plan_drop(container, entry);
+    if (through_epoch == 0) continue;
     drop.add_groups(entry.group.value);
-    drop.add_through_epochs(epoch);
-    drop.add_installed_epochs(find_lowest_installed_epoch(id, entry.group));
+    drop.add_through_epochs(through_epoch);
+    drop.add_installed_epochs(installed_epoch);
     lowest_epoch = std::min(lowest_epoch, entry.first_listed_epoch);
   }
   const size_t group_count = drop.groups().size();
@@ -57,25 +57,21 @@ size_t DigestPruner::propose_drop(const Container& container, const std::vector<
   return visited_count;
 }
 
-EpochNumber DigestPruner::find_lowest_installed_epoch(uint64_t container, GroupId group) const {
-  EpochNumber epoch = kMaxEpoch;
-  for (const auto& member : context_.get_membership().get_group(group).members()) {
-    if (member.is_learner()) continue;
-    epoch = std::min(epoch, monitor_.get_durable_through(container, group, member));
-  }
-  return epoch;
-}
-
-EpochNumber DigestPruner::find_droppable_epoch(const Container& container,
-                                               const GroupHistories::Entry& entry) const {
-  if (entry.digest_count == 0) return 0;
+DigestPruner::Drop DigestPruner::plan_drop(const Container& container,
+                                           const GroupHistories::Entry& entry) const {
+  if (entry.digest_count == 0) return {};
   const GroupId group = entry.group;
+  const bool may_have_excess = entry.digest_count > kMaxDigestCount;
   EpochNumber epoch = kMaxEpoch;
+  EpochNumber installed_epoch = kMaxEpoch;
   int max_count = kMaxLiveDigestCount;
   for (const auto& member : context_.get_membership().get_group(group).members()) {
-    epoch = std::min(epoch, monitor_.get_durable_through(container.get_id(), group, member));
-    if (entry.digest_count > kMaxDigestCount && !monitor_.is_up(ServerId(member.server())))
-      max_count = kMaxDigestCount;
+    const EpochNumber durable_epoch =
+        monitor_.get_durable_through(container.get_id(), group, member);
+    if (durable_epoch < entry.first_listed_epoch && !may_have_excess) return {};
+    epoch = std::min(epoch, durable_epoch);
+    if (!member.is_learner()) installed_epoch = std::min(installed_epoch, durable_epoch);
+    if (may_have_excess && !monitor_.is_up(ServerId(member.server()))) max_count = kMaxDigestCount;
   }
   if (const int excess_count = static_cast<int>(entry.digest_count) - max_count; excess_count > 0) {
     const EpochNumber bound =
@@ -84,7 +80,7 @@ EpochNumber DigestPruner::find_droppable_epoch(const Container& container,
     if (bound > epoch) context_.increment_metric("forced_digest_drops_total");
     epoch = std::max(epoch, bound);
   }
-  return epoch >= entry.first_listed_epoch ? epoch : 0;
+  return {epoch >= entry.first_listed_epoch ? epoch : 0, installed_epoch};
 }
 
 }  // namespace epochstore::coordinator

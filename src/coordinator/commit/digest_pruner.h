@@ -24,13 +24,15 @@ class DigestPruner {
   void propose_drops();
 
  private:
+  struct Drop {
+    EpochNumber through_epoch = 0;  // 0 if no digest can be dropped.
+    // The lowest among the members. Ignores learners, which no snapshot has counted as a copy.
+    EpochNumber installed_epoch = kMaxEpoch;
+  };
+
   // Returns the number of groups that it has visited.
   size_t propose_drop(const Container& container, const std::vector<bool>& groups);
-  // Ignores learners, which no snapshot has counted as a copy.
-  EpochNumber find_lowest_installed_epoch(uint64_t container, GroupId group) const;
-  // Returns 0 if no digest can be dropped.
-  EpochNumber find_droppable_epoch(const Container& container,
-                                   const GroupHistories::Entry& entry) const;
+  Drop plan_drop(const Container& container, const GroupHistories::Entry& entry) const;
 
   LeaderContext& context_;
   const ServerMonitor& monitor_;

@@ -75,7 +75,7 @@ std::vector<GroupId> ReplicaTracker::count_written_groups(const Container& conta
   const EpochNumber counted_epoch =
       std::exchange(progress.committed_epoch, container.get_committed_epoch());
   std::vector<GroupId> groups;
-  if (container.get_histories().get_newest_epoch() <= counted_epoch) return groups;
+  if (progress.committed_epoch == counted_epoch) return groups;
   progress.written_groups.resize(container_counts_.size());
   for (const GroupHistories::Entry& entry : container.get_histories().get_entries()) {
     if (entry.last_written <= counted_epoch) continue;
