@@ -11,13 +11,14 @@ boost_package=libboost-dev
 
 readonly build_packages=(
   clang-19 cmake dpkg-dev lld-19 make ninja-build perl protobuf-compiler "$boost_package"
-  libabsl-dev libcli11-dev libfmt-dev liblz4-dev libprotobuf-dev libsodium-dev
-  libtomlplusplus-dev liburing-dev libxxhash-dev nlohmann-json3-dev
+  libabsl-dev libcli11-dev libfmt-dev libfuse3-dev liblz4-dev libprotobuf-dev libsodium-dev
+  libtomlplusplus-dev liburing-dev libutf8proc-dev libxxhash-dev nlohmann-json3-dev
 )
 readonly test_packages=(
   ccache clang-format-19 clang-tidy-19 e2fsprogs gcc iproute2 llvm-19 nftables python3 shellcheck spin
   libclang-rt-19-dev libgmock-dev libgoogle-perftools-dev libgtest-dev librapidcheck-dev
-  dpkg-dev ferret-datasets file gfortran git libmpich-dev lintian mpich pkg-config
+  cdo dpkg-dev ferret-datasets file fuse3 gfortran git libmpich-dev lintian mpich nco netcdf-bin
+  pkg-config
   libdbus-1-3 libhwloc15 libjson-c5 liblua5.1-0 libmunge2 libnuma1 libreadline8 libyaml-0-2
 )
 # Unpacked instead of installed, because their installation starts daemons. The last line of
@@ -32,7 +33,8 @@ readonly sysroot_packages=(
 )
 # What the product includes from /usr/include, apart from the C and C++ runtimes.
 readonly library_headers=(
-  CLI absl boost fmt google liburing liburing.h lz4.h nlohmann sodium sodium.h toml++ xxhash.h
+  CLI absl boost fmt fuse3 google liburing liburing.h lz4.h nlohmann sodium sodium.h toml++ utf8proc.h
+  xxhash.h
 )
 readonly compare_packages=(
   ceph-common ceph-mgr ceph-mon ceph-osd iproute2 libblosc-dev libradospp-dev python3
@@ -138,6 +140,20 @@ build_protobuf() (
   mv build/libprotobuf.a "$1"
 )
 
+# Builds Debian 13's HDF5 with the prefix $1. Its packaged archive needs zlib, libaec and libcurl.
+build_hdf5() (
+  echo "Building a minimal libhdf5 into $1"
+  prepare_download "${1%/*}" deb-src trixie
+  apt-get "${options[@]}" source hdf5 >/dev/null
+  cmake -S hdf5-*/ -B build -G Ninja -Wno-dev --log-level=ERROR -DCMAKE_BUILD_TYPE=MinSizeRel \
+    -DCMAKE_C_COMPILER=clang-19 -DCMAKE_POSITION_INDEPENDENT_CODE=ON \
+    -DHDF5_DISABLE_COMPILER_WARNINGS=ON -DBUILD_{SHARED_LIBS,TESTING}=OFF \
+    -DHDF5_BUILD_{CPP_LIB,EXAMPLES,HL_LIB,TOOLS,UTILS}=OFF -DHDF5_ENABLE_{SZIP,Z_LIB}_SUPPORT=OFF
+  cmake --build build >/dev/null
+  cmake --install build --prefix root >/dev/null
+  mv --no-target-directory root "$1"
+)
+
 # Puts the one source file of {fmt} into the directory $1. Debian has no static library of it, and
 # its header-only mode compiles it again in every source file.
 download_fmt_source() (
@@ -220,5 +236,6 @@ protobuf_version=$(/usr/bin/protoc --version)
 protobuf_directory=$cache_directory/protobuf-${protobuf_version#libprotoc }
 [[ -f $protobuf_directory/libprotobuf.a ]] || build_protobuf "$protobuf_directory"
 [[ -d $cache_directory/openssl-3.5/usr ]] || build_openssl "$cache_directory/openssl-3.5"
+[[ -d $cache_directory/hdf5-1.14 ]] || build_hdf5 "$cache_directory/hdf5-1.14"
 fmt_directory=$cache_directory/fmt-$(sed -n 's/^#define FMT_VERSION //p' /usr/include/fmt/core.h)
 [[ -f $fmt_directory/format.cc ]] || download_fmt_source "$fmt_directory"

@@ -63,17 +63,16 @@ Interval compute_datetime64_interval(const Attributes& attributes) {
           std::min(kMaxYear - reference_year, kMaxYearCount) * units_per_year};
 }
 
-// What the blocks of one array contain. Thread-safe.
-class ArrayScan {
+class MissingElementScan final : public ArrayScan {
  public:
   // `time_attributes` is empty unless the array has date units.
-  ArrayScan(const client::PlannedObject& array, const Attributes& time_attributes)
+  MissingElementScan(const client::PlannedObject& array, const Attributes& time_attributes)
       : unpacker_(array),
         is_time_(!time_attributes.empty()),
         interval_(compute_datetime64_interval(time_attributes)),
         needs_cftime_(interval_.min_value > interval_.max_value) {}
 
-  void add_elements(std::string_view elements) {
+  void add_elements(std::string_view elements) override {
     const std::vector<double> values = unpacker_.unpack_elements<double>(elements);
     const auto is_missing = [](double value) { return !std::isfinite(value); };
     const auto is_out_of_range = [&](double value) {
@@ -84,12 +83,11 @@ class ArrayScan {
     if (!has_rounded_element_ && unpacker_.has_rounded_element(elements))
       has_rounded_element_ = true;
   }
-  // Whether further blocks cannot change the result.
-  bool is_decided() const {
+  bool is_decided() const override {
     return has_missing_element_ && needs_cftime_ &&
            (has_rounded_element_ || !unpacker_.may_round_elements());
   }
-  void add_defects(const std::string& name, DecodingDefects& defects) const {
+  void add_defects(const std::string& name, DecodingDefects& defects) const override {
     if (is_time_) {
       // xarray masks the times that it decodes in int64.
       if (!has_missing_element_ || !needs_cftime_) return;
@@ -120,18 +118,24 @@ bool is_masked_in_float64(const client::PlannedObject& array) {
 
 }  // namespace
 
+std::unique_ptr<ArrayScan> create_array_scan(
+    const client::PlannedObject& object, const std::map<std::string, Attributes>& time_attributes) {
+  if (!object.array || !may_have_missing_elements(object)) return nullptr;
+  if (const auto entry = time_attributes.find(object.name); entry != time_attributes.end()) {
+    return std::make_unique<MissingElementScan>(object, entry->second);
+  }
+  if (!is_masked_in_float64(object)) return nullptr;
+  return std::make_unique<MissingElementScan>(object, Attributes());
+}
+
 Result<DecodingDefects> find_decoding_defects(const Layout& layout, const client::CopyPlan& plan,
                                               const RecordedTasks& tasks,
                                               const client::WorkShare& share) {
   const auto time_attributes = collect_time_attributes(plan);
-  std::map<std::string, ArrayScan> scans;
+  std::map<std::string, std::unique_ptr<ArrayScan>> scans;
   for (const client::PlannedObject& object : plan.objects) {
-    if (!object.array || !may_have_missing_elements(object)) continue;
-    if (const auto entry = time_attributes.find(object.name); entry != time_attributes.end()) {
-      scans.try_emplace(object.name, object, entry->second);
-    } else if (is_masked_in_float64(object)) {
-      scans.try_emplace(object.name, object, Attributes());
-    }
+    if (auto scan = create_array_scan(object, time_attributes))
+      scans[object.name] = std::move(scan);
   }
   DecodingDefects defects;
   if (scans.empty()) return defects;
@@ -139,10 +143,10 @@ Result<DecodingDefects> find_decoding_defects(const Layout& layout, const client
   const auto scan_block = [&](uint32_t thread_index, uint64_t task_index) -> Status {
     const client::CopyTask task = plan.get_task(task_index);
     const auto scan = scans.find(task.object.name);
-    if (scan == scans.end() || scan->second.is_decided()) return {};
+    if (scan == scans.end() || scan->second->is_decided()) return {};
     const TaskRecord record = tasks.find_record(task_index).value();
     if (record.coverage == client::Coverage::kNone) {
-      scan->second.add_elements(choose_placeholder(task.object));
+      scan->second->add_elements(choose_placeholder(task.object));
       return {};
     }
     const ArraySpec& spec = task.object.array.value();
@@ -152,11 +156,11 @@ Result<DecodingDefects> find_decoding_defects(const Layout& layout, const client
     // The padding beyond the array's edge holds the marker too, so the first element replaces it.
     block.coverage = client::Coverage::kAll;
     block.replace_placeholder(block.elements.substr(0, spec.element_bytes));
-    scan->second.add_elements(block.elements);
+    scan->second->add_elements(block.elements);
     return {};
   };
   RETURN_IF_ERROR(run_tasks(share, plan.task_count, scan_block));
-  for (const auto& [name, scan] : scans) scan.add_defects(name, defects);
+  for (const auto& [name, scan] : scans) scan->add_defects(name, defects);
   return defects;
 }
 

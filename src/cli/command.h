@@ -103,6 +103,7 @@ void add_epoch_commands(CommandTable& table);
 void add_snapshot_commands(CommandTable& table);
 void add_list_command(CommandTable& table);
 void add_get_command(CommandTable& table);
+void add_mount_command(CommandTable& table);
 void add_put_command(CommandTable& table);
 void add_verify_command(CommandTable& table);
 void add_loss_commands(CommandTable& table);

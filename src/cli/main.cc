@@ -84,6 +84,7 @@ Status run_command_line(int argument_count, char** arguments) {
   add_get_command(table);
   add_put_command(table);
   add_archive_commands(table);
+  add_mount_command(table);
   add_verify_command(table);
   add_loss_commands(table);
   add_credential_commands(table);

@@ -15,6 +15,7 @@ LAYERS = [
     {"config", "storage", "consensus", "migration"},
     {"client", "server", "coordinator"},
     {"agent", "archive", "cluster"},
+    {"mount"},
     {"cli"},
 ]
 LAYER_INDEXES = {module: index for index, layer in enumerate(LAYERS) for module in layer}

@@ -348,7 +348,8 @@ class _FileWriter:
             return nc.NC_CHAR, text + bytes(layout.get("trailing_nul_count", 0))
         # The store does not distinguish an empty list of strings from one of numbers.
         if isinstance(value, list) or (layout.get("is_string") and value.size == 0):
-            return nc.NC_STRING, _create_string_array([encode_key(item) for item in value])
+            strings = [encode_key(item) if isinstance(item, str) else item for item in value]
+            return nc.NC_STRING, _create_string_array(strings)
         type_id = self._require_numeric_type(value.dtype, layout.get("user_type"))
         return type_id, _widen_values(np.ravel(value))
 

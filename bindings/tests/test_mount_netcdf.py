@@ -1,0 +1,175 @@
+"""The file of `epochstore mount` equals that of export_netcdf(), except for its storage layout."""
+
+import contextlib
+import uuid
+
+import netCDF4
+import numpy as np
+import pytest
+import xarray
+from copy_support import DTYPES
+from harness import run_command
+from hypothesis import Phase, given, settings
+from hypothesis import strategies as st
+from mount_support import mount_snapshot
+from numpy.testing import assert_array_equal
+from test_dataset_round_trips import draw_item, draw_time_variable
+from test_netcdf import describe_attributes, export_file, generate_group, import_file
+
+import epochstore
+from epochstore.dataset import write_dataset
+
+pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning", "ignore::UserWarning")
+
+
+def describe_variable(variable):
+    variable.set_auto_maskandscale(False)
+    variable.set_auto_chartostring(False)
+    values = np.asarray(variable[...])
+    values = values.astype(values.dtype.newbyteorder("="))
+    return {
+        "name": variable.name,
+        "type": (type(variable.datatype), getattr(variable.datatype, "name", None), values.dtype),
+        "dimensions": (variable.dimensions, variable.shape),
+        **{f"attribute {name}": value for name, *value in describe_attributes(variable)},
+        "values": values.tolist() if variable.dtype is str else values.tobytes(),
+        # netCDF4 masks the default fill value of bytes only in fill mode.
+        "has_fill_mode": values.dtype in ("i1", "u1") and variable.get_fill_value() is not None,
+    }
+
+
+def list_descriptions(group):
+    yield {
+        "path": group.path,
+        "dimensions": [(name, len(item)) for name, item in group.dimensions.items()],
+        "types": list(map(repr, (group.enumtypes | group.cmptypes).values())),
+        "attributes": sorted(describe_attributes(group)),
+    }
+    yield from map(describe_variable, group.variables.values())
+    for child in group.groups.values():
+        yield from list_descriptions(child)
+
+
+def assert_mount_equals_export(container, directory):
+    export_file(container, directory / "export.nc")
+    with mount_snapshot(container.name, directory / "mount") as mount:
+        with (
+            netCDF4.Dataset(mount.path / "arrays.nc") as mounted,
+            netCDF4.Dataset(directory / "export.nc") as exported,
+        ):
+            for actual, expected in zip(*map(list_descriptions, (mounted, exported)), strict=True):
+                assert actual == expected, str((actual, expected)).replace("\\x00", "")
+        run_command("ncdump", "-h", mount.path / "arrays.nc", errors="replace")
+        assert mount.stop() == ""
+
+
+def test_imported_files(client, output_directory):
+    @settings(max_examples=60, phases=[Phase.generate])
+    @given(st.data())
+    def check_file(data):
+        with netCDF4.Dataset(output_directory / "input.nc", "w") as file:
+            generate_group(data.draw, file, {}, [], 0)
+        container = client.create_container(uuid.uuid4().hex)
+        import_file(container, output_directory / "input.nc")
+        assert_mount_equals_export(container, output_directory)
+
+    check_file()
+
+
+ATTRIBUTE_VALUES = {
+    "_FillValue": [-1, 7, 255, 1e20, np.nan, np.float32(0.1), 2j, "NA", b"", np.int8([3]), 2**60],
+    "missing_value": [-1, 7.0, 0.1, np.nan, np.inf, [1, 2], "é", b"N", ["a", "b"], True, 1 + 0j],
+    "scale_factor": [1, 2, np.int8(-3), np.uint8([200]), np.uint64(2), 0.5, np.float16(1), "x"],
+    "add_offset": [0, 0.0, 273.15],
+    "_Unsigned": ["true", "false"],
+    "_Encoding": ["utf-8"],
+    "dtype": ["bool", "timedelta64[ns]"],
+    "units": ["days", "K", "days since 1850-01-01", "hours since 0001-01-01", 1],
+    "calendar": ["noleap", "standard"],
+    "bounds": ["v1", "v2", "v3"],
+    "note": ["", "°C", b"\xff\0", [], ["a", ""], np.float16([1, 2]), np.bool_([1, 0]), 1j],
+}
+
+
+def write_random_array(epoch, name, generator):
+    dtype = np.dtype(draw_item(generator, *DTYPES, "S1", "i8", "f4"))
+    shape = [draw_item(generator, 0, 1, 2, 3, 3, 3, 5) for _ in range(generator.integers(4))]
+    group = name[: name.rfind("/") + 1]
+    names = ["x", "y", "v1", f"{group}v2{len(group)}", name]
+    array = epoch.require_array(
+        name,
+        shape,
+        dtype,
+        fill_value=draw_item(generator, None, None, np.array(9).astype(dtype)[()]),
+        dimension_names=draw_item(generator, None, [draw_item(generator, *names) for _ in shape]),
+    )
+    if generator.random() < 0.9:
+        largest = 2**60 + 1 if dtype in ("i8", "u8") and generator.random() < 0.3 else 100
+        box = tuple(slice(draw_item(generator, 0, 0, 1), None) for _ in shape)
+        array[box] = generator.choice([0, 1, 7, largest], np.empty(shape)[box].shape).astype(dtype)
+    for key, values in ATTRIBUTE_VALUES.items():
+        if generator.random() < 0.25:
+            with contextlib.suppress(epochstore.InvalidArgumentError):  # It contradicts fill_value.
+                array.attrs[key] = draw_item(generator, *values)
+
+
+def list_variable_paths(group):
+    paths = [f"{group.path}/{name}".lstrip("/") for name in group.variables]
+    return paths + [path for child in group.groups.values() for path in list_variable_paths(child)]
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_random_arrays(container, output_directory, seed):
+    generator = np.random.default_rng(seed)
+    names = [f"{draw_item(generator, '', '', 'a/', 'a/b/')}v{index}" for index in range(120)]
+    with container.open_epoch(1) as epoch:
+        for name in names:
+            write_random_array(epoch, name, generator)
+        for path in "title", "a/title", "c/d/title":
+            epoch.attrs[path] = draw_item(generator, *ATTRIBUTE_VALUES["note"])
+    with mount_snapshot(container.name, output_directory / "mount") as mount:
+        with netCDF4.Dataset(mount.path / "arrays.nc") as file:
+            shown_names = list_variable_paths(file)
+        warnings = mount.stop()
+    omitted_names = set(names) - set(shown_names)
+    assert len(omitted_names) < 40
+    for name in omitted_names:
+        assert f'omitting the array "{name}"' in warnings
+        with pytest.raises(epochstore.InvalidArgumentError):
+            export_file(container, output_directory / "one.nc", drop_variables=set(names) - {name})
+    with container.open_epoch(2) as epoch:
+        for name in omitted_names:
+            epoch.delete_object(name)
+    assert_mount_equals_export(container, output_directory)
+
+
+def test_xarray_dataset(container, output_directory):
+    generator = np.random.default_rng(0)
+    variables = {f"time{index}": draw_time_variable(generator) for index in range(60)}
+    variables["name"] = "x", ["a", "", "é", "long name"]
+    variables["is_sea"] = "x", [True, False, True, True]
+    write_dataset(container, xarray.Dataset(variables, {"x": [1, 2, 3, 4], "height": 2.0}))
+    assert_mount_equals_export(container, output_directory)
+
+
+def test_imported_marker_is_rounded_to_its_variable(container, output_directory):
+    with netCDF4.Dataset(output_directory / "input.nc", "w") as file:
+        file.createDimension("x", 2)
+        file.createVariable("sst", "f4", "x")[:] = [1, 1e20]
+        file["sst"].setncatts({"missing_value": 1e20})
+    import_file(container, output_directory / "input.nc")
+    with mount_snapshot(container.name, output_directory / "mount") as mount:
+        assert_array_equal(xarray.load_dataset(mount.path / "arrays.nc")["sst"], [1, np.nan])
+
+
+@pytest.mark.parametrize(("length", "text"), [(3, "a\0é"), (2**40, "é")])
+def test_text_that_cannot_be_strings_is_characters(container, output_directory, length, text):
+    with container.open_epoch(1) as epoch:
+        array = epoch.require_array("label", length, "S4")
+        array.attrs["_Encoding"] = "utf-8"
+        array[-1] = text.encode()
+    with (
+        mount_snapshot(container.name, output_directory / "mount") as mount,
+        netCDF4.Dataset(mount.path / "arrays.nc") as file,
+    ):
+        assert file["label"][-2:].tolist() == ["", text]

@@ -1,0 +1,208 @@
+#include "mount/fuse_server.h"
+
+#define FUSE_USE_VERSION 35
+#include <fcntl.h>
+#include <fuse3/fuse_lowlevel.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <array>
+#include <cstdlib>
+#include <set>
+
+#include "common/error.h"
+#include "common/file.h"
+#include "runtime/thread.h"
+
+namespace epochstore::mount {
+namespace {
+
+constexpr size_t kRequestThreadCount = 32;
+constexpr double kCacheSeconds = 1e9;  // Nothing ever changes.
+
+class SessionServer final : public FuseServer {
+ public:
+  SessionServer(NodeTree tree, WarningHandler warn, std::function<void()> on_unmount)
+      : tree_(std::move(tree)), warn_(std::move(warn)), on_unmount_(std::move(on_unmount)) {}
+
+  ~SessionServer() override {
+    ::eventfd_write(stop_event_.get(), 1);
+    threads_.clear();
+    if (session_ == nullptr) return;
+    fuse_session_unmount(session_);
+    fuse_session_destroy(session_);
+  }
+
+  Status mount_directory(const std::filesystem::path& directory) {
+    if (!stop_event_.is_open()) return make_system_error(errno, "eventfd");
+    fuse_lowlevel_ops operations{};
+    operations.lookup = forward_request<&SessionServer::reply_to_lookup>;
+    operations.getattr = forward_request<&SessionServer::reply_to_getattr>;
+    operations.readlink = forward_request<&SessionServer::reply_to_readlink>;
+    operations.open = forward_request<&SessionServer::reply_to_open>;
+    operations.read = forward_request<&SessionServer::reply_to_read>;
+    operations.readdir = forward_request<&SessionServer::reply_to_readdir>;
+    std::string program = "epochstore";
+    std::string options = "-oro,nosuid,nodev,fsname=epochstore,subtype=epochstore";
+    std::array words{program.data(), options.data()};
+    fuse_args arguments = FUSE_ARGS_INIT(words.size(), words.data());
+    session_ = fuse_session_new(&arguments, &operations, sizeof(operations), this);
+    fuse_opt_free_args(&arguments);
+    // libfuse and fusermount3 print the cause.
+    if (session_ == nullptr || fuse_session_mount(session_, directory.c_str()) != 0) {
+      return make_error(ErrorCode::kIoError,
+                        "cannot mount {:?}: that needs fusermount3 (package fuse3), and write "
+                        "access to /dev/fuse and to the directory",
+                        directory.native());
+    }
+    // The kernel can withdraw a request between poll() and read().
+    ::fcntl(fuse_session_fd(session_), F_SETFL, O_NONBLOCK);
+    while (threads_.size() < kRequestThreadCount) {
+      RETURN_IF_ERROR(threads_.emplace_back().start([this] { serve_requests(); }));
+    }
+    return {};
+  }
+
+ private:
+  template <auto kMethod, typename... Arguments>
+  static void forward_request(fuse_req_t request, Arguments... arguments) {
+    (static_cast<SessionServer*>(fuse_req_userdata(request))->*kMethod)(request, arguments...);
+  }
+
+  // Returns false once the server stops. fuse_session_loop_mt() stops only on a signal, and then
+  // cancels its threads.
+  bool receive_request(fuse_buf& buffer) {
+    const std::scoped_lock lock(receive_mutex_);
+    std::array<pollfd, 2> events{
+        {{stop_event_.get(), POLLIN}, {fuse_session_fd(session_), POLLIN}}};
+    while (true) {
+      ::poll(events.data(), events.size(), -1);
+      if (events[0].revents != 0) return false;
+      const int result = fuse_session_receive_buf(session_, &buffer);
+      if (result > 0) return true;
+      if (result == -EAGAIN || result == -EINTR) continue;
+      ::eventfd_write(stop_event_.get(), 1);
+      on_unmount_();
+    }
+  }
+
+  void serve_requests() {
+    fuse_buf buffer{};
+    while (receive_request(buffer)) fuse_session_process_buf(session_, &buffer);
+    std::free(buffer.mem);
+  }
+
+  struct stat describe_node(fuse_ino_t inode) const {
+    const Node& node = tree_.get_node(inode);
+    struct stat status{};
+    status.st_ino = inode;
+    status.st_mode = node.mode;
+    status.st_nlink = 1;  // For a directory, this tells find(1) that the count is unknown.
+    status.st_uid = user_id_;
+    status.st_gid = group_id_;
+    status.st_size = static_cast<off_t>(node.size);
+    status.st_blocks = (status.st_size + 511) / 512;  // With fewer, tar would assume holes.
+    status.st_atim = status.st_mtim = status.st_ctim = node.modification_time;
+    return status;
+  }
+
+  void reply_to_lookup(fuse_req_t request, fuse_ino_t parent_inode, const char* name) {
+    // The inode number 0 lets the kernel cache that the name does not exist.
+    fuse_entry_param entry{.ino = tree_.find_child(parent_inode, name),
+                           .attr_timeout = kCacheSeconds,
+                           .entry_timeout = kCacheSeconds};
+    if (entry.ino != 0) entry.attr = describe_node(entry.ino);
+    fuse_reply_entry(request, &entry);
+  }
+
+  void reply_to_getattr(fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*file*/) {
+    const struct stat status = describe_node(inode);
+    fuse_reply_attr(request, &status, kCacheSeconds);
+  }
+
+  void reply_to_readlink(fuse_req_t request, fuse_ino_t inode) {
+    fuse_reply_readlink(request, tree_.get_node(inode).link_target.c_str());
+  }
+
+  // The kernel's readahead would multiply what a slice of a variable fetches. Stored files use the
+  // page cache, which mmap() needs.
+  void reply_to_open(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+    file->direct_io = tree_.get_node(inode).header.empty() ? 0 : 1;
+    file->keep_cache = 1;
+    fuse_reply_open(request, file);
+  }
+
+  void reply_to_read(fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
+                     fuse_file_info* /*file*/) {
+    const auto buffers =
+        read_file(tree_.get_node(inode), static_cast<uint64_t>(offset), size, cache_);
+    if (!buffers.is_ok()) {
+      report_failed_read(inode, buffers.status());
+      fuse_reply_err(request, EIO);
+      return;
+    }
+    std::string joined;  // A reply has at most IOV_MAX parts, and small variables can exceed that.
+    std::vector<iovec> parts;
+    for (const std::string_view part : buffers->parts) {
+      if (buffers->parts.size() >= IOV_MAX) joined += part;
+      parts.push_back({const_cast<char*>(part.data()), part.size()});
+    }
+    if (!joined.empty()) parts = {{joined.data(), joined.size()}};
+    fuse_reply_iov(request, parts.data(), static_cast<int>(parts.size()));
+  }
+
+  // EIO does not name the cause. A reader can retry for ever, so each cause is reported once.
+  void report_failed_read(fuse_ino_t inode, const Status& status) {
+    const std::scoped_lock lock(report_mutex_);
+    if (!reported_errors_.emplace(inode, status.code()).second) return;
+    warn_(fmt::format("cannot read {:?}: {}", tree_.get_path(inode), status.to_string()));
+  }
+
+  void reply_to_readdir(fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
+                        fuse_file_info* /*file*/) {
+    const Node& directory = tree_.get_node(inode);
+    std::string buffer(size, '\0');
+    size_t used_bytes = 0;
+    for (; offset >= 0 && offset < std::ssize(directory.child_inodes) + 2; ++offset) {
+      const fuse_ino_t entry_inode = offset == 0   ? inode
+                                     : offset == 1 ? directory.parent_inode
+                                                   : directory.child_inodes[offset - 2];
+      const char* name = offset == 0   ? "."
+                         : offset == 1 ? ".."
+                                       : tree_.get_node(entry_inode).name.c_str();
+      const struct stat status = describe_node(entry_inode);
+      const size_t entry_bytes = fuse_add_direntry(request, &buffer[used_bytes], size - used_bytes,
+                                                   name, &status, offset + 1);
+      if (entry_bytes > size - used_bytes) break;
+      used_bytes += entry_bytes;
+    }
+    fuse_reply_buf(request, buffer.data(), used_bytes);
+  }
+
+  const NodeTree tree_;
+  const WarningHandler warn_;
+  const std::function<void()> on_unmount_;
+  const uid_t user_id_ = ::getuid();
+  const gid_t group_id_ = ::getgid();
+  const ScopedDescriptor stop_event_{::eventfd(0, EFD_CLOEXEC)};
+  ReadCache cache_;
+  fuse_session* session_ = nullptr;
+  std::mutex receive_mutex_;  // Lets one thread at a time wait for a request.
+  std::mutex report_mutex_;
+  std::set<std::pair<fuse_ino_t, ErrorCode>> reported_errors_;  // Guarded by report_mutex_.
+  std::deque<Thread> threads_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<FuseServer>> FuseServer::start(NodeTree tree,
+                                                      const std::filesystem::path& directory,
+                                                      WarningHandler warn,
+                                                      std::function<void()> on_unmount) {
+  auto server =
+      std::make_unique<SessionServer>(std::move(tree), std::move(warn), std::move(on_unmount));
+  RETURN_IF_ERROR(server->mount_directory(directory));
+  return std::unique_ptr<FuseServer>(std::move(server));
+}
+
+}  // namespace epochstore::mount

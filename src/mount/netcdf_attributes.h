@@ -1,0 +1,33 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "archive/dataset_rules.h"
+#include "epochstore/status.h"
+#include "epochstore/types.h"
+
+// The attributes that make NetCDF readers decode an array as docs/reference/datasets.md specifies.
+namespace epochstore::mount {
+
+// What the layout of an imported variable says. Imported attributes keep their values and types.
+struct ImportedVariable {
+  std::set<std::string> attribute_names;
+  bool has_fill_value_of_other_type = false;
+};
+
+// Returns the attributes of the variable for the array `spec`. `is_text` selects the type `string`.
+// Fails with kInvalidArgument if readers would decode it wrongly with any attributes.
+Result<Attributes> convert_variable_attributes(const ArraySpec& spec, Attributes attributes,
+                                               const ImportedVariable& imported, bool is_text);
+
+// xarray decodes a missing time as the reference date, unless `units` has "SINCE" in upper case.
+// `time_attributes` includes those that bounds inherit.
+void prevent_time_decoding(const Attributes& time_attributes, Attributes& attributes);
+// xarray masks 64-bit integers in float64, which rounds them.
+void prevent_masking(const archive::MissingValues& markers, DataType type, Attributes& attributes);
+
+// Returns the element that NetCDF readers mask in a variable without a `_FillValue`.
+std::string get_default_fill_value(DataType type);
+
+}  // namespace epochstore::mount

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "epochstore/reader.h"
+#include "mount/node_tree.h"
+
+namespace epochstore::mount {
+
+// Adds the snapshot's stored file trees to a directory: their union as `files`, or, if ranks stored
+// different files under one path, each as `ranks/RANK`. It omits, with a warning, every entry that
+// could lead out of its tree.
+Status add_stored_files(const Snapshot& snapshot, NodeTree& tree, uint64_t directory_inode,
+                        const WarningHandler& warn);
+
+}  // namespace epochstore::mount
