@@ -85,6 +85,8 @@ entry, or a part of it.
 | [failed-disks](design/failed-disks.md) | a failed disk under a running server | |
 | [salvage](design/salvage.md) | repair without an intact replica, and lost data | |
 | [name-digest](design/name-digest.md) | proving that a loss hides no name, and spares a later one | |
+| [salvage](design/salvage.md) | repair without an intact replica, and lost data | most gaps, by [index-copies](design/index-copies.md) |
+| [index-copies](design/index-copies.md) | a second copy of each index, instead of proofs by digest | |
 
 ## Reads
 

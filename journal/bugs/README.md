@@ -222,9 +222,9 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [Damage in different aggregated epochs is declared lost](losses/aggregated-epochs-declared-lost.md) |
 | limit | [A rollback or discard after a loss left records under names that it did not know](losses/unnamed-records-remain.md) |
 | fixed | [A verification kept reading after its caller had disconnected](losses/abandoned-verification-continues.md) |
+| fixed | [Damage in different aggregated epochs is declared lost](losses/aggregated-epochs-declared-lost.md) |
 | fixed | [Aggregation dropped a punch over lost data](losses/aggregation-restores-punched-loss.md) |
 | fixed | [One bad sector kept a server from starting](losses/bad-sector-prevents-start.md) |
 | fixed | [Restoring an array from a `before-loss` snapshot aborted at every attempt](losses/cached-definition-outlives-loss.md) |

@@ -194,7 +194,17 @@ TEST_F(SealerTest, ChecksTheCatalogAgainAfterAnAcceptedLoss) {
       if (name.ends_with("-1.segment")) disk.flip_bit(name, contents.find("array"));
     }
   }
-  for (const uint32_t server : kMembers) ASSERT_FALSE(call_server(server, request).is_ok());
+  // A member that has not dropped its cache yet would repair the others from it. So the requests
+  // are concurrent, and arrive before the first read ends.
+  std::vector<std::pair<std::unique_ptr<Channel>, Completion<Response>>> calls;
+  for (const uint32_t server : kMembers) {
+    auto& disk_options = get_node(server).get_disk().get_options();
+    disk_options.min_latency = disk_options.max_latency = 20ms;
+    auto channel = connect_client(server, client_principal);
+    Completion<Response> call = start_call(*channel, request);
+    calls.emplace_back(std::move(channel), std::move(call));
+  }
+  for (auto& [channel, call] : calls) ASSERT_FALSE(simulation.run_task(std::move(call)).is_ok());
   ASSERT_TRUE(wait_for_metric(0, "detected_losses_total"));
   request.mutable_list_losses()->set_container(kContainer.value);
   const uint64_t fingerprint =

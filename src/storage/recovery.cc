@@ -222,7 +222,6 @@ Result<std::map<uint64_t, std::shared_ptr<Segment>>> restore_replicas(
     const EpochNumber durable_through =
         context.recovery_sync_status.is_ok() ? stored.installed_through() : 0;
     table.set_state(id, {stored.installed_through(), durable_through, stored.is_damaged()});
-    table.restore_digests(id, stored);
     table.raise_tombstone_horizon(id, stored.tombstone_horizon());
     for (const uint64_t segment_id : stored.segments()) {
       if (!segments.contains(segment_id)) {
@@ -257,7 +256,7 @@ Task<> truncate_unused_bytes(StoreContext& context, Segment& segment) {
 }  // namespace
 
 Task<Status> recover_store(StoreContext& context, ReplicaTable& table, SegmentReader& reader,
-                           PendingBatches& pending) {
+                           PendingBatches& pending, IndexCopier& index_copier) {
   const Result<std::vector<FileInfo>> files = co_await context.disk.list_files();
   CO_RETURN_IF_ERROR(files);
   const Result<disk::Manifest> manifest = co_await table.load_manifest(*files);
@@ -291,6 +290,7 @@ Task<Status> recover_store(StoreContext& context, ReplicaTable& table, SegmentRe
   context.record_recovery_sync(co_await context.disk.sync_directory());
   for (const auto& [id, segment] : *segments) co_await truncate_unused_bytes(context, *segment);
   for (const auto& segment : unnamed_segments) co_await truncate_unused_bytes(context, *segment);
+  index_copier.recover_files(*files);
   co_await context.space.measure_file_system();
 
   // A crash may have undone or preceded the punching.
@@ -298,6 +298,7 @@ Task<Status> recover_store(StoreContext& context, ReplicaTable& table, SegmentRe
 
   // Only now may segments be released and the manifest rewritten: a failure above changes nothing.
   table.start();
+  index_copier.start();
   co_return Status();
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/manifest/replica_table.h"
+#include "storage/segment/index_copier.h"
 #include "storage/write/pending_batches.h"
 
 namespace epochstore::storage {
@@ -9,6 +10,6 @@ namespace epochstore::storage {
 // not installed. Only those segments are read. Any other file that the manifest does not name is
 // released.
 Task<Status> recover_store(StoreContext& context, ReplicaTable& table, SegmentReader& reader,
-                           PendingBatches& pending);
+                           PendingBatches& pending, IndexCopier& index_copier);
 
 }  // namespace epochstore::storage

@@ -4,7 +4,6 @@
 #include "storage/aggregation/aggregator.h"
 #include "storage/read/view_cache.h"
 #include "storage/recovery.h"
-#include "storage/salvage/record_export.h"
 #include "storage/salvage/salvage_export.h"
 #include "storage/store.h"
 #include "storage/transfer.h"
@@ -33,16 +32,20 @@ class SegmentStore final : public Store {
       table_.release_file(std::move(file));
     };
     context_.on_failed_punch = [this](ContainerId id) { aggregator_.schedule_container(id); };
+    context_.on_listed_segment = [this](const std::shared_ptr<Segment>& segment) {
+      index_copier_.add_segment(segment);
+    };
     context_.on_drain = [this] { report_drain(); };
   }
 
   ~SegmentStore() override {
     context_.on_release = nullptr;
     context_.on_drain = nullptr;
+    context_.on_listed_segment = nullptr;
   }
 
   Task<Status> start() {
-    CO_RETURN_IF_ERROR(co_await recover_store(context_, table_, reader_, pending_));
+    CO_RETURN_IF_ERROR(co_await recover_store(context_, table_, reader_, pending_, index_copier_));
     restore_checkpoint_estimates();
     for (const auto& [id, replica] : table_.get_replicas()) {
       if (!replica.segments.empty()) recovered_containers_.insert(id.container);
@@ -113,12 +116,10 @@ class SegmentStore final : public Store {
     aggregator_.add_group_bytes(
         id, appended_bytes != 0 ? appended_bytes : estimate_group_bytes(*segments));
     installed_.add_epoch(id, epoch, expected.batch_count, pending_.list_sources(id, epoch));
-    const std::optional<uint64_t> record_digest = sum_record_digests(*segments, id.group);
-    table_.set_installed_through(id, epoch, record_digest);
+    table_.set_installed_through(id, epoch);
     table_.add_segments(id, *std::move(segments));
     pending_.discard_epochs(id, 0, epoch);
     aggregator_.schedule_container(id.container);
-    if (!record_digest) aggregator_.request_analysis(id.container);
     return true;
   }
 
@@ -207,8 +208,7 @@ class SegmentStore final : public Store {
                        AccessPattern::kRepairScan, omittable_after_epoch);
   }
   std::unique_ptr<Export> open_salvage_export(ReplicaId replica, SalvageRequest request) override {
-    const auto make_stream = request.is_record_stream ? make_record_export : make_salvage_export;
-    return make_stream(context_.runtime, {table_, reader_, replica}, pending_, request);
+    return make_salvage_export(context_.runtime, {table_, reader_, replica}, pending_, request);
   }
   std::unique_ptr<Import> open_import(ReplicaId replica, TransferRange range,
                                       CommitDigests own_commits) override {
@@ -217,7 +217,7 @@ class SegmentStore final : public Store {
           replica, std::max(estimate_replica_bytes(replica), initial_bytes) - initial_bytes);
       aggregator_.schedule_container(replica.container);
     };
-    return make_import(context_, table_, reader_, pending_, replica, range, std::move(own_commits),
+    return make_import(context_, table_, pending_, replica, range, std::move(own_commits),
                        on_install);
   }
 
@@ -246,7 +246,8 @@ class SegmentStore final : public Store {
   }
   StoreUsage get_usage() const override {
     return {context_.space.get_used_bytes(), context_.space.get_available_bytes(),
-            !aggregator_.is_idle() || !table_.is_idle() || !context_.spare_pool.is_empty(),
+            !aggregator_.is_idle() || !table_.is_idle() || !index_copier_.is_idle() ||
+                !context_.spare_pool.is_empty(),
             context_.space.get_usable_bytes(), table_.is_manifest_full()};
   }
 
@@ -347,6 +348,14 @@ class SegmentStore final : public Store {
     return replicas.empty() ? nullptr : &replicas.begin()->first;
   }
 
+  // The manifest and the index copies belong to all replicas.
+  void verify_shared_files() {
+    table_.request_verification();
+    for (const auto& [id, replica] : table_.get_replicas()) {
+      for (const auto& segment : replica.segments) index_copier_.request_verification(segment);
+    }
+  }
+
   // Verifies one replica after another, spread over scrub_interval.
   Task<> scrub_replicas() {
     const auto& replicas = table_.get_replicas();
@@ -361,7 +370,7 @@ class SegmentStore final : public Store {
       const ReplicaId* const next = find_next_scrubbed_replica();
       if (next == nullptr || !prepare_export(next->container)) continue;
       const ReplicaId id = *next;
-      if (id == replicas.begin()->first) table_.request_verification();
+      if (id == replicas.begin()->first) verify_shared_files();
       co_await verify_replica(id);
       std::string position;
       append_fixed(position, id.container.value);
@@ -375,6 +384,7 @@ class SegmentStore final : public Store {
   SegmentLocator locator_{context_, reader_};
   ReplicaTable table_{context_, [this](ReplicaId replica) { views_.erase_replica(replica); }};
   ViewCache views_{context_, table_, reader_, locator_};
+  IndexCopier index_copier_{context_, reader_};
   PendingBatches pending_{context_, table_};
   InstalledBatches installed_{context_, table_};
   Aggregator aggregator_{context_, table_, reader_};

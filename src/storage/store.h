@@ -88,17 +88,6 @@ struct ViewSummary {
   bool has_lost_keys = false;
 };
 
-// Describes a replica's views at several epochs, and needs only its indexes.
-struct ViewDigest {
-  // Of the visible values, and the chunk bytes that each view writes and hides. It does not depend
-  // on how the replica has aggregated.
-  uint64_t visibility = 0;
-  // Of the order key of each visible chunk byte, which a merge of records changes.
-  uint64_t provenance = 0;
-
-  bool operator==(const ViewDigest&) const = default;
-};
-
 // One replica's data at one epoch. It keeps its segments alive, so aggregation, imports and drops
 // that follow its creation do not change its answers. It outlives the tasks that it returns.
 class View {
@@ -149,7 +138,6 @@ struct SalvageRequest {
   CommitDigests commit_digests;
   // Of a replica below `digest_floor`: the first commit that it lacks, or 0 if that is unknown.
   EpochNumber first_missed_epoch = 0;
-  bool is_record_stream = false;  // Asks for the stream of record_export.h instead.
 };
 
 // The source of a transfer; it keeps its segments alive.
@@ -170,14 +158,7 @@ class Import {
  public:
   virtual ~Import() = default;
 
-  // Stores only the indexes, which suffice for compute_view_digest(), and frees them once they are
-  // digested. It precedes the first part. The sort keys must ascend, and install() must not follow.
-  virtual void omit_payloads() = 0;
-  // Selects the views of compute_view_digest(). `epochs` ascend. It precedes the first part.
-  virtual void set_view_epochs(std::vector<EpochNumber> epochs) = 0;
   virtual Task<Status> add_part(Buffer part) = 0;
-  // Of the views that a full copy would have. Call it once, after the last part.
-  virtual Task<Result<ViewDigest>> compute_view_digest() = 0;
   // Makes the parts durable, then atomically replaces the replica's versions and pending batches
   // in the range. Fails with kConflict if the replica was dropped meanwhile, if its
   // `installed_through` no longer fits the range, or if it has lost batches of an omitted epoch.

@@ -76,9 +76,11 @@ TEST_F(StoreTest, StoresSmallBatchesOfOneGroupTogether) {
     }
   }
   ASSERT_TRUE(store_.commit_batches(kReplica, 1, first_group_batches).is_ok());
+  store_.wait_until_idle();
+  const uint64_t initial_read_bytes = store_.get_disk().get_read_bytes();  // For the index copy.
   const std::shared_ptr<View> view = store_->open_view(kReplica, 1);
   EXPECT_EQ(simulation_.run_task(view->compute_summary())->byte_count, 20'000U);
-  EXPECT_LT(store_.get_disk().get_read_bytes(), 100'000U);
+  EXPECT_LT(store_.get_disk().get_read_bytes() - initial_read_bytes, 100'000U);
 }
 
 // Salvages of 0.4.0 marked the objects, but not the group.

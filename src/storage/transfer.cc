@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "storage/aggregation/liveness.h"
 #include "storage/format/transfer_part.h"
 #include "storage/read/visibility.h"
 #include "storage/record_divider.h"
@@ -123,12 +122,10 @@ class ReplicaExport final : public Export {
 
 class ReplicaImport final : public Import {
  public:
-  ReplicaImport(StoreContext& context, ReplicaTable& table, SegmentReader& reader,
-                PendingBatches& pending, ReplicaId id, TransferRange range,
-                CommitDigests own_commits, Callback<> schedule_aggregation)
+  ReplicaImport(StoreContext& context, ReplicaTable& table, PendingBatches& pending, ReplicaId id,
+                TransferRange range, CommitDigests own_commits, Callback<> schedule_aggregation)
       : context_(context),
         table_(table),
-        reader_(reader),
         pending_(pending),
         id_(id),
         range_(range),
@@ -137,25 +134,12 @@ class ReplicaImport final : public Import {
         schedule_aggregation_(std::move(schedule_aggregation)),
         sink_(context, id.container, IoClass::kRepair) {}
 
-  void omit_payloads() override { omits_payloads_ = true; }
-
   Task<Status> add_part(Buffer part) override {
     if (status_.is_ok()) status_ = co_await store_part(std::move(part));
     co_return status_;
   }
 
-  void set_view_epochs(std::vector<EpochNumber> epochs) override {
-    view_epochs_ = std::move(epochs);
-  }
-
-  Task<Result<ViewDigest>> compute_view_digest() override {
-    if (status_.is_ok()) status_ = co_await digest_segments();
-    CO_RETURN_IF_ERROR(status_);
-    co_return digest_.get_digest();
-  }
-
   Task<Status> install() override {
-    EPOCHSTORE_CHECK(!omits_payloads_);
     CO_RETURN_IF_ERROR(status_);
     CO_RETURN_IF_ERROR(co_await sink_.finish());
     const bool is_full = range_.after_epoch == 0;
@@ -183,68 +167,6 @@ class ReplicaImport final : public Import {
   }
 
  private:
-  struct RangeTombstone {
-    RecordKind kind;
-    OrderKey order;
-    std::string region;
-  };
-
-  Task<Status> digest_segments() {
-    CO_RETURN_IF_ERROR(co_await sink_.finish());
-    WorkSlicer slicer(context_.runtime);
-    LivenessScan scan(reader_, slicer, sink_.get_segments()[id_.group], id_.group, view_epochs_);
-    if (omits_payloads_) scan.share_range_tombstones(kept_range_tombstones_);
-    for (LiveKey key;;) {
-      const Result<bool> has_key = co_await scan.read_next(key);
-      CO_RETURN_IF_ERROR(has_key);
-      if (!*has_key) break;
-      if (slicer.add_cost((1 + key.versions.size()) * WorkSlicer::kEntryCost)) {
-        co_await slicer.start_next_slice();
-      }
-    }
-    digest_.add_digest(scan.get_view_digest());
-    co_return Status();
-  }
-
-  // Indexes contain the small values, so even they may not fit at once. A digest is a sum over the
-  // keys and the erasing records.
-  bool should_release_indexes(std::string_view next_sort_key) const {
-    return next_sort_key != sort_key_ &&
-           index_bytes_ >
-               std::min(context_.options.segment_bytes, context_.space.get_available_bytes() / 8);
-  }
-
-  Task<Status> release_indexes() {
-    CO_RETURN_IF_ERROR(co_await digest_segments());
-    sink_.get_segments().clear();
-    index_bytes_ = 0;
-    // They also apply to the object's remaining keys.
-    for (const auto& [kind, order, region] : range_tombstones_) {
-      sink_.add_record(id_.group, sort_key_.substr(0, kObjectPrefixBytes),
-                       {.kind = kind, .order = order, .region = region});
-    }
-    co_return Status();
-  }
-
-  void track_object(std::string_view next_sort_key) {
-    if (!sort_key_.starts_with(next_sort_key.substr(0, kObjectPrefixBytes)))
-      range_tombstones_.clear();
-  }
-
-  void track_index_entry(std::string_view sort_key, const Record& record) {
-    sort_key_ = sort_key;
-    if (erases_object(record.kind))
-      range_tombstones_.push_back({record.kind, record.order, std::string(record.region)});
-    index_bytes_ += estimate_stored_bytes(record);
-  }
-
-  uint64_t estimate_stored_bytes(const Record& record) const {
-    const size_t payload_bytes = record.payload.size();
-    return kObjectPrefixBytes + record.key.size() + record.region.size() +
-           (omits_payloads_ && !is_inline_size(payload_bytes) ? get_checksum_bytes(payload_bytes)
-                                                              : payload_bytes);
-  }
-
   Result<SegmentList> find_omitted_segments() const {
     SegmentList segments;
     for (const auto& [epoch, digest] : own_commits_) {
@@ -261,7 +183,8 @@ class ReplicaImport final : public Import {
   }
 
   Task<Status> admit_record(const Record& record) {
-    const uint64_t byte_count = estimate_stored_bytes(record);
+    const uint64_t byte_count =
+        kObjectPrefixBytes + record.key.size() + record.region.size() + record.payload.size();
     const bool is_new_replica = table_.get_replica(id_).state.installed_through == 0;
     const SpaceUse min_use = is_new_replica ? SpaceUse::kData : SpaceUse::kCatchUp;
     if (!context_.reserve.admit_write(byte_count, std::max(min_use, classify_record(record)))) {
@@ -294,13 +217,8 @@ class ReplicaImport final : public Import {
         co_return make_error(ErrorCode::kCorruption, "transfer of group {} has an invalid record",
                              id_.group);
       }
-      if (omits_payloads_ && form != RecordForm::kFragment) {
-        track_object(sort_key);
-        if (should_release_indexes(sort_key)) CO_RETURN_IF_ERROR(co_await release_indexes());
-        track_index_entry(sort_key, record);
-      }
       if (!has_space) CO_RETURN_IF_ERROR(co_await admit_record(record));
-      sink_.add_record(id_.group, sort_key, record, form, omits_payloads_);
+      sink_.add_record(id_.group, sort_key, record, form);
       if (sink_.should_wait()) CO_RETURN_IF_ERROR(co_await sink_.wait_for_capacity());
     }
     co_return Status();
@@ -308,7 +226,6 @@ class ReplicaImport final : public Import {
 
   StoreContext& context_;
   ReplicaTable& table_;
-  SegmentReader& reader_;
   PendingBatches& pending_;
   const ReplicaId id_;
   const TransferRange range_;
@@ -316,14 +233,6 @@ class ReplicaImport final : public Import {
   const uint64_t generation_;
   Callback<> schedule_aggregation_;
   RecordSink sink_;
-  std::vector<EpochNumber> view_epochs_;
-  ViewDigestBuilder digest_;
-  bool omits_payloads_ = false;
-  // Only with `omits_payloads_`:
-  uint64_t index_bytes_ = 0;                      // Since the last release_indexes().
-  std::string sort_key_;                          // Of the last record.
-  std::vector<RangeTombstone> range_tombstones_;  // Of its object.
-  KeptRangeTombstones kept_range_tombstones_;
   Status status_;
 };
 
@@ -336,11 +245,10 @@ std::unique_ptr<Export> make_export(Runtime& runtime, ReplicaReader source, Epoc
 }
 
 std::unique_ptr<Import> make_import(StoreContext& context, ReplicaTable& table,
-                                    SegmentReader& reader, PendingBatches& pending, ReplicaId id,
-                                    TransferRange range, CommitDigests own_commits,
-                                    Callback<> schedule_aggregation) {
-  return std::make_unique<ReplicaImport>(context, table, reader, pending, id, range,
-                                         std::move(own_commits), std::move(schedule_aggregation));
+                                    PendingBatches& pending, ReplicaId id, TransferRange range,
+                                    CommitDigests own_commits, Callback<> schedule_aggregation) {
+  return std::make_unique<ReplicaImport>(context, table, pending, id, range, std::move(own_commits),
+                                         std::move(schedule_aggregation));
 }
 
 }  // namespace epochstore::storage

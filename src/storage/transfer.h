@@ -11,8 +11,7 @@ std::unique_ptr<Export> make_export(Runtime& runtime, ReplicaReader source, Epoc
 
 // `schedule_aggregation` runs when the replica changes.
 std::unique_ptr<Import> make_import(StoreContext& context, ReplicaTable& table,
-                                    SegmentReader& reader, PendingBatches& pending, ReplicaId id,
-                                    TransferRange range, CommitDigests own_commits,
-                                    Callback<> schedule_aggregation);
+                                    PendingBatches& pending, ReplicaId id, TransferRange range,
+                                    CommitDigests own_commits, Callback<> schedule_aggregation);
 
 }  // namespace epochstore::storage

@@ -29,7 +29,8 @@ TEST(TransientErrorTest, LeaksNoFileAndNoSpace) {
   ASSERT_TRUE(commit_value().is_ok());
   store->set_retained_epochs(kContainer, epoch, {epoch});
   simulation.run_for(5s);
-  EXPECT_EQ(store.get_disk().capture_image().size(), 3) << "two manifests and one segment";
+  EXPECT_EQ(store.get_disk().capture_image().size(), 4)
+      << "two manifests, one segment and its index copy";
   EXPECT_EQ(store->get_usage().used_bytes, store.get_disk().get_used_bytes());
 }
 

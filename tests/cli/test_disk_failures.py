@@ -118,7 +118,7 @@ class DiskFailureTest(CliTestCase):
             self.run_command("put", "ocean", name, stdin=encode_bytes(data))
         self.run_command("verify", "ocean")
         self.run_command("cluster", "down")
-        for path in self.directory.glob("cluster/data/*/*-2.segment"):
+        for path in self.directory.glob("cluster/data/*/*-2.*"):
             path.unlink()
 
     def test_acceptance_fails_while_a_member_is_down(self):

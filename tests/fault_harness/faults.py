@@ -323,9 +323,10 @@ class FaultInjector:
             self.save_image(process)
 
     def corrupt_files(self, directory: Path) -> None:
-        """Overwrites two ranges of 64 bytes in about half of the segments and manifests."""
+        """Overwrites two ranges of 64 bytes in about half of the storage files."""
         generator = random.Random(self.random.random())  # The file count varies between runs.
-        for path in [*directory.glob("*.segment"), *directory.glob("MANIFEST-*")]:
+        patterns = "*.segment", "MANIFEST-*", "*.index"
+        for path in [path for pattern in patterns for path in directory.glob(pattern)]:
             if generator.random() < 0.5 and (size := path.stat().st_size) > 64:
                 with path.open("r+b") as file:
                     # The second offset is log-uniform, since most of a recycled file can be unused.

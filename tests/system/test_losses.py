@@ -345,7 +345,7 @@ def test_creation_after_a_loss_does_not_erase_an_undecided_epoch(ocean, output_d
 
 def report_recoverable_loss(directory, epoch=2):
     """The servers report the files of `epoch` as lost, which then get their contents back."""
-    files = {path: path.read_bytes() for path in directory.rglob(f"*-{epoch}.segment")}
+    files = {path: path.read_bytes() for path in directory.rglob(f"*-{epoch}.*")}
 
     def overwrite_files(is_intact):
         for path, contents in files.items():

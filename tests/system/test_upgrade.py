@@ -205,7 +205,7 @@ def accept_loss(directory, container_name, *verify_arguments, expects_lost_exten
 def check_attributes_report_the_loss_of_an_old_epoch(original_directory):
     directory = shutil.copytree(original_directory, original_directory.with_name("old-loss"))
     options = ("--config", directory / "cluster.toml")
-    for path in directory.glob("data/*/*-5-4.segment"):  # Epoch 4 of the container with id 5.
+    for path in directory.glob("data/*/*-5-4.*"):  # Epoch 4 of the container with id 5.
         path.unlink()
     try:
         accept_loss(directory, "concurrent", "--epoch=4")
@@ -348,7 +348,7 @@ def test_deletion_spares_a_colliding_name_of_an_overlapping_epoch(directory):
 
 def test_attributes_omit_no_name_that_a_lost_epoch_created(directory):
     # The first epoch, since a later one also loses the values of the known names.
-    for path in directory.glob("data/*/*-5-1.segment"):
+    for path in directory.glob("data/*/*-5-1.*"):
         path.unlink()
     try:
         accept_loss(directory, "concurrent", "--epoch=2", expects_lost_extents=False)

@@ -1,8 +1,8 @@
 # Damage in different aggregated epochs is declared lost
 
-Status: open
+Status: fixed
 
-Fixed in part. Found by a review of the salvage, and repeated by a model tester.
+[Index copies](../../design/index-copies.md) have replaced the proofs below, whose code and tests are in release 0.8.0. Found by a review of the salvage, and repeated by a model tester.
 
 - **Symptom:** each member lacked another file, every epoch had two intact copies, and the salvage still reported `data_lost`.
 - **Cause:** a gap in a compacted segment extended down to the previous retained epoch, since a merged record does not tell which
@@ -25,7 +25,7 @@ unanimity is wrong. The attempt was reverted; `TombstoneOfOnlyOneStoreDoesNotRes
 
 Narrower gaps still overlap if the members lack different segments of one epoch, or have dropped tombstones.
 
-- **Fix:** each manifest has [digests of its replicas](../../../docs/internals/storage-format.md#replica-digests). If gaps overlap, `RecordMerger`
+- **Fix:** each manifest has digests of its replicas. If gaps overlap, `RecordMerger`
   unites the readable records, and the result is installed only if it matches one member's digests. Before a salvage, a member also
   fetches the batches of commits that each peer has only in part; the commit digest proves those.
 - **Cost:** about 40 bytes per replica in a manifest snapshot and 9 in an edit, up to 14 bytes per merged record, and a hash per record at
@@ -73,9 +73,9 @@ Forcing the first 30 gave the right contents, but the same change gave wrong one
 No exact check exists for the stored data. A merged record's weight is a sum over inputs that every member may have dropped since. If
 the record itself is lost, that weight is unknown, and some value of it makes `provenance` match any union, complete or not.
 
-## Still open
+## What the proofs left open
 
-Each case needs gaps that overlap on all three members, and then reports the whole overlap as lost.
+Each case needed gaps that overlap on all three members, and then reported the whole overlap as lost. `OverlappingDamageTest` now repairs all three.
 
 | Case | Test in `RecordMergerTest` |
 |---|---|

@@ -19,5 +19,5 @@ Its salvage took 1,583 MiB, because each stream held all index entries of the ch
 `WindowedCursor`, once per retained epoch. The repair took 298 MiB and 77 s (one run). The test is
 `SalvageTest.DividesAChunkWithMoreRecordsThanFitIntoMemory`.
 
-Different damaged index blocks of that chunk have the same key range, so their repair needs a [proof by digests](aggregated-epochs-declared-lost.md).
+Different damaged index blocks of that chunk have the same key range, so their repair needs the [index copies](../../design/index-copies.md).
 The test is `SalvageTest.CombinesDifferentIndexBlocksOfOneChunk`.

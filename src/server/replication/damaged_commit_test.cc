@@ -10,7 +10,8 @@ void remove_segment_with(simulation::SimulatedNode& node, const std::string& val
   const auto has_value = [&](const auto& file) {
     return file.second.find(value) != std::string::npos;
   };
-  ASSERT_EQ(std::erase_if(image, has_value), 1);
+  // A power loss can also have restored the input of a compaction.
+  ASSERT_GE(std::erase_if(image, has_value), 1);
   node.get_disk().restore_image(image);
 }
 
@@ -29,9 +30,9 @@ void accept_loss(ServerFixture& cluster, uint32_t server) {
   ASSERT_TRUE(cluster.call_server(server, request).is_ok());
 }
 
-// A member that ends its own salvage first has no digests, and a tombstone horizon above the
+// A member that ends its own salvage first has other records, and a tombstone horizon above the
 // others'.
-TEST(ConcurrentSalvageTest, RepairOfAPeerDuringAProofIsNoLoss) {
+TEST(ConcurrentSalvageTest, RepairOfAPeerDuringASalvageIsNoLoss) {
   for (uint64_t seed = 1; seed <= 30 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     ServerFixture cluster(seed);
@@ -75,7 +76,7 @@ TEST(ConcurrentSalvageTest, RepairOfAPeerDuringAProofIsNoLoss) {
 }
 
 // All members are down, and each has lost another segment of epoch 1.
-class UnprovenLossTest : public ServerFixture {
+class DifferentMissingSegmentsTest : public ServerFixture {
  protected:
   void SetUp() override {
     settings.segment_bytes = 16 << 10;  // Each value fills a segment.
@@ -122,15 +123,15 @@ class UnprovenLossTest : public ServerFixture {
   std::vector<std::string> values_;
 };
 
-TEST_F(UnprovenLossTest, UnionWithoutSpaceForItsPayloadsIsNoLoss) {
+TEST_F(DifferentMissingSegmentsTest, UnionWithoutSpaceForItsPayloadsIsNoLoss) {
   expect_no_loss_with_free_bytes(1 << 20);
 }
 
-TEST_F(UnprovenLossTest, UnionWithoutSpaceForItsIndexIsNoLoss) {
+TEST_F(DifferentMissingSegmentsTest, UnionWithoutSpaceForItsIndexIsNoLoss) {
   expect_no_loss_with_free_bytes(0);
 }
 
-TEST_F(UnprovenLossTest, AcceptanceWaitsForAnotherProof) {
+TEST_F(DifferentMissingSegmentsTest, AcceptanceDoesNotDiscardDataThatHasReturned) {
   const simulation::DiskImage image = get_node(1).get_disk().capture_image();
   for (const uint32_t server : {1U, 2U}) remove_segment_with(get_node(server), values_[0]);
   for (const uint32_t server : kMembers) start_server(server);
@@ -164,7 +165,7 @@ class LostSegmentTest : public ServerFixture {
   simulation::DiskImage intact_image_;  // Of server 0.
 };
 
-TEST_F(LostSegmentTest, ProofWithoutSpaceDoesNotHideTheLoss) {
+TEST_F(LostSegmentTest, LackOfSpaceDoesNotHideTheLoss) {
   for (const uint32_t server : kMembers) {
     simulation::SimulatedDisk& disk = get_node(server).get_disk();
     disk.get_options().capacity_bytes = disk.get_used_bytes() + (2 << 20);
@@ -274,7 +275,7 @@ TEST_P(DamagedCommitTest, SurvivesDifferentMissingSegmentsAfterTheInstallation) 
   certify_epoch(kMembers, /*divides_segments=*/true);
   commit_epoch(1);
   for (const uint32_t server : kMembers) ASSERT_TRUE(wait_for_install(server, 1));
-  simulation.run_for(1s);  // An analysis digests the recovered segments.
+  simulation.run_for(1s);
   for (const uint32_t server : kMembers) crash_server(server);
   drop_digests();
   remove_different_segments();

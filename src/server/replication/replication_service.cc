@@ -62,8 +62,7 @@ Result<std::unique_ptr<storage::Export>> ReplicationService::open_export(
     const wire::OpenTransferRequest& request) {
   const ReplicaId replica{ContainerId(request.container()), GroupId(request.group())};
   if (const auto& epochs = request.salvage_epochs(); !epochs.empty()) {
-    return open_salvage_stream(context_, replica, {epochs.begin(), epochs.end()},
-                               request.is_record_stream());
+    return open_salvage_stream(context_, replica, {epochs.begin(), epochs.end()});
   }
   // A damaged replica qualifies: its export fails if it touches the damage.
   const storage::ReplicaState state = context_.store.get_replica_state(replica);

@@ -7,7 +7,6 @@
 #include "common/lookup.h"
 #include "server/replication/part_stream.h"
 #include "server/replication/transfer_requests.h"
-#include "storage/salvage/record_merger.h"
 
 namespace epochstore::server {
 namespace {
@@ -54,8 +53,7 @@ wire::LossReport encode_loss(GroupId group, const storage::SalvageLoss& loss) {
 
 Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& context,
                                                              ReplicaId replica,
-                                                             std::vector<EpochNumber> epochs,
-                                                             bool is_record_stream) {
+                                                             std::vector<EpochNumber> epochs) {
   if (epochs.empty() || epochs.front() == 0 ||
       std::ranges::adjacent_find(epochs, std::greater_equal()) != epochs.end()) {
     return Status(ErrorCode::kInvalidArgument, "salvage_epochs must be positive and ascending");
@@ -73,7 +71,6 @@ Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& cont
   }
   const wire::GroupHistory& history = container->get_history(replica.group);
   storage::SalvageRequest request{std::move(epochs), history.digest_floor()};
-  request.is_record_stream = is_record_stream;
   for (const auto& commit : history.digests()) {
     request.commit_digests[commit.epoch()] = decode_digest(commit.digest());
   }
@@ -85,76 +82,22 @@ Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& cont
 }
 
 Task<Result<Salvager::Copy>> Salvager::salvage_replica(ReplicaId replica) {
-  std::vector<uint32_t> awaited_servers;  // By the first merge or a proof.
-  std::optional<wire::AcceptLossRequest> acceptance;
+  Attempt attempt{replica};
   if (MissingData* const missing = find_or_null(context_.missing_data, replica)) {
-    acceptance = std::exchange(missing->acceptance, {});
+    attempt.acceptance = std::exchange(missing->acceptance, {});
   }
-  // A member that is repaired meanwhile makes the proofs fail, so the first merge follows them
-  // again. Only that merge applies an acceptance, since a file can have returned after the report.
-  for (bool has_tried_proofs = false;; has_tried_proofs = true) {
-    Attempt attempt{replica};
-    if (has_tried_proofs && awaited_servers.empty()) attempt.acceptance = acceptance;
-    Result<Copy> copy = co_await run_attempt(attempt);
-    if (!copy.is_ok() || attempt.loss.extents.empty()) co_return copy;
-    if (copy->import) {
-      context_.increment_metric("accepted_losses_total");
-      co_return copy;
-    }
-    if (has_tried_proofs || (!attempt.loss.has_gaps && !acceptance)) {
-      if (attempt.awaited_servers.empty()) attempt.awaited_servers = awaited_servers;
-      co_return report_loss(attempt, attempt.loss);
-    }
-    // Gaps can overlap although each record has an intact copy. Any member's digests may prove
-    // that. A proof that ends with an error has decided nothing, so no loss follows from it.
-    for (std::deque proofs = storage::list_full_proofs(attempt.streams.size() + 1);
-         attempt.loss.has_gaps && !proofs.empty(); proofs.pop_front()) {
-      Attempt proof{replica, proofs.front(), /*omits_payloads=*/true};
-      Result<Copy> index_copy = co_await run_attempt(proof);
-      CO_RETURN_IF_ERROR(index_copy);
-      if (index_copy->import) {
-        index_copy->import.reset();
-        co_return co_await copy_proven_union(replica, proofs.front());
-      }
-      std::ranges::copy(proof.partial_proofs, std::back_inserter(proofs));
-      if (awaited_servers.empty()) awaited_servers = proof.awaited_servers;
-    }
-    if (awaited_servers.empty()) awaited_servers = attempt.awaited_servers;
-  }
-}
-
-Task<Result<Salvager::Copy>> Salvager::copy_proven_union(ReplicaId replica,
-                                                         storage::ProofSources sources) {
-  Attempt attempt{replica, sources};
-  Result<Copy> copy = co_await run_attempt(attempt);
-  // `loss accept` waits for the end of a report, so that follows the installation if there is one.
-  if (copy.is_ok() && copy->import) co_return copy;
-  context_.missing_data.erase(replica);
-  if (copy.status().code() == ErrorCode::kNoSpace) {
-    co_return make_error(ErrorCode::kNoSpace, "the damaged copies together have all data, but: {}",
-                         copy.status().message());
-  }
-  CO_RETURN_IF_ERROR(copy);
-  co_return Status(ErrorCode::kUnavailable, "a member's copy changed during the salvage");
-}
-
-Task<Result<Salvager::Copy>> Salvager::run_attempt(Attempt& attempt) {
-  const ReplicaId replica = attempt.replica;
   const ContainerState* container = context_.cluster.find_container(replica.container);
   if (container == nullptr) {
     co_return make_error(ErrorCode::kNotFound, "container {} does not exist", replica.container);
   }
-  attempt.epochs = list_distinct_views(*container, replica.group);
-  const std::vector<EpochNumber>& epochs = attempt.epochs;
-  const bool is_record_stream = attempt.proof_sources.has_value();
-  auto local_stream = open_salvage_stream(context_, replica, epochs, is_record_stream);
+  const std::vector<EpochNumber> epochs = list_distinct_views(*container, replica.group);
+  auto local_stream = open_salvage_stream(context_, replica, epochs);
   CO_RETURN_IF_ERROR(local_stream);
   attempt.local_stream = *std::move(local_stream);
   wire::Message request;
   request.mutable_open_transfer()->set_container(replica.container.value);
   request.mutable_open_transfer()->set_group(replica.group.value);
   request.mutable_open_transfer()->mutable_salvage_epochs()->Add(epochs.begin(), epochs.end());
-  request.mutable_open_transfer()->set_is_record_stream(is_record_stream);
   co_await open_streams(attempt, request);
 
   TaskScope tasks;
@@ -162,10 +105,7 @@ Task<Result<Salvager::Copy>> Salvager::run_attempt(Attempt& attempt) {
   for (const Stream& stream : attempt.streams) {
     tasks.spawn(keep_stream_open(context_, peers_, stream.server, stream.transfer_id));
   }
-  Task<Result<Copy>> merge = attempt.proof_sources
-                                 ? merge_record_streams(attempt, *attempt.proof_sources)
-                                 : merge_streams(attempt);
-  Result<Copy> copy = co_await merge;
+  Result<Copy> copy = co_await merge_streams(attempt);
   attempt.local_stream.reset();
   attempt.large_input_permit.reset();
   for (const Stream& stream : attempt.streams) {
@@ -241,25 +181,6 @@ std::vector<storage::SalvageMerger::PartReader> Salvager::make_readers(Attempt& 
   return readers;
 }
 
-Task<Result<Salvager::Copy>> Salvager::merge_record_streams(Attempt& attempt,
-                                                            storage::ProofSources sources) {
-  std::vector<storage::SalvageMerger::PartReader> readers = make_readers(attempt);
-  if (sources.reference_index >= readers.size()) co_return Copy();
-  storage::RecordMerger merger(attempt.replica.group, attempt.epochs, std::move(readers), sources);
-  const storage::TransferRange range = attempt.local_stream->get_range();
-  Copy copy{context_.store.open_import(attempt.replica, range), range.through_epoch};
-  if (attempt.omits_payloads) copy.import->omit_payloads();
-  const Result<bool> is_complete =
-      co_await merger.import_records(*copy.import, context_.limits.part_bytes);
-  CO_RETURN_IF_ERROR(is_complete);
-  if (!*is_complete) {
-    attempt.partial_proofs = merger.list_partial_proofs();
-    co_return Copy();
-  }
-  if (!attempt.omits_payloads) context_.increment_metric("salvages_by_digest_total");
-  co_return copy;
-}
-
 Task<Result<Salvager::Copy>> Salvager::merge_streams(Attempt& attempt) {
   const ReplicaId replica = attempt.replica;
   const size_t part_bytes = context_.limits.part_bytes;
@@ -281,20 +202,32 @@ Task<Result<Salvager::Copy>> Salvager::merge_streams(Attempt& attempt) {
   const storage::SalvageLoss& loss = merger.get_loss();
   const storage::TransferRange range = attempt.local_stream->get_range();
   Copy copy{context_.store.open_import(replica, range), range.through_epoch};
+  Status import_status;
   // The whole extent of a loss matters only once every member has answered.
   while (loss.extents.empty() || attempt.awaited_servers.empty()) {
     const Result<Buffer> part = co_await merger.read_part(part_bytes);
     CO_RETURN_IF_ERROR(part);
     if (part->empty()) break;
     if (!loss.extents.empty() && !acceptance) copy.import.reset();
-    if (copy.import) CO_RETURN_IF_ERROR(co_await copy.import->add_part(*part));
+    if (copy.import) import_status = co_await copy.import->add_part(*part);
+    // A loss can appear at any key, and a lack of space must not hide it from the operator.
+    if (import_status.code() == ErrorCode::kNoSpace) {
+      copy.import.reset();
+    } else {
+      CO_RETURN_IF_ERROR(import_status);
+    }
     attempt.input_bytes = 0;
     attempt.large_input_permit.reset();
   }
-  attempt.loss = loss;
-  if (!loss.extents.empty() && (!acceptance || acceptance->fingerprint() != loss.fingerprint)) {
-    copy.import.reset();
+  if (loss.extents.empty()) {
+    // `loss accept` waits for the end of a report, so that follows the installation if there is
+    // one.
+    if (!import_status.is_ok()) context_.missing_data.erase(replica);
+  } else if (!acceptance || acceptance->fingerprint() != loss.fingerprint) {
+    co_return report_loss(attempt, loss);
   }
+  CO_RETURN_IF_ERROR(import_status);
+  if (!loss.extents.empty()) context_.increment_metric("accepted_losses_total");
   co_return copy;
 }
 

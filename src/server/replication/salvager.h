@@ -5,7 +5,7 @@
 
 #include "runtime/semaphore.h"
 #include "server/peer_client.h"
-#include "storage/salvage/record_merger.h"
+#include "storage/salvage/salvage_merger.h"
 
 namespace epochstore::server {
 
@@ -31,30 +31,21 @@ class Salvager {
   };
   struct Attempt {
     ReplicaId replica;
-    std::optional<storage::ProofSources> proof_sources;  // Set for a merge of record streams.
-    bool omits_payloads = false;                         // See storage::Import::omit_payloads().
-    std::vector<EpochNumber> epochs;
     std::unique_ptr<storage::Export> local_stream;
     std::vector<Stream> streams;
     std::vector<uint32_t> awaited_servers;
     size_t input_bytes = 0;  // Read since the last part was imported.
     std::optional<Semaphore::Permit> large_input_permit;
-    storage::SalvageLoss loss;
-    std::vector<storage::ProofSources> partial_proofs;  // To be tried, since this proof failed.
     std::optional<wire::AcceptLossRequest> acceptance;
   };
 
-  // The copy has no import if it would be incomplete, unless the operator has accepted that.
-  Task<Result<Copy>> run_attempt(Attempt& attempt);
-  // Repeats a successful proof with the payloads.
-  Task<Result<Copy>> copy_proven_union(ReplicaId replica, storage::ProofSources sources);
   Task<> open_streams(Attempt& attempt, const wire::Message& request);
   Task<Result<Buffer>> read_part(Stream& stream);
   // Runs `read`. Only one attempt at a time may hold the copies of a large value.
   Task<Result<Buffer>> admit_part(Attempt& attempt, Task<Result<Buffer>> read);
   std::vector<storage::SalvageMerger::PartReader> make_readers(Attempt& attempt);
+  // Fails with kDataLost if the copy would be incomplete, unless the operator has accepted that.
   Task<Result<Copy>> merge_streams(Attempt& attempt);
-  Task<Result<Copy>> merge_record_streams(Attempt& attempt, storage::ProofSources sources);
   Status report_loss(const Attempt& attempt, const storage::SalvageLoss& loss);
 
   ServerContext& context_;
@@ -67,7 +58,6 @@ class Salvager {
 // Opens this server's salvage stream, if its replica still has the views at `epochs`.
 Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& context,
                                                              ReplicaId replica,
-                                                             std::vector<EpochNumber> epochs,
-                                                             bool is_record_stream);
+                                                             std::vector<EpochNumber> epochs);
 
 }  // namespace epochstore::server

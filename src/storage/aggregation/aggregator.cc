@@ -14,7 +14,6 @@ constexpr auto kBusyCheckInterval = std::chrono::seconds(1);
 constexpr auto kRetryDelay = std::chrono::seconds(2);
 // A merge of small segments scans the others too only if that costs at most this much more.
 constexpr uint64_t kMaxScanRatio = 16;
-constexpr size_t kDigestStepEntryCount = 1024;
 
 }  // namespace
 
@@ -283,31 +282,7 @@ Task<Status> Aggregator::scan_replica(ReplicaId id, LivenessScan& scan, LiveSpac
   }
   context_.runtime.get_metrics().increment("storage_aggregated_record_count_total",
                                            static_cast<double>(scan.get_entry_count()));
-  if (!scan.get_views().empty()) co_await update_digests(id, replica, scan);
   co_return Status();
-}
-
-// The previous digests stay if the records above the last view, which are rare, cannot be digested.
-Task<> Aggregator::update_digests(ReplicaId id, const Replica& replica, const LivenessScan& scan) {
-  ReplicaDigests digests{.view_digest = scan.get_view_digest()};
-  KeyRange range = make_group_scan(id.group, AccessPattern::kBackgroundScan);
-  range.includes_superseded = true;
-  VersionCursor cursor(reader_, replica.segments, std::move(range), {scan.get_views().back() + 1});
-  for (KeyVersions versions; scan.get_views().back() < replica.state.installed_through;) {
-    const Result<bool> has_key = co_await cursor.read_next(versions, kDigestStepEntryCount);
-    if (!has_key.is_ok()) co_return;
-    if (!*has_key) break;
-    const uint64_t key_hash = compute_hash64(versions.sort_key);
-    for (const Entry& entry : versions.entries) {
-      // The order key may also be that of one of the records that were merged into it.
-      if (entry.kind == RecordKind::kWrite && entry.segment->may_have_unmarked_merges()) co_return;
-      digests.record_digest += hash_record_identity(key_hash, entry.kind, entry.order);
-    }
-    if (slicer_.add_cost(versions.entries.size() * WorkSlicer::kEntryCost)) {
-      co_await slicer_.start_next_slice();
-    }
-  }
-  table_.update_digests(id, replica, std::move(digests), scan.get_views());
 }
 
 bool Aggregator::apply_removal(const Removal& removal, SegmentList replacements) {

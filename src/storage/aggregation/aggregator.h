@@ -68,7 +68,6 @@ class Aggregator {
                                                         bool should_scan_all);
   Task<Status> scan_replica(ReplicaId id, LivenessScan& scan, LiveSpaceCounter* counter,
                             Compactor* compactor);
-  Task<> update_digests(ReplicaId id, const Replica& replica, const LivenessScan& scan);
   // Returns whether the replica was still the one that was scanned.
   bool apply_removal(const Removal& removal, SegmentList replacements);
 

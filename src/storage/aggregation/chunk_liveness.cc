@@ -35,7 +35,6 @@ Task<uint64_t> ChunkLiveness::evaluate_view(int view_index, EpochRange epochs,
       add_runs(*part);
       const uint64_t byte_count = visible_bytes_.get_byte_count();
       if (supplies_data(*part->entry)) {
-        digest_.add_chunk_bytes(epochs.last, *part->entry, hash_runs(part->runs));
         visible_bytes_.add_runs(part->runs);
         hidden_byte_count += byte_count + count_bytes(part->runs) - visible_bytes_.get_byte_count();
       } else {
@@ -55,7 +54,6 @@ Task<uint64_t> ChunkLiveness::evaluate_view(int view_index, EpochRange epochs,
   }
   finish_record(view_index);
   if (hidden_byte_count == 0) co_return 0;
-  digest_.add_hidden_count(epochs.last, hidden_byte_count);
   // The hidden bytes are taken to have the previous view's compression ratio.
   const uint64_t hidden_payload_bytes =
       previous_payload_bytes * hidden_byte_count / previous_byte_count;

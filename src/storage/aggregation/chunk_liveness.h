@@ -2,7 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "storage/aggregation/view_digest.h"
+#include "runtime/work_slicer.h"
 #include "storage/read/chunk_overlay.h"
 
 namespace epochstore::storage {
@@ -39,13 +39,11 @@ class ChunkLiveness {
 
   // `enclosing_runs` is one run. The other arguments outlive the object.
   ChunkLiveness(std::string_view sort_key, const ObjectRangeTombstones& object_versions,
-                const RunList& enclosing_runs, WorkSlicer& slicer, ViewDigestBuilder& digest,
-                Visitors visitors)
+                const RunList& enclosing_runs, WorkSlicer& slicer, Visitors visitors)
       : sort_key_(sort_key),
         object_versions_(object_versions),
         enclosing_runs_(enclosing_runs),
         slicer_(slicer),
-        digest_(digest),
         visitors_(visitors),
         visible_bytes_(enclosing_runs.front()) {}
 
@@ -75,7 +73,6 @@ class ChunkLiveness {
   const ObjectRangeTombstones& object_versions_;
   const RunList enclosing_runs_;
   WorkSlicer& slicer_;
-  ViewDigestBuilder& digest_;
   const Visitors visitors_;
   ByteSet visible_bytes_;  // Those that a kWrite or a kLostRegion supplies.
   uint64_t visible_payload_bytes_ = 0;

@@ -67,7 +67,6 @@ Task<Status> Compactor::add_key(GroupId group, const LiveKey& key) {
         std::min(min_source_epoch_, version.entry->kind == RecordKind::kWrite
                                         ? version.entry->segment->get_min_source_epoch()
                                         : version.entry->order.epoch);
-    may_have_unmarked_merges_ |= version.entry->segment->may_have_unmarked_merges();
     size_t index = queued_count_;
     if (is_mergeable(key, version)) {
       index = merge_indexes.emplace(version.view_index, index).first->second;
@@ -95,10 +94,7 @@ Task<Status> Compactor::finish_outputs() {
   CO_RETURN_IF_ERROR(co_await copy_queued_versions());
   CO_RETURN_IF_ERROR(co_await sink_.finish());
   for (const auto& [group, segments] : sink_.get_segments()) {
-    for (const auto& segment : segments) {
-      segment->info.set_min_source_epoch(min_source_epoch_);
-      segment->info.set_has_only_marked_merges(!may_have_unmarked_merges_);
-    }
+    for (const auto& segment : segments) segment->info.set_min_source_epoch(min_source_epoch_);
   }
   co_return Status();
 }
@@ -116,8 +112,8 @@ Task<> Compactor::add_trimmed_write(std::string_view sort_key, const QueuedVersi
   }
 }
 
-// The live parts are disjoint from every other live part of their view, so they can all take an
-// order key above those of their last epoch.
+// The live parts are disjoint from every other live part of their view, so they can all take the
+// highest of their order keys.
 Task<Result<Buffer>> Compactor::assemble_records(std::span<Output> outputs) {
   ChunkAssembler assembler;
   std::vector<AssembledRecord> records;
@@ -130,18 +126,13 @@ Task<Result<Buffer>> Compactor::assemble_records(std::span<Output> outputs) {
     if (record.kind != RecordKind::kWrite) continue;
     std::vector<Run> pieces;
     const Entry* compressed_entry = nullptr;
-    ViewDigestBuilder digest;
-    digest.set_key(output.sort_key);
     for (const auto& [entry, live_region] : output.versions) {
       std::ignore = decode_region(live_region.empty() ? entry.region : live_region, part.runs);
       pieces.insert(pieces.end(), part.runs.begin(), part.runs.end());
       record.order = std::max(record.order, entry.order);
-      digest.add_chunk_bytes(entry.order.epoch, entry, hash_runs(part.runs));
       if (compressed_entry == nullptr && !entry.block_table.empty()) compressed_entry = &entry;
     }
     const RunList runs = unite_runs(std::move(pieces));
-    if (output.versions.size() > 1)
-      record.order = digest.make_merged_order(record.order.epoch, runs);
     record.region = copy_to_arena(encode_region(runs));
     records.push_back({&record, count_bytes(runs)});
     if (compressed_entry != nullptr) records.back().layout = choose_layout(*compressed_entry, runs);

@@ -82,7 +82,6 @@ class Compactor {
   WorkSlicer slicer_{context_.runtime};
   std::vector<Output> outputs_;  // Those past `queued_count_` only keep their memory for reuse.
   EpochNumber min_source_epoch_ = kMaxEpoch;  // Of the versions taken.
-  bool may_have_unmarked_merges_ = false;
   size_t queued_count_ = 0;
   size_t queued_bytes_ = 0;
   // What the queued entries point to. Their index blocks would take far more memory.

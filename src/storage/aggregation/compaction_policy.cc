@@ -42,6 +42,7 @@ struct SpaceTotals {
   double stored_bytes = 0;
   double user_bytes = 0;
   double rewritten_bytes = 0;
+  double index_copy_bytes = 0;  // Not part of the others.
 };
 
 SpaceTotals sum_analyzed_space(std::span<const SegmentUsage> usages) {
@@ -51,16 +52,23 @@ SpaceTotals sum_analyzed_space(std::span<const SegmentUsage> usages) {
     totals.stored_bytes += static_cast<double>(usage.segment->get_stored_bytes());
     totals.user_bytes += static_cast<double>(usage.live->user_bytes);
     totals.rewritten_bytes += static_cast<double>(usage.live->rewritten_bytes);
+    totals.index_copy_bytes += static_cast<double>(usage.segment->get_index_copy().get_size());
   }
   return totals;
 }
 
+// The target includes the index copies where it can. If the indexes alone take the slack, no
+// compaction could meet a limit on the user bytes.
+double get_idle_space_limit(const SpaceTotals& totals) {
+  const double target_bytes = kIdleSpaceRatio * totals.user_bytes;
+  for (const double limit : {target_bytes - totals.index_copy_bytes, target_bytes}) {
+    if ((1 + kMinDeadFraction) * totals.rewritten_bytes < limit) return limit;
+  }
+  return kIdleSpaceRatio * totals.rewritten_bytes;
+}
+
 double get_space_limit(const StoreContext& context, const SpaceTotals& totals) {
-  // If the indexes alone take the slack, no compaction could meet a limit on the user bytes.
-  const bool can_meet_target =
-      (1 + kMinDeadFraction) * totals.rewritten_bytes < kIdleSpaceRatio * totals.user_bytes;
-  const double idle_limit =
-      kIdleSpaceRatio * (can_meet_target ? totals.user_bytes : totals.rewritten_bytes);
+  const double idle_limit = get_idle_space_limit(totals);
   if (context.has_space_shortage()) return (1 + kMinDeadFraction) * totals.rewritten_bytes;
   if (is_nearly_full(context)) {
     return std::min(idle_limit, kFullDiskSpaceRatio * totals.rewritten_bytes);

@@ -49,7 +49,10 @@ TEST_F(CompactionTest, GroupsShareDiskReads) {
   store_.wait_until_idle();
   simulation_.run_for(10s);
   EXPECT_EQ(store_.get_metric("storage_trimmed_records_total"), kGroupCount);
-  EXPECT_LT(store_.get_disk().get_read_count(), kGroupCount / 4);
+  // Each index copy reads a directory and its blocks.
+  EXPECT_LT(
+      store_.get_disk().get_read_count() - 2 * store_.get_metric("storage_index_copies_total"),
+      kGroupCount / 4);
   EXPECT_TRUE(list_unreadable_groups().empty());
 }
 

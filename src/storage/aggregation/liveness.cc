@@ -75,7 +75,6 @@ Task<Result<bool>> LivenessScan::read_next(LiveKey& key) {
   key.sort_key = versions_.sort_key;
   key.can_merge = object_versions_.is_empty();
   if (versions_.entries.empty()) co_return true;
-  digest_.set_key(key.sort_key);
   size_t entry_count = cursor_.is_divided() ? 0 : count_entries_per_replacement();
   if (entry_count > 1) {
     const bool are_disjoint = co_await region_cache_->are_disjoint(versions_, entry_count, slicer_);
@@ -83,9 +82,6 @@ Task<Result<bool>> LivenessScan::read_next(LiveKey& key) {
   }
   if (entry_count != 0) {
     evaluate_replacements(entry_count, key);
-    if (is_chunk_update(versions_.entries.front())) {
-      co_await digest_chunk_replacements(entry_count, key);
-    }
   } else {
     co_await evaluate_history(key);
   }
@@ -98,21 +94,10 @@ bool LivenessScan::is_live_loss(const Entry& range_tombstone) const {
   return view_index >= 0 && is_loss_visible(range_tombstone, object_versions_, views_[view_index]);
 }
 
-// Returns false if the scan of an earlier part of the current object has kept `range_tombstone`.
-bool LivenessScan::claim_range_tombstone(const Entry& range_tombstone) {
-  if (kept_range_tombstones_ == nullptr) return true;
-  const std::string& sort_key = object_versions_.get_versions().sort_key;
-  if (kept_range_tombstones_->sort_key != sort_key) *kept_range_tombstones_ = {sort_key};
-  return kept_range_tombstones_->records
-      .emplace(range_tombstone.kind, range_tombstone.order, range_tombstone.region)
-      .second;
-}
-
 void LivenessScan::finish_object(LiveKey& key) {
   const std::vector<Entry>& entries = object_versions_.get_versions().entries;
   key.sort_key = object_versions_.get_versions().sort_key;
   key.can_merge = false;
-  digest_.set_key(key.sort_key);
   // A tombstone also stays for its effect on a loss, or on an earlier box of its sender.
   const Entry* loss = nullptr;
   const Entry* box = nullptr;
@@ -132,7 +117,7 @@ void LivenessScan::finish_object(LiveKey& key) {
         is_live_loss(entry) && losses.emplace(entry.order.epoch, entry.region).second;
     const bool is_needed = is_range_tombstone_needed_[index] || is_first_loss;
     keep_or_drop_tombstone(LiveVersion::keep_whole(entry, get_view_index(entry.order.epoch)),
-                           is_needed && claim_range_tombstone(entry), key);
+                           is_needed, key);
   }
   finished_object_versions_ = std::exchange(object_versions_, {});
   has_lost_keys_ = false;
@@ -145,8 +130,6 @@ void LivenessScan::keep_range_tombstone(const Entry& range_tombstone) {
 
 void LivenessScan::keep_or_drop_tombstone(LiveVersion version, bool is_needed, LiveKey& key) {
   if (is_needed || version.view_index < 0) {
-    // Above a loss, a tombstone changes a view without hiding any stored data.
-    if (has_lost_keys_ && version.view_index >= 0) digest_.add_tombstone(*version.entry);
     has_live_tombstones_ = true;
     key.versions.push_back(std::move(version));
     return;
@@ -190,30 +173,12 @@ void LivenessScan::evaluate_replacements(size_t entry_count, LiveKey& key) {
       key.versions.push_back(LiveVersion::keep_whole(entry, view_index));
       if (view_index < 0) continue;
       held_bytes_[newer_view_index - 1] += entry.payload_bytes;
-      if (entry.kind == RecordKind::kPut) digest_.add_value(entry);
     }
     if (view_index < 0) continue;
     if (newer_view_index < std::ssize(views_)) key.overwrites.push_back({newer_view_index});
     newer_view_index = view_index;
   }
   std::ranges::reverse(key.overwrites);
-}
-
-// `key` is the result of evaluate_replacements(). Each replacement hides the next one in it.
-Task<> LivenessScan::digest_chunk_replacements(size_t entry_count, const LiveKey& key) {
-  for (size_t first_index = 0; first_index < entry_count; ++first_index) {
-    const uint64_t runs_hash =
-        co_await digest_.hash_region(versions_.entries[first_index].region, slicer_);
-    for (size_t index = first_index; index < key.versions.size(); index += entry_count) {
-      const LiveVersion& version = key.versions[index];
-      if (version.view_index < 0) continue;
-      const EpochNumber view_epoch = views_[version.view_index];
-      digest_.add_chunk_bytes(view_epoch, *version.entry, runs_hash);
-      if (index + entry_count < key.versions.size()) {
-        digest_.add_hidden_count(view_epoch, version.decoded_bytes);
-      }
-    }
-  }
 }
 
 // Returns the kPut or kLostValue that the view shows, or null. `previous_value` is that of the view
@@ -283,7 +248,7 @@ Task<> LivenessScan::evaluate_history(LiveKey& key) {
   std::optional<ChunkLiveness> chunk;
   const RunList runs = intersect_runs(get_enclosing_runs(entries), {cursor_.get_window()});
   if (!runs.empty()) {
-    chunk.emplace(versions_.sort_key, object_versions_, runs, slicer_, digest_,
+    chunk.emplace(versions_.sort_key, object_versions_, runs, slicer_,
                   ChunkLiveness::Visitors{add_version, keep_tombstone});
   }
   const Entry* value = nullptr;
@@ -293,10 +258,8 @@ Task<> LivenessScan::evaluate_history(LiveKey& key) {
     entries = entries.first(entries.size() - new_entries.size());
     const Entry* const previous_value =
         std::exchange(value, evaluate_value(view_index, new_entries, value, key));
-    if (value != previous_value) {
-      value != nullptr ? digest_.add_value(*value) : digest_.add_hidden_count(epochs.last, 1);
-      if (previous_value != nullptr) key.overwrites.push_back({view_index});
-    }
+    if (value != previous_value && previous_value != nullptr)
+      key.overwrites.push_back({view_index});
     if (chunk) {
       const auto visible_bytes = static_cast<double>(chunk->get_visible_payload_bytes());
       const uint64_t hidden_bytes = co_await chunk->evaluate_view(view_index, epochs, new_entries);

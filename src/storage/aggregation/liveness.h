@@ -47,12 +47,6 @@ class DisjointRegionCache {
   std::vector<uint64_t> hashes_;  // Direct-mapped; allocated at the first use.
 };
 
-// The erasing records of one object that the scans of its earlier keys have kept.
-struct KeptRangeTombstones {
-  std::string sort_key;
-  std::set<std::tuple<RecordKind, OrderKey, std::string /*region*/>> records;
-};
-
 // Scans one replica and decides which versions the preserved views need.
 //
 // A version that is hidden in the first view at or after its epoch is hidden in every later one. A
@@ -68,11 +62,6 @@ class LivenessScan {
                GroupId group, std::vector<EpochNumber> views,
                DisjointRegionCache* region_cache = nullptr);
 
-  // For a replica that is scanned in consecutive parts, each with all erasing records of its
-  // objects. `kept` passes from one scan to the next, so that their digests add up to the
-  // replica's.
-  void share_range_tombstones(KeptRangeTombstones& kept) { kept_range_tombstones_ = &kept; }
-
   // Replaces `key` with the next result, which may have no versions. An object's erasing records
   // follow its other keys, and a chunk with many versions has several results. Returns false at the
   // end.
@@ -84,14 +73,11 @@ class LivenessScan {
   const std::map<uint64_t, EpochNumber>& get_tombstone_epochs() const { return tombstone_epochs_; }
   // Per view, the payload bytes visible in it and in no later one.
   const std::vector<uint64_t>& get_held_bytes() const { return held_bytes_; }
-  const ViewDigest& get_view_digest() const { return digest_.get_digest(); }
-  const std::vector<EpochNumber>& get_views() const { return views_; }
 
  private:
   int get_view_index(EpochNumber epoch) const;
   size_t count_entries_per_replacement() const;
   void evaluate_replacements(size_t entry_count, LiveKey& key);
-  Task<> digest_chunk_replacements(size_t entry_count, const LiveKey& key);
   Task<> evaluate_history(LiveKey& key);
   const Entry* evaluate_value(int view_index, std::span<const Entry> new_entries,
                               const Entry* previous_value, LiveKey& key);
@@ -99,7 +85,6 @@ class LivenessScan {
   void keep_range_tombstone(const Entry& range_tombstone);
   void keep_or_drop_tombstone(LiveVersion version, bool is_needed, LiveKey& key);
   bool is_live_loss(const Entry& range_tombstone) const;
-  bool claim_range_tombstone(const Entry& range_tombstone);
   void finish_object(LiveKey& key);
 
   WorkSlicer& slicer_;
@@ -116,12 +101,10 @@ class LivenessScan {
   // The object has a kLostKeys record, so each tombstone may turn lost data into absent data.
   bool has_lost_keys_ = false;
   std::vector<bool> is_range_tombstone_needed_;  // Parallel to the entries of `object_versions_`.
-  KeptRangeTombstones* kept_range_tombstones_ = nullptr;
   bool has_live_tombstones_ = false;
   uint64_t entry_count_ = 0;
   std::map<uint64_t, EpochNumber> tombstone_epochs_;
   std::vector<uint64_t> held_bytes_;
-  ViewDigestBuilder digest_;
 };
 
 }  // namespace epochstore::storage

@@ -53,7 +53,7 @@ inline constexpr uint8_t kAdjacentFlag = 0x08;    // The offset is `payload_end`
 }
 
 [[gnu::always_inline]] inline void read_entry(ByteReader& reader, const EntryContext& previous,
-                                              Entry& entry) {
+                                              Entry& entry, bool is_index_copy = false) {
   const auto tag = reader.read_fixed<uint8_t>();
   const bool has_same_extent = (tag & kSameExtentFlag) != 0;
   const int kind = (tag & kKindMask) != 0 ? tag & kKindMask : reader.read_fixed<uint8_t>();
@@ -71,13 +71,14 @@ inline constexpr uint8_t kAdjacentFlag = 0x08;    // The offset is `payload_end`
     }
   }
   if ((tag & kInlineFlag) != 0) {
-    entry.inline_payload = reader.read_length_prefixed();
-    entry.payload_bytes = static_cast<uint32_t>(entry.inline_payload.size());
+    entry.payload_bytes = reader.read_varint<uint32_t>();
+    if (!is_index_copy) entry.inline_payload = reader.read_bytes(entry.payload_bytes);
     return;
   }
   entry.payload_offset =
       (tag & kAdjacentFlag) != 0 ? previous.payload_end : reader.read_short_varint();
   entry.payload_bytes = has_same_extent ? previous.payload_bytes : reader.read_varint<uint32_t>();
+  if (is_index_copy) return;
   entry.checksums = reader.read_bytes(get_checksum_bytes(entry.get_decoded_bytes()));
 }
 

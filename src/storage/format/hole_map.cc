@@ -20,7 +20,7 @@ bool is_hole(const std::string& hole_map, uint64_t extent_index) {
 // Returns the first index and the end index of the extents of `hole_map` that `entry` overlaps.
 std::pair<uint64_t, uint64_t> find_extents(const std::string& hole_map,
                                            const disk::SegmentInfo& info, const Entry& entry) {
-  if (hole_map.empty() || entry.payload_bytes == 0 || !entry.inline_payload.empty()) return {};
+  if (hole_map.empty() || is_inline_size(entry.payload_bytes)) return {};
   const uint64_t extent_bytes = get_extent_bytes(info);
   const uint64_t last_index = (entry.payload_offset + entry.payload_bytes - 1) / extent_bytes;
   return {entry.payload_offset / extent_bytes, std::min(last_index + 1, 8 * hole_map.size())};

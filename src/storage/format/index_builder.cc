@@ -34,8 +34,8 @@ class IndexEncoder::BlockEncoder {
     key_ = {};
   }
 
-  // The bytes of `slot` stay valid until finish(). Returns its hash_record_identity().
-  uint64_t add_entry(const IndexBuilder::Slot& slot) {
+  // The bytes of `slot` stay valid until finish().
+  void add_entry(const IndexBuilder::Slot& slot) {
     const std::string_view key = slot.get_key();
     const std::string_view body = slot.get_body();
     size_t common_bytes = std::exchange(prefix_common_bytes_, kObjectPrefixBytes);
@@ -69,9 +69,7 @@ class IndexEncoder::BlockEncoder {
     output = write_entry(output, entry, may_omit_fields ? &context_ : nullptr);
     context_.add_entry(entry);
     block_bytes_ = static_cast<size_t>(output - block_.data());
-    const uint64_t hash = hash_record_identity(key_hashes_.back(), entry.kind, entry.order);
     if (block_bytes_ >= kBlockBytes) finish_block();
-    return hash;
   }
 
   std::string finish(uint64_t index_offset, disk::SegmentInfo& info) {
@@ -266,9 +264,8 @@ size_t IndexEncoder::encode_prefix(uint32_t prefix_index) {
   }
   if (items_.size() > 1) builder_.sort_items(items_, 0);
   blocks_->set_prefix(prefix.group, prefix.object);
-  uint64_t& record_digest = record_digests_[prefix.group];
   for (const IndexBuilder::SortItem& item : items_) {
-    record_digest += blocks_->add_entry(builder_.slots_[item.slot_index]);
+    blocks_->add_entry(builder_.slots_[item.slot_index]);
     positions_[item.slot_index] = next_position_++;
   }
   return items_.size();

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -99,8 +98,6 @@ class IndexEncoder {
   // After finish(): for each record in the order of addition, the count of its group's entries
   // that precede it in the index.
   const std::vector<uint32_t>& get_positions() const { return positions_; }
-  // After finish(); see hash_record_identity().
-  const std::map<GroupId, uint64_t>& get_record_digests() const { return record_digests_; }
 
  private:
   class BlockEncoder;
@@ -115,7 +112,6 @@ class IndexEncoder {
   std::vector<uint32_t> prefix_offsets_;      // Into `slot_indexes_`.
   std::vector<IndexBuilder::SortItem> items_;
   std::vector<uint32_t> positions_;
-  std::map<GroupId, uint64_t> record_digests_;
   std::optional<GroupId> group_;
   uint32_t group_count_ = 0;
   uint32_t next_position_ = 0;

@@ -83,7 +83,8 @@ bool may_contain_key(std::string_view filter, uint64_t key_hash) {
   return has_bits(0, kFirstProbeCount) && has_bits(kFirstProbeCount, kFilterProbeCount);
 }
 
-BlockDecoder::BlockDecoder(std::string_view block, std::string_view start_key) {
+BlockDecoder::BlockDecoder(std::string_view block, std::string_view start_key, bool is_index_copy)
+    : is_index_copy_(is_index_copy) {
   constexpr size_t kFieldBytes = sizeof(uint32_t);
   const auto get_field = [&](size_t offset) {
     return ByteReader(block.substr(offset)).read_fixed<uint32_t>();
@@ -115,7 +116,7 @@ bool BlockDecoder::read_next() {
   key_.append(reader_.read_length_prefixed());
   // A local copy stays in registers.
   ByteReader reader = reader_;
-  read_entry(reader, context_, entry_);
+  read_entry(reader, context_, entry_, is_index_copy_);
   reader_ = reader;
   context_.add_entry(entry_);
   if (key_.size() < kObjectPrefixBytes || entry_.payload_offset > INT64_MAX) reader_.set_failed();

@@ -129,19 +129,6 @@ inline bool updates_key(RecordKind kind) {
          kind == RecordKind::kLostValue;
 }
 
-// The finalizer of SplitMix64.
-inline uint64_t mix_bits(uint64_t word) {
-  word = (word ^ word >> 30) * 0xbf58476d1ce4e5b9;
-  word = (word ^ word >> 27) * 0x94d049bb133111eb;
-  return word ^ word >> 31;
-}
-
-// A record digest is the sum of these. `key_hash` is compute_hash64() of the sort key.
-inline uint64_t hash_record_identity(uint64_t key_hash, RecordKind kind, const OrderKey& order) {
-  const uint64_t sender = uint64_t{order.rank} << 8 | static_cast<uint8_t>(kind);
-  return mix_bits(mix_bits(mix_bits(key_hash + order.epoch) + sender) + order.sequence);
-}
-
 // The space that a version is taken to occupy, for pacing writes.
 inline uint64_t get_entry_cost(std::string_view sort_key, uint64_t payload_bytes) {
   return sort_key.size() - kObjectPrefixBytes + 16 + payload_bytes;
@@ -159,19 +146,23 @@ class BlockDecoder {
  public:
   BlockDecoder() = default;
   // Starts at or shortly before the first entry whose key is not below `start_key`.
-  BlockDecoder(std::string_view block, std::string_view start_key);
+  // The entries of an index copy have no `inline_payload` and no `checksums`.
+  BlockDecoder(std::string_view block, std::string_view start_key, bool is_index_copy = false);
 
   // Returns false at the end of the block, or if it is malformed.
   bool read_next();
   bool has_failed() const { return reader_.has_failed(); }
   const std::string& get_key() const { return key_; }
   const Entry& get_entry() const { return entry_; }
+  // The encoding of the entries that read_next() has yet to return.
+  std::string_view get_remaining_entries() const { return reader_.get_remaining(); }
 
  private:
   ByteReader reader_{{}};
   std::string key_;
   Entry entry_;
   EntryContext context_;
+  bool is_index_copy_ = false;
 };
 
 }  // namespace epochstore::storage

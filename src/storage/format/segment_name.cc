@@ -6,11 +6,13 @@
 
 namespace epochstore::storage {
 
-std::string format_segment_name(uint64_t id, ContainerId container, EpochNumber batch_epoch) {
-  return fmt::format("{}-{}-{}.segment", id, container.value, batch_epoch);
+std::string format_segment_name(uint64_t id, ContainerId container, EpochNumber batch_epoch,
+                                std::string_view suffix) {
+  return fmt::format("{}-{}-{}{}", id, container.value, batch_epoch, suffix);
 }
 
-std::optional<disk::SegmentInfo> parse_segment_name(const std::string& name) {
+std::optional<disk::SegmentInfo> parse_segment_name(const std::string& name,
+                                                    std::string_view suffix) {
   const char* position = name.data();
   const char* const end = position + name.size();
   const auto parse_number = [&] {
@@ -24,7 +26,7 @@ std::optional<disk::SegmentInfo> parse_segment_name(const std::string& name) {
   info.set_container(parse_number());
   info.set_batch_epoch(parse_number());
   const std::string expected_name =
-      format_segment_name(info.id(), ContainerId(info.container()), info.batch_epoch());
+      format_segment_name(info.id(), ContainerId(info.container()), info.batch_epoch(), suffix);
   return name == expected_name ? std::optional(info) : std::nullopt;
 }
 

@@ -110,14 +110,10 @@ void TransferPartBuilder::add_record(std::string_view sort_key, Record record,
     record.payload = compressed->payload.view();
     record.block_table = compressed->block_table;
   }
-  add_record({sort_key, record});
-}
-
-void TransferPartBuilder::add_record(const TransferRecord& transferred) {
-  const auto& [sort_key, record, form] = transferred;
   const size_t offset = records_.size();
   records_.resize(offset + get_max_encoded_bytes(sort_key, record));
-  records_.resize(write_record(records_.data() + offset, sort_key, record, form) - records_.data());
+  records_.resize(write_record(records_.data() + offset, sort_key, record, RecordForm::kWhole) -
+                  records_.data());
 }
 
 Buffer TransferPartBuilder::take_part() {

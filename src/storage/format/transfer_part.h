@@ -37,7 +37,6 @@ class TransferPartBuilder {
   // With a `layout`, compresses the payload of `record`, which must not be compressed yet.
   void add_record(std::string_view sort_key, Record record,
                   const std::optional<ElementLayout>& layout = std::nullopt);
-  void add_record(const TransferRecord& transferred);
   size_t get_size() const { return records_.size(); }
   // Leaves the builder empty. The part is not empty even if it has no record.
   Buffer take_part();

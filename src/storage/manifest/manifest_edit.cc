@@ -21,10 +21,6 @@ SegmentIdSet apply_replica_edits(disk::Manifest& history, disk::Manifest& snapsh
   for (disk::Manifest::Replica& entry : *history.mutable_replicas()) {
     ReplicaHistory& replica = replicas[{entry.container(), entry.group()}];
     if (entry.is_cleared()) replica = {};
-    if (replica.last_entry != nullptr && replica.last_entry->has_view_digest() &&
-        !entry.has_view_digest()) {
-      entry.mutable_view_digest()->Swap(replica.last_entry->mutable_view_digest());
-    }
     replica.last_entry = &entry;
     replica.added_segments.insert(replica.added_segments.end(), entry.segments().begin(),
                                   entry.segments().end());

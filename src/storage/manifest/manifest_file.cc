@@ -15,7 +15,7 @@
 namespace epochstore::storage {
 namespace {
 
-constexpr uint32_t kStorageVersion = 6;
+constexpr uint32_t kStorageVersion = 7;
 constexpr uint32_t kMinStorageVersion = 3;
 constexpr size_t kSequenceBytes = 8;
 constexpr size_t kHeaderBytes = kDiskFrameHeaderBytes + kSequenceBytes;

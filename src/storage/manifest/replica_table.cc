@@ -5,8 +5,8 @@
 
 #include "common/error.h"
 #include "common/lookup.h"
-#include "storage/format/epoch_runs.h"
 #include "storage/format/hole_map.h"
+#include "storage/format/segment_name.h"
 
 namespace epochstore::storage {
 namespace {
@@ -30,6 +30,10 @@ uint64_t estimate_saved_bytes(const Segment& segment) {
   return static_cast<uint64_t>(stored_fraction * static_cast<double>(segment.info.saved_bytes()));
 }
 
+void count_deletion(const StoreContext& context, std::string_view file_name) {
+  if (file_name.ends_with(kSegmentSuffix)) context.count_event("storage_deleted_segments_total");
+}
+
 void add_segment_entry(disk::SegmentInfo info, bool has_pending_batches, disk::Manifest& manifest) {
   disk::Manifest::Segment& stored = *manifest.add_segments();
   *stored.mutable_info() = std::move(info);
@@ -43,22 +47,16 @@ void add_metadata_entry(const std::string& key, const std::string& value,
   stored.set_value(value);
 }
 
-}  // namespace
-
+// Omits the segments.
 void encode_replica_state(ReplicaId id, const Replica& replica, disk::Manifest::Replica& stored) {
   stored.set_container(id.container.value);
   stored.set_group(id.group.value);
   stored.set_installed_through(replica.state.installed_through);
   stored.set_tombstone_horizon(replica.tombstone_horizon);
   stored.set_is_damaged(replica.state.is_damaged);
-  if (replica.undigested_epoch != 0 || replica.state.installed_through == 0) return;
-  const auto& [epochs, view_digest, record_digest] = replica.digests;
-  stored.set_record_digest(record_digest);
-  if (epochs.empty()) return;
-  stored.mutable_view_digest()->set_epoch_runs(epochs);
-  stored.mutable_view_digest()->set_visibility(view_digest.visibility);
-  stored.mutable_view_digest()->set_provenance(view_digest.provenance);
 }
+
+}  // namespace
 
 Task<Result<disk::Manifest>> ReplicaTable::load_manifest(const std::vector<FileInfo>& files) {
   Result<disk::Manifest> manifest = co_await manifest_file_.load_manifest(files);
@@ -147,48 +145,13 @@ const Replica& ReplicaTable::create_replica(ReplicaId id) {
 }
 
 void ReplicaTable::set_state(ReplicaId id, const ReplicaState& state) {
-  Replica& replica = change_replica(id);
-  replica.state = state;
-  replica.undigested_epoch = state.installed_through;
+  change_replica(id).state = state;
 }
 
-void ReplicaTable::set_installed_through(ReplicaId id, EpochNumber epoch,
-                                         std::optional<uint64_t> record_digest) {
+void ReplicaTable::set_installed_through(ReplicaId id, EpochNumber epoch) {
   Replica& replica = change_replica(id);
   EPOCHSTORE_CHECK(epoch >= replica.state.installed_through);
   replica.state.installed_through = epoch;
-  replica.digests.record_digest += record_digest.value_or(0);
-  if (!record_digest) replica.undigested_epoch = epoch;
-}
-
-void ReplicaTable::restore_digests(ReplicaId id, const disk::Manifest::Replica& stored) {
-  if (!stored.has_record_digest()) return;
-  const disk::Manifest::ViewDigest& views = stored.view_digest();
-  Replica& replica = change_replica(id);
-  replica.undigested_epoch = 0;
-  replica.digests = {
-      views.epoch_runs(), {views.visibility(), views.provenance()}, stored.record_digest()};
-}
-
-void ReplicaTable::update_digests(ReplicaId id, const Replica& scanned, ReplicaDigests digests,
-                                  std::span<const EpochNumber> view_epochs) {
-  const auto position = replicas_.find(id);
-  if (position == replicas_.end()) return;
-  Replica& replica = position->second;
-  if (replica.generation != scanned.generation ||
-      replica.undigested_epoch > scanned.state.installed_through) {
-    return;
-  }
-  digests.epoch_runs = take_epoch_runs(view_epochs);
-  digests.record_digest += replica.digests.record_digest - scanned.digests.record_digest;
-  replica.has_unwritten_view_digest |= digests.epoch_runs != replica.digests.epoch_runs ||
-                                       digests.view_digest != replica.digests.view_digest;
-  replica.digests = std::move(digests);
-  // The durable digests can have become unusable, by the release of a view that they do not list.
-  if (std::exchange(replica.undigested_epoch, 0) != 0 ||
-      (!view_epochs.empty() && replica.has_unwritten_view_digest)) {
-    change_replica(id).has_unwritten_view_digest = true;
-  }
 }
 
 void ReplicaTable::raise_tombstone_horizon(ReplicaId id, EpochNumber epoch) {
@@ -198,6 +161,7 @@ void ReplicaTable::raise_tombstone_horizon(ReplicaId id, EpochNumber epoch) {
 
 void ReplicaTable::describe_segment(const std::shared_ptr<Segment>& segment) {
   EPOCHSTORE_CHECK(segment->is_durable());
+  if (context_.on_listed_segment) context_.on_listed_segment(segment);
   const uint64_t segment_id = segment->info.id();
   if (changes_.segments.try_emplace(segment_id, segment->info).second &&
       segment->has_pending_groups()) {
@@ -243,7 +207,6 @@ void ReplicaTable::clear_replica(ReplicaId id) {
   }
   replica = {.state = replica.state, .generation = next_generation_++};
   replica.state.is_damaged = false;
-  replica.undigested_epoch = replica.state.installed_through;
   disk::Manifest::Replica& change = changes_.replicas.at(id);
   change.Clear();
   change.set_is_cleared(true);
@@ -327,6 +290,7 @@ void ReplicaTable::replace_segment(const Segment& segment,
   installed.segment = successor.get();
   update_byte_counts(installed);
   changes_.segments[successor->info.id()] = successor->info;
+  if (context_.on_listed_segment) context_.on_listed_segment(successor);
 }
 
 void ReplicaTable::release_file(ReleasedFile file) {
@@ -481,9 +445,6 @@ disk::Manifest ReplicaTable::take_edit() {
   for (auto& [id, change] : changes.replicas) {
     change.set_is_dropped(!replicas_.contains(id));
     encode_replica_state(id, get_replica(id), change);
-    if (!change.is_dropped() && !std::exchange(replicas_.at(id).has_unwritten_view_digest, false)) {
-      change.clear_view_digest();
-    }
     *edit.add_replicas() = std::move(change);
   }
   for (const std::string& key : changes.metadata_keys) {
@@ -571,7 +532,7 @@ Task<> ReplicaTable::delete_file(const ReleasedFile& file) {
   const Status status = co_await context_.disk.remove_file(file.name);
   const bool is_absent = status.is_ok() || status.code() == ErrorCode::kNotFound;
   if (is_absent) context_.space.record_release(file.size);
-  if (status.is_ok()) co_return context_.count_event("storage_deleted_segments_total");
+  if (status.is_ok()) co_return count_deletion(context_, file.name);
   // Also after kNotFound, since an abandoned writer's creation of the file may still be in flight.
   if (undeleted_files_.size() == kMaxUndeletedFileCount) co_return;
   undeleted_files_.push_back({file.name, is_absent ? 0 : file.size});
@@ -589,7 +550,7 @@ Task<> ReplicaTable::retry_deletions() {
       is_absent = status.is_ok() || status.code() == ErrorCode::kNotFound;
       if (is_absent) context_.space.record_release(file.size);
       if (!is_absent) undeleted_files_.push_back(file);
-      if (status.is_ok()) context_.count_event("storage_deleted_segments_total");
+      if (status.is_ok()) count_deletion(context_, file.name);
     }
   }
 }

@@ -9,29 +9,13 @@
 
 namespace epochstore::storage {
 
-// What a replica held while it was intact, with which a salvage proves that it has found all of it.
-struct ReplicaDigests {
-  // The views that aggregation last preserved. Those that do not fit are taken to be still
-  // retained.
-  std::string epoch_runs;
-  ViewDigest view_digest;
-  uint64_t record_digest = 0;  // Of the later epochs; see hash_record_identity().
-};
-
 struct Replica {
   ReplicaState state;
   EpochNumber tombstone_horizon = 0;
   SegmentList segments;  // Those whose records of this group are installed.
   // Changes when the replica is dropped or replaced, which voids work in progress on it.
   uint64_t generation = 0;
-  ReplicaDigests digests;
-  // Unless it is 0, `digests` are invalid, since they omit records of up to this epoch.
-  EpochNumber undigested_epoch = 0;
-  bool has_unwritten_view_digest = false;
 };
-
-// Omits the segments.
-void encode_replica_state(ReplicaId id, const Replica& replica, disk::Manifest::Replica& stored);
 
 struct SegmentBytes {
   uint64_t stored_bytes = 0;
@@ -69,11 +53,7 @@ class ReplicaTable {
   // These create the replica if needed. All changes of one loop step become durable together.
   const Replica& create_replica(ReplicaId id);
   void set_state(ReplicaId id, const ReplicaState& state);
-  // `record_digest` is that of the added epochs, if it is known.
-  void set_installed_through(ReplicaId id, EpochNumber epoch,
-                             std::optional<uint64_t> record_digest = std::nullopt);
-  // Follows set_state(), which invalidates the digests.
-  void restore_digests(ReplicaId id, const disk::Manifest::Replica& stored);
+  void set_installed_through(ReplicaId id, EpochNumber epoch);
   void raise_tombstone_horizon(ReplicaId id, EpochNumber epoch);
   void add_segments(ReplicaId id, SegmentList segments);
   void remove_segments(ReplicaId id, const std::set<uint64_t>& segment_ids);
@@ -81,11 +61,6 @@ class ReplicaTable {
   void clear_replica(ReplicaId id);
 
   void drop_replica(ReplicaId id);
-  // `digests` describe `scanned`, an earlier copy of the replica. Valid digests remain true, so
-  // their replacement becomes durable only with the replica's next change, if all `view_epochs`
-  // fit.
-  void update_digests(ReplicaId id, const Replica& scanned, ReplicaDigests digests,
-                      std::span<const EpochNumber> view_epochs);
   // Flags the replica if `status` is kCorruption and `generation` is still current.
   void check_for_damage(ReplicaId id, uint64_t generation, const Status& status);
 

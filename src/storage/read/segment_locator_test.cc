@@ -93,8 +93,8 @@ TEST(SegmentLocatorTest, ReadsProbeOneOf1800SegmentsPerEpoch) {
     fixture.commit_chunks(1);
     EXPECT_LE(fixture.check_random_reads(5, 100), 5);
     const double final_bytes = fixture.store.get_metric("storage_written_bytes_total");
-    // A segment of 12 KiB, and an edit of one block in each manifest file.
-    if (final_bytes - initial_bytes != (12 << 10) + 2 * kDiskBlockBytes) ++snapshot_count;
+    // A segment of 12 KiB, and one block each for its index copy and the two manifest edits.
+    if (final_bytes - initial_bytes != (12 << 10) + 3 * kDiskBlockBytes) ++snapshot_count;
   }
   EXPECT_LE(snapshot_count, 1) << "only a commit that fills the edit log writes a snapshot";
 

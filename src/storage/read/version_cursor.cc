@@ -101,7 +101,8 @@ Task<Status> VersionCursor::load_next_block(Source& source) {
     source.block = std::move(source.prefetched_blocks.back());
     source.prefetched_blocks.pop_back();
   }
-  source.decoder = BlockDecoder(source.block.view(), range_.start_key);
+  source.decoder =
+      BlockDecoder(source.block.view(), range_.start_key, source.segment->is_index_copy());
   co_return Status();
 }
 
@@ -160,8 +161,7 @@ Task<Result<bool>> VersionCursor::read_next(KeyVersions& versions, size_t max_co
     if (versions.entries.empty()) versions.sort_key = source.decoder.get_key();
     if (const Entry& entry = source.decoder.get_entry();
         is_selected(source.decoder.get_key(), entry, *source.segment, epochs_) &&
-        (versions.entries.empty() || range_.includes_superseded ||
-         !is_superseded_by(entry, versions.entries.back()))) {
+        (versions.entries.empty() || !is_superseded_by(entry, versions.entries.back()))) {
       versions.entries.push_back(entry);
       versions.entries.back().segment = source.segment;
       add_block(source.block, versions.blocks, block_count);

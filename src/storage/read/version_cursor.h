@@ -29,7 +29,6 @@ struct KeyRange {
   std::string start_key;  // Inclusive; not below `prefix`.
   AccessPattern pattern = AccessPattern::kLookup;
   const BlockSet* skipped_blocks = nullptr;  // Unreadable ones; only with kLookup.
-  bool includes_superseded = false;          // See is_superseded_by().
 };
 
 // Inclusive.

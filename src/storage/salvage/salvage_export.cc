@@ -6,10 +6,12 @@
 #include "storage/read/chunk_assembler.h"
 #include "storage/read/visibility.h"
 #include "storage/read/windowed_cursor.h"
-#include "storage/salvage/stepwise_export.h"
+#include "storage/salvage/gap_finder.h"
 
 namespace epochstore::storage {
 namespace {
+
+constexpr size_t kStepsPerYield = 1024;
 
 RunList unite_part_runs(std::span<const VisiblePart> parts) {
   std::vector<Run> pieces;
@@ -39,11 +41,41 @@ std::vector<VisiblePart> split_into_pieces(const VisiblePart& part) {
   return pieces;
 }
 
-class SalvageExport final : public StepwiseExport {
+class SalvageExport final : public Export {
  public:
-  using StepwiseExport::StepwiseExport;
+  SalvageExport(Runtime& runtime, ReplicaReader source, const PendingBatches& pending,
+                const SalvageRequest& request)
+      : runtime_(runtime),
+        source_(std::move(source)),
+        epochs_(request.epochs),
+        gap_finder_(source_, pending, request) {
+    EPOCHSTORE_CHECK(!epochs_.empty() && std::ranges::is_sorted(epochs_));
+  }
+
+  TransferRange get_range() const override { return {0, epochs_.back(), epochs_.back()}; }
+  uint64_t get_estimated_bytes() const override {
+    return estimate_group_bytes(gap_finder_.get_segments());
+  }
+
+  Task<Result<Buffer>> read_part(size_t max_bytes) override {
+    // A part ends early after this long, so that slow reads of a damaged disk time out no request.
+    constexpr auto kMaxPartDuration = std::chrono::milliseconds(20);
+    if (is_finished_) co_return Buffer();
+    const Time deadline = runtime_.get_time() + kMaxPartDuration;
+    for (size_t step_count = 1;
+         !is_finished_ && part_.get_size() < max_bytes && runtime_.get_time() < deadline;
+         ++step_count) {
+      CO_RETURN_IF_ERROR(co_await source_.watch_for_damage(run_step()));
+      if (step_count % kStepsPerYield == 0) co_await runtime_.sleep_for({});
+    }
+    co_return part_.take_part();
+  }
 
  private:
+  KeyRange make_key_range(const std::string& prefix) const {
+    return {prefix, prefix, AccessPattern::kLookup, &gap_finder_.get_skipped_blocks()};
+  }
+
   // The epochs after the previous requested epoch, through `epochs_[index]`.
   EpochRange get_interval(size_t index) const {
     return {index == 0 ? 1 : epochs_[index - 1] + 1, epochs_[index]};
@@ -97,7 +129,8 @@ class SalvageExport final : public StepwiseExport {
     });
   }
 
-  Task<Status> run_step() override {
+  // Adds records to `part_`, or sets `is_finished_`.
+  Task<Status> run_step() {
     if (!gap_finder_.is_finished()) {
       if (const std::optional<Gap> gap = co_await gap_finder_.run_step()) add_gap(*gap);
     } else if (unsent_value_.begin != unsent_value_.end) {
@@ -271,6 +304,18 @@ class SalvageExport final : public StepwiseExport {
     return is_incomplete_epoch(epoch) ? epoch - 1 : epoch;
   }
 
+  // The written epoch with which an unreadable `part` is sent.
+  EpochNumber get_unreadable_epoch(const VisiblePart& part, EpochRange epochs) const {
+    const EpochNumber epoch = get_tentative_epoch(part, epochs);
+    return epoch != 0 ? epoch : part.entry->order.epoch;
+  }
+
+  void add_unreadable_runs(const RunList& runs, EpochNumber written_epoch, EpochRange epochs) {
+    add_record(
+        {.kind = RecordKind::kLostRegion, .order = {written_epoch}, .region = encode_region(runs)},
+        epochs, SalvageTag::kUnreadable);
+  }
+
   // Adds one kWrite with the data of `parts`, unless some of it is unreadable. All `parts` have the
   // same get_tentative_epoch().
   Task<bool> add_write(std::span<const VisiblePart> parts, EpochRange epochs) {
@@ -298,11 +343,7 @@ class SalvageExport final : public StepwiseExport {
     united.runs = unite_part_runs(pieces);
     if (co_await add_write({&united, 1}, epochs)) co_return;
     if (pieces.size() == 1) {
-      const EpochNumber epoch = get_tentative_epoch(part, epochs);
-      co_return add_record({.kind = RecordKind::kLostRegion,
-                            .order = {epoch != 0 ? epoch : part.entry->order.epoch},
-                            .region = encode_region(united.runs)},
-                           epochs, SalvageTag::kUnreadable);
+      co_return add_unreadable_runs(united.runs, get_unreadable_epoch(part, epochs), epochs);
     }
     co_await add_pieces(part, pieces.first(pieces.size() / 2), epochs);
     co_await add_pieces(part, pieces.subspan(pieces.size() / 2), epochs);
@@ -341,6 +382,7 @@ class SalvageExport final : public StepwiseExport {
     unsent_range_ = {window.get_end(), unsent_range_.length - window.length};
     std::map<EpochNumber, std::vector<VisiblePart>> writes;  // Both by tentative epoch.
     std::map<std::pair<EpochNumber, RecordKind>, std::vector<Run>> other_runs;
+    std::map<EpochNumber, std::vector<Run>> unreadable_runs;  // By get_unreadable_epoch().
     ChunkOverlay overlay(versions_.sort_key, object_versions_, epochs.last, {window},
                          &list_positions_);
     overlay.add_versions(
@@ -350,12 +392,17 @@ class SalvageExport final : public StepwiseExport {
       const Entry& entry = *part->entry;
       if (part->runs.empty() || !is_chunk_update(entry) || !is_sent_update(entry, epochs)) continue;
       const EpochNumber epoch = get_tentative_epoch(*part, epochs);
-      if (entry.kind == RecordKind::kWrite) {
+      if (entry.kind == RecordKind::kWrite && !entry.segment->is_index_copy()) {
         writes[epoch].push_back(*part);
-      } else {
-        std::vector<Run>& runs = other_runs[{epoch, entry.kind}];
-        runs.insert(runs.end(), part->runs.begin(), part->runs.end());
+        continue;
       }
+      std::vector<Run>& runs = entry.kind == RecordKind::kWrite
+                                   ? unreadable_runs[get_unreadable_epoch(*part, epochs)]
+                                   : other_runs[{epoch, entry.kind}];
+      runs.insert(runs.end(), part->runs.begin(), part->runs.end());
+    }
+    for (auto& [epoch, runs] : unreadable_runs) {
+      add_unreadable_runs(unite_runs(std::move(runs)), epoch, epochs);
     }
     for (auto& [identity, runs] : other_runs) {
       add_record({.kind = identity.second,
@@ -379,6 +426,12 @@ class SalvageExport final : public StepwiseExport {
     co_return get_status(co_await window_cursor_->read_next(window_versions_));
   }
 
+  Runtime& runtime_;
+  ReplicaReader source_;
+  const std::vector<EpochNumber> epochs_;
+  GapFinder gap_finder_;
+  TransferPartBuilder part_;
+  bool is_finished_ = false;
   WorkSlicer slicer_{runtime_};
   std::vector<Gap> gaps_;
   std::vector<Gap> incomplete_ranges_;  // `gaps_` with their source epochs, by interval.

@@ -18,8 +18,7 @@ namespace {
 constexpr uint64_t kRangeTombstoneSequence = 0;
 constexpr uint64_t kLostKeysSequence = 1;
 constexpr uint64_t kUpdateSequence = 2;
-// No client reaches it, so ViewDigest::provenance cannot take a renumbered record for an original.
-constexpr uint64_t kFirstChunkSequence = uint64_t{1} << 34;
+constexpr uint64_t kFirstChunkSequence = 3;
 
 static_assert(kMaxValueBytes <= kMaxChunkBytes, "regions also describe the parts of values");
 
@@ -111,7 +110,6 @@ Task<Status> SalvageMerger::read_gaps() {
     CO_RETURN_IF_ERROR(co_await load_records(source));
     while (!source.is_finished && has_tag(source.records.back().record, SalvageTag::kGap)) {
       const auto& [sort_key, gap, form] = source.records.back();
-      loss_.has_gaps = true;
       GapSet& gaps = source.gaps[gap.order.epoch];
       gaps.ranges.push_back({std::string(sort_key), std::string(gap.payload)});
       gaps.last_epoch = std::max(gaps.last_epoch, get_written_epoch(gap));
@@ -527,6 +525,20 @@ void SalvageMerger::record_catalog_update(const Record& update) {
   lowest_epoch = std::min(lowest_epoch, absent_at);
 }
 
+// Whether a tentative write of `source` has the visible data of bytes that no epoch above
+// `last_write_epoch` has written. If `written_epoch` is higher, the write is a merge of that data.
+bool SalvageMerger::has_current_data(const Source& source, EpochNumber written_epoch,
+                                     EpochNumber last_write_epoch) const {
+  const auto may_hide_write = [&](const IncompleteRange& range) {
+    return range.keys.contains(sort_key_) && range.epochs.first <= last_write_epoch &&
+           range.epochs.last >= written_epoch;
+  };
+  const auto ranges = source.incomplete_ranges.find(epoch_);
+  return written_epoch >= last_write_epoch ||
+         (ranges != source.incomplete_ranges.end() &&
+          std::ranges::none_of(ranges->second, may_hide_write));
+}
+
 void SalvageMerger::merge_chunk() {
   RunList unclaimed_runs{{0, kMaxChunkBytes}};
   const auto add_unclaimed_part = [&](const Record& record, const RunList& visible_runs) {
@@ -572,12 +584,12 @@ void SalvageMerger::merge_chunk() {
       add_unclaimed_part(record, runs);
     }
   }
-  // A tentative write has the data of an unreadable part of the same epoch.
   for (const auto& [unreadable_record, runs] : unreadable_parts) {
     for (const Source& source : sources_) {
       for (const Record& record : source.tentative_change) {
         if (record.kind == RecordKind::kWrite && has_tag(record, SalvageTag::kChange) &&
-            get_written_epoch(record) == get_written_epoch(unreadable_record)) {
+            has_current_data(source, get_written_epoch(record),
+                             get_written_epoch(unreadable_record))) {
           add_unclaimed_part(record, runs);
         }
       }

@@ -30,7 +30,6 @@ struct SalvageLoss {
   uint64_t fingerprint = 0;                      // Of the exact keys, bytes and epochs.
   std::set<std::string> object_names;            // All keys of the catalog that a source knows.
   std::map<std::string, EpochNumber> creations;  // By name; see wire::Creation.
-  bool has_gaps = false;                         // Some source does not know all of its records.
 };
 
 // Combines salvage streams into the parts of a full transfer. It takes each byte and value from any
@@ -108,6 +107,8 @@ class SalvageMerger {
   std::optional<CompressedPayload> take_value(EpochNumber written_epoch);
   void merge_value();
   void record_catalog_update(const Record& update);
+  bool has_current_data(const Source& source, EpochNumber written_epoch,
+                        EpochNumber last_write_epoch) const;
   void merge_chunk();
 
   const GroupId group_;

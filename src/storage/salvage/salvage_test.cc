@@ -11,6 +11,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
+class SegmentDamageTest : public ::testing::TestWithParam<bool> {
+ protected:
+  // Whether each damaged segment also loses its index copy.
+  static bool has_gaps() { return GetParam(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(HasGaps, SegmentDamageTest, ::testing::Bool());
+
 TEST(SalvageTest, CombinesTheIntactPiecesOfOneRecord) {
   Group group(1);
   const std::string data = generate_bytes(group.random, kChunkBytes);
@@ -219,13 +227,14 @@ void commit_to_adjacent_groups(Group& group) {
   }
 }
 
-TEST(SalvageTest, SkipsEveryRangeOfDamagedIndexBlocksInASharedSegment) {
+TEST_P(SegmentDamageTest, SkipsEveryRangeOfDamagedIndexBlocksInASharedSegment) {
   constexpr size_t kStepBytes = 12 << 10;  // Less than an index block.
   constexpr size_t kStepCount = 8;         // They cover the index.
   for (size_t first = 0; first < kStepCount && !HasFailure(); ++first) {
     for (const size_t count : {1, 2, 4}) {
       SCOPED_TRACE(fmt::format("{} steps from step {} before the end", count, first));
       Group group(first, /*segment_bytes=*/8 << 20);
+      group.index_copy_loss_probability = has_gaps() ? 1 : 0;
       commit_to_adjacent_groups(group);
       group.edit_segments(0, [&](const disk::SegmentInfo& /*info*/, std::string& contents) {
         const size_t end = contents.find_last_not_of('\0') - 1024 - first * kStepBytes;
@@ -333,8 +342,9 @@ TEST(SalvageTest, UsesThePendingBatchesOfACommittedEpoch) {
   EXPECT_EQ(group.read_array(2, {3, 1}), "data_lost");
 }
 
-TEST(SalvageTest, CombinesIndexDamageInDifferentUnretainedEpochs) {
+TEST_P(SegmentDamageTest, CombinesIndexDamageInDifferentUnretainedEpochs) {
   Group group(1);
+  group.index_copy_loss_probability = has_gaps() ? 1 : 0;
   group.commit_records({make_write(0, "aaaa"), {RecordKind::kPut, kPutObject, "a", {}, "1"}});
   group.commit_records({make_write(1, "bbb"), {RecordKind::kPut, kPutObject, "b", {}, "2"}});
   group.commit_records({make_write(2, "c"), {RecordKind::kEraseKey, kPutObject, "a"}});
@@ -345,8 +355,9 @@ TEST(SalvageTest, CombinesIndexDamageInDifferentUnretainedEpochs) {
   EXPECT_EQ(group.list_keys(kPutObject), "b");
 }
 
-TEST(SalvageTest, ReportsIndexDamageInTheSameUnretainedEpoch) {
+TEST_P(SegmentDamageTest, ReportsIndexDamageInTheSameUnretainedEpoch) {
   Group group(1);
+  group.index_copy_loss_probability = has_gaps() ? 1 : 0;
   for (const char* data : {"aaa", "bb", "c"}) group.commit_records({make_write(0, data)});
   group.retained_epochs = {3};
   for (size_t index = 0; index < 3; ++index) group.truncate_segments(index, 2);
@@ -355,8 +366,9 @@ TEST(SalvageTest, ReportsIndexDamageInTheSameUnretainedEpoch) {
   EXPECT_EQ(group.read_array(3, {1, 1}), "data_lost");
 }
 
-TEST(SalvageTest, DamagedMergedRecordMakesEarlierEpochsIncomplete) {
+TEST_P(SegmentDamageTest, DamagedMergedRecordMakesEarlierEpochsIncomplete) {
   Group group(1);
+  group.index_copy_loss_probability = has_gaps() ? 1 : 0;
   for (uint32_t offset = 0; offset < 40; ++offset) group.commit_records({make_write(offset, "a")});
   group.retained_epochs = {40};
   group.stores[0]->set_retained_epochs(kContainer, 40, {40});
@@ -368,8 +380,9 @@ TEST(SalvageTest, DamagedMergedRecordMakesEarlierEpochsIncomplete) {
   EXPECT_EQ(group.read_array(40, {0, 1}), "data_lost");
 }
 
-TEST(SalvageTest, IntactMergedRecordOfAnIncompleteEpochSuppliesEarlierEpochs) {
+TEST_P(SegmentDamageTest, IntactMergedRecordOfAnIncompleteEpochSuppliesEarlierEpochs) {
   Group group(1);
+  group.index_copy_loss_probability = has_gaps() ? 1 : 0;
   for (uint32_t offset = 0; offset < 40; ++offset) group.commit_records({make_write(offset, "a")});
   // The large value fills a segment of its own, which the compaction does not rewrite.
   group.commit_records(
@@ -385,10 +398,11 @@ TEST(SalvageTest, IntactMergedRecordOfAnIncompleteEpochSuppliesEarlierEpochs) {
   EXPECT_EQ(group.read_array(41, {0, 41}), std::string(40, 'a') + "b");
 }
 
-TEST(SalvageTest, DroppedTombstoneDoesNotRestoreTheDeletedKey) {
+TEST_P(SegmentDamageTest, DroppedTombstoneDoesNotRestoreTheDeletedKey) {
   for (const EpochNumber damaged_epoch : {1, 4}) {
     SCOPED_TRACE(damaged_epoch);
     Group group(1);
+    group.index_copy_loss_probability = has_gaps() ? 1 : 0;
     group.commit_records({make_write(0, generate_bytes(group.random, kChunkBytes))});
     group.commit_records({{RecordKind::kPut, kPutObject, "a", {}, "value"}});
     group.commit_records({{RecordKind::kDeleteKey, kPutObject, "a"}});
@@ -399,13 +413,16 @@ TEST(SalvageTest, DroppedTombstoneDoesNotRestoreTheDeletedKey) {
     group.retained_epochs = {4};
     group.truncate_segments(0, damaged_epoch);
     for (const size_t index : {1, 2}) group.truncate_segments(index, 3);
-    EXPECT_TRUE(group.salvage_stores().extents.empty());
-    EXPECT_EQ(group.list_keys(kPutObject), "b");
+    // A gap in epoch 1 extends to the dropped tombstone, where it overlaps those of the others.
+    const bool has_loss = has_gaps() && damaged_epoch == 1;
+    EXPECT_EQ(group.salvage_stores().extents.empty(), !has_loss);
+    EXPECT_EQ(group.list_keys(kPutObject), has_loss ? "data_lost" : "b");
   }
 }
 
-TEST(SalvageTest, CombinesDifferentMissingOutputsOfCompactions) {
+TEST_P(SegmentDamageTest, CombinesDifferentMissingOutputsOfCompactions) {
   Group group(1, /*segment_bytes=*/8 << 20);
+  group.index_copy_loss_probability = has_gaps() ? 1 : 0;
   constexpr uint32_t kEpochCount = 24;
   for (uint32_t offset = 0; offset < kEpochCount; ++offset) {
     group.commit_records({make_write(offset, std::string(1, static_cast<char>('a' + offset))),
@@ -463,8 +480,9 @@ TEST(SalvageTest, TombstoneThatIsDroppedOrUnreadableIsNoLoss) {
 }
 
 // Two stores keep different ones of two redundant tombstones, and each loses its own.
-TEST(SalvageTest, TombstoneOfOnlyOneStoreDoesNotRestoreTheDeletedKey) {
+TEST_P(SegmentDamageTest, TombstoneOfOnlyOneStoreDoesNotRestoreTheDeletedKey) {
   Group group(1, /*segment_bytes=*/8 << 20);
+  group.index_copy_loss_probability = has_gaps() ? 1 : 0;
   group.commit_records({{RecordKind::kPut, kPutObject, "x", {}, "value"},
                         {RecordKind::kPut, {6, 6}, "", {}, generate_bytes(group.random, 1 << 20)}});
   for (int count = 0; count < 2; ++count) {
@@ -532,14 +550,14 @@ void damage_disjoint_epochs(Group& group, EpochNumber first_epoch,
     if (epoch >= first_epoch) store_index = group.random.generate_below(3);
     intact_epochs[store_index].insert(epoch);
   }
-  for (size_t index = 0; index < 3; ++index)
-    group.damage_store(group.stores[index], intact_epochs[index]);
+  for (size_t index = 0; index < 3; ++index) group.damage_store(index, intact_epochs[index]);
 }
 
-TEST(SalvageTest, LosesNothingIfEachEpochHasAnIntactCopy) {
+TEST_P(SegmentDamageTest, LosesNothingIfEachEpochHasAnIntactCopy) {
   for (uint64_t seed = 0; seed < get_seed_count() && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Group group(seed);
+    group.index_copy_loss_probability = has_gaps() ? 1 : 0;
     if (group.random.generate_bool()) group.commit_random_epochs();
     const auto count_compactions = [&](size_t index) {
       group.stores[index].wait_until_idle();
@@ -567,10 +585,11 @@ TEST(SalvageTest, LosesNothingIfEachEpochHasAnIntactCopy) {
 
 // Aggregation moves bytes to later epochs and drops tombstones, so that the intact segments of an
 // epoch need not contain all of its changes.
-TEST(SalvageTest, DisjointDamageOfAggregatedEpochsGivesNoWrongAnswer) {
+TEST_P(SegmentDamageTest, DisjointDamageOfAggregatedEpochsGivesNoWrongAnswer) {
   for (uint64_t seed = 0; seed < get_seed_count() && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Group group(seed);
+    group.index_copy_loss_probability = has_gaps() ? 1 : 0;
     for (int round = 0; round < 2; ++round) group.commit_random_epochs();
     if (group.random.generate_bool()) group.retained_epochs = {group.epoch};
     damage_disjoint_epochs(group, 0);
@@ -579,10 +598,11 @@ TEST(SalvageTest, DisjointDamageOfAggregatedEpochsGivesNoWrongAnswer) {
 }
 
 // Each store aggregates on its own schedule, and loses the segments of other epochs.
-TEST(SalvageTest, DisjointEpochsOfAggregatedStoresAreLostOnlyAfterATombstoneDrop) {
+TEST_P(SegmentDamageTest, DisjointEpochsOfAggregatedStoresAreLostOnlyAfterATombstoneDrop) {
   for (uint64_t seed = 0; seed < get_seed_count() && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Group group(seed);
+    group.index_copy_loss_probability = has_gaps() ? 1 : 0;
     for (int round = 0; round < 2; ++round) group.commit_random_epochs();
     if (group.random.generate_bool(0.8)) group.retained_epochs = {group.epoch};
     for (TestStore& store : group.stores) {
@@ -606,7 +626,7 @@ TEST(SalvageTest, DisjointEpochsOfAggregatedStoresAreLostOnlyAfterATombstoneDrop
       });
     }
     const bool has_loss = !group.salvage_stores().extents.empty();
-    ASSERT_TRUE(has_dropped_tombstones || !has_loss);
+    ASSERT_TRUE((has_gaps() && has_dropped_tombstones) || !has_loss);
     check_retained_views(group, has_loss);
   }
 }
@@ -618,7 +638,7 @@ bool check_random_damage(Group& group) {
   if (random.generate_bool(0.3)) group.commit_random_epochs(2);
   const bool has_intact_copy = random.generate_bool(0.2);
   for (const size_t index : {0, 1, 2}) {
-    if (index != 1 || !has_intact_copy) group.damage_store(group.stores[index]);
+    if (index != 1 || !has_intact_copy) group.damage_store(index);
   }
   const bool has_loss = !group.salvage_stores().extents.empty();
   EXPECT_FALSE(has_loss && has_intact_copy);
@@ -626,13 +646,14 @@ bool check_random_damage(Group& group) {
   return has_loss;
 }
 
-TEST(SalvageTest, RandomDamageGivesRightAnswersOrReportedLosses) {
+TEST_P(SegmentDamageTest, RandomDamageGivesRightAnswersOrReportedLosses) {
   const uint64_t seed_count = get_seed_count();
   size_t lossless_count = 0;
   size_t lost_read_count = 0;
   for (uint64_t seed = 0; seed < seed_count && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Group group(seed);
+    group.index_copy_loss_probability = has_gaps() ? 1 : 0;
     bool has_loss = false;
     for (int round = 0; round < 2; ++round) {
       has_loss |= check_random_damage(group);

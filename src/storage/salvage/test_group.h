@@ -5,7 +5,6 @@
 #include <deque>
 
 #include "storage/format/segment_name.h"
-#include "storage/salvage/record_merger.h"
 #include "storage/salvage/salvage_merger.h"
 #include "storage/segment/segment.h"
 #include "storage/test_workload.h"
@@ -67,7 +66,13 @@ class Group {
     store.crash_node();
     simulation::DiskImage image = store.get_disk().capture_image();
     for (auto& [name, contents] : image) {
-      if (const auto info = parse_segment_name(name)) edit(*info, contents);
+      const auto info = parse_segment_name(name);
+      if (!info) continue;
+      const std::string original_contents = contents;
+      edit(*info, contents);
+      if (contents != original_contents && random.generate_bool(index_copy_loss_probability)) {
+        damage_index_copy(*info, image);
+      }
     }
     store.get_disk().restore_image(image);
     store.restart_node();
@@ -81,22 +86,15 @@ class Group {
   }
 
   // Skips the segments whose `batch_epoch` is in `intact_epochs`.
-  void damage_store(TestStore& store, const std::set<EpochNumber>& intact_epochs = {}) {
-    store.wait_until_idle();
-    store.crash_node();
-    simulation::DiskImage image = store.get_disk().capture_image();
+  void damage_store(size_t store_index, const std::set<EpochNumber>& intact_epochs = {}) {
     const double probability = random.pick_value({0.2, 0.9});
-    for (auto& [name, contents] : image) {
-      if (!name.ends_with(".segment") || !random.generate_bool(probability)) continue;
-      const auto info = parse_segment_name(name);
-      if (info && intact_epochs.contains(info->batch_epoch())) continue;
+    edit_segments(store_index, [&](const disk::SegmentInfo& info, std::string& contents) {
+      if (!random.generate_bool(probability) || intact_epochs.contains(info.batch_epoch())) return;
       const size_t size = contents.find_last_not_of('\0') + 1;
       for (int count = random.pick_value({1, 4}); size != 0 && count != 0; --count)
         contents[random.generate_below(size)] ^= 1;
       if (random.generate_bool(0.1)) contents.clear();
-    }
-    store.get_disk().restore_image(image);
-    store.restart_node();
+    });
   }
 
   // Salvages the first store, accepts any loss, and copies the result to the others.
@@ -107,47 +105,15 @@ class Group {
       objects.insert(make_sort_key(kReplica.group, object).substr(kGroupPrefixBytes));
     }
     SalvageMerger merger(kReplica.group, open_streams(part_bytes), std::move(objects));
-    std::unique_ptr<Import> import = open_import();
+    const std::unique_ptr<Import> import =
+        stores[0]->open_import(kReplica, {0, retained_epochs.back(), retained_epochs.back()});
     for (Buffer part; !(part = *simulation.run_task(merger.read_part(part_bytes))).empty();) {
       EXPECT_EQ(simulation.run_task(import->add_part(part)).to_string(), "ok");
-    }
-    SalvageLoss loss = merger.get_loss();
-    for (std::deque proofs = list_full_proofs(stores.size());
-         !proofs.empty() && !loss.extents.empty(); proofs.pop_front()) {
-      RecordMerger record_merger(kReplica.group, retained_epochs,
-                                 open_streams(part_bytes, /*is_record_stream=*/true),
-                                 proofs.front());
-      const std::unique_ptr<Import> candidate = open_import();
-      candidate->omit_payloads();
-      if (!*simulation.run_task(record_merger.import_records(*candidate, part_bytes))) {
-        std::ranges::copy(record_merger.list_partial_proofs(), std::back_inserter(proofs));
-        continue;
-      }
-      import = open_import();
-      RecordMerger payload_merger(kReplica.group, retained_epochs,
-                                  open_streams(part_bytes, /*is_record_stream=*/true),
-                                  proofs.front());
-      EXPECT_TRUE(*simulation.run_task(payload_merger.import_records(*import, part_bytes)));
-      loss = {};
-      ++proof_count;
     }
     EXPECT_EQ(simulation.run_task(import->install()).to_string(), "ok");
     for (const size_t index : {1, 2})
       EXPECT_TRUE(stores[index].import_replica(stores[0], kReplica, 0).is_ok());
-    return loss;
-  }
-
-  // The union must be complete. Returns the error that prevents the first store from proving that.
-  Status run_index_proof() {
-    constexpr size_t kPartBytes = 64 << 10;
-    RecordMerger merger(kReplica.group, retained_epochs,
-                        open_streams(kPartBytes, /*is_record_stream=*/true), {});
-    const std::unique_ptr<Import> import = open_import();
-    import->omit_payloads();
-    const Result<bool> is_complete =
-        simulation.run_task(merger.import_records(*import, kPartBytes));
-    EXPECT_TRUE(!is_complete.is_ok() || *is_complete);
-    return is_complete.status();
+    return merger.get_loss();
   }
 
   // Returns the bytes or the name of the error.
@@ -186,23 +152,30 @@ class Group {
   std::deque<TestStore> stores;
   EpochNumber epoch = 0;
   std::vector<EpochNumber> retained_epochs;
-  size_t proof_count = 0;  // Of the salvages that only a RecordMerger completed.
+  // Of losing a segment's index copy together with the segment, which gives its store a gap.
+  double index_copy_loss_probability = 0;
 
  private:
-  std::vector<SalvageMerger::PartReader> open_streams(size_t part_bytes,
-                                                      bool is_record_stream = false) {
+  // Below a probability of 1, some blocks of the copy can stay intact.
+  void damage_index_copy(const disk::SegmentInfo& info, simulation::DiskImage& image) {
+    const auto copy = image.find(
+        format_segment_name(info.id(), kContainer, info.batch_epoch(), kIndexCopySuffix));
+    if (copy == image.end()) return;
+    std::string& contents = copy->second;
+    const size_t size = contents.find_last_not_of('\0') + 1;
+    if (size == 0 || random.generate_bool(index_copy_loss_probability)) return contents.clear();
+    contents[random.generate_below(size)] ^= 1;
+  }
+
+  std::vector<SalvageMerger::PartReader> open_streams(size_t part_bytes) {
     std::vector<SalvageMerger::PartReader> readers;
-    const SalvageRequest request{retained_epochs, 0, digests_, 0, is_record_stream};
+    const SalvageRequest request{retained_epochs, 0, digests_};
     for (const TestStore& store : stores) {
       readers.emplace_back([stream = store->open_salvage_export(kReplica, request), part_bytes] {
         return stream->read_part(part_bytes);
       });
     }
     return readers;
-  }
-
-  std::unique_ptr<Import> open_import() {
-    return stores[0]->open_import(kReplica, {0, retained_epochs.back(), retained_epochs.back()});
   }
 
   std::map<EpochNumber, Digest> digests_;

@@ -10,11 +10,25 @@ namespace epochstore::storage {
 Segment::Segment(StoreContext& context, disk::SegmentInfo segment_info)
     : info(std::move(segment_info)),
       context_(context),
-      name_(format_segment_name(info.id(), ContainerId(info.container()), info.batch_epoch())) {
+      name_(format_segment_name(info.id(), ContainerId(info.container()), info.batch_epoch())),
+      index_copy_(std::make_shared<IndexCopyFile>(
+          context, format_segment_name(info.id(), ContainerId(info.container()), info.batch_epoch(),
+                                       kIndexCopySuffix))) {
   context.runtime.get_metrics().increment("storage_segment_count");
 }
 
+Segment::Segment(const Segment& original, disk::SegmentInfo copy_info)
+    : info(std::move(copy_info)),
+      context_(original.context_),
+      name_(original.get_index_copy().get_name()),
+      size_(get_end_offset()) {
+  // Caches and cursors tell segments apart by their ids.
+  constexpr uint64_t kIndexCopyIdBit = uint64_t{1} << 63;
+  info.set_id(info.id() | kIndexCopyIdBit);
+}
+
 Segment::~Segment() {
+  if (is_index_copy()) return;
   context_.runtime.get_metrics().increment("storage_segment_count", -1);
   if (!context_.on_release) return;
   if (successor_) {
@@ -46,6 +60,7 @@ std::shared_ptr<Segment> Segment::make_successor(disk::SegmentInfo successor_inf
   new_hole_bytes_ =
       count_hole_bytes(successor_info.holes(), info) - count_hole_bytes(info.holes(), info);
   successor_ = std::make_shared<Segment>(context_, std::move(successor_info));
+  successor_->index_copy_ = index_copy_;
   successor_->state_ = State::kInstalled;
   successor_->size_ = size_;
   successor_->hole_bytes_ = hole_bytes_ + new_hole_bytes_;
@@ -75,18 +90,7 @@ void Segment::mark_installed() {
 
 void Segment::remove_pending_group() {
   EPOCHSTORE_CHECK(has_pending_groups());
-  if (--pending_group_count_ == 0) std::ignore = std::exchange(record_digests, {});
-}
-
-std::optional<uint64_t> sum_record_digests(const SegmentList& segments, GroupId group) {
-  uint64_t sum = 0;
-  for (const auto& segment : segments) {
-    const auto& digests = segment->record_digests;
-    const auto digest = std::ranges::lower_bound(digests, std::pair(group, uint64_t{0}));
-    if (digest == digests.end() || digest->first != group) return std::nullopt;
-    sum += digest->second;
-  }
-  return sum;
+  --pending_group_count_;
 }
 
 void Segment::set_size(uint64_t size) {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "storage/format/storage.pb.h"
-#include "storage/segment/store_context.h"
+#include "storage/segment/index_copy_file.h"
 #include "storage/store.h"
 
 namespace epochstore::storage {
@@ -15,11 +15,17 @@ namespace epochstore::storage {
 class Segment : public std::enable_shared_from_this<Segment> {
  public:
   Segment(StoreContext& context, disk::SegmentInfo segment_info);
+  // Presents the index copy of `original` as a segment whose payloads are unreadable. It owns no
+  // file, so `original` outlives it. `copy_info` is the result of decode_index_copy_header().
+  Segment(const Segment& original, disk::SegmentInfo copy_info);
   Segment(const Segment&) = delete;
   Segment& operator=(const Segment&) = delete;
   ~Segment();
 
   const std::string& get_name() const { return name_; }
+  IndexCopyFile& get_index_copy() const { return *index_copy_; }
+  // Such a segment has no get_index_copy(), and its file starts at `index_offset`.
+  bool is_index_copy() const { return !index_copy_; }
   uint64_t get_size() const { return size_; }
   void set_size(uint64_t size);
   // Where the index directory and the batch table end.
@@ -47,10 +53,6 @@ class Segment : public std::enable_shared_from_this<Segment> {
   EpochNumber get_min_source_epoch() const {
     return info.batch_epoch() != 0 ? info.batch_epoch() : info.min_source_epoch();
   }
-  // Whether a merged write can lack kMergedRank, as after a compaction by release 0.5.0 or earlier.
-  bool may_have_unmarked_merges() const {
-    return info.batch_epoch() == 0 && !info.has_only_marked_merges();
-  }
 
   bool is_durable() const { return state_ != State::kWriting; }
   bool was_installed() const { return state_ == State::kInstalled; }
@@ -66,8 +68,6 @@ class Segment : public std::enable_shared_from_this<Segment> {
   // Set if SparePool may reuse the file: this process has finished it, so no write is in flight and
   // it holds nothing but this segment of batches.
   std::optional<SegmentPosition> reusable_position;
-  // By ascending group, while any is pending; see hash_record_identity(). Empty after a restart.
-  std::vector<std::pair<GroupId, uint64_t>> record_digests;
   mutable bool has_read_error = false;  // Set by SegmentReader, for any extent.
 
  private:
@@ -80,6 +80,7 @@ class Segment : public std::enable_shared_from_this<Segment> {
 
   StoreContext& context_;
   const std::string name_;
+  std::shared_ptr<IndexCopyFile> index_copy_;  // Shared with the successors.
   State state_ = State::kWriting;
   uint32_t pending_group_count_ = 0;
   uint64_t size_ = 0;
@@ -90,8 +91,6 @@ class Segment : public std::enable_shared_from_this<Segment> {
 
 using SegmentList = std::vector<std::shared_ptr<Segment>>;
 
-// Returns the record digest of `group` in these pending segments, or nothing if it is unknown.
-std::optional<uint64_t> sum_record_digests(const SegmentList& segments, GroupId group);
 // One group's share of `segments`.
 uint64_t estimate_group_bytes(const SegmentList& segments);
 

@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "runtime/disk/read_retry.h"
+#include "storage/format/index_copy_format.h"
 
 namespace epochstore::storage {
 namespace {
@@ -65,7 +66,8 @@ SegmentReader::SegmentReader(StoreContext& context)
 
 Status SegmentReader::report_corruption(const Segment& segment, uint64_t offset,
                                         std::string_view cause) const {
-  context_.count_event("storage_checksum_errors_total");
+  // A power loss can tear an index copy, which says nothing about the disk.
+  if (!segment.is_index_copy()) context_.count_event("storage_checksum_errors_total");
   segment.has_read_error = true;
   return make_error(ErrorCode::kCorruption, "{} at offset {}: {}", segment.get_name(), offset,
                     cause);
@@ -76,6 +78,7 @@ Task<Result<Buffer>> SegmentReader::read_exactly(const Segment& segment, uint64_
   if (size > segment.get_size() || offset > segment.get_size() - size) {
     co_return report_corruption(segment, offset, "the file is missing or truncated");
   }
+  if (segment.is_index_copy()) offset -= segment.info.index_offset();
   Result<Buffer> data =
       co_await context_.disk_queue.read_file(io_class, segment.get_name(), offset, size);
   for (int attempt_count = 1;
@@ -204,6 +207,16 @@ Task<Result<BufferList>> SegmentReader::read_blocks(const Segment& segment,
   co_return blocks;
 }
 
+Task<Result<std::shared_ptr<Segment>>> SegmentReader::open_index_copy(const Segment& segment) {
+  const std::string& name = segment.get_index_copy().get_name();
+  const Result<Buffer> header =
+      co_await read_with_retries(context_.disk, name, 0, kIndexCopyHeaderBytes);
+  std::optional<disk::SegmentInfo> info =
+      header.is_ok() ? decode_index_copy_header(header->view(), segment.info) : std::nullopt;
+  if (!info) co_return make_error(ErrorCode::kCorruption, "{} is missing or damaged", name);
+  co_return std::make_shared<Segment>(segment, *std::move(info));
+}
+
 Status SegmentReader::visit_range(const PayloadRange& range, size_t range_index,
                                   std::string_view pieces, const Buffer& source,
                                   PayloadVisitor visit) {
@@ -274,6 +287,9 @@ Task<Status> SegmentReader::visit_payloads(std::span<const PayloadRange> ranges,
     if (!entry.inline_payload.empty()) {
       CO_RETURN_IF_ERROR(
           visit_range(range, index, get_pieces(range, entry.inline_payload, 0), {}, visit));
+    } else if (entry.payload_bytes != 0 && entry.segment->is_index_copy()) {
+      co_return report_corruption(*entry.segment, entry.payload_offset,
+                                  "an index copy has no payloads");
     }
     ++index;
   }

@@ -30,6 +30,8 @@ class SegmentReader {
   Task<Result<BufferList>> read_blocks(const Segment& segment, const IndexDirectory& directory,
                                        int first_index, int end_index,
                                        IoClass io_class = IoClass::kRead);
+  // Returns the index copy of `segment`, for the functions above; see Segment::is_index_copy().
+  Task<Result<std::shared_ptr<Segment>>> open_index_copy(const Segment& segment);
   // Visits the non-empty ranges in any order. Nearby ranges share a disk read, and the reads run
   // concurrently.
   Task<Status> visit_payloads(std::span<const PayloadRange> ranges, AccessPattern pattern,

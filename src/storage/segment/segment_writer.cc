@@ -101,24 +101,20 @@ Task<> SegmentWriter::append_index(std::function<bool()> should_yield) {
   } else {
     append_frame(FrameType::kTrailer,
                  encode_trailer(file_.get_size() + kFramePrefixBytes, encoder, batch_table_, info));
-    get_segment()->record_digests.assign(encoder.get_record_digests().begin(),
-                                         encoder.get_record_digests().end());
   }
   index_ = {};
   file_.append_bytes(
       std::string(round_up(file_.get_size(), kDiskBlockBytes) - file_.get_size(), '\0'));
 }
 
-void SegmentWriter::add_record(std::string_view sort_key, const Record& record, RecordForm form,
-                               bool omits_payload) {
-  const std::string_view stored_bytes = omits_payload ? std::string_view() : record.payload;
-  if (form == RecordForm::kFragment) return file_.append_bytes(stored_bytes);
+void SegmentWriter::add_record(std::string_view sort_key, const Record& record, RecordForm form) {
+  if (form == RecordForm::kFragment) return file_.append_bytes(record.payload);
   if (form == RecordForm::kHeader) {
     const PayloadHeader header = decode_payload_header(record.payload);
     return index_.add_record(sort_key, record, file_.get_size(), &header);
   }
   index_.add_record(sort_key, record, file_.get_size());
-  if (!is_inline_size(record.payload.size())) file_.append_bytes(stored_bytes);
+  if (!is_inline_size(record.payload.size())) file_.append_bytes(record.payload);
 }
 
 bool SegmentWriter::is_full() const {
@@ -133,7 +129,7 @@ Task<Status> SegmentWriter::finish(std::function<bool()> should_yield) {
 }
 
 void RecordSink::add_record(GroupId group, std::string_view sort_key, const Record& record,
-                            RecordForm form, bool omits_payload) {
+                            RecordForm form) {
   if (!writer_) {
     writer_ = std::make_unique<SegmentWriter>(context_, SegmentPosition{container_}, io_class_);
   }
@@ -141,7 +137,7 @@ void RecordSink::add_record(GroupId group, std::string_view sort_key, const Reco
   if (segments.empty() || segments.back() != writer_->get_segment()) {
     segments.push_back(writer_->get_segment());
   }
-  writer_->add_record(sort_key, record, form, omits_payload);
+  writer_->add_record(sort_key, record, form);
   if (form == RecordForm::kHeader) {
     missing_fragment_bytes_ = decode_payload_header(record.payload).payload_bytes;
   } else if (form == RecordForm::kFragment) {

@@ -21,9 +21,8 @@ class SegmentWriter {
   void add_received_batch(const NumberedBatch& batch, const Batch& owner);
   // Stores only the payloads of `batches`, which belong to one group.
   void add_packed_batches(std::span<const NumberedBatch> batches);
-  // With `omits_payload`, only the index entry is stored, so the record cannot be read.
   void add_record(std::string_view sort_key, const Record& record,
-                  RecordForm form = RecordForm::kWhole, bool omits_payload = false);
+                  RecordForm form = RecordForm::kWhole);
   bool is_full() const;
   bool has_failed() const { return file_.has_failed(); }
   const std::shared_ptr<Segment>& get_segment() const { return file_.get_segment(); }
@@ -65,7 +64,7 @@ class RecordSink {
       : context_(context), container_(container), io_class_(io_class) {}
 
   void add_record(GroupId group, std::string_view sort_key, const Record& record,
-                  RecordForm form = RecordForm::kWhole, bool omits_payload = false);
+                  RecordForm form = RecordForm::kWhole);
   // Of the last kHeader. Until they are 0, only kFragment records may be added, and no segment
   // ends.
   size_t get_missing_fragment_bytes() const { return missing_fragment_bytes_; }

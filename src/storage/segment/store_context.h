@@ -39,6 +39,8 @@ struct StoreContext {
   Callback<ReleasedFile> on_release;       // Empty while the store is being destroyed.
   SparePool spare_pool{runtime, disk, options, space, on_release};
   Callback<> on_drain;
+  // Runs for each segment that the manifest starts to list, or whose description changes.
+  Callback<const std::shared_ptr<Segment>&> on_listed_segment;
   Callback<ContainerId> on_failed_punch;
   // The first failed sync of the restart. Until ReplicaTable has synced the recovered files, the
   // store serves them, but reports nothing as durable and deletes nothing.

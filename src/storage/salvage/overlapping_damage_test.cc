@@ -1,9 +1,12 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
 
+#include "storage/manifest/manifest_file.h"
+#include "storage/read/version_cursor.h"
 #include "storage/salvage/test_group.h"
+
+// All members of a group lose segments, so only their index copies show what they lack.
 
 namespace epochstore::storage::testing {
 namespace {
@@ -20,18 +23,37 @@ struct StoredRecord {
 };
 using RecordSet = std::set<StoredRecord>;
 
-RecordSet list_readable_records(Group& group, size_t store_index) {
-  RecordSet records;
-  const auto stream = group.stores[store_index]->open_salvage_export(
-      kReplica, {.epochs = group.retained_epochs, .is_record_stream = true});
-  for (Buffer part; !(part = *group.simulation.run_task(stream->read_part(1 << 20))).empty();) {
-    const auto decoded = *decode_transfer_part(part, kReplica.group);
-    for (const auto& [sort_key, record, form] : decoded) {
-      // Of these small records, only the damaged ones are divided.
-      if (record.order.epoch == 0 || form != RecordForm::kWhole) continue;
-      records.insert(
-          {std::string(sort_key), record.order, record.kind, std::string(record.region)});
+Task<Result<std::vector<FileInfo>>> list_files(Disk& disk) { co_return co_await disk.list_files(); }
+
+Task<> add_readable_records(SegmentReader& reader, SegmentList segments, RecordSet& records) {
+  VersionCursor cursor(reader, segments, make_group_scan(kReplica.group, AccessPattern::kLookup));
+  for (KeyVersions versions;;) {
+    const Result<bool> has_key = co_await cursor.read_next(versions);
+    if (!has_key.is_ok() || !*has_key) co_return;
+    for (const Entry& entry : versions.entries) {
+      const Result<BufferList> payloads =
+          co_await read_stored_payloads(reader, {&entry, 1}, AccessPattern::kLookup);
+      if (!payloads.is_ok()) continue;
+      records.insert({versions.sort_key, entry.order, entry.kind, std::string(entry.region)});
     }
+  }
+}
+
+// Reads the segments of `image` directly, so that it shares no code with a salvage.
+RecordSet list_readable_records(const simulation::DiskImage& image) {
+  simulation::Simulation simulation(1);
+  simulation::SimulatedNode& node = simulation.add_node("reader");
+  node.get_disk().restore_image(image);
+  StoreContext context{node, node.get_disk(), {.memory_bytes = TestOptions().memory_bytes}};
+  const std::vector<FileInfo> files = *simulation.run_task(list_files(node.get_disk()));
+  ManifestFile manifest_file(context);
+  const disk::Manifest manifest = *simulation.run_task(manifest_file.load_manifest(files));
+  SegmentReader reader(context);
+  RecordSet records;
+  for (const disk::Manifest::Segment& stored : manifest.segments()) {
+    const auto segment = std::make_shared<Segment>(context, stored.info());
+    segment->set_size(segment->get_end_offset());
+    simulation.run_task(add_readable_records(reader, {segment}, records));
   }
   return records;
 }
@@ -57,12 +79,10 @@ class RandomHistory {
       }
       if (random_.generate_bool(0.02)) {
         ASSERT_TRUE(group_.stores[1].import_replica(group_.stores[2], kReplica, 0).is_ok());
-        has_copied_store_ = true;
       }
       group_.simulation.run_for(random_.pick_value<Duration>({0s, 51ms, 5s}));
     }
-    has_analyzed_last_epoch_ = random_.generate_bool();
-    if (!has_analyzed_last_epoch_) return;
+    if (!random_.generate_bool()) return;
     start_aggregation(random_.pick_element(group_.stores));
     group_.simulation.run_for(10s);
   }
@@ -71,29 +91,16 @@ class RandomHistory {
     store->set_retained_epochs(kContainer, group_.epoch, group_.retained_epochs);
   }
 
-  // After damage_stores(). See "Still open" in
-  // journal/bugs/losses/aggregated-epochs-declared-lost.md.
-  bool may_lack_proof() const {
-    const auto has_merged = [](const TestStore& store) {
-      return store.get_metric("storage_merged_chunks_total") != 0;
-    };
-    const auto is_readable = [this](const OwnedRecord& record) {
-      return contains_record(readable_records_, record);
-    };
-    return has_copied_store_ || std::ranges::any_of(group_.stores, has_merged) ||
-           (!has_analyzed_last_epoch_ &&
-            !std::ranges::all_of(group_.committed_records, is_readable));
-  }
-
   // Returns whether the stores together still have every record that a retained view can need.
   bool damage_stores() {
     std::array<RecordSet, 3> lost_records;
     for (size_t index = 0; index < 3; ++index) {
+      simulation::SimulatedDisk& disk = group_.stores[index].get_disk();
       size_t segment_count = 0;
       group_.edit_segments(index, [&](const disk::SegmentInfo&, std::string&) { ++segment_count; });
-      lost_records[index] = list_readable_records(group_, index);
+      lost_records[index] = list_readable_records(disk.capture_image());
       damage_segments(index, segment_count);
-      for (const StoredRecord& record : list_readable_records(group_, index)) {
+      for (const StoredRecord& record : list_readable_records(disk.capture_image())) {
         lost_records[index].erase(record);
         readable_records_.insert(record);
       }
@@ -133,7 +140,8 @@ class RandomHistory {
       RunList merged_runs = *decode_region(stored->region);
       const auto own =
           std::ranges::find(group_.committed_records, stored->order, &OwnedRecord::order);
-      if (own != group_.committed_records.end()) {
+      // The order key of a salvaged write can be that of any other record.
+      if (own != group_.committed_records.end() && own->kind == RecordKind::kWrite) {
         merged_runs = subtract_runs(merged_runs, *decode_region(own->region));
       }
       if (!intersect_runs(merged_runs, *decode_region(original.region)).empty()) return true;
@@ -143,8 +151,6 @@ class RandomHistory {
 
   Group& group_;
   simulation::Random& random_ = group_.random;
-  bool has_copied_store_ = false;
-  bool has_analyzed_last_epoch_ = false;
   RecordSet readable_records_;
 };
 
@@ -187,7 +193,7 @@ void commit_merged_bytes(Group& group, uint32_t byte_count) {
   ASSERT_GT(group.stores[0].get_metric("storage_merged_chunks_total"), 0);
 }
 
-// Commits `record`, and has only the first store digest it. Each store then loses other segments
+// Commits `record`, and has only the first store aggregate it. Each store then loses other segments
 // of that epoch, and the first one also its merged record.
 void commit_and_damage_epoch(Group& group, const OwnedRecord& record,
                              size_t lost_segment_count = 1) {
@@ -203,7 +209,7 @@ void commit_and_damage_epoch(Group& group, const OwnedRecord& record,
   }
 }
 
-TEST(RecordMergerTest, ProvenanceOfAMergedRecordMatchesItsInputs) {
+TEST(OverlappingDamageTest, LostMergedRecordComesFromItsInputs) {
   for (const size_t lost_segment_count : {1, 2}) {
     Group group(1, /*segment_bytes=*/1 << 20);
     commit_merged_bytes(group, 8);
@@ -213,36 +219,41 @@ TEST(RecordMergerTest, ProvenanceOfAMergedRecordMatchesItsInputs) {
   }
 }
 
-TEST(RecordMergerTest, OmitsTheSourceThatMergedOverwrittenBytes) {
+// With two lost segments, each store has the only copy of a value.
+TEST(OverlappingDamageTest, CombinesDifferentlyMergedOverwrites) {
+  for (const size_t lost_segment_count : {1, 2}) {
+    Group group(1, /*segment_bytes=*/1 << 20);
+    commit_merged_bytes(group, 8);
+    commit_and_damage_epoch(group, make_write(7, "b"), lost_segment_count);
+    EXPECT_TRUE(group.salvage_stores().extents.empty());
+    EXPECT_EQ(group.read_array(group.epoch, {0, 9}), "aaaaaaabf");
+  }
+}
+
+// The first two stores know that no later epoch wrote these bytes. Only the third one has them, in
+// earlier epochs than that of the merge, and it has missed the last commit.
+TEST(OverlappingDamageTest, LaggingStoreSuppliesTheInputsOfALostMergedRecord) {
   Group group(1, /*segment_bytes=*/1 << 20);
   commit_merged_bytes(group, 8);
-  commit_and_damage_epoch(group, make_write(7, "b"));
+  aggregate_store(group, 1);
+  group.commit_records({make_write(8, "b"), make_filler(group)}, /*store_count=*/2);
+  group.retained_epochs = {group.epoch};
+  for (const size_t index : {0, 1}) group.truncate_segments(index, 0);
   EXPECT_TRUE(group.salvage_stores().extents.empty());
-  EXPECT_EQ(group.read_array(group.epoch, {0, 9}), "aaaaaaabf");
+  EXPECT_EQ(group.read_array(group.epoch, {0, 10}), "aaaaaaaabf");
 }
 
-// See journal/bugs/losses/aggregated-epochs-declared-lost.md. Each store has the only copy of a
-// value, so none can be omitted.
-TEST(RecordMergerTest, KnownIssueDifferentlyMergedOverwritesCountAsLost) {
-  Group group(1, /*segment_bytes=*/1 << 20);
-  commit_merged_bytes(group, 8);
-  commit_and_damage_epoch(group, make_write(7, "b"), /*lost_segment_count=*/2);
-  const bool is_complete = group.salvage_stores().extents.empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete), "is_complete");
-}
-
-// See the same file. No store has analyzed an epoch, so none knows that the lost value is obsolete.
-TEST(RecordMergerTest, KnownIssueOverwrittenRecordWithoutACopyCountsAsLost) {
+TEST(OverlappingDamageTest, OverwrittenRecordWithoutACopyIsNoLoss) {
   Group group(1, /*segment_bytes=*/1 << 20);
   for (const char* value : {"old", "new"})
     group.commit_records({{RecordKind::kPut, kPutObject, "key", {}, value}});
   group.retained_epochs = {2};
   for (size_t index = 0; index < 3; ++index) group.truncate_segments(index, 1);
-  const bool is_complete = group.salvage_stores().extents.empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete), "is_complete");
+  EXPECT_TRUE(group.salvage_stores().extents.empty());
+  EXPECT_EQ(group.read_value("key"), "new");
 }
 
-TEST(RecordMergerTest, CopiesTheFragmentsOfLargeValues) {
+TEST(OverlappingDamageTest, CopiesTheFragmentsOfLargeValues) {
   Group group(1, /*segment_bytes=*/1 << 20);
   std::vector<OwnedRecord> records;
   for (const char* key : {"first", "second", "third"}) {
@@ -250,8 +261,7 @@ TEST(RecordMergerTest, CopiesTheFragmentsOfLargeValues) {
         {RecordKind::kPut, kPutObject, key, {}, generate_bytes(group.random, 3 << 20)});
   }
   group.commit_records(records);
-  auto stream =
-      group.stores[0]->open_salvage_export(kReplica, {.epochs = {1}, .is_record_stream = true});
+  auto stream = group.stores[0]->open_salvage_export(kReplica, {{1}});
   for (Buffer part; !(part = *group.simulation.run_task(stream->read_part(1))).empty();) {
     EXPECT_LT(part.size(), 2 << 20);
   }
@@ -272,8 +282,7 @@ void commit_and_lose_different_segments(Group& group) {
     truncate_segments_with(group, index, records[index].key);
 }
 
-// See journal/bugs/losses/aggregated-epochs-declared-lost.md. A transfer removes a store's digests.
-TEST(RecordMergerTest, KnownIssueUnionWithoutDigestsCountsAsLost) {
+TEST(OverlappingDamageTest, CombinesTransferredReplicas) {
   Group group(1, /*segment_bytes=*/1 << 20);
   group.commit_records({make_write(0, "a")});
   for (size_t index = 0; index < 3; ++index) {
@@ -281,11 +290,11 @@ TEST(RecordMergerTest, KnownIssueUnionWithoutDigestsCountsAsLost) {
         group.stores[index].import_replica(group.stores[(index + 1) % 3], kReplica, 0).is_ok());
   }
   commit_and_lose_different_segments(group);
-  const bool is_complete = group.salvage_stores().extents.empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete), "is_complete");
+  EXPECT_TRUE(group.salvage_stores().extents.empty());
+  EXPECT_EQ(group.read_array(2, {0, 2}), "af");
 }
 
-TEST(RecordMergerTest, CombinesTheIntactPiecesOfARecord) {
+TEST(OverlappingDamageTest, CombinesTheIntactPiecesOfARecord) {
   Group group(1, /*segment_bytes=*/1 << 20);
   const std::string data = generate_bytes(group.random, kChunkBytes);
   const std::string value = generate_bytes(group.random, kChunkBytes) + std::string(50'000, 'a');
@@ -302,74 +311,79 @@ TEST(RecordMergerTest, CombinesTheIntactPiecesOfARecord) {
   EXPECT_TRUE(group.read_value("key") == value);
 }
 
-void expect_proof_on_a_full_disk(Group& group) {
-  group.stores[0]->set_retained_epochs(kContainer, group.epoch, group.retained_epochs);
-  group.simulation.run_for(30s);
-  group.commit_records({make_write(0, "a")});  // Makes the new digests durable.
+TEST(OverlappingDamageTest, ReleasedVersionsNeedNoSpace) {
+  Group group(1, /*segment_bytes=*/1 << 20);
+  OwnedRecord record = make_filler(group);
+  for (int epoch_count = 0; epoch_count < 20; ++epoch_count) {
+    record.payload = generate_bytes(group.random, record.payload.size());
+    group.commit_records({record});
+  }
+  commit_and_lose_different_segments(group);
+  group.retained_epochs = {group.epoch};  // Its view has 4 MiB, and the released ones 19 MiB more.
   simulation::SimulatedDisk& disk = group.stores[0].get_disk();
-  disk.get_options().capacity_bytes = disk.get_used_bytes() + (1 << 20);
+  disk.get_options().capacity_bytes = disk.get_used_bytes() + (8 << 20);
   group.truncate_segments(0, kMaxEpoch);  // The restart measures the capacity.
-  EXPECT_EQ(group.run_index_proof().to_string(), "ok");
+  EXPECT_TRUE(group.salvage_stores().extents.empty());
+  EXPECT_TRUE(group.read_value(record.key) == record.payload);
 }
 
-TEST(RecordMergerTest, ProofFitsInLessSpaceThanTheIndexes) {
-  Group group(1, /*segment_bytes=*/1 << 20);
-  for (int epoch_count = 0; epoch_count < 20; ++epoch_count) {
-    std::vector<OwnedRecord> records{{RecordKind::kEraseObject, kPutObject}};
-    for (int index = epoch_count; index < 2000; ++index) {
-      records.push_back({RecordKind::kPut,
-                         kPutObject,
-                         std::to_string(index),
-                         {},
-                         generate_bytes(group.random, 32)});
-    }
-    group.commit_records(std::move(records));
+// A hole removes the overwritten value, after which its tombstone is dropped. Its entry is still in
+// the index copy.
+TEST(OverlappingDamageTest, EntryInAHoleIsNotLost) {
+  Group group(1, /*segment_bytes=*/64 << 20);
+  const std::vector records{make_filler(group), make_filler(group)};
+  group.commit_records(records);
+  group.commit_records({{RecordKind::kDeleteKey, kPutObject, records[0].key}});
+  for (size_t index = 0; index < 3; ++index) {
+    aggregate_store(group, index);
+    ASSERT_GT(group.stores[index].get_metric("storage_punched_segments_total"), 0);
+    ASSERT_GT(group.stores[index].get_metric("storage_tombstone_drops_total"), 0);
+    group.truncate_segments(index, 1);
   }
-  expect_proof_on_a_full_disk(group);
+  const SalvageLoss loss = group.salvage_stores();
+  ASSERT_EQ(loss.extents.size(), 1);
+  EXPECT_EQ(loss.extents.begin()->second.key_count, 1);
+  EXPECT_EQ(group.read_value(records[0].key), "");
 }
 
-TEST(RecordMergerTest, ProofReleasesIndexesBetweenObjectsWithALoss) {
+TEST(OverlappingDamageTest, EntryAboveAnEpochLimitIsNotLost) {
   Group group(1, /*segment_bytes=*/1 << 20);
-  for (uint64_t object_index = 1; object_index <= 40; ++object_index) {
-    const ObjectId object{object_index, 1000};
-    std::vector<OwnedRecord> records{{RecordKind::kLostKeys, object}};
-    for (int index = 0; index < 1000; ++index) {
-      records.push_back(
-          {RecordKind::kPut, object, std::to_string(index), {}, generate_bytes(group.random, 32)});
-    }
-    group.commit_records(std::move(records));
+  for (const char* key : {"a", "b"})
+    group.commit_records({{RecordKind::kPut, kPutObject, key, {}, "value"}});
+  for (size_t index = 0; index < 3; ++index) {
+    ASSERT_TRUE(
+        group.stores[index].import_replica(group.stores[(index + 1) % 3], kReplica, 0).is_ok());
   }
-  expect_proof_on_a_full_disk(group);
+  for (const TestStore& store : group.stores) store->rewind_replica(kReplica, 1);
+  group.epoch = 1;
+  group.commit_records({{RecordKind::kPut, kPutObject, "c", {}, "value"}});
+  group.retained_epochs = {2};
+  for (size_t index = 0; index < 3; ++index) group.truncate_segments(index, 0);
+  const SalvageLoss loss = group.salvage_stores();
+  ASSERT_EQ(loss.extents.size(), 1);
+  EXPECT_EQ(loss.extents.begin()->second.key_count, 1);
+  EXPECT_EQ(group.read_value("b"), "");
 }
 
-TEST(RecordMergerTest, ProofReleasesIndexesWithinAnObjectWithALoss) {
+TEST(OverlappingDamageTest, LossOfAllCopiesOfASegmentIsExact) {
   Group group(1, /*segment_bytes=*/1 << 20);
-  for (int epoch_count = 0; epoch_count < 20; ++epoch_count) {
-    std::vector<OwnedRecord> records;
-    // The first erasure stays for the keys that it hides, and the second for the loss before it.
-    if (epoch_count == 1 || epoch_count == 4)
-      records.push_back({RecordKind::kEraseObject, kPutObject});
-    if (epoch_count == 2 || epoch_count == 6)
-      records.push_back({RecordKind::kLostKeys, kPutObject});
-    for (int index = 0; index < 2000; ++index) {
-      records.push_back({RecordKind::kPut,
-                         kPutObject,
-                         std::to_string(index * 20 + epoch_count),
-                         {},
-                         generate_bytes(group.random, 32)});
-    }
-    group.commit_records(std::move(records));
-  }
-  expect_proof_on_a_full_disk(group);
+  group.commit_records({make_write(0, "aaaa")});
+  group.commit_records({make_write(1, "bb")});
+  for (size_t index = 0; index < 3; ++index) group.truncate_segments(index, 2);
+  const SalvageLoss loss = group.salvage_stores();
+  ASSERT_EQ(loss.extents.size(), 1);
+  EXPECT_FALSE(loss.extents.begin()->first.is_key_range);
+  EXPECT_EQ(loss.extents.begin()->second.byte_count, 2);
+  EXPECT_EQ(group.read_array(2, {2, 1}), "data_lost");
+  EXPECT_EQ(group.read_array(2, {3, 2}), "af");
 }
 
-TEST(RecordMergerTest, DigestsOutliveTheReleaseOfTheOldestOfManyViews) {
+TEST(OverlappingDamageTest, SurvivesTheReleaseOfTheOldestOfManyViews) {
   Group group(1, /*segment_bytes=*/1 << 20);
   for (uint32_t offset = 0; offset < 40; ++offset) group.commit_records({make_write(offset, "a")});
   for (const TestStore& store : group.stores)
     store->set_retained_epochs(kContainer, 40, group.retained_epochs);
   group.simulation.run_for(30s);
-  // After a restart, no analysis replaces the digests.
   for (size_t index = 0; index < 3; ++index) group.truncate_segments(index, kMaxEpoch);
   commit_and_lose_different_segments(group);
   std::erase(group.retained_epochs, 1);
@@ -377,8 +391,9 @@ TEST(RecordMergerTest, DigestsOutliveTheReleaseOfTheOldestOfManyViews) {
   EXPECT_EQ(group.read_array(2, {0, 3}), "aaf");
 }
 
-// The older version has the same keys and offsets as the one that all stores have lost.
-TEST(RecordMergerTest, LostOverwriteOrTombstoneDoesNotRestoreTheOlderVersion) {
+// The older version has the same keys and offsets as the one that all stores have lost. An index
+// copy has all of a tombstone, so only data is lost while it is intact.
+TEST(OverlappingDamageTest, LostOverwriteOrTombstoneDoesNotRestoreTheOlderVersion) {
   const OwnedRecord put{RecordKind::kPut, kPutObject, "key", {}, "old"};
   for (const OwnedRecord& record :
        std::vector<OwnedRecord>{make_write(0, "new"),
@@ -386,29 +401,37 @@ TEST(RecordMergerTest, LostOverwriteOrTombstoneDoesNotRestoreTheOlderVersion) {
                                 {RecordKind::kEraseObject, kArray},
                                 {RecordKind::kPut, kPutObject, "key", {}, "new"},
                                 {RecordKind::kDeleteKey, kPutObject, "key"}}) {
-    for (const bool is_aggregated : {false, true}) {
-      SCOPED_TRACE(
-          fmt::format("kind {}, is_aggregated {}", fmt::underlying(record.kind), is_aggregated));
+    for (const auto [is_aggregated, has_gaps] :
+         {std::pair(false, false), {false, true}, {true, false}, {true, true}}) {
+      SCOPED_TRACE(fmt::format("kind {}, is_aggregated {}, has_gaps {}",
+                               fmt::underlying(record.kind), is_aggregated, has_gaps));
       Group group(1, /*segment_bytes=*/8 << 20);
+      group.index_copy_loss_probability = has_gaps ? 1 : 0;
       group.commit_records({make_write(0, "old"), put, make_filler(group)});
       group.commit_records({record});
       for (size_t index = 0; is_aggregated && index < 3; ++index) aggregate_store(group, index);
-      group.commit_records({make_write(9, "a")});  // Makes the new digests durable.
+      group.commit_records({make_write(9, "a")});
       group.retained_epochs = {3};
       for (size_t index = 0; index < 3; ++index) group.truncate_segments(index, 2);
-      EXPECT_FALSE(group.salvage_stores().extents.empty());
+      EXPECT_EQ(group.salvage_stores().extents.empty(), !has_gaps && record.payload.empty());
+      if (record.object == kArray) {
+        EXPECT_EQ(group.read_array(3, {0, 3}),
+                  has_gaps || !record.payload.empty() ? "data_lost" : "fff");
+      } else {
+        EXPECT_EQ(group.list_keys(kPutObject).find("key"), std::string::npos);
+      }
     }
   }
 }
 
-TEST(RecordMergerTest, RandomDamageOfIndependentlyAggregatedStores) {
+// Returns the count of first rounds in which the stores together have all data.
+size_t check_random_histories(double index_copy_loss_probability) {
   size_t complete_count = 0;
-  size_t false_loss_count = 0;
-  size_t proof_count = 0;
   for (uint64_t seed = get_first_seed();
-       seed < get_first_seed() + get_seed_count() && !HasFailure(); ++seed) {
+       seed < get_first_seed() + get_seed_count() && !::testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Group group(seed);
+    group.index_copy_loss_probability = index_copy_loss_probability;
     RandomHistory history(group);
     bool has_loss = false;
     // The second round has the renumbered records and the loss markers of the first.
@@ -419,14 +442,21 @@ TEST(RecordMergerTest, RandomDamageOfIndependentlyAggregatedStores) {
       check_retained_views(group, has_loss);
       if (round != 0 || !is_complete) continue;
       ++complete_count;
-      false_loss_count += has_loss;
-      proof_count += group.proof_count;
-      EXPECT_TRUE(!has_loss || history.may_lack_proof());
+      EXPECT_TRUE(!has_loss || index_copy_loss_probability != 0);
     }
   }
-  fmt::print("{} complete unions, {} proven by digests, {} reported as lost\n", complete_count,
-             proof_count, false_loss_count);
-  EXPECT_GT(proof_count, false_loss_count);
+  return complete_count;
+}
+
+TEST(OverlappingDamageTest, RandomDamageOfIndependentlyAggregatedStoresLosesNoCompleteUnion) {
+  EXPECT_GT(check_random_histories(/*index_copy_loss_probability=*/0), get_seed_count() / 2);
+}
+
+TEST(OverlappingDamageTest, RandomDamageOfSegmentsAndIndexCopiesGivesNoWrongAnswer) {
+  for (const double index_copy_loss_probability : {0.4, 1.0}) {
+    SCOPED_TRACE(index_copy_loss_probability);
+    EXPECT_GT(check_random_histories(index_copy_loss_probability), get_seed_count() / 2);
+  }
 }
 
 }  // namespace
