@@ -22,6 +22,9 @@ epochstore_add_test(fault_harness_five_coordinators COST 15
                     COMMAND ${run_faults} --seed 1 --coordinators 5 --episodes 1)
 epochstore_add_test(fault_harness_deferred_replication COST 80
                     COMMAND ${run_faults} --seed 2 --replication deferred --episodes 12)
+# The variable makes this run encrypted also without root, where all hosts have loopback addresses.
+epochstore_add_test(fault_harness_encryption COST 80 ENVIRONMENT EPOCHSTORE_ENCRYPT_LOOPBACK=1
+                    COMMAND ${run_faults} --seed 3 --episodes 9 --key-rotation-interval 3 --agent on)
 foreach(scenario late_requests move_within_rack damaged_manifests)
   epochstore_add_test(fault_scenario_${scenario} COST 15
                       COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/run_scenarios.py ${scenario}

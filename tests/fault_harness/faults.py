@@ -99,12 +99,15 @@ class FaultInjector:
         """Each fault leads an episode once before any does again; others may accompany it."""
         self.save_initial_images()
         leading_faults: list[Fault] = []
+        rotation_interval = self.deployment.options.key_rotation_interval
         for episode in range(episode_count or len(self.faults)):
             leading_faults = leading_faults or self.random.sample(self.faults, len(self.faults))
             faults = [leading_faults.pop()]
             for fault in self.random.choices(self.faults, k=self.random.choice([0, 0, 1, 2, 3])):
                 if not (fault.loses_disk() and any(map(Fault.loses_disk, faults))):
                     faults.append(fault)
+            if rotation_interval and episode % rotation_interval == 0:
+                faults.append(KEY_ROTATION)
             log_message(f"episode {episode}")
             self.run_episode(sorted(faults, key=Fault.get_priority))
 

@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import os
 import signal
 import sys
 import tempfile
@@ -29,6 +30,7 @@ def parse_options() -> argparse.Namespace:
     for name, default, description in [
         ("seed", 1, "selects the faults and operations, but not their interleaving"),
         ("episodes", 0, "each has one to four faults; 0: one episode per kind of fault"),
+        ("key-rotation-interval", 0, "adds a key rotation to every Nth episode; 0: to none"),
         ("hosts", 5, "hosts with nodes; each is a failure domain"),
         ("servers-per-host", 2, "storage servers on each host"),
         ("coordinators", 3, "3 or 5"),
@@ -94,7 +96,12 @@ def run_job(deployment: Deployment, injector: FaultInjector) -> None:
     injector.cycle_power_without_coordinator()
     deployment.wait_until_healthy()
     deployment.wait_for_progress()
-    print(json.dumps({"node_counters": sum_counters(deployment)}))
+    counters = sum_counters(deployment)
+    print(json.dumps({"node_counters": counters}))
+    encrypts_loopback = os.environ.get("EPOCHSTORE_ENCRYPT_LOOPBACK") == "1"
+    is_encrypted = encrypts_loopback or deployment.network.uses_namespaces
+    if is_encrypted and "network_encrypted_handshakes_total" not in counters:
+        raise HarnessError("network_encrypted_handshakes_total is 0 on every node")
 
     log_message("stopping the job")
     deployment.record_event("fault", action="stop_job", may_abort=True)
