@@ -70,7 +70,7 @@ void PinMonitor::handle_tick() {
 }
 
 void PinMonitor::expire_pins(const Container& container) {
-  const auto& expiries = container.get_retention().get_expiries();
+  const auto& expiries = container.get_retention().get_pin_table().get_expiries();
   // Age rules run on the uptime too.
   if (!expiries.empty() || !container.get_settings().retain_by_age().rules().empty()) {
     context_.proposer.replicate_uptime();

@@ -53,8 +53,6 @@ struct ApplyContext {
   Changes& changes;
 };
 
-bool can_prune_pin(const Principal& principal, const stored::Pin& pin);
-
 // The replicated state of one container. A method that returns an error changes nothing, except
 // that a join or commit whose dependency has not committed, or a request that finds a conflict,
 // aborts its epoch.
@@ -201,6 +199,7 @@ class Container {
   // These two fail with kNoSpace if the request exceeds the leader's space limit.
   Status admit_held_epoch(EpochNumber epoch, bool is_pin, const ApplyContext& context);
   Status admit_settings(const wire::ContainerSettings& settings, const ApplyContext& context) const;
+  void remove_pin(uint64_t pin, ApplyContext& context);
   void note_retention_change(size_t previous_retained_count, ApplyContext& context) const;
 
   wire::ContainerInfo info_;

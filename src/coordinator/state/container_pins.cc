@@ -9,32 +9,6 @@
 #include "protocol/data/catalog.h"
 
 namespace epochstore::coordinator {
-namespace {
-
-// The cluster key may act for any holder.
-Status check_holder(const stored::Pin& pin, const Principal& principal, uint64_t client_id) {
-  if (principal.access == Access::kCluster ||
-      (can_prune_pin(principal, pin) && pin.info().holder().client_id() == client_id)) {
-    return {};
-  }
-  return make_error(ErrorCode::kPermissionDenied, "pin {:016x} has another holder",
-                    pin.info().pin());
-}
-
-// One credential's pins must not lock out the other credentials, nor those a takeover.
-size_t get_pin_limit(const Retention& retention, bool is_takeover, const ApplyContext& context) {
-  constexpr size_t kReservedPinCountPerCredential = 1024;
-  constexpr size_t kReserveCount = Retention::kMaxPinCount / 4;
-  if (is_takeover) return Retention::kMaxPinCount + 2 * kReserveCount;
-  const size_t pin_count = retention.get_pin_count(context.principal.credential_id);
-  return Retention::kMaxPinCount + (pin_count < kReservedPinCountPerCredential ? kReserveCount : 0);
-}
-
-}  // namespace
-
-bool can_prune_pin(const Principal& principal, const stored::Pin& pin) {
-  return principal.access == Access::kCluster || pin.credential() == principal.credential_id;
-}
 
 Status Container::check_epoch_is_retained(EpochNumber epoch) const {
   if (epoch > get_visible_epoch()) {
@@ -55,18 +29,12 @@ Status Container::check_epoch_is_retained(EpochNumber epoch) const {
 Result<wire::PinInfo> Container::acquire_pin(const wire::AcquirePinRequest& request,
                                              ApplyContext& context, bool may_refuse_for_space) {
   RETURN_IF_ERROR(validate_acquire(request));
-  if (const stored::Pin* held = find_or_null(retention_.get_pins(), request.pin())) {
-    if (held->credential() == context.principal.credential_id &&
-        held->info().holder().client_id() == request.holder().client_id()) {
-      return held->info();
-    }
-    return make_error(ErrorCode::kConflict, "pin {:016x} has another holder", request.pin());
-  }
-  if (retention_.is_released(request.pin())) {
-    return make_error(ErrorCode::kSnapshotReleased, "pin {:016x} was released", request.pin());
-  }
+  const PinTable& pins = retention_.get_pin_table();
+  const Result<const stored::Pin*> held = pins.find_repeated_pin(request, context.principal);
+  RETURN_IF_ERROR(held);
+  if (*held) return (*held)->info();
   const bool is_takeover = !may_refuse_for_space;
-  if (retention_.get_pins().size() >= get_pin_limit(retention_, is_takeover, context)) {
+  if (!pins.has_room(context.principal, is_takeover)) {
     return make_error(ErrorCode::kLimitExceeded, "container {} has {} pins, the limit",
                       quote_text(get_name()), retention_.get_pins().size());
   }
@@ -101,12 +69,15 @@ Result<wire::PinInfo> Container::acquire_pin(const wire::AcquirePinRequest& requ
   return info;
 }
 
-Status Container::release_pin(const wire::ReleasePinRequest& request, ApplyContext& context) {
-  const stored::Pin* held = find_or_null(retention_.get_pins(), request.pin());
-  if (held) RETURN_IF_ERROR(check_holder(*held, context.principal, request.client_id()));
+void Container::remove_pin(uint64_t pin, ApplyContext& context) {
   const size_t retained_count = retention_.get_retained_count();
-  retention_.release_pin(request.pin());
+  retention_.release_pin(pin);
   note_retention_change(retained_count, context);
+}
+
+Status Container::release_pin(const wire::ReleasePinRequest& request, ApplyContext& context) {
+  RETURN_IF_ERROR(retention_.get_pin_table().check_release(request, context.principal));
+  remove_pin(request.pin(), context);
   return {};
 }
 
@@ -152,45 +123,22 @@ void Container::note_retention_change(size_t previous_retained_count, ApplyConte
 
 Status Container::renew_pin(const wire::RenewPinRequest& request, const ApplyContext& context) {
   RETURN_IF_ERROR(validate_renewal(request));
-  const stored::Pin* held = find_or_null(retention_.get_pins(), request.pin());
-  if (!held) {
-    return make_error(ErrorCode::kSnapshotReleased, "pin {:016x} has expired or was released",
-                      request.pin());
-  }
-  RETURN_IF_ERROR(check_holder(*held, context.principal, request.client_id()));
-  const uint64_t time_to_live_ms =
-      request.time_to_live_ms() != 0 ? request.time_to_live_ms() : held->info().time_to_live_ms();
-  retention_.extend_pin(request.pin(), context.uptime_ms + time_to_live_ms);
+  RETURN_IF_ERROR(retention_.renew_pin(request, context.principal, context.uptime_ms));
   context.changes.has_pin_change |= !context.is_log_unconfirmed;
   return {};
 }
 
 Status Container::prune_pins(const wire::PrunePinsRequest& request, ApplyContext& context) {
+  RETURN_IF_ERROR(retention_.get_pin_table().check_pruning(request, context.principal));
   for (const uint64_t pin : request.pins()) {
-    const stored::Pin* held = find_or_null(retention_.get_pins(), pin);
-    if (!held || can_prune_pin(context.principal, *held)) continue;
-    return make_error(ErrorCode::kPermissionDenied, "pin {:016x} belongs to another credential",
-                      pin);
+    if (retention_.get_pins().contains(pin)) remove_pin(pin, context);
   }
-  const size_t retained_count = retention_.get_retained_count();
-  for (const uint64_t pin : request.pins()) {
-    if (retention_.get_pins().contains(pin)) retention_.release_pin(pin);
-  }
-  note_retention_change(retained_count, context);
   return {};
 }
 
 Status Container::expire_pin(const stored::ExpirePin& command, ApplyContext& context) {
-  const stored::Pin* held = find_or_null(retention_.get_pins(), command.pin());
-  if (!held || (held->expiry_uptime_ms() == 0 && !command.is_fenced())) {
-    return make_error(ErrorCode::kNotFound, "pin {:016x} has no time_to_live", command.pin());
-  }
-  if (command.expiry_uptime_ms() != 0 && command.expiry_uptime_ms() != held->expiry_uptime_ms()) {
-    return make_error(ErrorCode::kConflict, "pin {:016x} was renewed", command.pin());
-  }
-  const size_t retained_count = retention_.get_retained_count();
-  retention_.release_pin(command.pin());
-  note_retention_change(retained_count, context);
+  RETURN_IF_ERROR(retention_.get_pin_table().check_expiry(command));
+  remove_pin(command.pin(), context);
   return {};
 }
 

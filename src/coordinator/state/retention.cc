@@ -21,9 +21,9 @@ Retention::Retention(const stored::Retention& saved)
   for (const EpochNumber epoch : aged_epochs_) ++reference_counts_[epoch];
   for (const EpochNumber epoch : newest_epochs_) ++reference_counts_[epoch];
   for (const EpochNumber epoch : hold_epochs_) ++reference_counts_[epoch];
+  for (const uint64_t pin : saved.released_pins()) release_pin(pin);
   for (const auto& pin : saved.pins()) add_pin(pin);
   for (const auto& snapshot : saved.named_snapshots()) add_named_snapshot(snapshot);
-  for (const uint64_t pin : saved.released_pins()) released_pins_.insert_entry(pin, true);
   if (saved.has_replicated_epoch()) set_replicated_epoch(saved.replicated_epoch());
   if (saved.has_held_epoch_limit()) held_epoch_limit_ = saved.held_epoch_limit();
 }
@@ -34,9 +34,8 @@ stored::Retention Retention::save_state() const {
   saved.mutable_aged_epochs()->Add(aged_epochs_.begin(), aged_epochs_.end());
   saved.mutable_hold_epochs()->Add(hold_epochs_.begin(), hold_epochs_.end());
   for (const auto& [epoch, time] : commit_times_) *saved.add_commit_times() = time;
-  for (const auto& [id, pin] : pins_) *saved.add_pins() = pin;
+  pins_.save_state(saved);
   for (const auto& [name, snapshot] : snapshots_) *saved.add_named_snapshots() = snapshot;
-  for (const uint64_t pin : released_pins_.get_keys()) saved.add_released_pins(pin);
   if (replicated_epoch_) saved.set_replicated_epoch(*replicated_epoch_);
   if (held_epoch_limit_) *saved.mutable_held_epoch_limit() = *held_epoch_limit_;
   return saved;
@@ -108,29 +107,11 @@ void Retention::end_hold() {
 
 void Retention::add_pin(stored::Pin pin) {
   add_holder(pin.info().epoch());
-  const uint64_t id = pin.info().pin();
-  if (pin.expiry_uptime_ms() != 0) expiries_.emplace(pin.expiry_uptime_ms(), id);
-  ++pin_counts_[pin.credential()];
-  if (pin.is_read_only()) ++read_only_pin_counts_[pin.info().epoch()];
-  pins_.emplace(id, std::move(pin));
-}
-
-size_t Retention::get_pin_count(uint64_t credential) const {
-  const size_t* count = find_or_null(pin_counts_, credential);
-  return count ? *count : 0;
+  pins_.add_pin(std::move(pin));
 }
 
 size_t Retention::count_charged_references(EpochNumber epoch) const {
-  const size_t* count = find_or_null(read_only_pin_counts_, epoch);
-  return reference_counts_.at(epoch) - (count ? *count : 0);
-}
-
-void Retention::extend_pin(uint64_t pin, uint64_t expiry_uptime_ms) {
-  stored::Pin& held = pins_.at(pin);
-  if (held.expiry_uptime_ms() == 0 || held.expiry_uptime_ms() >= expiry_uptime_ms) return;
-  expiries_.erase({held.expiry_uptime_ms(), pin});
-  expiries_.emplace(expiry_uptime_ms, pin);
-  held.set_expiry_uptime_ms(expiry_uptime_ms);
+  return reference_counts_.at(epoch) - pins_.get_read_only_pin_count(epoch);
 }
 
 void Retention::add_named_snapshot(wire::PinInfo snapshot) {
@@ -141,17 +122,7 @@ void Retention::add_named_snapshot(wire::PinInfo snapshot) {
 }
 
 void Retention::release_pin(uint64_t pin) {
-  if (const auto held = pins_.extract(pin)) {
-    const stored::Pin& record = held.mapped();
-    const EpochNumber epoch = record.info().epoch();
-    expiries_.erase({record.expiry_uptime_ms(), pin});
-    if (--pin_counts_.at(record.credential()) == 0) pin_counts_.erase(record.credential());
-    if (record.is_read_only() && --read_only_pin_counts_.at(epoch) == 0) {
-      read_only_pin_counts_.erase(epoch);
-    }
-    drop_holder(epoch);
-  }
-  released_pins_.insert_entry(pin, true);
+  if (const std::optional<EpochNumber> epoch = pins_.remove_pin(pin)) drop_holder(*epoch);
 }
 
 bool Retention::delete_named_snapshot(const std::string& name) {
@@ -188,7 +159,7 @@ std::string Retention::describe_holders() const {
     std::string* holder = find_or_null(holders, snapshot.epoch());
     if (holder && holder->empty()) *holder = "snapshot " + quote_text(name);
   }
-  for (const auto& [id, pin] : pins_) {
+  for (const auto& [id, pin] : get_pins()) {
     std::string* holder = find_or_null(holders, pin.info().epoch());
     if (!holder || !holder->empty()) continue;
     *holder = fmt::format("pin {:016x} of pid {} on host {}", id, pin.info().holder().pid(),

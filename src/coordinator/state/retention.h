@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "common/bounded_map.h"
+#include "coordinator/state/pin_table.h"
 #include "coordinator/state/stored.pb.h"
 #include "epochstore/status.h"
 #include "epochstore/types.h"
@@ -21,7 +21,6 @@ namespace epochstore::coordinator {
 // has left the set.
 class Retention {
  public:
-  static constexpr size_t kMaxPinCount = size_t{1} << 18;
   static constexpr size_t kMaxNamedSnapshotCount = size_t{1} << 16;
 
   Retention();  // Retains epoch 0.
@@ -57,15 +56,15 @@ class Retention {
   // The epoch must be retained, and the pin id unused. A snapshot replaces one of its name.
   void add_pin(stored::Pin pin);
   void add_named_snapshot(wire::PinInfo snapshot);
-  // Moves the expiry of a held pin, if it has one, but never backward.
-  void extend_pin(uint64_t pin, uint64_t expiry_uptime_ms);
-  // Also records an id that is not held, since its acquire may still be in transit.
-  void release_pin(uint64_t pin);
+  Status renew_pin(const wire::RenewPinRequest& request, const Principal& principal,
+                   uint64_t uptime_ms) {
+    return pins_.renew_pin(request, principal, uptime_ms);
+  }
+  void release_pin(uint64_t pin);  // It need not be held.
   // Returns false if there is no such snapshot.
   bool delete_named_snapshot(const std::string& name);
 
   bool is_retained(EpochNumber epoch) const { return reference_counts_.contains(epoch); }
-  bool is_released(uint64_t pin) const { return released_pins_.find_value(pin) != nullptr; }
   size_t get_retained_count() const { return reference_counts_.size(); }
   std::vector<EpochNumber> list_retained_epochs() const;
   // Returns 0 if no epoch up to `max_epoch` is retained.
@@ -73,8 +72,8 @@ class Retention {
     const auto next = reference_counts_.upper_bound(max_epoch);
     return next == reference_counts_.begin() ? 0 : std::prev(next)->first;
   }
-  const std::map<uint64_t, stored::Pin>& get_pins() const { return pins_; }
-  size_t get_pin_count(uint64_t credential) const;
+  const PinTable& get_pin_table() const { return pins_; }
+  const std::map<uint64_t, stored::Pin>& get_pins() const { return pins_.get_pins(); }
   // Whether only pins of read-only credentials retain `epoch`.
   bool is_retained_only_for_readers(EpochNumber epoch) const {
     return is_retained(epoch) && count_charged_references(epoch) == 0;
@@ -82,8 +81,6 @@ class Retention {
   // The other references of a retained epoch, for which it counts toward the quota.
   size_t count_charged_references(EpochNumber epoch) const;
   const std::map<std::string, wire::PinInfo>& get_named_snapshots() const { return snapshots_; }
-  // Of the pins that have a time_to_live: expiry_uptime_ms and the pin id.
-  const std::set<std::pair<uint64_t, uint64_t>>& get_expiries() const { return expiries_; }
   // Those that the settings retain, by count or by age. Ascending.
   std::vector<EpochNumber> list_policy_epochs() const;
   // Returns 0 if the epoch is not retained, or its time is unknown.
@@ -102,9 +99,6 @@ class Retention {
   void set_held_epoch_limit(stored::SpaceLimit limit) { held_epoch_limit_ = std::move(limit); }
 
  private:
-  // A duplicate acquire that is delayed past this many releases leaks a pin.
-  static constexpr size_t kReleasedPinCount = 8192;
-
   void trim_newest_epochs(uint32_t retain_count, DropHandler on_drop);
   // Replaces aged_epochs_ with what `rules` select from them and from the retained `additions`.
   void update_aged_epochs(const wire::AgeRules& rules, const std::deque<EpochNumber>& additions,
@@ -118,13 +112,9 @@ class Retention {
   std::set<EpochNumber> hold_epochs_;
   std::map<EpochNumber, wire::CommitTime> commit_times_;
   std::optional<EpochNumber> replicated_epoch_;
-  std::map<uint64_t, stored::Pin> pins_;
-  std::map<uint64_t, size_t> pin_counts_;  // By credential.
-  std::map<EpochNumber, size_t> read_only_pin_counts_;
+  PinTable pins_;
   std::map<std::string, wire::PinInfo> snapshots_;
-  BoundedMap<bool, kReleasedPinCount> released_pins_;
   std::map<EpochNumber, size_t> holder_counts_;
-  std::set<std::pair<uint64_t, uint64_t>> expiries_;
   std::optional<stored::SpaceLimit> held_epoch_limit_;
 };
 

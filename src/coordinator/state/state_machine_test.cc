@@ -301,11 +301,11 @@ TEST_F(StateMachineTest, RetainedSetIsNeverEnteredAgain) {
 TEST_F(StateMachineTest, PinsOfOneCredentialBlockNeitherOthersNorATakeover) {
   const Principal reader{Access::kReadOnly, ContainerId(1), 1};
   wire::Message request = make_acquire(1);
-  for (uint64_t pin = 1; pin <= Retention::kMaxPinCount; ++pin) {
+  for (uint64_t pin = 1; pin <= PinTable::kMaxPinCount; ++pin) {
     request.mutable_acquire_pin()->set_pin(pin);
     ASSERT_TRUE(apply_request(request, reader).is_ok());
   }
-  constexpr uint64_t kUnusedPin = Retention::kMaxPinCount + 1;
+  constexpr uint64_t kUnusedPin = PinTable::kMaxPinCount + 1;
   EXPECT_THAT(apply_request(make_acquire(kUnusedPin), reader), has_code(kLimitExceeded));
   EXPECT_THAT(apply_request(make_acquire(kUnusedPin), {Access::kReadOnly, ContainerId(1), 2}),
               is_ok());
