@@ -26,6 +26,7 @@ entry, or a part of it.
 | [restart-choice](design/restart-choice.md) | an operator chooses the restart epoch; the write epoch of an object | |
 | [timeouts](design/timeouts.md) | timeouts across leaders; one table, clock and connection class | |
 | [pin-lifetime](design/pin-lifetime.md) | time to live, and the pins of killed readers | |
+| [ordinary-pins](design/ordinary-pins.md) | restart pins, borrowers, and the pins of Dask datasets | |
 | [retention-by-age](design/retention-by-age.md) | age rules, and the clock that they use | |
 | [epoch-profiles](design/epoch-profiles.md) | recording where an epoch's time went | |
 

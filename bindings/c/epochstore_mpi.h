@@ -11,16 +11,22 @@ static inline int epochstore_reduce_mpi_max(intptr_t context, int64_t* values, s
                        MPI_Comm_f2c((MPI_Fint)context));
 }
 
-// epochstore_start_checkpointer() for the ranks of `communicator`, which must outlive the result.
-static inline epochstore_status epochstore_start_mpi_checkpointer(
-    const epochstore_container* container, MPI_Comm communicator,
-    const epochstore_checkpointer_options* options, epochstore_checkpointer** checkpointer) {
+// Describes the ranks of `communicator`, which must outlive the uses of the result.
+static inline epochstore_communicator epochstore_get_mpi_communicator(MPI_Comm communicator) {
   int rank = 0;
   int rank_count = 0;
   MPI_Comm_rank(communicator, &rank);
   MPI_Comm_size(communicator, &rank_count);
   const epochstore_communicator converted = {(uint32_t)rank, (uint32_t)rank_count,
                                              epochstore_reduce_mpi_max, MPI_Comm_c2f(communicator)};
+  return converted;
+}
+
+// epochstore_start_checkpointer() for the ranks of `communicator`, which must outlive the result.
+static inline epochstore_status epochstore_start_mpi_checkpointer(
+    const epochstore_container* container, MPI_Comm communicator,
+    const epochstore_checkpointer_options* options, epochstore_checkpointer** checkpointer) {
+  const epochstore_communicator converted = epochstore_get_mpi_communicator(communicator);
   return epochstore_start_checkpointer(container, &converted, options, checkpointer);
 }
 

@@ -44,11 +44,21 @@ epochstore_status run_rollback(const epochstore_container* container,
 
 epochstore_status epochstore_take_over(const epochstore_container* container, const char* run_id,
                                        bool force, epochstore_takeover* takeover) {
+  return epochstore_take_over_with_time_to_live(container, run_id, force, 0, takeover);
+}
+
+epochstore_status epochstore_take_over_with_time_to_live(const epochstore_container* container,
+                                                         const char* run_id, bool force,
+                                                         uint64_t restart_time_to_live_ms,
+                                                         epochstore_takeover* takeover) {
   return run_call([&]() -> Status {
     RETURN_IF_NULL(container);
     RETURN_IF_NULL(run_id);
     RETURN_IF_NULL(takeover);
-    const Result<Takeover> result = container->container.take_over({run_id, force});
+    const Result<Takeover> result = container->container.take_over(
+        {.run_id = run_id,
+         .force = force,
+         .restart_time_to_live = to_optional_timeout(restart_time_to_live_ms)});
     RETURN_IF_ERROR(result);
     *takeover = {new epochstore_snapshot{result->snapshot}, result->next_epoch,
                  result->owner_generation};
@@ -83,6 +93,14 @@ epochstore_status epochstore_start_checkpointer(const epochstore_container* cont
                                                 const epochstore_communicator* communicator,
                                                 const epochstore_checkpointer_options* options,
                                                 epochstore_checkpointer** checkpointer) {
+  return epochstore_start_checkpointer_with_time_to_live(container, communicator, options, 0,
+                                                         checkpointer);
+}
+
+epochstore_status epochstore_start_checkpointer_with_time_to_live(
+    const epochstore_container* container, const epochstore_communicator* communicator,
+    const epochstore_checkpointer_options* options, uint64_t restart_time_to_live_ms,
+    epochstore_checkpointer** checkpointer) {
   return run_call([&]() -> Status {
     RETURN_IF_NULL(container);
     RETURN_IF_NULL(checkpointer);
@@ -90,6 +108,7 @@ epochstore_status epochstore_start_checkpointer(const epochstore_container* cont
     if (options != nullptr) {
       converted = {options->force, to_optional_timeout(options->writer_timeout_ms)};
     }
+    converted.restart_time_to_live = to_optional_timeout(restart_time_to_live_ms);
     return store_handle(
         container->container.start_checkpointer(to_communicator(communicator), converted),
         checkpointer);

@@ -22,21 +22,25 @@ contains
 
   !> Collective. Takes the container over. Without `communicator`, the job is this process; MPI
   !> programs call epochstore_start_mpi_checkpointer instead.
-  subroutine start(self, container, communicator, force, writer_timeout, status)
+  subroutine start(self, container, communicator, force, writer_timeout, status, &
+      restart_time_to_live)
     class(epochstore_checkpointer), intent(inout) :: self
     type(epochstore_container), intent(in) :: container
     type(epochstore_communicator), intent(in), optional :: communicator
     logical, intent(in), optional :: force
-    real(real64), intent(in), optional :: writer_timeout
+    real(real64), intent(in), optional :: writer_timeout, restart_time_to_live
     integer, intent(out), optional :: status
     type(c_checkpointer_options) :: options
+    integer(int64) :: time_to_live_ms
     integer :: code
     code = epochstore_ok
     if (present(force)) options%force = force
     options%writer_timeout_ms = to_milliseconds('writer_timeout', writer_timeout, code)
+    time_to_live_ms = to_milliseconds('restart_time_to_live', restart_time_to_live, code)
     call self%close()
     if (code == epochstore_ok) then
-      code = c_start_checkpointer(container%handle, communicator, options, self%handle)
+      code = c_start_checkpointer(container%handle, communicator, options, time_to_live_ms, &
+        self%handle)
     end if
     call finish_call(code, status)
   end subroutine

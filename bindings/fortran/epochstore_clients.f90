@@ -148,20 +148,25 @@ contains
 
   !> Makes the job the owner; one of its ranks calls this. Aborts all undecided epochs, fences the
   !> earlier runs, and yields the epoch to restart from. Releases `snapshot` first.
-  subroutine take_over(self, job, snapshot, next_epoch, force, status)
+  subroutine take_over(self, job, snapshot, next_epoch, force, status, restart_time_to_live)
     class(epochstore_container), intent(in) :: self
     type(epochstore_job), intent(inout) :: job
     type(epochstore_snapshot), intent(inout) :: snapshot
     integer(int64), intent(out) :: next_epoch
     logical, intent(in), optional :: force
     integer, intent(out), optional :: status
+    real(real64), intent(in), optional :: restart_time_to_live
     type(c_takeover) :: takeover
+    integer(int64) :: time_to_live_ms
     logical(c_bool) :: c_force
     integer :: code
     c_force = .false.
     if (present(force)) c_force = force
     call snapshot%release(code)
-    if (code == epochstore_ok) code = c_take_over(self%handle, get_c_run_id(job), c_force, takeover)
+    time_to_live_ms = to_milliseconds('restart_time_to_live', restart_time_to_live, code)
+    if (code == epochstore_ok) then
+      code = c_take_over(self%handle, get_c_run_id(job), c_force, time_to_live_ms, takeover)
+    end if
     if (code == epochstore_ok) job%owner_generation = takeover%owner_generation
     snapshot%handle = takeover%snapshot
     next_epoch = takeover%next_epoch
@@ -285,7 +290,7 @@ contains
     call finish_call(code, status)
   end subroutine
 
-  !> Yields a snapshot that relies on a pin that another rank holds. Releases `snapshot` first.
+  !> Like acquire_snapshot, but epoch 0 yields an empty snapshot. Releases `snapshot` first.
   subroutine borrow_snapshot(self, snapshot, epoch, status)
     class(epochstore_container), intent(in) :: self
     type(epochstore_snapshot), intent(inout) :: snapshot

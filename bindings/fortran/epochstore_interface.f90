@@ -235,12 +235,13 @@ module epochstore_interface
       character(kind=c_char), intent(in) :: name(*)
     end function
 
-    integer(c_int32_t) function c_start_checkpointer(container, communicator, options, handle) &
-        bind(c, name='epochstore_start_checkpointer')
+    integer(c_int32_t) function c_start_checkpointer(container, communicator, options, &
+        time_to_live_ms, handle) bind(c, name='epochstore_start_checkpointer_with_time_to_live')
       import
       type(c_ptr), value :: container
       type(epochstore_communicator), intent(in), optional :: communicator
       type(c_checkpointer_options), intent(in) :: options
+      integer(c_int64_t), value :: time_to_live_ms
       type(c_ptr), intent(inout) :: handle
     end function
 
@@ -290,12 +291,13 @@ module epochstore_interface
       type(c_ptr), value :: checkpointer
     end subroutine
 
-    integer(c_int32_t) function c_take_over(container, run_id, force, takeover) &
-        bind(c, name='epochstore_take_over')
+    integer(c_int32_t) function c_take_over(container, run_id, force, time_to_live_ms, takeover) &
+        bind(c, name='epochstore_take_over_with_time_to_live')
       import
       type(c_ptr), value :: container
       character(kind=c_char), intent(in) :: run_id(*)
       logical(c_bool), value :: force
+      integer(c_int64_t), value :: time_to_live_ms
       type(c_takeover), intent(inout) :: takeover
     end function
 

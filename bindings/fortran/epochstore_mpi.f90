@@ -33,27 +33,27 @@ contains
   end function
 
   subroutine start_checkpointer(container, communicator, checkpointer, force, writer_timeout, &
-      status)
+      status, restart_time_to_live)
     type(epochstore_container), intent(in) :: container
     type(MPI_Comm), intent(in) :: communicator
     type(epochstore_checkpointer), intent(inout) :: checkpointer
     logical, intent(in), optional :: force
-    real(real64), intent(in), optional :: writer_timeout
+    real(real64), intent(in), optional :: writer_timeout, restart_time_to_live
     integer, intent(out), optional :: status
     call checkpointer%start(container, epochstore_get_mpi_communicator(communicator), force, &
-      writer_timeout, status)
+      writer_timeout, status, restart_time_to_live)
   end subroutine
 
   subroutine start_checkpointer_from_integer(container, communicator, checkpointer, force, &
-      writer_timeout, status)
+      writer_timeout, status, restart_time_to_live)
     type(epochstore_container), intent(in) :: container
     integer, intent(in) :: communicator
     type(epochstore_checkpointer), intent(inout) :: checkpointer
     logical, intent(in), optional :: force
-    real(real64), intent(in), optional :: writer_timeout
+    real(real64), intent(in), optional :: writer_timeout, restart_time_to_live
     integer, intent(out), optional :: status
     call start_checkpointer(container, MPI_Comm(communicator), checkpointer, force, &
-      writer_timeout, status)
+      writer_timeout, status, restart_time_to_live)
   end subroutine
 
   integer(c_int) function reduce_max(context, values, value_count) result(error_code) &

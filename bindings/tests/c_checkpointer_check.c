@@ -118,6 +118,15 @@ int main(int argument_count, char** arguments) {
   epochstore_close_checkpointer(second);
 
   if (rank == 0) check_explicit_calls(container);
+
+  // Leaks two pins, whose time to live the caller checks.
+  const epochstore_communicator ranks = epochstore_get_mpi_communicator(MPI_COMM_WORLD);
+  CHECK_OK(
+      epochstore_start_checkpointer_with_time_to_live(container, &ranks, NULL, 3600000, &first));
+  epochstore_takeover takeover;
+  if (rank == 0) {
+    CHECK_OK(epochstore_take_over_with_time_to_live(container, "last", true, 7200000, &takeover));
+  }
   epochstore_close_container(container);
   epochstore_close_client(client);
   return MPI_Finalize();

@@ -39,6 +39,7 @@ program fortran_checkpointer_check
   call second%close()
 
   if (rank == 0) call check_explicit_calls()
+  call leak_restart_pins()
   call container%close()
   call client%close()
   call MPI_Finalize()
@@ -68,6 +69,17 @@ contains
       if (number /= step .or. (is_aborted .neqv. step == 2)) error stop 'wrong outcome'
       if (index(abort_reason, 'planned') > 0 .neqv. is_aborted) error stop 'wrong abort_reason'
     end do
+  end subroutine
+
+  !> The caller checks their time to live.
+  subroutine leak_restart_pins()
+    type(epochstore_job) :: job
+    integer(int64) :: next_epoch
+    call epochstore_start_mpi_checkpointer(container, MPI_COMM_WORLD%MPI_VAL, first, &
+      restart_time_to_live=3600d0)
+    if (rank /= 0) return
+    job = epochstore_job('last')
+    call container%take_over(job, snapshot, next_epoch, force=.true., restart_time_to_live=7200d0)
   end subroutine
 
   subroutine check_explicit_calls()

@@ -1,24 +1,17 @@
-"""Dask workers survive errors of the store, and datasets keep their pins across processes."""
+"""Dask workers survive errors of the store, and write and read the right epochs."""
 
-import asyncio
 import contextlib
-import gc
 import os
-import pickle
 import socket
 import sys
-import time
-from types import SimpleNamespace
 
 import dask
 import dask.array
-import distributed
 import numpy as np
 import pytest
 import xarray
 from harness import (
     EXECUTABLE,
-    list_pins,
     make_python_command,
     run_command,
     run_without_logs,
@@ -28,8 +21,7 @@ from harness import (
 from test_xarray import start_dask_cluster
 
 import epochstore
-from epochstore import _distributed_writer, _pin_lease
-from epochstore._copy_pin import CopyPin
+from epochstore import _distributed_writer
 from epochstore.dataset import write_dataset
 
 TIMEOUT_SECONDS = 120
@@ -48,16 +40,6 @@ def open_multiple(source, **options):
 def commit_values(container, values, **options):
     for value in values:
         write_dataset(container, xarray.Dataset({"sst": ("x", np.full(4, value))}), **options)
-
-
-def test_dataset_that_a_worker_opened_keeps_its_pin_until_it_is_closed(container, dask_client):
-    commit_values(container, [1])
-    with xarray.open_mfdataset([container], engine="epochstore", parallel=True) as dataset:
-        commit_values(container, [2, 3])
-        dask_client.run(gc.collect)
-        commit_values(container, [4])
-        assert dataset["sst"].values.tolist() == [1] * 4
-    assert count_pins(container) == 0
 
 
 def test_released_snapshot_fails_the_task_and_not_the_worker(container, dask_client):
@@ -135,89 +117,6 @@ def test_worker_writes_for_a_client_that_connected_after_a_log_rebuild(ocean, ou
         assert write_lazy_dataset(reopened, overwrite=True) > 1
 
 
-def count_pins(container):
-    return sum(bool(pin.get("pin")) for pin in list_pins(container))
-
-
-def test_task_releases_the_pin_of_a_dataset_that_a_task_opened(container, dask_client):
-    def open_and_close(source):
-        pickle.loads(pickle.dumps(xarray.open_dataset(source, engine="epochstore"))).close()
-
-    commit_values(container, [1])
-    dask_client.submit(open_and_close, container).result(TIMEOUT_SECONDS)
-    assert count_pins(container) == 0
-
-
-def test_task_does_not_release_the_pin_of_its_caller(container, dask_client, monkeypatch):
-    # A closed worker of an earlier cluster does not make this process a worker.
-    closed_worker = SimpleNamespace(status=distributed.Status.closed)
-    monkeypatch.setattr(distributed.Worker, "_instances", [closed_worker])
-    commit_values(container, [1])
-    with xarray.open_mfdataset([container], engine="epochstore", parallel=True) as dataset:
-        wait_until(lambda: count_pins(container) == 2)  # The worker's and the caller's.
-        dask_client.submit(lambda data: pickle.loads(data).close(), pickle.dumps(dataset)).result()
-        assert count_pins(container) == 2
-
-
-def run_lease_round(container, dask_client):
-    """Returns whether the pin has ended."""
-    _pin_lease._renew_leases()
-    dask_client.submit(_pin_lease._renew_leases, pure=False).result(TIMEOUT_SECONDS)
-    dask_client.submit(_pin_lease._renew_scheduler_leases, pure=False).result(TIMEOUT_SECONDS)
-    dask_client.run(_pin_lease._expire_leases)
-    dask_client.run(gc.collect)
-    gc.collect()
-    return count_pins(container) == 0
-
-
-@pytest.mark.parametrize("is_copy_on_worker", [False, True])
-def test_variable_that_a_task_returns_keeps_its_pin(container, dask_client, is_copy_on_worker):
-    def open_variable(source):
-        chunks = {} if is_copy_on_worker else None  # Dask loads an unchunked result to measure it.
-        return pickle.dumps(xarray.open_dataset(source, engine="epochstore", chunks=chunks)["sst"])
-
-    commit_values(container, [1])
-    pickled = dask_client.submit(open_variable, container).result(TIMEOUT_SECONDS)
-    if is_copy_on_worker:
-        variable = dask_client.submit(pickle.loads, pickled)
-        assert variable.exception(TIMEOUT_SECONDS) is None
-    else:
-        variable = pickle.loads(pickled)
-    for _ in range(_pin_lease._LEASE_ROUND_COUNT + 2):
-        assert not run_lease_round(container, dask_client)
-    commit_values(container, [2, 3, 4])
-    future = dask_client.submit(xarray.DataArray.compute, variable, scheduler="sync", pure=False)
-    assert future.result(TIMEOUT_SECONDS).values.tolist() == [1] * 4
-    assert is_copy_on_worker or variable.values.tolist() == [1] * 4
-    del variable, future
-    wait_until(lambda: run_lease_round(container, dask_client))
-
-
-def open_variable_in_task(container, dask_client):
-    def open_variable(source):
-        return xarray.open_dataset(source, engine="epochstore", chunks={})["sst"]
-
-    return dask_client.submit(open_variable, container).result(TIMEOUT_SECONDS)
-
-
-@pytest.mark.parametrize("location", ["client", "future", "scattered"])
-def test_variable_that_the_client_passes_on_keeps_its_pin(container, dask_client, location):
-    commit_values(container, [1])
-    variable = open_variable_in_task(container, dask_client)
-    if location == "scattered":
-        variable = dask_client.scatter(variable, hash=False)
-    else:
-        variable = dask_client.submit(lambda item: item[:2], variable, pure=False)
-        assert variable.exception(TIMEOUT_SECONDS) is None
-    if location == "client":
-        variable = variable.result(TIMEOUT_SECONDS)
-        assert variable.values.tolist() == [1, 1]
-    for _ in range(2 * _pin_lease._LEASE_ROUND_COUNT):
-        assert not run_lease_round(container, dask_client)
-    del variable
-    wait_until(lambda: run_lease_round(container, dask_client))
-
-
 def test_increment_of_a_parallel_open_loses_no_update(container, dask_client):
     other = epochstore.connect().open_container(container.name)
     commit_values(other, [0])
@@ -267,112 +166,6 @@ def test_commit_changes_the_dask_token(container, is_async):
     assert dask.base.tokenize(container) != token
 
 
-def test_published_variable_keeps_its_pin(container, dask_client):
-    commit_values(container, [1])
-    dask_client.publish_dataset(sst=open_variable_in_task(container, dask_client))
-    variable = dask_client.get_dataset("sst")
-    for _ in range(2 * _pin_lease._LEASE_ROUND_COUNT):
-        assert not run_lease_round(container, dask_client)
-    assert variable.values.tolist() == [1] * 4
-
-
-@pytest.mark.parametrize("context", ["spawn", "forkserver"])
-def test_dataset_that_a_process_pool_opened_keeps_its_pin(container, context):
-    commit_values(container, [1])
-    with dask.config.set(
-        {"multiprocessing.context": context}, scheduler="processes", num_workers=1
-    ):
-        dataset = open_multiple(container, parallel=True)
-    with dataset:
-        assert count_pins(container) == 1
-        commit_values(container, [2, 3, 4])
-        assert dataset["sst"].values.tolist() == [1] * 4
-    assert count_pins(container) == 0
-
-
-def check_client_holds_the_only_pin(container, variable):
-    # A new client prunes the pins of processes that have exited.
-    wait_until(lambda: count_pins(epochstore.connect().open_container(container.name)) == 1)
-    commit_values(container, [2, 3, 4])
-    assert variable.values.tolist() == [1] * 4
-
-
-def test_variable_keeps_its_pin_while_the_client_is_paused(container, dask_client, monkeypatch):
-    monkeypatch.setattr(_pin_lease, "_renew_leases", lambda: None)
-    commit_values(container, [1])
-    variable = open_variable_in_task(container, dask_client)
-    wait_until(lambda: count_pins(container) == 2)
-    wait_until(lambda: not any(dask_client.run(lambda dask_worker: len(dask_worker.data)).values()))
-    for _ in range(2 * _pin_lease._LEASE_ROUND_COUNT):
-        dask_client.run(_pin_lease._expire_leases)
-    wait_until(lambda: dask_client.run(gc.collect) and count_pins(container) == 1)
-    check_client_holds_the_only_pin(container, variable)
-
-
-def test_variable_keeps_its_pin_after_its_worker_exits(container, dask_client):
-    commit_values(container, [1])
-    variable = open_variable_in_task(container, dask_client)
-    wait_until(lambda: count_pins(container) == 2)
-    dask_client.restart(timeout=TIMEOUT_SECONDS)
-    check_client_holds_the_only_pin(container, variable)
-
-
-@pytest.mark.parametrize("is_nested", [False, True])
-def test_variable_that_only_the_scheduler_holds_keeps_its_pin(container, dask_client, is_nested):
-    commit_values(container, [1])
-    dask_client.publish_dataset(
-        number=1, values=np.zeros((1000, 100)), items=[1, {"a": np.ones(3)}]
-    )
-    variable = open_variable_in_task(container, dask_client)
-    dask_client.publish_dataset(sst={"nested": [variable]} if is_nested else variable)
-    del variable
-    for _ in range(2 * _pin_lease._LEASE_ROUND_COUNT):
-        assert not run_lease_round(container, dask_client)
-    commit_values(container, [2, 3, 4])
-    variable = dask_client.get_dataset("sst")
-    assert (variable["nested"][0] if is_nested else variable).values.tolist() == [1] * 4
-    del variable
-    dask_client.unpublish_dataset("sst")
-    wait_until(lambda: run_lease_round(container, dask_client))
-
-
-def test_variable_of_a_pending_task_keeps_its_pin(container, dask_client):
-    commit_values(container, [1])
-    blocker = dask_client.submit(lambda: distributed.Event("start").wait(), pure=False)
-    variable = open_variable_in_task(container, dask_client)
-    future = dask_client.submit(lambda item, _: item.compute(scheduler="sync"), variable, blocker)
-    del variable
-    for _ in range(2 * _pin_lease._LEASE_ROUND_COUNT):
-        assert not run_lease_round(container, dask_client)
-    commit_values(container, [2, 3, 4])
-    distributed.Event("start").set()
-    assert future.result(TIMEOUT_SECONDS).values.tolist() == [1] * 4
-    del future
-    wait_until(lambda: run_lease_round(container, dask_client))
-
-
-def test_unrelated_pending_task_keeps_no_pin(container, dask_client):
-    commit_values(container, [1])
-    future = dask_client.submit(int, resources={"absent": 1})
-    variable = open_variable_in_task(container, dask_client)
-    assert dask_client.submit(len, variable).result(TIMEOUT_SECONDS) == 4
-    assert variable.sum().compute() == 4
-    del variable
-    wait_until(lambda: run_lease_round(container, dask_client))
-    assert not future.done()
-
-
-def test_graph_that_a_task_has_submitted_holds_no_lease(container, dask_client):
-    def compute_sum(source):
-        variable = xarray.open_dataset(source, engine="epochstore", chunks={})["sst"]
-        return int(variable.sum().compute())
-
-    commit_values(container, [1])
-    dask_client.submit(compute_sum, container).result(TIMEOUT_SECONDS)
-    round_count = 2 * _pin_lease._LEASE_ROUND_COUNT
-    assert any(run_lease_round(container, dask_client) for _ in range(round_count))
-
-
 def test_killed_caller_leaves_no_epoch_handle_on_a_worker(container, dask_client):
     source = f"""
         import dask.array, distributed, xarray
@@ -396,30 +189,3 @@ def test_killed_caller_leaves_no_epoch_handle_on_a_worker(container, dask_client
     rank_counts = dask_client.run(lambda: len(_distributed_writer._worker_ranks))
     if any(rank_counts.values()):
         pytest.fail(f"rank_counts is {rank_counts}; expected 0 for each worker")
-
-
-@pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
-def test_dataset_that_a_forked_pool_opened_keeps_its_pin(container):
-    commit_values(container, [1])
-    with dask.config.set({"multiprocessing.context": "fork"}, scheduler="processes", num_workers=1):
-        dataset = open_multiple(container, parallel=True)
-    with dataset:
-        # A new client prunes the pins of processes that have exited.
-        commit_values(
-            epochstore.connect().open_container(container.name), [2, 3, 4], overwrite=True
-        )
-        assert count_pins(container) == 1
-        assert dataset["sst"].values.tolist() == [1] * 4
-
-
-def test_pool_result_is_pinned_before_it_reaches_an_event_loop(container, monkeypatch):
-    acquire_pin = CopyPin.acquire_pin
-    monkeypatch.setattr(CopyPin, "acquire_pin", lambda *items: time.sleep(3) or acquire_pin(*items))
-    commit_values(container, [1])
-
-    async def check_pin():
-        task = dask.delayed(xarray.open_dataset)(container)
-        with task.compute(scheduler="processes", num_workers=1):
-            assert count_pins(container) == 1
-
-    asyncio.run(check_pin())

@@ -234,7 +234,10 @@ def test_deleted_container_is_not_an_absent_key_or_object(client, container):
     with container.open_epoch(1) as epoch:
         epoch.require_key_value("table")["key"] = b"value"
         epoch.require_array("array", 1)
-    snapshot = epochstore.connect().open_container(container.name).borrow_snapshot(1)
+    with container.borrow_snapshot(1) as original:
+        snapshot = pickle.loads(pickle.dumps(original))  # It has no pin.
+        with pytest.raises(epochstore.ConflictError, match="1 pins; release them first"):
+            client.delete_container(container.name)
     table = snapshot.open_key_value("table")
     client.delete_container(container.name)
     with pytest.raises(epochstore.SnapshotReleasedError):

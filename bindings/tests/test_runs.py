@@ -237,7 +237,7 @@ def test_c_and_fortran(container, install_prefix, output_directory, language):
     }[language]
     program = compile_program(compiler, source, package, install_prefix, output_directory, *options)
     run_command("mpiexec.mpich", "-n", 2, program, container.name)
-    assert list_pins(container) == []
+    assert sorted(pin["time_to_live_ms"] for pin in list_pins(container)) == [3_600_000, 7_200_000]
     assert container.acquire_snapshot().open_key_value("steps") == {"0": b"4", "1": b"4"}
 
 

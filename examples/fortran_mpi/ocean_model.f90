@@ -35,7 +35,8 @@ program ocean_model
   call initialize_state()
   call client%connect()
   call client%open_container(container_name, container)
-  call epochstore_start_mpi_checkpointer(container, MPI_COMM_WORLD, checkpointer)
+  call epochstore_start_mpi_checkpointer(container, MPI_COMM_WORLD, checkpointer, &
+    restart_time_to_live=3600.0_real64)
   if (checkpointer%get_restart_epoch() > 0) call read_checkpoint()
 
   do while (step < step_count .and. .not. is_stopping)

@@ -23,9 +23,11 @@ struct Communicator {
   std::function<Status(std::span<int64_t>)> reduce_max;
 };
 
+// See TakeoverOptions.
 struct CheckpointerOptions {
-  bool force = false;  // See TakeoverOptions.
+  bool force = false;
   std::optional<std::chrono::milliseconds> writer_timeout;
+  std::optional<std::chrono::milliseconds> restart_time_to_live{};
 };
 
 struct Checkpoint {

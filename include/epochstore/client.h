@@ -38,8 +38,7 @@ struct ClientOptions {
 struct Takeover {
   // The epoch to restart from: the highest committed one, and no epoch of an earlier run follows
   // it. If an operator has chosen a restart epoch, the takeover has committed this one as a copy of
-  // that. Once a later takeover has fenced this run,
-  // and this process is silent for epoch_timeout, this snapshot's pin can also end to free space.
+  // that.
   Snapshot snapshot;
   EpochNumber next_epoch = 0;
   uint64_t owner_generation = 0;  // For EpochOptions.
@@ -84,9 +83,18 @@ class Container {
   // Fails with kNoSpace, naming the holders, if one more held epoch would leave no room for the
   // next checkpoint. A container's first pin, and a pin of a pinned or named epoch, always succeed.
   Result<Snapshot> acquire_snapshot(const SnapshotOptions& options = {}) const;
-  // Returns a snapshot that relies on a pin held elsewhere, for worker processes of one job.
-  // Reads fail with kSnapshotReleased once `epoch` is no longer retained.
+  // Like acquire_snapshot() of an epoch, but accepts epoch 0 at any time.
   Result<Snapshot> borrow_snapshot(EpochNumber epoch) const;
+  // Takes no pin, for the ranks of a job in which one process holds it. Reads fail with
+  // kSnapshotReleased once `epoch` is no longer retained.
+  Result<Snapshot> open_unpinned_snapshot(EpochNumber epoch) const;
+  // A lease is a pin that outlives its process, and ends only by release_lease() or its
+  // `time_to_live`. Every client of the same credential that knows the random, nonzero `lease_id`
+  // may renew or release it. The renewal of a lease that has ended fails with kSnapshotReleased.
+  Status acquire_lease(uint64_t lease_id, EpochNumber epoch,
+                       std::chrono::milliseconds time_to_live) const;
+  Status renew_lease(uint64_t lease_id) const;
+  Status release_lease(uint64_t lease_id) const;
   // Retains `epoch` (default: the highest committed one) under `name` until it is deleted.
   Result<EpochNumber> create_named_snapshot(std::string_view name,
                                             std::optional<EpochNumber> epoch = {}) const;

@@ -269,6 +269,12 @@ epochstore_status epochstore_start_checkpointer(const epochstore_container* cont
                                                 const epochstore_communicator* communicator,
                                                 const epochstore_checkpointer_options* options,
                                                 epochstore_checkpointer** checkpointer);
+// The same, but the pin of the restart epoch expires after `restart_time_to_live_ms` (0: never), so
+// that a launch that is killed during its restart on another host does not leak it.
+epochstore_status epochstore_start_checkpointer_with_time_to_live(
+    const epochstore_container* container, const epochstore_communicator* communicator,
+    const epochstore_checkpointer_options* options, uint64_t restart_time_to_live_ms,
+    epochstore_checkpointer** checkpointer);
 // Yields 0 if the container has no epoch to restart from.
 epochstore_status epochstore_get_restart_epoch(const epochstore_checkpointer* checkpointer,
                                                uint64_t* epoch);
@@ -294,6 +300,11 @@ void epochstore_close_checkpointer(epochstore_checkpointer* checkpointer);
 // Without `force`, fails with EPOCHSTORE_CONFLICT while that owner is alive.
 epochstore_status epochstore_take_over(const epochstore_container* container, const char* run_id,
                                        bool force, epochstore_takeover* takeover);
+// The same, but the snapshot's pin expires after `restart_time_to_live_ms` (0: never).
+epochstore_status epochstore_take_over_with_time_to_live(const epochstore_container* container,
+                                                         const char* run_id, bool force,
+                                                         uint64_t restart_time_to_live_ms,
+                                                         epochstore_takeover* takeover);
 // Lets other runs write although this process lives on.
 epochstore_status epochstore_release_ownership(const epochstore_container* container,
                                                const char* run_id, uint64_t owner_generation);
@@ -376,7 +387,7 @@ epochstore_status epochstore_delete_attribute(epochstore_epoch* epoch, const cha
 epochstore_status epochstore_acquire_snapshot(const epochstore_container* container,
                                               const epochstore_snapshot_options* options,
                                               epochstore_snapshot** snapshot);
-// Yields a snapshot that relies on a pin that another process of the job holds.
+// Pins `epoch` like epochstore_acquire_snapshot(), but epoch 0 yields an empty snapshot.
 epochstore_status epochstore_borrow_snapshot(const epochstore_container* container, uint64_t epoch,
                                              epochstore_snapshot** snapshot);
 epochstore_status epochstore_get_snapshot_epoch(const epochstore_snapshot* snapshot,

@@ -206,6 +206,9 @@ struct TakeoverOptions {
   // If set, the takeover fails with kConflict, and fences nobody, unless the last one returned this
   // owner_generation. That holds even with `force`.
   std::optional<uint64_t> expected_generation{};
+  // Of the pin of Takeover::snapshot, which outlasts a launch that is killed during its restart on
+  // another host. Default: the pin never expires.
+  std::optional<std::chrono::milliseconds> restart_time_to_live{};
 };
 
 struct CommitResult {

@@ -279,7 +279,6 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [A takeover ended a live run's restart pin, and a rollback released its own source](pins/takeover-and-rollback-end-pins.md) |
 | fixed | [An outage of the servers released the epochs of an age rule](pins/age-rules-count-server-outage.md) |
 | fixed | [A leader change widened an age rule's interval](pins/age-rules-omit-idle-time.md) |
 | fixed | [A variable of a dataset that a Dask task opened lost its pin](pins/dask-task-variable-loses-pin.md) |
@@ -289,6 +288,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A larger retain_count releases epochs that both policies cover](pins/larger-retain-count-releases-retained-epochs.md) |
 | fixed | [A new leader aborted an epoch instead of ending a silent fenced pin](pins/new-leader-aborts-for-silent-pin.md) |
 | fixed | [A pending Dask task kept unrelated pins](pins/pending-task-keeps-unrelated-pin.md) |
+| fixed | [A persisted Dask dataset lost its pin](pins/persisted-dataset-loses-pin.md) |
 | fixed | [A dataset from a process pool lost its pin](pins/process-pool-result-loses-pin.md) |
 | fixed | [The pins of a read-only credential aborted checkpoints through the quota](pins/read-only-pin-aborts-checkpoints.md) |
 | fixed | [The tombstones of objects that only a read-only pin retained counted toward the quota](pins/read-only-pin-charges-object-tombstones.md) |
@@ -296,6 +296,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A list of retained epochs had a released one](pins/retained-list-has-released-epoch.md) |
 | fixed | [A variable that passed through the client and a second task lost its pin](pins/returned-variable-loses-lease.md) |
 | fixed | [A silent fenced pin delayed a deferred commit by stall_timeout](pins/silent-pin-delays-deferred-commit.md) |
+| fixed | [A takeover ended a live run's restart pin, and a rollback released its own source](pins/takeover-and-rollback-end-pins.md) |
 | fixed | [An unpublished commit released a retained epoch](pins/unpublished-commit-releases-epoch.md) |
 
 ## replication

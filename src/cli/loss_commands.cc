@@ -240,7 +240,8 @@ Status run_discard(Session& session, const LossArguments& arguments) {
   }
   const auto container = open_container(session, arguments.container);
   RETURN_IF_ERROR(container);
-  const Result<Snapshot> snapshot = container->borrow_snapshot(info->highest_committed_epoch());
+  const Result<Snapshot> snapshot =
+      container->open_unpinned_snapshot(info->highest_committed_epoch());
   RETURN_IF_ERROR(snapshot);
   const auto deletions = client::list_lost_names(*snapshot);
   RETURN_IF_ERROR(deletions);

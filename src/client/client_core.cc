@@ -314,7 +314,7 @@ Task<Result<SnapshotPointer>> ContainerClient::acquire_snapshot(SnapshotOptions 
   co_return snapshot;
 }
 
-Task<Result<SnapshotPointer>> ContainerClient::borrow_snapshot(EpochNumber epoch) const {
+Task<Result<SnapshotPointer>> ContainerClient::open_unpinned_snapshot(EpochNumber epoch) const {
   const auto info = co_await context_->dispatcher.call(fetch_container_info(*context_, state_));
   CO_RETURN_IF_ERROR(info);
   if (epoch != 0 && std::ranges::count(info->retained_epochs(), epoch) == 0) {

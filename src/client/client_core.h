@@ -63,7 +63,11 @@ class ContainerClient {
       EpochNumber epoch, std::span<const EpochOptions> options) const;
 
   Task<Result<std::shared_ptr<SnapshotReader>>> acquire_snapshot(SnapshotOptions options) const;
-  Task<Result<std::shared_ptr<SnapshotReader>>> borrow_snapshot(EpochNumber epoch) const;
+  Task<Result<std::shared_ptr<SnapshotReader>>> open_unpinned_snapshot(EpochNumber epoch) const;
+  Task<Status> acquire_lease(uint64_t lease_id, EpochNumber epoch,
+                             std::chrono::milliseconds time_to_live) const;
+  Task<Status> renew_lease(uint64_t lease_id) const;
+  Task<Status> release_lease(uint64_t lease_id) const;
   Task<Result<EpochNumber>> create_named_snapshot(std::string name,
                                                   std::optional<EpochNumber> epoch) const;
   Task<Status> delete_named_snapshot(std::string name) const;

@@ -89,7 +89,7 @@ Task<Status> SnapshotReader::renew(std::optional<std::chrono::milliseconds> time
   CO_RETURN_IF_ERROR(validate_timeout("time_to_live", time_to_live));
   if (pin_ == 0) {
     co_return make_error(ErrorCode::kInvalidArgument,
-                         "the snapshot of epoch {} is borrowed, and has no pin to renew", epoch_);
+                         "the snapshot of epoch {} has no pin of its own to renew", epoch_);
   }
   wire::Message request;
   wire::RenewPinRequest& body = *request.mutable_renew_pin();

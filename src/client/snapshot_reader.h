@@ -39,7 +39,7 @@ class SnapshotReader {
  public:
   using Values = std::vector<std::optional<std::string>>;
 
-  // A `pin` of 0 means a borrowed snapshot.
+  // A `pin` of 0 means an unpinned snapshot.
   SnapshotReader(Context& context, std::shared_ptr<const ContainerState> container, uint64_t pin);
   SnapshotReader(const SnapshotReader&) = delete;
   SnapshotReader& operator=(const SnapshotReader&) = delete;

@@ -79,6 +79,7 @@ Task<Result<Takeover>> request_takeover(Context& context, std::shared_ptr<Contai
   *body.mutable_process() = context.options.process;
   body.set_run_id(std::move(options.run_id));
   body.set_writer_timeout_ms(encode_timeout(options.writer_timeout));
+  body.set_pin_time_to_live_ms(encode_timeout(options.restart_time_to_live));
   body.set_expected_generation(*options.expected_generation);
   body.set_force(options.force);
   body.set_yields_to_active_run(options.yields_to_active_run);
@@ -97,6 +98,7 @@ Task<Result<Takeover>> request_takeover(Context& context, std::shared_ptr<Contai
 Task<Result<Takeover>> ContainerClient::take_over(TakeoverOptions options) const {
   CO_RETURN_IF_ERROR(validate_name("run_id", options.run_id));
   CO_RETURN_IF_ERROR(validate_timeout("writer_timeout", options.writer_timeout));
+  CO_RETURN_IF_ERROR(validate_timeout("restart_time_to_live", options.restart_time_to_live));
   co_return co_await context_->dispatcher.call(
       request_takeover(*context_, state_, caller_, std::move(options)));
 }

@@ -393,7 +393,7 @@ void Leader::handle_tick() {
   if (verifier_.is_log_current()) {
     leases_.handle_tick();
     active_runs_.handle_tick();
-    quotas_.handle_tick(std::bind_front(&ActiveRunMonitor::expire_silent_pins, &active_runs_));
+    quotas_.handle_tick();
     pins_.handle_tick();
     pruner_.propose_drops();
     witness_planner_.handle_tick();

@@ -84,7 +84,7 @@ class Leader {
   ContactTable contacts_{context_};
   LeaseMonitor leases_{context_, contacts_};
   TimerRecorder timer_recorder_{context_};
-  ActiveRunMonitor active_runs_{context_, contacts_, monitor_.get_space()};
+  ActiveRunMonitor active_runs_{context_, contacts_};
   CatalogMonitor catalogs_{context_.state};
   PinMonitor pins_;
   MembershipDriver membership_;

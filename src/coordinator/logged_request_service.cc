@@ -156,13 +156,12 @@ LoggedRequestService::ResponsePlan LoggedRequestService::prepare_update_containe
     stored::Request& request) {
   const wire::UpdateContainerRequest& update = request.message().update_container();
   if (update.has_accepted_loss()) components_.catalogs.record_accepted_loss(update.container());
-  set_space_limit(request, components_.active_runs.list_releasable_epochs());
+  set_space_limit(request);
   return {.record_fallback = WitnessTracker::Fallback::kTimeout};
 }
 
-void LoggedRequestService::set_space_limit(stored::Request& request,
-                                           const SpaceMonitor::ReleasableEpochs& releasable) const {
-  if (const auto limit = components_.space.find_request_limit(request.message(), releasable)) {
+void LoggedRequestService::set_space_limit(stored::Request& request) const {
+  if (const auto limit = components_.space.find_request_limit(request.message())) {
     *request.mutable_space_limit() = *limit;
   }
 }

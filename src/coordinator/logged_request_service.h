@@ -60,8 +60,7 @@ class LoggedRequestService {
   ResponsePlan prepare_create_named_snapshot(stored::Request& request);
   ResponsePlan prepare_update_container(stored::Request& request);
 
-  void set_space_limit(stored::Request& request,
-                       const SpaceMonitor::ReleasableEpochs& releasable = {}) const;
+  void set_space_limit(stored::Request& request) const;
   void send_response(const Requester& requester, uint64_t container, ResponsePlan plan,
                      Reply reply);
 

@@ -1,6 +1,4 @@
 // When a run counts as alive, and what a takeover does to the run that it fences.
-#include <gtest/gtest-spi.h>
-
 #include <list>
 
 #include "tests/client_faults/client_fixture.h"
@@ -30,24 +28,40 @@ class TakeoverTest : public ClientFaultsTest {
     return process;
   }
 
-  void fence_paused_owner() {
+  Process& fence_paused_owner(std::optional<std::chrono::milliseconds> time_to_live = {}) {
     Process& owner = start_process();
-    owner.restart_snapshot = run(owner.container->take_over({"paused", /*force=*/true}))->snapshot;
+    owner.restart_snapshot =
+        run(owner.container->take_over(
+                {.run_id = "paused", .force = true, .restart_time_to_live = time_to_live}))
+            ->snapshot;
     owner.node.pause();
-    ASSERT_TRUE(run(container_->take_over({"run", /*force=*/true})).is_ok());
+    EXPECT_TRUE(run(container_->take_over({"run", /*force=*/true})).is_ok());
+    return owner;
   }
 
-  // Afterwards, the pin retains epoch 1, and the policy retains epoch 2.
-  void create_silent_pin(size_t quota_bytes, bool is_replication_deferred) {
-    call_leader(
-        fmt::format("update_container <container: 1 settings <retain_count: 1 quota_bytes: {} "
-                    "is_replication_deferred: {}>>",
-                    quota_bytes, is_replication_deferred));
-    ASSERT_TRUE(commit_array(1).is_ok());
-    fence_paused_owner();
-    ASSERT_TRUE(commit_array(2).is_ok());
-    simulation_.run_for(20min);
-    ASSERT_EQ(count_pins(), 1);
+  Status read_restart_snapshot(Process& owner) {
+    owner.node.resume();
+    const auto array = run(owner.restart_snapshot->open_array("array"));
+    RETURN_IF_ERROR(array);
+    std::string bytes(kArrayBytes, '\0');
+    RETURN_IF_ERROR(
+        run(owner.restart_snapshot->read(*array, kEverything, {bytes.data(), bytes.size()})));
+    EXPECT_TRUE(bytes ==
+                std::string(kArrayBytes, static_cast<char>(owner.restart_snapshot->get_epoch())));
+    return {};
+  }
+
+  // Expects an abort whose message names the container's only pin, and the command that ends it.
+  void expect_abort_for_pin(const Status& status, std::string_view cause) {
+    wire::Message request;
+    request.mutable_list_pins()->set_container(container_->get_id().value);
+    const wire::PinList list = query_leader(request).pin_list();
+    ASSERT_EQ(list.pins_size(), 1);
+    EXPECT_THAT(
+        status.message(),
+        testing::AllOf(testing::HasSubstr(cause),
+                       testing::HasSubstr(fmt::format("by pin {:016x}", list.pins(0).pin())),
+                       testing::HasSubstr("epochstore snapshot release")));
   }
 
   // Returns an owner during whose pause run "second" of `writer` has committed epoch 1.
@@ -228,166 +242,71 @@ TEST_F(TakeoverTest, PausedFencedOwnerKeepsItsRestartSnapshotWhileLaterOwnersAre
   EXPECT_EQ(run(takeover->snapshot->open_array("array")).status().to_string(), "ok");
 }
 
-TEST_F(TakeoverTest, FencedPinOnHalfFullServersEndsOnceItsHolderIsSilentForEpochTimeout) {
-  ASSERT_TRUE(commit_array(1).is_ok());
-  Process& owner = start_process();
-  const auto takeover = run(owner.container->take_over({"first"}));
-  ASSERT_TRUE(run(container_->take_over({"run", /*force=*/true})).is_ok());
-  for (const EpochNumber epoch : {2, 3, 4}) ASSERT_TRUE(commit_array(epoch).is_ok());
-  for (SimulatedNode* node : server_nodes_)
-    node->get_disk().get_options().capacity_bytes = 5 * kArrayBytes;
-  simulation_.run_for(11min);
-  owner.node.pause();
-  simulation_.run_for(9min);
-  owner.node.resume();
-  EXPECT_EQ(count_pins(), 1);
-  EXPECT_EQ(run(takeover->snapshot->open_array("array")).status().to_string(), "ok");
-  simulation_.run_for(10s);
-  owner.node.pause();
-  simulation_.run_for(6min);
-  restart_coordinator();
-  EXPECT_EQ(count_pins(), 1);
-  simulation_.run_for(6min);
-  EXPECT_EQ(count_pins(), 0);
-}
-
-TEST_F(TakeoverTest, PinOfASilentFencedOwnerAbortsNoEpochThroughTheQuota) {
+TEST_F(TakeoverTest, QuotaAbortsEpochsAndKeepsThePinOfAPausedFencedOwner) {
   call_leader(fmt::format("update_container <container: 1 settings <quota_bytes: {}>>",
                           kArrayBytes * 7 / 2));
   ASSERT_TRUE(commit_array(1).is_ok());
-  fence_paused_owner();
-  simulation_.run_for(11min);
-  for (const EpochNumber epoch : {2, 3, 4}) {
-    EXPECT_EQ(count_pins(), 1);
-    ASSERT_EQ(commit_array(epoch).status().to_string(), "ok");
-    simulation_.run_for(10s);
-  }
-  EXPECT_EQ(count_pins(), 0);
-}
-
-TEST_F(TakeoverTest, QuotaEndsNoSilentPinOfAnEpochThatThePolicyRetains) {
-  call_leader(fmt::format("update_container <container: 1 settings <quota_bytes: {}>>",
-                          kArrayBytes * 5 / 2));
-  ASSERT_TRUE(commit_array(1).is_ok());
-  fence_paused_owner();
-  ASSERT_TRUE(commit_array(2).is_ok());
-  simulation_.run_for(11min);
-  EXPECT_THAT(commit_array(3).status().message(), testing::HasSubstr("quota_exceeded"));
-  EXPECT_EQ(count_pins(), 1);
-}
-
-// See journal/bugs/pins/takeover-and-rollback-end-pins.md.
-TEST_F(TakeoverTest, KnownIssueQuotaEndsNoSilentPinIfTheEpochAbortsWithoutItToo) {
-  create_silent_pin(/*quota_bytes=*/0, /*is_replication_deferred=*/false);
-  call_leader(fmt::format("update_container <container: 1 settings <quota_bytes: {}>>",
-                          kArrayBytes * 3 / 2));
-  EXPECT_THAT(commit_array(3).status().message(), testing::HasSubstr("quota_exceeded"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_pins(), 1), "count_pins");
-}
-
-TEST_F(TakeoverTest, SilentPinThatRetainsOnlyKeysAbortsNoEpochThroughTheQuota) {
-  const auto commit_keys = [this](EpochNumber epoch) -> Status {
-    const auto writer = open_epoch(epoch);
-    const auto table = *run(writer->require_key_value("table"));
-    for (int index = 0; index < 5000; ++index) {
-      RETURN_IF_ERROR(run(writer->put(*table, std::to_string(index), "")));
-    }
-    return run(writer->commit()).status();
-  };
-  call_leader("update_container <container: 1 settings <retain_count: 1>>");
-  ASSERT_TRUE(commit_keys(1).is_ok());
-  fence_paused_owner();
-  ASSERT_TRUE(commit_keys(2).is_ok());
-  simulation_.run_for(11min);
-  wire::Message request;
-  request.mutable_get_container()->set_container(container_->get_id().value);
-  request.mutable_get_container()->set_include_usage(true);
-  call_leader(fmt::format("update_container <container: 1 settings <quota_bytes: {}>>",
-                          query_leader(request).container_info().used_bytes() * 3 / 4));
-  const auto writer = open_epoch(3);
-  ASSERT_TRUE(run(writer->put(**run(writer->require_key_value("table")), "key", "")).is_ok());
-  EXPECT_EQ(run(writer->commit()).status().to_string(), "ok");
-}
-
-TEST_F(TakeoverTest, NewLeaderAbortsNoEpochForThePinOfASilentFencedOwner) {
-  create_silent_pin(kArrayBytes * 5 / 2, /*is_replication_deferred=*/false);
+  Process& owner = fence_paused_owner();
+  simulation_.run_for(20min);
+  for (const EpochNumber epoch : {2, 3}) ASSERT_TRUE(commit_array(epoch).is_ok());
+  expect_abort_for_pin(commit_array(4).status(), "quota_exceeded");
   restart_coordinator();
-  EXPECT_EQ(commit_array(3).status().to_string(), "ok");
-  EXPECT_EQ(count_pins(), 0);
+  expect_abort_for_pin(commit_array(5).status(), "quota_exceeded");
+  EXPECT_EQ(read_restart_snapshot(owner).to_string(), "ok");
+  ASSERT_TRUE(run(owner.restart_snapshot->release()).is_ok());
+  EXPECT_EQ(commit_array(6).status().to_string(), "ok");
 }
 
-TEST_F(TakeoverTest, SilentPinEndsBeforeStallTimeoutIfDeferredCopiesNeedAServerThatIsDown) {
-  create_silent_pin(kArrayBytes * 7 / 2, /*is_replication_deferred=*/true);
-  server_nodes_[2]->pause();
-  simulation_.run_for(3s);
-  for (const EpochNumber epoch : {3, 4, 5})
-    EXPECT_LT(measure_duration([&] { EXPECT_TRUE(commit_array(epoch).is_ok()); }), 30s);
-  EXPECT_EQ(count_pins(), 0);
-}
-
-TEST_F(TakeoverTest, SilentPinStaysWhileDeferredCopiesMakeProgress) {
-  create_silent_pin(kArrayBytes * 7 / 2, /*is_replication_deferred=*/true);
-  for (EpochNumber epoch = 3; epoch <= 8; ++epoch) ASSERT_TRUE(commit_array(epoch).is_ok());
-  EXPECT_EQ(count_pins(), 1);
-}
-
-TEST_F(TakeoverTest, PinOfASilentFencedOwnerStaysWhileEpochsFitTheQuota) {
-  call_leader(
-      fmt::format("update_container <container: 1 settings <retain_count: 1 quota_bytes: {}>>",
-                  kArrayBytes * 7 / 2));
+TEST_F(TakeoverTest, FullServersAbortEpochsAndKeepThePinOfAPausedFencedOwner) {
   ASSERT_TRUE(commit_array(1).is_ok());
-  fence_paused_owner();
-  simulation_.run_for(11min);
-  for (EpochNumber epoch = 2; epoch <= 20; ++epoch) ASSERT_TRUE(commit_array(epoch).is_ok());
-  EXPECT_EQ(count_pins(), 1);
+  Process& owner = fence_paused_owner();
+  simulation_.run_for(20min);
+  for (const EpochNumber epoch : {2, 3}) ASSERT_TRUE(commit_array(epoch).is_ok());
+  for (SimulatedNode* node : server_nodes_)
+    node->get_disk().get_options().capacity_bytes = 17 * kArrayBytes / 4;
+  simulation_.run_for(1min);
+  expect_abort_for_pin(commit_array(4).status(), "no_space");
+  EXPECT_EQ(read_restart_snapshot(owner).to_string(), "ok");
+  ASSERT_TRUE(run(owner.restart_snapshot->release()).is_ok());
+  simulation_.run_for(1min);
+  EXPECT_EQ(commit_array(5).status().to_string(), "ok");
 }
 
-TEST_F(TakeoverTest, PinOfASilentFencedOwnerEndsBeforeTheServersAreFull) {
-  for (SimulatedNode* node : server_nodes_)
-    node->get_disk().get_options().capacity_bytes = 32 * kArrayBytes;
-  ASSERT_TRUE(commit_array(1).is_ok());
-  fence_paused_owner();
-  simulation_.run_for(11min);
-  EXPECT_EQ(count_pins(), 1);
-  for (SimulatedNode* node : server_nodes_)
-    node->get_disk().get_options().capacity_bytes = 5 * kArrayBytes;
-  for (const EpochNumber epoch : {2, 3, 4}) {
-    ASSERT_EQ(commit_array(epoch).status().to_string(), "ok");
-    simulation_.run_for(10s);
-    EXPECT_EQ(count_pins(), 0);
-  }
-}
-
-TEST_F(TakeoverTest, SilentPinsDoNotPreventARetainCountThatFitsWithoutThem) {
+TEST_F(TakeoverTest, PinsOfFencedOwnersCountForAHigherRetainCount) {
   for (SimulatedNode* node : server_nodes_)
     node->get_disk().get_options().capacity_bytes = 32 * kArrayBytes;
   for (EpochNumber epoch = 1; epoch <= 10; ++epoch) {
     ASSERT_TRUE(commit_array(epoch).is_ok());
     if (epoch <= 8) fence_paused_owner();
   }
-  simulation_.run_for(11min);
-  const auto set_retain_count = [this](uint32_t retain_count) {
-    return run(container_->set_retention({.retain_count = retain_count})).code();
-  };
-  EXPECT_EQ(set_retain_count(32), ErrorCode::kNoSpace);
-  simulation_.run_for(10s);
+  simulation_.run_for(20min);
+  const Status status = run(container_->set_retention({.retain_count = 22}));
+  EXPECT_EQ(status.code(), ErrorCode::kNoSpace);
+  EXPECT_THAT(status.message(), testing::HasSubstr("epochstore snapshot release"));
   EXPECT_EQ(count_pins(), 8);
-  EXPECT_EQ(set_retain_count(22), ErrorCode::kOk);
-  simulation_.run_for(10s);
+}
+
+// To the leader, a launch that never resumes is one that was killed on another host.
+TEST_F(TakeoverTest, RestartTimeToLiveBoundsThePinsOfRepeatedKills) {
+  call_leader(fmt::format("update_container <container: 1 settings <quota_bytes: {}>>",
+                          kArrayBytes * 9 / 2));
+  for (EpochNumber epoch = 1; epoch <= 12; ++epoch) {
+    ASSERT_EQ(commit_array(epoch).status().to_string(), "ok");
+    fence_paused_owner(5min);
+    if (epoch == 6) restart_coordinator();
+    simulation_.run_for(2min);
+    EXPECT_EQ(count_pins(), std::min<EpochNumber>(epoch, 2));
+  }
+  simulation_.run_for(4min);
   EXPECT_EQ(count_pins(), 0);
 }
 
-// No forecast has the size of a container's first epoch.
-TEST_F(TakeoverTest, PinOfASilentFencedOwnerEndsOnceAnOpenEpochFillsHalfOfAServer) {
-  for (SimulatedNode* node : server_nodes_)
-    node->get_disk().get_options().capacity_bytes = 3 * kArrayBytes;
-  fence_paused_owner();
-  simulation_.run_for(11min);
-  EXPECT_EQ(count_pins(), 1);
-  const auto writer = open_epoch(1);
-  for (int count = 0; count < 2; ++count) ASSERT_TRUE(write_array(*writer).is_ok());
-  simulation_.run_for(2s);
-  EXPECT_EQ(count_pins(), 0);
+TEST_F(TakeoverTest, InvalidRestartTimeToLiveFencesNoOwner) {
+  ASSERT_TRUE(run(container_->take_over({"run"})).is_ok());
+  const auto takeover = run(start_process().container->take_over(
+      {.run_id = "second", .force = true, .restart_time_to_live = 0ms}));
+  EXPECT_THAT(takeover.status().message(), testing::HasSubstr("restart_time_to_live"));
+  EXPECT_TRUE(commit_array(1).is_ok());
 }
 
 }  // namespace

@@ -174,7 +174,7 @@ Result<Snapshot> acquire_epoch(Workload& workload, EpochNumber epoch) {
 
 // Nothing pins the committed `epoch`, so these reads race with its aggregation.
 void read_unpinned_epoch(Workload& workload, EpochNumber epoch) {
-  const Result<Snapshot> snapshot = workload.container.borrow_snapshot(epoch);
+  const Result<Snapshot> snapshot = workload.container.open_unpinned_snapshot(epoch);
   if (snapshot.is_ok()) return SnapshotReader(workload, *snapshot, true).read_sample();
   workload.history.record_outcome("pin", snapshot.status(), {{"epoch", epoch}});
 }

@@ -104,11 +104,11 @@ TEST_F(LifecycleTest, PinLastsUntilItsLastReaderIsDestroyed) {
       *connect().open_container("test")->acquire_snapshot()->open_key_value("values");
   for (EpochNumber epoch = 2; epoch < 6; ++epoch) ASSERT_OK(commit_value(epoch, "key", "new"));
   EXPECT_EQ(*reader->get("key"), "old");
-  EXPECT_EQ(*container_->borrow_snapshot(1)->open_key_value("values")->get("key"), "old");
+  EXPECT_EQ(*container_->open_unpinned_snapshot(1)->open_key_value("values")->get("key"), "old");
   EXPECT_EQ(count_pins(), 1);
   reader.reset();  // Shuts its client down, which waits for the release.
   EXPECT_EQ(count_pins(), 0);
-  EXPECT_ERROR(container_->borrow_snapshot(1), kSnapshotReleased, "epoch 1");
+  EXPECT_ERROR(container_->open_unpinned_snapshot(1), kSnapshotReleased, "epoch 1");
 }
 
 TEST_F(LifecycleTest, NamedSnapshotRetainsItsEpoch) {

@@ -507,9 +507,6 @@ MUTATIONS: dict[str, list[Edit]] = {
     "abort_of_a_lost_epoch": [
         Edit("src/coordinator/state/container.cc", "if (request.has_origin()) {", "if (false) {")
     ],
-    "release_of_fenced_pin": [
-        Edit("src/coordinator/state/container_runs.cc", "retention_.release_pin(fenced_pin);", "")
-    ],
     "end_of_restart_choice": [
         Edit(
             "src/coordinator/state/container.cc",

@@ -101,7 +101,8 @@ Task<Status> ReaderWorkload::read_old_epoch(SimulatedNode& node, const Container
 }
 
 Task<Status> ReaderWorkload::read_borrowed_epoch(SimulatedNode& node, const Container& container) {
-  const auto snapshot = co_await container.borrow_snapshot(pick_recent_epoch(container.get_id()));
+  const auto snapshot =
+      co_await container.open_unpinned_snapshot(pick_recent_epoch(container.get_id()));
   if (is_not_retained(snapshot.status())) co_return Status();
   CO_RETURN_IF_ERROR(snapshot);
   co_return co_await read_without_pin(node, container.get_id(), **snapshot);

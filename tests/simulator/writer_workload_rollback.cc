@@ -50,7 +50,7 @@ Task<Status> WriterWorkload::copy_share(ClientProcess& process, client::RankWrit
   const PlannedRollback& rollback = epoch.rollback.value();
   const auto container = co_await process.open_container(rollback.source);
   CO_RETURN_IF_ERROR(container);
-  const auto snapshot = co_await container->borrow_snapshot(rollback.source_epoch);
+  const auto snapshot = co_await container->open_unpinned_snapshot(rollback.source_epoch);
   CO_RETURN_IF_ERROR(snapshot);
   // A real rollback plans before it opens its epoch, so a slow listing is no stall.
   client::EpochSession& session = *writer.get_session()->epoch;

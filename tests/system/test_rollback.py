@@ -345,11 +345,6 @@ def test_checkpointer_whose_first_reduction_fails_ends_its_ownership(container):
         wait_until(lambda: try_takeover(container))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=epochstore.SnapshotReleasedError,
-    reason="journal/bugs/pins/takeover-and-rollback-end-pins.md",
-)
 def test_borrowed_snapshot_is_readable_after_its_holder_is_killed(container):
     with container.open_epoch(1) as epoch:
         epoch.require_key_value("table")["key"] = b"value"
@@ -362,7 +357,7 @@ def test_borrowed_snapshot_is_readable_after_its_holder_is_killed(container):
 
     def prune_pins():
         epochstore.connect().open_container(container.name)
-        return not list_pins(container)
+        return len(list_pins(container)) == 1
 
     wait_until(prune_pins)
     container.open_epoch(6).commit()

@@ -1,6 +1,7 @@
 """Full servers, leaked pins, and the protections of snapshots and epochs, on running clusters."""
 
 import json
+import pickle
 
 import numpy as np
 import pytest
@@ -141,8 +142,8 @@ def test_renewal_outlasts_the_original_time_to_live(container):
     renewed.renew()
     with pytest.raises(epochstore.SnapshotReleasedError, match="expired"):
         expiring.renew()
-    with pytest.raises(epochstore.InvalidArgumentError, match="borrowed"):
-        container.borrow_snapshot(1).renew()
+    with pytest.raises(epochstore.InvalidArgumentError, match="no pin of its own"):
+        pickle.loads(pickle.dumps(renewed)).renew()
 
 
 def test_deleting_a_named_snapshot_needs_force(client, container):
@@ -174,3 +175,46 @@ def test_revoked_rank_learns_the_decision(container, output_directory, has_finis
     else:
         with pytest.raises(epochstore.EpochAbortedError, match="revoked"):
             revoked_rank.commit()
+
+
+def start_killed_launch(container, arguments):
+    """As on another host, nothing prunes its pin until a further client opens the container."""
+    source = f"""
+        import os
+        launch = container.{arguments}
+        print("restarting", flush=True)
+        os._exit(1)
+    """
+    output = run_command(*make_python_command(container, source), should_succeed=False)
+    assert "restarting" in output
+
+
+def test_quota_names_the_restart_pin_of_a_killed_launch(container):
+    container.set_retention(1)
+    container.set_quota(5 << 19)
+    commit_array(container, "state", 1 << 20)
+    start_killed_launch(container, "start_checkpointer()")
+    container.take_over(force=True).snapshot.release()
+    commit_array(container, "state", 1 << 20)
+    [pin] = list_pins(container)
+    message = f"quota_exceeded.*epoch 1 by pin {pin['pin']}.*epochstore snapshot release"
+    with pytest.raises(epochstore.EpochAbortedError, match=message):
+        commit_array(container, "state", 1 << 20)
+    run_command(EXECUTABLE, "snapshot", "release", container.name, pin["pin"])
+    commit_array(container, "state", 1 << 20)
+
+
+@pytest.mark.parametrize("method", ["take_over", "start_checkpointer"])
+def test_restart_time_to_live_ends_the_pins_of_repeated_kills(container, method):
+    container.set_retention(1)
+    container.set_quota(5 << 19)
+    for _ in range(4):
+        commit_array(container, "state", 1 << 20)
+        start_killed_launch(container, f"{method}(force=True, restart_time_to_live=2)")
+        container.take_over(force=True).snapshot.release()
+        wait_until(lambda: not list_pins(container))
+
+
+def test_borrowed_epoch_0_is_empty(container):
+    commit_array(container, "state", 1)
+    assert container.borrow_snapshot(0).list_objects() == []

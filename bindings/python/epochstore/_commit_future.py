@@ -13,7 +13,6 @@ from concurrent.futures import Future
 from typing import NamedTuple
 
 from . import _core
-from ._call_stack import get_module_name
 from ._lifetime import abort_blocking_epochs, register_handle
 from .errors import InvalidArgumentError
 
@@ -102,7 +101,7 @@ os.register_at_fork(after_in_child=_unawaited_failures.clear)
 def _find_asyncio_wrapper() -> asyncio.Future[CommitResult] | None:
     """Returns the future to which the caller of CommitFuture.exception() copies the outcome."""
     frame = sys._getframe(1).f_back
-    if frame is None or get_module_name(frame) != "asyncio.futures":
+    if frame is None or frame.f_globals.get("__name__") != "asyncio.futures":
         return None
     return next(filter(asyncio.isfuture, frame.f_locals.values()), None)
 

@@ -19,7 +19,7 @@ import distributed
 import numpy as np
 from dask.layers import ArraySliceDep
 
-from ._dask_worker import is_in_dask_task
+from ._dask_task import is_in_dask_task
 from ._dataset_commit import DatasetCommit
 from ._schema import Slab
 from ._schema_writer import DaskWrite, replace_array

@@ -56,20 +56,31 @@ class Container(HandleOwner[_core.Container]):
         *,
         force: bool = False,
         writer_timeout: float | None = None,
+        restart_time_to_live: float | None = None,
     ) -> Checkpointer:
         """Takes the container over for the ranks of an mpi4py communicator, or for this process.
 
-        Collective; call it once per launch. `force` is as in take_over().
+        Collective; call it once per launch. `force` and `restart_time_to_live` are as in
+        take_over().
         """
         rank, size, reduction = _unpack_communicator(communicator)
-        handle = self._handle.start_checkpointer(rank, size, reduction, bool(force), writer_timeout)
+        handle = self._handle.start_checkpointer(
+            rank, size, reduction, bool(force), writer_timeout, restart_time_to_live
+        )
         return Checkpointer(self, handle, size)
 
-    def take_over(self, run_id: str | None = None, *, force: bool = False) -> Takeover:
+    def take_over(
+        self,
+        run_id: str | None = None,
+        *,
+        force: bool = False,
+        restart_time_to_live: float | None = None,
+    ) -> Takeover:
         """Makes a run the owner; one of its processes calls this.
 
         Aborts all undecided epochs, and fences their runs and the previous owner. Without `force`,
-        raises ConflictError while that owner is alive.
+        raises ConflictError while that owner is alive. The snapshot's pin expires after
+        `restart_time_to_live`, so that a launch that is killed on another host does not leak it.
         """
         if run_id is None:
             run_id = self._client._default_run_id
@@ -78,10 +89,12 @@ class Container(HandleOwner[_core.Container]):
         def make_takeover(snapshot: _core.Snapshot, next_epoch: int, generation: int) -> Takeover:
             nonlocal granted_generation
             granted_generation = generation
-            return Takeover(run_id, Snapshot(self, snapshot), next_epoch, generation)
+            return Takeover(
+                run_id, Snapshot(self, snapshot, restart_time_to_live), next_epoch, generation
+            )
 
         try:
-            return self._handle.take_over(run_id, bool(force), make_takeover)
+            return self._handle.take_over(run_id, bool(force), restart_time_to_live, make_takeover)
         except BaseException:
             if granted_generation is not None:
                 self._handle.abandon_ownership(run_id, granted_generation)
@@ -176,10 +189,13 @@ class Container(HandleOwner[_core.Container]):
         time_to_live: float | None = None,
     ) -> Snapshot:
         """Pins the highest committed epoch, a retained `epoch`, or the snapshot called `name`."""
-        return self._pin_snapshot(epoch, name, time_to_live)
+        number = check_optional_unsigned("epoch", epoch)
+        return Snapshot(
+            self, self._handle.acquire_snapshot(number, name, time_to_live), time_to_live
+        )
 
     def borrow_snapshot(self, epoch: int) -> Snapshot:
-        """Returns a snapshot that relies on a pin that another process of the job holds."""
+        """Like acquire_snapshot(epoch), but accepts the empty epoch 0 at any time."""
         return Snapshot(self, self._handle.borrow_snapshot(check_unsigned("epoch", epoch)))
 
     def create_named_snapshot(self, name: str, epoch: int | None = None) -> int:
@@ -251,15 +267,9 @@ class Container(HandleOwner[_core.Container]):
     def __repr__(self) -> str:
         return f"<epochstore.Container {self.name!r}>"
 
-    def _pin_snapshot(
-        self, epoch: int | None, name: str | None, time_to_live: float | None
-    ) -> Snapshot:
-        number = check_optional_unsigned("epoch", epoch)
-        return Snapshot(self, self._handle.acquire_snapshot(number, name, time_to_live))
-
     def _borrow_handle(self, epoch: int) -> _core.Snapshot:
         """For the library's own reads, which do not tell a replaced run about later commits."""
-        return self._handle.create_separate_handle().borrow_snapshot(epoch)
+        return self._handle.create_separate_handle().open_unpinned_snapshot(epoch)
 
     def _get_observed_epoch(self) -> int:
         native_epoch = self._handle.get_observed_epoch() if self._has_handle() else 0
@@ -408,6 +418,12 @@ class Client(HandleOwner[_core.Client]):
 _Options = tuple[int | None, float | None, float | None]
 
 
+def resolve_config_path(config_path: str | os.PathLike[str] | None) -> str:
+    path = os.fspath(config_path or os.environ.get("EPOCHSTORE_CONFIG", ""))
+    # Worker processes that unpickle the client can have another working directory.
+    return path and os.path.join(os.getcwd(), path)
+
+
 def connect(
     config_path: str | os.PathLike[str] | None = None,
     *,
@@ -421,10 +437,8 @@ def connect(
     call raises TimeoutError once the nodes that it needs have been unreachable for
     `unreachable_timeout` (default 300); `connect_timeout` is that limit for this call (default 10).
     """
-    path = os.fspath(config_path or os.environ.get("EPOCHSTORE_CONFIG", ""))
     buffer_bytes = check_optional_unsigned("write_buffer_bytes", write_buffer_bytes)
-    # Worker processes that unpickle the client can have another working directory.
-    absolute_path = path and os.path.join(os.getcwd(), path)
+    absolute_path = resolve_config_path(config_path)
     options = (buffer_bytes, unreachable_timeout, connect_timeout)
     handle = _core.connect(os.fsencode(absolute_path), *options)
     key = _ConnectionKey(

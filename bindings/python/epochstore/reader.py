@@ -14,6 +14,7 @@ from ._array import ArrayDescription
 from ._conversion import RESERVED_PREFIX, decode_attribute, decode_key, encode_key, encode_keys
 from ._indexing import AdvancedIndex, list_parts, parse_index
 from ._lazy_handle import HandleOwner
+from ._lease import Lease, LeaseSource
 from ._lifetime import CLEANUP_TIMEOUT_SECONDS, register_handle, run_cleanup
 from .errors import InvalidArgumentError, NotFoundError, SnapshotReleasedError
 
@@ -191,12 +192,19 @@ class Snapshot(HandleOwner[_core.Snapshot]):
 
     The pin ends on release(), at the end of a `with` block, when the snapshot and its readers are
     garbage-collected, or when the interpreter exits. An unpickled copy reads the same epoch under
-    the original's pin.
+    the original's pin, or under the lease of a snapshot that was opened as a dataset.
     """
 
-    def __init__(self, container: "Container", source: _core.Snapshot | int) -> None:
+    def __init__(
+        self,
+        container: "Container",
+        source: _core.Snapshot | int,
+        time_to_live: float | None = None,
+    ) -> None:
         self._container = container
-        self._lease: object = None  # See _pin_lease.py.
+        self._time_to_live = time_to_live
+        self._is_copy = isinstance(source, int)
+        self._lease: Lease | LeaseSource | None = None
         if isinstance(source, int):
             self.epoch = source
             super().__init__(partial(_reopen_snapshot, container, self.epoch))
@@ -248,7 +256,7 @@ class Snapshot(HandleOwner[_core.Snapshot]):
 
     def release(self) -> None:
         """Ends the pin; later reads raise SnapshotReleasedError. Idempotent."""
-        self._release_pin(None)
+        self._release_pins(None)
 
     def __enter__(self) -> Self:
         return self
@@ -257,7 +265,8 @@ class Snapshot(HandleOwner[_core.Snapshot]):
         if exception_type is None:
             self.release()
         else:
-            self._close_at_exit()
+            identity = self._container._cluster_identity
+            run_cleanup(identity, self._release_pins, CLEANUP_TIMEOUT_SECONDS)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Snapshot, (self._container, self.epoch), {"_lease": self._lease}
@@ -292,6 +301,15 @@ class Snapshot(HandleOwner[_core.Snapshot]):
             for name, data_type, is_scalar, data in self._handle.get_attributes(object_name)
         }
 
+    def _enable_lease(self) -> None:
+        if self._lease is None and not self._is_copy:
+            self._lease = LeaseSource(self._container, self._handle, self._time_to_live)
+
+    def _release_pins(self, timeout: float | None) -> None:
+        self._release_pin(timeout)
+        if isinstance(self._lease, LeaseSource):
+            self._lease.release_pin(timeout)
+
     def _release_pin(self, timeout: float | None) -> None:
         if callable(self._handle_source):  # An unpickled copy has no pin, and need not connect.
             self._handle_source = partial(_raise_released_error, self.epoch)
@@ -299,6 +317,7 @@ class Snapshot(HandleOwner[_core.Snapshot]):
             self._handle.release(timeout)
 
     def _close_at_exit(self) -> None:
+        """Keeps the lease, since a task's process can exit while others use its result."""
         run_cleanup(self._container._cluster_identity, self._release_pin, CLEANUP_TIMEOUT_SECONDS)
 
     def _reset_after_fork(self) -> None:

@@ -6,6 +6,7 @@ import functools
 import math
 import os
 import uuid
+import weakref
 from collections.abc import Iterable, Mapping
 from typing import Any
 
@@ -21,7 +22,8 @@ from xarray.coding.variables import lazy_elemwise_func  # type: ignore[attr-defi
 from xarray.core import indexing
 
 from ._casting import check_exact_masking
-from ._dataset_lifetime import PinReleaser, attach_snapshot
+from ._dask_task import is_in_dask_task
+from ._lifetime import CLEANUP_TIMEOUT_SECONDS, run_cleanup
 from ._schema import Schema, Variable, read_snapshot_schema
 from ._time_bounds import _Arrays, find_bounds_parents, link_time_bounds, select_time_attributes
 from ._time_decoding import (
@@ -33,7 +35,7 @@ from ._time_decoding import (
     is_masking_inexact,
 )
 from ._vectorized_read import read_vectorized
-from .client import Container, connect
+from .client import Client, Container, connect, resolve_config_path
 from .errors import DataLostError, InvalidArgumentError
 from .reader import ArrayReader, Snapshot
 
@@ -106,6 +108,24 @@ class _LazySelection(indexing.LazilyIndexedArray):
             for item, length in zip(new_key.tuple, self.shape, strict=False)
         ]
         return super()._updated_key(type(new_key)(tuple(items)))
+
+
+class _PinReleaser:
+    """A dataset's close function. Its unpickled copies end the lease."""
+
+    def __init__(self, snapshot: Snapshot | None) -> None:
+        self._snapshot = snapshot
+
+    def __call__(self) -> None:
+        if (snapshot := self._snapshot) is None:
+            return
+        if not snapshot._is_copy:
+            snapshot.release()
+        elif snapshot._lease is not None and not is_in_dask_task():  # Other tasks may need it.
+            # After a failure, the lease expires. The copy may come from a file, without a cluster.
+            identity = snapshot._container._cluster_identity
+            run_cleanup(identity, snapshot._lease.release_pin, CLEANUP_TIMEOUT_SECONDS)
+        self._snapshot = None  # Selections share this function, and would keep the client.
 
 
 class _SchemaStore(AbstractDataStore):
@@ -182,7 +202,7 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
     ) -> xarray.Dataset:
         source = filename_or_obj
         if isinstance(source, str):
-            source = connect(config_path).open_container(source)
+            source = _require_client(config_path).open_container(source)
         elif isinstance(source, Container | Snapshot):
             _refuse_options(source, config_path=config_path)
         else:
@@ -198,7 +218,7 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
                 snapshot = source
             else:
                 snapshot = release_on_failure.enter_context(
-                    source._pin_snapshot(epoch, snapshot_name, time_to_live)
+                    source.acquire_snapshot(epoch, name=snapshot_name, time_to_live=time_to_live)
                 )
             dataset = _decode_snapshot(
                 snapshot,
@@ -216,11 +236,27 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
                 for variable in dataset.variables.values():
                     if type(variable) is xarray.Variable:
                         variable.__class__ = _SnapshotVariable
-                attach_snapshot(dataset, snapshot, time_to_live)
-            else:
-                dataset.set_close(PinReleaser())
+            dataset.set_close(_PinReleaser(None if snapshot is source else snapshot))
+            snapshot._enable_lease()
             release_on_failure.pop_all()
         return dataset
+
+
+# By config path, its modification time, and process id.
+_clients = weakref.WeakValueDictionary[tuple[str, int, int], Client]()
+
+
+def _require_client(config_path: str | os.PathLike[str] | None) -> Client:
+    """The datasets that are opened by name share a client, which costs descriptors and a thread.
+
+    They only read, so they do not need runs of their own.
+    """
+    path = resolve_config_path(config_path)
+    try:
+        key = path, os.stat(path).st_mtime_ns, os.getpid()
+    except OSError:
+        return connect(path)  # It names the cause.
+    return _clients.get(key) or _clients.setdefault(key, connect(path))
 
 
 def _refuse_options(source: Container | Snapshot, **options: object) -> None:

@@ -471,14 +471,15 @@ void bind_container(nb::module_& module) {
       .def(
           "start_checkpointer",
           [](const Container& self, uint32_t rank, uint32_t size, nb::object reduce_max, bool force,
-             Seconds writer_timeout) {
+             Seconds writer_timeout, Seconds restart_time_to_live) {
             const Communicator communicator = make_communicator(rank, size, std::move(reduce_max));
-            const CheckpointerOptions options{force,
-                                              to_milliseconds("writer_timeout", writer_timeout)};
+            const CheckpointerOptions options{
+                force, to_milliseconds("writer_timeout", writer_timeout),
+                to_milliseconds("restart_time_to_live", restart_time_to_live)};
             return call_blocking([&] { return self.start_checkpointer(communicator, options); });
           },
           nb::arg("rank"), nb::arg("size"), nb::arg("reduce_max").none(), nb::arg("force"),
-          nb::arg("writer_timeout").none())
+          nb::arg("writer_timeout").none(), nb::arg("restart_time_to_live").none())
       .def(
           "rollback",
           [](const Container& self, const Snapshot& source, uint32_t rank, uint32_t size,
@@ -490,24 +491,30 @@ void bind_container(nb::module_& module) {
           },
           nb::arg("source"), nb::arg("rank"), nb::arg("size"), nb::arg("reduce_max").none(),
           nb::arg("force"), nb::arg("thread_count").none(), nb::arg("omit_lost"))
-      .def("take_over",
-           [](const Container& self, const std::string& run_id, bool force,
-              const nb::callable& make_result) {
-             std::optional<uint64_t> generation;
-             // A signal's exception can follow a takeover that has succeeded.
-             try {
-               const Takeover takeover = call_blocking([&] {
-                 Result<Takeover> result = self.take_over({run_id, force});
-                 if (result.is_ok()) generation = result->owner_generation;
-                 return result;
-               });
-               return make_result(takeover.snapshot, takeover.next_epoch,
-                                  takeover.owner_generation);
-             } catch (const std::exception&) {
-               if (generation) self.abandon_ownership(run_id, *generation);
-               throw;
-             }
-           })
+      .def(
+          "take_over",
+          [](const Container& self, const std::string& run_id, bool force,
+             Seconds restart_time_to_live, const nb::callable& make_result) {
+            const TakeoverOptions options{.run_id = run_id,
+                                          .force = force,
+                                          .restart_time_to_live = to_milliseconds(
+                                              "restart_time_to_live", restart_time_to_live)};
+            std::optional<uint64_t> generation;
+            // A signal's exception can follow a takeover that has succeeded.
+            try {
+              const Takeover takeover = call_blocking([&] {
+                Result<Takeover> result = self.take_over(options);
+                if (result.is_ok()) generation = result->owner_generation;
+                return result;
+              });
+              return make_result(takeover.snapshot, takeover.next_epoch, takeover.owner_generation);
+            } catch (const std::exception&) {
+              if (generation) self.abandon_ownership(run_id, *generation);
+              throw;
+            }
+          },
+          nb::arg("run_id"), nb::arg("force"), nb::arg("restart_time_to_live").none(),
+          nb::arg("make_result"))
       .def("abandon_ownership", &Container::abandon_ownership)
       .def("release_ownership",
            [](const Container& self, std::string_view run_id, uint64_t owner_generation) {
@@ -545,6 +552,26 @@ void bind_container(nb::module_& module) {
             return call_blocking([&] { return self.acquire_snapshot(options); });
           },
           nb::arg("epoch").none(), nb::arg("name").none(), nb::arg("time_to_live").none())
+      .def("acquire_lease",
+           [](const Container& self, uint64_t lease_id, EpochNumber epoch, double time_to_live) {
+             const auto duration = to_milliseconds("time_to_live", time_to_live).value();
+             call_blocking([&] { return self.acquire_lease(lease_id, epoch, duration); });
+           })
+      .def("renew_lease",
+           [](const Container& self, uint64_t lease_id) {
+             call_blocking([&] { return self.renew_lease(lease_id); });
+           })
+      .def(
+          "release_lease",
+          [](const Container& self, uint64_t lease_id, Seconds timeout) {
+            call_blocking([&] { return self.release_lease(lease_id); },
+                          to_milliseconds("timeout", timeout));
+          },
+          nb::arg("lease_id"), nb::arg("timeout").none())
+      .def("open_unpinned_snapshot",
+           [](const Container& self, EpochNumber epoch) {
+             return call_blocking([&] { return self.open_unpinned_snapshot(epoch); });
+           })
       .def("borrow_snapshot",
            [](const Container& self, EpochNumber epoch) {
              return call_blocking([&] { return self.borrow_snapshot(epoch); });

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+0.9.0 has [replaced this mechanism](../../design/ordinary-pins.md) and its tests.
+
 Found by the model tester `libraries`.
 
 **Symptom.** A task returned `open_dataset(container, chunks={})["t"]`. After later commits, reading it raised `SnapshotReleasedError`.

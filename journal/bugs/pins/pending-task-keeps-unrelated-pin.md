@@ -2,6 +2,8 @@
 
 Status: fixed
 
+0.9.0 has [replaced this mechanism](../../design/ordinary-pins.md) and its tests.
+
 Found by the model tester `workers`, in the unreleased [renewal of the scheduler's leases](dask-task-variable-loses-pin.md).
 
 **Symptom.** While any task was waiting, the epochs of variables that finished tasks had used stayed retained.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+0.9.0 has [replaced this mechanism](../../design/ordinary-pins.md) and its tests.
+
 - **Status: fixed.**
 - **Found by** the model tester `tasks`, in an [earlier fix](dask-task-variable-loses-pin.md).
 - **Symptom.** With `scheduler="processes"`, an open dataset raised `SnapshotReleasedError` if the pool forked, or the caller ran an event loop.

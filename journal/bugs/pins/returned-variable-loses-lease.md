@@ -2,6 +2,8 @@
 
 Status: fixed
 
+0.9.0 has [replaced this mechanism](../../design/ordinary-pins.md) and its tests.
+
 Found by the model tester `encodings`.
 
 **Symptom.** About 6 minutes after the client had dropped the first task's result, reading the second raised `SnapshotReleasedError`.

@@ -1,6 +1,8 @@
 # A takeover ended a live run's restart pin, and a rollback released its own source
 
-Status: open
+Status: fixed
+
+0.9.0 [makes these pins ordinary](../../design/ordinary-pins.md), which deletes the five fixes below with their tests, and closes the open case.
 
 - **Found by** the developers, who documented both; a model tester repeated them.
 - **Symptoms:** a fenced run's restart snapshot failed with `snapshot_released`, as did `rollback(snapshot=takeover.snapshot, force=True)`.
@@ -36,4 +38,4 @@ Status: open
   `OldestOfThreeFencedPinsEndsOnceAllAreSilentForEpochTimeout`, which required the bug of the fourth fix.
 - **Tests:** that one, `FencedOwnerKeepsItsRestartSnapshotDuringALongPause`, `PausedFencedOwnerKeepsItsRestartSnapshotWhileLaterOwnersAreSilentToo` and the `PinOfASilentFencedOwner*` and `QuotaEndsNoSilentPin*` tests of `TakeoverTest`;
   `RunTableTest.TakeoverEndsOnlyTheRestartPinOfAnOwnerThatHasExited`; the two `test_rollback_to_*` tests.
-- **Expected to fail:** `test_borrowed_snapshot_is_readable_after_its_holder_is_killed` in `tests/system/test_rollback.py`.
+- **Tests since 0.9.0:** `test_borrowed_snapshot_is_readable_after_its_holder_is_killed`, and the `*ThePinOfAPausedFencedOwner` tests of `TakeoverTest`.

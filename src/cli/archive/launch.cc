@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "cli/data_access.h"
+#include "client/api/restart.h"
 #include "common/hash.h"
 #include "protocol/container_record.h"
 #include "protocol/data/catalog.h"
@@ -88,7 +89,8 @@ Result<Takeover> take_over(const Container& container, const wire::ContainerInfo
                            .replaces_contents = true,
                            .yields_to_active_run = true,
                            .replaced_run_id = replaces_launch ? info.active_run().run_id() : "",
-                           .expected_generation = expected_generation});
+                           .expected_generation = expected_generation,
+                           .restart_time_to_live = client::kUnusedPinTimeToLive});
   // An owner's refusal has its own remedy.
   if (takeover.status().code() == ErrorCode::kConflict && !info.active_run().is_owner()) {
     return make_error(ErrorCode::kConflict, "{}: wait until it ends{}", takeover.status().message(),

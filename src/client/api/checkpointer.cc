@@ -49,7 +49,7 @@ struct Checkpointer::State {
     core->container.abandon_ownership(options.run_id, options.owner_generation);
   }
 
-  Status take_over(bool force);
+  Status take_over(const CheckpointerOptions& takeover);
   Status check_running() const;
   Result<Checkpoint> join_next_epoch(bool incremental);
   // Begins a call. A signal handler's call may run inside a wait for a checkpoint, as if it had
@@ -80,10 +80,14 @@ struct Checkpointer::State {
   CheckpointOutcome last_outcome;
 };
 
-Status Checkpointer::State::take_over(bool force) {
-  Result<client::Restart> restart = client::start_run(
-      core, {.run_id = options.run_id, .force = force, .writer_timeout = options.writer_timeout},
-      communicator);
+Status Checkpointer::State::take_over(const CheckpointerOptions& takeover) {
+  Result<client::Restart> restart =
+      client::start_run(core,
+                        {.run_id = options.run_id,
+                         .force = takeover.force,
+                         .writer_timeout = takeover.writer_timeout,
+                         .restart_time_to_live = takeover.restart_time_to_live},
+                        communicator);
   RETURN_IF_ERROR(restart);
   is_owner = communicator.rank == 0;
   restart_pin = std::move(restart->pin);
@@ -162,7 +166,7 @@ Result<Checkpointer> Container::start_checkpointer(Communicator communicator,
                     .rank = state->communicator.rank,
                     .writer_count = state->communicator.size,
                     .writer_timeout = options.writer_timeout};
-  RETURN_IF_ERROR(state->take_over(options.force));
+  RETURN_IF_ERROR(state->take_over(options));
   Checkpointer checkpointer(state);
   if (state->restart_epoch == 0) RETURN_IF_ERROR(checkpointer.finish_restart());
   return checkpointer;
@@ -177,7 +181,7 @@ Result<Snapshot> Checkpointer::open_restart() const {
     return make_error(ErrorCode::kSnapshotReleased, "the restart from epoch {} has finished",
                       state_->restart_epoch);
   }
-  return state_->container.borrow_snapshot(state_->restart_epoch);
+  return state_->container.open_unpinned_snapshot(state_->restart_epoch);
 }
 
 Status Checkpointer::finish_restart() {

@@ -77,8 +77,26 @@ Result<Snapshot> Container::acquire_snapshot(const SnapshotOptions& options) con
 }
 
 Result<Snapshot> Container::borrow_snapshot(EpochNumber epoch) const {
+  // Epoch 0 is empty, so it needs no pin.
+  return epoch == 0 ? open_unpinned_snapshot(epoch) : acquire_snapshot({.epoch = epoch});
+}
+
+Result<Snapshot> Container::open_unpinned_snapshot(EpochNumber epoch) const {
   return wrap_snapshot(state_->client,
-                       state_->client->run(state_->container.borrow_snapshot(epoch)));
+                       state_->client->run(state_->container.open_unpinned_snapshot(epoch)));
+}
+
+Status Container::acquire_lease(uint64_t lease_id, EpochNumber epoch,
+                                std::chrono::milliseconds time_to_live) const {
+  return state_->client->run(state_->container.acquire_lease(lease_id, epoch, time_to_live));
+}
+
+Status Container::renew_lease(uint64_t lease_id) const {
+  return state_->client->run(state_->container.renew_lease(lease_id));
+}
+
+Status Container::release_lease(uint64_t lease_id) const {
+  return state_->client->run(state_->container.release_lease(lease_id));
 }
 
 Result<EpochNumber> Container::create_named_snapshot(std::string_view name,

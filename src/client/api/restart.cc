@@ -95,7 +95,7 @@ class RunStarter {
           source_epoch, restart_.next_epoch));
     }
     const Container container(core_);
-    const Result<Snapshot> source = container.borrow_snapshot(source_epoch);
+    const Result<Snapshot> source = container.open_unpinned_snapshot(source_epoch);
     const Result<CopyPlan> plan = source.is_ok() ? plan_copy(*source, omit_lost) : source.status();
     RETURN_IF_ERROR(share_error(communicator_, plan.status()));
     return commit_copy(container, restart_.next_epoch, options_.run_id, restart_.owner_generation,

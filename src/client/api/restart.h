@@ -7,6 +7,9 @@
 
 namespace epochstore::client {
 
+// For a takeover whose caller does not read its snapshot, so that a kill leaks no pin.
+inline constexpr std::chrono::seconds kUnusedPinTimeToLive(1);
+
 // The result of a takeover. All ranks agree on it, apart from the pin.
 struct Restart {
   EpochNumber epoch = 0;

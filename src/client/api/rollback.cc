@@ -7,6 +7,7 @@
 #include "client/api/collective.h"
 #include "client/api/collective_copy.h"
 #include "client/api/library_thread.h"
+#include "client/api/restart.h"
 #include "common/error.h"
 
 namespace epochstore {
@@ -52,8 +53,11 @@ Result<CommitResult> rollback(const Container& container, const Snapshot& source
   if (communicator.rank == 0) {
     std::random_device device;
     token = std::uniform_int_distribution<int64_t>()(device);
-    const Result<Takeover> takeover = container.take_over(
-        {.run_id = make_run_id(token), .force = options.force, .replaces_contents = true});
+    const Result<Takeover> takeover =
+        container.take_over({.run_id = make_run_id(token),
+                             .force = options.force,
+                             .replaces_contents = true,
+                             .restart_time_to_live = client::kUnusedPinTimeToLive});
     status = takeover.status();
     if (status.is_ok()) {
       unreleased_generation = takeover->owner_generation;

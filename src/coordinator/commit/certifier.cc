@@ -284,8 +284,9 @@ std::optional<std::string> Certifier::find_abort_reason() {
   }
   if (!tally_->get_full_groups().empty()) {
     context_.increment_metric("no_space_aborts_total");
-    return fmt::format("no_space: fewer than {} replicas of group {} have space; {}", kMinCopyCount,
-                       *tally_->get_full_groups().begin(), kNoSpaceRemedy);
+    return fmt::format("no_space: fewer than {} replicas of group {} have space; {}; {}",
+                       kMinCopyCount, *tally_->get_full_groups().begin(), kNoSpaceRemedy,
+                       get_container().get_retention().describe_holders());
   }
   // A report can predate the end of a flush that is being retried, hence the delay.
   std::optional<std::string> loss = describe_batch_loss();

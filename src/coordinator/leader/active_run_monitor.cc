@@ -11,16 +11,6 @@ ContactTable::ClientKey get_client(const stored::Ownership::Process& process) {
   return {process.credential(), process.identity().client_id()};
 }
 
-// Calls `visit` with the id, the holder and the holder's timeout of each one that is still held.
-void visit_fenced_pins(const Container& container, auto visit) {
-  for (const uint64_t id : container.get_runs().get_state().fenced_pins()) {
-    const stored::Pin* pin = find_or_null(container.get_retention().get_pins(), id);
-    if (!pin) continue;
-    visit(id, ContactTable::ClientKey(pin->credential(), pin->info().holder().client_id()),
-          milliseconds(container.get_settings().epoch_timeout_ms()));
-  }
-}
-
 }  // namespace
 
 // An inherited silence can be far above `timeout`, and the process may still be looking for this
@@ -47,69 +37,6 @@ void ActiveRunMonitor::set_verdict(const RunTable& runs, wire::LivenessCheck& li
     if (time && get_age_ms(*time) < liveness.waited_ms()) liveness.set_is_alive(true);
   }
   liveness.set_client_id(is_dead || liveness.is_alive() ? runs.get_active_client() : 0);
-}
-
-bool ActiveRunMonitor::needs_space(const Container& container) const {
-  const std::optional<stored::SpaceLimit> limit = space_.find_held_epoch_limit(container);
-  if (limit && container.get_retention().get_held_count() >= limit->max_epoch_count()) return true;
-  // Other containers, rebuilds and a larger checkpoint need space that no forecast includes.
-  return space_.has_half_full_server();
-}
-
-std::vector<uint64_t> ActiveRunMonitor::list_silent_pins(const Container& container) const {
-  std::vector<uint64_t> pins;
-  visit_fenced_pins(container, [&](uint64_t pin, const auto& holder, Duration timeout) {
-    if (has_timed_out(holder, timeout)) pins.push_back(pin);
-  });
-  return pins;
-}
-
-SpaceMonitor::ReleasableEpochs ActiveRunMonitor::list_releasable_epochs() const {
-  SpaceMonitor::ReleasableEpochs releasable;
-  for (const auto& [id, container] : context_.state.get_containers()) {
-    const Retention& retention = container.get_retention();
-    std::map<EpochNumber, size_t> pin_counts;
-    for (const uint64_t pin : list_silent_pins(container)) {
-      ++pin_counts[retention.get_pins().at(pin).info().epoch()];
-    }
-    for (const auto& [epoch, pin_count] : pin_counts) {
-      if (retention.get_reference_count(epoch) == pin_count) releasable[id].push_back(epoch);
-    }
-  }
-  return releasable;
-}
-
-void ActiveRunMonitor::propose_expiries(const Container& container,
-                                        const std::vector<uint64_t>& pins) {
-  if (proposed_expiry_count_ != 0) return;  // The next tick repeats the call.
-  for (const uint64_t pin : pins) {
-    stored::Command command;
-    command.mutable_expire_pin()->set_container(container.get_id());
-    command.mutable_expire_pin()->set_pin(pin);
-    command.mutable_expire_pin()->set_is_fenced(true);
-    ++proposed_expiry_count_;
-    context_.proposer.propose_command(std::move(command), [this](const Reply& reply) {
-      --proposed_expiry_count_;
-      if (reply.is_ok()) context_.increment_metric("expired_pins_total");
-    });
-  }
-}
-
-bool ActiveRunMonitor::expire_silent_pins(const Container& container) {
-  const Retention& retention = container.get_retention();
-  std::map<EpochNumber, std::vector<uint64_t>> pins_by_epoch;
-  bool may_reconnect = false;
-  visit_fenced_pins(container, [&](uint64_t pin, const auto& holder, Duration timeout) {
-    if (get_silence(holder) < timeout) return;
-    pins_by_epoch[retention.get_pins().at(pin).info().epoch()].push_back(pin);
-    may_reconnect |= !has_timed_out(holder, timeout);
-  });
-  for (const auto& [epoch, pins] : pins_by_epoch) {
-    if (epoch == 0 || retention.count_charged_references(epoch) != pins.size()) continue;
-    if (!may_reconnect) propose_expiries(container, pins);
-    return true;
-  }
-  return false;
 }
 
 void ActiveRunMonitor::resume_owner_if_alive(const Container& container) {
@@ -150,8 +77,6 @@ void ActiveRunMonitor::handle_tick() {
   for (const auto& [id, container] : context_.state.get_containers()) {
     resume_owner_if_alive(container);
     suspend_owner_if_silent(container);
-    const std::vector<uint64_t> pins = list_silent_pins(container);
-    if (!pins.empty() && needs_space(container)) propose_expiries(container, pins);
   }
 }
 
@@ -160,9 +85,6 @@ void ActiveRunMonitor::collect_timers(TimerSet& timers) const {
     for (const auto& process : container.get_runs().list_monitored_processes()) {
       contacts_.collect_silence(get_client(process), milliseconds(process.timeout_ms()), timers);
     }
-    visit_fenced_pins(container, [&](uint64_t /*pin*/, const auto& holder, Duration timeout) {
-      contacts_.collect_silence(holder, timeout, timers);
-    });
   }
 }
 

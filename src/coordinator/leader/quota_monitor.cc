@@ -56,7 +56,7 @@ std::optional<std::string> QuotaMonitor::describe_excess(EpochId id) const {
       container.get_open_epochs().at(id.epoch).is_sealed() ? "" : "at least ", added_bytes);
 }
 
-void QuotaMonitor::handle_tick(SpaceReleaser release_space) {
+void QuotaMonitor::handle_tick() {
   std::erase_if(watches_, [this](const auto& entry) {
     return !context_.state.find_open_epoch(entry.first) ||
            context_.state.get_containers().at(entry.first.container).get_settings().quota_bytes() ==
@@ -65,8 +65,7 @@ void QuotaMonitor::handle_tick(SpaceReleaser release_space) {
   round_robin_.visit_entries(context_.state.get_containers(), [&](uint64_t /*id*/,
                                                                   const Container& container) {
     if (container.get_settings().quota_bytes() == 0) return size_t{0};
-    for (const auto& [number, epoch] : container.get_open_epochs())
-      check_epoch(container, number, release_space);
+    for (const auto& [number, epoch] : container.get_open_epochs()) check_epoch(container, number);
     return container.get_open_epochs().empty() ? 0 : container.get_histories().get_entries().size();
   });
 }
@@ -86,20 +85,7 @@ void QuotaMonitor::handle_changes(const Changes& changes) {
   }
 }
 
-bool QuotaMonitor::is_replication_blocked(const Container& container) const {
-  const EpochNumber replicated_epoch =
-      container.get_retention().get_replicated_epoch().value_or(kMaxEpoch);
-  for (const ServerId server : monitor_.get_suspected_servers()) {
-    if (monitor_.get_down_duration(server) <= context_.settings.lag_timeout) continue;
-    for (const GroupId group : context_.get_membership().get_groups_of(server)) {
-      if (container.get_histories().get_last_written(group) > replicated_epoch) return true;
-    }
-  }
-  return false;
-}
-
-void QuotaMonitor::check_epoch(const Container& container, EpochNumber epoch,
-                               SpaceReleaser release_space) {
+void QuotaMonitor::check_epoch(const Container& container, EpochNumber epoch) {
   const EpochId id{container.get_id(), epoch};
   Watch& watch = watches_[id];
   const std::optional<std::string> excess = describe_excess(id);
@@ -117,17 +103,15 @@ void QuotaMonitor::check_epoch(const Container& container, EpochNumber epoch,
   const bool may_still_fit = fits_alone && now - *watch.excess_start_time < timeout &&
                              (is_usage_stale || container.get_retention().get_replicated_epoch());
   // An abort that blames no rank is refused only if the epoch is decided.
-  if (watch.is_abort_proposed) return;
-  const bool needs_space = !may_still_fit || (!is_usage_stale && is_replication_blocked(container));
-  if (fits_alone && needs_space && release_space(container)) return watch.excess_start_time.reset();
-  if (may_still_fit) return;
+  if (watch.is_abort_proposed || may_still_fit) return;
   watch.is_abort_proposed = true;
   context_.increment_metric("quota_aborts_total");
   stored::Command command;
   stored::AbortEpoch& abort = *command.mutable_abort_epoch();
   abort.set_container(id.container);
   abort.set_epoch(id.epoch);
-  abort.set_reason(*excess);
+  abort.set_reason(*excess + "; " +
+                   container.get_retention().describe_holders(/*omits_read_only_pins=*/true));
   context_.proposer.propose_command(std::move(command));
 }
 

@@ -21,7 +21,7 @@ namespace epochstore::coordinator {
 class QuotaMonitor {
  public:
   QuotaMonitor(LeaderContext& context, const ServerMonitor& monitor, ServerSessions& sessions)
-      : context_(context), monitor_(monitor), space_(monitor.get_space()), sessions_(sessions) {}
+      : context_(context), space_(monitor.get_space()), sessions_(sessions) {}
 
   void record_heartbeat(const Principal& principal, const wire::HeartbeatRequest& heartbeat);
   // The servers' count of the epoch's size, which does not depend on the ranks' reports.
@@ -31,10 +31,7 @@ class QuotaMonitor {
   // See wire::ContainerDirective::requests_analysis.
   bool is_awaiting_analysis(const Container& container) const;
   void handle_changes(const Changes& changes);
-  // Precedes an abort, or a wait for a server that is down. Returns whether the container is about
-  // to release an epoch.
-  using SpaceReleaser = absl::FunctionRef<bool(const Container&)>;
-  void handle_tick(SpaceReleaser release_space);
+  void handle_tick();
 
  private:
   struct Watch {
@@ -46,11 +43,9 @@ class QuotaMonitor {
   };
 
   double get_added_bytes(EpochId id) const;
-  bool is_replication_blocked(const Container& container) const;
-  void check_epoch(const Container& container, EpochNumber epoch, SpaceReleaser release_space);
+  void check_epoch(const Container& container, EpochNumber epoch);
 
   LeaderContext& context_;
-  const ServerMonitor& monitor_;
   const SpaceMonitor& space_;
   ServerSessions& sessions_;
   std::map<EpochId, Watch> watches_;

@@ -42,9 +42,6 @@ void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& repo
   if (std::exchange(space.capacity_bytes, report.capacity_bytes()) == 0) {
     forecast_log_index_.reset();
   }
-  if (report.available_bytes() < report.capacity_bytes() / 2) {
-    half_full_end_time_ = context_.get_time() + context_.settings.lag_timeout;
-  }
   if (report.is_manifest_full()) {
     full_manifest_servers_.insert(server);
   } else {
@@ -313,16 +310,6 @@ const IdVector<ServerId, SpaceMonitor::Forecast>& SpaceMonitor::get_forecasts() 
   return forecasts_;
 }
 
-bool SpaceMonitor::has_half_full_server() const {
-  return context_.get_time() < half_full_end_time_ ||
-         std::ranges::any_of(
-             get_forecasts(),
-             [](const Forecast& forecast) {
-               return forecast.capacity_bytes != 0 &&
-                      forecast.required_bytes > forecast.capacity_bytes / 2;
-             });
-}
-
 // The part of its capacity that each server keeps for the replicas of the largest one.
 double SpaceMonitor::compute_rebuild_fraction() const {
   const auto& forecasts = get_forecasts();
@@ -340,25 +327,11 @@ double SpaceMonitor::compute_rebuild_fraction() const {
                                       : 0;
 }
 
-// Omits each container's newest such epoch, which leaves room for its first pin.
-double SpaceMonitor::sum_releasable_bytes(ServerId server,
-                                          const ReleasableEpochs& releasable) const {
-  uint64_t byte_count = 0;
-  for (const auto& [container, epochs] : releasable) {
-    const ContainerSpace* space = find_or_null(spaces_[server].containers, container);
-    if (!space) continue;
-    for (const auto& [epoch, size] : space->retained_bytes) {
-      if (std::ranges::binary_search(epochs, epoch) && epoch != epochs.back()) byte_count += size;
-    }
-  }
-  return kSpaceAmplification * static_cast<double>(byte_count);
-}
-
 // Returns `epoch_count` plus the container's further checkpoints that fit on the fullest server,
 // after it has taken its share of a lost server's replicas.
-std::optional<stored::SpaceLimit> SpaceMonitor::find_limit(
-    const Container& container, int64_t epoch_count, bool is_retention_change,
-    const ReleasableEpochs& releasable) const {
+std::optional<stored::SpaceLimit> SpaceMonitor::find_limit(const Container& container,
+                                                           int64_t epoch_count,
+                                                           bool is_retention_change) const {
   const IdVector<ServerId, Forecast>& forecasts = get_forecasts();
   const double usable_fraction = 1 - compute_rebuild_fraction();
   const bool can_grow = is_retention_change || is_active(container);
@@ -367,8 +340,7 @@ std::optional<stored::SpaceLimit> SpaceMonitor::find_limit(
   for (const ServerId server : forecasts.get_ids()) {
     const Forecast& forecast = forecasts[server];
     if (forecast.capacity_bytes == 0) continue;
-    double free_bytes = usable_fraction * forecast.capacity_bytes - forecast.required_bytes +
-                        sum_releasable_bytes(server, releasable);
+    double free_bytes = usable_fraction * forecast.capacity_bytes - forecast.required_bytes;
     // A retention policy that can never fit fills the disk with or without pins.
     if (is_retention_change || forecast.unfilled_bytes <= forecast.capacity_bytes) {
       free_bytes -= forecast.unfilled_bytes;
@@ -397,7 +369,7 @@ std::optional<stored::SpaceLimit> SpaceMonitor::find_held_epoch_limit(
 }
 
 std::optional<stored::SpaceLimit> SpaceMonitor::find_request_limit(
-    const wire::Message& request, const ReleasableEpochs& releasable) const {
+    const wire::Message& request) const {
   if (!request.has_acquire_pin() && !request.has_create_named_snapshot() &&
       !request.has_update_container()) {
     return std::nullopt;
@@ -412,7 +384,7 @@ std::optional<stored::SpaceLimit> SpaceMonitor::find_request_limit(
     return find_limit(
         *container,
         static_cast<int64_t>(count_max_retained_epochs(container->get_settings())) - reserved_count,
-        /*is_retention_change=*/true, releasable);
+        /*is_retention_change=*/true);
   }
   if (request.has_acquire_pin()) {
     const wire::AcquirePinRequest& pin = request.acquire_pin();

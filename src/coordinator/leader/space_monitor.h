@@ -31,9 +31,6 @@ class SpaceMonitor {
     double weight = 0;          // See Membership::list_weights().
   };
 
-  // By container, the epochs that the leader releases once their space is needed. Ascending.
-  using ReleasableEpochs = std::map<uint64_t, std::vector<EpochNumber>>;
-
   SpaceMonitor(const LeaderContext& context, std::function<bool(ServerId)> is_up)
       : context_(context), is_up_(std::move(is_up)) {}
 
@@ -51,18 +48,14 @@ class SpaceMonitor {
   void describe_usage(wire::ContainerInfo& info) const;
   // Indexed by server id.
   const IdVector<ServerId, Forecast>& get_forecasts() const;
-  // By its forecast, or by a report within the last lag_timeout, which includes open epochs.
-  bool has_half_full_server() const;
   // Whether servers in so many failure domains report a full manifest that commits depend on them.
   bool has_full_manifests() const;
   bool has_full_manifest(ServerId server) const { return full_manifest_servers_.contains(server); }
   // The number of distinct epochs that the container's pins and named snapshots may hold. Empty
   // until a server has reported.
   std::optional<stored::SpaceLimit> find_held_epoch_limit(const Container& container) const;
-  // Empty also if `request` cannot retain a further epoch. A change of the settings may use the
-  // space of `releasable`.
-  std::optional<stored::SpaceLimit> find_request_limit(
-      const wire::Message& request, const ReleasableEpochs& releasable = {}) const;
+  // Empty also if `request` cannot retain a further epoch.
+  std::optional<stored::SpaceLimit> find_request_limit(const wire::Message& request) const;
   // For each server, the number of groups with which the `demand` of its forecast still fits.
   IdVector<ServerId, int> list_max_group_counts(double Forecast::* demand) const;
 
@@ -119,19 +112,16 @@ class SpaceMonitor {
   static double estimate_stored_bytes(const ContainerSpace& space,
                                       const std::vector<EpochNumber>& retained_epochs);
   uint64_t count_uncharged_bytes(const ContainerSpace& space, uint64_t container) const;
-  double sum_releasable_bytes(ServerId server, const ReleasableEpochs& releasable) const;
   double compute_rebuild_fraction() const;
   bool is_active(const Container& container) const;
   RetentionPlan make_plan(const Container& container) const;
   void update_demand(ServerId server, const ContainerSpace& space, const RetentionPlan& plan) const;
   std::optional<stored::SpaceLimit> find_limit(const Container& container, int64_t epoch_count,
-                                               bool is_retention_change,
-                                               const ReleasableEpochs& releasable = {}) const;
+                                               bool is_retention_change) const;
 
   const LeaderContext& context_;
   const std::function<bool(ServerId)> is_up_;
   IdVector<ServerId, ServerSpace> spaces_;
-  Duration half_full_end_time_{};
   std::set<ServerId> full_manifest_servers_;
   // By container, the servers that report bytes of it, in ascending order. A forecast visits only
   // these, since one visit per container and server would stall the leader for seconds.

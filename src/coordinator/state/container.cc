@@ -330,6 +330,8 @@ Result<wire::EpochInfo> Container::abort_epoch(const wire::AbortEpochRequest& re
       runs_.record_lost_epoch(epoch->get_run_id(), request.epoch());
     }
     if (!request.reason().empty()) detail += ": " + request.reason().substr(0, kMaxReasonBytes);
+    // The server that has refused the rank's write does not know the pins.
+    if (request.reason().starts_with("no_space:")) detail += "; " + retention_.describe_holders();
     info.set_detail(std::move(detail));
     abort_with_dependents(std::move(info), context);
   }

@@ -177,8 +177,6 @@ class Container {
   void record_writes(const OpenEpoch& epoch, const stored::CommitEpoch& command);
   // The epoch of a new `choice` must be retained.
   void replace_restart_choice(std::optional<wire::RestartChoice> choice);
-  // A launch that was killed during its restart cannot release its pin, and a live one still reads.
-  void fence_restart_pin(uint64_t fenced_pin, ApplyContext& context);
   void defer_replication(OpenEpoch& epoch, const ApplyContext& context) const;
   // Precedes the commit of `epoch`.
   void retain_replicated_epoch(const OpenEpoch& epoch, const stored::CommitEpoch& command);

@@ -116,21 +116,13 @@ Status Container::update_container(const wire::UpdateContainerRequest& request,
   return {};
 }
 
-void Container::fence_restart_pin(uint64_t fenced_pin, ApplyContext& context) {
-  const auto is_held = [this](uint64_t pin) { return retention_.get_pins().contains(pin); };
-  if (!is_held(fenced_pin)) return;
-  if (runs_.get_state().has_owner_process()) return runs_.add_fenced_pin(fenced_pin, is_held);
-  const size_t retained_count = retention_.get_retained_count();
-  retention_.release_pin(fenced_pin);
-  note_retention_change(retained_count, context);
-}
-
 Result<wire::TakeOverResponse> Container::take_over(const wire::TakeOverRequest& request,
                                                     ApplyContext& context) {
   wire::AcquirePinRequest pin;
   pin.set_pin(request.pin());
   pin.set_epoch(get_committed_epoch());
   *pin.mutable_holder() = request.process();
+  pin.set_time_to_live_ms(request.pin_time_to_live_ms());
   RETURN_IF_ERROR(validate_takeover(request));
   RETURN_IF_ERROR(validate_acquire(pin));
   RETURN_IF_ERROR(check_rebuild_id(request.rebuild_id()));
@@ -138,9 +130,6 @@ Result<wire::TakeOverResponse> Container::take_over(const wire::TakeOverRequest&
   RETURN_IF_ERROR(check_takeover(request));
   RETURN_IF_ERROR(acquire_pin(pin, context, /*may_refuse_for_space=*/false));
 
-  if (runs_.get_owner_pin() != request.pin()) {
-    fence_restart_pin(runs_.get_owner_pin(), context);
-  }
   wire::TakeOverResponse response;
   response.set_restart_epoch(pin.epoch());
   response.set_next_epoch(info_.next_epoch());

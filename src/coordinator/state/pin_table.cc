@@ -64,7 +64,7 @@ Status PinTable::check_pruning(const wire::PrunePinsRequest& request,
 
 Status PinTable::check_expiry(const stored::ExpirePin& command) const {
   const stored::Pin* held = find_or_null(pins_, command.pin());
-  if (!held || (held->expiry_uptime_ms() == 0 && !command.is_fenced())) {
+  if (!held || held->expiry_uptime_ms() == 0) {
     return make_error(ErrorCode::kNotFound, "pin {:016x} has no time_to_live", command.pin());
   }
   if (command.expiry_uptime_ms() != 0 && command.expiry_uptime_ms() != held->expiry_uptime_ms()) {

@@ -110,10 +110,6 @@ void Retention::add_pin(stored::Pin pin) {
   pins_.add_pin(std::move(pin));
 }
 
-size_t Retention::count_charged_references(EpochNumber epoch) const {
-  return reference_counts_.at(epoch) - pins_.get_read_only_pin_count(epoch);
-}
-
 void Retention::add_named_snapshot(wire::PinInfo snapshot) {
   add_holder(snapshot.epoch());
   std::string name = snapshot.name();
@@ -148,31 +144,38 @@ uint64_t Retention::get_commit_unix_ms(EpochNumber epoch) const {
   return time ? time->unix_ms() : 0;
 }
 
-std::string Retention::describe_holders() const {
+std::string Retention::describe_holders(bool omits_read_only_pins) const {
   constexpr size_t kListedOldEpochCount = 7;
-  if (holder_counts_.empty()) return "no epoch is held";
-  std::map<EpochNumber, std::string> holders = {{holder_counts_.rbegin()->first, ""}};
-  for (const auto& [epoch, count] : holder_counts_ | std::views::take(kListedOldEpochCount)) {
+  std::map<EpochNumber, size_t> counts;
+  for (const auto& [epoch, count] : holder_counts_) {
+    const size_t omitted_count = omits_read_only_pins ? pins_.get_read_only_pin_count(epoch) : 0;
+    if (count > omitted_count) counts.emplace(epoch, count - omitted_count);
+  }
+  if (counts.empty()) return omits_read_only_pins ? "no writer holds an epoch" : "no epoch is held";
+  std::map<EpochNumber, std::string> holders = {{counts.rbegin()->first, ""}};
+  for (const auto& [epoch, count] : counts | std::views::take(kListedOldEpochCount)) {
     holders.try_emplace(epoch);
   }
   for (const auto& [name, snapshot] : snapshots_) {
     std::string* holder = find_or_null(holders, snapshot.epoch());
     if (holder && holder->empty()) *holder = "snapshot " + quote_text(name);
   }
+  std::string_view remedy;
   for (const auto& [id, pin] : get_pins()) {
     std::string* holder = find_or_null(holders, pin.info().epoch());
-    if (!holder || !holder->empty()) continue;
+    if (!holder || !holder->empty() || (omits_read_only_pins && pin.is_read_only())) continue;
     *holder = fmt::format("pin {:016x} of pid {} on host {}", id, pin.info().holder().pid(),
                           quote_text(pin.info().holder().host()));
+    remedy = "; `epochstore snapshot release CONTAINER PIN` ends the pin of a killed process";
   }
   std::vector<std::string> entries;
   for (const auto& [epoch, holder] : holders) {
-    const size_t other_count = holder_counts_.at(epoch) - 1;
+    const size_t other_count = counts.at(epoch) - 1;
     entries.push_back(fmt::format("epoch {} by {}", epoch, holder));
     if (other_count != 0) entries.back() += fmt::format(" and {} more", other_count);
   }
-  return fmt::format("held epochs ({} of {}): {}", entries.size(), holder_counts_.size(),
-                     fmt::join(entries, ", "));
+  return fmt::format("held epochs ({} of {}): {}{}", entries.size(), counts.size(),
+                     fmt::join(entries, ", "), remedy);
 }
 
 void Retention::add_holder(EpochNumber epoch) {

@@ -76,10 +76,8 @@ class Retention {
   const std::map<uint64_t, stored::Pin>& get_pins() const { return pins_.get_pins(); }
   // Whether only pins of read-only credentials retain `epoch`.
   bool is_retained_only_for_readers(EpochNumber epoch) const {
-    return is_retained(epoch) && count_charged_references(epoch) == 0;
+    return is_retained(epoch) && get_reference_count(epoch) == pins_.get_read_only_pin_count(epoch);
   }
-  // The other references of a retained epoch, for which it counts toward the quota.
-  size_t count_charged_references(EpochNumber epoch) const;
   const std::map<std::string, wire::PinInfo>& get_named_snapshots() const { return snapshots_; }
   // Those that the settings retain, by count or by age. Ascending.
   std::vector<EpochNumber> list_policy_epochs() const;
@@ -90,8 +88,8 @@ class Retention {
   // A committed epoch is held while it has a pin or a name.
   bool is_held(EpochNumber epoch) const { return holder_counts_.contains(epoch); }
   size_t get_held_count() const { return holder_counts_.size(); }
-  // Names the oldest held epochs and the newest, with one holder of each.
-  std::string describe_holders() const;
+  // Names the oldest held epochs and the newest, with one holder of each, and how to end a pin.
+  std::string describe_holders(bool omits_read_only_pins = false) const;
   // The last limit, which applies until a new leader has the servers' reports.
   const stored::SpaceLimit* find_held_epoch_limit() const {
     return held_epoch_limit_ ? &*held_epoch_limit_ : nullptr;

@@ -1,7 +1,6 @@
 #include "coordinator/state/run_table.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "common/error.h"
 #include "coordinator/state/write_history.h"
@@ -188,12 +187,6 @@ void RunTable::record_takeover(const wire::TakeOverRequest& request, const OpenE
   *process.mutable_identity() = request.process();
   process.set_credential(credential);
   process.set_timeout_ms(response.writer_timeout_ms());
-}
-
-void RunTable::add_fenced_pin(uint64_t pin, absl::FunctionRef<bool(uint64_t)> is_held) {
-  auto& pins = *state_.mutable_fenced_pins();
-  pins.erase(std::remove_if(pins.begin(), pins.end(), std::not_fn(is_held)), pins.end());
-  pins.Add(pin);
 }
 
 void RunTable::end_run(const wire::EndRunRequest& request) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <map>
 #include <string>
 #include <vector>
@@ -44,18 +42,12 @@ class RunTable {
   // `response` with the next generation, for get_takeover().
   void record_takeover(const wire::TakeOverRequest& request, const OpenEpochs& open_epochs,
                        wire::TakeOverResponse response, uint64_t credential);
-  // Also forgets the earlier ones for which `is_held` is false.
-  void add_fenced_pin(uint64_t pin, absl::FunctionRef<bool(uint64_t)> is_held);
   void end_run(const wire::EndRunRequest& request);
   void resume_owner(const stored::ResumeOwner& command);
   void suspend_owner(const stored::SuspendOwner& command);
 
   const wire::TakeOverResponse& get_takeover() const { return state_.takeover(); }  // The last.
   uint64_t get_generation() const { return get_takeover().owner_generation(); }
-  // The restart pin of the current owner, which may have released it. 0 if there is no owner.
-  uint64_t get_owner_pin() const {
-    return state_.owner_run_id().empty() ? 0 : state_.takeover_pin();
-  }
   // Whether another run has replaced an owner that was silent, and is not known to have exited.
   bool has_inactive_owner() const {
     return state_.has_owner_process() && !state_.active_run().is_owner();
