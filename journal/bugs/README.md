@@ -205,6 +205,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | Status | Bug |
 |---|---|
 | fixed | [After `rebuild-log`, a repeated export cannot restore a missing manifest](log-recovery/export-after-rebuild-needs-manifest.md) |
+| fixed | [The hold after a restart aborted every checkpoint of a container with a quota](log-recovery/hold-exhausts-quota.md) |
 | fixed | [Two hung drives blocked `snapshot create` although other failure domains worked](log-recovery/hung-witnesses-block-named-snapshot.md) |
 | fixed | [A new leader held its answers about a commit that had returned](log-recovery/new-leader-forgets-published-commit.md) |
 | fixed | [A client never learned of a commit that was 1,024 decisions old](log-recovery/old-commit-reads-as-unknown.md) |
@@ -216,6 +217,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A restored log hid a commit that had returned](log-recovery/restored-log-hides-returned-commit.md) |
 | fixed | [A restored coordinator log was served](log-recovery/restored-log-is-served.md) |
 | fixed | [A leader with a stale log aborted a committed epoch](log-recovery/stale-leader-aborts-committed-epoch.md) |
+| fixed | [An unconfirmed backup moved replicas, and a rebuild then lost a confirmed name](log-recovery/unconfirmed-backup-moves-replicas.md) |
 | fixed | [After a first start of 0.9.0 on a stale log, a server refuses the current log](log-recovery/upgrade-of-stale-log-makes-revision.md) |
 
 ## losses

@@ -401,7 +401,7 @@ void Leader::handle_tick() {
   }
   propose_registrations();
   release_held_requests();
-  if (map_version_ != 0 && !verifier_.is_log_stale()) membership_.handle_tick();
+  if (map_version_ != 0 && verifier_.is_log_current()) membership_.handle_tick();
   commits_.handle_tick(!membership_.is_pausing_commits());
   timer_recorder_.handle_tick([this](TimerSet& timers) {
     leases_.collect_timers(timers);

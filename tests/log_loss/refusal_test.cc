@@ -239,6 +239,47 @@ TEST_F(RefusalTest, StaleLeaderChangesNothingOnAServerThatAcceptsIt) {
   EXPECT_EQ(describe_problems(*server_nodes[0]), "");
 }
 
+// Servers 0 and 1 miss a named snapshot, and then run alone with a backup that lacks it.
+class UnconfirmedBackupTest : public RefusalTest {
+ protected:
+  UnconfirmedBackupTest() {
+    EXPECT_TRUE(call_leader(coordinator::make_join(4)).is_ok());  // An open epoch hastens a move.
+    const Images backup = copy_logs();
+    for (const uint32_t server : {0, 1}) stop_server(server);
+    EXPECT_EQ(name_snapshot("spin-up").to_string(), "ok");
+    current_logs_ = replace_logs(backup);
+    stop_servers();
+    for (const uint32_t server : {0, 1}) start_server(server);
+    start_coordinators();
+    simulation.run_for(20s);
+  }
+
+  void restart_on_logs(const Images& logs) {
+    replace_logs(logs);
+    stop_servers();
+    start_nodes();
+  }
+
+  Images current_logs_;
+};
+
+TEST_F(UnconfirmedBackupTest, MovesNoReplicaSoTheCurrentLogServesAfterwards) {
+  restart_on_logs(current_logs_);
+  EXPECT_EQ(check_snapshot({.name = "spin-up"}), "epoch 3");
+}
+
+TEST_F(UnconfirmedBackupTest, ChangesOfServersDoNotOutrankAConfirmedNameInARebuild) {
+  for (const char* state : {"DRAINING", "ACTIVE", "DRAINING", "ACTIVE"}) {
+    ASSERT_TRUE(
+        call_leader(coordinator::parse_text("set_server_state <server: 3 state: {}>", state))
+            .is_ok());
+  }
+  simulation.run_for(2s);
+  restart_on_logs({});
+  ASSERT_EQ(install_log(*rebuild_log()).to_string(), "ok");
+  EXPECT_EQ(check_snapshot({.name = "spin-up"}), "epoch 3");
+}
+
 TEST_F(RefusalTest, BackupThatLacksOnlyANamedSnapshot) {
   const Images backup = copy_logs();
   ASSERT_TRUE(name_snapshot("spin-up").is_ok());

@@ -300,6 +300,22 @@ TEST_F(HoldTest, EndsWhenTheWitnessIsRemoved) {
   expect_no_hold();
 }
 
+TEST_F(HoldTest, DoesNotCountTowardTheQuota) {
+  commit_epochs(2, 3);
+  const uint64_t used_bytes =
+      call_leader(parse_text("get_container <container: 1 include_usage: true>"))
+          ->message.container_info()
+          .used_bytes();
+  // This fits the two retained epochs and a new one, but no fourth.
+  ASSERT_TRUE(call_leader(parse_text("update_container <container: 1 settings <quota_bytes: {}>>",
+                                     used_bytes * 7 / 4))
+                  .is_ok());
+  stop_server(first_witnesses_[0]);
+  restart_all_coordinators();
+  for (EpochNumber epoch = 4; epoch <= 8; ++epoch) commit_epochs(epoch, epoch);
+  EXPECT_EQ(check_snapshot({.epoch = 2}), "epoch 2");
+}
+
 TEST_F(HoldTest, ChangeOfTheLeaderStartsNone) {
   stop_server(first_witnesses_[0]);
   restart_coordinators_in_turn();

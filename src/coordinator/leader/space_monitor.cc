@@ -117,8 +117,8 @@ std::map<EpochNumber, uint64_t> SpaceMonitor::sum_retained_bytes(uint64_t contai
   return sums;
 }
 
-// A read-only user must not abort the writer's epochs through the quota. The size of the newest
-// analyzed epoch includes what later epochs still show, so it stays charged.
+// Neither a read-only user nor a hold may abort the writer's epochs through the quota. The size of
+// the newest analyzed epoch includes what later epochs still show, so it stays charged.
 uint64_t SpaceMonitor::count_uncharged_bytes(const ContainerSpace& space,
                                              uint64_t container) const {
   const Retention& retention = context_.state.get_containers().at(container).get_retention();

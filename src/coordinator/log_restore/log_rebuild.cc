@@ -33,7 +33,9 @@ Result<Inventories> sort_inventories(const std::vector<wire::Inventory>& invento
         inventories.size());
   }
   std::ranges::sort(sorted, std::greater(), [](const wire::Inventory* inventory) {
-    return inventory->cluster().revision().number();
+    // A backup that never served can have added revisions, but only within pin_revision_count.
+    const wire::LogRevision& revision = inventory->cluster().revision();
+    return std::pair(revision.number() - revision.pin_revision_count(), revision.number());
   });
   return sorted;
 }

@@ -74,9 +74,11 @@ class Retention {
   }
   const PinTable& get_pin_table() const { return pins_; }
   const std::map<uint64_t, stored::Pin>& get_pins() const { return pins_.get_pins(); }
-  // Whether only pins of read-only credentials retain `epoch`.
+  // Whether only pins of read-only credentials, or a hold, retain `epoch`.
   bool is_retained_only_for_readers(EpochNumber epoch) const {
-    return is_retained(epoch) && get_reference_count(epoch) == pins_.get_read_only_pin_count(epoch);
+    return is_retained(epoch) &&
+           get_reference_count(epoch) ==
+               pins_.get_read_only_pin_count(epoch) + hold_epochs_.count(epoch);
   }
   const std::map<std::string, wire::PinInfo>& get_named_snapshots() const { return snapshots_; }
   // Those that the settings retain, by count or by age. Ascending.

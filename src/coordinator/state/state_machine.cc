@@ -136,20 +136,24 @@ BufferList StateMachine::encode_snapshot() const {
 std::vector<Reply> StateMachine::apply_entry(const stored::LogEntry& entry, Changes& changes) {
   advance_uptime(entry.uptime_ms());
   set_outage_ms(entry.outage_ms());
-  const auto get_counters = [this] {
-    return std::pair(membership_.get_map().version(), next_credential_);
-  };
-  const auto previous_counters = get_counters();
+  const uint64_t previous_map_version = membership_.get_map().version();
+  const uint64_t previous_next_credential = next_credential_;
   std::vector<Reply> replies;
   replies.reserve(entry.commands_size());
   for (const stored::Command& command : entry.commands()) {
     replies.push_back(apply_command(command, entry.unix_ms(), changes, entry.leadership()));
   }
+  const bool has_map_change = membership_.get_map().version() != previous_map_version;
+  const bool assigns_roles = std::ranges::any_of(entry.commands(), [](const auto& command) {
+    return command.has_format() || command.has_change_members() || command.has_change_witnesses();
+  });
   if (!changes.containers.empty() || !changes.trimmed_containers.empty() ||
       !changes.revoked_credentials.empty() || get_revision().log_id() == 0 ||
-      previous_counters != get_counters()) {
+      next_credential_ != previous_next_credential || (has_map_change && assigns_roles)) {
     lineage_.add_revision(entry.leadership());
-  } else if (changes.has_pin_change) {
+  } else if (changes.has_pin_change || has_map_change) {
+    // An unconfirmed backup can also change a server's entry. That revision counts like a pin's, so
+    // that a rebuild never prefers it to a confirmed one.
     lineage_.add_revision(entry.leadership(), /*changes_only_pins=*/true);
   }
   return replies;
