@@ -20,7 +20,8 @@ nanobind_add_module(python_core NB_SUPPRESS_WARNINGS NOMINSIZE ${abi_option}
                     native/basic_index.cc native/blocking_call.cc native/commit_future.cc
                     native/dataset_rules.cc
                     native/module.cc ../c/allocation.cc ../../src/archive/dataset_rules.cc
-                    ../../src/archive/elements.cc ../../src/common/memory_reserve.cc)
+                    ../../src/archive/elements.cc ../../src/archive/netcdf_attributes.cc
+                    ../../src/common/memory_reserve.cc)
 target_include_directories(python_core PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(python_core PRIVATE epochstore_shared)
 # Loading the system's libstdc++ would break packages imported later that need a newer one.

@@ -23,9 +23,11 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | Status | Bug |
 |---|---|
 | open | [A failed `import` or clone leaves an empty container (open)](archives/failed-import-leaves-container.md) |
+| fixed | [Two mounts that started together on one directory gave one job the other's container](archives/concurrent-mounts-stack.md) |
 | fixed | [A catch-up or rebuild blocked all commits if disks were slower than links](archives/copies-starve-writers.md) |
 | fixed | [A rollback, clone or import of a partly written array needs more space than its source](archives/copy-of-partly-written-array-exceeds-quota.md) |
 | fixed | [`export` confirmed an archive that was not on the disk, or was another cluster's](archives/export-confirms-unsynced-archive.md) |
+| fixed | [`export_netcdf` raised `TypeError` for byte strings with a list of markers](archives/export-fails-on-list-of-byte-markers.md) |
 | fixed | [The last process of an export missed damage that keeps a file's size and times](archives/export-silent-damage-between-ranks.md) |
 | fixed | [A repeated export confirmed a copied archive whose manifest and log were not on the disk](archives/export-trusts-copied-manifest.md) |
 | fixed | [A failed `import` deleted the container in which another job waited](archives/failed-import-fails-waiting-import.md) |

@@ -44,6 +44,8 @@ Status check_interrupt() {
   return {ErrorCode::kInterrupted, "a signal arrived"};
 }
 
+void interrupt_command() { has_received_signal = true; }
+
 CleanupScope::CleanupScope() {
   is_in_cleanup = true;
   is_signal_reported = has_received_signal;

@@ -26,6 +26,8 @@ Result<Container> open_container(const Session& session, const std::string& name
 // Fails in every call after such a signal. A library call can complete despite one, so a command
 // calls this before it commits, and in each loop.
 Status check_interrupt();
+// Has the effect of such a signal.
+void interrupt_command();
 
 // A signal cancels every library call of every thread, except within this scope. There, an earlier
 // signal cancels none, and a new one cancels one, so that an abort or a release runs to completion.

@@ -1,5 +1,7 @@
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <spawn.h>
+#include <sys/file.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -28,24 +30,31 @@ void print_warning(const std::string& message) {
   std::cerr << "epochstore: " + escape_message(message) + '\n';
 }
 
-// A mount on a directory with entries would hide them, or replace another mount's epoch.
-Result<fs::path> prepare_directory(const fs::path& directory) {
-  std::error_code error;
-  // Unlike stat(), whose result the kernel caches, a listing reaches the process of a mount.
-  const fs::directory_iterator first_entry(directory, error);
-  if (error == std::errc::not_connected) {
+// Mounts on one directory stack, and the last one would answer for the paths of all. The result
+// excludes any other mount there for as long as it is open.
+Result<ScopedDescriptor> lock_empty_directory(const fs::path& directory) {
+  ScopedDescriptor descriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor.is_open() && errno == ENOTCONN) {
     return make_error(ErrorCode::kConflict,
                       "{:?} has a mount whose process was killed: remove it with `fusermount3 -u`",
                       directory.native());
   }
-  if (error == std::errc::no_such_file_or_directory) {
+  if (!descriptor.is_open()) {
     RETURN_IF_ERROR(ensure_directory(directory));
-  } else if (error) {
-    return make_system_error(error.value(), "list " + directory.native());
-  } else if (first_entry != fs::directory_iterator()) {
-    return make_error(ErrorCode::kConflict, "the directory {:?} is not empty", directory.native());
+    auto created = open_file(directory, O_RDONLY | O_DIRECTORY);
+    RETURN_IF_ERROR(created);
+    descriptor = *std::move(created);
   }
-  return resolve_symbolic_links(get_absolute_path(directory));
+  if (::flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return make_system_error(errno, "lock " + directory.native());
+    return make_error(ErrorCode::kConflict, "another mount is using the directory {:?}",
+                      directory.native());
+  }
+  // This lists what was locked, even if that is the root of a mount that has ended meanwhile.
+  std::error_code error;
+  if (fs::is_empty(fmt::format("/proc/self/fd/{}", descriptor.get()), error)) return descriptor;
+  if (error) return make_system_error(error.value(), "list " + directory.native());
+  return make_error(ErrorCode::kConflict, "the directory {:?} is not empty", directory.native());
 }
 
 // Takes the signals that end a mount from their handlers. All other threads block them already.
@@ -126,15 +135,15 @@ Result<int> serve_snapshot(const Snapshot& snapshot, const fs::path& directory,
   RETURN_IF_ERROR(mount::add_stored_files(snapshot, tree, inode, print_warning));
 
   std::atomic<bool> is_unmounted = false;
-  // It outlives `signals`, so that a further signal cancels the reads that its end waits for.
-  Result<std::unique_ptr<mount::FuseServer>> server = Status();
   const SignalQueue signals;
   RETURN_IF_ERROR(check_interrupt());
-  server = mount::FuseServer::start(std::move(tree), directory, print_warning, [&] {
+  const auto server = mount::FuseServer::start(std::move(tree), directory, print_warning, [&] {
     is_unmounted = true;
     ::kill(::getpid(), SIGCHLD);
   });
   RETURN_IF_ERROR(server);
+  // Otherwise the server's end would wait for reads from unreachable nodes.
+  const absl::Cleanup cancel_reads = [] { interrupt_command(); };
   if (!command.empty()) return run_command(command, directory / epoch_name, signals);
   std::cout << escape_message((directory / epoch_name).native()) << '\n' << std::flush;
   while (!is_unmounted && signals.wait_for_signal().si_signo == SIGCHLD) {
@@ -143,11 +152,12 @@ Result<int> serve_snapshot(const Snapshot& snapshot, const fs::path& directory,
 }
 
 Status run_mount(Session& session, const MountOptions& options) {
-  const auto directory = prepare_directory(options.directory);
-  RETURN_IF_ERROR(directory);
+  const auto directory_lock = lock_empty_directory(options.directory);
+  RETURN_IF_ERROR(directory_lock);
+  const fs::path directory = resolve_symbolic_links(get_absolute_path(options.directory));
   Result<int> exit_status = 0;
   RETURN_IF_ERROR(read_snapshot(session, options.selector, [&](const Snapshot& snapshot) {
-    exit_status = serve_snapshot(snapshot, *directory, options.command);
+    exit_status = serve_snapshot(snapshot, directory, options.command);
     return exit_status.status();
   }));
   if (*exit_status != 0) std::exit(*exit_status);  // NOLINT(concurrency-mt-unsafe)

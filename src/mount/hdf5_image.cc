@@ -12,10 +12,10 @@
 
 #include "archive/dataset_rules.h"
 #include "archive/elements.h"
+#include "archive/netcdf_attributes.h"
 #include "common/error.h"
 #include "common/version.h"
 #include "mount/hdf5_driver.h"
-#include "mount/netcdf_attributes.h"
 #include "protocol/data/data_types.h"
 
 namespace epochstore::mount {
@@ -249,7 +249,7 @@ class ImageWriter {
   static void set_fill_value(hid_t properties, hid_t type, const NetcdfVariable& variable) {
     check_result(H5Pset_fill_time(properties, H5D_FILL_TIME_NEVER));
     if (variable.has_no_fill) return;
-    std::string element = get_default_fill_value(variable.type.data_type);
+    std::string element = archive::get_default_fill_value(variable.type.data_type);
     for (const NetcdfAttribute& attribute : variable.attributes) {
       if (attribute.name == archive::kFillValueAttribute && attribute.type == variable.type &&
           attribute.elements.size() == element.size()) {

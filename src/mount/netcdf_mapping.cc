@@ -13,10 +13,10 @@
 
 #include "archive/decoding_defects.h"
 #include "archive/elements.h"
+#include "archive/netcdf_attributes.h"
 #include "common/coding.h"
 #include "common/error.h"
 #include "epochstore/limits.h"
-#include "mount/netcdf_attributes.h"
 #include "protocol/data/data_types.h"
 
 namespace epochstore::mount {
@@ -96,6 +96,21 @@ double count_elements(const Shape& shape) {
   double count = 1;
   for (const uint64_t length : shape) count *= static_cast<double>(length);
   return count;
+}
+
+// Readers compare markers with decoded text, and decode every attribute as UTF-8.
+Status check_marker_encoding(const PlannedObject& array) {
+  const std::string_view encoding = archive::get_text(array.attributes, "_Encoding");
+  if (array.array.value().data_type != DataType::kBytes || encoding.empty() ||
+      encoding == "utf-8") {
+    return {};
+  }
+  for (const char* name : {archive::kFillValueAttribute, archive::kMissingValueAttribute}) {
+    const std::string_view marker = archive::get_text(array.attributes, name);
+    if (std::ranges::all_of(marker, [](unsigned char byte) { return byte < 0x80; })) continue;
+    return make_refusal("its {} is not ASCII, and its _Encoding {:?} is not utf-8", name, encoding);
+  }
+  return {};
 }
 
 bool is_loss(const Status& status) {
@@ -360,7 +375,7 @@ class Mapper {
                                 attributes};
     const auto scan = archive::create_array_scan(is_widened ? widened : array, time_attributes_);
     if (!scan) return {};
-    const std::string default_marker = get_default_fill_value(spec.data_type);
+    const std::string default_marker = archive::get_default_fill_value(spec.data_type);
     const std::string import_digest = layout.value("import_digest", "");
     bool has_default_marker = false;
     crypto_hash_sha256_state hash;
@@ -384,12 +399,12 @@ class Mapper {
     if (import_digest == fmt::format("{:02x}", fmt::join(digest, ""))) {
       if (is_rounded && layout.value("has_implicit_marker", false) &&
           markers.fill_values == std::vector{default_marker} && markers.missing_values.empty()) {
-        prevent_masking(markers, spec.data_type, attributes);
+        archive::prevent_masking(markers, spec.data_type, attributes);
       }
       return {};
     }
     if (!defects.undecodable_times.empty()) {
-      prevent_time_decoding(time_attributes_.at(array.name), attributes);
+      archive::prevent_time_decoding(time_attributes_.at(array.name), attributes);
     }
     if (!is_rounded) return {};
     if (defects.rounded_integers.at(array.name) || has_default_marker) {
@@ -397,7 +412,7 @@ class Mapper {
           "xarray would round its 64-bit integers to mask the missing ones; to "
           "accept that, set its attribute scale_factor to 1.0");
     }
-    prevent_masking(markers, spec.data_type, attributes);
+    archive::prevent_masking(markers, spec.data_type, attributes);
     return {};
   }
 
@@ -426,6 +441,7 @@ class Mapper {
   Status define_variable(const PlannedObject& array, const archive::DimensionNames& dimensions) {
     const ArraySpec& spec = array.array.value();
     RETURN_IF_ERROR(check_path(array.name));
+    RETURN_IF_ERROR(check_marker_encoding(array));
     for (const std::string& path : dimensions) {
       RETURN_IF_ERROR(check_path(path));
       if (!array.name.starts_with(path.substr(0, path.rfind('/') + 1))) {
@@ -439,7 +455,7 @@ class Mapper {
     }
     const Json& layout = variable_layouts_.try_emplace(array.name, Json::object()).first->second;
     Json attribute_layouts = get_member(layout, "attributes");
-    ImportedVariable imported;
+    archive::ImportedVariable imported;
     for (const auto& item : attribute_layouts.items()) imported.attribute_names.insert(item.key());
     imported.has_fill_value_of_other_type =
         get_member(attribute_layouts, archive::kFillValueAttribute).value("has_other_type", false);
@@ -459,7 +475,8 @@ class Mapper {
       if (*is_loaded) attribute_layouts[archive::kFillValueAttribute] = {{"is_string", true}};
       if (!*is_loaded) stored.emplace("_Encoding", Attribute{.bytes = "utf-8"});
     }
-    auto attributes = convert_variable_attributes(spec, stored, imported, variable.type.is_string);
+    auto attributes =
+        archive::convert_variable_attributes(spec, stored, imported, variable.type.is_string);
     RETURN_IF_ERROR(attributes);
     variable.read_error = avoid_decoding_defects(array, layout, *attributes);
     if (!is_loss(variable.read_error)) RETURN_IF_ERROR(variable.read_error);

@@ -6,14 +6,25 @@ import errno
 import mmap
 import os
 import signal
+import sys
 import threading
+import time
 
 import netCDF4
 import numpy as np
 import pytest
 import xarray
 from copy_support import NAMES, make_launch_option, run_cli, run_ranks, write_epoch
-from harness import EXECUTABLE, TIMEOUT_SECONDS, kill_server, list_pins, run_command, wait_until
+from harness import (
+    EXECUTABLE,
+    TIMEOUT_SECONDS,
+    kill_server,
+    list_pins,
+    pause_nodes,
+    run_command,
+    start_process,
+    wait_until,
+)
 from mount_support import is_mounted, mount_snapshot, start_mount_process
 from numpy.testing import assert_array_equal
 from test_losses import lose_blocks, make_block
@@ -157,6 +168,48 @@ def test_command_receives_signals_and_keeps_the_mount(container, directory):
         assert not is_mounted(directory) and list_pins(container) == []
 
 
+def test_keyboard_interrupt_reaches_the_command_once(container, directory):
+    commit_fields(container)
+    source = (
+        "import signal\n"
+        "signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])\n"
+        "print('started', flush=True)\n"
+        "print(signal.sigwaitinfo([signal.SIGINT]).si_pid, flush=True)\n"
+        "print(signal.sigtimedwait([signal.SIGINT], 0.5))\n"
+    )
+    controller, terminal = os.openpty()
+    command = "setsid", "-cw", EXECUTABLE, "mount", container.name, directory, "--"
+    with start_process(*command, sys.executable, "-c", source, stdin=terminal) as process:
+        assert process.stdout.readline() == "started\n"
+        os.write(controller, b"\x03")
+        assert process.communicate(timeout=TIMEOUT_SECONDS) == ("0\nNone\n", "")
+        assert process.returncode == 0 and list_pins(container) == []
+    os.close(controller)
+    os.close(terminal)
+
+
+def test_signal_ends_a_mount_whose_read_waits_for_the_servers(ocean, directory):
+    commit_fields(ocean)
+    with mount_snapshot("ocean", directory) as mount, pause_nodes("server"):
+        command = "dd", f"if={mount.path}/arrays.nc", "of=/dev/null", "bs=8M"
+        with start_process(*command) as reader:
+            time.sleep(1)
+            assert reader.poll() is None
+            mount.process.terminate()
+            assert reader.wait(30) != 0 and mount.process.wait(30) == 0
+    assert not is_mounted(directory) and list_pins(ocean) == []
+
+
+def test_many_small_variables(container, directory):
+    with container.open_epoch(1) as epoch:
+        for index in range(5000):
+            epoch.require_array(f"v{index:04}", 1, "i2", dimension_names=["x"])[0] = index
+    with mount_snapshot(container.name, directory) as mount:
+        data = (mount.path / "arrays.nc").read_bytes()
+    with netCDF4.Dataset("copy", memory=data) as file:
+        assert [variable[0] for variable in file.variables.values()] == list(range(5000))
+
+
 def test_killed_mount_fails_reads_and_its_path_never_shows_another_epoch(container, directory):
     commit_fields(container)
     with mount_snapshot(container.name, directory) as mount:
@@ -173,6 +226,23 @@ def test_killed_mount_fails_reads_and_its_path_never_shows_another_epoch(contain
     with mount_snapshot(container.name, directory) as mount:
         assert mount.path == directory / "2" and not path.exists()
     wait_until(lambda: list_pins(container) == [])
+
+
+def test_mounts_that_start_together_do_not_share_a_directory(ocean, directory):
+    commit_fields(ocean)
+    with contextlib.ExitStack() as stack:
+        with pause_nodes("server"):  # No mount exists before both have checked the directory.
+            processes = [stack.enter_context(start_mount_process("ocean", directory)) for _ in "ab"]
+            wait_until(lambda: any(process.poll() is not None for process in processes))
+        refused, running = sorted(processes, key=lambda process: process.poll() is None)
+        assert "another mount is using the directory" in refused.stderr.read()
+        assert running.stdout.readline() == f"{directory}/1\n"
+        # A detached mount lives until its last file closes, and would then unmount its successor.
+        with open(directory / "1/arrays.nc", "rb"):
+            run_command("fusermount3", "-uz", directory)
+            command = EXECUTABLE, "mount", "ocean", directory
+            assert "another mount" in run_command(*command, should_succeed=False)
+        assert running.wait(TIMEOUT_SECONDS) == 0
 
 
 def test_released_pin_gives_eio(container, directory, output_directory):
@@ -267,6 +337,8 @@ def test_stored_files(container, directory, output_directory):
     (source / "run").chmod(0o755)
     (source / "a/link").symlink_to("../tile-9")
     run_cli("put-files", container.name, source, "--assume-closed")
+    with pytest.warns(UserWarning, match="stored files and no arrays.*epochstore mount"):
+        assert not xarray.load_dataset(container)
     with mount_snapshot(container.name, directory) as mount:
         assert os.listdir(mount.path) == ["files"]
         files = mount.path / "files"

@@ -44,7 +44,17 @@ def find_missing_values(
     fill_value: bytes,
     attributes: dict[str, tuple[int, bool, bytes]],
     /,
-) -> tuple[bytes, bytes, bool, bytes, bool, bool]: ...
+) -> tuple[bytes, bytes, bool, bytes, bool]: ...
+def convert_netcdf_attributes(
+    data_type: int,
+    element_bytes: int,
+    attributes: dict[str, tuple[int, bool, bytes]],
+    is_text: bool,
+    imported_names: set[str],
+    kept_marker_names: set[str],
+    has_fill_value_of_other_type: bool,
+    /,
+) -> dict[str, tuple[int, bool, bytes]]: ...
 
 class ArrayWriter:
     def get_spec(self) -> ArraySpec: ...

@@ -2,7 +2,6 @@
 
 import contextlib
 import ctypes
-import dataclasses
 import json
 import math
 import os
@@ -15,12 +14,10 @@ from numpy.typing import NDArray
 
 from . import _hdf5
 from . import _libnetcdf as nc
-from ._casting import cast_scalar
 from ._conversion import describe_attribute, encode_key
 from ._decoding_defects import find_attribute_overrides
 from ._dimensions import make_unique_name
 from ._schema import (
-    MISSING_VALUE_ATTRIBUTES,
     AttributeLayout,
     KeyValueObject,
     Schema,
@@ -254,45 +251,24 @@ class _FileWriter:
         return _FileVariable(ids, type_id, has_character_dimension)
 
     def _convert_attributes(self, name: str, variable: Variable) -> dict[str, Any]:
-        attributes, dtype = dict(variable.attributes), variable.data.dtype
-        imported_names = variable.layout.get("attributes", {})
-        if dtype.kind == "b":
-            attributes.setdefault("dtype", "bool")  # The convention of xarray.
-        if _is_text(variable) and "_Encoding" not in imported_names:
-            attributes.pop("_Encoding", None)
+        layouts = variable.layout.get("attributes", {})
         markers = variable.convert_markers()
         # An imported attribute keeps its type, so that the export reproduces the file. Readers do
         # not round it, so it is converted once its variable has changed.
-        for key in markers.keys() & imported_names.keys():
-            if self._keeps_imported_marker(variable, key, imported_names[key]):
-                del markers[key]
-        attributes.update(markers)
-        if "scale_factor" not in imported_names:
-            _convert_packing(attributes, variable)
-        if (
-            dtype.kind == "c"
-            and attributes.keys() & {"scale_factor", "add_offset"} - imported_names.keys()
-        ):
+        kept_names = {
+            key
+            for key in markers.keys() & layouts.keys()
+            if self._keeps_imported_marker(variable, key, layouts[key])
+        }
+        try:
+            attributes = variable.convert_netcdf_attributes(_is_text(variable), kept_names)
+        except ValueError as error:
             raise InvalidArgumentError(
-                f"cannot export variable {name!r}: xarray would drop the imaginary part of its "
-                "packed complex numbers; pass drop_variables, or use `epochstore export`"
-            )
-        if dtype.kind == "c" and imported_names.keys().isdisjoint(MISSING_VALUE_ATTRIBUTES):
-            _replace_complex_markers(attributes, markers)
-        if "units" not in imported_names and variable.find_missing_values().needs_unit_scale_factor:
-            attributes["scale_factor"] = np.promote_types(dtype, "f4").type(1)
-        # Readers return a `char` attribute as text, which matches no element, except for this one.
-        if isinstance(markers.get("missing_value"), bytes):
-            attributes.setdefault("_FillValue", markers["missing_value"])
-        has_other_type = imported_names.get("_FillValue", {}).get("has_other_type")
-        if "_FillValue" in attributes and dtype.kind != "S" and not has_other_type:
-            subject = describe_attribute(name, "_FillValue")
-            try:
-                attributes["_FillValue"] = cast_scalar(subject, attributes["_FillValue"], dtype)
-            except InvalidArgumentError:
-                # The layouts of release 0.3.0 lack `has_other_type`.
-                if "_FillValue" not in imported_names:
-                    raise
+                f"cannot export variable {name!r}: {error}; pass drop_variables, or use "
+                "`epochstore export`"
+            ) from None
+        if variable.data.dtype.kind == "S" and "_Encoding" in variable.attributes:
+            attributes |= {key: markers[key] for key in markers.keys() - kept_names}  # Decoded.
         attributes |= self._overrides.get(name, {})
         return {key: value for key, value in attributes.items() if value is not None}
 
@@ -348,8 +324,7 @@ class _FileWriter:
             return nc.NC_CHAR, text + bytes(layout.get("trailing_nul_count", 0))
         # The store does not distinguish an empty list of strings from one of numbers.
         if isinstance(value, list) or (layout.get("is_string") and value.size == 0):
-            strings = [encode_key(item) if isinstance(item, str) else item for item in value]
-            return nc.NC_STRING, _create_string_array(strings)
+            return nc.NC_STRING, _create_string_array([encode_key(item) for item in value])
         type_id = self._require_numeric_type(value.dtype, layout.get("user_type"))
         return type_id, _widen_values(np.ravel(value))
 
@@ -376,28 +351,6 @@ def _check_name(subject: str, name: str) -> None:
         or name.startswith(nc.NON_COORDINATE_PREFIX)
     ):
         raise InvalidArgumentError(f"cannot export {subject}: {name!r} is not a valid NetCDF name")
-
-
-def _convert_packing(attributes: dict[str, Any], variable: Variable) -> None:
-    """xarray unpacks in the type of these attributes, and reads a list of one as a scalar."""
-    factor = attributes.get("scale_factor")
-    if isinstance(factor, np.ndarray) and factor.size == 1:
-        attributes["scale_factor"] = factor.flat[0]
-    attributes.update(dataclasses.replace(variable, attributes=attributes).convert_scale_factor())
-    for key, neutral_value in ("scale_factor", 1), ("add_offset", 0):
-        if variable.data.dtype.kind == "c" and np.array_equal(
-            attributes.get(key, ()), neutral_value
-        ):
-            del attributes[key]
-
-
-def _replace_complex_markers(attributes: dict[str, Any], markers: Mapping[str, Any]) -> None:
-    """xarray cannot open a file that has a marker of a compound type, but masks with a real one."""
-    values = np.array([item for value in markers.values() for item in np.ravel(value)])
-    is_nan = np.isnan(values)
-    if values.size and np.all(is_nan | (values.imag == 0)):
-        attributes.pop("_FillValue", None)
-        attributes["missing_value"] = np.where(is_nan, np.nan, values.real)
 
 
 def _is_valid_fill_value(ids: tuple[int, int], type_id: int, length: int) -> bool:

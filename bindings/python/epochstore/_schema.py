@@ -9,6 +9,7 @@ API and the other languages do not maintain it.
 import dataclasses
 import hashlib
 import json
+import warnings
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, NamedTuple, NotRequired, TypeAlias, TypedDict
 
@@ -16,7 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _core
-from ._conversion import RESERVED_PREFIX, encode_attribute, encode_dtype
+from ._conversion import RESERVED_PREFIX, decode_attribute, encode_attribute, encode_dtype
 from .reader import ArrayReader, Snapshot
 
 Slab: TypeAlias = tuple[slice, ...]
@@ -24,7 +25,8 @@ Slab: TypeAlias = tuple[slice, ...]
 # The attributes that mark missing values, in order of precedence.
 MISSING_VALUE_ATTRIBUTES = ("_FillValue", "missing_value")
 MASK_AND_SCALE_ATTRIBUTES = (*MISSING_VALUE_ATTRIBUTES, "scale_factor", "add_offset", "_Unsigned")
-_MISSING_VALUE_RULE_ATTRIBUTES = (*MASK_AND_SCALE_ATTRIBUTES, "units", "dtype")
+_RULE_ATTRIBUTES = (*MASK_AND_SCALE_ATTRIBUTES, "units", "dtype", "_Encoding")
+_FILE_INDEX_OBJECT = f"{RESERVED_PREFIX}files"
 _VARIABLE_LAYOUT_ATTRIBUTE = f"{RESERVED_PREFIX}layout"
 _DIMENSION_PREFIX = f"{RESERVED_PREFIX}dimension/"
 _GROUP_PREFIX = f"{RESERVED_PREFIX}group/"
@@ -88,7 +90,6 @@ class MissingValues(NamedTuple):
     attributes: dict[str, Any]  # The MISSING_VALUE_ATTRIBUTES that the dtype represents, in it.
     is_fill_value_implied: bool
     marker: Any  # The element that stands for a missing value, or None.
-    needs_unit_scale_factor: bool
     needs_float_scale_factor: bool
 
 
@@ -108,14 +109,11 @@ class Variable:
     def find_missing_values(self, fill_value: Any = None) -> MissingValues:
         """`fill_value` is that of the stored array."""
         data_type, dtype = encode_dtype("a variable", self.data.dtype)
-        fill_values, missing_values, is_implied, marker, *scale_flags = _core.find_missing_values(
+        fill_values, missing_values, is_implied, marker, needs_float = _core.find_missing_values(
             data_type,
             dtype.itemsize,
             b"" if fill_value is None else np.array(fill_value, dtype).tobytes(),
-            {
-                name: encode_attribute("", name, self.attributes[name])
-                for name in self.attributes.keys() & _MISSING_VALUE_RULE_ATTRIBUTES
-            },
+            self._encode_rule_attributes(),
         )
         attributes = {}
         for name, data in zip(MISSING_VALUE_ATTRIBUTES, (fill_values, missing_values), strict=True):
@@ -123,7 +121,29 @@ class Variable:
                 values = np.frombuffer(data, dtype).copy()
                 attributes[name] = values if np.ndim(self.attributes.get(name, 0)) else values[0]
         element = np.frombuffer(marker, dtype)[0] if marker else None
-        return MissingValues(attributes, is_implied, element, *scale_flags)
+        return MissingValues(attributes, is_implied, element, needs_float)
+
+    def _encode_rule_attributes(self) -> dict[str, tuple[int, bool, bytes]]:
+        return {
+            name: encode_attribute("", name, self.attributes[name])
+            for name in self.attributes.keys() & _RULE_ATTRIBUTES
+        }
+
+    def convert_netcdf_attributes(self, is_text: bool, kept_names: set[str]) -> dict[str, Any]:
+        """See src/archive/netcdf_attributes.h. A refusal raises ValueError."""
+        data_type, dtype = encode_dtype("a variable", self.data.dtype)
+        layouts = self.layout.get("attributes", {})
+        converted = _core.convert_netcdf_attributes(
+            data_type,
+            dtype.itemsize,
+            self._encode_rule_attributes(),
+            is_text,
+            set(layouts),
+            kept_names,
+            layouts.get("_FillValue", {}).get("has_other_type", False),
+        )
+        others = {key: item for key, item in self.attributes.items() if key not in _RULE_ATTRIBUTES}
+        return others | {key: decode_attribute(*fields) for key, fields in converted.items()}
 
     def convert_markers(self) -> dict[str, Any]:
         """Returns the MISSING_VALUE_ATTRIBUTES such that they equal the elements that they mark.
@@ -235,7 +255,14 @@ def read_snapshot_schema(
             schema.attributes[name] = value
 
     arrays = []
-    for name, is_array in snapshot.list_objects():
+    objects = dict(snapshot.list_objects())
+    if _FILE_INDEX_OBJECT in objects and is_for_xarray and not any(objects.values()):
+        warnings.warn(
+            f"epoch {snapshot.epoch} has stored files and no arrays, so the dataset has no "
+            "variables; open the files through `epochstore mount CONTAINER DIRECTORY`",
+            stacklevel=2,
+        )
+    for name, is_array in objects.items():
         if name in excluded:
             if is_array:
                 schema.excluded_array_names.append(name)

@@ -1,11 +1,13 @@
 #include "dataset_rules.h"
 
 #include <nanobind/stl/map.h>
+#include <nanobind/stl/set.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/tuple.h>
 #include <nanobind/stl/vector.h>
 
 #include "archive/dataset_rules.h"
+#include "archive/netcdf_attributes.h"
 
 namespace epochstore::python {
 namespace {
@@ -64,8 +66,25 @@ nb::tuple find_missing_values(uint8_t data_type, uint32_t element_bytes,
   const archive::MissingValues values = archive::find_missing_values(spec, attributes);
   return nb::make_tuple(join_elements(values.fill_values), join_elements(values.missing_values),
                         values.is_fill_value_implied, join_elements({values.marker.value_or("")}),
-                        archive::needs_unit_scale_factor(spec, attributes),
                         archive::needs_float_scale_factor(spec, attributes));
+}
+
+AttributeTuples convert_netcdf_attributes(uint8_t data_type, uint32_t element_bytes,
+                                          const AttributeTuples& tuples, bool is_text,
+                                          const std::set<std::string>& imported_names,
+                                          const std::set<std::string>& kept_marker_names,
+                                          bool has_fill_value_of_other_type) {
+  const auto attributes = archive::convert_variable_attributes(
+      {.data_type = static_cast<DataType>(data_type), .element_bytes = element_bytes},
+      convert_attributes(tuples), {imported_names, kept_marker_names, has_fill_value_of_other_type},
+      is_text);
+  if (!attributes.is_ok()) throw nb::value_error(attributes.status().message().c_str());
+  AttributeTuples converted;
+  for (const auto& [name, value] : *attributes) {
+    converted[name] = {static_cast<uint8_t>(value.data_type.value_or(DataType{})), value.is_scalar,
+                       nb::bytes(value.bytes.data(), value.bytes.size())};
+  }
+  return converted;
 }
 
 }  // namespace
@@ -73,6 +92,7 @@ nb::tuple find_missing_values(uint8_t data_type, uint32_t element_bytes,
 void bind_dataset_rules(nb::module_& module) {
   module.def("assign_dimension_names", assign_dimension_names);
   module.def("link_time_bounds", link_time_bounds);
+  module.def("convert_netcdf_attributes", convert_netcdf_attributes);
   module.def("find_missing_values", find_missing_values);
 }
 

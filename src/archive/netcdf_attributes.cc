@@ -1,19 +1,14 @@
-#include "mount/netcdf_attributes.h"
+#include "archive/netcdf_attributes.h"
 
 #include <algorithm>
 #include <cmath>
 
 #include "archive/elements.h"
 #include "common/coding.h"
-#include "common/error.h"
 #include "protocol/data/data_types.h"
 
-namespace epochstore::mount {
+namespace epochstore::archive {
 namespace {
-
-using archive::kFillValueAttribute;
-using archive::kMissingValueAttribute;
-using archive::Number;
 
 constexpr const char* kScaleFactor = "scale_factor";
 constexpr const char* kAddOffset = "add_offset";
@@ -36,17 +31,16 @@ std::optional<Number> find_number(const Attributes& attributes, const std::strin
   const auto entry = attributes.find(name);
   if (entry == attributes.end()) return std::nullopt;
   const DataType type = entry->second.data_type.value_or(DataType::kBytes);
-  if (type == DataType::kBytes || archive::split_attribute(entry->second).size() != 1) {
+  if (type == DataType::kBytes || split_attribute(entry->second).size() != 1) {
     return std::nullopt;
   }
-  return archive::decode_number(type, entry->second.bytes);
+  return decode_number(type, entry->second.bytes);
 }
 
 // Returns the smallest and the largest value of an integer type.
 std::pair<long double, long double> get_range(DataType type) {
   const long double count = std::ldexp(1.0L, 8 * get_data_type_info(type).element_bytes);
-  return archive::is_signed(type) ? std::pair(-count / 2, count / 2 - 1)
-                                  : std::pair(0.0L, count - 1);
+  return is_signed(type) ? std::pair(-count / 2, count / 2 - 1) : std::pair(0.0L, count - 1);
 }
 
 // xarray unpacks in the type of `scale_factor`.
@@ -56,12 +50,11 @@ void widen_scale_factor(const ArraySpec& spec, Attributes& attributes) {
   Attribute& factor = attributes.at(kScaleFactor);
   factor.is_scalar = true;
   const DataType type = factor.data_type.value();
-  if (archive::needs_float_scale_factor(spec, attributes)) {
+  if (needs_float_scale_factor(spec, attributes)) {
     factor = make_scalar(DataType::kFloat64, static_cast<double>(number->real()));
     return;
   }
-  if (!archive::is_integer(type) || !archive::is_integer(spec.data_type) ||
-      attributes.contains(kAddOffset)) {
+  if (!is_integer(type) || !is_integer(spec.data_type) || attributes.contains(kAddOffset)) {
     return;
   }
   auto [min_element, max_element] = get_range(spec.data_type);
@@ -74,17 +67,15 @@ void widen_scale_factor(const ArraySpec& spec, Attributes& attributes) {
   if (min_product >= get_range(type).first && max_product <= get_range(type).second) return;
   const bool is_unsigned = min_product >= 0 && max_product > get_range(DataType::kInt64).second;
   const DataType wide_type = is_unsigned ? DataType::kUint64 : DataType::kInt64;
-  factor = {wide_type, true,
-            archive::cast_element(type, factor.bytes, wide_type).value_or(factor.bytes)};
+  factor = {wide_type, true, cast_element(type, factor.bytes, wide_type).value_or(factor.bytes)};
 }
 
 // xarray cannot open a file that has a marker of a compound type, but masks with a real one.
-void replace_complex_markers(DataType type, const archive::MissingValues& markers,
-                             Attributes& attributes) {
+void replace_complex_markers(DataType type, const MissingValues& markers, Attributes& attributes) {
   std::vector<std::string> parts;
   for (const auto* elements : {&markers.fill_values, &markers.missing_values}) {
     for (const std::string& element : *elements) {
-      const Number number = archive::decode_number(type, element);
+      const Number number = decode_number(type, element);
       const bool is_nan = std::isnan(number.real()) || std::isnan(number.imag());
       if (!is_nan && number.imag() != 0) return;
       const size_t size = element.size() / 2;
@@ -97,39 +88,31 @@ void replace_complex_markers(DataType type, const archive::MissingValues& marker
       join_elements(type == DataType::kComplex64 ? DataType::kFloat32 : DataType::kFloat64, parts);
 }
 
-// Readers compare a marker of a byte string without its padding, and after decoding both.
-Result<Attribute> convert_text_marker(const Attribute& stored, std::vector<std::string> elements,
-                                      std::string_view encoding) {
-  Attribute marker{DataType::kBytes, stored.is_scalar};
-  for (std::string& element : elements) {
-    element.erase(element.find_last_not_of('\0') + 1);
-    if (!encoding.empty() && encoding != "utf-8" &&
-        std::ranges::any_of(element, [](unsigned char byte) { return byte >= 0x80; })) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "its marker {:?} is not ASCII, and its _Encoding {:?} is not utf-8",
-                        element, encoding);
-    }
-    marker.bytes += stored.is_scalar ? element : element + '\0';
+// Readers compare a marker of a byte string without its padding.
+Attribute join_text_markers(bool is_scalar, const std::vector<std::string>& elements) {
+  Attribute marker{DataType::kBytes, is_scalar};
+  for (const std::string& element : elements) {
+    marker.bytes += element.substr(0, element.find_last_not_of('\0') + 1);
+    if (!is_scalar) marker.bytes += '\0';
   }
   return marker;
 }
 
 // Readers compare by value, and 1e20 differs in float32 and float64.
-Status convert_markers(const ArraySpec& spec, const archive::MissingValues& markers,
-                       const ImportedVariable& imported, Attributes& attributes) {
+void convert_markers(const ArraySpec& spec, const MissingValues& markers,
+                     const ImportedVariable& imported, Attributes& attributes) {
   const DataType type = spec.data_type;
-  const std::string encoding(archive::get_text(attributes, "_Encoding"));
+  const std::string encoding(get_text(attributes, "_Encoding"));
   for (const auto& [name, elements] : {std::pair(kFillValueAttribute, markers.fill_values),
                                        {kMissingValueAttribute, markers.missing_values}}) {
-    if (elements.empty()) continue;
+    if (elements.empty() || imported.kept_marker_names.contains(name)) continue;
     Attribute& attribute = attributes.at(name);
     if (imported.attribute_names.contains(name)) {
       const auto is_exact = [&](const std::string& element, const std::string& stored) {
-        const auto value = archive::decode_number(attribute.data_type.value(), stored).real();
-        return std::isnan(value) || value == archive::decode_number(type, element).real();
+        const auto value = decode_number(attribute.data_type.value(), stored).real();
+        return std::isnan(value) || value == decode_number(type, element).real();
       };
-      if (!archive::is_float(type) ||
-          std::ranges::equal(elements, archive::split_attribute(attribute), is_exact)) {
+      if (!is_float(type) || std::ranges::equal(elements, split_attribute(attribute), is_exact)) {
         continue;
       }
     }
@@ -137,13 +120,10 @@ Status convert_markers(const ArraySpec& spec, const archive::MissingValues& mark
       attribute = join_elements(type, elements);
       continue;
     }
-    auto marker = convert_text_marker(attribute, elements, encoding);
-    RETURN_IF_ERROR(marker);
-    attribute = *std::move(marker);
+    attribute = join_text_markers(attribute.is_scalar, elements);
     // Readers return a `char` attribute as text, which matches no element, except for _FillValue.
     if (attribute.is_scalar && encoding.empty()) attributes.emplace(kFillValueAttribute, attribute);
   }
-  return {};
 }
 
 }  // namespace
@@ -154,15 +134,15 @@ Result<Attributes> convert_variable_attributes(const ArraySpec& spec, Attributes
   const auto is_imported = [&](const char* name) {
     return imported.attribute_names.contains(name);
   };
-  const archive::MissingValues markers = archive::find_missing_values(spec, attributes);
-  const bool needs_unit_scale_factor = archive::needs_unit_scale_factor(spec, attributes);
+  const MissingValues markers = find_missing_values(spec, attributes);
+  const bool needs_factor = needs_unit_scale_factor(spec, attributes);
   if (markers.is_fill_value_implied)
     attributes[kFillValueAttribute] = {type, true, spec.fill_value};
-  RETURN_IF_ERROR(convert_markers(spec, markers, imported, attributes));
+  convert_markers(spec, markers, imported, attributes);
   if (type == DataType::kBool) attributes.emplace("dtype", Attribute{.bytes = "bool"});
   if (is_text && !is_imported("_Encoding")) attributes.erase("_Encoding");
   if (!is_imported(kScaleFactor)) widen_scale_factor(spec, attributes);
-  if (archive::is_complex(type)) {
+  if (is_complex(type)) {
     for (const auto& [name, neutral_value] : {std::pair(kScaleFactor, 1), {kAddOffset, 0}}) {
       if (!is_imported(kScaleFactor) && find_number(attributes, name) == Number(neutral_value)) {
         attributes.erase(name);
@@ -176,18 +156,18 @@ Result<Attributes> convert_variable_attributes(const ArraySpec& spec, Attributes
       replace_complex_markers(type, markers, attributes);
     }
   }
-  if (needs_unit_scale_factor && !is_imported("units")) {
+  if (needs_factor && !is_imported("units")) {
     attributes[kScaleFactor] = spec.element_bytes <= 2 ? make_scalar(DataType::kFloat32, 1.0F)
                                                        : make_scalar(DataType::kFloat64, 1.0);
   }
   if (attributes.contains(kFillValueAttribute) && type != DataType::kBytes &&
       !imported.has_fill_value_of_other_type) {
-    const auto elements = archive::cast_attribute(spec, attributes, kFillValueAttribute);
+    const auto elements = cast_attribute(spec, attributes, kFillValueAttribute);
     if (elements.size() == 1) {
       attributes[kFillValueAttribute] = join_elements(type, elements);
     } else if (!is_imported(kFillValueAttribute)) {
-      return make_error(ErrorCode::kInvalidArgument, "its _FillValue is not one element of type {}",
-                        get_data_type_info(type).name);
+      return Status(ErrorCode::kInvalidArgument, "its _FillValue is not one element of type " +
+                                                     std::string(get_data_type_info(type).name));
     }
   }
   return attributes;
@@ -206,7 +186,7 @@ void prevent_time_decoding(const Attributes& time_attributes, Attributes& attrib
   attributes["_epochstore_overrides"] = {.bytes = flags};
 }
 
-void prevent_masking(const archive::MissingValues& markers, DataType type, Attributes& attributes) {
+void prevent_masking(const MissingValues& markers, DataType type, Attributes& attributes) {
   attributes.erase(kScaleFactor);
   for (const auto& [name, elements] : {std::pair(kFillValueAttribute, markers.fill_values),
                                        {kMissingValueAttribute, markers.missing_values}}) {
@@ -221,11 +201,11 @@ std::string get_default_fill_value(DataType type) {
   const uint32_t size = std::max(1U, get_data_type_info(type).element_bytes);
   if (type == DataType::kFloat32) return make_scalar(type, float{kFloatFillValue}).bytes;
   if (type == DataType::kFloat64) return make_scalar(type, kFloatFillValue).bytes;
-  if (!archive::is_integer(type)) return std::string(size, '\0');
+  if (!is_integer(type)) return std::string(size, '\0');
   const uint64_t distance = size == 8 ? 1 : 0;  // The 64-bit values are further from the limit.
   const uint64_t value =
-      archive::is_signed(type) ? (uint64_t{1} << (8 * size - 1)) + 1 + distance : ~distance;
+      is_signed(type) ? (uint64_t{1} << (8 * size - 1)) + 1 + distance : ~distance;
   return make_scalar(type, value).bytes.substr(0, size);
 }
 
-}  // namespace epochstore::mount
+}  // namespace epochstore::archive
