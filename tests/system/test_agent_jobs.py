@@ -24,7 +24,10 @@ import epochstore
 
 value_bytes, value_count = int(sys.argv[1]), int(sys.argv[2])
 client = epochstore.connect(unreachable_timeout=int(os.environ.get("TIMEOUT", 300)))
-container = client.create_container(uuid.uuid4().hex)
+if name := os.environ.get("RANK_CONTAINER"):
+    container = client.open_container(name)
+else:
+    container = client.create_container(uuid.uuid4().hex)
 epoch = container.open_epoch(1)
 table = epoch.require_key_value("table")
 value = os.urandom(value_bytes)

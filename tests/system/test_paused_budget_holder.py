@@ -5,7 +5,7 @@ import time
 
 import pytest
 import test_agent_jobs
-from harness import wait_until
+from harness import EXECUTABLE, run_command, wait_until
 from test_agent_jobs import (
     BUDGET_BYTES,
     MEBIBYTE,
@@ -39,9 +39,15 @@ def test_small_records_exceed_the_budget_by_one_record_after_the_timeout(job):
     budget = {"EPOCHSTORE_HOST_BUFFER_BYTES": BUDGET_BYTES}
     max_record_bytes = MEBIBYTE // 8
     ranks = [job.start_rank(value_bytes=max_record_bytes, value_count=600, **budget)[0]]
+    names = [f"small-{index}" for index in range(4)]
+    for name in names:  # A creation needs running servers.
+        run_command(EXECUTABLE, "container", "create", name, env=job.environment)
     with job.pause_servers():
         wait_until_blocked(ranks)
-        ranks += [job.start_rank(value_bytes=4000, value_count=2000, **budget)[0] for _ in range(4)]
+        ranks += [
+            job.start_rank(value_bytes=4000, value_count=2000, RANK_CONTAINER=name, **budget)[0]
+            for name in names
+        ]
         wait_until_blocked(ranks)
         time.sleep(21)  # Above kOvercommitTimeout.
         written_bytes = sum(poll_state(rank)["written_bytes"] for rank in ranks)

@@ -400,6 +400,25 @@ def test_sigint_interrupts_rollback_that_waits_for_a_worker_thread(container):
             assert process.stdout.readline() == "interrupted\n"
 
 
+@contextlib.contextmanager
+def start_with_paused_servers(client, target, *command):
+    """Runs the servers only to record the takeover of `target`, while the process is stopped."""
+
+    def get_owner_generation():
+        return run_cli("container", "show", target.name)["owner_generation"]
+
+    generation = get_owner_generation()
+    with contextlib.ExitStack() as stack:
+        with pause_nodes("server"):
+            process = stack.enter_context(start_process(*command))
+            wait_until(lambda: get_owner_generation() != generation)
+            process.send_signal(signal.SIGSTOP)
+        client.create_container(uuid.uuid4().hex)  # Its record includes the earlier takeover.
+        with pause_nodes("server"):
+            process.send_signal(signal.SIGCONT)
+            yield process
+
+
 def test_signal_interrupts_the_planner_of_a_parallel_rollback(client, container):
     with container.open_epoch(1) as epoch:
         epoch.require_key_value("table")["key"] = b"value"
@@ -414,7 +433,7 @@ def test_signal_interrupts_the_planner_of_a_parallel_rollback(client, container)
         "--rank-count",
         2,
     ]
-    with pause_nodes("server"), start_process(*command, *options) as process:
+    with start_with_paused_servers(client, clone, *command, *options) as process:
         wait_until(lambda: clone.get_next_epoch() > 1, interval_seconds=0.001)
         time.sleep(0.02)
         process.terminate()
@@ -436,7 +455,13 @@ def test_signal_interrupts_a_copy_with_paused_servers(client, container, output_
         "put-files": ["put-files", target.name, tree],
         "get-files": ["get-files", container.name, output],
     }
-    with pause_nodes("server"), start_process(EXECUTABLE, *arguments[command]) as process:
+    command_line = [EXECUTABLE, *arguments[command]]
+    with contextlib.ExitStack() as stack:
+        if command == "import":
+            process = stack.enter_context(start_with_paused_servers(client, target, *command_line))
+        else:
+            stack.enter_context(pause_nodes("server"))
+            process = stack.enter_context(start_process(*command_line))
         wait_until(lambda: list_pins(container) or target.get_next_epoch() > 1)
         process.terminate()
         assert process.wait(INTERRUPT_TIMEOUT_SECONDS) == 130
