@@ -30,7 +30,8 @@ Result<client::ReadCall::Request> decode_read(wire::AgentMessage::Read& read,
                  .fill_value = object.fill_value(),
                  .policy = read.should_spread() ? client::ReplicaPolicy::kSpread
                                                 : client::ReplicaPolicy::kAffinity,
-                 .has_unchecked_names = encoded.view().has_unchecked_names()},
+                 .has_unchecked_names = encoded.view().has_unchecked_names(),
+                 .omits_lost_bytes = encoded.view().omits_lost_bytes()},
       .unreachable_timeout = Duration(read.unreachable_timeout_ns())};
   request.items.reserve(encoded.items().size());
   for (int index = 0; wire::ReadRequest::Item & item : *encoded.mutable_items()) {

@@ -105,6 +105,7 @@ void add_list_command(CommandTable& table);
 void add_get_command(CommandTable& table);
 void add_mount_command(CommandTable& table);
 void add_put_command(CommandTable& table);
+void add_upgrade_command(CommandTable& table);
 void add_verify_command(CommandTable& table);
 void add_loss_commands(CommandTable& table);
 void add_credential_commands(CommandTable& table);

@@ -5,6 +5,7 @@
 #include "client/read/lost_names.h"
 #include "common/coding.h"
 #include "common/lookup.h"
+#include "migration/containers/object_ids.h"
 #include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"
 #include "protocol/data/stored_object.h"
@@ -107,8 +108,8 @@ Result<LossSurvey> LossSurvey::create(Session& session, const wire::ContainerInf
     while (!queries.empty())
       queries = survey.read_pages(**session.get_admin_client(), epoch, std::move(queries));
   }
-  // In an upgraded container, an absent name can have the id of an existing one.
-  if (container.last_legacy_epoch() != 0) {
+  // With those ids, an absent name can have the id of an existing one.
+  if (migration::has_legacy_ids(container)) {
     survey.creations_.clear();
     return survey;
   }
@@ -236,13 +237,12 @@ void LossSurvey::add_object(const std::string& name, std::string_view definition
       parts_[group.value].insert({encode_object_id(id), {name, part}});
   };
   const auto group_count = static_cast<uint32_t>(map_.groups_size());
-  const bool is_upgraded = container_.last_legacy_epoch() != 0;
   const GroupId catalog_group = get_catalog_group(name, group_count);
-  add_part(catalog_group, get_attribute_object_id(name), "attributes");
-  if (is_upgraded) add_part(catalog_group, get_legacy_attribute_object_id(name), "attributes");
+  for (const ObjectId& id : migration::list_attribute_ids(container_, name))
+    add_part(catalog_group, id, "attributes");
   if (name.empty()) return;
   add_part(catalog_group, kCatalogObject, "definition");
-  const ObjectId id = is_upgraded ? get_legacy_object_id(name) : get_object_id(name);
+  const ObjectId id = migration::get_data_id(container_, name);
   for (const GroupId group : list_data_groups(id, decode_array(definition), group_count))
     add_part(group, id, "data");
 }

@@ -85,6 +85,7 @@ Status run_command_line(int argument_count, char** arguments) {
   add_put_command(table);
   add_archive_commands(table);
   add_mount_command(table);
+  add_upgrade_command(table);
   add_verify_command(table);
   add_loss_commands(table);
   add_credential_commands(table);

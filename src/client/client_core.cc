@@ -80,6 +80,12 @@ Task<Result<ContainerClient>> fetch_container(Context& context, wire::Message re
       co_await context.monitor.call(std::move(request), wire::Message::kContainerInfo);
   CO_RETURN_IF_ERROR(response);
   const wire::ContainerInfo& info = response->message.container_info();
+  if (info.last_legacy_epoch() != 0) {
+    co_return make_error(ErrorCode::kVersionMismatch,
+                         "container {} has the format of a release before 0.3.0; an operator "
+                         "must rewrite it with `epochstore upgrade`",
+                         quote_text(info.name()));
+  }
   const ContainerRegistry::Entry entry = context.containers.find_or_add_entry(info);
   entry.state->observe_epoch(info.highest_committed_epoch());
   co_await prune_listed_pins(context, info);
@@ -243,21 +249,6 @@ Task<Result<Metrics::Values>> collect_metrics(Context& context) {
   co_return co_await context.transport.collect_metrics();
 }
 
-// Runs on the caller's side. Every epoch has a rank 0, so the first one to commit after an upgrade
-// contains the migrated attributes.
-Task<Status> migrate_if_needed(Context& context, std::shared_ptr<ContainerState> container,
-                               RankWriter& writer) {
-  const auto is_migrated = [&] { return container->observed_epoch > container->last_legacy_epoch; };
-  if (!container->is_upgraded() || is_migrated() || writer.get_session()->rank != 0) {
-    co_return Status();
-  }
-  const Status status = co_await writer.migrate_attributes();
-  if (status.code() != ErrorCode::kSnapshotReleased) co_return status;
-  // The migration holds no pin, since only a commit, which makes it redundant, releases its source.
-  CO_RETURN_IF_ERROR(co_await context.dispatcher.call(fetch_container_info(context, container)));
-  co_return is_migrated() ? Status() : status;
-}
-
 }  // namespace
 
 const std::string& ContainerClient::get_name() const { return state_->name; }
@@ -289,13 +280,8 @@ Task<Result<Writers>> ContainerClient::open_epochs(EpochNumber epoch,
                                                    std::span<const EpochOptions> options) const {
   if (options.empty()) co_return Writers();
   CO_RETURN_IF_ERROR(validate_join(epoch, options));
-  Result<Writers> writers =
-      co_await context_->dispatcher.call(join_ranks(*context_, state_, caller_, epoch, options));
-  CO_RETURN_IF_ERROR(writers);
-  for (const auto& writer : *writers) {
-    CO_RETURN_IF_ERROR(co_await migrate_if_needed(*context_, state_, *writer));
-  }
-  co_return writers;
+  co_return co_await context_->dispatcher.call(
+      join_ranks(*context_, state_, caller_, epoch, options));
 }
 
 Task<Result<SnapshotPointer>> ContainerClient::acquire_snapshot(SnapshotOptions options) const {

@@ -114,6 +114,8 @@ class ClientCore {
   Task<Result<std::vector<std::string>>> list_containers();
   Task<Status> delete_container(std::string name, bool force = false);
 
+  Context& get_context() const { return *context_; }
+
  private:
   std::unique_ptr<Context> context_;
 };

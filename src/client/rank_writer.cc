@@ -237,6 +237,15 @@ Task<Status> RankWriter::update_chunks(WritableObject& array, const Selection& s
   co_return make_allocation_error();
 }
 
+Task<Status> RankWriter::add_record(GroupId group, Record record) {
+  if (!is_writable()) co_return co_await get_closed_error();
+  context_.write_buffer.announce_record(record.key.size() + record.region.size() +
+                                        record.payload.size());
+  if (is_out_of_space()) CO_RETURN_IF_ERROR(co_await wait_for_space());
+  buffer_->add_record(group, record);
+  co_return Status();
+}
+
 void RankWriter::add_key_record(WritableObject& object, RecordKind kind, std::string_view key,
                                 std::string_view value) {
   object.has_records = true;

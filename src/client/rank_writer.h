@@ -21,7 +21,6 @@
 namespace epochstore::client {
 
 struct Context;
-class LegacyView;
 struct RankSession;
 class RankBuffer;
 
@@ -85,9 +84,6 @@ class RankWriter {
   // Deletes the objects and container attributes whose names, definitions or values are lost, and
   // keeps the others. The epoch's base_epoch must be the highest committed epoch.
   Task<Status> discard_lost_names();
-  // Writes the container's readable attributes again, and deletes the lost ones.
-  Task<Status> rewrite_container_attributes();
-  bool is_container_upgraded() const;
   Task<Status> set_attribute(std::string_view object_name, std::string_view name,
                              const Attribute& value);
   Task<Status> delete_attribute(std::string_view object_name, std::string_view name);
@@ -101,8 +97,8 @@ class RankWriter {
   Task<Status> put_many(WritableObject& object, std::span<const KeyValuePair> pairs);
   Task<Status> delete_keys(WritableObject& object, std::span<const std::string> keys);
 
-  // Adds the attributes of the container's last_legacy_epoch under their current object ids.
-  Task<Status> migrate_attributes();
+  // Adds `record` as it is, without a declaration or an entry in the write set.
+  Task<Status> add_record(GroupId group, Record record);
 
   Task<Status> check_conflict(bool uses_default_read_epoch);
   // Sends the remaining records and starts the commit, without waiting. Idempotent.
@@ -173,11 +169,6 @@ class RankWriter {
   // object may count as absent if is_discarding_updates().
   Task<Result<Object>> find_object(std::string_view name, bool needs_spec = false);
   Absence get_absence(std::string_view name) const;
-  // Returns the name of another object with the data id of `name`; see LegacyIdIndex.
-  Task<Result<std::optional<std::string>>> find_colliding_object(std::string_view name,
-                                                                 bool is_creation);
-  // Precedes the creation of `name`.
-  Task<Status> check_id_is_unused(std::string_view name);
   Task<Result<Object>> require_object(std::string_view name, std::optional<ArraySpec> requested);
   Task<Status> redefine_lost_object(const Object& object);
   // Erases what a loss has left under `name`, which does not exist and is about to be created.
@@ -188,8 +179,9 @@ class RankWriter {
   std::vector<Declaration> list_declarations();
   Task<Status> add_tombstones(const WritableObject& object, Record tombstone);
   Task<Status> erase_unnamed_records(const ContainerContents& contents);
+  // Writes the container's readable attributes again, and deletes the lost ones.
+  Task<Status> rewrite_container_attributes();
   Task<Status> update_attribute(std::string_view object_name, Record record);
-  Task<Status> migrate_objects(LegacyView& view, std::span<const KeyValuePair> objects);
   Task<Status> update_chunks(WritableObject& array, const Selection& selection,
                              const MemoryView* source);
   void add_key_record(WritableObject& object, RecordKind kind, std::string_view key,

@@ -7,7 +7,6 @@
 
 #include "client/array/object_metadata.h"
 #include "client/context.h"
-#include "client/legacy/migrated_attributes.h"
 #include "client/rank_writer.h"
 #include "client/read/key_lister.h"
 #include "client/read/lost_names.h"
@@ -79,7 +78,7 @@ Task<Status> check_for_loss_markers(Context& context, EpochSession& session, std
   ReadTarget target{.container = session.container->id,
                     .epoch = session.container->observed_epoch,
                     .is_lower_bound = true,
-                    .object = session.container->get_data_id(name)};
+                    .object = get_object_id(name)};
   if (!session.groups_with_lost_keys) {
     auto listed_groups = co_await list_groups_with_lost_keys(context, target);
     CO_RETURN_IF_ERROR(listed_groups);
@@ -93,28 +92,10 @@ Task<Status> check_for_loss_markers(Context& context, EpochSession& session, std
   co_return co_await check_for_lost_keys(context, target, attribute_groups);
 }
 
-// The result can include deleted names. Runs on the loop.
-Task<Result<std::vector<std::string>>> list_colliding_names(Context& context, RankSession& rank,
-                                                            std::string name, bool is_creation) {
-  EpochSession& session = *rank.epoch;
-  ++session.server_wait_count;
-  const absl::Cleanup end_lookup = [&] { --session.server_wait_count; };
-  if (is_creation) session.legacy_ids.add_name(name);
-  const CatalogVersion version{session.container->id, session.container->observed_epoch,
-                               session.epoch};
-  auto names = co_await session.legacy_ids.list_colliding_names(context, version, name);
-  CO_RETURN_IF_ERROR(names);
-  for (const auto& dependency : rank.dependencies.list_epochs()) {
-    std::ranges::move(dependency->legacy_ids.find_colliding_names(name),
-                      std::back_inserter(*names));
-  }
-  co_return names;
-}
-
-RankWriter::Object make_object(const RankSession& rank, std::string_view name,
-                               std::optional<ArraySpec> array, EpochNumber absent_at = 0) {
-  return std::make_shared<WritableObject>(
-      std::string(name), rank.epoch->container->get_data_id(name), std::move(array), absent_at);
+RankWriter::Object make_object(std::string_view name, std::optional<ArraySpec> array,
+                               EpochNumber absent_at = 0) {
+  return std::make_shared<WritableObject>(std::string(name), get_object_id(name), std::move(array),
+                                          absent_at);
 }
 
 // Sets the fields of `spec` that a request can omit, and that `requested` has.
@@ -144,7 +125,7 @@ Task<Result<RankWriter::Object>> RankWriter::find_object(std::string_view name, 
   const auto find_last_known = [&]() -> Object {
     if (!needs_spec || !has_lookup_timed_out_ || !is_discarding_updates()) return nullptr;
     const auto known = session_->epoch->catalog_at_abort.find_last_known(name);
-    return known && known->exists ? make_object(*session_, name, known->array) : nullptr;
+    return known && known->exists ? make_object(name, known->array) : nullptr;
   };
   if (Object object = find_last_known()) co_return object;
   const EpochNumber min_epoch = session_->epoch->container->observed_epoch;
@@ -168,7 +149,7 @@ Task<Result<RankWriter::Object>> RankWriter::find_object(std::string_view name, 
   }
   CO_RETURN_IF_ERROR(state);
   if (state->exists) {
-    co_return make_object(*session_, name, std::move(state->array), state->absent_at);
+    co_return make_object(name, std::move(state->array), state->absent_at);
   }
   absences_[std::string(name)] = {std::max(min_epoch, state->absent_at), state->may_have_remains};
   co_return Object();
@@ -177,32 +158,6 @@ Task<Result<RankWriter::Object>> RankWriter::find_object(std::string_view name, 
 RankWriter::Absence RankWriter::get_absence(std::string_view name) const {
   const auto absence = absences_.find(name);
   return absence != absences_.end() ? absence->second : Absence();
-}
-
-Task<Result<std::optional<std::string>>> RankWriter::find_colliding_object(std::string_view name,
-                                                                           bool is_creation) {
-  if (!is_container_upgraded() || is_discarding_updates()) co_return std::optional<std::string>();
-  const auto names = co_await context_.dispatcher.call(
-      list_colliding_names(context_, *session_, std::string(name), is_creation));
-  if (!is_writable()) co_return co_await get_closed_error();
-  CO_RETURN_IF_ERROR(co_await discard_updates_on_timeout(names.status()));
-  if (!names.is_ok()) co_return std::optional<std::string>();
-  for (const std::string& other_name : *names) {
-    const Result<Object> object = co_await find_object(other_name);
-    if (object.status().code() != ErrorCode::kDataLost) CO_RETURN_IF_ERROR(object);
-    if (!object.is_ok() || *object) co_return std::optional(other_name);
-  }
-  co_return std::optional<std::string>();
-}
-
-Task<Status> RankWriter::check_id_is_unused(std::string_view name) {
-  const auto other_name = co_await find_colliding_object(name, /*is_creation=*/true);
-  CO_RETURN_IF_ERROR(other_name);
-  if (!*other_name) co_return Status();
-  co_return make_error(ErrorCode::kConflict,
-                       "name {} has the same object id as object {}; choose another name, or clone "
-                       "the container, which predates release 0.3.0",
-                       quote_text(name), quote_text(other_name->value_or("")));
 }
 
 RankWriter::CatalogEntry& RankWriter::add_catalog_entry(const Object& object) {
@@ -274,14 +229,12 @@ Task<Result<RankWriter::Object>> RankWriter::require_object(std::string_view nam
     }
     CO_RETURN_IF_ERROR(check_compatible(name, requested, (*object)->array));
   } else if (object.status().code() == ErrorCode::kDataLost) {
-    CO_RETURN_IF_ERROR(co_await check_id_is_unused(name));
-    object = make_object(*session_, name, std::move(completed));
+    object = make_object(name, std::move(completed));
     CO_RETURN_IF_ERROR(co_await redefine_lost_object(*object));
   } else {
     CO_RETURN_IF_ERROR(object);
-    CO_RETURN_IF_ERROR(co_await check_id_is_unused(name));
     if (!catalog_.contains(name)) CO_RETURN_IF_ERROR(co_await erase_remaining_records(name));
-    *object = make_object(*session_, name, std::move(completed), get_absence(name).absent_at);
+    *object = make_object(name, std::move(completed), get_absence(name).absent_at);
   }
   CatalogEntry& entry = add_catalog_entry(*object);
   entry.is_required = true;
@@ -369,29 +322,20 @@ Task<Status> RankWriter::resize(WritableObject& array, const Shape& shape) {
 
 Task<Status> RankWriter::delete_object(std::string_view name) {
   Result<Object> found = co_await find_object(name);
-  const bool is_absent = found.is_ok() && !*found;
   if (found.status().code() == ErrorCode::kDataLost) found = Object();
   CO_RETURN_IF_ERROR(found);
   if (!*found && catalog_.contains(name)) co_return Status();
   // An earlier epoch that is still undecided can create the object, with any chunk grid. The
   // tombstones of a key-value object go to every group.
   const Object object =
-      *found ? *found : make_object(*session_, name, std::nullopt, get_absence(name).absent_at);
-  // The records of two objects with one id cannot be separated, so the other one loses its data.
-  const auto other_name = co_await find_colliding_object(name, /*is_creation=*/false);
-  CO_RETURN_IF_ERROR(other_name);
-  if (*other_name && is_absent) co_return Status();
-  const RecordKind kind = *other_name ? RecordKind::kLostKeys : RecordKind::kEraseObject;
+      *found ? *found : make_object(name, std::nullopt, get_absence(name).absent_at);
 
   PartialUpdateGuard guard(*this);
-  CO_RETURN_IF_ERROR(co_await add_tombstones(*object, {.kind = kind, .object = object->id}));
+  CO_RETURN_IF_ERROR(
+      co_await add_tombstones(*object, {.kind = RecordKind::kEraseObject, .object = object->id}));
   const GroupId group = get_catalog_group(name, group_count_);
   const ObjectId attributes = get_attribute_object_id(name);
   buffer_->add_record(group, {.kind = RecordKind::kEraseObject, .object = attributes});
-  if (session_->epoch->container->is_upgraded()) {
-    buffer_->add_record(group,
-                        {.kind = RecordKind::kPut, .object = attributes, .key = kDeletedObjectKey});
-  }
   const CatalogEntry first_entry{
       .base = object->array, .absent_at = object->absent_at, .replaces_any_base = !*found};
   const auto position = catalog_.try_emplace(object->name, first_entry).first;
@@ -451,9 +395,7 @@ Task<Status> RankWriter::update_attribute(std::string_view object_name, Record r
   PartialUpdateGuard guard(*this);
   if (is_out_of_space()) CO_RETURN_IF_ERROR(co_await wait_for_space());
   writes_.add_attribute(object_name, record.key);
-  if (record.kind == RecordKind::kPut && record.payload != kDeletedAttributeValue) {
-    session_->adds_data.store(true, std::memory_order_relaxed);
-  }
+  if (record.kind == RecordKind::kPut) session_->adds_data.store(true, std::memory_order_relaxed);
   record.object = get_attribute_object_id(object_name);
   buffer_->add_record(get_catalog_group(object_name, group_count_), record);
   guard.dismiss();
@@ -469,9 +411,6 @@ Task<Status> RankWriter::set_attribute(std::string_view object_name, std::string
 }
 
 Task<Status> RankWriter::delete_attribute(std::string_view object_name, std::string_view name) {
-  if (session_->epoch->container->is_upgraded()) {
-    return update_attribute(object_name, make_maintenance_put({}, name, kDeletedAttributeValue));
-  }
   return update_attribute(object_name, {.kind = RecordKind::kDeleteKey, .key = name});
 }
 

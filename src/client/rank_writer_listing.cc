@@ -3,15 +3,12 @@
 
 #include "client/array/object_metadata.h"
 #include "client/context.h"
-#include "client/legacy/legacy_view.h"
-#include "client/legacy/migrated_attributes.h"
 #include "client/rank_writer.h"
 #include "client/read/key_lister.h"
 #include "client/read/lost_names.h"
 #include "client/read/readable_keys.h"
 #include "client/session/active_run.h"
 #include "client/write/rank_buffer.h"
-#include "common/coding.h"
 #include "common/error.h"
 #include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"
@@ -35,31 +32,6 @@ Task<Result<std::vector<KeyValuePair>>> list_committed_keys(Context& context, Ep
                           .object = object,
                           .may_omit_lost_keys = true};
   co_return co_await context.dispatcher.call(list_all_keys(context, target, std::move(groups)));
-}
-
-// The result may also have names of deleted attributes.
-Task<Result<std::vector<std::string>>> list_container_attributes(Context& context,
-                                                                 EpochSession& session,
-                                                                 EpochNumber min_epoch) {
-  std::vector<std::string> names;
-  const ContainerState& container = *session.container;
-  if (container.is_upgraded() && min_epoch == container.last_legacy_epoch) {
-    LegacyView view(context, container.id, min_epoch);
-    auto attributes =
-        co_await context.dispatcher.call(view.read_attributes("", /*may_omit_lost_keys=*/true));
-    CO_RETURN_IF_ERROR(attributes);
-    for (LegacyAttribute& attribute : *attributes) names.push_back(std::move(attribute.name));
-    co_return names;
-  }
-  const std::vector groups{get_catalog_group("", context.monitor.get_group_count())};
-  const auto records = co_await list_committed_keys(context, session, min_epoch,
-                                                    get_attribute_object_id(""), groups);
-  CO_RETURN_IF_ERROR(records);
-  for (const auto& [key, value] : *records) {
-    names.push_back(
-        key.substr(key.starts_with(kMigratedKeyPrefix) ? kMigratedKeyPrefix.size() : 0));
-  }
-  co_return names;
 }
 
 Task<Result<ObjectStates>> list_committed_objects(Context& context, EpochSession& session,
@@ -89,9 +61,6 @@ Task<Status> check_for_lost_names(Context& context, const ContainerState& contai
                     .min_lost_name_epoch = 1};
   const ListOptions options{.limit = 1};
   CO_RETURN_IF_ERROR(co_await list_key_page(context, target, list_all_groups(context), options));
-  if (container.is_upgraded()) {
-    CO_RETURN_IF_ERROR(co_await check_for_lost_legacy_attributes(context, target));
-  }
   target.object = get_attribute_object_id("");
   const std::vector groups{get_catalog_group("", context.monitor.get_group_count())};
   co_return (co_await list_key_page(context, target, groups, options)).status();
@@ -148,10 +117,13 @@ Task<Result<ContainerContents>> RankWriter::list_committed_contents() {
   const auto entries = co_await list_committed_keys(context_, session, min_epoch, kCatalogObject,
                                                     list_all_groups(context_));
   CO_RETURN_IF_ERROR(entries);
-  auto attribute_names = co_await list_container_attributes(context_, session, min_epoch);
-  CO_RETURN_IF_ERROR(attribute_names);
-  ContainerContents contents{.attribute_names = *std::move(attribute_names),
-                             .has_commit = min_epoch != 0};
+  const std::vector attribute_groups{get_catalog_group("", group_count_)};
+  const auto attributes = co_await list_committed_keys(
+      context_, session, min_epoch, get_attribute_object_id(""), attribute_groups);
+  CO_RETURN_IF_ERROR(attributes);
+  ContainerContents contents{.has_commit = min_epoch != 0};
+  for (const KeyValuePair& attribute : *attributes)
+    contents.attribute_names.push_back(attribute.key);
   for (const auto& [name, value] : *entries) {
     if (value.empty()) {
       contents.lost_object_names.push_back(name);
@@ -171,9 +143,7 @@ Task<Status> RankWriter::record_replacement(const ContainerContents& contents) {
       co_await context_.dispatcher.call(check_for_lost_names(context_, container));
   if (status.code() == ErrorCode::kDataLost) {
     const ObjectId object = get_replacement_object_id();
-    std::string value;
-    append_varint(value, get_epoch());
-    append_varint(value, 1);  // For erase_unnamed_records().
+    const std::string value = encode_replacement(get_epoch());
     session_->epoch->should_record_name_digest = true;
     buffer_->add_record(get_group(object, kReplacementKey, group_count_),
                         make_maintenance_put(object, kReplacementKey, value));
@@ -190,7 +160,7 @@ Task<Status> RankWriter::erase_unnamed_records(const ContainerContents& contents
   const absl::Cleanup end_listing = [&] { --session.server_wait_count; };
   std::set kept_ids{kGroupLossObject, get_replacement_object_id()};
   const auto keep_name = [&](std::string_view name) {
-    kept_ids.insert({session.container->get_data_id(name), get_attribute_object_id(name)});
+    kept_ids.insert({get_object_id(name), get_attribute_object_id(name)});
   };
   std::ranges::for_each(contents.objects, keep_name, &ObjectInfo::name);
   std::ranges::for_each(contents.lost_object_names, keep_name);
@@ -211,8 +181,8 @@ Task<Status> RankWriter::erase_unnamed_records(const ContainerContents& contents
                              quote_text(entry.value));
       }
       if (is_permanent_object(object->id) || kept_ids.contains(object->id)) continue;
-      if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
-      buffer_->add_record(object->group, {.kind = RecordKind::kEraseObject, .object = object->id});
+      const Record tombstone{.kind = RecordKind::kEraseObject, .object = object->id};
+      CO_RETURN_IF_ERROR(co_await add_record(object->group, tombstone));
     }
     start_key = std::move(page->next_start_key);
   }
@@ -237,42 +207,25 @@ Task<Status> RankWriter::discard_lost_names() {
   co_return co_await rewrite_container_attributes();
 }
 
-bool RankWriter::is_container_upgraded() const { return session_->epoch->container->is_upgraded(); }
-
 Task<Status> RankWriter::rewrite_container_attributes() {
   EpochSession& session = *session_->epoch;
   const ObjectId object = get_attribute_object_id("");
-  const EpochNumber epoch = session.container->observed_epoch;
-  // The migration in this epoch copies the lost values too.
-  const bool is_migrating =
-      is_container_upgraded() && epoch == session.container->last_legacy_epoch;
   const ReadTarget target{.container = session.container->id,
-                          .epoch = epoch,
+                          .epoch = session.container->observed_epoch,
                           .is_lower_bound = true,
-                          .object = is_migrating ? get_legacy_attribute_object_id("") : object};
+                          .object = object};
   const GroupId group = get_catalog_group("", group_count_);
   const auto records = co_await list_committed_keys(context_, session, target.epoch, target.object,
                                                     std::vector{group});
   CO_RETURN_IF_ERROR(records);
   for (const KeyValuePair& listed : *records) {
-    const bool was_lost_before_migration =
-        listed.key == kLostAttributesKey ||
-        (listed.key.starts_with(kMigratedKeyPrefix) && listed.value == kLostAttributeValue);
     // The listing does not distinguish a lost value from an empty one.
-    Status status = co_await check_value(context_, context_.dispatcher, target, group, listed.key);
-    if (status.is_ok() && was_lost_before_migration) status = {ErrorCode::kDataLost, {}};
-    Record record = make_maintenance_put(object, listed.key, {});
-    if (status.is_ok()) {
-      record.payload = listed.value;
-    } else if (status.code() != ErrorCode::kDataLost) {
-      co_return status;
-    } else if (session.container->is_upgraded() && !listed.key.starts_with(kMigratedKeyPrefix)) {
-      record.payload = kDeletedAttributeValue;
-    } else {
-      record = {.kind = RecordKind::kDeleteKey, .object = object, .key = listed.key};
-    }
-    if (context_.write_buffer.is_full()) CO_RETURN_IF_ERROR(co_await wait_for_space());
-    buffer_->add_record(group, record);
+    const Status status =
+        co_await check_value(context_, context_.dispatcher, target, group, listed.key);
+    if (status.code() != ErrorCode::kDataLost) CO_RETURN_IF_ERROR(status);
+    const Record deletion{.kind = RecordKind::kDeleteKey, .object = object, .key = listed.key};
+    CO_RETURN_IF_ERROR(co_await add_record(
+        group, status.is_ok() ? make_maintenance_put(object, listed.key, listed.value) : deletion));
   }
   co_return Status();
 }

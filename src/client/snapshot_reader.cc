@@ -5,8 +5,6 @@
 #include "client/array/object_metadata.h"
 #include "client/array/selection.h"
 #include "client/context.h"
-#include "client/legacy/legacy_view.h"
-#include "client/legacy/migrated_attributes.h"
 #include "client/read/key_lister.h"
 #include "client/read/lost_names.h"
 #include "client/session/validation.h"
@@ -64,13 +62,6 @@ SnapshotReader::~SnapshotReader() {
   });
 }
 
-void SnapshotReader::set_epoch(EpochNumber epoch) {
-  epoch_ = epoch;
-  if (container_->is_upgraded()) legacy_ids_ = container_->legacy_id_cache.find_or_add_index(epoch);
-  if (epoch == 0 || epoch > container_->last_legacy_epoch) return;
-  legacy_view_ = std::make_unique<LegacyView>(context_, container_->id, epoch);
-}
-
 ContainerIdentity SnapshotReader::get_container_identity() const {
   return {context_.options.cluster_id, container_->id};
 }
@@ -114,48 +105,16 @@ template <typename Read>
 std::invoke_result_t<Read, ReadTarget> SnapshotReader::read_object(std::string_view name,
                                                                    ObjectId id, Read read) const {
   ReadTarget target = make_target(id);
-  // A LegacyView makes its own requests, so the name is always checked for it.
-  if (!legacy_view_) {
-    target.has_unchecked_names = true;
-    auto result = co_await read(target);
-    if (result.status().code() != ErrorCode::kDataLost) co_return result;
-    target.has_unchecked_names = false;
-  }
+  target.has_unchecked_names = true;
   auto result = co_await read(target);
+  if (result.status().code() != ErrorCode::kDataLost) co_return result;
+  target.has_unchecked_names = false;
+  result = co_await read(target);
   CO_RETURN_IF_ERROR(result);
   // A name that is known now was known to every loss that the read has met.
   CO_RETURN_IF_ERROR(
       co_await read_object_state(context_, context_.dispatcher, {container_->id, epoch_}, name));
   co_return result;
-}
-
-Task<Status> SnapshotReader::check_id_is_unique(std::string_view name) const {
-  if (!container_->is_upgraded()) co_return Status();
-  const auto names = co_await context_.dispatcher.call(
-      legacy_ids_->list_colliding_names(context_, {container_->id, epoch_}, std::string(name)));
-  CO_RETURN_IF_ERROR(names);
-  if (names->empty()) co_return Status();
-  co_return make_error(ErrorCode::kConflict,
-                       "objects {} and {} have the same object id at epoch {}, so their data is "
-                       "mixed; delete both",
-                       quote_text(name), quote_text(names->front()), epoch_);
-}
-
-Task<Status> SnapshotReader::check_legacy_epoch_has_data() const {
-  // The last legacy epoch was the highest one, which no server has released.
-  if (!legacy_view_ || epoch_ == container_->last_legacy_epoch) co_return Status();
-  const Result<bool> has_objects =
-      co_await context_.dispatcher.call(legacy_ids_->has_names(context_, {container_->id, epoch_}));
-  CO_RETURN_IF_ERROR(has_objects);
-  if (*has_objects) co_return Status();
-  const auto attributes = co_await context_.dispatcher.call(
-      legacy_view_->read_attributes("", /*may_omit_lost_keys=*/true));
-  CO_RETURN_IF_ERROR(attributes);
-  if (!attributes->empty()) co_return Status();
-  co_return make_error(ErrorCode::kSnapshotReleased,
-                       "epoch {}, from version 0.2.0 or earlier, has no data: either it was "
-                       "empty, or it was released and the coordinators' log is an older backup",
-                       epoch_);
 }
 
 Task<Result<ReadableObject>> SnapshotReader::open_object(std::string_view name) const {
@@ -166,12 +125,10 @@ Task<Result<ReadableObject>> SnapshotReader::open_object(std::string_view name) 
         context_, context_.dispatcher, container_->catalog, {container_->id, epoch_}, name);
     CO_RETURN_IF_ERROR(state);
     if (state->exists) {
-      CO_RETURN_IF_ERROR(co_await check_id_is_unique(name));
-      co_return ReadableObject{container_->get_data_id(name), std::move(state->array),
-                               std::string(name), state->write_epoch};
+      co_return ReadableObject{get_object_id(name), std::move(state->array), std::string(name),
+                               state->write_epoch};
     }
   }
-  CO_RETURN_IF_ERROR(co_await check_legacy_epoch_has_data());
   co_return make_error(ErrorCode::kNotFound, "object {} does not exist at epoch {}",
                        quote_text(name), epoch_);
 }
@@ -203,10 +160,6 @@ Task<Result<Page<KeyValuePair>>> SnapshotReader::list_page(ReadTarget target,
   CO_RETURN_IF_ERROR(validate_size("start_key", options.start_key, kMaxKeyBytes));
   if (options.limit == 0) co_return make_error(ErrorCode::kInvalidArgument, "limit is 0");
   if (epoch_ == 0) co_return Page<KeyValuePair>();
-  if (legacy_view_ && target.object != kCatalogObject) {
-    co_return co_await context_.dispatcher.call(
-        legacy_view_->list_keys(target.object, std::move(options)));
-  }
   if (target.object != kCatalogObject) {
     co_return co_await context_.dispatcher.call(
         list_key_page(context_, target, list_all_groups(context_), options));
@@ -218,7 +171,6 @@ Task<Result<Page<ObjectInfo>>> SnapshotReader::list_objects(ListOptions options)
   options.include_values = true;
   auto entries = co_await list_page(make_target(kCatalogObject), std::move(options));
   CO_RETURN_IF_ERROR(entries);
-  if (entries->entries.empty()) CO_RETURN_IF_ERROR(co_await check_legacy_epoch_has_data());
   Page<ObjectInfo> page{.next_start_key = std::move(entries->next_start_key)};
   for (KeyValuePair& entry : entries->entries) {
     CO_RETURN_IF_ERROR(check_memory_reserve());
@@ -231,44 +183,15 @@ Task<Result<Page<ObjectInfo>>> SnapshotReader::list_objects(ListOptions options)
   co_return make_allocation_error();
 }
 
-Task<Result<std::vector<KeyValuePair>>> SnapshotReader::list_attribute_records(
-    ReadTarget target, std::string_view object_name) const {
-  if (container_->is_upgraded() && target.min_lost_name_epoch != 0) {
-    CO_RETURN_IF_ERROR(co_await check_for_lost_legacy_attributes(context_, target));
-  }
-  if (!legacy_view_) {
-    // A salvage also marks this id in legacy epochs, where it had no records and no deletions. The
-    // migration has recorded what those epochs lost.
-    if (container_->is_upgraded() && (!object_name.empty() || target.min_lost_name_epoch != 0)) {
-      target.min_lost_name_epoch =
-          std::max(target.min_lost_name_epoch, container_->last_legacy_epoch + 1);
-    }
-    const GroupId group = get_catalog_group(object_name, context_.monitor.get_group_count());
-    co_return co_await list_all_keys(context_, target, std::vector{group});
-  }
-  auto attributes = co_await legacy_view_->read_attributes(std::string(object_name));
-  CO_RETURN_IF_ERROR(attributes);
-  std::vector<KeyValuePair> records;
-  for (LegacyAttribute& attribute : *attributes) {
-    records.push_back({std::move(attribute.name), std::move(attribute.value)});
-  }
-  co_return records;
-}
-
-Task<Result<std::map<std::string, std::string>>> SnapshotReader::read_attributes(
+Task<Result<std::vector<KeyValuePair>>> SnapshotReader::list_attributes(
     ReadTarget target, std::string_view object_name) const try {
-  if (epoch_ == 0) co_return std::map<std::string, std::string>();
-  const auto list = [&](const ReadTarget& listed) {
-    return list_attribute_records(listed, object_name);
+  if (epoch_ == 0) co_return std::vector<KeyValuePair>();
+  const auto list = [&](ReadTarget listed) -> Task<Result<std::vector<KeyValuePair>>> {
+    const GroupId group = get_catalog_group(object_name, context_.monitor.get_group_count());
+    co_return co_await list_all_keys(context_, listed, std::vector{group});
   };
-  Result<std::vector<KeyValuePair>> records = std::vector<KeyValuePair>();
-  if (!object_name.empty()) {
-    records = co_await context_.dispatcher.call(list(target));
-  } else {
-    records = co_await list_complete_names(context_, context_.dispatcher, target, list);
-  }
-  CO_RETURN_IF_ERROR(records);
-  co_return resolve_migrated_attributes(*std::move(records));
+  if (!object_name.empty()) co_return co_await context_.dispatcher.call(list(target));
+  co_return co_await list_complete_names(context_, context_.dispatcher, target, list);
 } catch (const std::bad_alloc&) {
   co_return make_allocation_error();
 }
@@ -277,7 +200,7 @@ Task<Result<Attributes>> SnapshotReader::get_attributes(std::string_view object_
   CO_RETURN_IF_ERROR(check_held());
   if (!object_name.empty()) CO_RETURN_IF_ERROR(co_await open_object(object_name));
   const ObjectId id = get_attribute_object_id(object_name);
-  const auto read = [&](const ReadTarget& target) { return read_attributes(target, object_name); };
+  const auto read = [&](const ReadTarget& target) { return list_attributes(target, object_name); };
   const auto values =
       co_await (object_name.empty() ? read(make_target(id)) : read_object(object_name, id, read));
   CO_RETURN_IF_ERROR(values);
@@ -295,12 +218,6 @@ Task<Result<Attributes>> SnapshotReader::get_attributes(std::string_view object_
 Task<Result<ReadablePage>> SnapshotReader::list_readable_entries(
     ObjectId object, ListOptions options, std::optional<std::string> attribute_owner) const {
   CO_RETURN_IF_ERROR(check_held());
-  // There, a lost attribute would uncover its value from before the upgrade.
-  if (container_->is_upgraded() && object != kCatalogObject) {
-    co_return Status(ErrorCode::kDataLost,
-                     "attributes or keys are lost, and a container from before release 0.3.0 "
-                     "cannot list the remaining ones");
-  }
   std::optional<GroupId> group;
   if (attribute_owner) {
     group = get_catalog_group(*attribute_owner, context_.monitor.get_group_count());
@@ -312,7 +229,7 @@ Task<Result<ReadablePage>> SnapshotReader::list_readable_entries(
 Task<Status> SnapshotReader::read(const ReadableObject& array, const Selection& selection,
                                   const MutableMemoryView& destination) const {
   const auto read = [&](const ReadTarget& target) {
-    return read_pieces(target, array.array.value(), selection, destination,
+    return read_pieces(target, array, selection, destination,
                        /*should_always_fill=*/true);
   };
   co_return (co_await read_object(array.name, array.id, read)).status();
@@ -322,18 +239,19 @@ Task<Result<bool>> SnapshotReader::read_if_written(const ReadableObject& array,
                                                    const Selection& selection,
                                                    const MutableMemoryView& destination) const {
   return read_object(array.name, array.id, [&](const ReadTarget& target) {
-    return read_pieces(target, array.array.value(), selection, destination,
+    return read_pieces(target, array, selection, destination,
                        /*should_always_fill=*/false);
   });
 }
 
 // Returns whether it has filled `destination`.
-Task<Result<bool>> SnapshotReader::read_pieces(ReadTarget target, const ArraySpec& spec,
+Task<Result<bool>> SnapshotReader::read_pieces(ReadTarget target, const ReadableObject& array,
                                                const Selection& selection,
                                                const MutableMemoryView& destination,
                                                bool should_always_fill) const try {
   CO_RETURN_IF_ERROR(check_held());
   const ObjectId object = target.object;
+  const ArraySpec& spec = array.array.value();
   const auto splitter = split_selection(spec, selection, MemoryLayout(destination));
   CO_RETURN_IF_ERROR(splitter);
 
@@ -363,6 +281,7 @@ Task<Result<bool>> SnapshotReader::read_pieces(ReadTarget target, const ArraySpe
     if (should_fill) store_piece(pieces.extract(number).mapped(), bytes);
   };
   target.fill_value = spec.fill_value;
+  target.omits_lost_bytes = array.omits_lost_bytes;
   // Such a read shares no record with a neighbour's, and every rank may be making it.
   const auto* slab = std::get_if<Hyperslab>(&selection);
   if (slab != nullptr && slab->count == spec.shape) target.policy = ReplicaPolicy::kSpread;
@@ -409,10 +328,6 @@ Task<Result<SnapshotReader::Values>> SnapshotReader::read_values(
   if (keys.size() <= kMaxSpreadKeyCount) target.policy = ReplicaPolicy::kSpread;
   CO_RETURN_IF_ERROR(
       co_await context_.reads.read_items(context_.dispatcher, std::move(target), source, sink));
-  if (legacy_view_) {
-    CO_RETURN_IF_ERROR(
-        co_await context_.dispatcher.call(legacy_view_->remove_attributes(object, keys, values)));
-  }
   co_return values;
 } catch (const std::bad_alloc&) {
   co_return make_allocation_error();

@@ -10,7 +10,6 @@
 #include <type_traits>
 #include <vector>
 
-#include "client/legacy/legacy_id_index.h"
 #include "client/read/catalog_reader.h"
 #include "client/read/readable_keys.h"
 #include "client/session/container_identity.h"
@@ -24,13 +23,13 @@ namespace epochstore::client {
 
 struct ContainerState;
 struct Context;
-class LegacyView;
 
 struct ReadableObject {
   ObjectId id;
   std::optional<ArraySpec> array;  // Empty for a key-value object.
   std::string name;
   EpochNumber write_epoch = 0;
+  bool omits_lost_bytes = false;  // See wire::ReadView.
 };
 
 // See Snapshot, ArrayReader and KeyValueReader. Thread-safe; any number of tasks may run at once.
@@ -46,7 +45,7 @@ class SnapshotReader {
   ~SnapshotReader();
 
   // Called once, before the first read.
-  void set_epoch(EpochNumber epoch);
+  void set_epoch(EpochNumber epoch) { epoch_ = epoch; }
   EpochNumber get_epoch() const { return epoch_; }
   ContainerIdentity get_container_identity() const;
 
@@ -79,36 +78,24 @@ class SnapshotReader {
   Status check_held() const;
   ReadTarget make_target(const ObjectId& object) const;
   Task<Result<ReadableObject>> open_object(std::string_view name) const;
-  // Fails if another object of the snapshot has the data id of `name`.
-  Task<Status> check_id_is_unique(std::string_view name) const;
-  // Precedes the answer that an object is absent. Releases before 0.3.0 accepted a restored log, so
-  // it may retain an epoch that their servers have aggregated away. Such an epoch cannot be told
-  // from an empty one, so this fails with kSnapshotReleased for both.
-  Task<Status> check_legacy_epoch_has_data() const;
   // Runs the task `read(target)` for the data or the attributes `id` of the object `name`, which
   // may have been opened before a loss; see wire::ReadView.has_unchecked_names.
   template <typename Read>
   std::invoke_result_t<Read, ReadTarget> read_object(std::string_view name, ObjectId id,
                                                      Read read) const;
-  Task<Result<bool>> read_pieces(ReadTarget target, const ArraySpec& spec,
+  Task<Result<bool>> read_pieces(ReadTarget target, const ReadableObject& array,
                                  const Selection& selection, const MutableMemoryView& destination,
                                  bool should_always_fill) const;
   Task<Result<Values>> read_values(ReadTarget target, std::span<const std::string> keys) const;
   Task<Result<Page<KeyValuePair>>> list_page(ReadTarget target, ListOptions options) const;
-  // Runs on the loop. Only the `target` of the container's attributes has a min_lost_name_epoch.
-  Task<Result<std::vector<KeyValuePair>>> list_attribute_records(
-      ReadTarget target, std::string_view object_name) const;
-  // Returns the encoded values by attribute name.
-  Task<Result<std::map<std::string, std::string>>> read_attributes(
-      ReadTarget target, std::string_view object_name) const;
+  Task<Result<std::vector<KeyValuePair>>> list_attributes(ReadTarget target,
+                                                          std::string_view object_name) const;
 
   Context& context_;
   std::shared_ptr<const ContainerState> container_;
   uint64_t pin_;
   EpochNumber epoch_ = 0;
-  std::unique_ptr<LegacyView> legacy_view_;  // Null unless a release before 0.3.0 wrote the epoch.
   mutable CatalogReader catalog_reader_;
-  std::shared_ptr<LegacyIdIndex> legacy_ids_;  // Null unless the container is upgraded.
   std::atomic<bool> is_released_ = false;
   std::atomic<bool> is_release_confirmed_ = false;
 };

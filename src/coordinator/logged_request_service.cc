@@ -72,6 +72,7 @@ Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_command
     case Message::kUpdateContainer:
       return prepare_update_container(request);
     case Message::kCreateContainer:
+    case Message::kReplaceOriginal:
     case Message::kIssueCredential:
     case Message::kRevokeCredential:
       return ResponsePlan{.record_fallback = WitnessTracker::Fallback::kTimeout};

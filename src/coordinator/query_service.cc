@@ -5,6 +5,8 @@
 #include "common/lookup.h"
 #include "coordinator/leader/replica_problems.h"
 #include "coordinator/state/request_traits.h"
+#include "protocol/data/catalog.h"
+#include "protocol/problem.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -29,6 +31,20 @@ CommitPublisher::Fallback select_fallback(const Container& container, const Mess
                                   wire::EpochInfo::COMMITTED);
   return awaits_commit ? CommitPublisher::Fallback::kNone
                        : CommitPublisher::Fallback::kPublishedState;
+}
+
+void describe_legacy_containers(const StateMachine& state, wire::ClusterStatus& status) {
+  std::vector<std::string_view> names;
+  for (const auto& [id, container] : state.get_containers()) {
+    if (container.get_info().last_legacy_epoch() != 0) names.push_back(container.get_name());
+  }
+  if (names.empty()) return;
+  wire::Problem& problem = *status.add_problems() = make_problem(
+      "upgrade_required",
+      fmt::format("clients cannot open {} containers of a release before 0.3.0 (first: {})",
+                  names.size(), quote_text(names.front())),
+      "run `epochstore upgrade`");
+  problem.set_allows_restart(true);
 }
 
 }  // namespace
@@ -166,11 +182,14 @@ Reply QueryService::query_cluster(const Principal& principal, const Message& req
           *response.mutable_cluster_status()->add_problems() = std::move(problem);
         }
       }
+      describe_legacy_containers(context_.state, *response.mutable_cluster_status());
       return response;
     case Message::kListContainers: {
       wire::ContainerList& list = *response.mutable_container_list();
       for (const auto& [id, container] : context_.state.get_containers()) {
-        if (principal.access != Access::kCluster && principal.container.value != id) continue;
+        if (principal.access != Access::kCluster &&
+            context_.state.get_container_id(principal) != id)
+          continue;
         *list.add_containers() = container.describe_container();
       }
       return response;

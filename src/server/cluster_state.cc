@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/error.h"
 #include "protocol/map_delta.h"
 
 namespace epochstore::server {
@@ -9,6 +10,7 @@ namespace {
 
 ContainerState decode_container(const wire::ContainerDirective& directive) {
   ContainerState state;
+  state.original_id = ContainerId(directive.info().original_id());
   state.highest_committed_epoch = directive.highest_committed_epoch();
   state.retained_epochs.assign(directive.retained_epochs().begin(),
                                directive.retained_epochs().end());
@@ -127,6 +129,22 @@ bool ClusterState::is_peer(GroupId group, ServerId server) const {
   return server != self_ && is_member(group) &&
          std::ranges::count(map_.groups(static_cast<int>(group.value)).members(), server.value,
                             &wire::Member::server) != 0;
+}
+
+Status ClusterState::check_container_access(const Principal& principal,
+                                            ContainerId container) const {
+  if (principal.access == Access::kCluster || principal.container == container) return {};
+  const ContainerState* state = find_container(container);
+  if (state != nullptr && state->original_id.value != 0 &&
+      state->original_id == principal.container) {
+    return {};
+  }
+  if (state == nullptr && !is_deleted(container)) {
+    return make_error(ErrorCode::kUnavailable, "server {} does not know container {} yet", self_,
+                      container);
+  }
+  return make_error(ErrorCode::kPermissionDenied, "credential {} is for container {}, not {}",
+                    principal.credential_id, principal.container, container);
 }
 
 bool ClusterState::is_deleted(ContainerId container) const {

@@ -6,6 +6,7 @@
 
 #include "common/identifiers.h"
 #include "protocol/schema/control_service.pb.h"
+#include "runtime/network/network.h"
 #include "storage/store.h"
 
 namespace epochstore::server {
@@ -18,6 +19,7 @@ using storage::ReplicaId;
 
 // The last ContainerDirective, indexed for lookup.
 struct ContainerState {
+  ContainerId original_id;  // See wire::ContainerInfo.
   EpochNumber highest_committed_epoch = 0;
   std::vector<EpochNumber> retained_epochs;           // Ascending.
   std::map<EpochNumber, EpochNumber> aborted_ranges;  // From the first epoch to the last.
@@ -65,6 +67,8 @@ class ClusterState {
   // Null for a container that is deleted or not yet known.
   const ContainerState* find_container(ContainerId container) const;
   bool is_deleted(ContainerId container) const;
+  // Checks that `principal` may read `container`. Writes also need an access other than kReadOnly.
+  Status check_container_access(const Principal& principal, ContainerId container) const;
   bool is_member(GroupId group) const { return assignments_.contains(group); }
   bool is_peer(GroupId group, ServerId server) const;
   // Whether this server must keep `replica`.

@@ -42,11 +42,4 @@ struct Reply {
 
 inline Status make_closed_error() { return {ErrorCode::kUnavailable, "the connection closed"}; }
 
-// Checks that `principal` may read `container`. Writes also need an access other than kReadOnly.
-inline Status check_container_access(const Principal& principal, ContainerId container) {
-  if (principal.access == Access::kCluster || principal.container == container) return {};
-  return make_error(ErrorCode::kPermissionDenied, "credential {} is for container {}, not {}",
-                    principal.credential_id, principal.container, container);
-}
-
 }  // namespace epochstore::server

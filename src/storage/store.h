@@ -83,8 +83,7 @@ struct ViewSummary {
   uint64_t byte_count = 0;
   // Lost regions and values, and the key ranges that were lost at exactly the view's epoch.
   uint64_t lost_extent_count = 0;
-  // Any object has a kLostKeys record, also from before 0.5.0, or a legacy attribute of the
-  // container is lost. Only a client can tell whether a read needs that data.
+  // Any object has a kLostKeys record. Only a client can tell whether a read needs that data.
   bool has_lost_keys = false;
 };
 
@@ -102,6 +101,9 @@ class View {
                                           std::string fill_value) = 0;
   // The same, but wholly visible records stay compressed.
   virtual Task<Result<RegionData>> read_region_data(ObjectId object, std::string key, RunList runs,
+                                                    std::string fill_value) = 0;
+  // Like read_chunk(), but lost bytes count as unwritten.
+  virtual Task<Result<Buffer>> read_remaining_bytes(ObjectId object, std::string key, RunList runs,
                                                     std::string fill_value) = 0;
   // Returns a value as it is stored, or nothing for an absent key.
   virtual Task<Result<RegionData>> get_stored_value(ObjectId object, std::string key) = 0;

@@ -85,6 +85,7 @@ const std::set<std::string> kUnpopulatedFields = {
     "containers.histories.missed",
     // Set only by a loss, an upgrade or a refused log.
     "containers.info.last_legacy_epoch",
+    "containers.info.original_id",
     "containers.info.restart_choice",
     "containers.info.name_digests.first_assumed_epoch",
     "lineage.refusing_servers",

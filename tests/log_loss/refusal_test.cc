@@ -1,9 +1,10 @@
 // Coordinators that start on empty, restored or foreign data directories.
-#include <gtest/gtest-spi.h>
 
 #include "client/array/object_metadata.h"
 #include "coordinator/test_messages.h"
 #include "log_loss/test_cluster.h"
+#include "migration/containers/epoch_view.h"
+#include "migration/containers/object_ids.h"
 #include "protocol/data/placement.h"
 #include "storage/store.h"
 
@@ -67,6 +68,8 @@ class LegacyBackupTest : public RefusalTest {
     commit_epochs(5, 7);
     coordinator::RebuiltLog backup = *rebuild_log();
     backup.snapshot.mutable_containers(0)->mutable_info()->set_last_legacy_epoch(7);
+    info_ = backup.snapshot.containers(0).info();
+    old_epoch_ = backup.snapshot.containers(0).retention().named_snapshots(0).epoch();
     if (deletes_snapshot) {
       const auto client = make_client();
       const auto container = *simulation.run_task(client->open_container("ocean"));
@@ -88,24 +91,25 @@ class LegacyBackupTest : public RefusalTest {
     ASSERT_TRUE(install_log(backup).is_ok());
   }
 
-  // Returns the names, or an error.
-  std::string list_objects(const SnapshotOptions& options) {
+  // Returns the names that `epochstore upgrade` finds, and "lost" if there may be others.
+  std::string list_objects(EpochNumber epoch) {
     const auto client = make_client();
-    const auto container = *simulation.run_task(client->open_container("ocean"));
-    const auto snapshot = *simulation.run_task(container.acquire_snapshot(options));
-    const auto page = simulation.run_task(snapshot->list_objects({}));
-    if (!page.is_ok()) return page.status().to_string();
+    EXPECT_TRUE(simulation.run_task(client->connect(10s)).is_ok());
+    migration::EpochView view(client->get_context(), info_, epoch);
+    EXPECT_EQ(simulation.run_task(view.load_catalog()).to_string(), "ok");
     std::string names;
-    for (const ObjectInfo& object : page->entries) names += object.name + ";";
-    return names;
+    for (const auto& [name, definition] : view.get_catalog().objects) names += name + ";";
+    return view.get_catalog().incomplete_groups.empty() ? names : names + "lost";
   }
+
+  wire::ContainerInfo info_;
+  EpochNumber old_epoch_ = 0;
 };
 
-TEST_F(LegacyBackupTest, EpochWhoseObjectsWereAllOverwrittenReadsAsReleased) {
+TEST_F(LegacyBackupTest, EpochWhoseObjectsWereAllOverwrittenCountsAsLost) {
   upgrade_on_backup(/*deletes_snapshot=*/true);
-  EXPECT_THAT(check_snapshot({.name = "old"}), StartsWith("snapshot_released"));
-  EXPECT_THAT(list_objects({.name = "old"}), StartsWith("snapshot_released"));
-  EXPECT_EQ(list_objects({.epoch = 6}), "temperature;");
+  EXPECT_EQ(list_objects(old_epoch_), "lost");
+  EXPECT_EQ(list_objects(6), "temperature;");
 }
 
 TEST_F(LegacyBackupTest, EpochWithOnlyAContainerAttributeIsReadable) {
@@ -115,7 +119,7 @@ TEST_F(LegacyBackupTest, EpochWithOnlyAContainerAttributeIsReadable) {
     const auto writer = *simulation.run_task(container.open_epoch(4, {.run_id = "run"}));
     ASSERT_TRUE(simulation.run_task(writer->delete_object("temperature")).is_ok());
     // A key under the legacy id, in the group in which 0.2.0 stored the container's attributes.
-    client::WritableObject attributes{.id = get_legacy_attribute_object_id(""),
+    client::WritableObject attributes{.id = migration::get_legacy_attribute_id(""),
                                       .is_declared = true};
     std::string name = "title";
     while (get_group(attributes.id, name, definition.group_count) !=
@@ -127,22 +131,7 @@ TEST_F(LegacyBackupTest, EpochWithOnlyAContainerAttributeIsReadable) {
     ASSERT_TRUE(simulation.run_task(writer->commit()).is_ok());
   }
   upgrade_on_backup(/*deletes_snapshot=*/false);
-  EXPECT_EQ(list_objects({.name = "old"}), "");
-  EXPECT_THAT(check_snapshot({.name = "old"}), StartsWith("not_found"));
-}
-
-// See journal/bugs/upgrades/upgrade-accepts-log-with-released-snapshot.md.
-TEST_F(LegacyBackupTest, KnownIssueEpochWithAnUnchangedObjectReadsAsReleased) {
-  {
-    const auto client = make_client();
-    const auto container = *simulation.run_task(client->open_container("ocean"));
-    const auto writer = *simulation.run_task(container.open_epoch(4, {.run_id = "run"}));
-    ASSERT_TRUE(simulation.run_task(writer->require_key_value("grid")).is_ok());
-    ASSERT_TRUE(simulation.run_task(writer->commit()).is_ok());
-  }
-  upgrade_on_backup(/*deletes_snapshot=*/true);
-  const std::string outcome = list_objects({.name = "old"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome, StartsWith("snapshot_released")), "\"grid;\"");
+  EXPECT_EQ(list_objects(old_epoch_), "");
 }
 
 TEST_F(RefusalTest, OneIntactLogRestoresTwoEmptyCoordinators) {

@@ -14,7 +14,7 @@ LAYERS = [
     {"protocol"},
     {"config", "storage", "consensus", "migration"},
     {"client", "server", "coordinator"},
-    {"agent", "archive", "cluster"},
+    {"agent", "archive", "cluster", "migration/containers"},
     {"mount"},
     {"cli"},
 ]
@@ -45,6 +45,11 @@ TEST_FILE_PATTERN = re.compile(r"test_.*|.*_(test|fuzzer)")
 INCLUDE_PATTERN = re.compile(r'^\s*(?:#\s*include|import)\s*(["<])([^">]+)', re.MULTILINE)
 
 
+def get_module(path: str) -> str:
+    nested_module = "/".join(path.split("/")[:2])
+    return nested_module if nested_module in LAYER_INDEXES else path.split("/")[0]
+
+
 def is_include_allowed(module: str, included_module: str) -> bool:
     return included_module == module or (
         LAYER_INDEXES.get(included_module, len(LAYERS)) < LAYER_INDEXES[module]
@@ -55,7 +60,7 @@ def is_include_allowed(module: str, included_module: str) -> bool:
 def find_forbidden_includes(module: str, source: str) -> list[str]:
     forbidden_includes = []
     for delimiter, header in INCLUDE_PATTERN.findall(source):
-        prefix = header.split("/")[0]
+        prefix = get_module(header)
         is_external = prefix == "google" or (delimiter == "<" and prefix not in LAYER_INDEXES)
         if not is_external and not is_include_allowed(module, prefix):
             forbidden_includes.append(header)
@@ -85,13 +90,16 @@ class IncludeTest(unittest.TestCase):
     def test_modules_include_only_lower_layers(self):
         directories = [path.parent for path in REPOSITORY.glob("src/*/CMakeLists.txt")]
         directories.append(REPOSITORY / "include/epochstore")
-        self.assertEqual({directory.name for directory in directories}, set(LAYER_INDEXES))
+        top_modules = {module.split("/")[0] for module in LAYER_INDEXES}
+        self.assertEqual({directory.name for directory in directories}, top_modules)
         violations = [
             f"{path.relative_to(REPOSITORY)} includes {header}"
             for directory in directories
             for path in directory.rglob("*")
             if path.suffix in {".h", ".cc", ".proto"} and not TEST_FILE_PATTERN.fullmatch(path.stem)
-            for header in find_forbidden_includes(directory.name, path.read_text("utf-8"))
+            for header in find_forbidden_includes(
+                get_module(str(path.relative_to(directory.parent))), path.read_text("utf-8")
+            )
         ]
         self.assertFalse(violations, "\n".join(violations))
 

@@ -141,7 +141,11 @@ def read_expected(directory):
 def check_filled_cluster(directory):
     """Checks the epochs, pins and credentials that upgrade_model.fill_cluster() left."""
     expected = read_expected(directory)
-    assert upgrade_model.describe_cluster_state(EXECUTABLE, directory) == expected["state"]
+    state = upgrade_model.describe_cluster_state(EXECUTABLE, directory)
+    for description in (state, expected["state"]):  # `epochstore upgrade` changes the ids.
+        rows = description["containers"]
+        description["containers"] = sorted(row.partition(", ")[2] for row in rows)
+    assert state == expected["state"]
     for name, models in expected["models"].items():
         container = epochstore.connect(directory / f"{name}-writer.toml").open_container(name)
         for epoch, model in models.items():
@@ -194,10 +198,12 @@ def check_upgrade(old, new, crash_count):
         crash_during_start(directory, generator.uniform(0, 0.05), is_after_election=False)
         crash_during_start(directory, 0.3 * generator.random() ** 3, is_after_election=True)
         new.run_cli("cluster", "up")
+        new.run_cli("upgrade")
         check_filled_cluster(directory)
         new.run_cli("cluster", "down")
 
     new.run_cli("cluster", "up")
+    new.run_cli("upgrade")
     version = new.run_cli("--version").split()[0]
     assert {node["version"] for node in new.list_nodes()} == {version}
     old.check_is_refused()

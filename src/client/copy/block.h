@@ -24,6 +24,7 @@ class Block {
   // arguments must outlive their use here.
   void select_block(const ArraySpec& spec, const Shape& block_shape, uint64_t index);
   Shape get_grid_position() const;
+  const Hyperslab& get_box() const { return box_; }
 
   // Unwritten elements, and the padding beyond the array's edge, become `placeholder`.
   Task<Status> read_from(const SnapshotReader& snapshot, ReadableObject array,

@@ -100,9 +100,6 @@ Status check_readable(const Snapshot& snapshot, const CopyPlan& plan, const Work
 }
 
 Task<Status> RankCopier::prepare_container() {
-  // Setting or deleting an attribute does not reach its migrated key, whose value may be lost.
-  if (rank_.is_container_upgraded())
-    CO_RETURN_IF_ERROR(co_await rank_.rewrite_container_attributes());
   for (const std::string& name : previous_.attribute_names) {
     if (plan_.attributes.contains(name)) continue;
     CO_RETURN_IF_ERROR(co_await rank_.delete_attribute("", name));

@@ -51,6 +51,13 @@ Task<Result<Page<KeyValuePair>>> list_verified_page(ClusterContext& context, Dis
 
 }  // namespace
 
+std::string encode_replacement(EpochNumber epoch) {
+  std::string value;
+  append_varint(value, epoch);
+  append_varint(value, 1);
+  return value;
+}
+
 Task<Result<EpochNumber>> read_replacement_epoch(ClusterContext& context, Dispatcher& dispatcher,
                                                  ReadTarget target) {
   const auto replacement = co_await read_replacement(context, dispatcher, std::move(target));
@@ -63,12 +70,6 @@ Task<Status> check_for_lost_keys(ClusterContext& context, ReadTarget target,
   // The prefix is not UTF-8, so the servers scan no names, and rarely any keys.
   const ListOptions options{.prefix = std::string(16, '\xff'), .limit = 1};
   co_return get_status(co_await list_key_page(context, target, std::move(groups), options));
-}
-
-Task<Status> check_for_lost_legacy_attributes(ClusterContext& context, ReadTarget target) {
-  target.object = get_legacy_attribute_object_id("");
-  return check_for_lost_keys(context, std::move(target),
-                             {get_catalog_group("", context.monitor.get_group_count())});
 }
 
 Task<Result<std::vector<GroupId>>> list_groups_with_lost_keys(ClusterContext& context,

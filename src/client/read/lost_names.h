@@ -27,6 +27,7 @@ struct ClusterContext;
 // has a name with a NUL.
 inline ObjectId get_replacement_object_id() { return get_object_id({"\0", 1}); }
 inline constexpr std::string_view kReplacementKey = "replacement_epoch";
+std::string encode_replacement(EpochNumber epoch);  // With the 1.
 
 // Returns that number in the view of `target`, or 0. Runs on the caller's side.
 Task<Result<EpochNumber>> read_replacement_epoch(ClusterContext& context, Dispatcher& dispatcher,
@@ -35,9 +36,6 @@ Task<Result<EpochNumber>> read_replacement_epoch(ClusterContext& context, Dispat
 // Fails with kDataLost if a listing of `target` in `groups` may lack keys. Runs on the loop.
 Task<Status> check_for_lost_keys(ClusterContext& context, ReadTarget target,
                                  std::vector<GroupId> groups);
-// The same for the container's attributes under their legacy id. The migration cannot copy the
-// names that such a loss hides, and a lost key range need not include the current id.
-Task<Status> check_for_lost_legacy_attributes(ClusterContext& context, ReadTarget target);
 
 // Returns the groups that have lost a key range in the view of `target`. Runs on the loop.
 Task<Result<std::vector<GroupId>>> list_groups_with_lost_keys(ClusterContext& context,

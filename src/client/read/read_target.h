@@ -25,11 +25,13 @@ struct ReadTarget {
   EpochNumber min_lost_name_epoch = 0;
   bool lists_stored_objects = false;
   bool has_unchecked_names = false;
+  bool omits_lost_bytes = false;
 
   bool has_same_view(const ReadTarget& other) const {
     return container == other.container && epoch == other.epoch &&
            is_lower_bound == other.is_lower_bound &&
-           has_unchecked_names == other.has_unchecked_names;
+           has_unchecked_names == other.has_unchecked_names &&
+           omits_lost_bytes == other.omits_lost_bytes;
   }
   wire::ReadView encode_view() const {
     wire::ReadView view;
@@ -37,6 +39,7 @@ struct ReadTarget {
     view.set_epoch(epoch);
     view.set_is_lower_bound(is_lower_bound);
     view.set_has_unchecked_names(has_unchecked_names);
+    view.set_omits_lost_bytes(omits_lost_bytes);
     return view;
   }
 };

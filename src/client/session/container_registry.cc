@@ -11,8 +11,7 @@ ContainerRegistry::Entry ContainerRegistry::find_or_add_entry(const wire::Contai
   const ContainerId id(info.id());
   Entry& entry = entries_[id];
   if (!entry.state) {
-    entry = {std::make_shared<ContainerState>(id, info.name(), info.last_legacy_epoch(),
-                                              get_rebuild_id(info)),
+    entry = {std::make_shared<ContainerState>(id, info.name(), get_rebuild_id(info)),
              std::make_shared<CallerState>()};
   }
   return entry;

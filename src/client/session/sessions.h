@@ -10,7 +10,6 @@
 #include <string>
 #include <vector>
 
-#include "client/legacy/legacy_id_index.h"
 #include "client/read/catalog_reader.h"
 #include "client/session/caller_state.h"
 #include "client/session/epoch_catalog.h"
@@ -29,20 +28,14 @@ namespace epochstore::client {
 struct ContainerState {
   const ContainerId id;
   const std::string name;
-  const EpochNumber last_legacy_epoch;  // See wire::ContainerInfo.
-  const uint64_t rebuild_id;            // See wire::JoinEpochRequest.
+  const uint64_t rebuild_id;  // See wire::JoinEpochRequest.
   // The highest committed epoch that this client has seen. Only the loop changes it.
   std::atomic<EpochNumber> observed_epoch = 0;
   std::atomic<bool> has_accepted_loss = false;  // See wire::ContainerInfo; as of the last join.
   // Callers of wait_for_epoch(), by epoch and a random id. Belongs to the loop.
   std::map<EpochNumber, std::map<uint64_t, std::function<void(Status)>>> commit_waiters;
   mutable CatalogCache catalog;
-  mutable LegacyIdCache legacy_id_cache;
 
-  bool is_upgraded() const { return last_legacy_epoch != 0; }
-  ObjectId get_data_id(std::string_view object_name) const {
-    return is_upgraded() ? get_legacy_object_id(object_name) : get_object_id(object_name);
-  }
   EpochNumber observe_epoch(EpochNumber epoch) {
     if (epoch > observed_epoch) observed_epoch = epoch;
     return observed_epoch;
@@ -75,7 +68,6 @@ struct EpochSession : BatchEpoch {
   Duration writer_timeout{};
   std::vector<std::weak_ptr<RankSession>> ranks;
   std::optional<std::vector<GroupId>> groups_with_lost_keys;  // Listed at the first creation.
-  LegacyIdIndex legacy_ids;  // Also has the names that its ranks create.
   size_t unfinished_rank_count = 0;
   uint64_t added_bytes = 0;  // The sum over its ranks.
   std::vector<wire::FinishEpochRequest::Rank> unsent_finishes;

@@ -62,9 +62,9 @@ void LeaseMonitor::record_progress(EpochId id, std::optional<Duration> lease_tim
 void LeaseMonitor::record_heartbeat(const Principal& principal,
                                     const wire::HeartbeatRequest& heartbeat) {
   for (const auto& entry : heartbeat.epochs()) {
-    const bool may_write =
-        principal.access == Access::kCluster ||
-        (principal.access == Access::kReadWrite && principal.container.value == entry.container());
+    const bool may_write = principal.access == Access::kCluster ||
+                           (principal.access == Access::kReadWrite &&
+                            context_.state.get_container_id(principal) == entry.container());
     const EpochId id{entry.container(), entry.epoch()};
     const OpenEpoch* epoch = context_.state.find_open_epoch(id);
     if (!may_write || !entry.has_progress() || !epoch) continue;

@@ -89,8 +89,9 @@ bool exhausts_numbers(EpochNumber epoch, EpochNumber next_epoch) {
 
 }  // namespace
 
-Container::Container(uint64_t id, std::string name) {
+Container::Container(uint64_t id, std::string name, uint64_t original_id) {
   info_.set_id(id);
+  info_.set_original_id(original_id);
   info_.set_name(std::move(name));
   info_.set_next_epoch(1);
   wire::ContainerSettings& settings = *info_.mutable_settings();
@@ -142,6 +143,31 @@ stored::Container Container::save_state() const {
                                            unpublished_commits_.end());
   for (const auto& commit : superseded_commits_) *saved.add_superseded_commits() = commit;
   return saved;
+}
+
+Status Container::adopt_control_state(const Container& original) {
+  for (const Container* container : {&original, &std::as_const(*this)}) {
+    if (container->open_epochs_.empty() && !container->has_unpublished_commit()) continue;
+    return make_error(ErrorCode::kConflict, "container {} has an open or unpublished epoch",
+                      quote_text(container->get_name()));
+  }
+  const auto is_copied = [this](EpochNumber epoch) {
+    return epoch == 0 || retention_.is_retained(epoch);
+  };
+  if (get_committed_epoch() != original.get_committed_epoch() ||
+      !std::ranges::all_of(original.retention_.list_retained_epochs(), is_copied)) {
+    return make_error(ErrorCode::kConflict, "the copy does not have the retained epochs of {}",
+                      quote_text(original.get_name()));
+  }
+  stored::Container saved = original.save_state();
+  saved.mutable_info()->set_id(get_id());
+  saved.mutable_info()->set_original_id(original.get_id());
+  saved.mutable_info()->clear_last_legacy_epoch();
+  *saved.mutable_total() = encode_digest(total_digest_);
+  Container merged(saved);
+  merged.histories_ = std::move(histories_);
+  *this = std::move(merged);
+  return {};
 }
 
 Status Container::update_settings(const wire::ContainerSettings& settings, ApplyContext& context) {

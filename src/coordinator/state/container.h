@@ -58,7 +58,7 @@ struct ApplyContext {
 // aborts its epoch.
 class Container {
  public:
-  Container(uint64_t id, std::string name);
+  Container(uint64_t id, std::string name, uint64_t original_id = 0);
   explicit Container(const stored::Container& saved);
   // Without the histories; see GroupHistories::get_encoded_fields().
   stored::Container save_state() const;
@@ -66,6 +66,9 @@ class Container {
   Status update_settings(const wire::ContainerSettings& settings, ApplyContext& context);
   void record_name_digest(const wire::RecordNameDigestRequest& request, ApplyContext& context);
   Status update_container(const wire::UpdateContainerRequest& request, ApplyContext& context);
+
+  // See wire::ReplaceOriginalRequest.
+  Status adopt_control_state(const Container& original);
 
   Status check_takeover(const wire::TakeOverRequest& request) const {
     return runs_.check_takeover(request, open_epochs_);

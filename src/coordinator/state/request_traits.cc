@@ -80,6 +80,8 @@ std::optional<RequestTraits> get_request_traits(const wire::Message& request) {
     case Message::kDeleteContainer:
       return describe_write(kCluster, request.delete_container().container(),
                             request.delete_container().token());
+    case Message::kReplaceOriginal:
+      return describe_write(kCluster, request.replace_original().container());
     case Message::kIssueCredential:
       return describe_write(kCluster, request.issue_credential().container(),
                             request.issue_credential().token());

@@ -285,17 +285,24 @@ Status StateMachine::authorize_request(const Principal& principal, const Message
   if (traits->required_access == Access::kReadWrite && principal.access != Access::kReadWrite) {
     return refuse_request("is read-only");
   }
-  const Container* container = find_or_null(containers_, principal.container.value);
+  const uint64_t id = get_container_id(principal);
+  const Container* container = find_or_null(containers_, id);
   // Deleting a container forgets its revocations, so it must end all of its credentials.
-  if (!container && principal.container.value < next_container_) {
-    return get_container(principal.container.value).status();
-  }
+  if (!container && id < next_container_) return get_container(id).status();
   const bool names_other_container =
-      traits->container ? *traits->container != principal.container.value
+      traits->container ? *traits->container != id
                         : request.has_get_container() && container &&
                               request.get_container().name() != container->get_name();
   if (!names_other_container) return {};
-  return refuse_request(fmt::format("is valid only for container {}", principal.container));
+  return refuse_request(fmt::format("is valid only for container {}", id));
+}
+
+uint64_t StateMachine::get_container_id(const Principal& principal) const {
+  const uint64_t id = principal.container.value;
+  const wire::CredentialInfo* credential = find_or_null(credentials_, principal.credential_id);
+  if (!credential || credential->container() == id) return id;
+  const Container* copy = find_or_null(containers_, credential->container());
+  return copy && id != 0 && copy->get_info().original_id() == id ? copy->get_id() : id;
 }
 
 bool StateMachine::creates_existing_name(const Message& request) const {
@@ -451,6 +458,8 @@ Reply StateMachine::apply_container_request(const Message& request, ApplyContext
     case Message::kDeleteContainer:
       RETURN_IF_ERROR(container.check_deletion(request.delete_container().force()));
       return make_reply(delete_container(container, context));
+    case Message::kReplaceOriginal:
+      return make_reply(replace_original(container, context));
     case Message::kIssueCredential:
       return make_reply(issue_credential(request.issue_credential()),
                         &Message::mutable_credential_info);
@@ -470,7 +479,8 @@ Result<wire::ContainerInfo> StateMachine::create_container(
     return make_error(ErrorCode::kLimitExceeded, "the cluster has {} containers, the limit",
                       kMaxContainerCount);
   }
-  Container container(next_container_, request.name());
+  if (request.original_id() != 0) RETURN_IF_ERROR(get_container(request.original_id()));
+  Container container(next_container_, request.name(), request.original_id());
   RETURN_IF_ERROR(container.update_settings(request.settings(), context));
   container_ids_.emplace(request.name(), next_container_);
   return containers_.emplace(next_container_++, std::move(container))
@@ -487,6 +497,30 @@ Status StateMachine::delete_container(const Container& container, ApplyContext& 
   container_ids_.erase(container.get_name());
   run_directory_.erase_container(id);
   containers_.erase(id);
+  // Servers would admit the original's revoked credentials to an unfinished copy.
+  for (auto next = containers_.upper_bound(id); next != containers_.end();) {
+    const Container& other = (next++)->second;
+    if (other.get_info().original_id() == id) return delete_container(other, context);
+  }
+  return {};
+}
+
+Status StateMachine::replace_original(Container& copy, ApplyContext& context) {
+  const Result<const Container*> original = get_container(copy.get_info().original_id());
+  RETURN_IF_ERROR(original);
+  const std::string copy_name = copy.get_name();
+  RETURN_IF_ERROR(copy.adopt_control_state(**original));
+  const uint64_t original_id = (*original)->get_id();
+  for (auto& [id, credential] : credentials_) {
+    if (credential.container() == original_id) credential.set_container(copy.get_id());
+  }
+  container_ids_.erase(copy_name);
+  container_ids_[copy.get_name()] = copy.get_id();
+  run_directory_.erase_container(original_id);
+  run_directory_.erase_container(copy.get_id());
+  containers_.erase(original_id);
+  context.changes.containers.insert({original_id, copy.get_id()});
+  context.changes.snapshot_containers.insert(copy.get_id());
   return {};
 }
 

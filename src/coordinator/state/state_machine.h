@@ -41,6 +41,8 @@ class StateMachine {
 
   // Checks that `principal` may send `request`.
   Status authorize_request(const Principal& principal, const wire::Message& request) const;
+  // The container of a credential. Its file names the original, if an upgrade has replaced that.
+  uint64_t get_container_id(const Principal& principal) const;
   // Whether the witness has installed the group's last write in every container.
   bool is_complete(GroupId group, const stored::Witness& witness) const;
 
@@ -78,6 +80,7 @@ class StateMachine {
   Result<wire::ContainerInfo> create_container(const wire::CreateContainerRequest& request,
                                                ApplyContext& context);
   Status delete_container(const Container& container, ApplyContext& context);
+  Status replace_original(Container& copy, ApplyContext& context);
   Result<wire::CredentialInfo> issue_credential(const wire::IssueCredentialRequest& request);
   Result<wire::CredentialInfo> renew_credential(const wire::RenewCredentialRequest& request);
   Status revoke_credential(uint64_t id, ApplyContext& context);

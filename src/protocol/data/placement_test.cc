@@ -40,8 +40,10 @@ size_t count_shared_ids(IdFunction get_data_id, IdFunction get_attribute_id) {
 
 TEST(PlacementTest, SimilarNamesShareNoId) {
   EXPECT_EQ(count_shared_ids(get_object_id, get_attribute_object_id), 0);
-  EXPECT_EQ(count_shared_ids(get_legacy_object_id, get_attribute_object_id), 0);
-  EXPECT_GT(count_shared_ids(get_legacy_object_id, get_legacy_attribute_object_id), 0);
+  // These names do collide under two seeds of XXH3.
+  EXPECT_GT(count_shared_ids([](std::string_view name) { return compute_hash128(name, 1); },
+                             [](std::string_view name) { return compute_hash128(name, 2); }),
+            0);
 }
 
 // The expected values are from sha256sum.

@@ -42,6 +42,7 @@ bool needs_log_position(const wire::Message& request) {
     case Message::kRecordNameDigest:
     case Message::kRenewCredential:
     case Message::kRenewPin:
+    case Message::kReplaceOriginal:
     case Message::kRevokeCredential:
     case Message::kSetPlacement:
     case Message::kSetServerState:

@@ -271,7 +271,7 @@ Task<> ReadService::read_window(const wire::ReadRequest& request, int first_inde
                                 const ReadScope& scope, std::vector<Result<RegionData>>& results) {
   // The values of one object and group form a batch, and each chunk is one by itself.
   std::vector<uint64_t> batch_ids(results.size());
-  for (int index = first_index; uint64_t& id : batch_ids) {
+  for (int index = first_index; uint64_t & id : batch_ids) {
     const auto& item = request.items(index++);
     id = item.region().empty() ? uint64_t{item.object_index()} << 32 | item.group()
                                : uint64_t{1} << 63 | static_cast<uint64_t>(index);
@@ -360,7 +360,8 @@ Task<Result<RegionData>> ReadService::read_item(const wire::ReadRequest& request
   }
   const std::string& fill_value = get_object(request, item).fill_value();
   Result<RegionData> data =
-      co_await read_region(context_.runtime, **view, object, item.key(), item.region(), fill_value);
+      co_await read_region(context_.runtime, **view, object, item.key(), item.region(), fill_value,
+                           request.view().omits_lost_bytes());
   if (!data.is_ok()) co_return convert_store_error(data.status());
   if (data->bytes.empty()) co_return Status(ErrorCode::kNotFound, "");
   // Records that the region cuts are decoded. Compressing them again pays only while the link is
@@ -449,7 +450,8 @@ Task<Result<ReadService::ReadScope>> ReadService::admit_request(InboundConnectio
                                                                 const wire::ReadView& view,
                                                                 std::vector<uint32_t> groups,
                                                                 ReadCost cost) {
-  CO_RETURN_IF_ERROR(check_container_access(connection.principal, ContainerId(view.container())));
+  CO_RETURN_IF_ERROR(
+      context_.cluster.check_container_access(connection.principal, ContainerId(view.container())));
   const auto group_count = static_cast<uint32_t>(context_.cluster.get_map().groups_size());
   if (!groups.empty() && std::ranges::max(groups) >= group_count) {
     co_return make_error(ErrorCode::kInvalidArgument, "group {} is not below group_count {}",

@@ -13,7 +13,7 @@ constexpr size_t kMaxRunPaddingBytes = size_t{32} << 10;
 
 Task<Result<RegionData>> read_slices(Runtime& runtime, storage::View& view, ObjectId object,
                                      const std::string& key, std::string_view region,
-                                     const std::string& fill_value) {
+                                     const std::string& fill_value, bool omits_lost_bytes) {
   const Result<RegionBounds> bounds = get_region_bounds(region);
   CO_RETURN_IF_ERROR(bounds);
   const Buffer output = runtime.get_buffer_pool().allocate(bounds->byte_count);
@@ -24,7 +24,9 @@ Task<Result<RegionData>> read_slices(Runtime& runtime, storage::View& view, Obje
     const Buffer slice = output.slice(output_offset, count_bytes(runs));
     output_offset += slice.size();
     runtime.get_metrics().increment("read_slices_total");
-    const Result<Buffer> data = co_await view.read_chunk(object, key, runs, fill_value);
+    const Result<Buffer> data =
+        co_await (omits_lost_bytes ? view.read_remaining_bytes(object, key, runs, fill_value)
+                                   : view.read_chunk(object, key, runs, fill_value));
     CO_RETURN_IF_ERROR(data);
     is_written |= !data->empty();
     if (data->empty()) fill_with_pattern(slice, fill_value);
@@ -47,12 +49,12 @@ ReadCost estimate_region_cost(std::string_view region, const RegionBounds& bound
 
 Task<Result<RegionData>> read_region(Runtime& runtime, storage::View& view, ObjectId object,
                                      const std::string& key, std::string_view region,
-                                     const std::string& fill_value) {
-  if (RunList runs;
-      estimate_run_count(region) <= kMaxSliceRunCount && decode_region(region, runs)) {
+                                     const std::string& fill_value, bool omits_lost_bytes) {
+  if (RunList runs; !omits_lost_bytes && estimate_run_count(region) <= kMaxSliceRunCount &&
+                    decode_region(region, runs)) {
     return view.read_region_data(object, key, std::move(runs), fill_value);
   }
-  return read_slices(runtime, view, object, key, region, fill_value);
+  return read_slices(runtime, view, object, key, region, fill_value, omits_lost_bytes);
 }
 
 }  // namespace epochstore::server

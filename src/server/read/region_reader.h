@@ -11,6 +11,6 @@ ReadCost estimate_region_cost(std::string_view region, const RegionBounds& bound
 // empty if nothing in it is written. The arguments outlive the task.
 Task<Result<RegionData>> read_region(Runtime& runtime, storage::View& view, ObjectId object,
                                      const std::string& key, std::string_view region,
-                                     const std::string& fill_value);
+                                     const std::string& fill_value, bool omits_lost_bytes = false);
 
 }  // namespace epochstore::server

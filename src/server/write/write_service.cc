@@ -87,7 +87,7 @@ Result<std::vector<Batch>> WriteService::append_batches(const Principal& princip
 Status WriteService::append_batch(const Principal& principal, const Batch& batch) {
   const BatchHeader& header = batch.header;
   const ClusterState& cluster = context_.cluster;
-  RETURN_IF_ERROR(check_container_access(principal, header.container));
+  RETURN_IF_ERROR(cluster.check_container_access(principal, header.container));
   if (cluster.is_deleted(header.container)) {
     return make_error(ErrorCode::kNotFound, "container {} does not exist", header.container);
   }

@@ -12,6 +12,7 @@ namespace {
 
 void add_catalog_update(const Record& record, BatchSection& section) {
   if (record.object != kCatalogObject) return;
+  if (record.kind == RecordKind::kLostValue || record.kind == RecordKind::kLostKeys) return;
   section.catalog_updates.emplace_back(record.key,
                                        CatalogUpdate{record.order, std::string(record.payload)});
 }

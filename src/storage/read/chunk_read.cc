@@ -20,7 +20,8 @@ ChunkRead::ChunkRead(SegmentReader& reader, WorkSlicer slicer,
 
 Task<Status> ChunkRead::add_parts(ChunkOverlay& overlay, CompressedRecords* compressed) {
   while (const VisiblePart* const part = overlay.run_step()) {
-    if (!part->runs.empty() && is_chunk_update(*part->entry)) {
+    if (!part->runs.empty() && is_chunk_update(*part->entry) &&
+        !(omits_lost_bytes_ && part->entry->kind == RecordKind::kLostRegion)) {
       has_lost_region_ = part->entry->kind == RecordKind::kLostRegion;
       if (has_lost_region_) break;
       if (unsupplied_bytes_) unsupplied_bytes_->remove_runs(part->runs);
@@ -38,7 +39,7 @@ Task<Status> ChunkRead::copy_parts() {
 }
 
 Task<bool> ChunkRead::has_loss(std::string_view sort_key, EpochNumber epoch) {
-  if (has_lost_region_ || !unsupplied_bytes_) co_return has_lost_region_;
+  if (has_lost_region_ || omits_lost_bytes_ || !unsupplied_bytes_) co_return has_lost_region_;
   co_return co_await has_lost_bytes(sort_key, object_versions_, epoch, *unsupplied_bytes_, slicer_);
 }
 

@@ -13,6 +13,8 @@ class ChunkRead {
             const RunList& runs, std::string_view fill_value, const Buffer& output,
             AccessPattern pattern);
 
+  // Makes lost bytes count as unwritten. Precedes the first part.
+  void omit_lost_bytes() { omits_lost_bytes_ = true; }
   // Runs the steps of `overlay`, up to a visible kLostRegion. `compressed` can be null, and the
   // records that it takes count as unwritten.
   Task<Status> add_parts(ChunkOverlay& overlay, CompressedRecords* compressed);
@@ -36,6 +38,7 @@ class ChunkRead {
   ChunkAssembler assembler_;
   std::optional<ByteSet> unsupplied_bytes_;  // Only if the object has a kLostKeys record.
   bool is_filled_ = false;
+  bool omits_lost_bytes_ = false;
   bool has_lost_region_ = false;
 };
 

@@ -68,6 +68,19 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     co_return decode_region_data(*data, encode_region(runs), fill_value,
                                  runtime_.get_buffer_pool());
   }
+  Task<Result<Buffer>> read_remaining_bytes(ObjectId object, std::string key, RunList runs,
+                                            std::string fill_value) override {
+    if (runs.empty()) co_return Buffer();
+    const auto tombstones = co_await source_.watch_for_damage(find_object_range_tombstones(object));
+    CO_RETURN_IF_ERROR(tombstones);
+    const Buffer output = runtime_.get_buffer_pool().allocate(count_bytes(runs));
+    const std::string sort_key = make_sort_key(source_.id.group, object, key);
+    const Result<bool> is_written = co_await source_.watch_for_damage(
+        read_windows(sort_key, **tombstones, runs, fill_value, output, AccessPattern::kScan,
+                     /*omits_lost_bytes=*/true));
+    CO_RETURN_IF_ERROR(is_written);
+    co_return *is_written ? output : Buffer();
+  }
   Task<Result<RegionData>> get_stored_value(ObjectId object, std::string key) override {
     return source_.watch_for_damage(read_stored_value(object, std::move(key)));
   }
@@ -225,7 +238,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   Task<Result<bool>> read_windows(const std::string& sort_key,
                                   const ObjectRangeTombstones& object_versions, const RunList& runs,
                                   std::string_view fill_value, const Buffer& output,
-                                  AccessPattern pattern) {
+                                  AccessPattern pattern, bool omits_lost_bytes = false) {
     const auto permit = co_await context_.windowed_reads.acquire_permit();
     runtime_.get_metrics().increment("storage_windowed_reads_total");
     WorkSlicer slicer = make_slicer();
@@ -234,6 +247,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
                           {runs.front().offset, runs.back().get_end() - runs.front().offset});
     ChunkRead read(source_.reader, make_slicer(), object_versions, runs, fill_value, output,
                    pattern);
+    if (omits_lost_bytes) read.omit_lost_bytes();
     KeyVersions versions;
     do {
       CO_RETURN_IF_ERROR(co_await cursor.read_next(versions));
@@ -540,14 +554,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
                !loss.region.empty();
       });
       const Entry* const entry = find_visible_update(versions, object_versions, epoch_);
-      if (entry != nullptr && entry->kind == RecordKind::kLostValue) {
-        // Only a client knows whether the view's epoch still uses the legacy attributes.
-        if (get_sort_key_object(versions.sort_key) == get_legacy_attribute_object_id({})) {
-          summary.has_lost_keys = true;
-        } else {
-          ++summary.lost_extent_count;
-        }
-      }
+      if (entry != nullptr && entry->kind == RecordKind::kLostValue) ++summary.lost_extent_count;
       summary.has_lost_keys |=
           std::ranges::count(versions.entries, RecordKind::kLostKeys, &Entry::kind) != 0;
       if (entry != nullptr && entry->kind == RecordKind::kPut) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/data/deleted_object_key.h"
 #include "protocol/data/placement.h"
 #include "protocol/schema/catalog.pb.h"
 
@@ -30,9 +29,6 @@ SpaceUse classify_record(const Record& record) {
     case RecordKind::kPunch:
       return SpaceUse::kKeyDeletion;
     default:
-      if (record.key == kDeletedObjectKey && record.payload.empty()) {
-        return SpaceUse::kObjectDeletion;
-      }
       if (record.kind == RecordKind::kPut && record.region == kMaintenanceRegion) {
         return SpaceUse::kKeyDeletion;
       }

@@ -1,7 +1,6 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "protocol/data/deleted_object_key.h"
 #include "protocol/schema/catalog.pb.h"
 #include "storage/aggregation/test_aggregation.h"
 #include "storage/write/checkpoint_estimator.h"
@@ -88,14 +87,6 @@ TEST_F(SpaceReserveTest, KeyDeletionUsesTheReserve) {
       commit_record(store_, {RecordKind::kDeleteKey, kObject, make_put(0, "").key}).to_string(),
       "ok");
   EXPECT_EQ(commit_record(store_, make_put(1, std::string(kMebibyte, 'v'))).to_string(), "ok");
-}
-
-TEST_F(SpaceReserveTest, DeletionMarkerOfAnUpgradedContainerNeedsNoFreeBlock) {
-  fill_disk(store_, 0);
-  const std::string key(kDeletedObjectKey);
-  EXPECT_EQ(commit_record(store_, {RecordKind::kPut, kObject, key, {}, "value"}).code(),
-            ErrorCode::kNoSpace);
-  EXPECT_EQ(commit_record(store_, {RecordKind::kPut, kObject, key}).to_string(), "ok");
 }
 
 TEST_F(SpaceReserveTest, MaintenancePutUsesTheReserveAndReadsAsAValueAfterCompaction) {

@@ -1,0 +1,131 @@
+// Rewrites the containers from before release 0.3.0; see docs/guides/upgrading.md.
+#include <iostream>
+
+#include "cli/data_access.h"
+#include "cli/loss_survey.h"
+#include "migration/containers/container_copy.h"
+#include "migration/containers/object_ids.h"
+#include "protocol/data/catalog.h"
+
+namespace epochstore::cli {
+namespace {
+
+// An epoch of the copy stays open while the unchanged data of the original is compared.
+constexpr uint64_t kCopyTimeoutMs = uint64_t{30} * 24 * 3'600'000;
+
+struct UpgradeOptions {
+  std::optional<std::string> container;
+};
+
+// An epoch number that a killed command has left open cannot be used again, so no copy is resumed.
+Status delete_unfinished_copies(Session& session, uint64_t original_id) {
+  const auto containers = session.list_containers();
+  RETURN_IF_ERROR(containers);
+  for (const wire::ContainerInfo& container : *containers) {
+    if (container.original_id() != original_id) continue;
+    wire::Message request;
+    request.mutable_delete_container()->set_container(container.id());
+    request.mutable_delete_container()->set_force(true);
+    RETURN_IF_ERROR(session.call_leader(std::move(request)));
+  }
+  return {};
+}
+
+// Each server needs its groups' share of the original's bytes.
+Status check_space(Session& session, const wire::ContainerInfo& original) {
+  wire::Message request;
+  request.mutable_get_cluster_status();
+  const auto response = session.call_leader(std::move(request));
+  RETURN_IF_ERROR(response);
+  const wire::ClusterStatus& status = response->cluster_status();
+  for (const auto& server : status.servers()) {
+    const uint64_t needed_bytes =
+        original.used_bytes() / status.group_count() * server.group_count();
+    if (!server.is_up() || needed_bytes <= server.available_bytes()) continue;
+    return make_error(ErrorCode::kNoSpace,
+                      "its copy needs about {} bytes on the server at {}, which has {} available; "
+                      "delete snapshots or containers, or add servers",
+                      needed_bytes, server.entry().address(), server.available_bytes());
+  }
+  return {};
+}
+
+Result<wire::ContainerInfo> create_copy(Session& session, const wire::ContainerInfo& original) {
+  wire::Message request;
+  wire::CreateContainerRequest& body = *request.mutable_create_container();
+  body.set_name(fmt::format("unfinished-upgrade-{}", original.id()));
+  body.set_original_id(original.id());
+  body.mutable_settings()->set_retain_count(original.retained_epochs_size());
+  body.mutable_settings()->set_stall_timeout_ms(kCopyTimeoutMs);
+  body.mutable_settings()->set_epoch_timeout_ms(kCopyTimeoutMs);
+  const auto response = session.call_leader(std::move(request));
+  RETURN_IF_ERROR(response);
+  return response->container_info();
+}
+
+Status rewrite_container(Session& session, uint64_t id) {
+  wire::Message query;
+  query.mutable_get_container()->set_container(id);
+  query.mutable_get_container()->set_include_usage(true);
+  const auto response = session.call_leader(std::move(query));
+  RETURN_IF_ERROR(response);
+  const wire::ContainerInfo& original = response->container_info();
+  const Result<LossListing> listing = list_losses(session, original);
+  RETURN_IF_ERROR(listing);
+  if (!listing->losses.empty()) {
+    return {ErrorCode::kDataLost, "it has a loss that is not accepted; see `epochstore loss show`"};
+  }
+  RETURN_IF_ERROR(check_space(session, original));
+  const auto copy = create_copy(session, original);
+  RETURN_IF_ERROR(copy);
+  const auto report_epoch = [&](EpochNumber epoch, const std::vector<std::string>& warnings) {
+    const std::string subject = fmt::format("{}, epoch {}", quote_text(original.name()), epoch);
+    for (const std::string& warning : warnings) {
+      std::cerr << fmt::format("warning: {}: {}\n", subject, warning);
+    }
+    std::cout << subject << ": copied and verified\n" << std::flush;
+  };
+  const Result<Container> handle = open_container(session, copy->name());
+  Status status = handle.status();
+  if (status.is_ok())
+    status = migration::copy_retained_epochs(original, *copy, *handle, report_epoch);
+  wire::Message request;
+  if (!status.is_ok()) {
+    request.mutable_delete_container()->set_container(copy->id());
+    request.mutable_delete_container()->set_force(true);
+    // If this fails too, the next command deletes the copy.
+    std::ignore = session.call_leader(std::move(request));
+    return status;
+  }
+  request.mutable_replace_original()->set_container(copy->id());
+  return session.call_leader(std::move(request)).status();
+}
+
+Status run_upgrade(Session& session, const UpgradeOptions& options) {
+  const auto containers = session.select_containers(options.container);
+  RETURN_IF_ERROR(containers);
+  size_t rewritten_count = 0;
+  for (const wire::ContainerInfo& container : *containers) {
+    if (!migration::has_legacy_ids(container)) continue;
+    Status status = delete_unfinished_copies(session, container.id());
+    if (status.is_ok()) status = rewrite_container(session, container.id());
+    if (!status.is_ok()) {
+      return make_error(status.code(), "container {}: {}", quote_text(container.name()),
+                        status.message());
+    }
+    ++rewritten_count;
+  }
+  std::cout << fmt::format("rewrote {} containers\n", rewritten_count);
+  return {};
+}
+
+}  // namespace
+
+void add_upgrade_command(CommandTable& table) {
+  const auto command = table.add_command(
+      table.get_root(), "upgrade", "Rewrite the containers of releases before 0.3.0", run_upgrade);
+  command.parser.add_option("container", command.options.container,
+                            "Container name (default: all that need it)");
+}
+
+}  // namespace epochstore::cli
