@@ -352,8 +352,8 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [Constructed names shared their data in a container from 0.2.0](upgrades/constructed-names-share-an-id.md) |
-| open | [An upgrade from 0.2.0 accepts a restored log that names a released snapshot](upgrades/upgrade-accepts-log-with-released-snapshot.md) |
+| limit | [An upgrade from 0.2.0 accepts a restored log that names a released snapshot](upgrades/upgrade-accepts-log-with-released-snapshot.md) |
+| fixed | [Constructed names shared their data in a container from 0.2.0](upgrades/constructed-names-share-an-id.md) |
 | fixed | [Each task listed all names of a container from 0.2.0](upgrades/each-task-lists-upgraded-catalog.md) |
 | fixed | [A repeated export took a damaged archive of 0.3.0 for another container's](upgrades/export-cannot-repair-old-placeholder.md) |
 | fixed | [In a container from 0.2.0, the loss of a container attribute did not end](upgrades/lost-attributes-of-0-2-0.md) |

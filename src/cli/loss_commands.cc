@@ -57,7 +57,6 @@ Status keep_epoch(Session& session, const wire::ContainerInfo& container, uint64
   body.set_container(container.id());
   body.set_name(name);
   body.set_epoch(epoch);
-  body.set_token(session.generate_token());
   const Status status = session.call_leader(std::move(request)).status();
   if (status.is_ok() || status.code() == ErrorCode::kAlreadyExists) return {};
   return make_error(
@@ -137,7 +136,6 @@ Status keep_epochs_and_accept(Session& session, const LossArguments& arguments,
   wire::Message request;
   request.mutable_update_container()->set_container(container.id());
   request.mutable_update_container()->set_has_accepted_loss(true);
-  request.mutable_update_container()->set_token(session.generate_token());
   RETURN_IF_ERROR(session.call_leader(std::move(request)));
   RETURN_IF_ERROR(accept_losses(session, container, losses, survey));
   std::erase_if(losses, [&](const auto& entry) {

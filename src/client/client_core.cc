@@ -73,9 +73,6 @@ Status validate_join(EpochNumber epoch, std::span<const EpochOptions> options) {
 // Sends a request that is answered with ContainerInfo.
 Task<Result<ContainerClient>> fetch_container(Context& context, wire::Message request) {
   CO_RETURN_IF_ERROR(co_await context.monitor.load_map(context.options.unreachable_timeout));
-  if (request.has_create_container()) {
-    request.mutable_create_container()->set_token(context.runtime.generate_random());
-  }
   const Response response =
       co_await context.monitor.call(std::move(request), wire::Message::kContainerInfo);
   CO_RETURN_IF_ERROR(response);
@@ -112,23 +109,11 @@ Task<Result<EpochNumber>> fetch_next_epoch(Context& context, std::shared_ptr<Con
   co_return info->next_epoch();
 }
 
-// Sends a request that needs a token to identify its retries.
-Task<Response> call_with_token(Context& context, wire::Message request,
-                               wire::Message::BodyCase expected) {
-  const uint64_t token = context.runtime.generate_random();
-  if (request.has_delete_container()) request.mutable_delete_container()->set_token(token);
-  if (request.has_create_named_snapshot())
-    request.mutable_create_named_snapshot()->set_token(token);
-  if (request.has_delete_named_snapshot())
-    request.mutable_delete_named_snapshot()->set_token(token);
-  co_return co_await context.monitor.call(std::move(request), expected);
-}
-
 Task<Status> request_deletion(Context& context, ContainerId id, bool force) {
   wire::Message request;
   request.mutable_delete_container()->set_container(id.value);
   request.mutable_delete_container()->set_force(force);
-  CO_RETURN_IF_ERROR(co_await call_with_token(context, std::move(request), wire::Message::kEmpty));
+  CO_RETURN_IF_ERROR(co_await context.monitor.call(std::move(request), wire::Message::kEmpty));
   context.containers.remove_entry(id);
   co_return Status();
 }
@@ -324,7 +309,7 @@ Task<Result<EpochNumber>> ContainerClient::create_named_snapshot(
   body.set_name(std::move(name));
   if (epoch) body.set_epoch(*epoch);
   const Response response = co_await context_->dispatcher.call(
-      call_with_token(*context_, std::move(request), wire::Message::kPinInfo));
+      context_->monitor.call(std::move(request), wire::Message::kPinInfo));
   CO_RETURN_IF_ERROR(response);
   co_return response->message.pin_info().epoch();
 }
@@ -335,7 +320,7 @@ Task<Status> ContainerClient::delete_named_snapshot(std::string name) const {
   request.mutable_delete_named_snapshot()->set_container(state_->id.value);
   request.mutable_delete_named_snapshot()->set_name(std::move(name));
   co_return get_status(co_await context_->dispatcher.call(
-      call_with_token(*context_, std::move(request), wire::Message::kEmpty)));
+      context_->monitor.call(std::move(request), wire::Message::kEmpty)));
 }
 
 Task<Result<EpochNumber>> ContainerClient::get_committed_epoch() const {

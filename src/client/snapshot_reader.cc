@@ -186,9 +186,9 @@ Task<Result<Page<ObjectInfo>>> SnapshotReader::list_objects(ListOptions options)
 Task<Result<std::vector<KeyValuePair>>> SnapshotReader::list_attributes(
     ReadTarget target, std::string_view object_name) const try {
   if (epoch_ == 0) co_return std::vector<KeyValuePair>();
-  const auto list = [&](ReadTarget listed) -> Task<Result<std::vector<KeyValuePair>>> {
-    const GroupId group = get_catalog_group(object_name, context_.monitor.get_group_count());
-    co_return co_await list_all_keys(context_, listed, std::vector{group});
+  const std::vector groups{get_catalog_group(object_name, context_.monitor.get_group_count())};
+  const auto list = [&](const ReadTarget& listed) {
+    return list_all_keys(context_, listed, groups);
   };
   if (!object_name.empty()) co_return co_await context_.dispatcher.call(list(target));
   co_return co_await list_complete_names(context_, context_.dispatcher, target, list);

@@ -31,7 +31,6 @@ class AdminClient {
   static Result<std::unique_ptr<AdminClient>> create(Config config, CredentialLoader loader);
 
   const Config& get_config() const { return config_; }
-  // For the `token` field of requests.
   uint64_t generate_token() { return runtime_->generate_random(); }
 
   // After kTimeout the request may still take effect.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "common/coding.h"
 #include "simulated_runtime/compressible_bytes.h"
 #include "storage/test_store.h"
 
@@ -48,7 +49,7 @@ class Workload {
                         : RecordKind::kPut;
       record.key = get_value_key(random_.generate_below(kKeyCount));
       if (record.kind == RecordKind::kEraseKey && random_.generate_bool(0.5)) {
-        record.region = encode_epoch_limit(random_.generate_below(20));
+        append_fixed<EpochNumber>(record.region, random_.generate_below(20));
       }
       if (record.kind != RecordKind::kDeleteKey) {
         record.payload = generate_bytes(random_, random_.pick_value<size_t>({0, 9, 300, 20'000}));

@@ -189,7 +189,7 @@ def accept_loss(directory, name):
 
 
 def test_attributes_report_the_loss_of_an_old_epoch(directory):
-    for path in directory.glob("data/*/*-5-4.segment"):  # Epoch 4 of the container with id 5.
+    for path in directory.glob("data/*/*-5-4.*"):  # Epoch 4 of the container with id 5.
         path.unlink()
     container = accept_loss(directory, "concurrent")
     with container.acquire_snapshot(epoch=2) as snapshot:
@@ -210,7 +210,7 @@ def test_attributes_report_the_loss_of_an_old_epoch(directory):
 
 def test_attributes_omit_no_name_that_a_lost_epoch_created(directory):
     # The first epoch, since a later one also loses the values of the known names.
-    for path in directory.glob("data/*/*-5-1.segment"):
+    for path in directory.glob("data/*/*-5-1.*"):
         path.unlink()
     container = accept_loss(directory, "concurrent")
     for epoch in (2, 4):

@@ -1,6 +1,6 @@
 # Constructed names shared their data in a container from 0.2.0
 
-Status: open
+Status: fixed
 
 Known from [the design](../../design/object-ids.md). The model fixer `storage` constructed two ASCII names of 400 bytes with one XXH3 hash.
 
@@ -10,12 +10,15 @@ Known from [the design](../../design/object-ids.md). The model fixer `storage` c
   deleting it does nothing. If both exist, opening either fails, and deleting one marks the other's data as lost.
 - **Cost:** only in containers from 0.2.0 or earlier. A snapshot's first object, and an epoch's first creation or deletion, list all
   names, and so need every group to be readable. A clone has SHA-256 ids, and no such cost.
-- **Tests:** `check_name_with_the_id_of_an_object_does_not_change_it` and `check_objects_with_one_id_are_unreadable` in `test_upgrade.py`.
 
-## Still open
+## Final fix
+
+`epochstore upgrade` [rewrites](../../design/container-rewrite.md) such containers with SHA-256 ids, and clients refuse them until then. The index above is deleted.
+`check_names_with_one_old_id_are_independent` in `test_upgrade.py` runs the schedule below.
+
+## What the first fix left
 
 An `independent` epoch that deletes one name of a constructed pair erases the other, if an undecided epoch of another process creates that one.
-`test_deletion_spares_a_colliding_name_of_an_overlapping_epoch` is expected to fail.
 
 The model fixer `salvage` built a fix: deleting an absent name erases no data, and the seal aborts that epoch if the name exists by then.
 The test passed, but an ordinary pipelined job aborted, in which one process creates a name and another deletes it in the next epoch. That is

@@ -1,8 +1,9 @@
 # An upgrade from 0.2.0 accepts a restored log that names a released snapshot
 
-Status: open
+Status: limit
 
-- **Status: fixed in part.** The stored data allows no exact fix.
+- **A limit,** stated in [the manual](../../../docs/guides/upgrading.md): the stored data allows no exact fix. `epochstore upgrade` now makes the check below once,
+  and marks such an epoch as lost. It cannot do more, since it sees the same bytes.
 - **Found by** reading, and shown by the model tester `replay`.
 - **Symptom:** under 0.2.0, the coordinators' directories are copied, a named snapshot is deleted, and the servers aggregate. If
   the first start of a later version uses those copies, the snapshot exists again, and lacks what later epochs overwrote.
@@ -20,12 +21,11 @@ Status: open
 - **Cost:** an older epoch of 0.2.0 that really is empty cannot be listed, exported or rolled back to. A first version also refused one with
   only container attributes, which made stored data unavailable after a correct upgrade, as the model tester `tenancies` confirmed.
   A failed lookup in such an older epoch lists its names once, as a successful one already did.
-- **Open:** an epoch that keeps one object or container attribute still omits the overwritten ones. Its servers equal those of a correct upgrade in which later epochs
+- **Limit:** an epoch that keeps one object or container attribute still omits the overwritten ones. Its servers equal those of a correct upgrade in which later epochs
   created these objects, because a creation leaves no tombstone, and its catalog record equals that of a later write. The same error for that case would refuse
   every named snapshot after which an object was added.
 - **Rejected:** ending all older snapshots at the upgrade loses confirmed data in every correct upgrade. The log's entries name the groups of a commit,
   but only until the next Raft snapshot. A manifest that is newer than the log's last entry proves nothing, since aggregation can run for any time after a commit.
 - **Scope:** only all coordinators restored from a backup of 0.2.0 or earlier, before the servers have run a later version. The highest
   epoch is not affected; one that a lower `retain_count` released after the backup is.
-- **Tests:** `LegacyBackupTest.EpochWhoseObjectsWereAllOverwrittenReadsAsReleased` and `EpochWithOnlyAContainerAttributeIsReadable`.
-- **Expected to fail:** `LegacyBackupTest.KnownIssueEpochWithAnUnchangedObjectReadsAsReleased`.
+- **Tests:** `LegacyBackupTest.EpochWhoseObjectsWereAllOverwrittenCountsAsLost` and `EpochWithOnlyAContainerAttributeIsReadable`.

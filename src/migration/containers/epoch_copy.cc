@@ -210,18 +210,25 @@ class EpochCopier {
     co_return Status();
   }
 
-  Task<Status> copy_keys(client::WritableObject& object, const EpochView* base) {
-    Result<bool> is_reset = false;
+  // `is_reset` is shared by all ranges of the object, which have the same has_unknown_keys.
+  Task<Status> write_key_range(client::WritableObject& object, const KeyRange& next,
+                               const KeyRange& previous, bool& is_reset) {
+    if (!is_reset) {
+      const Result<bool> has_reset = co_await reset_unknown_keys(
+          object.id, list_data_groups(object.id, std::nullopt, group_count_), next, previous);
+      CO_RETURN_IF_ERROR(has_reset);
+      is_reset = *has_reset;
+    }
     const KeyRange no_keys;
-    const auto write_range = [&](const KeyRange& next, const KeyRange& previous) -> Task<Status> {
-      if (!*is_reset) {  // All ranges of an object have the same has_unknown_keys.
-        is_reset = co_await reset_unknown_keys(
-            object.id, list_data_groups(object.id, std::nullopt, group_count_), next, previous);
-        CO_RETURN_IF_ERROR(is_reset);
-      }
-      co_return co_await write_keys(object, std::nullopt, next, *is_reset ? no_keys : previous);
-    };
-    co_return co_await visit_key_ranges(source_, base, object.name, std::ref(write_range));
+    co_return co_await write_keys(object, std::nullopt, next, is_reset ? no_keys : previous);
+  }
+
+  Task<Status> copy_keys(client::WritableObject& object, const EpochView* base) {
+    bool is_reset = false;
+    co_return co_await visit_key_ranges(source_, base, object.name,
+                                        [&](const KeyRange& next, const KeyRange& previous) {
+                                          return write_key_range(object, next, previous, is_reset);
+                                        });
   }
 
   Task<Status> copy_attributes(std::string name, const EpochView* base) {

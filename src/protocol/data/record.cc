@@ -117,12 +117,6 @@ bool is_valid_record(const Record& record) {
   return false;
 }
 
-std::string encode_epoch_limit(EpochNumber last_epoch) {
-  std::string encoded;
-  append_fixed(encoded, last_epoch);
-  return encoded;
-}
-
 EpochNumber decode_epoch_limit(std::string_view epoch_limit) {
   return epoch_limit.empty() ? ~EpochNumber{0} : ByteReader(epoch_limit).read_fixed<EpochNumber>();
 }

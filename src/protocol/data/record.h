@@ -29,7 +29,7 @@ enum class RecordKind : uint8_t {
   kDeleteKey = 4,  // `key` is absent.
   // The erasing kinds do not compete by order key. They are filters that apply first, to the
   // records selected by is_erased_by().
-  kEraseKey = 5,     // Removes records of `key`; see CatalogValue and encode_epoch_limit().
+  kEraseKey = 5,     // Removes records of `key`; see CatalogValue and decode_epoch_limit().
   kEraseObject = 6,  // Removes records of every key of the object. `key` is empty.
   kTruncate = 7,     // Removes what lies outside a shape. `key` is empty; see encode_truncation().
   // These replace data of which no copy is left. They hide older records like kPunch, kDeleteKey
@@ -80,9 +80,8 @@ inline bool is_erased_by(const OrderKey& record, const OrderKey& range_tombstone
           record.sequence < range_tombstone.sequence);
 }
 
-// The optional region of a kEraseKey, which then spares the records of epochs above `last_epoch`.
-std::string encode_epoch_limit(EpochNumber last_epoch);
-// An empty `epoch_limit` includes every epoch.
+// Releases 0.3.0 to 0.8.0 gave some kEraseKey records a region: an epoch in 8 bytes, above which
+// they erase nothing. An empty `epoch_limit` includes every epoch.
 EpochNumber decode_epoch_limit(std::string_view epoch_limit);
 inline bool is_within_epoch_limit(std::string_view epoch_limit, EpochNumber epoch) {
   return epoch <= decode_epoch_limit(epoch_limit);
