@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "common/error.h"
+#include "runtime/network/tls_session.h"
 
 namespace epochstore {
 namespace {
@@ -36,6 +37,7 @@ void* run_body(void* body) {
   // fails. That use must not be a std::bad_alloc.
   [[maybe_unused]] const volatile int exception_count = std::uncaught_exceptions();
   (*std::unique_ptr<Callback<>>(static_cast<Callback<>*>(body)))();
+  TlsSession::release_thread_state();
   return nullptr;
 }
 

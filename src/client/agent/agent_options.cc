@@ -9,6 +9,7 @@
 #include "common/version.h"
 #include "config/key_file.h"
 #include "protocol/data/catalog.h"
+#include "runtime/network/protection.h"
 
 namespace epochstore::client {
 namespace {
@@ -40,6 +41,7 @@ std::string format_identity_fields(const Config& config, const AgentOptions& opt
       fmt::format("{} {} {} {} {} {} {:?} ", get_build_version(), get_format_fingerprint(),
                   ::geteuid(), options.job.job_key, config.credentials.cluster_id,
                   unreachable_timeout.count(), secret_path.native());
+  fields += fmt::format("{} {} ", config.credentials.is_network_trusted, is_loopback_encrypted());
   append_principal(fields, config.credentials.principal);
   return fields;
 }

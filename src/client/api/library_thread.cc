@@ -23,13 +23,13 @@ constexpr size_t kMinWriteBufferBytes = size_t{64} << 10;
 
 thread_local std::atomic<bool>* interrupt_flag = nullptr;
 
+std::atomic<uint64_t> process_fork_count = 0;
+// At load time, because a child could inherit the lock of a local static's initialization.
+[[maybe_unused]] const int fork_registration =
+    ::pthread_atfork(nullptr, nullptr, [] { ++process_fork_count; });
+
 // Cheaper than getpid() on every call.
-uint64_t get_fork_count() {
-  static std::atomic<uint64_t> fork_count = 0;
-  [[maybe_unused]] static const int registration =
-      ::pthread_atfork(nullptr, nullptr, [] { ++fork_count; });
-  return fork_count.load(std::memory_order_relaxed);
-}
+uint64_t get_fork_count() { return process_fork_count.load(std::memory_order_relaxed); }
 
 Status validate_options(const ClientOptions& options) {
   if (options.write_buffer_bytes < kMinWriteBufferBytes) {

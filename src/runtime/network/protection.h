@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <cstdlib>
+#include <string_view>
 
 namespace epochstore {
 
@@ -11,5 +13,11 @@ enum class Protection : uint8_t {
   kHeaders = 1,  // Both ends have trusted_network set, so payloads bypass TLS.
   kAll = 2,
 };
+
+// Whether this process treats loopback like any other network.
+inline bool is_loopback_encrypted() {
+  const char* value = std::getenv("EPOCHSTORE_ENCRYPT_LOOPBACK");
+  return value != nullptr && std::string_view(value) == "1";
+}
 
 }  // namespace epochstore

@@ -3,7 +3,6 @@
 #include <sys/epoll.h>
 
 #include <cerrno>
-#include <cstdlib>
 
 #include "common/error.h"
 #include "runtime/process_limits.h"
@@ -81,8 +80,7 @@ TcpNetwork::TcpNetwork(EventLoop& loop, KeyRing& key_ring, Metrics& metrics,
                        BufferPool& buffer_pool, bool is_library, uint64_t max_socket_count)
     : context_{loop, key_ring, metrics, buffer_pool} {
   context_.can_evict_initiators = is_library;
-  const char* encrypts_loopback = std::getenv("EPOCHSTORE_ENCRYPT_LOOPBACK");
-  context_.encrypts_loopback = encrypts_loopback && std::string_view(encrypts_loopback) == "1";
+  context_.encrypts_loopback = is_loopback_encrypted();
   max_socket_count_ = static_cast<double>(max_socket_count);
   if (is_library) return;
   const uint64_t limit = raise_descriptor_limit();

@@ -18,21 +18,20 @@ constexpr std::array<uint8_t, 2> kCipherId = {0x13, 0x01};
 constexpr const char* kCipherName = "TLS_AES_128_GCM_SHA256";
 constexpr size_t kMaxHandshakeOutputBytes = 2048;
 
-// OpenSSL takes process-wide locks in handshakes, and has no fork handlers. fork()
-// waits for this lock, so that its child never inherits one of those in the locked state.
+// OpenSSL takes process-wide locks in handshakes, after errors and at a thread's exit, and has no
+// fork handlers. fork() waits for this lock, so that its child never inherits one of those in the
+// locked state.
 class ForkGuard {
  public:
-  ForkGuard() {
-    static const int registration =
-        pthread_atfork([] { pthread_rwlock_wrlock(&lock); }, [] { pthread_rwlock_unlock(&lock); },
-                       [] { lock = PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP; });
-    EPOCHSTORE_CHECK(registration == 0);
-    pthread_rwlock_rdlock(&lock);
-  }
+  ForkGuard() { pthread_rwlock_rdlock(&lock); }
   ~ForkGuard() { pthread_rwlock_unlock(&lock); }
 
  private:
   static inline pthread_rwlock_t lock = PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP;
+  // At load time, because a fork() that has already begun would not run the handlers.
+  [[maybe_unused]] static inline const int registration =
+      pthread_atfork([] { pthread_rwlock_wrlock(&lock); }, [] { pthread_rwlock_unlock(&lock); },
+                     [] { lock = PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP; });
 };
 
 // Uses the library's memory reserve, like operator new, so that a process at its limit can connect.
@@ -174,9 +173,13 @@ TlsSession::~TlsSession() {
   SSL_free(ssl_);
 }
 
-Status TlsSession::check_result(int result, std::string_view operation) const {
-  if (result == 1 || SSL_get_error(ssl_, result) == SSL_ERROR_WANT_READ) return {};
-  return make_tls_error(operation);
+void TlsSession::release_thread_state() {
+  const ForkGuard guard;
+  OPENSSL_thread_stop();
+}
+
+bool TlsSession::has_failed(int result) const {
+  return result != 1 && SSL_get_error(ssl_, result) != SSL_ERROR_WANT_READ;
 }
 
 Result<bool> TlsSession::advance_handshake(std::string_view& input, std::string& output) {
@@ -189,7 +192,7 @@ Result<bool> TlsSession::advance_handshake(std::string_view& input, std::string&
   input_ = nullptr;
   output_ = nullptr;
   output.append(buffer.data(), free_space.data());
-  RETURN_IF_ERROR(check_result(result, "handshake"));
+  if (has_failed(result)) return make_tls_error("handshake");
   if (result != 1) return false;
   find_key_ = nullptr;
   if (SSL_session_reused(ssl_) == 1) return true;
@@ -197,15 +200,19 @@ Result<bool> TlsSession::advance_handshake(std::string_view& input, std::string&
 }
 
 Status TlsSession::encrypt_record(std::string_view plaintext, std::span<char>& output) {
-  if (++sent_record_count_ % record_count_per_key == 0 &&
-      SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) != 1) {
-    return make_tls_error("key update");
+  std::optional<ForkGuard> guard;  // All threads would contend for one per record.
+  if (++sent_record_count_ % record_count_per_key == 0) {
+    guard.emplace();
+    if (SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) != 1)
+      return make_tls_error("key update");
   }
   size_t byte_count = 0;
   output_ = &output;
   const int result = SSL_write_ex(ssl_, plaintext.data(), plaintext.size(), &byte_count);
   output_ = nullptr;
-  return result == 1 ? Status() : make_tls_error("encryption");
+  if (result == 1) return {};
+  if (!guard) guard.emplace();
+  return make_tls_error("encryption");
 }
 
 Result<size_t> TlsSession::decrypt_record(std::string_view& input, std::span<char> output) {
@@ -214,8 +221,9 @@ Result<size_t> TlsSession::decrypt_record(std::string_view& input, std::span<cha
   input_ = &input;
   const int result = SSL_read_ex(ssl_, output.data(), output.size(), &byte_count);
   input_ = nullptr;
-  RETURN_IF_ERROR(check_result(result, "decryption"));
-  return byte_count;
+  if (!has_failed(result)) return byte_count;
+  const ForkGuard guard;
+  return make_tls_error("decryption");
 }
 
 }  // namespace epochstore

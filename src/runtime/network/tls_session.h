@@ -28,6 +28,8 @@ class TlsSession {
   static Result<std::unique_ptr<TlsSession>> create_client(std::string identity, const Secret& key);
   static Result<std::unique_ptr<TlsSession>> create_server(KeyFinder find_key);
   ~TlsSession();
+  // Call last on each thread. OpenSSL's own cleanup at a thread's exit is not safe beside fork().
+  static void release_thread_state();
 
   // Consumes no byte of `input` beyond the handshake, and appends what the peer must receive, also
   // after an error. Returns whether the handshake is complete.
@@ -50,8 +52,8 @@ class TlsSession {
 
   TlsSession() = default;
   Status initialize();
-  // Returns an error unless the operation with `result` only lacks input.
-  Status check_result(int result, std::string_view operation) const;
+  // False if the operation with `result` only lacks input.
+  bool has_failed(int result) const;
 
   ssl_st* ssl_ = nullptr;
   std::string identity_;  // The client's.
