@@ -1,6 +1,8 @@
 """The client library inside programs that bring their own runtimes, allocators and limits."""
 
 import re
+import signal
+import subprocess
 import sys
 from pathlib import Path
 
@@ -57,3 +59,19 @@ def test_fortran_threadprivate_data_and_empty_sections(install_prefix, output_di
         "gfortran", source, "epochstore-fortran", install_prefix, output_directory, "-fopenmp"
     )
     assert run_command("prlimit", f"--stack={2**21}", program) == "checks passed\n"
+
+
+@pytest.mark.parametrize("scenario", ["closing_clients", "first_connection"])
+@pytest.mark.usefixtures("client")
+def test_child_connects_after_a_fork_during_another_connect(
+    install_prefix, output_directory, monkeypatch, scenario
+):
+    monkeypatch.setenv("EPOCHSTORE_AGENT", "off")
+    source = Path(__file__).parent / "fork_check.c"
+    program = compile_program(
+        "cc", source, "epochstore", install_prefix, output_directory, "-pthread"
+    )
+    result = subprocess.run([program, scenario], capture_output=True, text=True)
+    if f"signal {signal.SIGALRM:d}" in result.stderr:
+        raise ChildProcessError("epochstore_connect() hangs in a child")
+    assert result.returncode == 0, result.stderr

@@ -11,6 +11,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | open | [A full host budget was exceeded by one record per process](agent/host-budget-exceeded-by-one-record.md) |
 | fixed | [An aborted epoch blocked the other writers of a host budget](agent/aborted-epoch-blocks-host-budget.md) |
 | fixed | [A running job cannot start another agent after `coordinator replace`](agent/agent-cannot-restart-after-coordinator-replace.md) |
+| fixed | [A client without `trusted_network` sent plaintext through a shared agent](agent/agent-ignores-encryption-settings.md) |
 | fixed | [A value that the host budget refused in `update()` aborted the epoch](agent/budget-refusal-of-update-aborts-epoch.md) |
 | fixed | [Closing one client left its process without a share of the host budget](agent/closed-client-releases-process-share.md) |
 | fixed | [The host budget was exceeded, refused valid writes, or aborted the epoch](agent/host-budget-accounting.md) |
@@ -66,6 +67,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A limit on threads or epoll subscriptions ended the process](client/failed-thread-creation-aborts-process.md) |
 | fixed | [A finished future kept its client](client/finished-future-keeps-client.md) |
 | fixed | [A thread's first failed allocation ended the process](client/first-bad-alloc-ends-process.md) |
+| fixed | [`connect` hung in a forked child](client/forked-child-blocks-in-openssl.md) |
 | fixed | [Fortran's `queue_read` wrote to other memory than its target](client/fortran-queued-read-misses-target.md) |
 | fixed | [Fortran threads received each other's string lengths](client/fortran-threads-share-string-lengths.md) |
 | fixed | [The second checkpoint of a server outage stopped the model](client/lookup-timeout-stops-model.md) |

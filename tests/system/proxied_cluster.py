@@ -157,11 +157,23 @@ def downgrade_greetings(proxy, report):
     report["has_downgraded"] = result.returncode == 0
 
 
+def connect_without_trust(directory):
+    """Returns a client whose config lacks trusted_network, and one that started an agent before."""
+    os.environ["EPOCHSTORE_AGENT"] = "on"
+    trusting_client = epochstore.connect()
+    with trusting_client.create_container("trusting").open_epoch(1) as epoch:
+        epoch.require_key_value("table")["key"] = b"value"
+    config = (directory / "cluster.toml").read_text().replace("trusted_network = true\n", "")
+    (directory / "untrusted.toml").write_text(config)
+    return epochstore.connect(directory / "untrusted.toml"), trusting_client
+
+
 def main(directory, scenario):
     enter = create_node_namespace()
     proxy = Proxy()
-    start_nodes(directory, enter, is_trusted=scenario == "trusted")
-    container = epochstore.connect().create_container(CONTAINER_NAME)
+    start_nodes(directory, enter, is_trusted=scenario in ("trusted", "mixed"))
+    clients = connect_without_trust(directory) if scenario == "mixed" else [epochstore.connect()]
+    container = clients[0].create_container(CONTAINER_NAME)
     run_epoch(container, number := 1)
     report = {}
     if scenario == "alter":

@@ -36,6 +36,10 @@ def test_trusted_network_exposes_only_bulk_data(output_directory):
     assert report["has_seen_data"] and not report["has_seen_container_name"]
 
 
+def test_client_without_trusted_network_encrypts_beside_a_trusting_agent(output_directory):
+    assert not run_scenario(output_directory, "mixed")["has_seen_data"]
+
+
 @pytest.mark.parametrize("option", ["--defined-only", "--undefined-only"])
 def test_client_library_shares_no_openssl_symbol(option):
     symbols = run_command("nm", "--dynamic", option, BUILD_DIRECTORY / "lib/libepochstore.so")
