@@ -30,6 +30,13 @@ Only the last was built; the others were rejected by reasoning.
 - **Verification** reads both containers through one class, and so cannot find a misreading of the old format. The tests cover that: one compares
   with a model of what 0.2.0 wrote, and one with the answers of 0.8.0 itself to every read of 31 epochs, errors included.
 
+## Cost
+
+One run each, on a machine that other builds overloaded. Release 0.8.0 had added four epochs to a container of 0.2.0: an array of 260 MB with small overwrites,
+200,000 keys and 3,000 small arrays. The rewrite took 67 s, and 26 s of the command's CPU time. Probing empty values only after a listing has reported a loss
+made that 49 s and 20 s. The command makes one request at a time, and was not optimized further, since it runs once. One server's directory grew
+from 228 to 305 MB, measured a few seconds later; each overwrite copies whole blocks. The checksums of the large array and the keys equalled those of 0.8.0 in all four epochs.
+
 ## Wrong guesses
 
 - I expected a `kLostKeys` record to survive an earlier `kEraseObject` of its own rank and epoch. Without a key range it yields to any deletion of that epoch, so lost

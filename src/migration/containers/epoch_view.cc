@@ -71,15 +71,20 @@ Task<Result<KeyRange>> EpochView::list_range(ObjectId object, std::vector<GroupI
   KeyRange range;
   if (groups.empty()) co_return range;
   client::ReadTarget target = make_target(object);
-  target.may_omit_lost_keys = true;
   const ListOptions options{.start_key = start_key, .limit = kKeysPerRange, .include_values = true};
   auto page =
       co_await context_.dispatcher.call(client::list_key_page(context_, target, groups, options));
+  if (page.status().code() == ErrorCode::kDataLost) {
+    target.may_omit_lost_keys = true;
+    page =
+        co_await context_.dispatcher.call(client::list_key_page(context_, target, groups, options));
+  }
   CO_RETURN_IF_ERROR(page);
   range.next_key = std::move(page->next_start_key);
   for (auto& [key, value] : page->entries) {
     Result<bool> is_lost = false;
-    if (value.empty()) {  // The listing also shows a lost value as empty.
+    if (target.may_omit_lost_keys &&
+        value.empty()) {  // Such a listing shows a lost value as empty.
       const GroupId group = groups.size() == 1 ? groups[0] : get_group(object, key, group_count_);
       is_lost = is_data_lost(
           co_await client::check_value(context_, context_.dispatcher, target, group, key));
