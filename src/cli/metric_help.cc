@@ -39,6 +39,7 @@ constexpr std::pair<std::string_view, std::string_view> kHelpTexts[] = {
     {"container_quota_bytes", "The container's quota; infinite if it has none."},
     {"container_used_bytes", "One compressed copy of the retained epochs, as the quota counts it."},
     {"disk_written_bytes_total", "Bytes that the node has written to its disk."},
+    {"is_overloaded", "1 while so many servers report late that the leader waits longer for all."},
     {"longest_step_cpu_seconds", "CPU time of the costliest event loop step in 1 to 2 minutes."},
     {"longest_step_seconds", "Duration of the longest event loop step in 1 to 2 minutes."},
     {"network_keys", "Cluster keys that the node accepts: 2 during a rotation, otherwise 1."},

@@ -3,29 +3,21 @@
 #include <deque>
 
 #include "client/client_core.h"
-#include "coordinator/coordinator.h"
-#include "server/server.h"
+#include "scale/scale_cluster.h"
 #include "simulated_agent/agent_host.h"
-#include "simulated_runtime/simulation.h"
 
 namespace epochstore::simulation {
 namespace {
 
 using namespace std::chrono_literals;
-using Nodes = std::vector<SimulatedNode*>;
-
-constexpr double kBytesPerMegabit = 125'000;
-constexpr const char* kContainerName = "ocean";
 
 double convert_to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
 
-class ScaleScenario {
+class ScaleScenario : private ScaleCluster {
  public:
-  explicit ScaleScenario(const ScaleOptions& options)
-      : options_(options), simulation_(options.seed) {
-    if (options.log_level) simulation_.enable_logging(*options.log_level);
+  explicit ScaleScenario(const ScaleOptions& options) : ScaleCluster(options) {
     simulation_.get_network().set_frame_observer(
         [this](const Host& /*source*/, const Host& target, std::string_view header) {
           if (!leader_node_ || &target != &leader_node_->get_host()) return;
@@ -71,66 +63,6 @@ class ScaleScenario {
     std::unique_ptr<client::RankWriter> writer;
   };
   using RankStep = Task<Status> (ScaleScenario::*)(uint32_t);
-
-  Nodes add_nodes(std::string_view role, uint32_t count, uint32_t count_per_host,
-                  double host_mbit) {
-    const LinkOptions link_options{static_cast<uint64_t>(host_mbit * kBytesPerMegabit),
-                                   options_.queue_bytes};
-    Nodes nodes;
-    std::shared_ptr<SimulatedLink> link;
-    for (uint32_t index = 0; index < count; ++index) {
-      if (index % count_per_host == 0) link = std::make_shared<SimulatedLink>(link_options);
-      nodes.push_back(&simulation_.add_node(
-          fmt::format("{}-{}:{}", role, index / count_per_host, 7400 + index % count_per_host)));
-      nodes.back()->attach_link(link);
-    }
-    return nodes;
-  }
-
-  static std::string get_host_name(const SimulatedNode& node) {
-    return node.get_name().substr(0, node.get_name().find(':'));
-  }
-
-  Status start_cluster() {
-    coordinator_nodes_ =
-        add_nodes("coordinator", options_.coordinator_count, 1, options_.coordinator_mbit);
-    server_nodes_ = add_nodes("server", options_.server_count, options_.servers_per_host,
-                              options_.servers_per_host * options_.server_mbit);
-    cluster_.group_count =
-        options_.group_count != 0 ? options_.group_count : 10 * options_.server_count;
-    ProcessorCosts costs;
-    for (Duration* cost : {&costs.per_handshake, &costs.per_system_call, &costs.per_frame,
-                           &costs.per_copied_byte, &costs.per_parsed_byte}) {
-      *cost *= options_.cost_factor;
-    }
-    for (SimulatedNode* node : coordinator_nodes_) {
-      node->limit_processor(costs);
-      cluster_.coordinator_addresses.push_back(node->get_name());
-    }
-    for (SimulatedNode* node : server_nodes_) {
-      node->limit_processor({});
-      cluster_.initial_servers.push_back({node->get_name(), get_host_name(*node)});
-    }
-    for (uint32_t index = 0; SimulatedNode* const node : coordinator_nodes_) {
-      auto coordinator = simulation_.run_task(coordinator::Coordinator::start(
-          *node, node->get_disk(), {cluster_, index++, node->get_name()}));
-      RETURN_IF_ERROR(coordinator);
-      coordinators_.push_back(*std::move(coordinator));
-    }
-    for (uint32_t index = 0; SimulatedNode* const node : server_nodes_) {
-      auto server = simulation_.run_task(server::Server::start(
-          *node, node->get_disk(), {cluster_, ServerId(index++), node->get_name()}));
-      RETURN_IF_ERROR(server);
-      servers_.push_back(*std::move(server));
-    }
-    client::ClientCore administrator(simulation_.add_node("administrator"), cluster_, {});
-    RETURN_IF_ERROR(simulation_.run_task(administrator.create_container(kContainerName)));
-    simulation_.run_for(5s);
-    leader_node_ = *std::ranges::max_element(coordinator_nodes_, {}, [](SimulatedNode* node) {
-      return node->get_metrics().get_series("log_entries_total");
-    });
-    return {};
-  }
 
   std::shared_ptr<client::AgentConnector> make_connector(const SimulatedNode& process) {
     if (ranks_.size() % options_.processes_per_host == 0) {
@@ -285,16 +217,8 @@ class ScaleScenario {
     if (options_.fault == Fault::kIsolate) simulation_.isolate_node(target);
   }
 
-  const ScaleOptions options_;
-  Simulation simulation_;
-  ClusterDefinition cluster_;
-  Nodes coordinator_nodes_;
-  Nodes server_nodes_;
-  SimulatedNode* leader_node_ = nullptr;  // The first one.
   uint64_t leader_received_frame_count_ = 0;
   uint64_t leader_received_bytes_ = 0;
-  std::vector<std::unique_ptr<coordinator::Coordinator>> coordinators_;
-  std::vector<std::unique_ptr<server::Server>> servers_;
   std::deque<AgentHost> agent_hosts_;
   std::deque<Rank> ranks_;
   EpochNumber epoch_ = 1;

@@ -137,7 +137,7 @@ void CommitDriver::handle_tick(bool may_commit) {
   may_commit_ = may_commit;
   if (verifier_.is_log_current()) {
     replication_.handle_tick();
-    queue_.end_expired_slots(context_.get_time());
+    queue_.end_expired_slots(certifications_.size() / get_slot_count(), context_.get_time());
     admit_epochs();
   }
   context_.runtime.get_metrics().set_gauge("queued_seal_count",

@@ -1,5 +1,7 @@
 #include "coordinator/commit/seal_queue.h"
 
+#include <algorithm>
+
 namespace epochstore::coordinator {
 
 void SealQueue::erase_epoch(EpochId id) {
@@ -14,9 +16,11 @@ std::optional<EpochId> SealQueue::admit_epoch(size_t slot_count, Duration now) {
   return id;
 }
 
-void SealQueue::end_expired_slots(Duration now) {
-  std::erase_if(slot_start_times_,
-                [&](const auto& slot) { return now - slot.second >= slot_timeout_; });
+void SealQueue::end_expired_slots(size_t backlog_factor, Duration now) {
+  constexpr size_t kMaxBacklogFactor = 5;
+  const auto factor = static_cast<int>(std::clamp<size_t>(backlog_factor, 1, kMaxBacklogFactor));
+  const Duration timeout = factor * factor * slot_timeout_;
+  std::erase_if(slot_start_times_, [&](const auto& slot) { return now - slot.second >= timeout; });
 }
 
 }  // namespace epochstore::coordinator

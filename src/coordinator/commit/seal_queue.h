@@ -11,7 +11,8 @@ namespace epochstore::coordinator {
 
 // Admits finished epochs to certification, oldest first. Each one makes every server report on all
 // of its groups, so only a few hold a slot at a time. An epoch that waits for servers costs the
-// leader little, and must not block other containers, so its slot ends after a timeout.
+// leader little, and must not block other containers, so its slot ends after a timeout. That
+// grows with the epochs that are already undecided, or slow servers would get the whole queue.
 class SealQueue {
  public:
   explicit SealQueue(Duration slot_timeout) : slot_timeout_(slot_timeout) {}
@@ -21,7 +22,8 @@ class SealQueue {
   void erase_epoch(EpochId id);
   // Gives the oldest waiting epoch a slot, if fewer than `slot_count` are in use.
   std::optional<EpochId> admit_epoch(size_t slot_count, Duration now);
-  void end_expired_slots(Duration now);
+  // `backlog_factor` is the number of epochs in certification, divided by the slot count.
+  void end_expired_slots(size_t backlog_factor, Duration now);
 
   size_t get_waiting_count() const { return waiting_epochs_.size(); }
 

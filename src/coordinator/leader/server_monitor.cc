@@ -38,6 +38,8 @@ void ServerMonitor::handle_changes(const Changes& changes) {
 
 void ServerMonitor::handle_tick() {
   replicas_.handle_tick();
+  overload_.handle_tick(servers_.size(), context_.get_time());
+  context_.runtime.get_metrics().set_gauge("is_overloaded", is_overloaded());
   const std::vector<ServerId> previous_servers = std::exchange(suspected_servers_, {});
   size_t active_count = 0;
   size_t down_count = 0;
@@ -121,6 +123,8 @@ void ServerMonitor::record_report(ServerId id, const wire::ServerReport& report,
   Server& server = servers_[id];
   Session& session = *server.session;
   report_time_ = context_.get_time();
+  if (get_report_delay(id) >= context_.timeouts.overdue_report)
+    overload_.record_late_report(id, report_time_);
   server.max_report_delay.record_silence(get_report_delay(id), report_time_);
   server.contact_time = report_time_;
   server.due_time = report_time_ + context_.timeouts.idle_report_interval;
@@ -191,6 +195,9 @@ bool ServerMonitor::is_suspected(ServerId id) const {
   const Server& server = servers_[id];
   if (server.disk_failure_time) return true;
   const Duration delay = get_report_delay(id);
+  if (is_overloaded() && (server.session || !server.was_seen) &&
+      delay < context_.settings.lag_timeout)
+    return false;
   if (server.session) return delay >= server.max_report_delay.get_timeout();
   // A server needs time to find a new leader.
   return server.was_seen || delay >= context_.timeouts.server_registration;

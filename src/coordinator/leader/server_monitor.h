@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "coordinator/leader/leader_context.h"
+#include "coordinator/leader/overload_detector.h"
 #include "coordinator/leader/replica_tracker.h"
 #include "coordinator/leader/slow_server_detector.h"
 #include "coordinator/leader/space_monitor.h"
@@ -42,7 +43,8 @@ class ServerMonitor {
     return servers_[server].disk_failure_time.has_value();
   }
   // Its connection closed, its disk has failed, or its report is late by
-  // Timeouts::overdue_report; after a recent false alarm, by a multiple of that.
+  // Timeouts::overdue_report; after a recent false alarm, by a multiple of that; and while
+  // is_overloaded(), by lag_timeout.
   bool is_suspected(ServerId server) const;
   // In its current session.
   bool has_report(ServerId server) const {
@@ -59,9 +61,11 @@ class ServerMonitor {
   }
   // Then a shared cause, such as power or the leader's own network, is likelier than lost disks.
   bool is_majority_down() const { return is_majority_down_; }
-  // More than a tenth of the servers, and more than two, were suspected within lag_timeout.
+  bool is_overloaded() const { return overload_.is_overloaded(); }
+  // The cluster is overloaded, or more than a tenth of the servers, and more than two, were
+  // suspected within lag_timeout.
   bool is_suspicion_widespread() const {
-    return context_.get_time() < widespread_suspicion_end_time_;
+    return is_overloaded() || context_.get_time() < widespread_suspicion_end_time_;
   }
   Duration get_silence(ServerId server) const {
     return context_.get_time() - servers_[server].contact_time;
@@ -151,6 +155,7 @@ class ServerMonitor {
                            [this] { return context_.get_uptime_ms(); }};
   SpaceMonitor space_{context_, [this](ServerId server) { return is_up(server); }};
   SlowServerDetector slow_server_detector_{context_.settings.slow_server_timeout};
+  OverloadDetector overload_{context_.timeouts.overload_learner_delay};
   IdVector<ServerId, Server> servers_;
   std::vector<ServerId> suspected_servers_;
   Duration first_contact_time_{};  // The latest first contact of any server.

@@ -17,6 +17,7 @@ void ServerProber::handle_silence_report(ServerId server) {
 void ServerProber::handle_tick(Duration seal_wait) {
   const Duration heartbeat_interval = context_.settings.heartbeat_interval;
   for (const ServerId server : monitor_.get_server_ids()) {
+    if (monitor_.is_overloaded()) break;  // The heartbeats suffice for its longer timeout.
     if (monitor_.get_report_delay(server) >= heartbeat_interval) {
       // If a packet was lost, later ones make TCP resend it without a timeout.
       probe_server(server);
