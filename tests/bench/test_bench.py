@@ -315,5 +315,22 @@ class DriverTest(BenchTestCase):
             self.assertGreater(report["exchange_bytes_per_second"], 0)
 
 
+class EnsembleTest(BenchTestCase):
+    def test_jobs_commit_with_a_server_down_and_survive_a_failover(self):
+        process = self.start_command("ensemble", "--json", servers=5, jobs=6, idle_seconds=0.2)
+        output, errors = process.communicate(timeout=600)
+        self.assertEqual(process.returncode, 0, errors + output)
+        report = json.loads(output)
+        self.assertEqual(report["violation_count"], 0)
+        for name in ("checkpoint_seconds", "longest_step_cpu_seconds", "failover_seconds"):
+            self.assertGreater(report[name], 0, name)
+
+    def test_timeout_ends_the_run(self):
+        process = self.start_command("ensemble", servers=3, down_servers=2, timeout_seconds=3)
+        _, errors = process.communicate(timeout=600)
+        self.assertEqual(process.returncode, 2)
+        self.assertIn("--timeout-seconds 3", errors)
+
+
 if __name__ == "__main__":
     unittest.main()

@@ -3,6 +3,7 @@
 #include "agent/agent.h"
 #include "benchmarks/checkpoint/driver.h"
 #include "benchmarks/checkpoint/epochstore/deployment.h"
+#include "benchmarks/checkpoint/epochstore/ensemble.h"
 #include "benchmarks/checkpoint/link_roofline.h"
 #include "benchmarks/checkpoint/report.h"
 #include "benchmarks/checkpoint/roofline.h"
@@ -56,6 +57,10 @@ int run_main(int argument_count, char** arguments) {
       "checkpoint", "Write checkpoints beside readers, and verify them");
   add_workload_options(checkpoint, checkpoint_options);
   add_cluster_options(checkpoint, checkpoint_options);
+  EnsembleOptions ensemble_options;
+  CLI::App& ensemble = *application.add_subcommand(
+      "ensemble", "Checkpoint many jobs at once, and measure the leader");
+  add_ensemble_options(ensemble, ensemble_options);
   RooflineOptions roofline_options;
   add_roofline_options(*application.add_subcommand("roofline", "Measure the disk and the network"),
                        roofline_options);
@@ -65,6 +70,7 @@ int run_main(int argument_count, char** arguments) {
   sink.add_option("--listen", sink_address, "HOST:PORT")->required();
   CLI11_PARSE(application, argument_count, arguments);
   if (sink.parsed()) return print_error(run_link_sink(sink_address));
+  if (ensemble.parsed()) return run_ensemble_command(ensemble_options);
   return checkpoint.parsed() ? run_checkpoint_command(checkpoint_options)
                              : run_roofline_command(roofline_options);
 }
