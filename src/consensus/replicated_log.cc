@@ -312,6 +312,7 @@ class RaftLog final : public ReplicatedLog {
       if (is_timeout_due) {
         core_->handle_timeout();
         handle_core_output();
+        send_messages();  // A heartbeat must not wait for another loop iteration.
       }
       delay = std::min(delay, core_->get_time_to_timeout());
     }

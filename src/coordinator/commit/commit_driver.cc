@@ -145,9 +145,8 @@ void CommitDriver::handle_tick(bool may_commit) {
   deferral_planner_.handle_tick();
   for (auto& [container, certification] : certifications_) {
     certification.needs_all_repairs = true;
-    pending_containers_[container] = true;
+    schedule_evaluation(container);
   }
-  evaluate_pending_containers();
 }
 
 Duration CommitDriver::get_longest_wait() const {

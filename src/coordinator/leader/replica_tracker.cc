@@ -10,7 +10,7 @@ namespace {
 // A deferred third copy takes half of the epoch's duration on idle links, and 1.5 times it beside
 // the next epoch's writes.
 constexpr uint64_t kLateDurationFactor = 2;
-constexpr size_t kMaxTimedOutReplicasPerTick = size_t{1} << 16;
+constexpr size_t kMaxTimedOutReplicasPerTick = size_t{1} << 14;
 
 // `entries` ascend by group. Returns null unless one has `group` and `assignment`.
 auto* find_assigned(auto&& entries, GroupId group, uint64_t assignment) {
