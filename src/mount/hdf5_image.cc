@@ -235,7 +235,7 @@ class ImageWriter {
       if (type.is_string) {
         const std::vector<const char*> strings = split_strings(elements);
         write_attribute(owner, name, get_type(type), create_list_space(strings.size()),
-                        strings.data());
+                        static_cast<const void*>(strings.data()));
       } else if (type.data_type == DataType::kBytes) {
         write_text_attribute(owner, name, elements);
       } else {
@@ -269,7 +269,7 @@ class ImageWriter {
                                     H5P_DEFAULT));
     if (!variable.strings.empty()) {
       check_result(H5Dwrite(dataset, type, H5S_ALL, H5S_ALL, H5P_DEFAULT,
-                            split_strings(variable.strings).data()));
+                            static_cast<const void*>(split_strings(variable.strings).data())));
     }
     const std::vector<int> ids(variable.dimension_indexes.begin(),
                                variable.dimension_indexes.end());

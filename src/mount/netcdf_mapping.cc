@@ -288,8 +288,9 @@ class Mapper {
       const std::string subject = fmt::format("the attribute {:?} of {:?}", name, '/' + owner);
       std::ignore = try_definition(subject, [&] {
         auto attribute = map_attribute(name, value, get_member(layouts, name));
-        if (attribute.is_ok()) mapped.push_back(*std::move(attribute));
-        return attribute.status();
+        RETURN_IF_ERROR(attribute);
+        mapped.push_back(*std::move(attribute));
+        return Status();
       });
     };
     for (const auto& layout : layouts.items()) {
