@@ -7,7 +7,9 @@
 #include <sys/eventfd.h>
 
 #include <array>
+#include <chrono>
 #include <cstdlib>
+#include <optional>
 #include <set>
 
 #include "common/error.h"
@@ -17,7 +19,12 @@
 namespace epochstore::mount {
 namespace {
 
-constexpr size_t kRequestThreadCount = 32;
+using Clock = std::chrono::steady_clock;
+
+constexpr size_t kReadThreadCount = 32;
+// A signal to a reader ends only a read that has taken this long, since many programs do not expect
+// EINTR from a file. Without a reply, even SIGKILL would wait for unreachable servers.
+constexpr std::chrono::milliseconds kStalledReadDuration{1000};
 constexpr double kCacheSeconds = 1e9;  // Nothing ever changes.
 
 class SessionServer final : public FuseServer {
@@ -27,7 +34,8 @@ class SessionServer final : public FuseServer {
 
   ~SessionServer() override {
     ::eventfd_write(stop_event_.get(), 1);
-    threads_.clear();
+    request_thread_.reset();
+    read_threads_.reset();
     if (session_ == nullptr) return;
     fuse_session_unmount(session_);
     fuse_session_destroy(session_);
@@ -40,7 +48,7 @@ class SessionServer final : public FuseServer {
     operations.getattr = forward_request<&SessionServer::reply_to_getattr>;
     operations.readlink = forward_request<&SessionServer::reply_to_readlink>;
     operations.open = forward_request<&SessionServer::reply_to_open>;
-    operations.read = forward_request<&SessionServer::reply_to_read>;
+    operations.read = forward_request<&SessionServer::start_read>;
     operations.readdir = forward_request<&SessionServer::reply_to_readdir>;
     std::string program = "epochstore";
     std::string options = "-oro,nosuid,nodev,fsname=epochstore,subtype=epochstore";
@@ -57,10 +65,7 @@ class SessionServer final : public FuseServer {
     }
     // The kernel can withdraw a request between poll() and read().
     ::fcntl(fuse_session_fd(session_), F_SETFL, O_NONBLOCK);
-    while (threads_.size() < kRequestThreadCount) {
-      RETURN_IF_ERROR(threads_.emplace_back().start([this] { serve_requests(); }));
-    }
-    return {};
+    return request_thread_.emplace().start([this] { serve_requests(); });
   }
 
  private:
@@ -69,27 +74,35 @@ class SessionServer final : public FuseServer {
     (static_cast<SessionServer*>(fuse_req_userdata(request))->*kMethod)(request, arguments...);
   }
 
-  // Returns false once the server stops. fuse_session_loop_mt() stops only on a signal, and then
-  // cancels its threads.
-  bool receive_request(fuse_buf& buffer) {
-    const std::scoped_lock lock(receive_mutex_);
+  // fuse_session_loop() stops only on a signal, and has no timer.
+  void serve_requests() {
     std::array<pollfd, 2> events{
         {{stop_event_.get(), POLLIN}, {fuse_session_fd(session_), POLLIN}}};
+    fuse_buf buffer{};
     while (true) {
-      ::poll(events.data(), events.size(), -1);
-      if (events[0].revents != 0) return false;
+      ::poll(events.data(), events.size(), kStalledReadDuration.count());
+      if (events[0].revents != 0) break;
       const int result = fuse_session_receive_buf(session_, &buffer);
-      if (result > 0) return true;
-      if (result == -EAGAIN || result == -EINTR) continue;
-      ::eventfd_write(stop_event_.get(), 1);
-      on_unmount_();
+      if (result > 0) {
+        fuse_session_process_buf(session_, &buffer);
+      } else if (result != -EAGAIN && result != -EINTR) {
+        on_unmount_();
+        break;
+      }
+      end_interrupted_reads();
     }
+    std::free(buffer.mem);
   }
 
-  void serve_requests() {
-    fuse_buf buffer{};
-    while (receive_request(buffer)) fuse_session_process_buf(session_, &buffer);
-    std::free(buffer.mem);
+  void end_interrupted_reads() {
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(pending_reads_, [now = Clock::now()](const auto& entry) {
+      const auto& [request, start_time] = entry.second;
+      if (now - start_time < kStalledReadDuration || fuse_req_interrupted(request) == 0)
+        return false;
+      fuse_reply_err(request, EINTR);
+      return true;
+    });
   }
 
   struct stat describe_node(fuse_ino_t inode) const {
@@ -132,10 +145,23 @@ class SessionServer final : public FuseServer {
     fuse_reply_open(request, file);
   }
 
-  void reply_to_read(fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
-                     fuse_file_info* /*file*/) {
-    const auto buffers =
-        read_file(tree_.get_node(inode), static_cast<uint64_t>(offset), size, cache_);
+  void start_read(fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
+                  fuse_file_info* /*file*/) {
+    std::unique_lock lock(mutex_);
+    const uint64_t read_id = next_read_id_++;
+    pending_reads_[read_id] = {request, Clock::now()};
+    lock.unlock();
+    read_threads_->submit_job([=, this] {
+      const auto buffers =
+          read_file(tree_.get_node(inode), static_cast<uint64_t>(offset), size, cache_);
+      std::unique_lock reply_lock(mutex_);
+      if (pending_reads_.erase(read_id) == 0) return;
+      reply_lock.unlock();
+      reply_to_read(request, inode, buffers);
+    });
+  }
+
+  void reply_to_read(fuse_req_t request, fuse_ino_t inode, const Result<ReadBuffers>& buffers) {
     if (!buffers.is_ok()) {
       report_failed_read(inode, buffers.status());
       fuse_reply_err(request, EIO);
@@ -153,7 +179,7 @@ class SessionServer final : public FuseServer {
 
   // EIO does not name the cause. A reader can retry for ever, so each cause is reported once.
   void report_failed_read(fuse_ino_t inode, const Status& status) {
-    const std::scoped_lock lock(report_mutex_);
+    const std::scoped_lock lock(mutex_);
     if (!reported_errors_.emplace(inode, status.code()).second) return;
     warn_(fmt::format("cannot read {:?}: {}", tree_.get_path(inode), status.to_string()));
   }
@@ -187,10 +213,13 @@ class SessionServer final : public FuseServer {
   const ScopedDescriptor stop_event_{::eventfd(0, EFD_CLOEXEC)};
   ReadCache cache_;
   fuse_session* session_ = nullptr;
-  std::mutex receive_mutex_;  // Lets one thread at a time wait for a request.
-  std::mutex report_mutex_;
-  std::set<std::pair<fuse_ino_t, ErrorCode>> reported_errors_;  // Guarded by report_mutex_.
-  std::deque<Thread> threads_;
+  std::mutex mutex_;  // Guards the next three members.
+  uint64_t next_read_id_ = 0;
+  // Whoever removes a read replies to it.
+  std::map<uint64_t, std::pair<fuse_req_t, Clock::time_point>> pending_reads_;
+  std::set<std::pair<fuse_ino_t, ErrorCode>> reported_errors_;
+  std::unique_ptr<ThreadPool> read_threads_ = std::make_unique<ThreadPool>(kReadThreadCount);
+  std::optional<Thread> request_thread_;
 };
 
 }  // namespace

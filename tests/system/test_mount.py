@@ -200,6 +200,21 @@ def test_signal_ends_a_mount_whose_read_waits_for_the_servers(ocean, directory):
     assert not is_mounted(directory) and list_pins(ocean) == []
 
 
+def test_reader_that_waits_for_the_servers_can_be_killed(ocean, directory):
+    expected = make_field(commit_fields(ocean))
+    with mount_snapshot("ocean", directory) as mount:
+        path = mount.path / "arrays.nc"
+        with pause_nodes("server"), contextlib.ExitStack() as stack:
+            command = "dd", f"if={path}", "of=/dev/null", "bs=8M"
+            # There are more readers than the mount has threads.
+            readers = [stack.enter_context(start_process(*command)) for _ in range(40)]
+            time.sleep(1)
+            for reader in readers:
+                reader.kill()
+            assert [reader.wait(20) for reader in readers] == [-signal.SIGKILL] * len(readers)
+        assert_array_equal(read_with_xarray(path, "temperature"), expected)
+
+
 def test_many_small_variables(container, directory):
     with container.open_epoch(1) as epoch:
         for index in range(5000):
