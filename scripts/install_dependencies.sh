@@ -174,7 +174,7 @@ build_openssl() (
   CC=clang-19 ./Configure --prefix="$PWD/root" --libdir=lib --with-rand-seed=getrandom -fPIC \
     -ffunction-sections -fdata-sections "${openssl_omitted_features[@]/#/no-}" >/dev/null
   make --silent --jobs "$(nproc)" install_dev &>make.log || exit_with_error "$(tail make.log)"
-  rm -rf "$1/usr"
+  rm -rf "${1:?}/usr"
   mv root "$1/usr"
 )
 
