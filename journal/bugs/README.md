@@ -38,6 +38,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [An interrupted rollback made every later increment of its client abort](archives/interrupted-rollback-blocks-later-epochs.md) |
 | fixed | [An interrupted rollback kept owning the container](archives/interrupted-rollback-keeps-ownership.md) |
 | fixed | [A suspended rollback kept another run's objects](archives/paused-rollback-keeps-foreign-objects.md) |
+| fixed | [During a server outage, a reader of the mount survived SIGKILL for a minute](archives/reader-of-mount-cannot-be-killed.md) |
 | fixed | [A repeated export completed an archive that another of its processes had found damaged](archives/repeated-export-republishes-damage.md) |
 | fixed | [A signal interrupted only one thread of a copy](archives/signal-interrupts-one-copy-thread.md) |
 | fixed | [The simulator's rollback planned its copy inside the open epoch](archives/simulated-rollback-plans-in-open-epoch.md) |
@@ -150,6 +151,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 |---|---|
 | open | [The engine and the exports disagreed on missing values and packing](datasets/exports-decoded-differently.md) |
 | limit | [Times depended on the Dask chunks of a read](datasets/chunked-read-truncates-times.md) |
+| limit | [The netCDF4 package misreads a variable whose dimension is hidden by one of its group](datasets/netcdf4-misreads-hidden-dimension.md) |
 | fixed | [An assignment stored masked elements as data](datasets/assignment-drops-masks.md) |
 | fixed | [Time bounds got the units of another NetCDF group](datasets/bounds-inherit-from-another-group.md) |
 | fixed | [xarray could not open the NetCDF export of masked complex numbers](datasets/complex-marker-prevents-open.md) |
