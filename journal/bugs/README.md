@@ -118,6 +118,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| open | [Epochs behind a paused writer delay the commits of other containers](coordinators/blocked-epochs-take-seal-slots.md) |
 | open | [A saturated leader suspects a few live servers](coordinators/saturated-leader-suspects-live-servers.md) |
 | limit | [An inherited commit blocked readers while a drive hung](coordinators/inherited-commit-blocks-readers.md) |
 | fixed | [A command reported a missing leader while servers were down](coordinators/command-timeout-blames-coordinators.md) |
