@@ -23,6 +23,8 @@ nanobind_add_module(python_core NB_SUPPRESS_WARNINGS NOMINSIZE ${abi_option}
                     ../../src/archive/elements.cc ../../src/archive/netcdf_attributes.cc
                     ../../src/common/memory_reserve.cc)
 target_include_directories(python_core PRIVATE ${PROJECT_SOURCE_DIR}/src)
+set_property(SOURCE native/module.cc PROPERTY
+             COMPILE_DEFINITIONS EPOCHSTORE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(python_core PRIVATE epochstore_shared)
 # Loading the system's libstdc++ would break packages imported later that need a newer one.
 epochstore_link_static_runtime(python_core)
@@ -43,11 +45,12 @@ endif()
 # the metadata through which xarray finds the back end.
 set(site_directory ${PROJECT_BINARY_DIR}/python)
 set_target_properties(python_core PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${site_directory}/epochstore)
-file(MAKE_DIRECTORY ${site_directory}/epochstore)
-file(GLOB sources CONFIGURE_DEPENDS epochstore/*.py epochstore/*.pyi epochstore/py.typed)
+file(GLOB_RECURSE sources RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} CONFIGURE_DEPENDS
+     epochstore/*.py epochstore/*.pyi epochstore/py.typed)
 foreach(source IN LISTS sources)
-  cmake_path(GET source FILENAME name)
-  file(CREATE_LINK ${source} ${site_directory}/epochstore/${name} SYMBOLIC)
+  cmake_path(GET source PARENT_PATH directory)
+  file(MAKE_DIRECTORY ${site_directory}/${directory})
+  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR}/${source} ${site_directory}/${source} SYMBOLIC)
 endforeach()
 file(WRITE ${site_directory}/epochstore.dist-info/METADATA
   "Metadata-Version: 2.1\nName: epochstore\nVersion: ${PROJECT_VERSION}\n")

@@ -21,7 +21,7 @@ from harness import (
 from test_xarray import start_dask_cluster
 
 import epochstore
-from epochstore import _distributed_writer
+from epochstore._xarray import distributed_writer
 from epochstore.dataset import write_dataset
 
 TIMEOUT_SECONDS = 120
@@ -169,10 +169,10 @@ def test_commit_changes_the_dask_token(container, is_async):
 def test_killed_caller_leaves_no_epoch_handle_on_a_worker(container, dask_client):
     source = f"""
         import dask.array, distributed, xarray
-        from epochstore import _distributed_writer
+        from epochstore._xarray import distributed_writer
         from epochstore.dataset import write_dataset
 
-        _distributed_writer._Attempt._compute_blocks = lambda *_: input("joined\\n")
+        distributed_writer._Attempt._compute_blocks = lambda *_: input("joined\\n")
         with distributed.Client({dask_client.scheduler.address!r}):
             write_dataset(container, xarray.Dataset(dict(sst=("x", dask.array.arange(10)))))
     """
@@ -186,6 +186,6 @@ def test_killed_caller_leaves_no_epoch_handle_on_a_worker(container, dask_client
     wait_until(lambda: list_clients() == client_ids)
     container.take_over(force=True).snapshot.release()  # Aborts the epoch of `caller`.
     write_lazy_dataset(container)
-    rank_counts = dask_client.run(lambda: len(_distributed_writer._worker_ranks))
+    rank_counts = dask_client.run(lambda: len(distributed_writer._worker_ranks))
     if any(rank_counts.values()):
         pytest.fail(f"rank_counts is {rank_counts}; expected 0 for each worker")

@@ -157,7 +157,7 @@ def test_missing_time_beside_a_late_date_is_kept(container):
 def test_late_date_inside_a_large_variable_is_an_error(container, monkeypatch):
     values = np.array(["2040", "2300", "2080"], "M8[s]")
     write_dataset(container, xarray.Dataset({"onset": ("x", values)}))
-    monkeypatch.setattr("epochstore._time_decoding._MAX_SCANNED_ELEMENT_COUNT", 2)
+    monkeypatch.setattr("epochstore._schema.time_decoding._MAX_SCANNED_ELEMENT_COUNT", 2)
     with pytest.raises(epochstore.InvalidArgumentError, match="'onset'.*use_cftime"):
         xarray.load_dataset(container, chunks=1)
     coder = xarray.coders.CFDatetimeCoder(use_cftime=True)

@@ -11,7 +11,7 @@ from test_zarr_decoding import load_export
 
 import epochstore
 from epochstore import InvalidArgumentError
-from epochstore._schema import Variable
+from epochstore._schema.model import Variable
 from epochstore.dataset import export_netcdf, import_netcdf, write_dataset
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning", "ignore::UserWarning")

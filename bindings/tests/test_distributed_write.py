@@ -13,7 +13,7 @@ from test_xarray import commit_dataset, make_dataset, start_dask_cluster
 from xarray.testing import assert_identical
 
 import epochstore
-from epochstore import _distributed_writer
+from epochstore._xarray import distributed_writer
 from epochstore.dataset import write_dataset
 
 VALUES = np.random.default_rng(2).random((8, 1000))
@@ -32,7 +32,7 @@ def dask_client(dask_cluster, container):
     dask_cluster.wait_for_workers(2)
     write_dataset(container, PREVIOUS)
     yield dask_cluster
-    assert not any(dask_cluster.run(lambda: len(_distributed_writer._worker_ranks)).values())
+    assert not any(dask_cluster.run(lambda: len(distributed_writer._worker_ranks)).values())
 
 
 def load_dataset(container):
@@ -65,9 +65,9 @@ def make_single_fault(output_directory, inject_fault):
 
 def patch_computation(monkeypatch, replacement):
     """`replacement` runs while all ranks are open, and receives a function that runs all tasks."""
-    compute_blocks = _distributed_writer._Attempt._compute_blocks
+    compute_blocks = distributed_writer._Attempt._compute_blocks
     monkeypatch.setattr(
-        _distributed_writer._Attempt,
+        distributed_writer._Attempt,
         "_compute_blocks",
         lambda *arguments: replacement(lambda: compute_blocks(*arguments)),
     )

@@ -16,7 +16,7 @@ from hypothesis.extra import numpy as numpy_strategies
 from numpy.testing import assert_array_equal
 
 import epochstore
-from epochstore import _libnetcdf
+from epochstore._netcdf import libnetcdf
 from epochstore.dataset import export_netcdf, import_netcdf
 
 CLASSIC_DTYPES = ["f4", "f8", "i1", "i2", "i4", "S1"]
@@ -106,8 +106,8 @@ def describe_attributes(owner):
     return [
         (
             name,
-            _libnetcdf.query_int("nc_inq_atttype", *ids, name),
-            _libnetcdf.query_size("nc_inq_attlen", *ids, name),
+            libnetcdf.query_int("nc_inq_atttype", *ids, name),
+            libnetcdf.query_size("nc_inq_attlen", *ids, name),
             np.asarray(owner.getncattr(name, encoding="latin-1")).tobytes(),
         )
         for name in owner.ncattrs()

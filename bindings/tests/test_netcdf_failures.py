@@ -13,7 +13,8 @@ from harness import make_python_command, run_command
 from numpy.testing import assert_array_equal
 
 import epochstore
-from epochstore import _netcdf_reader, _netcdf_writer
+from epochstore._netcdf import reader as netcdf_reader
+from epochstore._netcdf import writer as netcdf_writer
 from epochstore.dataset import export_netcdf, import_netcdf, write_dataset
 
 
@@ -78,7 +79,7 @@ def test_variable_above_the_classic_limit_selects_netcdf4(container, output_dire
     with container.open_epoch(1) as epoch:
         import_netcdf(epoch, path)
         epoch.require_array("temperature", (270, 1000, 1000))
-    monkeypatch.setattr(_netcdf_writer, "list_slabs", lambda *_: [])  # Saves 2 GB of values.
+    monkeypatch.setattr(netcdf_writer, "list_slabs", lambda *_: [])  # Saves 2 GB of values.
     export_netcdf(container.acquire_snapshot(), path)
     with netCDF4.Dataset(path) as file:
         assert (file.file_format, file["temperature"].shape) == ("NETCDF4", (270, 1000, 1000))
@@ -88,7 +89,7 @@ def test_file_that_is_truncated_during_the_import_aborts_the_epoch(
     container, output_directory, monkeypatch
 ):
     path = write_classic_file(output_directory / "ocean.nc")
-    monkeypatch.setattr(_netcdf_reader, "check_classic_file_size", lambda _: os.truncate(path, 0))
+    monkeypatch.setattr(netcdf_reader, "check_classic_file_size", lambda _: os.truncate(path, 0))
     with (
         pytest.raises(epochstore.EpochAbortedError),
         container.open_epoch(1) as epoch,

@@ -40,7 +40,7 @@ def test_chunks_keep_the_resolution(container, monkeypatch, attributes, dtype):
         with xarray.open_dataset(container, chunks=chunks, decode_times=coder) as actual:
             assert_array_equal(actual["onset"].values, expected)
             assert actual["onset"].dtype == expected.dtype
-    monkeypatch.setattr("epochstore._time_decoding._MAX_SCANNED_ELEMENT_COUNT", 2)
+    monkeypatch.setattr("epochstore._schema.time_decoding._MAX_SCANNED_ELEMENT_COUNT", 2)
     with pytest.raises(epochstore.InvalidArgumentError, match="'onset'.*time_unit='ms'"):
         xarray.load_dataset(container, chunks=1, decode_times=coder)
 

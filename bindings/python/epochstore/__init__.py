@@ -3,6 +3,7 @@
 The xarray functions are in `epochstore.dataset`.
 """
 
+from . import _core
 from .checkpointer import Checkpoint, Checkpointer, CheckpointOutcome
 from .client import Client, Container, Takeover, connect
 from .errors import (
@@ -28,6 +29,8 @@ from .errors import (
 from .reader import ArrayReader, KeyValueReader, ObjectInfo, Snapshot
 from .retention import AgeRule, Quota, RetainedEpoch, RetentionPolicy
 from .writer import ArrayWriter, AttributeWriter, CommitResult, Epoch, KeyValueWriter
+
+__version__ = _core.VERSION
 
 __all__ = [
     "AgeRule",

@@ -11,6 +11,7 @@ Selection: TypeAlias = BasicIndex | NDArray[np.uint64]
 # (data_type, element_bytes, shape, chunk_shape, fill_value, dimension_names, compression)
 ArraySpec: TypeAlias = tuple[int, int, list[int], list[int], bytes, list[str], bool]
 
+VERSION: str
 MAX_NAME_BYTES: int
 MAX_KEY_BYTES: int
 MAX_VALUE_BYTES: int

@@ -13,13 +13,11 @@ import time
 import weakref
 from collections.abc import Callable
 from types import NoneType
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from . import _core
+from ._container_handle import ContainerHandle
 from .errors import Error, NotFoundError, SnapshotReleasedError
-
-if TYPE_CHECKING:
-    from .client import Container
 
 _LEASE_SECONDS = 600.0
 _RENEWAL_INTERVAL_SECONDS = 120.0
@@ -29,7 +27,7 @@ class Lease:
     """One process's reference to a lease. With the user's `time_to_live`, it is not renewed."""
 
     def __init__(
-        self, container: "Container", lease_id: int, epoch: int, time_to_live: float | None
+        self, container: ContainerHandle, lease_id: int, epoch: int, time_to_live: float | None
     ) -> None:
         self.has_ended = False
         self._id = lease_id
@@ -67,7 +65,7 @@ class LeaseSource:
     """Stands for the lease in the original snapshot, and takes it when it is pickled."""
 
     def __init__(
-        self, container: "Container", snapshot: _core.Snapshot, time_to_live: float | None
+        self, container: ContainerHandle, snapshot: _core.Snapshot, time_to_live: float | None
     ) -> None:
         self._container = container
         self._snapshot = snapshot
@@ -101,7 +99,7 @@ _renewal_thread_lock = threading.Lock()  # Held while that thread runs.
 
 
 def _require_lease(
-    container: "Container", lease_id: int, epoch: int, time_to_live: float | None
+    container: ContainerHandle, lease_id: int, epoch: int, time_to_live: float | None
 ) -> Lease:
     if _renewal_thread_lock.acquire(blocking=False) and not _start_thread(
         _run_renewals, is_daemon=True

@@ -2,15 +2,13 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
-from typing import TYPE_CHECKING, NamedTuple, Self
+from typing import NamedTuple, Self
 
 from . import _core
+from ._container_handle import ContainerHandle
 from .errors import InvalidArgumentError
 from .reader import Snapshot
 from .writer import Epoch
-
-if TYPE_CHECKING:
-    from .client import Container
 
 
 class CheckpointOutcome(NamedTuple):
@@ -28,7 +26,7 @@ class Checkpoint(Epoch):
 
     def __init__(
         self,
-        container: "Container",
+        container: ContainerHandle,
         number: int,
         handle: _core.Epoch,
         is_full: bool,
@@ -51,7 +49,7 @@ class Checkpointer:
     """
 
     def __init__(
-        self, container: "Container", handle: _core.Checkpointer, writer_count: int
+        self, container: ContainerHandle, handle: _core.Checkpointer, writer_count: int
     ) -> None:
         self.restart_epoch = handle.get_restart_epoch()
         """The epoch to restart from, or 0 if the container has none."""

@@ -11,6 +11,7 @@ from typing import Any, Literal, NamedTuple, Self
 
 from . import _core
 from ._commit_future import mark_awaited_failures
+from ._container_handle import ContainerHandle
 from ._conversion import check_optional_unsigned, check_unsigned
 from ._lazy_handle import HandleOwner
 from .checkpointer import Checkpointer
@@ -37,17 +38,15 @@ def _unpack_communicator(
     return communicator.rank, communicator.size, functools.partial(reduce_max, communicator)
 
 
-class Container(HandleOwner[_core.Container]):
+class Container(ContainerHandle):
     """The unit of atomicity: named objects and one sequence of epochs."""
 
     def __init__(
         self, client: "Client", name: str, identity: str, handle: _core.Container | None = None
     ) -> None:
-        super().__init__(handle or functools.partial(client._reopen_container, name, identity))
-        self.name = name
+        source = handle or functools.partial(client._reopen_container, name, identity)
+        super().__init__(source, name, identity, client._key.cluster_identity)
         self._client = client
-        self._identity = identity
-        self._cluster_identity = client._key.cluster_identity
         self._pickled_epoch = 0  # The observed epoch of the container that this is a copy of.
 
     def start_checkpointer(
@@ -266,10 +265,6 @@ class Container(HandleOwner[_core.Container]):
 
     def __repr__(self) -> str:
         return f"<epochstore.Container {self.name!r}>"
-
-    def _borrow_handle(self, epoch: int) -> _core.Snapshot:
-        """For the library's own reads, which do not tell a replaced run about later commits."""
-        return self._handle.create_separate_handle().open_unpinned_snapshot(epoch)
 
     def _get_observed_epoch(self) -> int:
         native_epoch = self._handle.get_observed_epoch() if self._has_handle() else 0

@@ -14,10 +14,10 @@ from typing import Any, overload
 
 import xarray
 
-from ._cf_encoding import encode_dataset
-from ._dataset_commit import DatasetCommit
-from ._schema import Schema, read_snapshot_schema
-from ._schema_writer import write_schema
+from ._schema.model import Schema, read_snapshot_schema
+from ._schema.writer import write_schema
+from ._xarray.cf_encoding import encode_dataset
+from ._xarray.dataset_commit import DatasetCommit
 from .client import Container
 from .errors import ConflictError, InvalidArgumentError
 from .reader import Snapshot
@@ -76,7 +76,7 @@ def write_dataset(
 
 def _commit_schema(commit: DatasetCommit) -> CommitResult:
     if dask_client := _find_dask_client(commit.schema):
-        from ._distributed_writer import commit_from_workers
+        from ._xarray.distributed_writer import commit_from_workers
 
         return commit_from_workers(commit, dask_client)
     with commit.open_epoch(writer_count=1) as epoch:
@@ -101,7 +101,7 @@ def import_netcdf(epoch: Epoch, path: str | os.PathLike[str]) -> None:
 
     Each variable replaces the object of its name; `sst` in the group `/ocean` is `ocean/sst`.
     """
-    from ._netcdf_reader import open_netcdf  # write_dataset() works without the netCDF4 package.
+    from ._netcdf.reader import open_netcdf  # write_dataset() works without the netCDF4 package.
 
     path = _resolve_path(path)
     version = _read_file_version(path)
@@ -130,7 +130,7 @@ def export_netcdf(
 
     An existing file is replaced only once the new one is complete.
     """
-    from ._netcdf_writer import write_netcdf
+    from ._netcdf.writer import write_netcdf
 
     schema = read_snapshot_schema(snapshot, drop_variables, is_for_xarray=False)
     with _replace_file(_resolve_path(path)) as temporary_path:

@@ -4,22 +4,20 @@ import uuid
 from collections.abc import Callable, ItemsView, Iterable, Iterator, Mapping, ValuesView
 from functools import cached_property, partial
 from types import MappingProxyType
-from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn, Self, TypeVar
+from typing import Any, NamedTuple, NoReturn, Self, TypeVar
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from . import _core
 from ._array import ArrayDescription
+from ._container_handle import ContainerHandle
 from ._conversion import RESERVED_PREFIX, decode_attribute, decode_key, encode_key, encode_keys
 from ._indexing import AdvancedIndex, list_parts, parse_index
 from ._lazy_handle import HandleOwner
 from ._lease import Lease, LeaseSource
 from ._lifetime import CLEANUP_TIMEOUT_SECONDS, register_handle, run_cleanup
 from .errors import InvalidArgumentError, NotFoundError, SnapshotReleasedError
-
-if TYPE_CHECKING:
-    from .client import Container
 
 _Entry = TypeVar("_Entry")
 
@@ -197,7 +195,7 @@ class Snapshot(HandleOwner[_core.Snapshot]):
 
     def __init__(
         self,
-        container: "Container",
+        container: ContainerHandle,
         source: _core.Snapshot | int,
         time_to_live: float | None = None,
     ) -> None:
@@ -324,9 +322,9 @@ class Snapshot(HandleOwner[_core.Snapshot]):
         """A snapshot has no Python-level lock."""
 
 
-def _reopen_snapshot(container: "Container", epoch: int) -> _core.Snapshot:
+def _reopen_snapshot(container: ContainerHandle, epoch: int) -> _core.Snapshot:
     try:
-        return container._borrow_handle(epoch)
+        return container._open_unpinned_snapshot(epoch)
     except NotFoundError as error:  # From a read, this would mean that the item is absent.
         raise SnapshotReleasedError(f"epoch {epoch} is not retained: {error}") from None
 

@@ -18,6 +18,7 @@ from ._array import ArrayDescription
 from ._casting import cast_scalar, cast_values, is_missing_value_marker
 from ._commit_future import CommitFuture
 from ._commit_future import CommitResult as CommitResult
+from ._container_handle import ContainerHandle
 from ._conversion import (
     ShapeLike,
     check_pair,
@@ -36,7 +37,6 @@ from .errors import InvalidArgumentError, TimeoutError
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
 
-    from .client import Container
 
 _Result = TypeVar("_Result")
 
@@ -249,7 +249,7 @@ class Epoch:
     """
 
     def __init__(
-        self, container: "Container", number: int, handle: _core.Epoch, writer_count: int
+        self, container: ContainerHandle, number: int, handle: _core.Epoch, writer_count: int
     ) -> None:
         self._container = container
         self.number = number

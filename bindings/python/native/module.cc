@@ -659,6 +659,7 @@ void bind_client(nb::module_& module) {
 NB_MODULE(_core, module) {
   // Handles that daemon threads or other modules keep until exit are not leaks.
   nb::set_leak_warnings(false);
+  module.attr("VERSION") = EPOCHSTORE_VERSION;
   bind_limits(module);
   bind_index(module);
   bind_dataset_rules(module);

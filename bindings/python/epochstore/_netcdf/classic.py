@@ -7,8 +7,8 @@ import math
 import os
 from typing import BinaryIO
 
-from ._libnetcdf import ATOMIC_DTYPES
-from .errors import InvalidArgumentError
+from ..errors import InvalidArgumentError
+from .libnetcdf import ATOMIC_DTYPES
 
 
 def check_classic_file_size(path: str) -> None:

@@ -16,9 +16,9 @@ from typing import Any, NamedTuple, NotRequired, TypeAlias, TypedDict
 import numpy as np
 from numpy.typing import NDArray
 
-from . import _core
-from ._conversion import RESERVED_PREFIX, decode_attribute, encode_attribute, encode_dtype
-from .reader import ArrayReader, Snapshot
+from .. import _core
+from .._conversion import RESERVED_PREFIX, decode_attribute, encode_attribute, encode_dtype
+from ..reader import ArrayReader, Snapshot
 
 Slab: TypeAlias = tuple[slice, ...]
 

@@ -9,10 +9,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from . import _libnetcdf as nc
-from ._conversion import decode_text, describe_attribute
-from ._schema import join_path, list_slabs
-from .errors import ConflictError, InvalidArgumentError
+from .._conversion import decode_text, describe_attribute
+from .._schema.model import join_path, list_slabs
+from ..errors import ConflictError, InvalidArgumentError
+from . import libnetcdf as nc
 
 Handle = ctypes.c_int64
 _DEFAULTS = Handle(0)

@@ -11,11 +11,11 @@ from typing import Any
 import numpy as np
 from xarray.coding.times import decode_cf_datetime
 
-from ._casting import check_exact_masking
-from ._schema import MISSING_VALUE_ATTRIBUTES, Schema, Variable
-from ._time_bounds import find_bounds_parents
-from ._time_decoding import NETCDF_INTEGER_FILL_VALUES, TIME_KEYS, decode_values, is_date_unit
-from .errors import InvalidArgumentError
+from .._casting import check_exact_masking
+from ..errors import InvalidArgumentError
+from .model import MISSING_VALUE_ATTRIBUTES, Schema, Variable
+from .time_bounds import find_bounds_parents
+from .time_decoding import NETCDF_INTEGER_FILL_VALUES, TIME_KEYS, decode_values, is_date_unit
 
 # These let the import undo the changes. The first lists the attributes that bounds had inherited.
 _OVERRIDE_ATTRIBUTE = "_epochstore_overrides"

@@ -11,17 +11,17 @@ from numpy.typing import NDArray
 from xarray import conventions
 from xarray.core.common import contains_cftime_datetimes
 
-from ._casting import cast_scalar
-from ._conversion import check_name, describe_attribute, encode_text
-from ._dimensions import make_unique_name
-from ._schema import MASK_AND_SCALE_ATTRIBUTES, Schema, Variable, VariableLayout, list_slabs
-from ._time_bounds import (
+from .._casting import cast_scalar
+from .._conversion import check_name, describe_attribute, encode_text
+from .._dimensions import make_unique_name
+from .._schema.model import MASK_AND_SCALE_ATTRIBUTES, Schema, Variable, VariableLayout, list_slabs
+from .._schema.time_bounds import (
     are_units_equal,
     check_undecoded_bounds,
     find_bounds_parents,
     select_time_attributes,
 )
-from ._time_decoding import (
+from .._schema.time_decoding import (
     TIME_KEYS,
     UNIT_NAMES,
     decode_like_engine,
@@ -29,7 +29,7 @@ from ._time_decoding import (
     is_masking_inexact,
     unify_date_types,
 )
-from .errors import Error, InvalidArgumentError
+from ..errors import Error, InvalidArgumentError
 
 # The keys of a variable's `encoding` that change its stored values.
 _VALUE_ENCODING_KEYS = (*MASK_AND_SCALE_ATTRIBUTES, "dtype", "units", "_Encoding")

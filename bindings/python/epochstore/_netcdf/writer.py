@@ -12,12 +12,10 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from . import _hdf5
-from . import _libnetcdf as nc
-from ._conversion import describe_attribute, encode_key
-from ._decoding_defects import find_attribute_overrides
-from ._dimensions import make_unique_name
-from ._schema import (
+from .._conversion import describe_attribute, encode_key
+from .._dimensions import make_unique_name
+from .._schema.decoding_defects import find_attribute_overrides
+from .._schema.model import (
     AttributeLayout,
     KeyValueObject,
     Schema,
@@ -27,7 +25,9 @@ from ._schema import (
     Variable,
     list_slabs,
 )
-from .errors import InvalidArgumentError
+from ..errors import InvalidArgumentError
+from . import hdf5
+from . import libnetcdf as nc
 
 _ATOMIC_TYPE_IDS = {dtype: type_id for type_id, dtype in nc.ATOMIC_DTYPES.items()}
 # The dtypes that NetCDF lacks, and for each a NetCDF type that represents all of its values.
@@ -116,7 +116,7 @@ class _FileWriter:
             nc.call("nc_sync", self._file_id)
         nc.call("nc_close", self._file_id)
         for arguments in self._hdf5_renames:
-            _hdf5.rename_attribute(os.fsencode(self._path), *arguments)
+            hdf5.rename_attribute(os.fsencode(self._path), *arguments)
 
     def _rename_pending_fill_value(self, name: str, ids: tuple[int, int]) -> None:
         if pending_name := self._pending_fill_names.pop(name, None):
@@ -309,10 +309,10 @@ class _FileWriter:
         """The library refuses these names on every object, but uses them only for dimensions."""
         return (
             self._is_hdf5
-            and name in _hdf5.AMBIGUOUS_ATTRIBUTES
+            and name in hdf5.AMBIGUOUS_ATTRIBUTES
             and owner_name not in self._dimension_ids
             and isinstance(value, str)
-            and value != _hdf5.DIMENSION_SCALE_CLASS
+            and value != hdf5.DIMENSION_SCALE_CLASS
         )
 
     def _encode_attribute(self, value: Any, layout: AttributeLayout) -> tuple[int, Any]:

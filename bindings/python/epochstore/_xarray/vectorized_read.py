@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from .reader import ArrayReader
+from ..reader import ArrayReader
 
 
 def read_vectorized(reader: ArrayReader, index_arrays: tuple[NDArray[Any], ...]) -> NDArray[Any]:

@@ -13,12 +13,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from . import _hdf5
-from . import _libnetcdf as nc
-from ._conversion import decode_key, decode_text, describe_attribute
-from ._decoding_defects import record_imported_defects, undo_attribute_overrides
-from ._netcdf_classic import check_classic_file_size
-from ._schema import (
+from .._conversion import decode_key, decode_text, describe_attribute
+from .._schema.decoding_defects import record_imported_defects, undo_attribute_overrides
+from .._schema.model import (
     MISSING_VALUE_ATTRIBUTES,
     AttributeLayout,
     KeyValueObject,
@@ -31,7 +28,10 @@ from ._schema import (
     join_path,
     list_slabs,
 )
-from .errors import InvalidArgumentError
+from ..errors import InvalidArgumentError
+from . import hdf5
+from . import libnetcdf as nc
+from .classic import check_classic_file_size
 
 # The assumed memory per NC_STRING element while the longest one is unknown.
 _STRING_BYTES = 256
@@ -53,15 +53,15 @@ def open_netcdf(path: str, slab_bytes: int) -> Iterator[Schema]:
             ).name
             shutil.copyfile(path, source_path)
         if not is_classic:
-            _hdf5.check_dimension_scales(os.fsencode(source_path))
+            hdf5.check_dimension_scales(os.fsencode(source_path))
         file_id = nc.query_int("nc_open", os.fsencode(source_path), 0)
         stack.callback(nc.call, "nc_close", file_id)
         hdf5_file = None
         if nc.query_int("nc_inq_format", file_id) in nc.HDF5_FORMATS:
-            hdf5_file = stack.enter_context(_hdf5.open_file(os.fsencode(source_path)))
+            hdf5_file = stack.enter_context(hdf5.open_file(os.fsencode(source_path)))
             if source_path != path:
                 for group, _ in _list_groups("", file_id):
-                    _hdf5.check_no_virtual_dataset(hdf5_file, group)
+                    hdf5.check_no_virtual_dataset(hdf5_file, group)
         schema = _SchemaReader(path, file_id, hdf5_file, slab_bytes).read_schema()
         record_imported_defects(schema, slab_bytes)
         undo_attribute_overrides(schema, slab_bytes)
@@ -125,7 +125,7 @@ class _VariableData:
 
 class _SchemaReader:
     def __init__(
-        self, path: str, file_id: int, hdf5_file: _hdf5.Handle | None, slab_bytes: int
+        self, path: str, file_id: int, hdf5_file: hdf5.Handle | None, slab_bytes: int
     ) -> None:
         self._path = path
         self._file_id = file_id
@@ -141,7 +141,7 @@ class _SchemaReader:
         group_ids = dict(_list_groups("", self._file_id))
         if self._hdf5_file is not None:
             for group in group_ids:
-                _hdf5.check_number_types(self._hdf5_file, group)
+                hdf5.check_number_types(self._hdf5_file, group)
         # A variable may use a type of any group.
         for index, (group, group_id) in enumerate(group_ids.items()):
             if not _is_key_value_group(group_id):
@@ -193,8 +193,8 @@ class _SchemaReader:
     def _read_group(self, group: str, group_id: int) -> None:
         attributes, layouts = self._read_attributes(group, (group_id, nc.NC_GLOBAL))
         if self._hdf5_file is not None:
-            _hdf5.check_group(self._hdf5_file, group, _list_member_names(group_id))
-            attributes |= _hdf5.read_hidden_group_attributes(self._hdf5_file, group, attributes)
+            hdf5.check_group(self._hdf5_file, group, _list_member_names(group_id))
+            attributes |= hdf5.read_hidden_group_attributes(self._hdf5_file, group, attributes)
         if group not in self._schema.groups:
             del attributes[nc.KEY_VALUE_ATTRIBUTE]
             pairs = _list_pairs(_open_key_value_columns(group, group_id), self._slab_bytes)
@@ -238,11 +238,11 @@ class _SchemaReader:
         data = _VariableData(name, ids, shape, dtype, is_string)
         if self._hdf5_file is not None:
             with nc.translate_errors(f"cannot read variable {name!r}"):
-                attributes |= _hdf5.read_hidden_variable_attributes(
+                attributes |= hdf5.read_hidden_variable_attributes(
                     self._hdf5_file, name, attributes
                 )
                 data.fill_value = _read_fill_value(data, attributes.get("_FillValue"))
-                stored_shape = _hdf5.query_stored_shape(self._hdf5_file, name)
+                stored_shape = hdf5.query_stored_shape(self._hdf5_file, name)
                 if np.greater(stored_shape, shape).any():
                     raise InvalidArgumentError(
                         f"variable {name!r} has the shape {stored_shape}, "
@@ -251,7 +251,7 @@ class _SchemaReader:
                 if any(self._schema.dimensions[item]["is_unlimited"] for item, _ in dimensions[1:]):
                     data.stored_shape = stored_shape
                 if is_string:
-                    _hdf5.check_variable_strings(self._hdf5_file, name, self._slab_bytes)
+                    hdf5.check_variable_strings(self._hdf5_file, name, self._slab_bytes)
         if is_string:
             layout["is_string"] = True
             attributes.setdefault("_Encoding", "utf-8")

@@ -13,14 +13,14 @@ from typing import Any
 
 import numpy as np
 
-from ._conversion import encode_attribute
-from ._schema import Schema, Variable, list_slabs, read_variable
-from ._schema_writer import DaskWrite, write_schema
-from ._time_bounds import are_units_equal, read_newest_snapshot, select_time_attributes
-from ._time_decoding import TIME_KEYS
-from .client import Container
-from .reader import Snapshot
-from .writer import Epoch
+from .._conversion import encode_attribute
+from .._schema.model import Schema, Variable, list_slabs, read_variable
+from .._schema.time_bounds import are_units_equal, read_newest_snapshot, select_time_attributes
+from .._schema.time_decoding import TIME_KEYS
+from .._schema.writer import DaskWrite, write_schema
+from ..client import Container
+from ..reader import Snapshot
+from ..writer import Epoch
 
 
 @dataclasses.dataclass(frozen=True)

@@ -7,11 +7,11 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from ._array import ArrayDescription
-from ._schema import Schema
-from ._time_bounds import read_stored_array
-from ._time_decoding import decode_like_engine, unify_date_types
-from .writer import Epoch
+from .._array import ArrayDescription
+from ..writer import Epoch
+from .model import Schema
+from .time_bounds import read_stored_array
+from .time_decoding import decode_like_engine, unify_date_types
 
 
 class _Coordinate(NamedTuple):

@@ -21,12 +21,16 @@ from xarray.backends import (
 from xarray.coding.variables import lazy_elemwise_func  # type: ignore[attr-defined]
 from xarray.core import indexing
 
-from ._casting import check_exact_masking
-from ._dask_task import is_in_dask_task
-from ._lifetime import CLEANUP_TIMEOUT_SECONDS, run_cleanup
-from ._schema import Schema, Variable, read_snapshot_schema
-from ._time_bounds import _Arrays, find_bounds_parents, link_time_bounds, select_time_attributes
-from ._time_decoding import (
+from .._casting import check_exact_masking
+from .._lifetime import CLEANUP_TIMEOUT_SECONDS, run_cleanup
+from .._schema.model import Schema, Variable, read_snapshot_schema
+from .._schema.time_bounds import (
+    _Arrays,
+    find_bounds_parents,
+    link_time_bounds,
+    select_time_attributes,
+)
+from .._schema.time_decoding import (
     TIME_KEYS,
     choose_time_coders,
     decode_values,
@@ -34,10 +38,11 @@ from ._time_decoding import (
     is_date_unit,
     is_masking_inexact,
 )
-from ._vectorized_read import read_vectorized
-from .client import Client, Container, connect, resolve_config_path
-from .errors import DataLostError, InvalidArgumentError
-from .reader import ArrayReader, Snapshot
+from ..client import Client, Container, connect, resolve_config_path
+from ..errors import DataLostError, InvalidArgumentError
+from ..reader import ArrayReader, Snapshot
+from .dask_task import is_in_dask_task
+from .vectorized_read import read_vectorized
 
 # The largest default Dask chunk. A task per stored chunk (at most 4 MiB) costs more than its read.
 _DASK_CHUNK_BYTES = 32 << 20

@@ -15,8 +15,8 @@ import numpy as np
 from numpy.typing import NDArray
 from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 
-from ._schema import Slab
-from .errors import InvalidArgumentError, IoError
+from .._schema.model import Slab
+from ..errors import InvalidArgumentError, IoError
 
 # The constants of netcdf.h.
 NC_GLOBAL = -1

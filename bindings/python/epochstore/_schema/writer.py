@@ -5,12 +5,12 @@ from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from typing import Any, TypeAlias
 
-from . import _core
-from ._conversion import check_limit, check_name, encode_attribute, encode_dtype
-from ._coordinate_order import find_misordered_arrays, read_coordinates
-from ._schema import Schema, Slab, Variable, list_slabs
-from ._time_bounds import find_inherited_attributes
-from .writer import ArrayWriter, AttributeWriter, Epoch
+from .. import _core
+from .._conversion import check_limit, check_name, encode_attribute, encode_dtype
+from ..writer import ArrayWriter, AttributeWriter, Epoch
+from .coordinate_order import find_misordered_arrays, read_coordinates
+from .model import Schema, Slab, Variable, list_slabs
+from .time_bounds import find_inherited_attributes
 
 # The number of slabs' worth of Dask blocks that is fetched from other processes at once.
 _DASK_BATCH_SLAB_COUNT = 8

@@ -19,8 +19,8 @@ from xarray.coding.times import cftime_to_nptime, decode_cf_datetime, decode_cf_
 from xarray.coding.variables import lazy_elemwise_func  # type: ignore[attr-defined]
 from xarray.conventions import decode_cf_variable
 
-from ._schema import MISSING_VALUE_ATTRIBUTES, Variable
-from .errors import InvalidArgumentError
+from ..errors import InvalidArgumentError
+from .model import MISSING_VALUE_ATTRIBUTES, Variable
 
 TIME_KEYS = ("units", "calendar")
 UNIT_NAMES = {"s": "seconds", "ms": "milliseconds", "us": "microseconds", "ns": "nanoseconds"}

@@ -6,20 +6,20 @@ from typing import Any, TypeAlias, TypeVar
 import numpy as np
 from xarray.coding.times import decode_cf_datetime
 
-from . import _core
-from ._array import ArrayDescription
-from ._conversion import encode_attribute
-from ._schema import Schema
-from ._time_decoding import TIME_KEYS, is_date_unit
-from .errors import (
+from .. import _core
+from .._array import ArrayDescription
+from .._conversion import encode_attribute
+from ..errors import (
     ConflictError,
     DataLostError,
     InvalidArgumentError,
     NotFoundError,
     SnapshotReleasedError,
 )
-from .reader import ArrayReader, Snapshot
-from .writer import Epoch
+from ..reader import ArrayReader, Snapshot
+from ..writer import Epoch
+from .model import Schema
+from .time_decoding import TIME_KEYS, is_date_unit
 
 _Result = TypeVar("_Result")
 # The dimension names and the attributes, by array name.
@@ -126,15 +126,15 @@ def read_stored_array(
 def read_newest_snapshot(epoch: Epoch, read: Callable[[Snapshot], _Result]) -> _Result | None:
     """Returns None if `read` needs an object that is absent, lost, or of another kind."""
     container = epoch._container
-    number = container.get_committed_epoch()
+    number = container._handle.get_committed_epoch()
     while True:
         try:
-            with Snapshot(container, container._borrow_handle(number)) as snapshot:
+            with Snapshot(container, container._open_unpinned_snapshot(number)) as snapshot:
                 return read(snapshot)
         except (ConflictError, DataLostError, InvalidArgumentError, NotFoundError):
             return None
         except SnapshotReleasedError:  # Without a pin, a commit can release the epoch.
-            previous_number, number = number, container.get_committed_epoch()
+            previous_number, number = number, container._handle.get_committed_epoch()
             if number == previous_number:
                 raise
 

@@ -1,0 +1,1 @@
+"""The connector to NetCDF files, behind import_netcdf() and export_netcdf()."""

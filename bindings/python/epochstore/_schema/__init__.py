@@ -1,0 +1,1 @@
+"""Variables, dimensions and CF times as the store holds them. Both connectors build on this."""

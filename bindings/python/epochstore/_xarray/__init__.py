@@ -1,0 +1,1 @@
+"""The connector to xarray and Dask: the engine, and the writer behind write_dataset()."""
