@@ -301,3 +301,14 @@ def test_datasets_that_are_opened_by_name_share_a_client(container):
     assert len(os.listdir("/proc/self/fd")) < descriptor_count + 25
     datasets.pop().close()
     assert [dataset["sst"].values[0] for dataset in datasets] == [1] + [2] * 49
+
+
+def test_task_of_a_process_pool_that_closes_its_copy_keeps_the_lease(container):
+    commit_values(container, [1])
+    with pickle.loads(pickle.dumps(xarray.open_dataset(container))) as dataset:
+        wait_until(lambda: run_renewals() or len(list_pins(container)) == count_leases(container))
+        dask.delayed(lambda data: pickle.loads(data).close())(pickle.dumps(dataset)).compute(
+            scheduler="processes", num_workers=1
+        )
+        assert count_leases(container) == 1
+    assert list_pins(container) == []

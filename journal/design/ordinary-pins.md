@@ -52,6 +52,8 @@ The design therefore errs towards keeping the pin.
 - A loop that uses a distributed scheduler and closes nothing keeps up to about 330 leases. In 0.8.0 it kept none. The store refuses further pins before they take the next checkpoint's room, but a writer's count toward the quota.
 - A dataset that exists only as bytes, such as a published one, is not renewed. 0.8.0 searched those bytes with a regular expression.
 - A lease expires if all processes with copies are suspended for ten minutes, and the original is gone.
+- xarray also pickles to compute the token of `chunk()`, so an unclosed dataset can leave a lease for ten minutes without any copy.
 - Each process logs one renewal per lease every two minutes.
 
-One special case remains: a task that closes a copy does not end the lease, since other tasks may need it. It uses only `distributed.get_worker()`.
+One special case remains: a task that closes a copy does not end the lease, since other tasks may need it. It uses only `distributed.get_worker()` and `multiprocessing.parent_process()`.
+A model tester found that the first version, without the latter, let a task of a process pool end its caller's lease.

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import math
+import multiprocessing
 import os
 import uuid
 import weakref
@@ -124,9 +125,11 @@ class _PinReleaser:
     def __call__(self) -> None:
         if (snapshot := self._snapshot) is None:
             return
+        # Other tasks, and their caller, may still need the lease.
+        is_task = is_in_dask_task() or multiprocessing.parent_process() is not None
         if not snapshot._is_copy:
             snapshot.release()
-        elif snapshot._lease is not None and not is_in_dask_task():  # Other tasks may need it.
+        elif snapshot._lease is not None and not is_task:
             # After a failure, the lease expires. The copy may come from a file, without a cluster.
             identity = snapshot._container._cluster_identity
             run_cleanup(identity, snapshot._lease.release_pin, CLEANUP_TIMEOUT_SECONDS)
