@@ -461,8 +461,45 @@ void bind_retention(nb::class_<Container>& container) {
       });
 }
 
+void bind_pins(nb::class_<Container>& container) {
+  container
+      .def(
+          "acquire_snapshot",
+          [](const Container& self, std::optional<EpochNumber> epoch,
+             const std::optional<std::string>& name, Seconds time_to_live) {
+            const SnapshotOptions options{epoch, name,
+                                          to_milliseconds("time_to_live", time_to_live)};
+            return call_blocking([&] { return self.acquire_snapshot(options); });
+          },
+          nb::arg("epoch").none(), nb::arg("name").none(), nb::arg("time_to_live").none())
+      .def("acquire_lease",
+           [](const Container& self, uint64_t lease_id, EpochNumber epoch, double time_to_live) {
+             const auto duration = to_milliseconds("time_to_live", time_to_live).value();
+             call_blocking([&] { return self.acquire_lease(lease_id, epoch, duration); });
+           })
+      .def("renew_lease",
+           [](const Container& self, uint64_t lease_id) {
+             call_blocking([&] { return self.renew_lease(lease_id); });
+           })
+      .def(
+          "release_lease",
+          [](const Container& self, uint64_t lease_id, Seconds timeout) {
+            call_blocking([&] { return self.release_lease(lease_id); },
+                          to_milliseconds("timeout", timeout));
+          },
+          nb::arg("lease_id"), nb::arg("timeout").none())
+      .def("open_unpinned_snapshot",
+           [](const Container& self, EpochNumber epoch) {
+             return call_blocking([&] { return self.open_unpinned_snapshot(epoch); });
+           })
+      .def("borrow_snapshot", [](const Container& self, EpochNumber epoch) {
+        return call_blocking([&] { return self.borrow_snapshot(epoch); });
+      });
+}
+
 void bind_container(nb::module_& module) {
   nb::class_<Container> container(module, "Container");
+  bind_pins(container);
   bind_retention(container);
   container.def("get_identity", &Container::get_identity)
       .def("get_rebuild_id", &Container::get_rebuild_id)
@@ -543,39 +580,6 @@ void bind_container(nb::module_& module) {
           nb::arg("independent"), nb::arg("writer_timeout").none(), nb::arg("base_epoch").none(),
           nb::arg("owner_generation"), nb::arg("read_epoch").none(), nb::arg("overwrite"),
           nb::arg("is_separate_run"))
-      .def(
-          "acquire_snapshot",
-          [](const Container& self, std::optional<EpochNumber> epoch,
-             const std::optional<std::string>& name, Seconds time_to_live) {
-            const SnapshotOptions options{epoch, name,
-                                          to_milliseconds("time_to_live", time_to_live)};
-            return call_blocking([&] { return self.acquire_snapshot(options); });
-          },
-          nb::arg("epoch").none(), nb::arg("name").none(), nb::arg("time_to_live").none())
-      .def("acquire_lease",
-           [](const Container& self, uint64_t lease_id, EpochNumber epoch, double time_to_live) {
-             const auto duration = to_milliseconds("time_to_live", time_to_live).value();
-             call_blocking([&] { return self.acquire_lease(lease_id, epoch, duration); });
-           })
-      .def("renew_lease",
-           [](const Container& self, uint64_t lease_id) {
-             call_blocking([&] { return self.renew_lease(lease_id); });
-           })
-      .def(
-          "release_lease",
-          [](const Container& self, uint64_t lease_id, Seconds timeout) {
-            call_blocking([&] { return self.release_lease(lease_id); },
-                          to_milliseconds("timeout", timeout));
-          },
-          nb::arg("lease_id"), nb::arg("timeout").none())
-      .def("open_unpinned_snapshot",
-           [](const Container& self, EpochNumber epoch) {
-             return call_blocking([&] { return self.open_unpinned_snapshot(epoch); });
-           })
-      .def("borrow_snapshot",
-           [](const Container& self, EpochNumber epoch) {
-             return call_blocking([&] { return self.borrow_snapshot(epoch); });
-           })
       .def(
           "create_named_snapshot",
           [](const Container& self, std::string_view name, std::optional<EpochNumber> epoch) {
