@@ -301,7 +301,7 @@ checker of this round wrote none of that code.
 | a restart after a loss uses the newest intact epoch, and keeps nothing of the abandoned ones | [disk failures](../../docs/reference/disk-failures.md) | `run_launches.py`, `test_losses.py` |
 | lost data reads as an error; damage in different extents of all copies loses nothing | the same | `run_launches.py`; `run_faults.py`, simulator |
 | ranks and pins outlive an agent, and an agent hides no paused rank | [agent](../../docs/reference/agent.md) | `run_faults.py --agent on --writer-timeout-ms 3000`, simulator, `agent_test.cc` |
-| no epoch mixes launches, and no launch takes another's commit for its own | [guarantees](../../docs/reference/guarantees.md#launches-and-recovery-commands) | `run_launches.py`, `stale_launch_test.cc`, `test_relaunch.py` |
+| no epoch mixes launches, and no launch takes another's commit for its own | [guarantees](../../tests/fault_harness/README.md#launches-and-recovery-commands) | `run_launches.py`, `stale_launch_test.cc`, `test_relaunch.py` |
 | a full disk ends no pin, and deletions still commit | [space](../../docs/reference/space.md) | `run_faults.py` for pins, simulator for both |
 | an upgrade keeps data, names, pins and credentials, also if it is interrupted | [changelog](../../CHANGELOG.md) | `check_upgrade.py`, `test_released_formats.py` |
 | `put-files` and `export` report no incomplete copy as complete | [restart files](../../docs/guides/restart-files.md), [archives](../../docs/guides/archives.md) | only `test_restart_files.py` and `test_archives.py` |
@@ -407,7 +407,7 @@ The checker of this round wrote none of the product. These promises were new sin
 | shares follow the drives' sizes, and moves lose nothing | [space](../../docs/reference/space.md#drives-of-different-sizes) | two runs of `run_faults.py` with drives of 4 and 16 GB, simulator |
 | a quota aborts exactly the epochs that exceed it | [space](../../docs/reference/space.md#quotas) | simulator; those two runs, which stayed far below their quota and had no such abort |
 | jobs keep running through a key rotation | [operators](../../docs/guides/operators.md#replacing-the-cluster-key) | the new `run_faults.py --key-rotation`, which kills a node between `key rotate` and `key retire` |
-| a rollback restores its source; an age rule keeps an epoch of each interval | [guarantees](../../docs/reference/guarantees.md#launches-and-recovery-commands) | `run_launches.py`, simulator |
+| a rollback restores its source; an age rule keeps an epoch of each interval | [guarantees](../../tests/fault_harness/README.md#launches-and-recovery-commands) | `run_launches.py`, simulator |
 
 ### Known failures
 
