@@ -42,8 +42,14 @@ Changes 3 and 4 were measured together. With 3, 4 and 5 disabled, `ensemble_test
 | false suspicions; repair orders; urgent learners | 14,070; 217,400; 272 | 40; 0; 0 |
 | coordinator's peak memory, MiB | 1,309 | 549 |
 
+With changes 1 to 5, one of two runs of 100 jobs still had an election, while the leader waited 28 s for a core. Freeing decided epochs one per
+iteration, deciding outside the tick, and queuing heartbeats at once then gave two runs without one, of 100 and 200 jobs. The second had a longest
+step of 152 ms, an idle load of 10% and a failover of 1.9 s, but also less competing work, so that change's own gain is unknown.
+
 ## Wrong guesses
 
+- **Every finished epoch could share one queue.** A model tester put 300 behind one open epoch, and their slots delayed another container by 30 s.
+  Only a container's lowest epoch now takes a slot. Its later ones are sealed at once, so the queue does not pace those reports.
 - **Bounded steps would end the outage.** They ended the elections, and the cluster still nearly stopped. The servers were short of CPU, so
   dozens were suspected at any moment, and a commit needs two unsuspected copies in every group at once. Each suspicion caused directives to all
   servers, repairs and learners, which kept them late. Slots with a fixed timeout then admitted every job.

@@ -132,20 +132,20 @@ TEST_F(EnsembleTest, NewLeaderSendsNoUnchangedHistories) {
   EXPECT_EQ(simulation_.run_task(job.writer->commit())->min_copy_count, 3);
 }
 
-// Epoch 1 of the first job stays open, so its later epochs take all slots and cannot commit.
-TEST_F(EnsembleTest, EpochsThatCannotCommitDelayAnotherJobOnlyForATimeout) {
+// Epoch 1 of the first job stays open, so its later epochs cannot commit.
+TEST_F(EnsembleTest, EpochsBehindAnOpenOneDelayNoOtherJob) {
   Job& blocked_job = add_job(/*chunk_count=*/1);
   std::vector<std::unique_ptr<client::RankWriter>> writers;
   TaskScope blocked_commits;
-  for (EpochNumber epoch = 2; epoch < 2 + kSlotCount; ++epoch) {
+  for (EpochNumber epoch = 2; epoch < 2 + 3 * kSlotCount; ++epoch) {
     writers.push_back(std::move(blocked_job.writer));
     ASSERT_EQ(simulation_.run_task(write_epoch(blocked_job, epoch, 1)).to_string(), "ok");
     blocked_commits.spawn(blocked_job.writer->commit(), [](const auto&) { ADD_FAILURE(); });
   }
   add_job(/*chunk_count=*/1);
   start_commit(1);
-  EXPECT_TRUE(simulation_.run_until([this] { return !committed_jobs_.empty(); }, 2s));
-  EXPECT_EQ(sum_metric("queued_seals_total"), 1);
+  EXPECT_TRUE(simulation_.run_until([this] { return !committed_jobs_.empty(); }, 1s));
+  EXPECT_EQ(sum_metric("queued_seals_total"), 0);
 }
 
 // A quarter of the servers is stopped at any time, as on hosts that are short of CPU, so some group

@@ -31,7 +31,15 @@ size_t CommitDriver::get_slot_count() const {
   return std::max<size_t>(2, context_.timeouts.max_sealing_group_count / group_count);
 }
 
+void CommitDriver::order_seal(EpochId id) {
+  if (!std::exchange(epochs_[id].has_seal_order, true)) sessions_.publish_container(id.container);
+}
+
+// An epoch behind an undecided one cannot use a slot, so it enters the queue once it is the lowest.
+// Its seal order costs little meanwhile, since a server processes only a container's lowest two.
 void CommitDriver::enqueue_epoch(EpochId id) {
+  const Container& container = context_.state.get_containers().at(id.container);
+  if (id.epoch != container.get_open_epochs().begin()->first) return order_seal(id);
   EpochProgress& progress = epochs_[id];
   if (std::exchange(progress.has_entered_queue, true)) return;
   queue_.add_epoch(id);
@@ -42,7 +50,7 @@ void CommitDriver::enqueue_epoch(EpochId id) {
 void CommitDriver::admit_epochs() {
   while (const auto id = queue_.admit_epoch(get_slot_count(), context_.get_time())) {
     epochs_.at(*id).is_admitted = true;
-    sessions_.publish_container(id->container);
+    order_seal(*id);
     select_epoch(id->container);
   }
 }
@@ -85,6 +93,7 @@ void CommitDriver::select_epoch(uint64_t id) {
   const Container* container = find_or_null(context_.state.get_containers(), id);
   const bool has_open_epoch = container && !container->get_open_epochs().empty();
   const EpochId lowest{id, has_open_epoch ? container->get_open_epochs().begin()->first : 0};
+  if (has_open_epoch && context_.state.find_open_epoch(lowest)->is_sealed()) enqueue_epoch(lowest);
   const EpochProgress* progress = find_or_null(epochs_, lowest);
   if (!progress || !progress->is_admitted || !context_.state.find_open_epoch(lowest)->is_sealed()) {
     if (certifications_.contains(id)) deleter_.add_object(certifications_.extract(id));
@@ -261,7 +270,7 @@ void CommitDriver::add_seal_orders(ServerId server, const Container& container,
   for (const auto& [number, epoch] : container.get_open_epochs()) {
     const EpochId id{container.get_id(), number};
     const EpochProgress* progress = find_or_null(epochs_, id);
-    if (!progress || !progress->is_admitted) continue;
+    if (!progress || !progress->has_seal_order) continue;
     wire::SealOrder& order = *directive.add_seals();
     order.set_epoch(number);
     *order.mutable_digest() =

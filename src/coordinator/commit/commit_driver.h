@@ -44,7 +44,8 @@ class CommitDriver {
     Digest finishing_digest;                       // The sum over `finishing_ranks`.
     bool is_sealed_early = false;
     bool has_entered_queue = false;
-    bool is_admitted = false;                      // The servers get its seal order.
+    bool is_admitted = false;
+    bool has_seal_order = false;
     std::map<ServerId, wire::SealReport> reports;  // From each server's current session.
   };
   struct Certification {
@@ -58,6 +59,7 @@ class CommitDriver {
   size_t get_slot_count() const;
   void enqueue_epoch(EpochId id);
   void admit_epochs();
+  void order_seal(EpochId id);
   void select_epoch(uint64_t container);
   // Null also while Certification::needs_reports.
   Certifier* find_current_certifier(EpochId id) const;
