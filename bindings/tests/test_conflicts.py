@@ -184,6 +184,15 @@ def test_interrupted_takeover_permits_no_stale_update(container, monkeypatch, me
     assert read_total(container) == 100
 
 
+def test_refused_rollback_permits_no_stale_update(container):
+    write_total(container, 0)
+    write_total(connect_again(container), 100, overwrite=True)
+    with pytest.raises(epochstore.InvalidArgumentError):
+        container.rollback(2, thread_count=0)
+    with expect_conflict():
+        write_total(container, 1)
+
+
 def test_dask_token_and_pickle_change_with_the_observed_epoch(container):
     def identify_container():
         return dask.base.tokenize(container), pickle.dumps(container)

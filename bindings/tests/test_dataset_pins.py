@@ -5,12 +5,13 @@ import gc
 import os
 import pickle
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import dask
 import distributed
 import pytest
 import xarray
-from harness import list_pins, make_python_command, run_command, wait_until
+from harness import list_pins, make_python_command, pause_nodes, run_command, wait_until
 from test_dask_workers import commit_values, open_multiple
 from test_xarray import start_dask_cluster
 
@@ -173,6 +174,23 @@ def test_pickling_replaces_a_lease_that_has_ended(container):
     assert list_pins(container) == []
 
 
+def test_pickling_returns_while_the_coordinators_are_paused(client, container):
+    commit_values(container, [1])
+    with xarray.open_dataset(container) as dataset:
+        with ThreadPoolExecutor(1) as executor, pause_nodes("coordinator"):
+            copies = executor.submit(
+                lambda: pickle.loads(pickle.dumps((client, container, dataset)))
+            ).result(60)
+        assert copies[-1]["sst"].values.tolist() == [1] * 4
+
+
+def test_dropped_dataset_does_not_prevent_a_deletion(client, container):
+    commit_values(container, [1])
+    xarray.open_dataset(container)
+    client.delete_container(container.name)
+    assert container.name not in client.list_containers()
+
+
 def test_renewal_repeats_a_failed_acquisition(container, monkeypatch):
     commit_values(container, [1])
     with xarray.open_dataset(container) as dataset:
@@ -235,6 +253,38 @@ def test_variable_that_a_task_returns_keeps_its_pin(container, dask_client, shor
     distributed.Event("start").set()
     future = dask_client.submit(xarray.DataArray.compute, variable, scheduler="sync", pure=False)
     assert future.result(TIMEOUT_SECONDS).values.tolist() == [1] * 4
+
+
+LEASE_BUG = pytest.mark.xfail(
+    strict=True,
+    raises=epochstore.SnapshotReleasedError,
+    reason="journal/bugs/pins/lease-ends-for-live-reader.md",
+)
+
+
+@LEASE_BUG
+def test_variable_that_only_the_scheduler_holds_keeps_its_pin(container, dask_client, short_leases):
+    commit_values(container, [1])
+    dask_client.run(shorten_leases)
+    variable = dask_client.submit(open_variable, container).result(TIMEOUT_SECONDS)
+    dask_client.publish_dataset(sst=variable)
+    del variable
+    outlast_lease(container, dask_client)
+    assert dask_client.get_dataset("sst").values.tolist() == [1] * 4
+
+
+@LEASE_BUG
+def test_returned_variable_keeps_its_pin_while_the_client_is_paused(container, dask_client):
+    commit_values(container, [1])
+    dask_client.run(shorten_leases)
+    variable = dask_client.submit(open_variable, container).result(TIMEOUT_SECONDS)
+    deadline = time.monotonic() + 2 * LEASE_SECONDS
+    while time.monotonic() < deadline:  # Only the worker renews its leases.
+        dask_client.run(renew_leases)
+        time.sleep(0.2)
+    commit_values(container, [2, 3, 4])
+    run_renewals()
+    assert variable.compute(scheduler="sync").values.tolist() == [1] * 4
 
 
 @pytest.mark.parametrize("has_worker_exited", [False, True])

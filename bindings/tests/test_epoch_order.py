@@ -199,6 +199,29 @@ def test_update_by_another_rank_conflicts_with_a_value_that_was_only_written(con
     assert read_total(container) == 10
 
 
+@pytest.mark.parametrize("argument", ["base_epoch", "read_epoch"])
+@pytest.mark.parametrize(
+    ("run_id", "has_update", "is_conflict"),
+    [("job", True, True), ("job", False, False), ("analysis", True, False)],
+)
+def test_dependency_hides_no_earlier_update_of_its_run(
+    container, other, argument, run_id, has_update, is_conflict
+):
+    with container.open_epoch(2, run_id=run_id) as epoch:
+        if has_update:
+            epoch.attrs["total"] = 10
+    dependency = other.open_epoch(3, run_id="job")
+    try:
+        epoch = other.open_epoch(4, run_id="analysis", **{argument: 1})
+    except epochstore.EpochAbortedError as error:  # The join already checks base_epoch.
+        outcome = error
+        dependency.commit()
+    else:
+        epoch.attrs["total"] = 1
+        outcome = commit_ranks([dependency, epoch])
+    check_outcome(outcome, is_conflict)
+
+
 def test_explicit_base_conflicts_with_another_rank_of_its_dependency(container, other):
     total = read_total(container)
     ranks = open_ranks([container, other], 2)
@@ -209,10 +232,13 @@ def test_explicit_base_conflicts_with_another_rank_of_its_dependency(container, 
     assert read_total(container) == 10
 
 
-def test_deletion_conflicts_with_an_update_by_another_rank_of_an_earlier_run(container, other):
+@pytest.mark.parametrize("is_pipelined", [False, True])
+def test_deletion_conflicts_with_another_rank_of_an_earlier_run(container, other, is_pipelined):
     ranks = open_ranks([container, other], 2)
     ranks[1].require_key_value("inbox")["key"] = b""
-    assert commit_ranks(ranks) is None
+    if not is_pipelined:
+        assert commit_ranks(ranks) is None
+        ranks = []
     epoch = container.open_epoch(3, run_id="second")
     epoch.delete_object("inbox")
-    assert "conflict" in str(commit_ranks([epoch]))
+    assert "conflict" in str(commit_ranks([*ranks, epoch]))

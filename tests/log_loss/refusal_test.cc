@@ -1,4 +1,5 @@
 // Coordinators that start on empty, restored or foreign data directories.
+#include <gtest/gtest-spi.h>
 
 #include "client/array/object_metadata.h"
 #include "coordinator/test_messages.h"
@@ -132,6 +133,20 @@ TEST_F(LegacyBackupTest, EpochWithOnlyAContainerAttributeIsReadable) {
   }
   upgrade_on_backup(/*deletes_snapshot=*/false);
   EXPECT_EQ(list_objects(old_epoch_), "");
+}
+
+// See journal/bugs/upgrades/upgrade-accepts-log-with-released-snapshot.md.
+TEST_F(LegacyBackupTest, KnownIssueEpochWithAnUnchangedObjectCountsAsLost) {
+  {
+    const auto client = make_client();
+    const auto container = *simulation.run_task(client->open_container("ocean"));
+    const auto writer = *simulation.run_task(container.open_epoch(4, {.run_id = "run"}));
+    ASSERT_TRUE(simulation.run_task(writer->require_key_value("grid")).is_ok());
+    ASSERT_TRUE(simulation.run_task(writer->commit()).is_ok());
+  }
+  upgrade_on_backup(/*deletes_snapshot=*/true);
+  const std::string names = list_objects(old_epoch_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(names, "grid;lost"), "\"grid;\"");
 }
 
 TEST_F(RefusalTest, OneIntactLogRestoresTwoEmptyCoordinators) {

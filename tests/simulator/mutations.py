@@ -520,6 +520,9 @@ MUTATIONS: dict[str, list[Edit]] = {
     "erasure_conflict_of_lost_name": [
         Edit("src/protocol/data/catalog.cc", "committed && change->expects_no_object", "false")
     ],
+    "remains_of_lost_name": [
+        Edit("src/client/read/lost_names.cc", "reader.read_varint() != 1", "false")
+    ],
     "name_change_of_existing_object": [
         Edit("src/server/sealer.cc", "(previous || is_lost ? hash : 0)", "(is_lost ? hash : 0)")
     ],
@@ -584,6 +587,9 @@ MUTATIONS: dict[str, list[Edit]] = {
             "false",
         )
     ],
+    "signal_before_takeover": [
+        Edit("src/cli/archive/launch.cc", "RETURN_IF_ERROR(check_interrupt());", "")
+    ],
     "tree_change_during_upload": [
         Edit(
             "src/archive/put_files.cc",
@@ -620,6 +626,7 @@ PROCESS_TESTS: dict[str, str] = {
     "verify_waits_for_third_copy": "tests/cli/test_disk_failures.py",
     "deferral_through_agent": "tests/bench/test_bench.py::PatternTest::test_deferred_replication",
     "lock_holder_check": "tests/cli/test_hosts.py",
+    "signal_before_takeover": "tests/system/test_relaunch.py",
     "tree_change_during_upload": "tests/system/test_restart_files.py",
     "file_open_for_writing": "tests/system/test_restart_files.py",
     "tree_without_files": "tests/system/test_restart_files.py",

@@ -2,9 +2,11 @@
 
 import contextlib
 import os
+import re
 import signal
 import time
 import uuid
+from pathlib import Path
 
 import pytest
 from copy_support import (
@@ -15,7 +17,7 @@ from copy_support import (
     start_rank,
     write_epoch,
 )
-from harness import pause_nodes, wait_until
+from harness import make_python_command, pause_nodes, run_command, wait_until
 
 COMMANDS = ["put-files", "import", "rollback"]
 RANK_COUNT = 3
@@ -85,7 +87,10 @@ def test_relaunch_aborts_the_epoch_of_the_earlier_launch(
             assert [result["epoch"] for result in run_ranks(new)] == [2] * RANK_COUNT
             first.send_signal(signal.SIGCONT)
             errors = collect_results([first, second, third], should_succeed=False)
-    assert all("took the container over" in error for error in errors[1:]), errors
+    if signal_number == signal.SIGKILL:
+        del errors[0]
+    assert all("took the container over" in error for error in errors), errors
+    assert run_cli("epoch", "show", target.name, 1)["state"] == "aborted"
     assert read_launches(target) == [b"b"] * RANK_COUNT
 
 
@@ -196,12 +201,44 @@ def test_failed_copy_into_a_new_container_can_be_repeated(
     assert read_launches(client.open_container(name)) == [b"a"] * RANK_COUNT
 
 
-def test_signal_ends_a_rank_that_waits_for_rank_0(client, target, output_directory):
+def has_signal_handler(pid, signal_number):
+    mask = re.search(r"SigCgt:\s*(\w+)", Path(f"/proc/{pid}/status").read_text())[1]
+    return bool(int(mask, 16) >> (signal_number - 1) & 1)
+
+
+def test_signal_during_any_request_ends_a_rank_that_waits_for_rank_0(
+    client, target, output_directory, make_fault_environment
+):
+    """A call can complete despite the signal, which the rank must not forget."""
     commands = add_token(make_commands("import", client, target, output_directory, "a"), target)
-    with start_rank(commands[1], 1, RANK_COUNT) as process:
-        time.sleep(2)
-        process.terminate()
-        assert process.wait(timeout=60) in (130, -signal.SIGTERM)
+    for send_index in range(32):
+        environment = make_fault_environment(STOPPING_SEND_INDEX=str(send_index))
+        with start_rank(commands[1], 1, RANK_COUNT, env=environment) as process:
+            assert os.WIFSTOPPED(os.waitpid(process.pid, os.WUNTRACED)[1])
+            has_handler = has_signal_handler(process.pid, signal.SIGTERM)
+            process.terminate()
+            process.send_signal(signal.SIGCONT)
+            assert process.wait(timeout=60) == (130 if has_handler else -signal.SIGTERM)
+    assert has_handler and target.get_next_epoch() == 1
+
+
+@pytest.mark.parametrize("command", COMMANDS)
+@pytest.mark.parametrize("is_token_earlier", [False, True])
+def test_open_epoch_of_a_killed_writer_leaves_no_rank_waiting(
+    client, target, output_directory, command, is_token_earlier
+):
+    commands = make_commands(command, client, target, output_directory, "a")
+    launched = add_token(commands, target) if is_token_earlier else None
+    source = "import os; epoch = container.open_epoch(1); os.kill(os.getpid(), 9)"
+    run_command(*make_python_command(target, source), should_succeed=False)
+    start_time = time.monotonic()
+    if launched:
+        run_ranks(launched, should_succeed=False)
+    else:
+        assert "--force" in run_cli("launch", target.name, exit_code=1)
+    assert time.monotonic() - start_time < 45
+    assert run_ranks(add_token(commands, target, "--force"))[0]["epoch"] == 2
+    assert read_launches(target) == [b"a"] * RANK_COUNT
 
 
 def test_killed_launch_on_this_host_does_not_delay_another_job(client, target, output_directory):

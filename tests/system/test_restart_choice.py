@@ -357,6 +357,18 @@ def test_discard_needs_a_confirmation_and_no_pending_choice(ocean, output_direct
     assert list(ocean.list_named_snapshots()) == ["before-loss-1"]
 
 
+def test_restart_after_a_refused_discard_reports_the_lost_object(ocean, output_directory):
+    write_damageable_items()
+    lose_items(output_directory, 2, [2])
+    assert "tracer" in run_command(EXECUTABLE, "loss", "discard", "ocean", should_succeed=False)
+    with open_container().start_checkpointer() as job, job.open_restart() as snapshot:
+        assert snapshot.epoch == 2
+        with pytest.raises(epochstore.DataLostError):
+            snapshot.open_array("tracer")
+    choose_restart(1)
+    assert load_restart_step() == 1
+
+
 def test_commands_give_a_verdict(ocean, output_directory):
     write_checkpoints([1, 2])
     show = [EXECUTABLE, "loss", "show", "ocean"]

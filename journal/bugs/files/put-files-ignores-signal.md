@@ -11,4 +11,4 @@ call that completed before its cancellation, the signal was lost.
 **Fix.** The flag stays set, and `check_interrupt` fails from then on. Only the cancellation of a library call happens once, so that
 cleanup still completes. `put`, `put-files`, `import` and `container rollback` also check before they commit. No cost.
 
-**Test.** `test_signal_that_arrives_with_the_abort_ends_a_searching_rank` in `tests/system/test_relaunch.py`.
+**Test.** `test_signal_during_any_request_ends_a_rank_that_waits_for_rank_0` in `tests/system/test_relaunch.py`.

@@ -29,3 +29,4 @@ Status: limit
 - **Scope:** only all coordinators restored from a backup of 0.2.0 or earlier, before the servers have run a later version. The highest
   epoch is not affected; one that a lower `retain_count` released after the backup is.
 - **Tests:** `LegacyBackupTest.EpochWhoseObjectsWereAllOverwrittenCountsAsLost` and `EpochWithOnlyAContainerAttributeIsReadable`.
+  `KnownIssueEpochWithAnUnchangedObjectCountsAsLost` shows the limit.
