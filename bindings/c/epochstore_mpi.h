@@ -22,12 +22,39 @@ static inline epochstore_communicator epochstore_get_mpi_communicator(MPI_Comm c
   return converted;
 }
 
-// epochstore_start_checkpointer() for the ranks of `communicator`, which must outlive the result.
+static inline void epochstore_free_mpi_communicator(intptr_t context) {
+  int is_finalized = 0;
+  MPI_Finalized(&is_finalized);
+  if (is_finalized) return;
+  MPI_Comm communicator = MPI_Comm_f2c((MPI_Fint)context);
+  MPI_Comm_free(&communicator);
+}
+
+// epochstore_start_checkpointer_with_time_to_live() for the ranks of `communicator`. The
+// checkpointer uses a duplicate of it, which epochstore_close_checkpointer() frees.
+static inline epochstore_status epochstore_start_mpi_checkpointer_with_time_to_live(
+    const epochstore_container* container, MPI_Comm communicator,
+    const epochstore_checkpointer_options* options, uint64_t restart_time_to_live_ms,
+    epochstore_checkpointer** checkpointer) {
+  MPI_Comm duplicate = MPI_COMM_NULL;
+  if (MPI_Comm_dup(communicator, &duplicate) != MPI_SUCCESS) return EPOCHSTORE_IO_ERROR;
+  const epochstore_communicator converted = epochstore_get_mpi_communicator(duplicate);
+  const epochstore_status status = epochstore_start_checkpointer_with_time_to_live(
+      container, &converted, options, restart_time_to_live_ms, checkpointer);
+  if (status == EPOCHSTORE_OK) {
+    return epochstore_set_checkpointer_finalizer(*checkpointer, epochstore_free_mpi_communicator,
+                                                 converted.context);
+  }
+  MPI_Comm_free(&duplicate);
+  return status;
+}
+
+// The same, with a restart pin that never expires.
 static inline epochstore_status epochstore_start_mpi_checkpointer(
     const epochstore_container* container, MPI_Comm communicator,
     const epochstore_checkpointer_options* options, epochstore_checkpointer** checkpointer) {
-  const epochstore_communicator converted = epochstore_get_mpi_communicator(communicator);
-  return epochstore_start_checkpointer(container, &converted, options, checkpointer);
+  return epochstore_start_mpi_checkpointer_with_time_to_live(container, communicator, options, 0,
+                                                             checkpointer);
 }
 
 // For programs that number their epochs themselves. Collective; call it once per launch. Sets

@@ -9,6 +9,8 @@ using namespace epochstore::c_api;
 struct epochstore_checkpointer {
   Checkpointer checkpointer;
   CheckpointOutcome last_outcome;
+  void (*finalizer)(intptr_t context) = nullptr;
+  intptr_t finalizer_context = 0;
 };
 
 namespace {
@@ -173,4 +175,21 @@ epochstore_status epochstore_finish_run(epochstore_checkpointer* checkpointer) {
   });
 }
 
-void epochstore_close_checkpointer(epochstore_checkpointer* checkpointer) { delete checkpointer; }
+epochstore_status epochstore_set_checkpointer_finalizer(epochstore_checkpointer* checkpointer,
+                                                        void (*finalizer)(intptr_t context),
+                                                        intptr_t context) {
+  return run_call([&]() -> Status {
+    RETURN_IF_NULL(checkpointer);
+    checkpointer->finalizer = finalizer;
+    checkpointer->finalizer_context = context;
+    return {};
+  });
+}
+
+void epochstore_close_checkpointer(epochstore_checkpointer* checkpointer) {
+  if (checkpointer == nullptr) return;
+  const auto finalizer = checkpointer->finalizer;
+  const intptr_t context = checkpointer->finalizer_context;
+  delete checkpointer;
+  if (finalizer != nullptr) finalizer(context);
+}

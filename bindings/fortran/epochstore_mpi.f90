@@ -1,7 +1,8 @@
 !> An optional helper for MPI programs. It is installed as source, and compiled with the program's
 !> own MPI.
 module epochstore_mpi
-  use, intrinsic :: iso_c_binding, only: c_funloc, c_int, c_int64_t, c_intptr_t, c_size_t
+  use, intrinsic :: iso_c_binding, only: c_associated, c_funloc, c_funptr, c_int, c_int32_t, &
+    c_int64_t, c_intptr_t, c_ptr, c_size_t
   use, intrinsic :: iso_fortran_env, only: real64
   use epochstore
   use mpi_f08
@@ -10,7 +11,7 @@ module epochstore_mpi
   public :: epochstore_create_job, epochstore_get_mpi_communicator, epochstore_start_mpi_checkpointer
 
   !> Collective; call it once per launch. Starts the checkpointer for the ranks of the communicator,
-  !> which is a type(MPI_Comm) or an integer.
+  !> which is a type(MPI_Comm) or an integer. The checkpointer uses a duplicate of it until close.
   interface epochstore_start_mpi_checkpointer
     module procedure start_checkpointer, start_checkpointer_from_integer
   end interface
@@ -19,6 +20,16 @@ module epochstore_mpi
   !> a new run_id with the rank and the size of the communicator.
   interface epochstore_create_job
     module procedure create_job, create_job_from_integer
+  end interface
+
+  interface
+    integer(c_int32_t) function c_set_finalizer(checkpointer, finalizer, context) &
+        bind(c, name='epochstore_set_checkpointer_finalizer')
+      import
+      type(c_ptr), value :: checkpointer
+      type(c_funptr), value :: finalizer
+      integer(c_intptr_t), value :: context
+    end function
   end interface
 
 contains
@@ -40,8 +51,25 @@ contains
     logical, intent(in), optional :: force
     real(real64), intent(in), optional :: writer_timeout, restart_time_to_live
     integer, intent(out), optional :: status
-    call checkpointer%start(container, epochstore_get_mpi_communicator(communicator), force, &
-      writer_timeout, status, restart_time_to_live)
+    type(MPI_Comm) :: duplicate
+    type(epochstore_communicator) :: ranks
+    call MPI_Comm_dup(communicator, duplicate)
+    ranks = epochstore_get_mpi_communicator(duplicate)
+    call checkpointer%start(container, ranks, force, writer_timeout, status, restart_time_to_live)
+    if (c_associated(checkpointer%handle)) then
+      if (c_set_finalizer(checkpointer%handle, c_funloc(free_communicator), ranks%context) == &
+        epochstore_ok) return
+    end if
+    call MPI_Comm_free(duplicate)
+  end subroutine
+
+  subroutine free_communicator(context) bind(c, name='epochstore_free_fortran_mpi_communicator')
+    integer(c_intptr_t), value :: context
+    type(MPI_Comm) :: communicator
+    logical :: is_finalized
+    call MPI_Finalized(is_finalized)
+    communicator = MPI_Comm(int(context))
+    if (.not. is_finalized) call MPI_Comm_free(communicator)
   end subroutine
 
   subroutine start_checkpointer_from_integer(container, communicator, checkpointer, force, &

@@ -92,7 +92,10 @@ int main(int argument_count, char** arguments) {
   const epochstore_communicator incomplete = {.size = 2};
   CHECK(epochstore_start_checkpointer(container, &incomplete, NULL, &first) ==
         EPOCHSTORE_INVALID_ARGUMENT);
-  CHECK_OK(epochstore_start_mpi_checkpointer(container, MPI_COMM_WORLD, NULL, &first));
+  MPI_Comm model_ranks = MPI_COMM_NULL;
+  MPI_Comm_dup(MPI_COMM_WORLD, &model_ranks);
+  CHECK_OK(epochstore_start_mpi_checkpointer(container, model_ranks, NULL, &first));
+  MPI_Comm_free(&model_ranks);
   write_checkpoints(first, rank);
 
   epochstore_checkpointer* second = NULL;
@@ -120,9 +123,8 @@ int main(int argument_count, char** arguments) {
   if (rank == 0) check_explicit_calls(container);
 
   // Leaks two pins, whose time to live the caller checks.
-  const epochstore_communicator ranks = epochstore_get_mpi_communicator(MPI_COMM_WORLD);
-  CHECK_OK(
-      epochstore_start_checkpointer_with_time_to_live(container, &ranks, NULL, 3600000, &first));
+  CHECK_OK(epochstore_start_mpi_checkpointer_with_time_to_live(container, MPI_COMM_WORLD, NULL,
+                                                               3600000, &first));
   epochstore_takeover takeover;
   if (rank == 0) {
     CHECK_OK(epochstore_take_over_with_time_to_live(container, "last", true, 7200000, &takeover));

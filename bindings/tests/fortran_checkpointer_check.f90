@@ -8,6 +8,7 @@ program fortran_checkpointer_check
   character(256) :: container_name
   integer :: rank, status
   integer(int64) :: write_epoch
+  type(MPI_Comm) :: model_ranks
   type(epochstore_client) :: client
   type(epochstore_container) :: container
   type(epochstore_checkpointer) :: first, second
@@ -19,7 +20,9 @@ program fortran_checkpointer_check
   call get_command_argument(1, container_name)
   call client%connect()
   call client%open_container(container_name, container)
-  call epochstore_start_mpi_checkpointer(container, MPI_COMM_WORLD, first)
+  call MPI_Comm_dup(MPI_COMM_WORLD, model_ranks)
+  call epochstore_start_mpi_checkpointer(container, model_ranks, first)
+  call MPI_Comm_free(model_ranks)
   call write_checkpoints()
 
   call epochstore_start_mpi_checkpointer(container, MPI_COMM_WORLD%MPI_VAL, second, force=.true.)

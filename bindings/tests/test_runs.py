@@ -207,6 +207,27 @@ def test_job_continues_with_a_full_checkpoint_after_a_rank_was_paused(container)
     assert list(container.acquire_snapshot().open_array("state")[...]) == [3, 3]
 
 
+def test_checkpointer_owns_a_duplicate_of_its_communicator(container):
+    source = """
+        from mpi4py import MPI
+        deletions = []
+        key = MPI.Comm.Create_keyval(lambda *_: True, lambda *_: deletions.append(True))
+        model_ranks = MPI.COMM_WORLD.Dup()
+        model_ranks.Set_attr(key, True)
+        with container.start_checkpointer(model_ranks) as job:
+            model_ranks.Free()
+            with job.open_checkpoint() as epoch:
+                epoch.attrs["step"] = 1
+        assert len(deletions) == 2
+        late_job = container.start_checkpointer(MPI.COMM_WORLD)
+        MPI.Finalize()
+        late_job.close()
+    """
+    python, *arguments = make_python_command(container, source)
+    run_command(MPIEXEC, "-n", 2, python, "-m", "mpi4py", *arguments, stdin=DEVNULL)
+    assert container.get_committed_epoch() == 1
+
+
 def test_abort_that_the_program_does_not_ask_for_is_reported(container, capfd):
     checkpointer = container.start_checkpointer()
     checkpointer.open_checkpoint().abort("first reason")

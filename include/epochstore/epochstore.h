@@ -264,7 +264,8 @@ epochstore_status epochstore_get_quota(const epochstore_container* container, ui
 // the collective functions in the same order, and get the same result. EPOCHSTORE_FENCED means that
 // another launch has taken over: the job must stop.
 
-// Collective; call it once per launch. A NULL `communicator` means a single process.
+// Collective; call it once per launch. A NULL `communicator` means a single process. Its context
+// must outlive the checkpointer, so MPI programs call epochstore_start_mpi_checkpointer().
 epochstore_status epochstore_start_checkpointer(const epochstore_container* container,
                                                 const epochstore_communicator* communicator,
                                                 const epochstore_checkpointer_options* options,
@@ -294,6 +295,10 @@ epochstore_status epochstore_wait_for_checkpoint(epochstore_checkpointer* checkp
 // Collective: waits for the last checkpoint, and gives up the container. Fails if that checkpoint
 // aborted and epochstore_wait_for_checkpoint() has not reported it.
 epochstore_status epochstore_finish_run(epochstore_checkpointer* checkpointer);
+// Makes epochstore_close_checkpointer() call `finalizer` with `context`, to free the communicator.
+epochstore_status epochstore_set_checkpointer_finalizer(epochstore_checkpointer* checkpointer,
+                                                        void (*finalizer)(intptr_t context),
+                                                        intptr_t context);
 void epochstore_close_checkpointer(epochstore_checkpointer* checkpointer);
 
 // Makes a run the owner, aborts all undecided epochs, and fences their runs and the previous owner.

@@ -7,6 +7,7 @@ from typing import NamedTuple, Self
 from . import _core
 from ._container_handle import ContainerHandle
 from .errors import InvalidArgumentError
+from .mpi import OwnedCommunicator
 from .reader import Snapshot
 from .writer import Epoch
 
@@ -49,12 +50,17 @@ class Checkpointer:
     """
 
     def __init__(
-        self, container: ContainerHandle, handle: _core.Checkpointer, writer_count: int
+        self,
+        container: ContainerHandle,
+        handle: _core.Checkpointer,
+        writer_count: int,
+        ranks: OwnedCommunicator,
     ) -> None:
         self.restart_epoch = handle.get_restart_epoch()
         """The epoch to restart from, or 0 if the container has none."""
         self._container = container
         self._writer_count = writer_count
+        self._ranks = ranks
         self._handle: _core.Checkpointer | None = handle
 
     @contextmanager
@@ -91,6 +97,7 @@ class Checkpointer:
     def close(self) -> None:
         """Gives up the container without waiting for the other ranks or the last checkpoint."""
         self._handle = None
+        self._ranks.free_duplicate()
 
     def __enter__(self) -> Self:
         return self

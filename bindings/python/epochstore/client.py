@@ -16,7 +16,7 @@ from ._conversion import check_optional_unsigned, check_unsigned
 from ._lazy_handle import HandleOwner
 from .checkpointer import Checkpointer
 from .errors import InvalidArgumentError, NotFoundError
-from .mpi import Communicator, reduce_max
+from .mpi import Communicator, OwnedCommunicator, reduce_max
 from .reader import Snapshot
 from .retention import AgeRule, Quota, RetainedEpoch, RetentionPolicy
 from .writer import CommitResult, Epoch
@@ -62,11 +62,16 @@ class Container(ContainerHandle):
         Collective; call it once per launch. `force` and `restart_time_to_live` are as in
         take_over().
         """
-        rank, size, reduction = _unpack_communicator(communicator)
-        handle = self._handle.start_checkpointer(
-            rank, size, reduction, bool(force), writer_timeout, restart_time_to_live
-        )
-        return Checkpointer(self, handle, size)
+        ranks = OwnedCommunicator(communicator)
+        try:
+            rank, size, reduction = _unpack_communicator(ranks.communicator)
+            handle = self._handle.start_checkpointer(
+                rank, size, reduction, bool(force), writer_timeout, restart_time_to_live
+            )
+        except BaseException:
+            ranks.free_duplicate()
+            raise
+        return Checkpointer(self, handle, size, ranks)
 
     def take_over(
         self,

@@ -32,6 +32,27 @@ def create_job(communicator: Communicator) -> Job:
     return Job(run_id=run_id, rank=communicator.rank, writer_count=communicator.size)
 
 
+class OwnedCommunicator:
+    """A duplicate of a communicator, which stays valid if the program frees the original.
+
+    Garbage collection does not free it, since that can run on a thread that must not call MPI.
+    """
+
+    def __init__(self, original: Communicator | None) -> None:
+        # An object that only implements the protocol has no MPI handle to duplicate.
+        self._duplicate = original.Dup() if original and hasattr(original, "Dup") else None
+        self.communicator: Communicator | None = self._duplicate or original
+
+    def free_duplicate(self) -> None:
+        duplicate, self._duplicate = self._duplicate, None
+        if duplicate is None:
+            return
+        from mpi4py import MPI
+
+        if not MPI.Is_finalized():
+            duplicate.Free()
+
+
 def reduce_max(communicator: Communicator, values: list[int]) -> list[int]:
     from mpi4py import MPI
 
