@@ -71,6 +71,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [`connect` hung in a forked child](client/forked-child-blocks-in-openssl.md) |
 | fixed | [Fortran's `queue_read` wrote to other memory than its target](client/fortran-queued-read-misses-target.md) |
 | fixed | [Fortran threads received each other's string lengths](client/fortran-threads-share-string-lengths.md) |
+| fixed | [A model that freed its MPI communicator died at its next checkpoint](client/freed-communicator-stops-model.md) |
 | fixed | [The second checkpoint of a server outage stopped the model](client/lookup-timeout-stops-model.md) |
 | fixed | [A stuck read waited for a server that answered other requests](client/read-waits-for-server-that-answers-others.md) |
 | fixed | [`copy.copy` of a container failed](client/shallow-copy-of-container-fails.md) |
@@ -270,6 +271,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | Status | Bug |
 |---|---|
 | open | [A server that is cut off from the coordinators accepts a revoked credential](operations/cut-off-server-accepts-revoked-credential.md) |
+| fixed | [A blocked log sink stopped a node](operations/blocked-log-stops-commits.md) |
 | fixed | [`put` stored standard input for the value `++`, and `ls` printed different attributes alike](operations/command-line-changes-values.md) |
 | fixed | [A host list drops hosts after a comment, and `node add` replaces a linked config](operations/config-input-loses-hosts-and-links.md) |
 | fixed | [A drive mounted at `data/NODE` beside the config escapes the check for unmounted drives](operations/default-directory-on-unmounted-drive.md) |
@@ -280,7 +282,9 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A key change locks out servers, or fails a running job](operations/key-change-locks-out.md) |
 | fixed | [`node add --directory site` formats a local drive for root, and `node format` does not repair it](operations/node-add-formats-for-root.md) |
 | fixed | [`cluster down` did not find the nodes that systemd had started](operations/nodes-lose-identity-lock.md) |
+| fixed | [Nodes did not start below a directory that they could not list](operations/parent-directory-sync-prevents-start.md) |
 | fixed | [Another host's `--data-directory` is resolved through this host's symbolic links](operations/remote-data-directory-resolved-locally.md) |
+| fixed | [Slow name lookups made `cluster status` report every node down](operations/slow-lookup-reports-nodes-down.md) |
 | fixed | [A client kept its connection to the wrong server after an address swap](operations/swapped-addresses-misdirect-client.md) |
 | fixed | [A server accepted a connection that was meant for a coordinator](operations/swapped-roles-stop-cluster.md) |
 | fixed | [Two unrelated names of one machine count as two failure domains](operations/two-names-of-one-host.md) |
@@ -340,6 +344,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [Deleted snapshots did not free the coordinators' reserve](space/deleted-snapshots-keep-the-reserve.md) |
 | fixed | [Deleted values kept their space for minutes beside many keys](space/deleted-values-stay-for-minutes.md) |
 | fixed | [Creating an existing container or snapshot failed with `no_space`](space/existing-name-gets-no-space.md) |
+| fixed | [The status was healthy while drives without inodes aborted every checkpoint](space/healthy-status-without-inodes.md) |
 | fixed | [Each quota check scanned all groups, and two suspected stalls](space/quota-checks-scan-all-groups.md) |
 | fixed | [An epoch that awaited its successor's publication counted against the quota](space/superseded-epoch-exceeds-quota.md) |
 | fixed | [Range tombstones accumulated behind a snapshot, and slowed every read](space/tombstones-accumulate-behind-snapshot.md) |
@@ -351,6 +356,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | open | [The history of one chunk blocked or crashed all its replicas](storage/chunk-history-blocks-event-loop.md) |
 | fixed | [`open_array` brought a deleted array back as zeros](storage/deleted-array-reappears.md) |
 | fixed | [Key lookups aborted servers once the segment locator was full](storage/locator-queues-segment-twice.md) |
+| fixed | [A data directory's lock ended before a killed node's writes](storage/lock-ends-before-pending-write.md) |
 | fixed | [A read through a boolean mask delayed other containers' commits by over 20 s](storage/masked-read-blocks-servers.md) |
 | fixed | [Retained epochs that clear an array blocked all its servers](storage/retained-clears-block-all-servers.md) |
 | fixed | [Shrinks that do not contain each other made a read cubic](storage/unnested-shrinks-block-reads.md) |

@@ -22,12 +22,52 @@ Result<wire::Message> take_message(Response response) {
   return std::move(response->message);
 }
 
+// Name lookups in progress. Timeouts start after them, because a slow name server says nothing
+// about a node. The lookups have the timeouts of resolv.conf.
+class LookupSet {
+ public:
+  LookupSet(SystemRuntime& runtime, const std::vector<std::string>& addresses)
+      : state_(std::make_shared<State>(std::vector<Status>(addresses.size()), addresses.size())) {
+    for (size_t index = 0; index < addresses.size(); ++index) {
+      runtime.resolve_address(addresses[index],
+                              [&runtime, index, weak_state = std::weak_ptr(state_)](Status status) {
+                                const auto state = weak_state.lock();
+                                if (!state) return;
+                                state->results[index] = std::move(status);
+                                if (--state->remaining_count == 0 && state->is_awaited)
+                                  runtime.stop();
+                              });
+    }
+    state_->is_awaited = true;
+  }
+
+  // The runtime is stopped when this becomes true.
+  bool is_finished() const { return state_->remaining_count == 0; }
+  const Status& get_result(size_t index) const { return state_->results[index]; }
+
+ private:
+  struct State {
+    std::vector<Status> results;
+    size_t remaining_count = 0;
+    bool is_awaited = false;
+  };
+
+  std::shared_ptr<State> state_;
+};
+
 // Calls in progress on the connections of one call_nodes().
 class CallSet {
  public:
-  CallSet(SystemRuntime& runtime, const Settings& settings, std::vector<NodeCall> calls)
+  // `lookups` has the finished lookup of each call.
+  CallSet(SystemRuntime& runtime, const Settings& settings, std::vector<NodeCall> calls,
+          const LookupSet& lookups)
       : runtime_(runtime), results_(calls.size(), Status()), remaining_count_(calls.size()) {
     for (size_t index = 0; index < calls.size(); ++index) {
+      if (!lookups.get_result(index).is_ok()) {
+        results_[index] = lookups.get_result(index);
+        --remaining_count_;
+        continue;
+      }
       auto& channel = channels_[calls[index].address];
       if (!channel) {
         channel =
@@ -143,15 +183,18 @@ Result<wire::Message> AdminClient::call_leader(wire::Message request, Duration t
     result = take_message(std::move(response));
     runtime_->stop();
   });
-  const auto timer = runtime_->start_timer(timeout, [&] {
+  const auto handle_timeout = [&] {
     if (result) return;
     result = make_error(ErrorCode::kTimeout,
                         "the request was not answered within {} s: the coordinators have no "
                         "reachable leader, or it is waiting for servers",
                         to_seconds(timeout));
     runtime_->stop();
-  });
+  };
+  const LookupSet lookups(*runtime_, leader_.get_addresses());
+  std::unique_ptr<Timer> timer;
   while (!result) {
+    if (!timer && lookups.is_finished()) timer = runtime_->start_timer(timeout, handle_timeout);
     if (Status status = runtime_->run(); !status.is_ok()) result = std::move(status);
   }
   sequencer_.cancel_call(call);
@@ -174,7 +217,14 @@ std::vector<Result<wire::Message>> AdminClient::call_nodes(std::vector<NodeCall>
 
 std::vector<Response> AdminClient::exchange_with_nodes(std::vector<NodeCall> calls,
                                                        std::optional<Duration> timeout) {
-  return CallSet(*runtime_, config_.settings, std::move(calls)).wait_for_results(timeout);
+  std::vector<std::string> addresses;
+  addresses.reserve(calls.size());
+  for (const NodeCall& call : calls) addresses.push_back(call.address);
+  const LookupSet lookups(*runtime_, addresses);
+  while (!lookups.is_finished()) {
+    if (const Status status = runtime_->run(); !status.is_ok()) return {calls.size(), status};
+  }
+  return CallSet(*runtime_, config_.settings, std::move(calls), lookups).wait_for_results(timeout);
 }
 
 Result<wire::ClusterStatus> AdminClient::get_cluster_status(Duration timeout) {

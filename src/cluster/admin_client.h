@@ -20,7 +20,7 @@ struct NodeCall {
 };
 
 // Blocking requests to a cluster, for operators and tests. It runs an event loop on the calling
-// thread during each call. Not thread-safe.
+// thread during each call. Timeouts exclude name lookups. Not thread-safe.
 class AdminClient {
  public:
   static constexpr Duration kCallTimeout = std::chrono::seconds(10);

@@ -7,6 +7,7 @@
 #include <sys/resource.h>
 
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <fstream>
 #include <random>
@@ -14,6 +15,7 @@
 #include "common/error.h"
 #include "runtime/disk/data_directory.h"
 #include "runtime/disk/system_disk.h"
+#include "runtime/log_writer.h"
 #include "runtime/network/tcp_network.h"
 
 namespace epochstore {
@@ -70,7 +72,10 @@ class EpollRuntime final : public SystemRuntime, EventHandler {
     });
     release_idle_memory();
   }
-  ~EpollRuntime() override { loop_->drop_callbacks(); }
+  ~EpollRuntime() override {
+    loop_->drop_callbacks();
+    if (has_queued_log_lines_) LogWriter::get_standard_error_writer().flush_lines();
+  }
 
   Time get_time() const override { return std::chrono::steady_clock::now(); }
   uint64_t get_unix_milliseconds() const override {
@@ -89,11 +94,16 @@ class EpollRuntime final : public SystemRuntime, EventHandler {
   void write_log(LogLevel level, std::string_view message) override {
     static constexpr auto kLevelNames = std::to_array({"debug", "info", "warning", "error"});
     const uint64_t milliseconds = get_unix_milliseconds();
-    const std::string line = fmt::format(
+    std::string line = fmt::format(
         "{:%FT%T}.{:03}Z {} {}: {}\n", fmt::gmtime(static_cast<std::time_t>(milliseconds / 1000)),
         milliseconds % 1000, kLevelNames[static_cast<size_t>(level)], options_.log_name, message);
-    // A full log disk must not stop the node, so the result is ignored.
-    std::ignore = write(STDERR_FILENO, line.data(), line.size());
+    // A library must not add threads or signal handlers to its application.
+    if (options_.is_library) {
+      std::ignore = write(STDERR_FILENO, line.data(), line.size());
+      return;
+    }
+    has_queued_log_lines_ = true;
+    LogWriter::get_standard_error_writer().write_line(std::move(line));
   }
   void stop_with_error(const Status& error) override {
     if (error_.is_ok()) error_ = error;
@@ -107,6 +117,12 @@ class EpollRuntime final : public SystemRuntime, EventHandler {
   void stop() override { loop_->stop(); }
   void post(Callback<> callback) override { loop_->post(std::move(callback)); }
   EventLoop& get_event_loop() override { return *loop_; }
+  void resolve_address(const std::string& address, Callback<Status> on_result) override {
+    network_.get_resolver().resolve_address(
+        address, [on_result = std::move(on_result)](Result<SocketAddresses> addresses) mutable {
+          on_result(addresses.status());
+        });
+  }
   void set_secrets(const Credentials& credentials) override { key_ring_.set_secrets(credentials); }
 
   void set_termination_handler(Callback<> callback) override {
@@ -126,8 +142,8 @@ class EpollRuntime final : public SystemRuntime, EventHandler {
     RETURN_IF_ERROR(descriptor);
     Result<ScopedDescriptor> identity_file = open_file(directory / kIdentityFileName, O_RDONLY);
     RETURN_IF_ERROR(identity_file);
-    RETURN_IF_ERROR(defers_sync ? check_existing_files(directory)
-                                : sync_existing_files(directory, *identity_file));
+    RETURN_IF_ERROR(check_existing_files(directory, *this));
+    if (!defers_sync) RETURN_IF_ERROR(sync_existing_files(directory, *identity_file));
     return make_system_disk(*loop_, metrics_, buffer_pool_, directory, *std::move(descriptor),
                             *std::move(identity_file), options_.should_try_io_uring);
   }
@@ -153,6 +169,7 @@ class EpollRuntime final : public SystemRuntime, EventHandler {
   std::mt19937_64 random_ = make_random_generator();
   Callback<> on_termination_;
   Status error_;
+  std::atomic<bool> has_queued_log_lines_ = false;
 };
 
 }  // namespace

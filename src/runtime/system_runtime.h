@@ -37,6 +37,9 @@ class SystemRuntime : public Runtime {
   virtual void post(Callback<> callback) = 0;
   // For descriptors other than those of the network and the disk.
   virtual EventLoop& get_event_loop() = 0;
+  // Looks up the host of `address`, so that a later connection need not wait for a name server.
+  // `on_result` runs at once if the host is known.
+  virtual void resolve_address(const std::string& address, Callback<Status> on_result) = 0;
   // Takes the secrets of `credentials`, and closes the connections that others authenticated.
   virtual void set_secrets(const Credentials& credentials) = 0;
   // Runs `callback` on the loop at each SIGTERM or SIGINT.

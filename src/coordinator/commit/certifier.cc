@@ -26,6 +26,22 @@ Duration compute_third_copy_timeout(const LeaderContext& context, EpochId id) {
       std::min<Duration>(age / kThirdCopyTimeDivisor, context.timeouts.max_third_copy_wait));
 }
 
+// A group in which so many servers report no available bytes that it cannot get enough copies.
+std::optional<GroupId> find_full_group(const ServerMonitor& monitor, const Membership& membership) {
+  const wire::ClusterStatus status = monitor.describe_cluster();
+  const auto& forecasts = monitor.get_space().get_forecasts();
+  const auto is_full = [&](const wire::Member& member) {
+    return forecasts[ServerId(member.server())].capacity_bytes != 0 &&
+           status.servers(static_cast<int>(member.server())).available_bytes() == 0;
+  };
+  const auto& groups = membership.get_map().groups();
+  const auto group = std::ranges::find_if(groups, [&](const wire::GroupEntry& entry) {
+    return std::ranges::count_if(entry.members(), is_full) > kReplicaCount - kMinCopyCount;
+  });
+  if (group == groups.end()) return std::nullopt;
+  return GroupId(static_cast<uint32_t>(group - groups.begin()));
+}
+
 }  // namespace
 
 Certifier::Certifier(LeaderContext& context, const ServerMonitor& monitor, EpochId id)
@@ -282,11 +298,14 @@ std::optional<std::string> Certifier::find_abort_reason() {
   if (is_whole && tally_->get_under_replicated_group_count() == 0 && can_record_commit()) {
     return std::nullopt;
   }
-  if (!tally_->get_full_groups().empty()) {
+  const auto abort_for_space = [&](GroupId group) {
     context_.increment_metric("no_space_aborts_total");
     return fmt::format("no_space: fewer than {} replicas of group {} have space; {}; {}",
-                       kMinCopyCount, *tally_->get_full_groups().begin(), kNoSpaceRemedy,
+                       kMinCopyCount, group, kNoSpaceRemedy,
                        get_container().get_retention().describe_holders());
+  };
+  if (!tally_->get_full_groups().empty()) {
+    return abort_for_space(*tally_->get_full_groups().begin());
   }
   // A report can predate the end of a flush that is being retried, hence the delay.
   std::optional<std::string> loss = describe_batch_loss();
@@ -295,6 +314,10 @@ std::optional<std::string> Certifier::find_abort_reason() {
   } else if (!loss_time_) {
     loss_time_ = now;
   } else if (now - *loss_time_ >= context_.settings.suspect_timeout) {
+    // Replicas that all failed to store a batch agree, so the tally has no full group.
+    if (const auto group = find_full_group(monitor_, context_.get_membership())) {
+      return abort_for_space(*group);
+    }
     context_.increment_metric("lost_batch_aborts_total");
     return loss;
   }

@@ -1,5 +1,6 @@
 #include "runtime/disk/data_directory.h"
 
+#include <absl/functional/function_ref.h>
 #include <fcntl.h>
 #include <fmt/ranges.h>
 #include <sys/file.h>
@@ -13,6 +14,24 @@
 namespace epochstore {
 namespace {
 
+// Makes the name of `directory` durable.
+Status sync_parent_directory(const std::filesystem::path& directory) {
+  const Result<ScopedDescriptor> descriptor = open_file(directory, O_RDONLY | O_DIRECTORY);
+  RETURN_IF_ERROR(descriptor);
+  struct stat attributes{};
+  struct stat parent_attributes{};
+  if (fstat(descriptor->get(), &attributes) != 0 ||
+      fstatat(descriptor->get(), "..", &parent_attributes, 0) != 0) {
+    return make_system_error(errno, "stat the parent of " + directory.string());
+  }
+  // A mount point's name is not on the drive, and its file system may not support fsync().
+  if (attributes.st_dev != parent_attributes.st_dev) return {};
+  const ScopedDescriptor parent(openat(descriptor->get(), "..", O_RDONLY | O_CLOEXEC));
+  // Without read permission on the parent, only a sync of the whole file system covers it.
+  if ((parent.is_open() ? fsync(parent.get()) : syncfs(descriptor->get())) == 0) return {};
+  return make_system_error(errno, "sync the parent of " + directory.string());
+}
+
 Status create_directories_durably(const std::filesystem::path& directory, bool is_ancestor) {
   std::error_code error;
   if (std::filesystem::exists(directory, error)) return {};
@@ -22,11 +41,13 @@ Status create_directories_durably(const std::filesystem::path& directory, bool i
   }
   // Nodes on one disk would otherwise contend for one inode bitmap (journal/design/aggregation.md).
   if (is_ancestor) spread_subdirectories(directory);
-  return sync_directory(directory.parent_path());
+  return sync_parent_directory(directory);
 }
 
 // Omits the identity file; see sync_existing_files().
-Status open_existing_files(const std::filesystem::path& directory, bool should_sync) {
+Status visit_existing_files(
+    const std::filesystem::path& directory,
+    absl::FunctionRef<Status(const std::filesystem::path&, int descriptor)> visit_file) {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
        entry.increment(error)) {
@@ -35,26 +56,37 @@ Status open_existing_files(const std::filesystem::path& directory, bool should_s
     const Result<ScopedDescriptor> file = open_file(entry->path(), O_RDONLY);
     if (file.status().code() == ErrorCode::kNotFound) continue;
     RETURN_IF_ERROR(file);
-    if (should_sync && fdatasync(file->get()) != 0)
-      return make_system_error(errno, "sync " + entry->path().string());
+    RETURN_IF_ERROR(visit_file(entry->path(), file->get()));
   }
   return error ? make_system_error(error.value(), "list " + directory.string()) : Status();
 }
 
+Status sync_file(const std::filesystem::path& path, int descriptor) {
+  return fdatasync(descriptor) == 0 ? Status() : make_system_error(errno, "sync " + path.string());
+}
+
 }  // namespace
 
-Status check_existing_files(const std::filesystem::path& directory) {
-  return open_existing_files(directory, /*should_sync=*/false);
+void lock_for_pending_writes(int descriptor) { flock(descriptor, LOCK_SH | LOCK_NB); }
+
+Status check_existing_files(const std::filesystem::path& directory, Runtime& runtime) {
+  return visit_existing_files(directory, [&](const std::filesystem::path& path, int descriptor) {
+    if (flock(descriptor, LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return Status();
+    runtime.log(LogLevel::kInfo, "waiting for the pending writes of an earlier process to {}",
+                path.string());
+    while (flock(descriptor, LOCK_EX) != 0) {
+      if (errno != EINTR) return make_system_error(errno, "lock " + path.string());
+    }
+    return Status();
+  });
 }
 
 Status sync_existing_files(const std::filesystem::path& directory,
                            const ScopedDescriptor& identity_file) {
-  if (fdatasync(identity_file.get()) != 0) {
-    return make_system_error(errno, "sync " + (directory / kIdentityFileName).string());
-  }
-  RETURN_IF_ERROR(open_existing_files(directory, /*should_sync=*/true));
+  RETURN_IF_ERROR(sync_file(directory / kIdentityFileName, identity_file.get()));
+  RETURN_IF_ERROR(visit_existing_files(directory, sync_file));
   RETURN_IF_ERROR(sync_directory(directory));
-  return sync_directory(directory / "..");
+  return sync_parent_directory(directory);
 }
 
 Result<ScopedDescriptor> open_data_directory(const std::filesystem::path& directory,

@@ -87,6 +87,7 @@ void IoQueue::start_request(std::unique_ptr<IoRequest> request) {
   if (!ring_) {
     threads_.submit_job([this, request = std::move(request)]() mutable {
       const int64_t result = run_blocking_request(*request);
+      request->file.reset();  // Its lock must not outlast this queue in a posted callback.
       post_completion(std::move(request), result);
     });
     return;

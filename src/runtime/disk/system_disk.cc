@@ -5,6 +5,7 @@
 #include <sys/statvfs.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <cerrno>
 #include <list>
@@ -21,6 +22,8 @@ constexpr size_t kMaxOpenFileCount = 256;
 // A larger read is limited to the file's size first, so a corrupt length allocates nothing.
 constexpr size_t kMaxUncheckedReadBytes = size_t{16} << 20;
 constexpr size_t kMaxTransferBytes = size_t{1} << 30;
+// Enough for the segments, index copies and manifest of a checkpoint.
+constexpr size_t kMinFreeInodeCount = 16;
 
 Status make_file_error(int error_number, std::string_view operation, const std::string& name) {
   const Status status = make_system_error(error_number, fmt::format("{} {}", operation, name));
@@ -45,6 +48,17 @@ Result<std::vector<FileInfo>> read_directory(const std::filesystem::path& path) 
   return files;
 }
 
+// Creates unnamed files, since statvfs() shows no quota, and some file systems count no inodes.
+bool has_free_inodes(const ScopedDescriptor& directory) {
+  std::array<ScopedDescriptor, kMinFreeInodeCount> files;
+  for (ScopedDescriptor& file : files) {
+    file = ScopedDescriptor(
+        openat(directory.get(), ".", O_TMPFILE | O_WRONLY | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    if (!file.is_open()) return errno != ENOSPC && errno != EDQUOT;
+  }
+  return true;
+}
+
 class SystemDisk final : public Disk {
  public:
   SystemDisk(EventLoop& loop, Metrics& metrics, BufferPool& buffer_pool, std::filesystem::path path,
@@ -67,7 +81,9 @@ class SystemDisk final : public Disk {
       const ScopedDescriptor file(openat(directory_.get(), name.c_str(),
                                          O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
                                          S_IRUSR | S_IWUSR));
-      return check_result(file.get(), "create", name);
+      Status status = check_result(file.get(), "create", name);
+      if (status.code() == ErrorCode::kNoSpace) may_lack_inodes_ = true;
+      return status;
     });
   }
 
@@ -147,6 +163,9 @@ class SystemDisk final : public Disk {
     return run_on_thread([this]() -> Result<DiskSpace> {
       struct statvfs space{};
       RETURN_IF_ERROR(check_result(fstatvfs(directory_.get(), &space), "stat", path_));
+      // Free blocks are of no use without a file to hold them.
+      if (may_lack_inodes_ && has_free_inodes(directory_)) may_lack_inodes_ = false;
+      if (may_lack_inodes_) space.f_bavail = 0;
       return DiskSpace{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize,
                        (space.f_flag & ST_RDONLY) != 0};
     });
@@ -219,6 +238,7 @@ class SystemDisk final : public Disk {
       if (descriptor >= 0) return std::make_shared<ScopedDescriptor>(descriptor);
     }
     if (descriptor < 0) return nullptr;
+    lock_for_pending_writes(descriptor);
     if (open_files_.size() >= kMaxOpenFileCount) close_file(open_files_.front().name);
     open_files_.push_back({name, std::make_shared<ScopedDescriptor>(descriptor)});
     file_positions_[name] = std::prev(open_files_.end());
@@ -317,6 +337,7 @@ class SystemDisk final : public Disk {
   std::unordered_map<std::string, std::list<CachedFile>::iterator> file_positions_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Expires for posted completions.
   std::atomic<bool> has_synced_existing_files_ = false;
+  std::atomic<bool> may_lack_inodes_ = false;
   IoQueue io_queue_;
   ThreadPool threads_{4};
   TaskScope tasks_;

@@ -14,6 +14,7 @@
 #include <array>
 #include <csignal>
 #include <fstream>
+#include <future>
 
 #include "common/temporary_directory.h"
 #include "runtime/disk/data_directory.h"
@@ -179,6 +180,26 @@ TEST_P(SystemDiskTest, RefusesALockedOrForeignDirectory) {
   EXPECT_EQ(other_runtime->open_disk(path_, "server-0").status().code(), ErrorCode::kConflict);
   std::ofstream(path_ / kIdentityFileName) << "version 999\n";
   EXPECT_EQ(runtime_->open_disk(path_, "server-0").status().code(), ErrorCode::kVersionMismatch);
+}
+
+TEST_P(SystemDiskTest, OpeningWaitsForThePendingWritesOfAPredecessor) {
+  store_file("log", generate_blocks(1, 1));
+  // Like a pending io_uring request, the duplicate keeps the open file description alive.
+  ScopedDescriptor pending_write;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    if (std::error_code error; std::filesystem::equivalent(entry, path_ / "log", error)) {
+      pending_write = ScopedDescriptor(dup(std::stoi(entry.path().filename())));
+      break;
+    }
+  }
+  ASSERT_TRUE(pending_write.is_open());
+  disk_.reset();
+  auto is_opened = std::async(std::launch::async, [this] {
+    return runtime_->open_disk(path_, "server-0", /*defers_sync=*/true).is_ok();
+  });
+  EXPECT_EQ(is_opened.wait_for(std::chrono::seconds(1)), std::future_status::timeout);
+  pending_write = ScopedDescriptor();
+  EXPECT_TRUE(is_opened.get());
 }
 
 TEST_P(SystemDiskTest, RefusesAFileWithoutReadPermissionAlthoughSyncsAreDeferred) {

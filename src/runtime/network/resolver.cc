@@ -99,6 +99,7 @@ void Resolver::prefer_address(Host& host, const SocketAddress& reached) {
 void Resolver::start_lookup(const std::string& name, Host& host) {
   host.is_lookup_running = true;
   threads_.submit_job([this, name, &host] {
+    if (is_stopping_) return;
     loop_.post([&host, addresses = look_up_host(name, 0)] {
       host.is_lookup_running = false;
       if (addresses.is_ok()) {

@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <atomic>
 #include <map>
 #include <optional>
 #include <string>
@@ -30,6 +31,8 @@ Result<SocketAddresses> resolve_address(const std::string& address);
 class Resolver {
  public:
   explicit Resolver(EventLoop& loop) : loop_(loop) {}
+  // Waits only for the lookups that have begun.
+  ~Resolver() { is_stopping_ = true; }
 
   // `on_result` gets the socket addresses in the order in which to try them. It runs at once if
   // they are known.
@@ -52,6 +55,7 @@ class Resolver {
 
   EventLoop& loop_;
   std::map<std::string, Host> hosts_;
+  std::atomic<bool> is_stopping_ = false;
   ThreadPool threads_{16};
 };
 

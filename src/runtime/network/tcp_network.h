@@ -18,6 +18,7 @@ class TcpNetwork final : public Network {
   std::unique_ptr<Connection> connect(const std::string& address) override;
   Result<std::unique_ptr<Listener>> listen(
       const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) override;
+  Resolver& get_resolver() { return resolver_; }
 
  private:
   class TcpListener;

@@ -1,0 +1,14 @@
+# The status was healthy while drives without inodes aborted every checkpoint
+
+Status: fixed
+
+**Cause.** Servers measured only free blocks. If no server could create a segment, all replicas agreed on an empty digest, and the abort said that the digests differ.
+
+**Fix.** After a file creation fails for lack of space, the drive counts as full until 16 unnamed files can be created. Unlike `f_favail`, that also covers an
+inode quota, and file systems that count no inodes. An abort for missing batches says `no_space` if two servers of a group are full. The remedy mentions inodes.
+
+**What failed.** Looking for `no_space` errors in the seal reports passed a unit test, but a real server reports none once it has forgotten the lost batches.
+
+**Limits.** Quotas are untested. A block quota, and a file system without `O_TMPFILE`, still show only in aborts.
+
+**Test.** `test_drives_without_inodes_are_reported_as_full` in `tests/system/test_host_faults.py`.
