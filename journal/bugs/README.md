@@ -119,9 +119,9 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [Epochs behind a paused writer delay the commits of other containers](coordinators/blocked-epochs-take-seal-slots.md) |
 | open | [A saturated leader suspects a few live servers](coordinators/saturated-leader-suspects-live-servers.md) |
 | limit | [An inherited commit blocked readers while a drive hung](coordinators/inherited-commit-blocks-readers.md) |
+| fixed | [Epochs behind a paused writer delay the commits of other containers](coordinators/blocked-epochs-take-seal-slots.md) |
 | fixed | [A command reported a missing leader while servers were down](coordinators/command-timeout-blames-coordinators.md) |
 | fixed | [A directive or report above the frame limit locked out every server](coordinators/control-messages-exceed-frame-limit.md) |
 | fixed | [Elections repeated with 400 servers and 4,000 containers](coordinators/election-loop-with-many-containers.md) |

@@ -2,17 +2,11 @@
 
 import time
 
-import pytest
 from harness import EXECUTABLE, run_command
 
 import epochstore
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/coordinators/blocked-epochs-take-seal-slots.md",
-)
 def test_paused_writer_delays_no_commit_of_another_container(output_directory):
     options = ("--directory", output_directory)
     run_command(EXECUTABLE, "cluster", "up", *options, "--group-count", 4000)
@@ -29,5 +23,4 @@ def test_paused_writer_delays_no_commit_of_another_container(output_directory):
             future.result()
     finally:
         run_command(EXECUTABLE, "cluster", "down", *options)
-    if commit_seconds >= 5:
-        pytest.fail(f"the commit took {commit_seconds:.1f} s; expected less than 5 s")
+    assert commit_seconds < 5
