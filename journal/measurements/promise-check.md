@@ -498,3 +498,39 @@ The history checker and the power cuts are model testers' programs, and are not 
 reported a violation when flushes were disabled in the servers, the coordinators or `export`. Their device does not tear XFS metadata, since XFS then failed to mount.
 
 `check_model.py` had three aborts for lost batches, and 11 kills of all servers; it records no times by which to match them.
+
+## Counts of 0.9.0
+
+A model tester who wrote none of the product code ran these during the release's last changes. Every run passed at its first attempt. Every connection was
+encrypted, between network namespaces or with `EPOCHSTORE_ENCRYPT_LOOPBACK=1`.
+
+The tester's history checker records every call of concurrent jobs, checkpointers, single writers and readers on four containers, in both replication modes. Its nine
+runs had 4 to 14 servers and 3 or 5 coordinators, at commits from `e1880967` to `16ef10df`. They are random, without a seed. The 523 faults were kills, pauses,
+partitions, packet loss, resets, 24 key rotations, 16 empty or old disks, operators' aborts and changes of the replication mode.
+
+| Promise | Checked | Violations |
+|---|---|---|
+| a commit survives the loss of one replica | 27,096 commits; finally, a read of each retained epoch and `verify` | none |
+| a read returns exactly the committed epochs | 29,900 reads of a whole container, against a model | none |
+| the highest committed epoch never goes down | 38,782 queries | none |
+| closed epochs refuse writes, and none commits in part | 1,370 refused joins; every rank of every commit | none |
+| a held snapshot stays readable | 14,623 reads of pins that were more than 20 epochs old | none |
+| conflicts follow `read_epoch`, `base_epoch` and `overwrite` | every commit of the single writers, and 2,496 conflicts | none |
+| every abort has a documented cause | 6,390 aborts | none |
+| a takeover fences earlier runs, and a rollback equals its source | 274 takeovers, 195 rollbacks | none |
+| commits continue during one fault | 24 pairs of a container and a fault above 6.5 s | none |
+
+The checker caught all 26 violations that were planted in one of these histories. Four of them concern the conflict rule.
+
+| Check | Seed and options | Counts | Violations |
+|---|---|---|---|
+| `run_faults.py` | 90311; `--key-rotation --slow-links --agent on` | 108 faults, 648 commits, 22,014 reads, 3,155 refused stale writes | none |
+| `run_faults.py` | 90313; `--key-rotation --separate-coordinators --replication deferred --fields 300` | 92 faults, 426 commits, 29,136 reads, 2,104 refused stale writes | none |
+| `run_faults.py`, built to update its TLS keys every third record | 90312; `--episodes 10 --replication deferred --key-rotation-interval 4` | 26 faults, 132 commits, 4,601 reads | none |
+| `run_launches.py` | 90321; `--episodes 40` | 213 epochs, 10 damaged values, 7 losses of epochs, 7 lost logs | none |
+| `check_model.py` | 90322 | 53 faults, 1,466 commits, 44,617 reads; 2 aborts for lost batches, with 10 kills of all servers | none |
+
+These five ran at `2db1350e`. No run had packet delay or reordering (the kernel lacks `netem`), clock jumps, power loss or more than about 14 servers.
+
+Random faults found none of the bugs of encryption and the mount. Triggers that were built from the source found a [hang in a forked child](../bugs/client/forked-child-blocks-in-openssl.md),
+[plaintext through a shared agent](../bugs/agent/agent-ignores-encryption-settings.md), and two mounts that stacked on one directory.
