@@ -61,7 +61,17 @@ def test_fortran_threadprivate_data_and_empty_sections(install_prefix, output_di
     assert run_command("prlimit", f"--stack={2**21}", program) == "checks passed\n"
 
 
-@pytest.mark.parametrize("scenario", ["closing_clients", "first_connection"])
+# Not strict, because about one run in three misses the race.
+INHERITED_LOCK_BUG = pytest.mark.xfail(
+    strict=False,
+    raises=ChildProcessError,
+    reason="journal/bugs/client/forked-child-inherits-locks.md",
+)
+
+
+@pytest.mark.parametrize(
+    "scenario", ["closing_clients", pytest.param("first_connection", marks=INHERITED_LOCK_BUG)]
+)
 @pytest.mark.usefixtures("client")
 def test_child_connects_after_a_fork_during_another_connect(
     install_prefix, output_directory, monkeypatch, scenario

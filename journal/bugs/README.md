@@ -51,6 +51,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 |---|---|
 | open | [`require_array` failed in a checkpoint that a server outage had aborted](client/aborted-checkpoint-stops-model.md) |
 | open | [A failed allocation inside a call aborted the process](client/failed-allocation-aborts-process.md) |
+| open | [`connect` hangs in a child that inherits a lock of libsodium or of the loader](client/forked-child-inherits-locks.md) |
 | open | [A reader's own suspension counts toward `unreachable_timeout`](client/suspension-counts-toward-read-timeout.md) |
 | fixed | [An interrupted call took effect after the client's next call](client/abandoned-call-applies-after-later-call.md) |
 | fixed | [An aborted checkpoint checked calls against a guessed array specification](client/aborted-checkpoint-guesses-array-spec.md) |
