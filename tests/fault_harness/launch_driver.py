@@ -212,12 +212,21 @@ class LaunchDriver:
             "choice", epoch=epoch, committed_epoch=description["committed_epoch"]
         )
 
+    def restore_files(self, epoch: int, directory: Path) -> None:
+        if self.run_command("container", "show", CONTAINER)["restart_from"] is None:
+            self.run_command("get-files", CONTAINER, directory, "--epoch", epoch)
+            return
+        # While a choice is pending, get-files reads the highest committed epoch only by a name.
+        self.container.create_named_snapshot("audit", epoch)
+        self.run_command("get-files", CONTAINER, directory, "--snapshot", "audit")
+        self.container.delete_named_snapshot("audit")
+
     def read_epoch(self, epoch: int) -> dict[str, Any]:
         with self.container.acquire_snapshot(epoch) as snapshot:
             contents = read_contents(snapshot)
             if list(snapshot.list_objects("_epochstore/")):
                 directory = self.deployment.directory / "restored"
-                self.run_command("get-files", CONTAINER, directory, "--epoch", epoch)
+                self.restore_files(epoch, directory)
                 for path in directory.iterdir():
                     contents["items"][f"tree/{path.name}"] = find_tag(path.read_bytes())
                 shutil.rmtree(directory)
