@@ -22,7 +22,7 @@ groups:
             {{ with printf "epochstore_cluster_problem_info{instance='%s',kind='%s'}"
             $labels.instance $labels.kind | query }}{{ . | first | label "cause" }}.
             Remedy: {{ . | first | label "remedy" }}.{{ end }}
-          runbook: docs/guides/operators.md#runbook
+          runbook: docs/guides/runbook.md
       - alert: EpochStoreNoLeader
         expr: epochstore_cluster_has_leader == 0
         for: 1m
@@ -30,7 +30,7 @@ groups:
           severity: critical
         annotations:
           summary: "No coordinator leads, so no epoch can commit."
-          runbook: docs/guides/operators.md#lost-coordinator
+          runbook: docs/guides/runbook.md#lost-coordinator
       - alert: EpochStoreCoordinatorDown
         expr: epochstore_node_up{node=~"coordinator-.*"} == 0
         for: 2m
@@ -38,7 +38,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $labels.node }} is down."
-          runbook: docs/guides/operators.md#lost-coordinator
+          runbook: docs/guides/runbook.md#lost-coordinator
       - alert: EpochStoreServerDown
         expr: epochstore_node_up{node=~"server-.*"} == 0
         for: 2m
@@ -46,7 +46,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $labels.node }} is down."
-          runbook: docs/guides/operators.md#lost-server
+          runbook: docs/guides/runbook.md#lost-server
       - alert: EpochStoreNodeNotReady
         expr: epochstore_node_ready == 0
         for: 5m
@@ -54,7 +54,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $labels.node }} runs but has not finished recovery."
-          runbook: docs/guides/operators.md#lost-coordinator
+          runbook: docs/guides/runbook.md#lost-coordinator
       - alert: EpochStoreGroupsUnavailable
         expr: epochstore_cluster_unavailable_groups > 0
         for: 1m
@@ -62,7 +62,7 @@ groups:
           severity: critical
         annotations:
           summary: "{{ $value }} groups have no complete replica up."
-          runbook: docs/guides/operators.md#lost-server
+          runbook: docs/guides/runbook.md#lost-server
       - alert: EpochStoreGroupsDegraded
         expr: epochstore_cluster_degraded_groups > 0
         for: 30m
@@ -70,7 +70,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $value }} groups have fewer than three complete replicas."
-          runbook: docs/guides/operators.md#lost-server
+          runbook: docs/guides/runbook.md#lost-server
       - alert: EpochStoreEpochStalled
         expr: epochstore_container_oldest_open_epoch_age_seconds > 300
         for: 1m
@@ -78,14 +78,14 @@ groups:
           severity: warning
         annotations:
           summary: "An epoch of {{ $labels.container }} has been open for more than 5 minutes."
-          runbook: docs/guides/operators.md#stalled-epoch
+          runbook: docs/guides/runbook.md#stalled-epoch
       - alert: EpochStoreEpochAborted
         expr: epochstore_container_last_abort_age_seconds < 1800
         labels:
           severity: warning
         annotations:
           summary: "An epoch of {{ $labels.container }} was aborted within the last 30 minutes."
-          runbook: docs/guides/operators.md#aborted-epoch
+          runbook: docs/guides/runbook.md#aborted-epoch
       - alert: EpochStoreCheckpointOverdue
         expr: >-
           epochstore_container_committed_epoch_age_seconds > 2700
@@ -95,7 +95,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $labels.container }} has committed nothing for 45 minutes."
-          runbook: docs/guides/operators.md#stalled-epoch
+          runbook: docs/guides/runbook.md#stalled-epoch
       - alert: EpochStoreDiskNearlyFull
         expr: >-
           epochstore_node_available_bytes
@@ -105,7 +105,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $labels.node }} has less than 15% of its space left."
-          runbook: docs/guides/operators.md#full-disk
+          runbook: docs/guides/runbook.md#full-disk
       - alert: EpochStoreQuotaNearlyUsed
         expr: >-
           (epochstore_container_used_bytes + epochstore_container_last_commit_stored_bytes)
@@ -123,4 +123,4 @@ groups:
           severity: warning
         annotations:
           summary: "A pin on {{ $labels.container }} is more than a day old."
-          runbook: docs/guides/operators.md#leaked-pin
+          runbook: docs/guides/runbook.md#leaked-pin

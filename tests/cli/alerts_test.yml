@@ -16,7 +16,7 @@ tests:
           - exp_labels: {severity: warning, container: ocean}
             exp_annotations:
               summary: An epoch of ocean was aborted within the last 30 minutes.
-              runbook: docs/guides/operators.md#aborted-epoch
+              runbook: docs/guides/runbook.md#aborted-epoch
   - interval: 1m
     input_series:
       - series: 'up{job="epochstore"}'
@@ -45,7 +45,7 @@ tests:
           - exp_labels: {severity: critical, instance: a, kind: no_space}
             exp_annotations:
               summary: "full. Remedy: delete."
-              runbook: docs/guides/operators.md#runbook
+              runbook: docs/guides/runbook.md
   - interval: 1m
     input_series:
       - series: 'epochstore_cluster_has_leader'
@@ -58,7 +58,7 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: No coordinator leads, so no epoch can commit.
-              runbook: docs/guides/operators.md#lost-coordinator
+              runbook: docs/guides/runbook.md#lost-coordinator
   - interval: 1m
     input_series:
       - series: 'epochstore_node_up{node="coordinator-0"}'
@@ -73,7 +73,7 @@ tests:
           - exp_labels: {severity: warning, node: coordinator-0}
             exp_annotations:
               summary: coordinator-0 is down.
-              runbook: docs/guides/operators.md#lost-coordinator
+              runbook: docs/guides/runbook.md#lost-coordinator
   - interval: 1m
     input_series:
       - series: 'epochstore_node_up{node="coordinator-0"}'
@@ -88,7 +88,7 @@ tests:
           - exp_labels: {severity: warning, node: server-0}
             exp_annotations:
               summary: server-0 is down.
-              runbook: docs/guides/operators.md#lost-server
+              runbook: docs/guides/runbook.md#lost-server
   - interval: 1m
     input_series:
       - series: 'epochstore_node_ready{node="server-0"}'
@@ -101,7 +101,7 @@ tests:
           - exp_labels: {severity: warning, node: server-0}
             exp_annotations:
               summary: server-0 runs but has not finished recovery.
-              runbook: docs/guides/operators.md#lost-coordinator
+              runbook: docs/guides/runbook.md#lost-coordinator
   - interval: 1m
     input_series:
       - series: 'epochstore_cluster_unavailable_groups'
@@ -114,7 +114,7 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: 4 groups have no complete replica up.
-              runbook: docs/guides/operators.md#lost-server
+              runbook: docs/guides/runbook.md#lost-server
   - interval: 1m
     input_series:
       - series: 'epochstore_cluster_degraded_groups'
@@ -127,7 +127,7 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: 4 groups have fewer than three complete replicas.
-              runbook: docs/guides/operators.md#lost-server
+              runbook: docs/guides/runbook.md#lost-server
   - interval: 1m
     input_series:
       - series: 'epochstore_container_oldest_open_epoch_age_seconds{container="ocean"}'
@@ -140,7 +140,7 @@ tests:
           - exp_labels: {severity: warning, container: ocean}
             exp_annotations:
               summary: An epoch of ocean has been open for more than 5 minutes.
-              runbook: docs/guides/operators.md#stalled-epoch
+              runbook: docs/guides/runbook.md#stalled-epoch
   - interval: 1m
     input_series:
       - series: 'epochstore_container_committed_epoch_age_seconds{container="ocean"}'
@@ -154,7 +154,7 @@ tests:
           - exp_labels: {severity: warning, container: ocean}
             exp_annotations:
               summary: ocean has committed nothing for 45 minutes.
-              runbook: docs/guides/operators.md#stalled-epoch
+              runbook: docs/guides/runbook.md#stalled-epoch
   - interval: 1m
     input_series:
       - series: 'epochstore_node_available_bytes{node="server-0"}'
@@ -169,7 +169,7 @@ tests:
           - exp_labels: {severity: warning, node: server-0}
             exp_annotations:
               summary: server-0 has less than 15% of its space left.
-              runbook: docs/guides/operators.md#full-disk
+              runbook: docs/guides/runbook.md#full-disk
   - interval: 1m
     input_series:
       - series: 'epochstore_container_oldest_pin_age_seconds{container="ocean"}'
@@ -182,7 +182,7 @@ tests:
           - exp_labels: {severity: warning, container: ocean}
             exp_annotations:
               summary: A pin on ocean is more than a day old.
-              runbook: docs/guides/operators.md#leaked-pin
+              runbook: docs/guides/runbook.md#leaked-pin
   - interval: 1m
     input_series:
       - series: 'epochstore_container_used_bytes{container="ocean"}'

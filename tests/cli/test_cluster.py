@@ -161,6 +161,9 @@ class ClusterTest(CliTestCase):
 
     def test_operator_guide(self):
         guide = (REPOSITORY / "docs/guides/operators.md").read_text()
+        runbook = (REPOSITORY / "docs/guides/runbook.md").read_text()
+        # The runbook's examples use the guide's cluster.
+        guide = guide.replace("## Stopping\n", runbook)
         script = "".join(re.findall(r"^```sh\n(.*?)^```$", guide, re.MULTILINE | re.DOTALL))
         self.stop_cluster_on_cleanup("demo")
         result = subprocess.run(
