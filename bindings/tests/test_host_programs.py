@@ -1,7 +1,6 @@
 """The client library inside programs that bring their own runtimes, allocators and limits."""
 
 import re
-import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -61,17 +60,7 @@ def test_fortran_threadprivate_data_and_empty_sections(install_prefix, output_di
     assert run_command("prlimit", f"--stack={2**21}", program) == "checks passed\n"
 
 
-# Not strict, because about one run in three misses the race.
-INHERITED_LOCK_BUG = pytest.mark.xfail(
-    strict=False,
-    raises=ChildProcessError,
-    reason="journal/bugs/client/forked-child-inherits-locks.md",
-)
-
-
-@pytest.mark.parametrize(
-    "scenario", ["closing_clients", pytest.param("first_connection", marks=INHERITED_LOCK_BUG)]
-)
+@pytest.mark.parametrize("scenario", ["closing_clients", "first_connection"])
 @pytest.mark.usefixtures("client")
 def test_child_connects_after_a_fork_during_another_connect(
     install_prefix, output_directory, monkeypatch, scenario
@@ -82,6 +71,4 @@ def test_child_connects_after_a_fork_during_another_connect(
         "cc", source, "epochstore", install_prefix, output_directory, "-pthread"
     )
     result = subprocess.run([program, scenario], capture_output=True, text=True)
-    if f"signal {signal.SIGALRM:d}" in result.stderr:
-        raise ChildProcessError("epochstore_connect() hangs in a child")
     assert result.returncode == 0, result.stderr

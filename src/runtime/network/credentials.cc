@@ -8,6 +8,12 @@
 #include "common/error.h"
 
 namespace epochstore {
+namespace {
+
+// At load time, because sodium_init() takes a lock that a forked child could inherit.
+const int sodium_status = sodium_init();
+
+}  // namespace
 
 std::vector<Secret> Credentials::list_secrets() const {
   if (previous_secret) return {secret, *previous_secret};
@@ -21,7 +27,7 @@ bool Credentials::has_same_identity(const Credentials& other) const {
 }
 
 void generate_random_bytes(std::span<uint8_t> output) {
-  EPOCHSTORE_CHECK(sodium_init() >= 0);
+  EPOCHSTORE_CHECK(sodium_status >= 0);
   randombytes_buf(output.data(), output.size());
 }
 
