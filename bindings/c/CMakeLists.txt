@@ -5,7 +5,7 @@ add_dependencies(epochstore_shared epochstore-agent)
 add_library(epochstore::client ALIAS epochstore_shared)
 set_target_properties(epochstore_shared PROPERTIES
   OUTPUT_NAME epochstore EXPORT_NAME client
-  SOVERSION ${PROJECT_VERSION_MAJOR}
+  SOVERSION 1  # Changes with the layout of any public structure.
   LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib
   LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 target_include_directories(epochstore_shared PUBLIC

@@ -51,7 +51,6 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 |---|---|
 | open | [`require_array` failed in a checkpoint that a server outage had aborted](client/aborted-checkpoint-stops-model.md) |
 | open | [A failed allocation inside a call aborted the process](client/failed-allocation-aborts-process.md) |
-| open | [`connect` hangs in a child that inherits a lock of libsodium or of the loader](client/forked-child-inherits-locks.md) |
 | open | [A reader's own suspension counts toward `unreachable_timeout`](client/suspension-counts-toward-read-timeout.md) |
 | fixed | [An interrupted call took effect after the client's next call](client/abandoned-call-applies-after-later-call.md) |
 | fixed | [An aborted checkpoint checked calls against a guessed array specification](client/aborted-checkpoint-guesses-array-spec.md) |
@@ -70,6 +69,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A finished future kept its client](client/finished-future-keeps-client.md) |
 | fixed | [A thread's first failed allocation ended the process](client/first-bad-alloc-ends-process.md) |
 | fixed | [`connect` hung in a forked child](client/forked-child-blocks-in-openssl.md) |
+| fixed | [`connect` hangs in a child that inherits a lock of libsodium or of the loader](client/forked-child-inherits-locks.md) |
 | fixed | [Fortran's `queue_read` wrote to other memory than its target](client/fortran-queued-read-misses-target.md) |
 | fixed | [Fortran threads received each other's string lengths](client/fortran-threads-share-string-lengths.md) |
 | fixed | [A model that freed its MPI communicator died at its next checkpoint](client/freed-communicator-stops-model.md) |
@@ -272,6 +272,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | Status | Bug |
 |---|---|
 | open | [A server that is cut off from the coordinators accepts a revoked credential](operations/cut-off-server-accepts-revoked-credential.md) |
+| open | [`cluster status` recommends a command that is refused](operations/remedy-refused-after-losing-most-coordinators.md) |
 | fixed | [A blocked log sink stopped a node](operations/blocked-log-stops-commits.md) |
 | fixed | [`put` stored standard input for the value `++`, and `ls` printed different attributes alike](operations/command-line-changes-values.md) |
 | fixed | [A host list drops hosts after a comment, and `node add` replaces a linked config](operations/config-input-loses-hosts-and-links.md) |

@@ -52,7 +52,7 @@ constexpr std::pair<std::string_view, std::string_view> kHelpTexts[] = {
     {"node_used_bytes", "Space that the server uses."},
     {"process_cpu_seconds_total", "CPU time of the node's process."},
     {"process_resident_bytes", "Resident memory of the node's process."},
-    {"queued_seal_count", "Finished epochs that wait for their turn to be certified."},
+    {"waiting_seals", "Finished epochs that wait for their turn to be certified."},
     {"seal_flush_seconds", "Duration of a server's flush of a sealed epoch."},
 };
 

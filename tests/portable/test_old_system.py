@@ -47,7 +47,7 @@ def test_binaries_need_only_the_libraries_of_rhel_8(tmp_path: Path) -> None:
     for path in binaries:
         text = run_command("readelf", "--dynamic", "--version-info", path)
         libraries = set(re.findall(r"Shared library: \[(.*)\]", text))
-        assert "libc.so.6" in libraries and libraries <= {*SYSTEM_LIBRARIES, "libepochstore.so.0"}
+        assert "libc.so.6" in libraries and libraries <= {*SYSTEM_LIBRARIES, "libepochstore.so.1"}
         assert set(re.findall(r"Library r\w*path: \[(.*)\]", text)) <= {"$ORIGIN"}, path
         for name, version in re.findall(r"Name: (GLIBC|GCC)_([\d.]+)", text):
             assert tuple(map(int, version.split("."))) <= NEWEST_VERSIONS[name], path

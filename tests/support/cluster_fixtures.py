@@ -1,6 +1,7 @@
 """The pytest fixtures of tests/system and bindings/tests."""
 
 import os
+import signal
 import tempfile
 import uuid
 from pathlib import Path
@@ -10,6 +11,9 @@ import pytest
 from harness import BUILD_DIRECTORY, run_command, start_cluster
 
 import epochstore
+
+# A shell starts background jobs with SIGINT ignored, which the tested programs would inherit.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 hypothesis.settings.register_profile(
     "deterministic",

@@ -227,7 +227,7 @@ def test_stalled_launch_of_an_agent_stops_no_heartbeat(container, output_directo
 
 
 def test_client_connects_directly_without_the_executable(container, output_directory):
-    shutil.copy(BUILD_DIRECTORY / "lib/libepochstore.so.0", output_directory)
+    shutil.copy(BUILD_DIRECTORY / "lib/libepochstore.so.1", output_directory)
     source = """
         with container.open_epoch(1) as epoch:
             epoch.require_array("a", (100_000,))[:] = 1

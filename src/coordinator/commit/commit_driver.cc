@@ -149,7 +149,7 @@ void CommitDriver::handle_tick(bool may_commit) {
     queue_.end_expired_slots(certifications_.size() / get_slot_count(), context_.get_time());
     admit_epochs();
   }
-  context_.runtime.get_metrics().set_gauge("queued_seal_count",
+  context_.runtime.get_metrics().set_gauge("waiting_seals",
                                            static_cast<double>(queue_.get_waiting_count()));
   deferral_planner_.handle_tick();
   for (auto& [container, certification] : certifications_) {
