@@ -162,3 +162,4 @@ entry, or a part of it.
 | [disk-roofline](measurements/disk-roofline.md) | what limits the virtual disk | |
 | [benchmark-cost](measurements/benchmark-cost.md) | the cost of generating and verifying the payload | |
 | [fix-costs](measurements/fix-costs.md) | version 0.5.0 against 0.4.0 | |
+| [loss-redesign-costs](measurements/loss-redesign-costs.md) | the redesigns of 0.9.0 against 0.8.0 | |
