@@ -50,7 +50,7 @@ def test_shared_library_exports_exactly_the_public_api(install_prefix):
     symbols = run_command("nm", "--dynamic", "--defined-only", "--demangle", "-j", library)
     names = set(re.findall(r"^[^(@\n]+", symbols, re.MULTILINE))
     header = (REPOSITORY / "include/epochstore/epochstore.h").read_text()
-    c_functions = set(re.findall(r"\b(epochstore_\w+)\(", header))
+    c_functions = set(re.findall(r"\b(epochstore_\w+)\(", re.sub(r"//.*", "", header)))
     assert {name for name in names if not name.startswith("epochstore::")} == c_functions
 
 
