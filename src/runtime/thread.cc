@@ -5,11 +5,11 @@
 #include <csignal>
 #include <exception>
 #include <memory>
-#include <mutex>
 #include <span>
 #include <utility>
 
 #include "common/error.h"
+#include "runtime/fork_guard.h"
 #include "runtime/network/tls_session.h"
 
 namespace epochstore {
@@ -17,16 +17,10 @@ namespace {
 
 constexpr size_t kUsableStackBytes = size_t{8} << 20;
 
-// dl_iterate_phdr() holds a lock of the loader that glibc does not reset in a forked child, so
-// fork() waits for this one.
-std::mutex loader_mutex;
-[[maybe_unused]] const int fork_registration = ::pthread_atfork(
-    [] { loader_mutex.lock(); }, [] { loader_mutex.unlock(); }, [] { loader_mutex.unlock(); });
-
 // glibc takes every module's thread-local data, such as OpenMP threadprivate arrays, out of each
 // new thread's stack.
 size_t get_thread_local_bytes() {
-  const std::lock_guard lock(loader_mutex);
+  const ForkGuard guard;  // glibc does not reset the lock of dl_iterate_phdr() in a child.
   size_t total_bytes = 0;
   ::dl_iterate_phdr(
       [](dl_phdr_info* module, size_t, void* sum) {

@@ -2,7 +2,6 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
-#include <pthread.h>
 
 #include <algorithm>
 #include <array>
@@ -10,6 +9,7 @@
 
 #include "common/error.h"
 #include "common/memory_reserve.h"
+#include "runtime/fork_guard.h"
 
 namespace epochstore {
 namespace {
@@ -17,22 +17,6 @@ namespace {
 constexpr std::array<uint8_t, 2> kCipherId = {0x13, 0x01};
 constexpr const char* kCipherName = "TLS_AES_128_GCM_SHA256";
 constexpr size_t kMaxHandshakeOutputBytes = 2048;
-
-// OpenSSL takes process-wide locks in handshakes, after errors and at a thread's exit, and has no
-// fork handlers. fork() waits for this lock, so that its child never inherits one of those in the
-// locked state.
-class ForkGuard {
- public:
-  ForkGuard() { pthread_rwlock_rdlock(&lock); }
-  ~ForkGuard() { pthread_rwlock_unlock(&lock); }
-
- private:
-  static inline pthread_rwlock_t lock = PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP;
-  // At load time, because a fork() that has already begun would not run the handlers.
-  [[maybe_unused]] static inline const int registration =
-      pthread_atfork([] { pthread_rwlock_wrlock(&lock); }, [] { pthread_rwlock_unlock(&lock); },
-                     [] { lock = PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP; });
-};
 
 // Uses the library's memory reserve, like operator new, so that a process at its limit can connect.
 void* reallocate_memory(void* memory, size_t size, const char* /*file*/, int /*line*/) {
@@ -134,6 +118,8 @@ struct TlsCallbacks {
   }
 };
 
+// OpenSSL takes process-wide locks in handshakes, after errors and at a thread's exit, and has no
+// fork handlers. Each of those therefore has a ForkGuard.
 Result<std::unique_ptr<TlsSession>> TlsSession::create_client(std::string identity,
                                                               const Secret& key) {
   auto session = create_server([key](std::string_view) { return key; });
