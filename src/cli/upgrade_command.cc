@@ -15,7 +15,24 @@ constexpr uint64_t kCopyTimeoutMs = uint64_t{30} * 24 * 3'600'000;
 
 struct UpgradeOptions {
   std::optional<std::string> container;
+  bool assume_current_log = false;
 };
+
+// Servers of 0.2.0 stored nothing that reveals a restored backup of the coordinators, in which an
+// epoch that they have freed is retained again. Only the operator knows whether there was one.
+Status check_epochs_are_verifiable(const wire::ContainerInfo& container) {
+  const auto epoch = std::ranges::find_if(container.retained_epochs(), [&](EpochNumber number) {
+    return number != 0 && number < container.last_legacy_epoch();
+  });
+  if (epoch == container.retained_epochs().end()) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "it retains epoch {} of release 0.2.0 or earlier, which can lack data if that release's "
+      "coordinators were restored from a backup. If they were, delete the snapshots and pins that "
+      "ended after the backup, and repeat any reduction of retain_count. Then, or if they were "
+      "not, pass --assume-current-log",
+      *epoch);
+}
 
 // An epoch number that a killed command has left open cannot be used again, so no copy is resumed.
 Status delete_unfinished_copies(Session& session, uint64_t original_id) {
@@ -63,13 +80,14 @@ Result<wire::ContainerInfo> create_copy(Session& session, const wire::ContainerI
   return response->container_info();
 }
 
-Status rewrite_container(Session& session, uint64_t id) {
+Status rewrite_container(Session& session, uint64_t id, const UpgradeOptions& options) {
   wire::Message query;
   query.mutable_get_container()->set_container(id);
   query.mutable_get_container()->set_include_usage(true);
   const auto response = session.call_leader(std::move(query));
   RETURN_IF_ERROR(response);
   const wire::ContainerInfo& original = response->container_info();
+  if (!options.assume_current_log) RETURN_IF_ERROR(check_epochs_are_verifiable(original));
   const Result<LossListing> listing = list_losses(session, original);
   RETURN_IF_ERROR(listing);
   if (!listing->losses.empty()) {
@@ -108,7 +126,7 @@ Status run_upgrade(Session& session, const UpgradeOptions& options) {
   for (const wire::ContainerInfo& container : *containers) {
     if (!migration::has_legacy_ids(container)) continue;
     Status status = delete_unfinished_copies(session, container.id());
-    if (status.is_ok()) status = rewrite_container(session, container.id());
+    if (status.is_ok()) status = rewrite_container(session, container.id(), options);
     if (!status.is_ok()) {
       return make_error(status.code(), "container {}: {}", quote_text(container.name()),
                         status.message());
@@ -126,6 +144,9 @@ void add_upgrade_command(CommandTable& table) {
       table.get_root(), "upgrade", "Rewrite the containers of releases before 0.3.0", run_upgrade);
   command.parser.add_option("container", command.options.container,
                             "Container name (default: all that need it)");
+  command.parser.add_flag(
+      "--assume-current-log", command.options.assume_current_log,
+      "State that no restored backup of 0.2.0 has brought back a released epoch");
 }
 
 }  // namespace epochstore::cli

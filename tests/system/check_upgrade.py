@@ -198,12 +198,12 @@ def check_upgrade(old, new, crash_count):
         crash_during_start(directory, generator.uniform(0, 0.05), is_after_election=False)
         crash_during_start(directory, 0.3 * generator.random() ** 3, is_after_election=True)
         new.run_cli("cluster", "up")
-        new.run_cli("upgrade")
+        new.run_cli("upgrade", "--assume-current-log")
         check_filled_cluster(directory)
         new.run_cli("cluster", "down")
 
     new.run_cli("cluster", "up")
-    new.run_cli("upgrade")
+    new.run_cli("upgrade", "--assume-current-log")
     version = new.run_cli("--version").split()[0]
     assert {node["version"] for node in new.list_nodes()} == {version}
     old.check_is_refused()

@@ -132,7 +132,13 @@ def test_released_data_opens_whole(output_directory):
             path.rename(directory / "data" / path.name)
 
         with run_cluster(directory) as client:
-            run_command(EXECUTABLE, "upgrade", "--config", directory / "cluster.toml")
+            run_command(
+                EXECUTABLE,
+                "upgrade",
+                "--assume-current-log",
+                "--config",
+                directory / "cluster.toml",
+            )
             if archive_path.name not in ARCHIVES_WITHOUT_JOB:
                 check_job(directory, client)
             container = client.open_container("ocean")

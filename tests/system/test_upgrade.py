@@ -28,6 +28,7 @@ from upgrade_model import (
 
 import epochstore
 
+UPGRADE = ("upgrade", "--assume-current-log")
 CONTINUED_ARCHIVE = FIRST_ARCHIVE.with_name("0.2.0-to-0.8.0.tar.xz")
 FIRST_EPOCH = 11  # The old release committed epoch 9, and left epoch 10 open.
 
@@ -115,7 +116,7 @@ def check_credentials_open_no_other_container(directory):
 
 
 def kill_upgrade(directory, name, epoch_count, delay_seconds):
-    command = [EXECUTABLE, "upgrade", name, "--config", directory / "cluster.toml"]
+    command = [EXECUTABLE, *UPGRADE, name, "--config", directory / "cluster.toml"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         for _ in range(epoch_count):
             assert "verified" in process.stdout.readline()
@@ -135,7 +136,7 @@ def test_interrupted_upgrade(directory):
         for name, delay_seconds in zip(CONTAINER_NAMES[1:], [0, 0.001, 0.003], strict=True):
             kill_upgrade(directory, name, 4, delay_seconds)
     with run_cluster(directory):
-        run_cli(directory, "upgrade")
+        run_cli(directory, *UPGRADE)
         assert run_cli(directory, "upgrade") == "rewrote 0 containers\n"
         assert "upgrade_required" not in list_problem_kinds(directory)
         check_filled_cluster(directory)
@@ -161,7 +162,7 @@ def list_differences(expected, actual, path=()):
 def test_every_read_has_the_answer_of_the_previous_release(directory):
     expected = read_expected(directory)
     with run_cluster(directory) as client:
-        run_cli(directory, "upgrade")
+        run_cli(directory, *UPGRADE)
         actual = observe_cluster(client)
     for name in COLLIDING_NAMES:  # Their data was mixed, so it is now lost.
         assert expected["pipelined/101"].pop(name) == "ConflictError"
@@ -184,7 +185,7 @@ def accept_loss(directory, name):
     wait_until(
         lambda: try_command("loss", "accept") and "data_lost" not in list_problem_kinds(directory)
     )
-    run_cli(directory, "upgrade", name)
+    run_cli(directory, *UPGRADE, name)
     return epochstore.connect(directory / "cluster.toml").open_container(name)
 
 
@@ -229,9 +230,9 @@ def test_upgrade_finds_damage_and_keeps_it_lost(directory):
     def count_lost_objects():
         return len(json.loads(run_cli(directory, "loss", "show", "damaged", "--json"))["objects"])
 
-    with start_process(EXECUTABLE, "upgrade", "damaged", "--config", directory / "cluster.toml"):
+    with start_process(EXECUTABLE, *UPGRADE, "damaged", "--config", directory / "cluster.toml"):
         wait_until(lambda: count_lost_objects() == 2)
-    assert "loss show" in run_cli(directory, "upgrade", "damaged", should_succeed=False)
+    assert "loss show" in run_cli(directory, *UPGRADE, "damaged", should_succeed=False)
     container = accept_loss(directory, "damaged")
     with container.acquire_snapshot() as snapshot:
         for owner in [snapshot, snapshot.open_key_value("table")]:
@@ -249,9 +250,16 @@ def test_full_servers_refuse_the_upgrade_before_it_copies(directory):
         config.replace("[settings]", "[settings]\nserver_capacity_bytes = 65536")
     )
     with run_cluster(directory) as client:
-        assert "its copy needs about" in run_cli(directory, "upgrade", should_succeed=False)
+        assert "its copy needs about" in run_cli(directory, *UPGRADE, should_succeed=False)
         assert client.list_containers() == sorted([*CONTAINER_NAMES, "damaged"])
     config_path.write_text(config)
     with run_cluster(directory):
-        run_cli(directory, "upgrade")
+        run_cli(directory, *UPGRADE)
         check_filled_cluster(directory)
+
+
+def test_older_epochs_need_a_statement_about_restored_backups(directory):
+    with run_cluster(directory) as client:
+        assert "--assume-current-log" in run_cli(directory, "upgrade", should_succeed=False)
+        assert client.list_containers() == sorted([*CONTAINER_NAMES, "damaged"])
+        check_old_containers_are_refused(directory)

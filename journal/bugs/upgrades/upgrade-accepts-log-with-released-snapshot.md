@@ -2,8 +2,9 @@
 
 Status: limit
 
-- **A limit,** stated in [the manual](../../../docs/guides/upgrading.md): the stored data allows no exact fix. `epochstore upgrade` now makes the check below once,
-  and marks such an epoch as lost. It cannot do more, since it sees the same bytes.
+- **A limit,** stated in [the manual](../../../docs/guides/upgrading.md): the stored data allows no exact check, so the operator states the fact.
+  Clients refuse such a container until `epochstore upgrade` has rewritten it. That command refuses one that retains an older epoch of 0.2.0, unless it
+  gets `--assume-current-log` (`test_older_epochs_need_a_statement_about_restored_backups`). The check below remains as a guard against a wrong statement.
 - **Found by** reading, and shown by the model tester `replay`.
 - **Symptom:** under 0.2.0, the coordinators' directories are copied, a named snapshot is deleted, and the servers aggregate. If
   the first start of a later version uses those copies, the snapshot exists again, and lacks what later epochs overwrote.
