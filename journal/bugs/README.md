@@ -338,7 +338,6 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | open | [Repair, catch-up and deletion waited for space that only they could free](space/full-disk-blocks-repair.md) |
 | open | [Deleting a container freed nothing once the manifest had outgrown its files](space/manifest-blocks-deletion-on-full-disk.md) |
 | open | [A modified client bypasses its quota](space/modified-client-bypasses-quota.md) |
-| open | [A container could exceed its quota while groups moved or copies were deferred](space/used-bytes-errs-low.md) |
 | open | [Large write sets pause coordinators on full drives](space/write-sets-pause-full-coordinators.md) |
 | fixed | [A coordinator exits on a full drive and cannot start](space/coordinator-exits-on-full-drive.md) |
 | fixed | [Coordinators still exited on full drives](space/coordinator-reserve-is-exhausted.md) |
@@ -350,6 +349,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [Each quota check scanned all groups, and two suspected stalls](space/quota-checks-scan-all-groups.md) |
 | fixed | [An epoch that awaited its successor's publication counted against the quota](space/superseded-epoch-exceeds-quota.md) |
 | fixed | [Range tombstones accumulated behind a snapshot, and slowed every read](space/tombstones-accumulate-behind-snapshot.md) |
+| fixed | [A container could exceed its quota while groups moved or copies were deferred](space/used-bytes-errs-low.md) |
 
 ## storage
 

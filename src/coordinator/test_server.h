@@ -87,6 +87,7 @@ class TestServer {
       if (entry.omits_groups()) *entry.mutable_groups() = container.groups();
       if (!entry.has_only_retained_epochs()) container = entry;
       *container.mutable_retained_epochs() = entry.retained_epochs();
+      *container.mutable_uncharged_epochs() = entry.uncharged_epochs();
     }
     revision_ = directive.revision().number();
     if (directive.has_map() || directive.has_map_delta() || !directive.containers().empty() ||
@@ -140,6 +141,12 @@ class TestServer {
     if (is_full) *report.mutable_error() = encode_error({ErrorCode::kNoSpace, "full"});
   }
 
+  // Per group, as report_space() has them.
+  uint64_t count_uncharged_bytes() const {
+    if (capacity_bytes == 0) return 0;
+    return container.uncharged_epochs().size() * uint64_t{has_small_old_epochs ? 0U : 1000U};
+  }
+
   void report_space(wire::ContainerReport& report) const {
     report.set_checkpoint_bytes(uint64_t{1000} * report.groups_size());
     report.set_max_checkpoint_bytes(report.checkpoint_bytes());
@@ -161,6 +168,7 @@ class TestServer {
     report.set_progress_counter(progress_counter_ += reports_progress);
     wire::ContainerReport& progress = *report.add_containers();
     progress.set_container(1);
+    *progress.mutable_uncharged_epochs() = container.uncharged_epochs();
     for (int index = 0; reports_seals && index < container.seals_size(); ++index) {
       *report.add_seals() = parse_text<wire::SealReport>("container: 1 epoch: {} base_epoch: {}",
                                                          container.seals(index).epoch(),
@@ -177,8 +185,9 @@ class TestServer {
       entry.set_group(group);
       entry.set_assignment(member->assignment());
       entry.set_repair_error(repair_error);
-      entry.set_live_bytes(empty_groups.contains(group) ? 0 : live_bytes_per_group);
-      progress.set_live_bytes(progress.live_bytes() + entry.live_bytes());
+      const uint64_t live_bytes = empty_groups.contains(group) ? 0 : live_bytes_per_group;
+      entry.set_charged_bytes(live_bytes - std::min(live_bytes, count_uncharged_bytes()));
+      progress.set_live_bytes(progress.live_bytes() + live_bytes);
       entry.set_durable_through(installs_late ? previously_installed_[group] : installed[group]);
       for (int index = 0; index < report.seals_size(); ++index) {
         auto& seal = *report.mutable_seals(index)->add_groups();

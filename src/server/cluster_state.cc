@@ -14,6 +14,8 @@ ContainerState decode_container(const wire::ContainerDirective& directive) {
   state.highest_committed_epoch = directive.highest_committed_epoch();
   state.retained_epochs.assign(directive.retained_epochs().begin(),
                                directive.retained_epochs().end());
+  state.uncharged_epochs.assign(directive.uncharged_epochs().begin(),
+                                directive.uncharged_epochs().end());
   for (const auto& range : directive.aborted_epochs()) {
     state.aborted_ranges[range.first()] = range.last();
   }
@@ -98,7 +100,9 @@ void ClusterState::apply_directive(const wire::Directive& directive) {
     if (!container.has_only_retained_epochs()) {
       containers_[id] = decode_container(container);
     } else if (containers_.contains(id)) {
-      containers_[id].retained_epochs = decode_container(container).retained_epochs;
+      ContainerState decoded = decode_container(container);
+      containers_[id].retained_epochs = std::move(decoded.retained_epochs);
+      containers_[id].uncharged_epochs = std::move(decoded.uncharged_epochs);
     }
   }
   for (const uint64_t container : directive.deleted_containers()) {

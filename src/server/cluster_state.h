@@ -22,6 +22,7 @@ struct ContainerState {
   ContainerId original_id;  // See wire::ContainerInfo.
   EpochNumber highest_committed_epoch = 0;
   std::vector<EpochNumber> retained_epochs;           // Ascending.
+  std::vector<EpochNumber> uncharged_epochs;          // See wire::ContainerDirective.
   std::map<EpochNumber, EpochNumber> aborted_ranges;  // From the first epoch to the last.
   std::map<EpochNumber, wire::SealOrder> seals;
   std::map<GroupId, wire::GroupHistory> histories;

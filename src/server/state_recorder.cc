@@ -188,6 +188,7 @@ void StateRecorder::record_container(wire::ContainerDirective container) {
   }
   container.clear_groups_token();
   container.clear_requests_analysis();
+  container.clear_uncharged_epochs();
   container.clear_named_snapshots();
   container.clear_has_earlier_snapshots();
   container.clear_has_later_snapshots();

@@ -205,6 +205,26 @@ TEST_F(FullDiskTest, LiveBytesOfASharedSegmentBelongToTheirGroups) {
   }
 }
 
+TEST_F(FullDiskTest, OmittedEpochLowersOnlyTheGroupsThatHoldItsBytes) {
+  const auto install_value = [this](uint32_t group, EpochNumber epoch) {
+    const std::string value = generate_bytes(simulation_.get_random(), 100'000);
+    const Batch batch = make_put_batch(get_replica(group), epoch, 0, "key", value);
+    ASSERT_TRUE(store_->append_batch(batch).is_ok());
+    ASSERT_TRUE(simulation_.run_task(store_->flush_epoch(kContainer, epoch)).is_ok());
+    ASSERT_TRUE(store_->install_epoch(get_replica(group), epoch, compute_digest({batch})));
+  };
+  install_value(1, 1);
+  install_value(2, 2);
+  install_value(1, 3);
+  install_value(2, 4);
+  store_->set_retained_epochs(kContainer, 4, {2, 3, 4});
+  simulation_.run_for(10s);
+  const auto live_bytes =
+      store_->get_container_usage(kContainer, std::vector<EpochNumber>{2}).live_bytes_by_group;
+  EXPECT_NEAR(live_bytes.at(GroupId(1)), 100'000, 10'000);
+  EXPECT_NEAR(live_bytes.at(GroupId(2)), 200'000, 10'000);
+}
+
 TEST_F(FullDiskTest, RewindSparesTheOtherGroupsOfAMergedSegment) {
   commit_values(kCapacityBytes / 500);
   snapshot_epochs_ = {1};

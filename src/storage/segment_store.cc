@@ -229,7 +229,8 @@ class SegmentStore final : public Store {
     return aggregator_.get_retained_bytes(container);
   }
   void request_analysis(ContainerId container) override { aggregator_.request_analysis(container); }
-  ContainerUsage get_container_usage(ContainerId container) const override {
+  ContainerUsage get_container_usage(ContainerId container,
+                                     std::span<const EpochNumber> omitted_epochs) const override {
     const auto found = checkpoints_.find(container);
     const CheckpointEstimator estimator =
         found != checkpoints_.end() ? found->second : CheckpointEstimator();
@@ -242,7 +243,7 @@ class SegmentStore final : public Store {
             bytes.logical_bytes,
             live_bytes,
             aggregator_.counts_dropped_replica(container),
-            aggregator_.divide_among_groups(container, live_bytes)};
+            aggregator_.divide_among_groups(container, live_bytes, omitted_epochs)};
   }
   StoreUsage get_usage() const override {
     return {context_.space.get_used_bytes(), context_.space.get_available_bytes(),

@@ -268,7 +268,9 @@ class Store {
   virtual std::map<EpochNumber, uint64_t> get_retained_bytes(ContainerId container) const = 0;
   // Starts an analysis that is outstanding, instead of waiting until much may have died.
   virtual void request_analysis(ContainerId container) = 0;
-  virtual ContainerUsage get_container_usage(ContainerId container) const = 0;
+  // `live_bytes_by_group` omits the bytes that only `omitted_epochs` need.
+  virtual ContainerUsage get_container_usage(
+      ContainerId container, std::span<const EpochNumber> omitted_epochs = {}) const = 0;
   virtual StoreUsage get_usage() const = 0;
 
   // Small values that the manifest holds for the caller. A change becomes durable no later than any

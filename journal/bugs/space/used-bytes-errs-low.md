@@ -1,6 +1,6 @@
 # A container could exceed its quota while groups moved or copies were deferred
 
-Status: open
+Status: fixed
 
 Known from the design in [quotas.md](../../design/quotas.md), and repeated on four real servers by the model fixer `storage`.
 
@@ -22,7 +22,19 @@ Known from the design in [quotas.md](../../design/quotas.md), and repeated on fo
 - **Tests:** `QuotaMonitorTest.HoldsWhileGroupsMove` and `FullDiskTest.LiveBytesOfASharedSegmentBelongToTheirGroups`.
 - **Changed test:** in `LostServerWithoutDataDoesNotRaiseTheUsage`, the empty groups are now empty on all replicas, not on one. Its limits
   are the same. The model tester `fences` checked the change.
-- **Open:** a server reports the bytes of each retained epoch only as a sum over its groups. While their copy counts differ, the leader
-  subtracts the bytes of read-only pins as if all were in the group with the fewest copies. The mean weight would err upwards for uneven groups,
-  so a reader's pin could abort a writer's epoch. An exact figure needs an analysis by group and epoch, which was not built.
-- **Expected to fail:** `QuotaMonitorTest.KnownIssueOutageDoesNotLowerTheUsageBesideAReadOnlyPin`.
+
+## Read-only pins
+
+- **Symptom:** with one of five servers down and one read-only pin, `used_bytes` fell below its true value of 20,000.
+- **Cause:** a server reported the bytes of each retained epoch only as a sum over its groups. While their copy counts differed, the leader
+  subtracted the bytes of read-only pins as if all were in the group with the fewest copies.
+
+| Option | Verdict |
+|---|---|
+| subtract them at the mean weight | errs upwards for uneven groups, so a reader's pin could abort a writer's epoch |
+| report bytes by group and epoch | exact, but 30 numbers per retained epoch in every report |
+| **the directive states the uncharged epochs, and the server subtracts them by group** | built; the leader's weights per server are deleted |
+
+- A report repeats the list that it used, so an epoch that exceeds the quota waits for current figures.
+- **Tests:** `QuotaMonitorTest.OutageDoesNotLowerTheUsageBesideAReadOnlyPin`, which was expected to fail before, and
+  `FullDiskTest.OmittedEpochLowersOnlyTheGroupsThatHoldItsBytes`.

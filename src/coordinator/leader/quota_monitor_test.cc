@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "coordinator/test_cluster.h"
 
 namespace epochstore::coordinator {
@@ -103,8 +101,7 @@ TEST_F(QuotaMonitorTest, LostServerWithoutDataDoesNotRaiseTheUsage) {
   EXPECT_FALSE(try_commit(2, 521));
 }
 
-// See journal/bugs/space/used-bytes-errs-low.md.
-TEST_F(QuotaMonitorTest, KnownIssueOutageDoesNotLowerTheUsageBesideAReadOnlyPin) {
+TEST_F(QuotaMonitorTest, OutageDoesNotLowerTheUsageBesideAReadOnlyPin) {
   set_quota(0);
   set_used_bytes(30'000);  // Three retained epochs.
   ASSERT_TRUE(try_commit(1, 0));
@@ -119,9 +116,10 @@ TEST_F(QuotaMonitorTest, KnownIssueOutageDoesNotLowerTheUsageBesideAReadOnlyPin)
   };
   ASSERT_EQ(fetch_used_bytes(), 20'000);
   servers_[0]->stop_process();
-  const uint64_t used_bytes = fetch_used_bytes();
-  EXPECT_LE(used_bytes, 20'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(used_bytes, 20'000), "used_bytes");
+  EXPECT_EQ(fetch_used_bytes(), 20'000);
+  // A writer's pin on the same epoch changes no retained epoch.
+  expect_success(make_acquire(8, "epoch: 1"));
+  EXPECT_EQ(fetch_used_bytes(), 30'000);
 }
 
 TEST_F(QuotaMonitorTest, CopiesOfMovingGroupsDoNotCount) {

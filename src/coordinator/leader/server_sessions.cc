@@ -325,6 +325,9 @@ void ServerSessions::fill_container(ServerId server, const Container& container,
   for (const EpochNumber epoch : container.get_retention().list_retained_epochs()) {
     output.add_retained_epochs(epoch);
   }
+  for (const EpochNumber epoch : container.get_retention().list_uncharged_epochs()) {
+    output.add_uncharged_epochs(epoch);
+  }
   if (output.has_only_retained_epochs()) return;
   output.set_highest_committed_epoch(container.get_committed_epoch());
   for (auto& range : container.get_outcomes().list_aborted_above(container.get_committed_epoch())) {

@@ -57,6 +57,8 @@ void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& repo
              .logical_bytes = container.logical_bytes(),
              .live_bytes = container.live_bytes(),
              .counts_dropped_replica = container.counts_dropped_replica(),
+             .uncharged_epochs = {container.uncharged_epochs().begin(),
+                                  container.uncharged_epochs().end()},
              .demand = entry.demand};
     entry.replicas.reserve(container.groups_size());
     for (const auto& epoch : container.retained_bytes()) {
@@ -65,9 +67,9 @@ void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& repo
     for (const wire::ContainerReport::Group& group : container.groups()) {
       entry.replicas.push_back({GroupId(group.group()),
                                 std::max(group.installed_through(), group.durable_through()),
-                                group.live_bytes()});
+                                group.charged_bytes()});
     }
-    if (entry.replicas != previous_replicas) usage_weights_.erase(container.container());
+    if (entry.replicas != previous_replicas) used_bytes_.erase(container.container());
     update_holders(container.container(), server, entry);
     if (const RetentionPlan* plan = find_or_null(plans_, container.container())) {
       update_demand(server, entry, *plan);
@@ -104,7 +106,7 @@ void SpaceMonitor::handle_container_deletion(uint64_t container) {
   }
   plans_.erase(container);
   holders_.erase(container);
-  usage_weights_.erase(container);
+  used_bytes_.erase(container);
 }
 
 std::map<EpochNumber, uint64_t> SpaceMonitor::sum_retained_bytes(uint64_t container) const {
@@ -117,85 +119,59 @@ std::map<EpochNumber, uint64_t> SpaceMonitor::sum_retained_bytes(uint64_t contai
   return sums;
 }
 
-// Neither a read-only user nor a hold may abort the writer's epochs through the quota. The size of
-// the newest analyzed epoch includes what later epochs still show, so it stays charged.
-uint64_t SpaceMonitor::count_uncharged_bytes(const ContainerSpace& space,
-                                             uint64_t container) const {
-  const Retention& retention = context_.state.get_containers().at(container).get_retention();
-  uint64_t byte_count = 0;
-  for (const auto& [epoch, size] : space.retained_bytes) {
-    if (epoch != space.retained_bytes.back().first &&
-        retention.is_retained_only_for_readers(epoch)) {
-      byte_count += size;
-    }
-  }
-  return byte_count;
-}
-
 // A group's current copies are those with its last installed epoch, which leaves out learners and
 // deferred copies. The last report of a server that is down counts only if there is no other.
-SpaceMonitor::UsageWeights SpaceMonitor::compute_usage_weights(uint64_t container) const {
+double SpaceMonitor::sum_charged_bytes(uint64_t container) const {
   context_.increment_metric("copy_count_scans_total");
   struct Copies {
     std::pair<bool /*is up*/, EpochNumber> priority;
     int count = 0;
+    double total_bytes = 0;
   };
-  boost::unordered_flat_map<uint32_t /*group*/, Copies> current_copies;  // Never iterated.
-  UsageWeights weights;
+  std::vector<Copies> current_copies;
+  boost::unordered_flat_map<uint32_t /*group*/, size_t> indexes;  // Never iterated.
   for (const ServerId server : spaces_.get_ids()) {
     const ContainerSpace* space = find_or_null(spaces_[server].containers, container);
     if (!space) continue;
-    weights.servers.push_back({server});
     const bool is_up = is_up_(server);
     for (const ReplicaSpace& replica : space->replicas) {
-      Copies& copies = current_copies[replica.group.value];
+      const auto [position, is_new] = indexes.try_emplace(replica.group.value, indexes.size());
+      Copies& copies = is_new ? current_copies.emplace_back() : current_copies[position->second];
       const std::pair priority(is_up, replica.installed_through);
       if (priority > copies.priority) copies = {priority};
-      if (priority == copies.priority) ++copies.count;
+      if (priority != copies.priority) continue;
+      ++copies.count;
+      copies.total_bytes += static_cast<double>(replica.charged_bytes);
     }
   }
-  for (UsageWeights::Server& server : weights.servers) {
-    const bool is_up = is_up_(server.id);
-    for (const ReplicaSpace& replica : spaces_[server.id].containers.at(container).replicas) {
-      const Copies& copies = current_copies.at(replica.group.value);
-      if (std::pair(is_up, replica.installed_through) != copies.priority) continue;
-      server.weighted_bytes += static_cast<double>(replica.live_bytes) / copies.count;
-      server.max_weight = std::max(server.max_weight, 1.0 / copies.count);
-    }
-  }
-  return weights;
+  double byte_count = 0;
+  for (const Copies& copies : current_copies) byte_count += copies.total_bytes / copies.count;
+  return byte_count;
 }
 
-const SpaceMonitor::UsageWeights& SpaceMonitor::get_usage_weights(uint64_t container) const {
+uint64_t SpaceMonitor::estimate_used_bytes(uint64_t container) const {
   std::vector<ServerId> down_servers;
   for (const ServerId server : spaces_.get_ids()) {
     if (!is_up_(server)) down_servers.push_back(server);
   }
-  if (std::exchange(down_servers_, down_servers) != down_servers) usage_weights_.clear();
-  const auto [position, is_new] = usage_weights_.try_emplace(container);
-  if (is_new) position->second = compute_usage_weights(container);
-  return position->second;
-}
-
-uint64_t SpaceMonitor::estimate_used_bytes(uint64_t container) const {
-  double used_bytes = 0;
-  for (const UsageWeights::Server& server : get_usage_weights(container).servers) {
-    // These are not reported by group, so they may be in the one with the highest weight.
-    const auto uncharged_bytes = static_cast<double>(
-        count_uncharged_bytes(spaces_[server.id].containers.at(container), container));
-    used_bytes += std::max(server.weighted_bytes - server.max_weight * uncharged_bytes, 0.0);
+  if (std::exchange(down_servers_, down_servers) != down_servers) used_bytes_.clear();
+  const auto [position, is_new] = used_bytes_.try_emplace(container);
+  if (is_new) {
+    position->second = static_cast<uint64_t>(
+        std::min(std::round(sum_charged_bytes(container)), static_cast<double>(kMaxQuotaBytes)));
   }
-  return static_cast<uint64_t>(
-      std::min(std::round(used_bytes), static_cast<double>(kMaxQuotaBytes)));
+  return position->second;
 }
 
 bool SpaceMonitor::is_analyzed(const Container& container) const {
   const std::vector<EpochNumber> retained_epochs = container.get_retention().list_retained_epochs();
+  const std::vector<EpochNumber> uncharged_epochs =
+      container.get_retention().list_uncharged_epochs();
   return std::ranges::all_of(spaces_.get_ids(), [&](ServerId server) {
     const ContainerSpace* space = find_or_null(spaces_[server].containers, container.get_id());
     if (!space || !is_up_(server) || space->live_bytes == 0) return true;
     const auto analyzed_epochs = std::views::keys(space->retained_bytes);
-    return !space->counts_dropped_replica &&
+    return !space->counts_dropped_replica && space->uncharged_epochs == uncharged_epochs &&
            spaces_[server].map_version >=
                context_.get_membership().get_process(server).removal_version() &&
            !analyzed_epochs.empty() && analyzed_epochs.back() == container.get_committed_epoch() &&

@@ -63,7 +63,7 @@ class SpaceMonitor {
   struct ReplicaSpace {
     GroupId group;
     EpochNumber installed_through = 0;
-    uint64_t live_bytes = 0;
+    uint64_t charged_bytes = 0;
 
     bool operator==(const ReplicaSpace&) const = default;
   };
@@ -76,6 +76,7 @@ class SpaceMonitor {
     uint64_t logical_bytes = 0;
     uint64_t live_bytes = 0;
     bool counts_dropped_replica = false;
+    std::vector<EpochNumber> uncharged_epochs;
     std::vector<ReplicaSpace> replicas;
     mutable Demand demand;  // Under the container's entry in `plans_`.
   };
@@ -95,23 +96,11 @@ class SpaceMonitor {
 
     bool operator==(const RetentionPlan&) const = default;
   };
-  // A replica's weight is 1 divided by the number of its group's current copies, or 0 if it is
-  // none.
-  struct UsageWeights {
-    struct Server {
-      ServerId id;
-      double weighted_bytes = 0;
-      double max_weight = 0;
-    };
-    std::vector<Server> servers;
-  };
 
-  const UsageWeights& get_usage_weights(uint64_t container) const;
-  UsageWeights compute_usage_weights(uint64_t container) const;
+  double sum_charged_bytes(uint64_t container) const;
   void update_holders(uint64_t container, ServerId server, const ContainerSpace& space);
   static double estimate_stored_bytes(const ContainerSpace& space,
                                       const std::vector<EpochNumber>& retained_epochs);
-  uint64_t count_uncharged_bytes(const ContainerSpace& space, uint64_t container) const;
   double compute_rebuild_fraction() const;
   bool is_active(const Container& container) const;
   RetentionPlan make_plan(const Container& container) const;
@@ -131,7 +120,7 @@ class SpaceMonitor {
   mutable std::map<uint64_t, RetentionPlan> plans_;
   // By container, until its replicas or `down_servers_` change. Each tick needs the
   // estimate of every container that has a quota and an open epoch.
-  mutable std::map<uint64_t, UsageWeights> usage_weights_;
+  mutable std::map<uint64_t, uint64_t> used_bytes_;
   mutable std::vector<ServerId> down_servers_;
   // Requests that arrive together share one computation.
   mutable IdVector<ServerId, Forecast> forecasts_;

@@ -201,7 +201,7 @@ class Container {
   Status admit_held_epoch(EpochNumber epoch, bool is_pin, const ApplyContext& context);
   Status admit_settings(const wire::ContainerSettings& settings, const ApplyContext& context) const;
   void remove_pin(uint64_t pin, ApplyContext& context);
-  void note_retention_change(size_t previous_retained_count, ApplyContext& context) const;
+  void note_retention_change(const Retention::Summary& previous, ApplyContext& context) const;
 
   wire::ContainerInfo info_;
   std::map<EpochNumber, OpenEpoch> open_epochs_;

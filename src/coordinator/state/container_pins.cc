@@ -64,15 +64,17 @@ Result<wire::PinInfo> Container::acquire_pin(const wire::AcquirePinRequest& requ
   if (request.time_to_live_ms() != 0) {
     pin.set_expiry_uptime_ms(context.uptime_ms + request.time_to_live_ms());
   }
+  const Retention::Summary previous = retention_.get_summary();
   retention_.add_pin(pin);
+  note_retention_change(previous, context);
   context.changes.has_pin_change = true;
   return info;
 }
 
 void Container::remove_pin(uint64_t pin, ApplyContext& context) {
-  const size_t retained_count = retention_.get_retained_count();
+  const Retention::Summary previous = retention_.get_summary();
   retention_.release_pin(pin);
-  note_retention_change(retained_count, context);
+  note_retention_change(previous, context);
 }
 
 Status Container::release_pin(const wire::ReleasePinRequest& request, ApplyContext& context) {
@@ -115,8 +117,9 @@ Status Container::delete_named_snapshot(const std::string& name, ApplyContext& c
   return {};
 }
 
-void Container::note_retention_change(size_t previous_retained_count, ApplyContext& context) const {
-  if (retention_.get_retained_count() != previous_retained_count) {
+void Container::note_retention_change(const Retention::Summary& previous,
+                                      ApplyContext& context) const {
+  if (retention_.get_summary() != previous) {
     context.changes.containers.insert(get_id());
   }
 }

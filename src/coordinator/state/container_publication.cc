@@ -58,7 +58,7 @@ Status Container::record_publication(const stored::RecordPublication& command,
   published_epoch_ = std::max(published_epoch_, std::min(command.epoch(), get_committed_epoch()));
   std::erase_if(unpublished_commits_,
                 [this](const auto& commit) { return commit.epoch() <= published_epoch_; });
-  const size_t retained_count = retention_.get_retained_count();
+  const Retention::Summary previous = retention_.get_summary();
   for (const EpochNumber epoch : list_hidden_epochs()) {
     if (epoch > published_epoch_) break;
     const stored::SupersededCommit& commit = superseded_commits_.front();
@@ -68,7 +68,7 @@ Status Container::record_publication(const stored::RecordPublication& command,
     }
     superseded_commits_.erase(superseded_commits_.begin());
   }
-  if (retention_.get_retained_count() != retained_count) {
+  if (retention_.get_summary() != previous) {
     context.changes.trimmed_containers.insert(get_id());
   }
   context.changes.published_containers.insert(get_id());
@@ -76,9 +76,9 @@ Status Container::record_publication(const stored::RecordPublication& command,
 }
 
 void Container::end_hold(ApplyContext& context) {
-  const size_t retained_count = retention_.get_retained_count();
+  const Retention::Summary previous = retention_.get_summary();
   retention_.end_hold();
-  note_retention_change(retained_count, context);
+  note_retention_change(previous, context);
 }
 
 void Container::refresh_description(wire::ContainerInfo& info) const {

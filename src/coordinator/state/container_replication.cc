@@ -23,13 +23,13 @@ Status Container::record_replication(const stored::RecordReplication& command,
                                      ApplyContext& context) {
   const std::optional<EpochNumber> replicated_epoch = retention_.get_replicated_epoch();
   if (!replicated_epoch || command.epoch() <= *replicated_epoch) return {};
-  const size_t retained_count = retention_.get_retained_count();
+  const Retention::Summary previous = retention_.get_summary();
   if (command.epoch() >= get_committed_epoch()) {
     retention_.set_replicated_epoch(std::nullopt);
   } else {
     retention_.set_replicated_epoch(retention_.find_newest_retained_epoch(command.epoch()));
   }
-  note_retention_change(retained_count, context);
+  note_retention_change(previous, context);
   return {};
 }
 

@@ -40,6 +40,9 @@ class PinTable {
 
   const std::map<uint64_t, stored::Pin>& get_pins() const { return pins_; }
   size_t get_read_only_pin_count(EpochNumber epoch) const;
+  const std::map<EpochNumber, size_t>& get_read_only_pin_counts() const {
+    return read_only_pin_counts_;
+  }
   // Of the pins that have a time_to_live: expiry_uptime_ms and the pin id.
   const std::set<std::pair<uint64_t, uint64_t>>& get_expiries() const { return expiries_; }
 

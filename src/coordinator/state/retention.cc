@@ -133,6 +133,18 @@ std::vector<EpochNumber> Retention::list_retained_epochs() const {
   return epochs;
 }
 
+std::vector<EpochNumber> Retention::list_uncharged_epochs() const {
+  std::vector<EpochNumber> epochs;
+  std::ranges::set_union(std::views::keys(pins_.get_read_only_pin_counts()), hold_epochs_,
+                         std::back_inserter(epochs));
+  std::erase_if(epochs, [this](EpochNumber epoch) {
+    return !is_retained(epoch) ||
+           get_reference_count(epoch) !=
+               pins_.get_read_only_pin_count(epoch) + hold_epochs_.count(epoch);
+  });
+  return epochs;
+}
+
 std::vector<EpochNumber> Retention::list_policy_epochs() const {
   std::vector<EpochNumber> epochs;
   std::ranges::set_union(aged_epochs_, newest_epochs_, std::back_inserter(epochs));

@@ -65,7 +65,9 @@ class Retention {
   bool delete_named_snapshot(const std::string& name);
 
   bool is_retained(EpochNumber epoch) const { return reference_counts_.contains(epoch); }
-  size_t get_retained_count() const { return reference_counts_.size(); }
+  // Differs after a command that only adds or only drops references, if servers must be told.
+  using Summary = std::pair<size_t /*retained count*/, std::vector<EpochNumber> /*uncharged*/>;
+  Summary get_summary() const { return {reference_counts_.size(), list_uncharged_epochs()}; }
   std::vector<EpochNumber> list_retained_epochs() const;
   // Returns 0 if no epoch up to `max_epoch` is retained.
   EpochNumber find_newest_retained_epoch(EpochNumber max_epoch) const {
@@ -74,12 +76,9 @@ class Retention {
   }
   const PinTable& get_pin_table() const { return pins_; }
   const std::map<uint64_t, stored::Pin>& get_pins() const { return pins_.get_pins(); }
-  // Whether only pins of read-only credentials, or a hold, retain `epoch`.
-  bool is_retained_only_for_readers(EpochNumber epoch) const {
-    return is_retained(epoch) &&
-           get_reference_count(epoch) ==
-               pins_.get_read_only_pin_count(epoch) + hold_epochs_.count(epoch);
-  }
+  // Those that only pins of read-only credentials, or a hold, retain. They do not count toward the
+  // quota, since neither may abort the writer's epochs. Ascending.
+  std::vector<EpochNumber> list_uncharged_epochs() const;
   const std::map<std::string, wire::PinInfo>& get_named_snapshots() const { return snapshots_; }
   // Those that the settings retain, by count or by age. Ascending.
   std::vector<EpochNumber> list_policy_epochs() const;

@@ -198,7 +198,11 @@ void Reconciler::drop_unassigned_replicas() {
 wire::ContainerReport Reconciler::build_report(ContainerId id) const {
   wire::ContainerReport report;
   report.set_container(id.value);
-  const storage::ContainerUsage usage = context_.store.get_container_usage(id);
+  std::span<const EpochNumber> uncharged_epochs;
+  if (const ContainerState* container = context_.cluster.find_container(id))
+    uncharged_epochs = container->uncharged_epochs;
+  report.mutable_uncharged_epochs()->Add(uncharged_epochs.begin(), uncharged_epochs.end());
+  const storage::ContainerUsage usage = context_.store.get_container_usage(id, uncharged_epochs);
   for (const auto& [group, assignment] : context_.cluster.get_assignments()) {
     const storage::ReplicaState state = context_.store.get_replica_state({id, group});
     auto& entry = *report.add_groups();
@@ -208,8 +212,8 @@ wire::ContainerReport Reconciler::build_report(ContainerId id) const {
     if (state.installed_through != entry.durable_through()) {
       entry.set_installed_through(state.installed_through);
     }
-    if (const uint64_t* const live_bytes = find_or_null(usage.live_bytes_by_group, group)) {
-      entry.set_live_bytes(*live_bytes);
+    if (const uint64_t* const byte_count = find_or_null(usage.live_bytes_by_group, group)) {
+      entry.set_charged_bytes(*byte_count);
     }
     entry.set_is_damaged(state.is_damaged);
     if (const Status error = catch_up_.get_repair_error({id, group}); !error.is_ok()) {

@@ -31,6 +31,8 @@ struct ContainerState {
   KeySizeHistogram key_sizes;
   std::map<EpochNumber, uint64_t> retained_bytes;
   std::map<EpochNumber, uint64_t> index_bytes;
+  // The sum of both by group, except for each group's last view.
+  std::map<EpochNumber, std::vector<std::pair<GroupId, uint64_t>>> group_held_bytes;
   // Each group's live bytes, plus what it has installed since. Only their ratios are used.
   std::map<GroupId, double> group_bytes;
 };

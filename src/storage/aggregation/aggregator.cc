@@ -119,8 +119,8 @@ void Aggregator::add_group_bytes(ReplicaId id, uint64_t byte_count) {
   position->second.group_bytes[id.group] += static_cast<double>(byte_count);
 }
 
-std::map<GroupId, uint64_t> Aggregator::divide_among_groups(ContainerId container,
-                                                            uint64_t byte_count) const {
+std::map<GroupId, uint64_t> Aggregator::divide_among_groups(
+    ContainerId container, uint64_t byte_count, std::span<const EpochNumber> omitted_epochs) const {
   const auto position = containers_.find(container);
   if (position == containers_.end()) return {};
   double total_bytes = 0;
@@ -129,6 +129,14 @@ std::map<GroupId, uint64_t> Aggregator::divide_among_groups(ContainerId containe
   std::map<GroupId, uint64_t> parts;
   for (const auto& [group, bytes] : position->second.group_bytes) {
     parts.emplace_hint(parts.end(), group, static_cast<uint64_t>(bytes * scale));
+  }
+  for (const EpochNumber epoch : omitted_epochs) {
+    const auto* const held_bytes = find_or_null(position->second.group_held_bytes, epoch);
+    if (held_bytes == nullptr) continue;
+    for (const auto& [group, bytes] : *held_bytes) {
+      const auto part = parts.find(group);
+      if (part != parts.end()) part->second -= std::min(part->second, bytes);
+    }
   }
   return parts;
 }
@@ -321,6 +329,7 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
   bool has_tombstones = false;
   std::map<EpochNumber, uint64_t> retained_bytes;
   std::map<EpochNumber, double> held_index_bytes;
+  decltype(state.group_held_bytes) group_held_bytes;
   uint64_t last_view_bytes = 0;
   std::map<ReplicaId, std::set<uint64_t>> scanned_ids;
   std::map<GroupId, double> group_byte_changes;  // A replica can install epochs meanwhile.
@@ -346,8 +355,12 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
     if (!removal.segment_ids.empty()) removals.push_back(std::move(removal));
     has_tombstones |= scan.has_live_tombstones();
     for (size_t index = 0; index + 1 < views.size(); ++index) {
-      retained_bytes[views[index]] += scan.get_held_bytes()[index];
-      held_index_bytes[views[index]] += counter.get_held_index_bytes(id.group, index);
+      const uint64_t payload_bytes = scan.get_held_bytes()[index];
+      const double index_bytes = counter.get_held_index_bytes(id.group, index);
+      retained_bytes[views[index]] += payload_bytes;
+      held_index_bytes[views[index]] += index_bytes;
+      const uint64_t byte_count = payload_bytes + static_cast<uint64_t>(std::max(index_bytes, 0.0));
+      if (byte_count != 0) group_held_bytes[views[index]].emplace_back(id.group, byte_count);
     }
     last_view_bytes += scan.get_held_bytes().back();
   }
@@ -401,6 +414,7 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
   const bool has_freed_segment = usages.size() < segment_count;
   state.unproductive_analysis_count = has_freed_segment ? 0 : state.unproductive_analysis_count + 1;
   state.has_tombstones = has_tombstones;
+  state.group_held_bytes = std::move(group_held_bytes);
   state.key_sizes = counter.get_key_sizes();
   state.analysis_time = context_.runtime.get_time();
   const bool had_dropped_replica =

@@ -29,8 +29,11 @@ class Aggregator {
   // The groups share their segments, so until an analysis only the caller knows whose bytes are
   // new.
   void add_group_bytes(ReplicaId id, uint64_t byte_count);
-  // Divides `byte_count` in proportion to the groups' live bytes.
-  std::map<GroupId, uint64_t> divide_among_groups(ContainerId container, uint64_t byte_count) const;
+  // Divides `byte_count` in proportion to the groups' live bytes, and subtracts what only
+  // `omitted_epochs` need.
+  std::map<GroupId, uint64_t> divide_among_groups(
+      ContainerId container, uint64_t byte_count,
+      std::span<const EpochNumber> omitted_epochs) const;
   bool counts_dropped_replica(ContainerId container) const;
   // An analysis that is neither urgent nor due within a few seconds does not count as work.
   bool is_idle() const;
