@@ -7,7 +7,7 @@ namespace epochstore::storage {
 Task<Result<Buffer>> RecordDivider::read_part(size_t part_bytes, AccessPattern pattern) {
   const auto byte_count = static_cast<uint32_t>(
       std::min<size_t>(entry_.get_decoded_bytes() - decoded_offset_,
-                       std::max(part_bytes, kMinFragmentBytes) / kPieceBytes * kPieceBytes));
+                       std::max(part_bytes, kMinContinuationBytes) / kPieceBytes * kPieceBytes));
   const PayloadRange range{.entry = &entry_,
                            .begin = decoded_offset_,
                            .end = decoded_offset_ + byte_count,
@@ -22,7 +22,7 @@ Task<Result<Buffer>> RecordDivider::read_part(size_t part_bytes, AccessPattern p
   const auto encode_part = [&](size_t /*index*/, std::string_view bytes, const Buffer& /*source*/) {
     records.push_back({sort_key_,
                        {.kind = entry_.kind, .order = entry_.order, .payload = bytes},
-                       RecordForm::kFragment});
+                       RecordForm::kContinuation});
     part = encode_transfer_part(records);
   };
   CO_RETURN_IF_ERROR(co_await reader_.visit_payloads({&range, 1}, pattern, encode_part));

@@ -5,11 +5,11 @@
 
 namespace epochstore::storage {
 
-// Encodes a large stored record as a header and fragments, so that no server holds all of it.
+// Encodes a large stored record as a header and continuations, so that no server holds all of it.
 class RecordDivider {
  public:
   static bool should_divide(const Entry& entry, size_t part_bytes) {
-    return entry.payload_bytes > std::max(part_bytes, kMinFragmentBytes);
+    return entry.payload_bytes > std::max(part_bytes, kMinContinuationBytes);
   }
 
   // The arguments outlive the divider.
@@ -17,11 +17,11 @@ class RecordDivider {
       : reader_(reader), sort_key_(sort_key), entry_(entry) {}
 
   bool is_finished() const { return decoded_offset_ == entry_.get_decoded_bytes(); }
-  // Returns a part with the next fragment. In the first, the header precedes it.
+  // Returns a part with the next continuation. In the first, the header precedes it.
   Task<Result<Buffer>> read_part(size_t part_bytes, AccessPattern pattern);
 
  private:
-  static constexpr size_t kMinFragmentBytes = size_t{1} << 20;
+  static constexpr size_t kMinContinuationBytes = size_t{1} << 20;
 
   SegmentReader& reader_;
   const std::string_view sort_key_;

@@ -8,6 +8,7 @@
 #include "storage/format/batch_table.h"
 #include "storage/format/index_builder.h"
 #include "storage/manifest/manifest_file.h"
+#include "storage/store.h"
 
 namespace epochstore::storage {
 namespace {

@@ -171,7 +171,8 @@ class SegmentStore final : public Store {
     return estimate_group_bytes(table_.get_replica(replica).segments);
   }
 
-  std::shared_ptr<View> open_view(ReplicaId replica, EpochNumber epoch) override {
+  std::shared_ptr<View> open_view(ReplicaId replica, EpochNumber epoch,
+                                  FetchPolicy /*policy*/) override {
     last_read_time_ = context_.runtime.get_time();
     return views_.open_view(replica, epoch);
   }
@@ -179,6 +180,13 @@ class SegmentStore final : public Store {
     drop_cached_segments(replica);
     table_.request_verification();
   }
+
+  // No segment has coded records yet.
+  Task<FragmentList> read_fragments(ReplicaId /*replica*/, std::vector<FragmentId> ids,
+                                    TrafficClass /*traffic_class*/) override {
+    co_return FragmentList(ids.size());
+  }
+  void set_fragment_source(FragmentSource* /*source*/) override {}
 
   BatchTotals measure_exportable_batches(ReplicaId replica, EpochNumber epoch) const override {
     if (epoch > get_replica_state(replica).installed_through) {

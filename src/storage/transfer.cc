@@ -207,8 +207,8 @@ class ReplicaImport final : public Import {
     const bool has_space = part.size() <= context_.space.get_available_bytes();
     for (const TransferRecord& transferred : *records) {
       const auto& [sort_key, record, form] = transferred;
-      const size_t missing_bytes = sink_.get_missing_fragment_bytes();
-      const bool is_expected = form == RecordForm::kFragment
+      const size_t missing_bytes = sink_.get_missing_payload_bytes();
+      const bool is_expected = form == RecordForm::kContinuation
                                    ? record.payload.size() <= missing_bytes
                                    : missing_bytes == 0;
       if (!is_expected || !is_valid_transfer_record(transferred) ||

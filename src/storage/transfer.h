@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/api/transfer_store.h"
 #include "storage/manifest/replica_reader.h"
 #include "storage/write/pending_batches.h"
 

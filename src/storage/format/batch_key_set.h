@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "common/interner.h"
-#include "storage/batch_export.h"
+#include "storage/api/batch_export.h"
 
 namespace epochstore::storage {
 

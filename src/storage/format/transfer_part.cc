@@ -8,7 +8,7 @@ namespace {
 
 constexpr size_t kChecksumBytes = 8;
 constexpr uint8_t kFormMask =
-    static_cast<uint8_t>(RecordForm::kHeader) | static_cast<uint8_t>(RecordForm::kFragment);
+    static_cast<uint8_t>(RecordForm::kHeader) | static_cast<uint8_t>(RecordForm::kContinuation);
 
 size_t get_max_encoded_bytes(std::string_view sort_key, const Record& record) {
   return sort_key.size() + record.region.size() + record.block_table.size() +
@@ -47,7 +47,8 @@ PayloadHeader decode_payload_header(std::string_view encoded) {
 bool is_valid_transfer_record(const TransferRecord& transferred) {
   const auto& [sort_key, record, form] = transferred;
   if (form == RecordForm::kWhole) return is_valid_record(record);
-  if (form != RecordForm::kHeader) return form == RecordForm::kFragment && !record.payload.empty();
+  if (form != RecordForm::kHeader)
+    return form == RecordForm::kContinuation && !record.payload.empty();
   const auto [payload_bytes, checksums] = decode_payload_header(record.payload);
   const BlockTable blocks(record.block_table, payload_bytes);
   if (record.key.size() > kMaxKeyBytes || is_inline_size(payload_bytes) || !blocks.is_valid() ||

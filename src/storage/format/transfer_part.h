@@ -12,8 +12,8 @@
 namespace epochstore::storage {
 
 // A large record is sent as a kHeader, whose payload is an encoded PayloadHeader, directly followed
-// by the kFragment records with its payload. The value is added to the kind.
-enum class RecordForm : uint8_t { kWhole = 0, kHeader = 0x20, kFragment = 0x80 };
+// by the kContinuation records with its payload. The value is added to the kind.
+enum class RecordForm : uint8_t { kWhole = 0, kHeader = 0x20, kContinuation = 0x80 };
 
 // Views into an encoded part or into the caller's memory. `record.object` is not used.
 struct TransferRecord {

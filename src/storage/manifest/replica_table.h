@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "storage/api/metadata_store.h"
 #include "storage/manifest/manifest_file.h"
 
 namespace epochstore::storage {

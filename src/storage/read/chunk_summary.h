@@ -1,8 +1,8 @@
 #pragma once
 
+#include "storage/api/read_store.h"
 #include "storage/read/chunk_overlay.h"
 #include "storage/read/windowed_cursor.h"
-#include "storage/store.h"
 
 namespace epochstore::storage {
 

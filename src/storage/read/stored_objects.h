@@ -1,7 +1,7 @@
 #pragma once
 
+#include "storage/api/read_store.h"
 #include "storage/read/windowed_cursor.h"
-#include "storage/store.h"
 
 namespace epochstore::storage {
 

@@ -84,6 +84,9 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   Task<Result<RegionData>> get_stored_value(ObjectId object, std::string key) override {
     return source_.watch_for_damage(read_stored_value(object, std::move(key)));
   }
+  Task<Result<RegionData>> read_value_range(ObjectId object, std::string key, Run range) override {
+    return source_.watch_for_damage(read_range(object, std::move(key), range));
+  }
   Task<Result<RegionData>> read_region_data(ObjectId object, std::string key, RunList runs,
                                             std::string fill_value) override {
     return source_.watch_for_damage(
@@ -409,6 +412,27 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     RegionData data{payloads->front()};
     if (!put.block_table.empty()) data.compressed_records = {describe_compressed_record(put)};
     co_return data;
+  }
+
+  Task<Result<RegionData>> read_range(ObjectId object, std::string key, Run range) {
+    const std::string_view key_view = key;
+    BufferList blocks;
+    const auto puts = co_await find_puts(object, {&key_view, 1}, blocks);
+    CO_RETURN_IF_ERROR(puts);
+    const Entry put = puts->front().value_or(Entry());
+    if (range.length == 0 || uint64_t{range.offset} + range.length > put.get_decoded_bytes()) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "the value has {} bytes, but the range has {} bytes from offset {}",
+                           put.get_decoded_bytes(), range.length, range.offset);
+    }
+    const Buffer output = runtime_.get_buffer_pool().allocate(range.length);
+    const PayloadRange payload_range{&put, range.offset, range.get_end()};
+    const auto copy_range = [&](size_t, std::string_view bytes, const Buffer&) {
+      write_bytes(output.data(), bytes);
+    };
+    CO_RETURN_IF_ERROR(co_await source_.reader.visit_payloads({&payload_range, 1},
+                                                              AccessPattern::kLookup, copy_range));
+    co_return RegionData{output};
   }
 
   Task<Result<std::vector<ValueResult>>> read_values(ObjectId object,

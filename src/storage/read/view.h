@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/api/read_store.h"
 #include "storage/manifest/replica_reader.h"
 #include "storage/read/list_position_cache.h"
 #include "storage/read/segment_locator.h"

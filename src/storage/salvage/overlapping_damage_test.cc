@@ -253,7 +253,7 @@ TEST(OverlappingDamageTest, OverwrittenRecordWithoutACopyIsNoLoss) {
   EXPECT_EQ(group.read_value("key"), "new");
 }
 
-TEST(OverlappingDamageTest, CopiesTheFragmentsOfLargeValues) {
+TEST(OverlappingDamageTest, CopiesTheContinuationsOfLargeValues) {
   Group group(1, /*segment_bytes=*/1 << 20);
   std::vector<OwnedRecord> records;
   for (const char* key : {"first", "second", "third"}) {

@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
+#include "storage/api/replica_store.h"
 #include "storage/format/storage.pb.h"
 #include "storage/segment/index_copy_file.h"
-#include "storage/store.h"
 
 namespace epochstore::storage {
 

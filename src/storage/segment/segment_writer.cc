@@ -108,7 +108,7 @@ Task<> SegmentWriter::append_index(std::function<bool()> should_yield) {
 }
 
 void SegmentWriter::add_record(std::string_view sort_key, const Record& record, RecordForm form) {
-  if (form == RecordForm::kFragment) return file_.append_bytes(record.payload);
+  if (form == RecordForm::kContinuation) return file_.append_bytes(record.payload);
   if (form == RecordForm::kHeader) {
     const PayloadHeader header = decode_payload_header(record.payload);
     return index_.add_record(sort_key, record, file_.get_size(), &header);
@@ -139,9 +139,9 @@ void RecordSink::add_record(GroupId group, std::string_view sort_key, const Reco
   }
   writer_->add_record(sort_key, record, form);
   if (form == RecordForm::kHeader) {
-    missing_fragment_bytes_ = decode_payload_header(record.payload).payload_bytes;
-  } else if (form == RecordForm::kFragment) {
-    missing_fragment_bytes_ -= record.payload.size();
+    missing_payload_bytes_ = decode_payload_header(record.payload).payload_bytes;
+  } else if (form == RecordForm::kContinuation) {
+    missing_payload_bytes_ -= record.payload.size();
   }
   unpaced_bytes_ += get_entry_cost(sort_key, record.payload.size());
 }
@@ -150,14 +150,14 @@ Task<Status> RecordSink::wait_for_capacity() {
   unpaced_bytes_ = 0;
   if (!writer_) co_return Status();
   co_return co_await (
-      writer_->is_full() && missing_fragment_bytes_ == 0 ? finish() : writer_->wait_for_capacity());
+      writer_->is_full() && missing_payload_bytes_ == 0 ? finish() : writer_->wait_for_capacity());
 }
 
 Task<Status> RecordSink::finish() {
   if (!writer_) co_return Status();
-  if (missing_fragment_bytes_ != 0) {
+  if (missing_payload_bytes_ != 0) {
     co_return make_error(ErrorCode::kCorruption, "a divided record lacks {} bytes",
-                         missing_fragment_bytes_);
+                         missing_payload_bytes_);
   }
   const Status status = co_await writer_->finish([] { return true; });
   writer_.reset();

@@ -65,9 +65,9 @@ class RecordSink {
 
   void add_record(GroupId group, std::string_view sort_key, const Record& record,
                   RecordForm form = RecordForm::kWhole);
-  // Of the last kHeader. Until they are 0, only kFragment records may be added, and no segment
+  // Of the last kHeader. Until they are 0, only kContinuation records may be added, and no segment
   // ends.
-  size_t get_missing_fragment_bytes() const { return missing_fragment_bytes_; }
+  size_t get_missing_payload_bytes() const { return missing_payload_bytes_; }
   // Finishes a full segment and applies backpressure; call it between keys.
   Task<Status> wait_for_capacity();
   bool should_wait() const {
@@ -85,7 +85,7 @@ class RecordSink {
   const IoClass io_class_;
   std::unique_ptr<SegmentWriter> writer_;
   size_t unpaced_bytes_ = 0;
-  size_t missing_fragment_bytes_ = 0;
+  size_t missing_payload_bytes_ = 0;
   std::map<GroupId, SegmentList> segments_;
 };
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "storage/batch_export.h"
+#include "storage/api/batch_export.h"
 
 namespace epochstore::storage {
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "epochstore/limits.h"
 #include "storage/manifest/replica_table.h"
 #include "storage/write/batch_reader.h"
 
@@ -19,7 +20,7 @@ class InstalledBatches {
 
   void add_epoch(ReplicaId replica, EpochNumber epoch, uint64_t batch_count,
                  std::span<const BatchSource> sources);
-  // See Store::retain_batches().
+  // See TransferStore::retain_batches().
   void retain_epochs(ReplicaId replica, EpochNumber after_epoch, EpochNumber held_through);
   void drop_replica(ReplicaId replica) { retain_epochs(replica, kMaxEpoch, 0); }
 

@@ -11,7 +11,7 @@
 
 namespace epochstore::storage {
 
-// The batches of epochs that are not installed yet; see Store for the contracts.
+// The batches of epochs that are not installed yet; see WriteStore for the contracts.
 class PendingBatches {
  public:
   PendingBatches(StoreContext& context, ReplicaTable& table) : context_(context), table_(table) {}
@@ -75,7 +75,7 @@ class PendingBatches {
     BatchWindow window;
     std::map<uint64_t, Part> parts;  // By segment id.
     uint64_t appended_bytes = 0;     // By this process.
-    uint64_t data_bytes = 0;         // See Store::count_pending_data_bytes.
+    uint64_t data_bytes = 0;         // See WriteStore::count_pending_data_bytes.
     bool has_duplicates = false;     // A restart found a batch in two segments.
   };
   struct Epoch {

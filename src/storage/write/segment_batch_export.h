@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/api/batch_export.h"
 #include "storage/write/installed_batches.h"
 #include "storage/write/pending_batches.h"
 
