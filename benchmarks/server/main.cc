@@ -27,31 +27,40 @@ struct Options {
   bool should_use_real_disk = false;
 };
 
-double get_thread_cpu_seconds() {
+double get_cpu_seconds(clockid_t clock) {
   timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  clock_gettime(clock, &time);
   return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
 }
 
-// Keeps the calling thread on its current CPU, and returns the other CPUs that it could use. Linux
-// would otherwise wake the senders on the server's CPU, which remote clients cannot share.
-cpu_set_t reserve_current_cpu() {
+// Keeps the calling thread, and those that it starts, on a quarter of its CPUs, and returns the
+// others. Linux would otherwise wake the senders on the server's CPUs, which remote clients cannot
+// share.
+cpu_set_t reserve_cpus() {
   cpu_set_t other_cpus{};
   sched_getaffinity(0, sizeof other_cpus, &other_cpus);
-  const int cpu = sched_getcpu();
-  if (cpu < 0 || CPU_COUNT(&other_cpus) < 2) return other_cpus;
-  CPU_CLR(cpu, &other_cpus);
-  cpu_set_t own_cpu{};
-  CPU_SET(cpu, &own_cpu);
-  sched_setaffinity(0, sizeof own_cpu, &own_cpu);
+  const int own_count = (CPU_COUNT(&other_cpus) + 2) / 4;
+  cpu_set_t own_cpus{};
+  for (int cpu = 0; CPU_COUNT(&own_cpus) < own_count; ++cpu) {
+    if (CPU_ISSET(cpu, &other_cpus)) CPU_SET(cpu, &own_cpus);
+    CPU_CLR(cpu, &other_cpus);
+  }
+  if (own_count != 0) sched_setaffinity(0, sizeof own_cpus, &own_cpus);
   return other_cpus;
 }
 
-// Runs the server's loop until every sender has ended. Returns the sum of their results.
-Result<uint64_t> run_senders(SystemRuntime& runtime, const Config& config, const Options& options) {
+struct SenderTotals {
+  uint64_t byte_count = 0;
+  double cpu_seconds = 0;
+};
+
+// Runs the server's loop until every sender has ended.
+Result<SenderTotals> run_senders(SystemRuntime& runtime, const Config& config,
+                                 const Options& options) {
   const uint32_t connection_count = options.connections_per_sender;
-  const cpu_set_t sender_cpus = reserve_current_cpu();
+  const cpu_set_t sender_cpus = reserve_cpus();
   uint32_t running_count = options.sender_count;
+  SenderTotals totals;
   std::vector<std::future<Result<uint64_t>>> senders;
   senders.reserve(options.sender_count);
   for (uint32_t index = 0; index < options.sender_count; ++index) {
@@ -61,7 +70,8 @@ Result<uint64_t> run_senders(SystemRuntime& runtime, const Config& config, const
     senders.push_back(std::async(std::launch::async, [&, sender_options] {
       sched_setaffinity(0, sizeof sender_cpus, &sender_cpus);
       Result<uint64_t> result = run_sender(config, sender_options);
-      runtime.post([&] {
+      runtime.post([&, cpu_seconds = get_cpu_seconds(CLOCK_THREAD_CPUTIME_ID)] {
+        totals.cpu_seconds += cpu_seconds;
         if (--running_count == 0) runtime.stop();
       });
       return result;
@@ -69,13 +79,12 @@ Result<uint64_t> run_senders(SystemRuntime& runtime, const Config& config, const
   }
   // The senders would wait forever for a server whose loop has failed.
   if (const Status status = runtime.run(); !status.is_ok()) abort_on_missing_value(status);
-  uint64_t total_bytes = 0;
   for (auto& sender : senders) {
     const Result<uint64_t> byte_count = sender.get();
     RETURN_IF_ERROR(byte_count);
-    total_bytes += *byte_count;
+    totals.byte_count += *byte_count;
   }
-  return total_bytes;
+  return totals;
 }
 
 Status measure_server(SystemRuntime& runtime, Disk& disk, const Config& config,
@@ -87,23 +96,28 @@ Status measure_server(SystemRuntime& runtime, Disk& disk, const Config& config,
   RETURN_IF_ERROR(server);
   RETURN_IF_ERROR(run_task(runtime, wait_until_ready(runtime, config)));
   const Time start_time = runtime.get_time();
-  const double start_cpu_seconds = get_thread_cpu_seconds();
-  const Result<uint64_t> byte_count = run_senders(runtime, config, options);
-  RETURN_IF_ERROR(byte_count);
+  const double start_loop_seconds = get_cpu_seconds(CLOCK_THREAD_CPUTIME_ID);
+  const double start_cpu_seconds = get_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID);
+  const Result<SenderTotals> senders = run_senders(runtime, config, options);
+  RETURN_IF_ERROR(senders);
   RETURN_IF_ERROR(run_task(runtime, (*server)->shut_down()));
 
-  const double cpu_seconds = get_thread_cpu_seconds() - start_cpu_seconds;
+  const double loop_seconds = get_cpu_seconds(CLOCK_THREAD_CPUTIME_ID) - start_loop_seconds;
+  const double cpu_seconds =
+      get_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID) - start_cpu_seconds - senders->cpu_seconds;
   const double seconds = std::chrono::duration<double>(runtime.get_time() - start_time).count();
-  const auto record_bytes = static_cast<double>(*byte_count);
+  const auto record_bytes = static_cast<double>(senders->byte_count);
   const double written_bytes = runtime.get_metrics().get_series("storage_written_bytes_total");
   if (written_bytes < record_bytes) {
     return make_error(ErrorCode::kCorruption, "the server acknowledged {} bytes and wrote {}",
                       record_bytes, written_bytes);
   }
-  const nlohmann::ordered_json report{{"bytes_per_second", record_bytes / seconds},
-                                      {"loop_cpu_seconds_per_gb", cpu_seconds / record_bytes * 1e9},
-                                      {"loop_utilization", cpu_seconds / seconds},
-                                      {"write_amplification", written_bytes / record_bytes}};
+  const nlohmann::ordered_json report{
+      {"bytes_per_second", record_bytes / seconds},
+      {"cpu_seconds_per_gb", cpu_seconds / record_bytes * 1e9},
+      {"loop_cpu_seconds_per_gb", loop_seconds / record_bytes * 1e9},
+      {"loop_utilization", loop_seconds / seconds},
+      {"write_amplification", written_bytes / record_bytes}};
   fmt::print("{}\n", report.dump(2));
   return {};
 }

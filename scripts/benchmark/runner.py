@@ -57,9 +57,11 @@ def merge_options(*option_lists: Sequence[str]) -> list[str]:
     return [word for words in options.values() for word in words]
 
 
-def run_benchmark(executable: Path, *arguments: object) -> Report:
+def run_benchmark(
+    executable: Path, *arguments: object, flags: Sequence[str] = ("--json",)
+) -> Report:
     """Returns the report, which has the field `error` if the run failed."""
-    command = [str(executable.absolute()), *map(str, arguments), "--json"]
+    command = [str(executable.absolute()), *map(str, arguments), *flags]
     print(" ".join(command), file=sys.stderr)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     start_time = time.monotonic()

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace epochstore::rank_benchmark {
+
+struct Options {
+  uint32_t rank_count = 8;
+  uint64_t rank_bytes = 3'000'000'000;
+  uint32_t server_count = 8;
+  uint32_t epoch_count = 2;
+  double epoch_interval_seconds = 0;
+  std::string payload = "random";
+  std::string storage = "null";
+  std::filesystem::path directory = "/dev/shm";
+  std::vector<std::string> container_options;
+  bool should_print_json = false;
+
+  bool has_null_disk() const { return storage == "null"; }
+};
+
+}  // namespace epochstore::rank_benchmark
