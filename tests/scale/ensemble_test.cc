@@ -1,5 +1,4 @@
 // Many jobs, each with a container of its own, on coordinators and servers with slow processors.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -100,8 +99,7 @@ TEST_F(SlowLeaderTest, JobsThatFinishAtOnceCommitOldestFirstWithoutAnElection) {
   for (const char* name : {"raft_elections_total", "server_sessions_total"}) {
     EXPECT_EQ(sum_metric(name), initial_metrics.at(name)) << name;
   }
-  // journal/bugs/coordinators/saturated-leader-suspects-live-servers.md
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sum_metric("overdue_servers_total"), 0), "overdue_servers");
+  EXPECT_EQ(sum_metric("overdue_servers_total"), 0);
   for (size_t order = 0; order < committed_jobs_.size(); ++order) {
     EXPECT_LT(committed_jobs_[order], order + 2 * kSlotCount);
   }

@@ -99,6 +99,10 @@ class SimulatedNetwork::ConnectionHandle final : public Connection {
         SimulatedProcessor::kInput,
         [&network = network_, endpoint = endpoint_] { network.read_arrived_frames(endpoint); });
   }
+  bool has_unread_input() const override {
+    return endpoint_->has_complete_frame() && network_.can_deliver(*endpoint_) &&
+           endpoint_->inbound_frames.front().arrival_time <= network_.queue_.get_elapsed();
+  }
   const Principal& get_principal() const override { return endpoint_->peer_principal; }
 
  private:

@@ -30,6 +30,7 @@ class ServerMonitor {
                      absl::FunctionRef<void(uint64_t, GroupId)> on_progress);
   // The server was probed, so its next report is due now.
   void expect_report(ServerId server);
+  void reset_report_delay(ServerId server) { servers_[server].due_time = context_.get_time(); }
   void record_commit(const stored::CommitEpoch& commit);
   // Whether `id` is the last commit that this leader has seen without one of the server's copies.
   bool has_missed_commit(ServerId server, EpochId id) const {

@@ -17,7 +17,13 @@ void ServerProber::handle_silence_report(ServerId server) {
 void ServerProber::handle_tick(Duration seal_wait) {
   const Duration heartbeat_interval = context_.settings.heartbeat_interval;
   for (const ServerId server : monitor_.get_server_ids()) {
-    if (monitor_.is_overloaded()) break;  // The heartbeats suffice for its longer timeout.
+    // A report that this leader has yet to read is not late.
+    if (monitor_.get_report_delay(server) >= heartbeat_interval && monitor_.is_up(server) &&
+        sessions_.has_unread_report(server)) {
+      monitor_.reset_report_delay(server);
+      continue;
+    }
+    if (monitor_.is_overloaded()) continue;  // The heartbeats suffice for its longer timeout.
     if (monitor_.get_report_delay(server) >= heartbeat_interval) {
       // If a packet was lost, later ones make TCP resend it without a timeout.
       probe_server(server);

@@ -10,7 +10,7 @@ namespace epochstore::coordinator {
 // something waits for a server. A server is suspected only if it leaves that probe unanswered.
 class ServerProber {
  public:
-  ServerProber(LeaderContext& context, const ServerMonitor& monitor, ServerSessions& sessions)
+  ServerProber(LeaderContext& context, ServerMonitor& monitor, ServerSessions& sessions)
       : context_(context), monitor_(monitor), sessions_(sessions) {}
 
   // A client waits for `server`. The id comes from the network.
@@ -25,7 +25,7 @@ class ServerProber {
   void probe_any_server();
 
   LeaderContext& context_;
-  const ServerMonitor& monitor_;
+  ServerMonitor& monitor_;
   ServerSessions& sessions_;
   std::map<ServerId, Duration> next_probe_times_;
   ServerId last_probed_server_;  // By probe_any_server().

@@ -94,6 +94,11 @@ bool ServerSessions::is_current(ServerId server) const {
          session->incarnation == context_.get_membership().get_process(server).incarnation();
 }
 
+bool ServerSessions::has_unread_report(ServerId server) const {
+  const Channel* channel = context_.connections.find_channel(sessions_.at(server).connection);
+  return channel && channel->has_unread_input();
+}
+
 wire::Message ServerSessions::make_complete_directive(const wire::RegisterServerRequest& request) {
   const ServerId server(request.server());
   auto& tokens = sessions_.at(server).groups_tokens;

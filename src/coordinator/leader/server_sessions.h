@@ -32,6 +32,8 @@ class ServerSessions {
   std::optional<ConnectionId> find_connection(ServerId server) const;
   // Whether the server has a session of its current incarnation.
   bool is_current(ServerId server) const;
+  // The server has a session.
+  bool has_unread_report(ServerId server) const;
 
   wire::Message make_complete_directive(const wire::RegisterServerRequest& request);
   wire::Message make_map_response(const wire::GetClusterMapRequest& request);

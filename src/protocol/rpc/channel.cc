@@ -263,6 +263,10 @@ void Channel::send_encoded(uint64_t request_id, std::string_view message) {
 
 void Channel::set_node_index(uint32_t index) { state_->node_index = index; }
 
+bool Channel::has_unread_input() const {
+  return state_->connection && state_->connection->has_unread_input();
+}
+
 void Channel::set_bulk(bool is_bulk) {
   if (state_->connection) state_->connection->set_bulk(is_bulk);
 }

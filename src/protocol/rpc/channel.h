@@ -54,7 +54,8 @@ class Channel {
   // Makes a message whose target_index differs from `index` close the connection. Its sender has
   // used an outdated address, and looks that up again only for a new connection.
   void set_node_index(uint32_t index);
-  void set_bulk(bool is_bulk);  // See Connection.
+  void set_bulk(bool is_bulk);    // See Connection.
+  bool has_unread_input() const;  // Likewise.
   // Closes the connection; `on_close` and the outstanding calls get `reason`.
   void close(const Status& reason);
 

@@ -53,6 +53,8 @@ class Connection {
   virtual uint64_t get_retransmitted_bytes() const { return 0; }
   // Bulk input may wait behind that of other connections.
   virtual void set_bulk(bool /*is_bulk*/) {}
+  // Whether bytes have arrived that the event loop has not yet read. It costs a system call.
+  virtual bool has_unread_input() const { return false; }
   // Meaningful on accepted connections.
   virtual const Principal& get_principal() const = 0;
 };

@@ -3,6 +3,7 @@
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/uio.h>
 
 #include <array>
@@ -84,6 +85,10 @@ class TcpSocket::Handle final : public Connection {
     return lost_count * (info.tcpi_bytes_acked / std::max(info.tcpi_data_segs_out, 1U));
   }
   void set_bulk(bool is_bulk) override { socket_->has_bulk_input_ = is_bulk; }
+  bool has_unread_input() const override {
+    int byte_count = 0;
+    return ioctl(socket_->descriptor_.get(), FIONREAD, &byte_count) == 0 && byte_count > 0;
+  }
   const Principal& get_principal() const override { return socket_->principal_; }
 
  private:
