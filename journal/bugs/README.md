@@ -120,7 +120,6 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [A saturated leader suspects a few live servers](coordinators/saturated-leader-suspects-live-servers.md) |
 | limit | [An inherited commit blocked readers while a drive hung](coordinators/inherited-commit-blocks-readers.md) |
 | fixed | [Epochs behind a paused writer delay the commits of other containers](coordinators/blocked-epochs-take-seal-slots.md) |
 | fixed | [A command reported a missing leader while servers were down](coordinators/command-timeout-blames-coordinators.md) |
@@ -141,6 +140,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [`node remove` skipped the drain directly after an election](coordinators/removal-after-election-skips-drain.md) |
 | fixed | [A replaced coordinator runs again once its host has the newest config](coordinators/replaced-coordinator-returns-with-new-config.md) |
 | fixed | [A live owner was fenced without force after a pause](coordinators/resumed-owner-is-fenced.md) |
+| fixed | [A saturated leader suspects a few live servers](coordinators/saturated-leader-suspects-live-servers.md) |
 | fixed | [Short timeouts aborted the epochs of live ranks](coordinators/short-timeouts-abort-live-ranks.md) |
 | fixed | [A sole coordinator drops a damaged last log entry](coordinators/sole-coordinator-drops-damaged-last-entry.md) |
 | fixed | [A live job was fenced without `force`, a replaced one was not, and a relaunch was refused or delayed](coordinators/takeover-misjudges-live-runs.md) |

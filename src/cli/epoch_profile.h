@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "cli/output.h"
-#include "protocol/schema/coordinator_service.pb.h"
+#include "protocol/schema/epoch_service.pb.h"
 
 namespace epochstore::cli {
 

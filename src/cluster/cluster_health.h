@@ -6,7 +6,7 @@
 
 #include "cluster/node.h"
 #include "epochstore/status.h"
-#include "protocol/schema/coordinator_service.pb.h"
+#include "protocol/schema/admin_service.pb.h"
 
 namespace epochstore::cluster {
 

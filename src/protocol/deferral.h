@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "common/identifiers.h"
-#include "protocol/schema/coordinator_service.pb.h"
+#include "protocol/schema/epoch_service.pb.h"
 
 namespace epochstore {
 

@@ -20,6 +20,7 @@
 #include "protocol/data/digest.h"
 #include "protocol/data/placement.h"
 #include "protocol/schema/coordinator_service.pb.h"
+#include "protocol/schema/epoch_service.pb.h"
 #include "runtime/runtime.h"
 
 // State that callers share with the loop. Constant and atomic fields may be used on either side.

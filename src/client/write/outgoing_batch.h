@@ -9,7 +9,7 @@
 #include "common/identifiers.h"
 #include "epochstore/status.h"
 #include "epochstore/types.h"
-#include "protocol/schema/coordinator_service.pb.h"
+#include "protocol/schema/epoch_service.pb.h"
 
 namespace epochstore::client {
 

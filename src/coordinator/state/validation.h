@@ -2,6 +2,7 @@
 
 #include "epochstore/status.h"
 #include "protocol/schema/coordinator_service.pb.h"
+#include "protocol/schema/epoch_service.pb.h"
 
 // Checks of request fields that need no state.
 namespace epochstore::coordinator {

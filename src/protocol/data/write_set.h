@@ -6,7 +6,7 @@
 #include <map>
 #include <string_view>
 
-#include "protocol/schema/coordinator_service.pb.h"
+#include "protocol/schema/epoch_service.pb.h"
 
 namespace epochstore {
 
