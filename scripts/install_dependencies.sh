@@ -10,7 +10,7 @@ boost_package=libboost-dev
 [[ $codename != bookworm ]] || boost_package=libboost1.81-dev  # The default there is 1.74.
 
 readonly build_packages=(
-  clang-19 cmake dpkg-dev lld-19 make ninja-build perl protobuf-compiler "$boost_package"
+  clang-19 cmake dpkg-dev lld-19 make nasm ninja-build perl protobuf-compiler "$boost_package"
   libabsl-dev libcli11-dev libfmt-dev libfuse3-dev liblz4-dev libprotobuf-dev libsodium-dev
   libtomlplusplus-dev liburing-dev libutf8proc-dev libxxhash-dev nlohmann-json3-dev
 )
@@ -178,6 +178,20 @@ build_openssl() (
   mv root "$1/usr"
 )
 
+# Builds the erasure code of Debian 13's ISA-L into the directory $1. Debian has no static library of
+# it, and the version of Debian 12 lacks the GFNI code.
+build_isal() (
+  echo "Building ISA-L into $1"
+  prepare_download "$1" deb-src trixie
+  apt-get "${options[@]}" source libisal >/dev/null
+  cd libisal-*/
+  make --file Makefile.unx --jobs "$(nproc)" CC="clang-19 -fPIC" units=erasure_code lib &>make.log ||
+    exit_with_error "$(tail make.log)"
+  install -D --mode 644 bin/isa-l.a root/lib/libisal.a
+  install -D --mode 644 --target-directory root/include/isa-l include/{erasure_code,gf_vect_mul}.h
+  mv --no-target-directory root "$1/usr"
+)
+
 unpack_slurm() (
   echo "Unpacking Slurm into $dependency_directory/slurm"
   prepare_download "$dependency_directory" deb "$codename"
@@ -236,6 +250,7 @@ protobuf_version=$(/usr/bin/protoc --version)
 protobuf_directory=$cache_directory/protobuf-${protobuf_version#libprotoc }
 [[ -f $protobuf_directory/libprotobuf.a ]] || build_protobuf "$protobuf_directory"
 [[ -d $cache_directory/openssl-3.5/usr ]] || build_openssl "$cache_directory/openssl-3.5"
+[[ -d $cache_directory/isal-2.31/usr ]] || build_isal "$cache_directory/isal-2.31"
 [[ -d $cache_directory/hdf5-1.14 ]] || build_hdf5 "$cache_directory/hdf5-1.14"
 fmt_directory=$cache_directory/fmt-$(sed -n 's/^#define FMT_VERSION //p' /usr/include/fmt/core.h)
 [[ -f $fmt_directory/format.cc ]] || download_fmt_source "$fmt_directory"

@@ -34,7 +34,8 @@ class ConnectionWriter {
                 {.call = std::bind_front(start_call, std::ref(channel_)), .outbound_link = link_}),
         group_count_(config.group_count),
         record_bytes_(record_bytes),
-        batch_bytes_(BatchBuilder::get_max_bytes(1, kMaxVarintBytes + record_bytes)),
+        batch_bytes_(BatchBuilder::get_max_bytes(
+            1, kMaxVarintBytes + BatchBuilder::get_field_bytes({}, record_bytes))),
         frame_batch_count_(std::max<size_t>(kWriteFrameBytes / batch_bytes_, 1)),
         storage_(Buffer::allocate(
             round_up(kConcurrentFrameCount * frame_batch_count_ * batch_bytes_, sizeof(uint64_t)))),

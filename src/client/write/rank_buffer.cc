@@ -17,10 +17,6 @@ constexpr size_t kMaxStagedBytes = size_t{8} << 20;
 constexpr size_t kAllocationBytes = size_t{96} << 10;
 constexpr uint32_t kGroupsPerPage = 128;
 
-size_t get_field_bytes(const Record& record, size_t payload_bytes) {
-  return record.key.size() + record.region.size() + record.block_table.size() + payload_bytes;
-}
-
 }  // namespace
 
 Record RankBuffer::StagedRecord::get_record() const {
@@ -59,7 +55,7 @@ void RankBuffer::add_compressed(GroupId group, Record record, const CompressedPa
 void RankBuffer::add_record(GroupId group, Record record, size_t payload_bytes,
                             absl::FunctionRef<void(char*)> fill_payload,
                             std::optional<ElementLayout> layout) {
-  const size_t field_bytes = get_field_bytes(record, payload_bytes);
+  const size_t field_bytes = BatchBuilder::get_field_bytes(record, payload_bytes);
   const bool is_large = field_bytes >= kLargeRecordBytes || record.block_table.size() > UINT8_MAX;
   if (!is_large && layout && payload_bytes >= kMinCompressedBytes) {
     std::array<char, kLargeRecordBytes> payload;
@@ -104,7 +100,7 @@ void RankBuffer::add_record(GroupId group, Record record, size_t payload_bytes,
 }
 
 char* RankBuffer::stage_record(GroupId group, const Record& record, size_t payload_bytes) {
-  const size_t field_bytes = get_field_bytes(record, payload_bytes);
+  const size_t field_bytes = BatchBuilder::get_field_bytes(record, payload_bytes);
   const size_t size = round_up(sizeof(StagedRecord) + field_bytes, alignof(StagedRecord));
   if (blocks_.empty() || last_block_used_bytes_ + size > blocks_.back().size()) {
     const size_t block_bytes = std::clamp(staged_bytes_, kMinBlockBytes, kMaxBlockBytes);

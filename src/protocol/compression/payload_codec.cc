@@ -62,7 +62,7 @@ bool decodes_to(std::string_view encoded, std::string_view expected) {
 bool BlockTable::has_valid_size() const {
   return encoded_.size() >= kHeaderBytes && get_decoded_bytes() != 0 &&
          get_decoded_bytes() <= std::max(kMaxValueBytes, kMaxChunkBytes) &&
-         encoded_.size() == kHeaderBytes + (get_block_count() - 1) * sizeof(uint32_t);
+         encoded_.size() == get_encoded_bytes(get_decoded_bytes());
 }
 
 bool BlockTable::is_valid() const {
@@ -78,6 +78,32 @@ bool BlockTable::is_valid() const {
 ElementLayout BlockTable::get_layout() const {
   const auto field = static_cast<uint8_t>(encoded_[kLayoutOffset]);
   return {static_cast<uint8_t>(field & 0xf), static_cast<uint8_t>(field >> 4)};
+}
+
+std::string compute_block_checksums(std::string_view block_table, std::string_view payload) {
+  std::string checksums(BlockTable(block_table, payload.size()).get_checksum_bytes(), '\0');
+  write_block_checksums(checksums.data(), block_table, payload);
+  return checksums;
+}
+
+char* write_block_checksums(char* output, std::string_view block_table, std::string_view payload) {
+  const BlockTable table(block_table, payload.size());
+  for (size_t index = 0; index < table.get_block_count(); ++index) {
+    output = write_fixed(output, compute_block_checksum(table.get_stored_block(payload, index)));
+  }
+  return output;
+}
+
+bool verify_block_checksums(std::string_view checksums, std::string_view block_table,
+                            std::string_view payload) {
+  const BlockTable table(block_table, payload.size());
+  if (checksums.size() != table.get_checksum_bytes()) return false;
+  ByteReader reader(checksums);
+  for (size_t index = 0; index < table.get_block_count(); ++index) {
+    const std::string_view block = table.get_stored_block(payload, index);
+    if (reader.read_fixed<uint32_t>() != compute_block_checksum(block)) return false;
+  }
+  return true;
 }
 
 std::optional<CompressedPayload> compress_payload(std::string_view data,
@@ -115,8 +141,7 @@ bool is_valid_payload(std::string_view block_table, std::string_view payload) {
   const BlockTable table(block_table, payload.size());
   if (!table.is_valid()) return false;
   for (size_t index = 0; index < table.get_block_count(); ++index) {
-    const std::string_view block =
-        payload.substr(table.get_block_offset(index), table.get_stored_block_bytes(index));
+    const std::string_view block = table.get_stored_block(payload, index);
     if (!is_valid_block(block, table.get_decoded_block_bytes(index))) return false;
   }
   return true;

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "common/buffer_pool.h"
+#include "common/hash.h"
 #include "protocol/compression/element_codec.h"
 
 // A compressed payload is a sequence of independent blocks, each of which decodes to
@@ -24,6 +25,11 @@ class BlockTable {
 
   BlockTable(std::string_view encoded, size_t payload_bytes)
       : encoded_(encoded), payload_bytes_(payload_bytes) {}
+
+  // The size of the table of a compressed payload; `decoded_bytes` is not 0.
+  static size_t get_encoded_bytes(size_t decoded_bytes) {
+    return kHeaderBytes + (decoded_bytes - 1) / kCompressionBlockBytes * sizeof(uint32_t);
+  }
 
   // Whether the table has one offset per block, which the methods below require.
   bool has_valid_size() const;
@@ -43,6 +49,10 @@ class BlockTable {
   size_t get_stored_block_bytes(size_t index) const {
     return get_block_offset(index + 1) - get_block_offset(index);
   }
+  std::string_view get_stored_block(std::string_view payload, size_t index) const {
+    return payload.substr(get_block_offset(index), get_stored_block_bytes(index));
+  }
+  size_t get_checksum_bytes() const { return get_block_count() * sizeof(uint32_t); }
   size_t get_decoded_block_bytes(size_t index) const {
     return std::min(kCompressionBlockBytes, get_decoded_bytes() - index * kCompressionBlockBytes);
   }
@@ -59,6 +69,17 @@ class BlockTable {
   std::string_view encoded_;
   size_t payload_bytes_;
 };
+
+// A payload's checksums are 4 bytes per block, compressed or not: the low half of the hash of the
+// block's stored bytes. A writer computes them, and they stay with the payload on disk.
+inline uint32_t compute_block_checksum(std::string_view stored_block) {
+  return static_cast<uint32_t>(compute_hash64(stored_block));
+}
+// These require a valid table.
+std::string compute_block_checksums(std::string_view block_table, std::string_view payload);
+char* write_block_checksums(char* output, std::string_view block_table, std::string_view payload);
+bool verify_block_checksums(std::string_view checksums, std::string_view block_table,
+                            std::string_view payload);
 
 struct CompressedPayload {
   std::string block_table;

@@ -5,20 +5,29 @@
 
 #include "common/error.h"
 #include "epochstore/limits.h"
+#include "protocol/coding/cells.h"
+#include "protocol/compression/payload_codec.h"
 
-// batch:  hash (16 bytes, of all that follows), size (4), version (1), session (8), then varints
-//         container, epoch, group, rank, batch sequence; then one or more records
-// record: kind | kNewObjectFlag | kCompressedFlag (1), object (16, if flagged), sequence delta
-//         (varint), then key, region, block table (if flagged) and payload, each with a varint
-//         length
+// batch:  hash (16 bytes), size (4), version (1), session (8), then varints container, epoch,
+//         group, rank, batch sequence; then one or more records
+// record: kind and flags (1), object (16, with kNewObjectFlag), sequence delta (varint), key,
+//         region, block table (with kCompressedFlag), checksums (with kChecksumsFlag), payload
+// coded:  kind and flags (1), object, sequence delta, key and region likewise; then descriptor,
+//         fragment index (1), block table, checksums, payload
+//
+// Each field of variable size has a varint length. A batch has version 2 if a record is coded or
+// has checksums, and otherwise version 1. See compute_batch_hash() for what the hash covers.
 namespace epochstore {
 namespace {
 
-constexpr uint8_t kBatchVersion = 1;
 constexpr size_t kHashBytes = 16;
+constexpr size_t kVersionOffset = kBatchPrefixBytes - 1;
+constexpr uint8_t kPlainVersion = 1;
+constexpr uint8_t kChecksummedVersion = 2;
 constexpr size_t kMaxHeaderBytes = kBatchPrefixBytes + 8 + 5 * kMaxVarintBytes;
-// The four lengths are below 2^32, so they fit into the room of three varints.
-constexpr size_t kMaxRecordOverheadBytes = 1 + kHashBytes + 4 * kMaxVarintBytes;
+// The tag, the object and the sequence delta; then the lengths of the key (2 bytes), region (4),
+// descriptor (2), block table (3), checksums (3) and payload (4), and the fragment index.
+constexpr size_t kMaxRecordOverheadBytes = 1 + kHashBytes + kMaxVarintBytes + 20;
 
 char* write_hash(char* output, const Hash128& hash) {
   return write_fixed(write_fixed(output, hash.high), hash.low);
@@ -34,7 +43,66 @@ std::array<uint64_t, 5> list_varint_fields(const BatchHeader& header) {
           header.key.sequence};
 }
 
-// Any encoding of the records but BatchBuilder's is longer, so comparing sizes detects it.
+size_t count_checksum_bytes(const Record& record, size_t payload_bytes) {
+  if (!record.is_coded() && payload_bytes < kMinChecksummedBytes) return 0;
+  // The builder does not validate records; decode_batch() refuses one with an invalid table.
+  const BlockTable table(record.block_table, payload_bytes);
+  return table.is_valid() ? table.get_checksum_bytes() : 0;
+}
+
+uint8_t encode_flags(const Record& record, bool has_checksums) {
+  if (record.is_coded()) return kCodedFlag;
+  return (record.block_table.empty() ? 0 : kCompressedFlag) | (has_checksums ? kChecksumsFlag : 0);
+}
+
+// The size of BatchBuilder's encoding of the fields that follow the sequence delta.
+size_t count_field_bytes(const Record& record) {
+  const auto get_size = [](std::string_view field) {
+    return get_varint_size(field.size()) + field.size();
+  };
+  size_t size = get_size(record.key) + get_size(record.region) + get_size(record.payload);
+  if (record.is_coded()) size += get_size(record.descriptor) + sizeof record.fragment_index;
+  if (record.is_coded() || !record.block_table.empty()) size += get_size(record.block_table);
+  if (record.is_coded() || !record.checksums.empty()) size += get_size(record.checksums);
+  return size;
+}
+
+// Sets the code and the slot of `batch` from a coded record. Returns false if they were different.
+bool assign_slot(const Record& record, BatchView& batch) {
+  const auto data_count = static_cast<uint8_t>(record.descriptor.front());
+  const auto slot = static_cast<uint8_t>(
+      SlotRotation(record.object, record.key, data_count).get_slot(record.fragment_index));
+  if (batch.is_coded()) return batch.data_count == data_count && batch.slot == slot;
+  batch.data_count = data_count;
+  batch.slot = slot;
+  return true;
+}
+
+// In version 1, the hash covers everything after itself. Version 2 omits the size, the payloads
+// that have checksums, and all that follows the descriptor in a coded record. The parts in between
+// are hashed in turn, each with a seed from the previous one.
+Hash128 compute_batch_hash(const BatchView& batch) {
+  if (batch.encoding[kVersionOffset] == kPlainVersion) {
+    return compute_hash128(batch.encoding.substr(kHashBytes));
+  }
+  Hash128 hash;
+  const char* begin = batch.encoding.data() + kVersionOffset;
+  const auto hash_until = [&](const char* end) {
+    if (begin != end) hash = compute_hash128({begin, end}, hash.high ^ hash.low);
+  };
+  for (RecordReader reader(batch); reader.read_next();) {
+    const Record& record = reader.get_record();
+    if (!record.is_coded() && record.checksums.empty()) continue;
+    hash_until(record.is_coded() ? std::to_address(record.descriptor.end())
+                                 : record.payload.data());
+    begin = std::to_address(record.payload.end());
+  }
+  hash_until(std::to_address(batch.encoding.end()));
+  return hash;
+}
+
+// Any encoding of the records but BatchBuilder's is longer or has other flags, so comparing both
+// detects it.
 bool validate_and_count_records(Batch& batch) {
   size_t canonical_size = kBatchPrefixBytes + sizeof batch.header.key.session;
   for (const uint64_t value : list_varint_fields(batch.header)) {
@@ -42,22 +110,30 @@ bool validate_and_count_records(Batch& batch) {
   }
   ObjectId previous_object;
   uint64_t previous_sequence = 0;
+  bool has_checksums = false;
   RecordReader records(batch);
   for (; records.read_next(); ++batch.record_count) {
     const Record& record = records.get_record();
     if (!is_valid_record(record) || record.order.sequence < previous_sequence) return false;
+    const auto tag = static_cast<uint8_t>(batch.encoding[canonical_size]);
+    if ((tag & ~(kNewObjectFlag | kRecordKindMask)) !=
+        encode_flags(record, !record.checksums.empty())) {
+      return false;
+    }
+    const bool is_large = record.payload.size() >= kMinChecksummedBytes;
+    if (record.is_coded() ? !assign_slot(record, batch) : !is_large && !record.checksums.empty()) {
+      return false;
+    }
+    has_checksums |= record.is_coded() || !record.checksums.empty();
+    batch.is_reproducible &= !is_large || !record.checksums.empty();
     canonical_size += 1 + (record.object != previous_object ? kHashBytes : 0) +
-                      get_varint_size(record.order.sequence - previous_sequence);
-    for (const size_t size : {record.key.size(), record.region.size(), record.payload.size()}) {
-      canonical_size += get_varint_size(size) + size;
-    }
-    if (const size_t size = record.block_table.size(); size != 0) {
-      canonical_size += get_varint_size(size) + size;
-    }
+                      get_varint_size(record.order.sequence - previous_sequence) +
+                      count_field_bytes(record);
     previous_object = record.object;
     previous_sequence = record.order.sequence;
   }
-  return !records.has_failed() && batch.record_count != 0 && canonical_size == batch.bytes.size();
+  return !records.has_failed() && batch.record_count != 0 && canonical_size == batch.bytes.size() &&
+         has_checksums == (batch.encoding[kVersionOffset] == kChecksummedVersion);
 }
 
 }  // namespace
@@ -67,7 +143,8 @@ Result<size_t> get_batch_size(std::string_view bytes) {
   reader.read_bytes(kHashBytes);
   const size_t size = reader.read_fixed<uint32_t>();
   const auto version = reader.read_fixed<uint8_t>();
-  if (version != kBatchVersion || size <= kBatchPrefixBytes || size > kMaxBatchBytes) {
+  if ((version != kPlainVersion && version != kChecksummedVersion) || size <= kBatchPrefixBytes ||
+      size > kMaxBatchBytes) {
     return make_error(ErrorCode::kCorruption, "invalid batch prefix: version {}, size {}", version,
                       size);
   }
@@ -88,9 +165,6 @@ Status decode_batch_into(const Buffer& bytes, size_t offset, Batch& batch) {
   batch.encoding = batch.bytes.view();
   ByteReader reader(batch.encoding);
   batch.hash = read_hash(reader);
-  if (batch.hash != compute_hash128(reader.get_remaining())) {
-    return make_error(ErrorCode::kCorruption, "batch of {} bytes fails its checksum", *size);
-  }
   reader.read_bytes(kBatchPrefixBytes - kHashBytes);
   BatchHeader& header = batch.header;
   header.key.session = reader.read_fixed<uint64_t>();
@@ -101,9 +175,14 @@ Status decode_batch_into(const Buffer& bytes, size_t offset, Batch& batch) {
   header.key.sequence = reader.read_varint<uint32_t>();
   batch.encoded_records = reader.get_remaining();
 
+  if (batch.hash != compute_batch_hash(batch)) {
+    return make_error(ErrorCode::kCorruption, "batch of {} bytes fails its checksum", *size);
+  }
   if (header.epoch == 0 || header.epoch > kMaxEpoch || !validate_and_count_records(batch)) {
-    return make_error(ErrorCode::kCorruption, "batch {} of rank {} in epoch {} is malformed",
-                      header.key.sequence, header.key.rank, header.epoch);
+    return make_error(
+        ErrorCode::kCorruption,
+        "batch {} of rank {} in epoch {} is malformed, or a payload fails its checksums",
+        header.key.sequence, header.key.rank, header.epoch);
   }
   return {};
 }
@@ -129,7 +208,19 @@ size_t BatchBuilder::get_max_bytes(size_t record_count, size_t field_bytes) {
   return kMaxHeaderBytes + record_count * kMaxRecordOverheadBytes + field_bytes;
 }
 
+size_t BatchBuilder::get_field_bytes(const Record& record, size_t payload_bytes) {
+  return record.key.size() + record.region.size() + record.descriptor.size() +
+         record.block_table.size() + count_checksum_bytes(record, payload_bytes) + payload_bytes;
+}
+
+void BatchBuilder::write_pending_checksums() {
+  if (pending_.output == nullptr) return;
+  write_block_checksums(std::exchange(pending_.output, nullptr), pending_.block_table,
+                        pending_.payload);
+}
+
 void BatchBuilder::reserve(size_t record_bytes) {
+  write_pending_checksums();
   if (kMaxHeaderBytes + record_bytes <= buffer_.size()) return;
   Buffer larger = Buffer::allocate(kMaxHeaderBytes + record_bytes);
   if (size_ != 0) {
@@ -144,22 +235,40 @@ void BatchBuilder::add_record(const Record& record) {
 
 char* BatchBuilder::add_record_with_space(const Record& record, size_t payload_bytes) {
   EPOCHSTORE_CHECK(record.order.sequence >= previous_sequence_);
-  const size_t max_size = size_ + kMaxRecordOverheadBytes + record.key.size() +
-                          record.region.size() + record.block_table.size() + payload_bytes;
+  write_pending_checksums();
+  const size_t max_size = size_ + kMaxRecordOverheadBytes + get_field_bytes(record, payload_bytes);
   if (kMaxHeaderBytes + max_size > buffer_.size()) reserve(std::max(max_size, 2 * size_));
 
   char* const records = buffer_.data() + kMaxHeaderBytes;
   const bool is_new_object = record.object != previous_object_;
+  const size_t checksum_bytes = count_checksum_bytes(record, payload_bytes);
   const auto tag = static_cast<uint8_t>(static_cast<uint8_t>(record.kind) |
                                         (is_new_object ? kNewObjectFlag : 0) |
-                                        (record.block_table.empty() ? 0 : kCompressedFlag));
+                                        encode_flags(record, checksum_bytes != 0));
   char* output = write_fixed(records + size_, tag);
   if (is_new_object) output = write_hash(output, record.object);
   output = write_varint(output, record.order.sequence - previous_sequence_);
   output = write_length_prefixed(output, record.key);
   output = write_length_prefixed(output, record.region);
-  if (!record.block_table.empty()) output = write_length_prefixed(output, record.block_table);
-  output = write_varint(output, payload_bytes);
+  if (record.is_coded()) {
+    output = write_fixed(write_length_prefixed(output, record.descriptor), record.fragment_index);
+  }
+  if (record.is_coded() || !record.block_table.empty()) {
+    output = write_length_prefixed(output, record.block_table);
+  }
+  if (record.is_coded() || checksum_bytes != 0) {
+    has_checksums_ = true;
+    const std::string_view block_table(output - record.block_table.size(), output);
+    char* const checksums = write_varint(output, checksum_bytes);
+    output = write_varint(checksums + checksum_bytes, payload_bytes);
+    if (record.checksums.size() == checksum_bytes) {
+      write_bytes(checksums, record.checksums);
+    } else {
+      pending_ = {checksums, block_table, {output, payload_bytes}};
+    }
+  } else {
+    output = write_varint(output, payload_bytes);
+  }
 
   ++record_count_;
   previous_object_ = record.object;
@@ -169,6 +278,7 @@ char* BatchBuilder::add_record_with_space(const Record& record, size_t payload_b
 }
 
 Batch BatchBuilder::finish(const BatchHeader& header) {
+  write_pending_checksums();
   std::array<char, kMaxHeaderBytes> fields{};
   char* fields_end = write_fixed(fields.data(), header.key.session);
   for (const uint64_t value : list_varint_fields(header)) {
@@ -182,12 +292,16 @@ Batch BatchBuilder::finish(const BatchHeader& header) {
   batch.header = header;
   batch.bytes = buffer_.slice(kMaxHeaderBytes - header_bytes, size);
   char* output = write_fixed(batch.bytes.data() + kHashBytes, static_cast<uint32_t>(size));
-  std::copy(fields.data(), fields_end, write_fixed(output, kBatchVersion));
-  batch.hash = compute_hash128(batch.bytes.view().substr(kHashBytes));
-  write_hash(batch.bytes.data(), batch.hash);
+  output = write_fixed(output, has_checksums_ ? kChecksummedVersion : kPlainVersion);
+  std::copy(fields.data(), fields_end, output);
   batch.encoding = batch.bytes.view();
   batch.encoded_records = batch.encoding.substr(header_bytes);
   batch.record_count = record_count_;
+  batch.hash = compute_batch_hash(batch);
+  write_hash(batch.bytes.data(), batch.hash);
+  for (RecordReader reader(batch); has_checksums_ && !batch.is_coded() && reader.read_next();) {
+    if (reader.get_record().is_coded()) assign_slot(reader.get_record(), batch);
+  }
   *this = {};
   return batch;
 }

@@ -81,6 +81,19 @@ TEST(Batch, RefusesEncodingThatCannotBeRebuilt) {
       << "a decreasing sequence";
 }
 
+TEST(Batch, AcceptsLargePayloadWithoutChecksumsFromEarlierReleases) {
+  const std::string value(kMinChecksummedBytes, 'v');
+  std::string record("\x03\0\0\0", 4);
+  append_length_prefixed(record, value);
+  const Result<Batch> batch =
+      decode_batch(replace_records(build_batch({.kind = RecordKind::kPut}), record));
+  ASSERT_TRUE(batch.is_ok());
+  EXPECT_FALSE(batch->is_reproducible);
+  const Batch current = build_batch({.kind = RecordKind::kPut, .payload = value});
+  EXPECT_TRUE(decode_batch(current.bytes)->is_reproducible);
+  EXPECT_EQ(current.bytes.size(), batch->bytes.size() + 5);
+}
+
 TEST(Batch, RefusesPayloadThatDoesNotMatchItsRegion) {
   const std::string region = encode_region({{0, 4}});
   EXPECT_TRUE(decode_batch(build_batch({.region = region, .payload = "four"}).bytes).is_ok());

@@ -7,6 +7,7 @@
 
 #include "common/coding.h"
 #include "epochstore/limits.h"
+#include "protocol/coding/descriptor.h"
 #include "protocol/compression/payload_codec.h"
 
 namespace epochstore {
@@ -74,30 +75,44 @@ std::string intersect_chunk(const ElementBox& box, std::string_view chunk_key) {
   return encode_box_region({offset, box.element_bytes}, {strides.data(), strides.size()});
 }
 
+// Returns the size of the record's data, or nothing if the payload's fields are inconsistent.
+std::optional<size_t> validate_payload(const Record& record) {
+  if (!record.block_table.empty() &&
+      (!can_transform_payload(record) || !is_valid_payload(record.block_table, record.payload))) {
+    return std::nullopt;
+  }
+  if ((record.is_coded() || !record.checksums.empty()) &&
+      !verify_block_checksums(record.checksums, record.block_table, record.payload)) {
+    return std::nullopt;
+  }
+  if (!record.is_coded()) {
+    return BlockTable(record.block_table, record.payload.size()).get_decoded_bytes();
+  }
+  const std::optional<Descriptor> descriptor = Descriptor::decode(record.descriptor);
+  if (!descriptor || !can_transform_payload(record) ||
+      !descriptor->matches_fragment(record.fragment_index, {record.block_table, record.payload},
+                                    record.checksums)) {
+    return std::nullopt;
+  }
+  return descriptor->count_decoded_bytes();
+}
+
 }  // namespace
 
 bool is_valid_record(const Record& record) {
   if (record.key.size() > kMaxKeyBytes || record.payload.size() > kMaxValueBytes) return false;
-  if (!record.block_table.empty()) {
-    // Servers interpret the catalog's values as they arrive.
-    const bool may_be_compressed =
-        record.object != kCatalogObject &&
-        (record.kind == RecordKind::kWrite || record.kind == RecordKind::kPut);
-    if (!may_be_compressed || !is_valid_payload(record.block_table, record.payload)) return false;
-  }
+  const std::optional<size_t> data_bytes = validate_payload(record);
+  if (!data_bytes) return false;
   switch (record.kind) {
     case RecordKind::kWrite:
     case RecordKind::kPunch:
     case RecordKind::kLostRegion: {
       const Result<RegionBounds> bounds = get_region_bounds(record.region);
-      const size_t data_bytes =
-          BlockTable(record.block_table, record.payload.size()).get_decoded_bytes();
       return bounds.is_ok() &&
-             data_bytes == (record.kind == RecordKind::kWrite ? bounds->byte_count : 0);
+             *data_bytes == (record.kind == RecordKind::kWrite ? bounds->byte_count : 0);
     }
     case RecordKind::kPut:
-      return record.region.empty() ||
-             (record.region == kMaintenanceRegion && record.block_table.empty());
+      return record.region.empty() || record.region == kMaintenanceRegion;
     case RecordKind::kEraseKey:
       return record.region.empty() || record.region.size() == sizeof(EpochNumber);
     case RecordKind::kDeleteKey:

@@ -51,6 +51,14 @@ struct Record {
   std::string_view region;  // An encoded region; for kTruncate, an encoded truncation.
   std::string_view payload;
   std::string_view block_table;  // Not empty if the payload of a kWrite or kPut is compressed.
+  // The result of compute_block_checksums(), or empty if the source of the record has none.
+  std::string_view checksums;
+  // An encoded Descriptor if the record is coded. `block_table`, `payload` and `checksums` are then
+  // those of fragment `fragment_index`, while `region` is still that of the whole record.
+  std::string_view descriptor;
+  uint8_t fragment_index = 0;
+
+  bool is_coded() const { return !descriptor.empty(); }
 };
 
 // The region of a kPut that adds no user data: it stands for a deletion, or moves a stored value.
@@ -69,7 +77,17 @@ inline Record make_maintenance_put(const ObjectId& object, std::string_view key,
 // Combined with a RecordKind in the encodings of a record: a block table follows the region.
 inline constexpr uint8_t kCompressedFlag = 0x40;
 
-// Whether the fields fit the kind and the limits.
+// Whether the payload may be compressed or coded. Servers interpret the catalog's values as they
+// arrive, and admit a maintenance put by its region.
+inline bool can_transform_payload(const Record& record) {
+  return record.object != kCatalogObject &&
+         (record.kind == RecordKind::kWrite ||
+          (record.kind == RecordKind::kPut && record.region.empty()));
+}
+
+// Whether the fields fit the kind and the limits, and the payload matches any `checksums`. A coded
+// record must have them, and its fragment must match the descriptor. The descriptor's sizes are
+// compared with the region only in their sum, so a reader must check its offsets into a fragment.
 bool is_valid_record(const Record& record);
 
 // An erasing record applies to earlier epochs and to its own rank's earlier records. Other ranks'
