@@ -6,7 +6,7 @@ namespace epochstore::storage {
 
 Task<Result<Buffer>> RecordDivider::read_part(size_t part_bytes, AccessPattern pattern) {
   const auto byte_count = static_cast<uint32_t>(
-      std::min<size_t>(entry_.get_decoded_bytes() - decoded_offset_,
+      std::min<size_t>(entry_.get_decoded_payload_bytes() - decoded_offset_,
                        std::max(part_bytes, kMinContinuationBytes) / kPieceBytes * kPieceBytes));
   const PayloadRange range{.entry = &entry_,
                            .begin = decoded_offset_,

@@ -16,7 +16,7 @@ class RecordDivider {
   RecordDivider(SegmentReader& reader, std::string_view sort_key, const Entry& entry)
       : reader_(reader), sort_key_(sort_key), entry_(entry) {}
 
-  bool is_finished() const { return decoded_offset_ == entry_.get_decoded_bytes(); }
+  bool is_finished() const { return decoded_offset_ == entry_.get_decoded_payload_bytes(); }
   // Returns a part with the next continuation. In the first, the header precedes it.
   Task<Result<Buffer>> read_part(size_t part_bytes, AccessPattern pattern);
 

@@ -68,10 +68,14 @@ Task<Status> subtract_duplicates(Recovery& recovery, const Segment& segment, Gro
   co_return Status();
 }
 
-bool is_installed(const Recovery& recovery, const Segment& segment, GroupId group) {
-  const Replica& replica =
-      recovery.table.get_replica({ContainerId(segment.info.container()), group});
-  return segment.info.batch_epoch() <= replica.state.installed_through;
+// Returns whether the batches of `section` can be pending. A segment that other groups keep alive
+// can have batches of a slot that the replica had before it was dropped. A replica without a slot
+// takes that of `section`.
+bool claim_section(Recovery& recovery, const Segment& segment, GroupId group,
+                   const BatchSection& section) {
+  const ReplicaId id{ContainerId(segment.info.container()), group};
+  return segment.info.batch_epoch() > recovery.table.get_replica(id).state.installed_through &&
+         (!section.slot || recovery.table.assign_slot(id, *section.slot).is_ok());
 }
 
 // Whether `status` is that of a checksum mismatch or a bad sector.
@@ -85,7 +89,7 @@ Task<bool> is_damage(StoreContext& context, Status status) {
 Task<Status> register_batches(Recovery& recovery, std::shared_ptr<Segment> segment,
                               BatchTable batches) {
   for (auto& [group, section] : batches) {
-    if (is_installed(recovery, *segment, group)) continue;
+    if (!claim_section(recovery, *segment, group, section)) continue;
     const Digest digest = section.digest;
     const Status status = co_await subtract_duplicates(recovery, *segment, group, section);
     if (co_await is_damage(recovery.context, status)) {
@@ -158,7 +162,7 @@ void register_damaged_segment(Recovery& recovery, const std::shared_ptr<Segment>
   segment->info = std::move(trailer.info);
   segment->mark_durable();
   for (const auto& [group, section] : trailer.table) {
-    if (is_installed(recovery, *segment, group)) continue;
+    if (!claim_section(recovery, *segment, group, section)) continue;
     recovery.pending.add_damaged_batches(segment, group, section.digest);
   }
 }
@@ -221,7 +225,8 @@ Result<std::map<uint64_t, std::shared_ptr<Segment>>> restore_replicas(
     const Replica& replica = table.create_replica(id);
     const EpochNumber durable_through =
         context.recovery_sync_status.is_ok() ? stored.installed_through() : 0;
-    table.set_state(id, {stored.installed_through(), durable_through, stored.is_damaged()});
+    table.set_state(id, {stored.installed_through(), durable_through, stored.is_damaged(),
+                         stored.has_slot() ? std::optional(stored.slot()) : std::nullopt});
     table.raise_tombstone_horizon(id, stored.tombstone_horizon());
     for (const uint64_t segment_id : stored.segments()) {
       if (!segments.contains(segment_id)) {

@@ -2,6 +2,7 @@
 #include "common/error.h"
 #include "common/lookup.h"
 #include "storage/aggregation/aggregator.h"
+#include "storage/coding/fragment_lookup.h"
 #include "storage/read/view_cache.h"
 #include "storage/recovery.h"
 #include "storage/salvage/salvage_export.h"
@@ -114,7 +115,9 @@ class SegmentStore final : public Store {
     }
     const uint64_t appended_bytes = pending_.count_appended_bytes(id, epoch);
     aggregator_.add_group_bytes(
-        id, appended_bytes != 0 ? appended_bytes : estimate_group_bytes(*segments));
+        id, appended_bytes != 0
+                ? GroupBytes(appended_bytes, pending_.count_appended_peer_bytes(id, epoch))
+                : GroupBytes(*segments));
     installed_.add_epoch(id, epoch, expected.batch_count, pending_.list_sources(id, epoch));
     table_.set_installed_through(id, epoch);
     table_.add_segments(id, *std::move(segments));
@@ -144,8 +147,9 @@ class SegmentStore final : public Store {
     std::erase_if(replica.segments,
                   [epoch](const auto& segment) { return segment->info.min_epoch() > epoch; });
     table_.clear_replica(id);
-    table_.set_state(id, {epoch, std::min(epoch, replica.state.durable_through),
-                          replica.state.is_damaged && !replica.segments.empty()});
+    table_.set_state(id,
+                     {epoch, std::min(epoch, replica.state.durable_through),
+                      replica.state.is_damaged && !replica.segments.empty(), replica.state.slot});
     table_.add_segments(id, replica.segments);
     for (const auto& segment : replica.segments) {
       if (segment->info.batch_epoch() == 0 && segment->get_max_epoch() > epoch) {
@@ -172,21 +176,20 @@ class SegmentStore final : public Store {
   }
 
   std::shared_ptr<View> open_view(ReplicaId replica, EpochNumber epoch,
-                                  FetchPolicy /*policy*/) override {
+                                  FetchPolicy policy) override {
     last_read_time_ = context_.runtime.get_time();
-    return views_.open_view(replica, epoch);
+    return views_.open_view(replica, epoch, policy);
   }
   void prepare_verification(ReplicaId replica) override {
     drop_cached_segments(replica);
     table_.request_verification();
   }
 
-  // No segment has coded records yet.
-  Task<FragmentList> read_fragments(ReplicaId /*replica*/, std::vector<FragmentId> ids,
-                                    TrafficClass /*traffic_class*/) override {
-    co_return FragmentList(ids.size());
+  Task<FragmentList> read_fragments(ReplicaId replica, std::vector<FragmentId> ids,
+                                    TrafficClass traffic_class) override {
+    return fragment_lookup_.read_fragments(replica, std::move(ids), traffic_class);
   }
-  void set_fragment_source(FragmentSource* /*source*/) override {}
+  void set_fragment_source(FragmentSource* source) override { fragment_loader_.set_source(source); }
 
   BatchTotals measure_exportable_batches(ReplicaId replica, EpochNumber epoch) const override {
     if (epoch > get_replica_state(replica).installed_through) {
@@ -195,8 +198,10 @@ class SegmentStore final : public Store {
     return {installed_.count_batches(replica, epoch),
             estimate_group_bytes(list_segments(installed_.list_sources(replica, epoch)))};
   }
-  std::unique_ptr<BatchExport> open_batch_export(ContainerId container) override {
-    return make_batch_export(context_, reader_, pending_, installed_, container);
+  std::unique_ptr<BatchExport> open_batch_export(ContainerId container,
+                                                 TrafficClass traffic_class) override {
+    return make_batch_export(context_, reader_, pending_, installed_, container,
+                             {&fragment_loader_, {traffic_class}});
   }
   void retain_batches(ReplicaId replica, EpochNumber after_epoch,
                       EpochNumber held_through) override {
@@ -211,18 +216,32 @@ class SegmentStore final : public Store {
     return false;
   }
   std::unique_ptr<Export> open_export(ReplicaId replica, EpochNumber after_epoch,
-                                      EpochNumber omittable_after_epoch) override {
-    return make_export(context_.runtime, {table_, reader_, replica}, after_epoch,
-                       AccessPattern::kRepairScan, omittable_after_epoch);
+                                      EpochNumber omittable_after_epoch,
+                                      std::optional<ExportTarget> target) override {
+    PeerAccess peers{&fragment_loader_};
+    std::optional<SlotConversion> conversion;
+    if (target) {
+      peers.policy = {target->traffic_class, /*avoided_slot=*/target->slot};
+      conversion = {target->slot, [this, replica](EpochNumber epoch) {
+                      return aggregator_.find_view(replica, epoch);
+                    }};
+    }
+    return make_export(context_.runtime, {table_, reader_, replica, peers}, after_epoch,
+                       AccessPattern::kRepairScan, omittable_after_epoch, std::move(conversion));
   }
   std::unique_ptr<Export> open_salvage_export(ReplicaId replica, SalvageRequest request) override {
-    return make_salvage_export(context_.runtime, {table_, reader_, replica}, pending_, request);
+    return make_salvage_export(
+        context_.runtime,
+        {table_, reader_, replica, {&fragment_loader_, {TrafficClass::kBackground}}}, pending_,
+        request);
   }
   std::unique_ptr<Import> open_import(ReplicaId replica, TransferRange range,
                                       CommitDigests own_commits) override {
-    const auto on_install = [this, replica, initial_bytes = estimate_replica_bytes(replica)] {
-      aggregator_.add_group_bytes(
-          replica, std::max(estimate_replica_bytes(replica), initial_bytes) - initial_bytes);
+    const auto on_install = [this, replica,
+                             initial_bytes = GroupBytes(table_.get_replica(replica).segments)] {
+      GroupBytes added_bytes;
+      added_bytes.add_bytes(GroupBytes(table_.get_replica(replica).segments) - initial_bytes);
+      aggregator_.add_group_bytes(replica, added_bytes);
       aggregator_.schedule_container(replica.container);
     };
     return make_import(context_, table_, pending_, replica, range, std::move(own_commits),
@@ -392,11 +411,13 @@ class SegmentStore final : public Store {
   SegmentReader reader_{context_};
   SegmentLocator locator_{context_, reader_};
   ReplicaTable table_{context_, [this](ReplicaId replica) { views_.erase_replica(replica); }};
-  ViewCache views_{context_, table_, reader_, locator_};
+  FragmentLoader fragment_loader_{context_, table_, reader_};
+  ViewCache views_{context_, table_, reader_, locator_, fragment_loader_};
   IndexCopier index_copier_{context_, reader_};
   PendingBatches pending_{context_, table_};
   InstalledBatches installed_{context_, table_};
-  Aggregator aggregator_{context_, table_, reader_};
+  FragmentLookup fragment_lookup_{table_, reader_, pending_, installed_};
+  Aggregator aggregator_{context_, table_, reader_, fragment_loader_};
   std::map<ContainerId, CheckpointEstimator> checkpoints_;
   Time last_read_time_ = Time::min();
   std::unique_ptr<Timer> drain_timer_;

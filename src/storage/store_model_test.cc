@@ -1,5 +1,6 @@
-// Drives two stores with random operations and faults, and compares them with the model at every
-// retained epoch. STORAGE_TEST_FIRST_SEED and STORAGE_TEST_SEED_COUNT select other seeds.
+// Drives two three-way stores, or the k+2 stores of a coded group, with random operations and
+// faults, and compares them with the model at every retained epoch. STORAGE_TEST_FIRST_SEED and
+// STORAGE_TEST_SEED_COUNT select other seeds.
 #include <gtest/gtest.h>
 
 #include <array>
@@ -7,6 +8,7 @@
 #include <ranges>
 #include <set>
 
+#include "storage/coding/test_coded_group.h"
 #include "storage/test_workload.h"
 
 namespace epochstore::storage::testing {
@@ -24,7 +26,8 @@ struct Faults {
 };
 
 struct OpenEpoch {
-  std::array<std::vector<Batch>, kGroupCount> batches;
+  // By group and slot.
+  std::array<std::array<std::vector<Batch>, kMaxFragmentCount>, kGroupCount> batches;
   std::array<std::vector<OwnedRecord>, kGroupCount> records;
   uint32_t batch_count = 0;
 };
@@ -36,23 +39,28 @@ struct HeldView {
 };
 
 struct Server {
-  Server(simulation::Simulation& simulation, const std::string& name, TestOptions options)
-      : store(simulation, name, options) {}
+  explicit Server(TestMember& test_member) : member(test_member) {}
 
-  TestStore store;
+  TestMember& member;
+  TestStore& store = member.store;
   std::vector<HeldView> held_views;
   std::optional<simulation::DiskImage> old_image;
 };
 
 class Scenario {
  public:
-  Scenario(uint64_t seed, Faults faults) : simulation_(seed), faults_(faults) {
-    for (const char* name : {"first", "second"}) {
-      servers_.push_back(std::make_unique<Server>(
-          simulation_, name,
+  Scenario(uint64_t seed, Faults faults, uint32_t data_count) : simulation_(seed), faults_(faults) {
+    if (data_count != 1) {
+      coding_ = {data_count, random_.pick_value<uint32_t>({24, 96, 960}),
+                 random_.pick_value<size_t>({1, 200, 1024})};
+    }
+    while (members_.size() < (coding_ ? data_count + kParityCount : 2)) {
+      members_.push_back(std::make_unique<TestMember>(
+          simulation_, members_,
           TestOptions{.memory_bytes = random_.pick_value<uint64_t>({64 << 10, 64 << 20}),
                       .segment_bytes = random_.pick_value<uint64_t>({16 << 10, 256 << 10, 8 << 20}),
                       .scrub_interval = random_.pick_value<Duration>({0s, 3s})}));
+      servers_.push_back(std::make_unique<Server>(*members_.back()));
     }
   }
 
@@ -61,15 +69,26 @@ class Scenario {
     for (const auto& server : servers_) {
       server->store.get_disk().get_options() = {};
       server->held_views.clear();
+      server->member.is_silent = server->member.is_suspected = false;
     }
     simulation_.run_for(5s);
+    for (const auto& server : servers_) complete_replicas(*server);
+    faults_.has_data_loss = false;
     for (const auto& server : servers_) check_convergence(*server);
+    for (const auto& server : servers_) check_deletion(*server);
     return simulation_.sum_metrics();
   }
 
  private:
   static ReplicaId get_id(uint32_t group) { return {kContainer, GroupId(group)}; }
-  Server& get_peer(const Server& server) { return *servers_[&server == servers_[0].get() ? 1 : 0]; }
+  Server& get_peer(const Server& server) {
+    const size_t distance = coding_ ? random_.generate_between(1, servers_.size() - 1) : 1;
+    return *servers_[(server.member.slot + distance) % servers_.size()];
+  }
+  static const std::vector<Batch>& get_batches(const OpenEpoch& open, const Server& server,
+                                               uint32_t group) {
+    return open.batches[group][server.member.slot];
+  }
   static EpochNumber get_installed(const Server& server, uint32_t group) {
     return server.store->get_replica_state(get_id(group)).installed_through;
   }
@@ -78,6 +97,7 @@ class Scenario {
     Server& server = *random_.pick_element(servers_);
     const auto group = static_cast<uint32_t>(random_.generate_below(kGroupCount));
     const uint64_t choice = random_.generate_below(100);
+    if (coding_ && random_.generate_bool(0.05)) change_silence(server);
     if (choice < 35) return write_batches();
     if (choice < 53) return decide_epoch();
     if (choice < 60) return simulation_.run_for(random_.pick_value<Duration>({200us, 60ms, 5s}));
@@ -96,6 +116,29 @@ class Scenario {
     EXPECT_TRUE(status.is_ok() || faults_.has_disk_errors) << status.to_string();
   }
 
+  void change_silence(Server& server) {
+    for (const auto& member : members_) member->is_silent &= random_.generate_bool(0.3);
+    server.member.is_silent = random_.generate_bool();
+    for (const auto& member : members_)
+      member->is_suspected = random_.generate_bool(member->is_silent ? 0.7 : 0.05);
+  }
+
+  // Any k members that serve an epoch suffice for a read by one of them.
+  bool has_enough_members(const Server& reader, uint32_t group, EpochNumber epoch) const {
+    const auto is_usable = [&](const auto& member) {
+      return (!member->is_silent || member.get() == &reader.member) &&
+             member->can_serve(get_id(group), epoch);
+    };
+    return !coding_ || std::ranges::count_if(members_, is_usable) >= coding_->data_count;
+  }
+
+  std::vector<Batch> make_batches(const BatchHeader& header, std::vector<OwnedRecord>& records) {
+    const uint64_t first_sequence = 8 * header.key.sequence;
+    if (!coding_) return std::vector(servers_.size(), make_batch(header, records, first_sequence));
+    coding_->layout = records.front().layout;
+    return make_slot_batches(header, records, *coding_, first_sequence);
+  }
+
   void write_batches() {
     if (open_epochs_.empty() || (open_epochs_.size() < 3 && random_.generate_bool(0.2))) {
       open_epochs_[last_epoch_ += random_.generate_between(1, 2)];
@@ -106,11 +149,12 @@ class Scenario {
       std::vector<OwnedRecord> records(random_.generate_between(1, 5));
       for (OwnedRecord& record : records) record = workload_.generate_record();
       const BatchKey key{static_cast<uint32_t>(random_.generate_below(3)), 1, open.batch_count++};
-      const Batch batch =
-          make_batch({kContainer, epoch, GroupId(group), key}, records, 8 * key.sequence);
-      open.batches[group].push_back(batch);
+      const std::vector<Batch> batches =
+          make_batches({kContainer, epoch, GroupId(group), key}, records);
       std::ranges::move(records, std::back_inserter(open.records[group]));
       for (const auto& server : servers_) {
+        const Batch& batch = batches[server->member.slot];
+        open.batches[group][server->member.slot].push_back(batch);
         // A lost or duplicated message.
         for (int copy_count = random_.pick_value({0, 1, 1, 1, 1, 2}); copy_count-- != 0;) {
           check_write_status(server->store->append_batch(batch));
@@ -130,7 +174,7 @@ class Scenario {
         if (is_aborted) {
           server->store->discard_epoch(get_id(group), epoch);
         } else if (get_installed(*server, group) == committed_epoch_) {
-          install_batches(*server, group, epoch, decided.mapped().batches[group]);
+          install_batches(*server, group, epoch, get_batches(decided.mapped(), *server, group));
         }
       }
     }
@@ -165,7 +209,7 @@ class Scenario {
   }
 
   void send_retention(Server& server) {
-    server.store->set_retained_epochs(kContainer, committed_epoch_, list_retained_epochs());
+    server.member.set_retained_epochs(committed_epoch_, list_retained_epochs());
   }
 
   void change_pins() {
@@ -177,9 +221,12 @@ class Scenario {
     send_retention(*random_.pick_element(servers_));
   }
 
-  void check_view(View& view, uint32_t group, EpochNumber epoch) {
+  void check_view(View& view, uint32_t group, EpochNumber epoch, bool is_available) {
     SCOPED_TRACE(fmt::format("group {} at epoch {}", group, epoch));
     const Status status = workload_.check_view(view, models_[group], epoch);
+    if (coding_ && status.code() == ErrorCode::kUnavailable &&
+        (!is_available || faults_.has_data_loss))
+      return;
     EXPECT_TRUE(status.is_ok() ||
                 (faults_.has_data_loss && status.code() == ErrorCode::kCorruption))
         << status.to_string();
@@ -191,7 +238,10 @@ class Scenario {
     EXPECT_LE(state.durable_through, state.installed_through);
     for (const EpochNumber epoch : list_retained_epochs()) {
       if (epoch > state.installed_through) break;
-      check_view(*server.store->open_view(get_id(group), epoch), group, epoch);
+      FetchPolicy policy;
+      if (coding_ && random_.generate_bool(0.3)) policy.avoided_slot = get_peer(server).member.slot;
+      check_view(*server.store->open_view(get_id(group), epoch, policy), group, epoch,
+                 has_enough_members(server, group, epoch));
     }
   }
 
@@ -199,24 +249,45 @@ class Scenario {
     if (!server.held_views.empty() && random_.generate_bool()) {
       const HeldView held = server.held_views.front();
       server.held_views.erase(server.held_views.begin());
-      check_view(*held.view, held.group, held.epoch);
+      check_view(*held.view, held.group, held.epoch,
+                 std::ranges::count(list_retained_epochs(), held.epoch) != 0 &&
+                     server.member.can_serve(get_id(held.group), held.epoch) &&
+                     has_enough_members(server, held.group, held.epoch));
     } else if (get_installed(server, group) == committed_epoch_) {
       server.held_views.push_back(
           {server.store->open_view(get_id(group), committed_epoch_), group, committed_epoch_});
     }
   }
 
+  // Whether k members have each of the `batches` that `source` has.
+  bool can_reconstruct(const Server& source, const std::vector<Batch>& batches) const {
+    return std::ranges::all_of(batches, [&](const Batch& batch) {
+      const auto has_batch = [&](const auto& member) {
+        return (!member->is_silent || member.get() == &source.member) &&
+               member->store->has_batch(batch.header);
+      };
+      return !source.store->has_batch(batch.header) ||
+             std::ranges::count_if(members_, has_batch) >= coding_.value().data_count;
+    });
+  }
+
   void check_pending_batches(Server& server, uint32_t group) {
     if (open_epochs_.empty()) return;
     const auto& [epoch, open] = random_.pick_element(open_epochs_);
     if (random_.generate_bool(0.1)) server.store->discard_epoch(get_id(group), epoch);
-    const auto encodings = server.store.export_batches(get_id(group), epoch);
-    if (!encodings.is_ok()) return check_write_status(encodings.status());
+    const Server& target = coding_ && random_.generate_bool() ? get_peer(server) : server;
+    const std::vector<Batch>& batches = get_batches(open, target, group);
+    const auto encodings = server.store.export_batches(get_id(group), epoch, 0, target.member.slot);
+    if (!encodings.is_ok()) {
+      if (&target == &server || can_reconstruct(server, batches))
+        check_write_status(encodings.status());
+      return;
+    }
     Digest digest;
     for (const auto& [key, encoding] : *encodings) {
-      const auto batch = std::ranges::find(open.batches[group], key,
-                                           [](const Batch& other) { return other.header.key; });
-      ASSERT_TRUE(batch != open.batches[group].end() && batch->bytes.view() == encoding.view());
+      const auto batch =
+          std::ranges::find(batches, key, [](const Batch& other) { return other.header.key; });
+      ASSERT_TRUE(batch != batches.end() && batch->bytes.view() == encoding.view());
       digest.add_hash(batch->hash);
     }
     if (simulation_.run_task(server.store->flush_epoch(kContainer, epoch)).is_ok()) {
@@ -231,14 +302,22 @@ class Scenario {
     for (auto& [epoch, commit] : history_ | std::views::reverse) {
       if (epoch <= get_installed(server, group) || random_.generate_bool(0.3))
         return {epoch, digests};
-      for (const Batch& batch : commit.batches[group])
+      for (const Batch& batch : get_batches(commit, server, group))
         check_write_status(server.store->append_batch(batch));
       check_write_status(simulation_.run_task(server.store->flush_epoch(kContainer, epoch)));
-      const Digest digest = compute_digest(commit.batches[group]);
+      const Digest digest = compute_digest(get_batches(commit, server, group));
       if (server.store->get_durable_digest(get_id(group), epoch) != digest) return {epoch, digests};
       digests[epoch] = digest;
     }
     return {0, digests};
+  }
+
+  bool can_supply_transfer(const Server& source, uint32_t group) const {
+    std::set<EpochNumber> views = source.member.list_views(get_id(group));
+    return std::ranges::all_of(views, [&](EpochNumber view) {
+      return std::ranges::count(list_retained_epochs(), view) != 0 &&
+             has_enough_members(source, group, view);
+    });
   }
 
   // Epochs keep committing while the transfer is open.
@@ -252,7 +331,8 @@ class Scenario {
     const bool is_full = state.is_damaged || random_.generate_bool(0.1);
     const auto [own_after_epoch, own_commits] = flush_newest_epochs(target, group);
     const auto output = source.store->open_export(
-        get_id(group), is_full ? 0 : state.installed_through, own_after_epoch);
+        get_id(group), is_full ? 0 : state.installed_through, own_after_epoch,
+        coding_ ? std::optional(ExportTarget{target.member.slot}) : std::nullopt);
     const TransferRange range = output->get_range();
     const auto input = target.store->open_import(get_id(group), range, own_commits);
     if (random_.generate_bool(0.3)) decide_epoch();
@@ -261,6 +341,9 @@ class Scenario {
     Status status =
         target.store.copy_parts(*output, *input, random_.pick_value<size_t>({1, 50'000}));
     if (status.is_ok() && random_.generate_bool(0.1)) return;
+    if (coding_ && status.code() == ErrorCode::kUnavailable && !can_supply_transfer(source, group))
+      return;
+    if (coding_) send_retention(target);
     const bool has_advanced = get_installed(target, group) != state.installed_through;
     if (status.is_ok()) status = simulation_.run_task(input->install());
     if (!has_advanced || status.code() != ErrorCode::kConflict) check_write_status(status);
@@ -271,7 +354,8 @@ class Scenario {
   bool replay_history(Server& server, uint32_t group, size_t max_epoch_count = SIZE_MAX) {
     for (auto entry = history_.upper_bound(get_installed(server, group));
          entry != history_.end() && max_epoch_count-- != 0; ++entry) {
-      if (!install_batches(server, group, entry->first, entry->second.batches[group])) return false;
+      if (!install_batches(server, group, entry->first, get_batches(entry->second, server, group)))
+        return false;
     }
     return true;
   }
@@ -335,8 +419,7 @@ class Scenario {
     }
   }
 
-  // Without faults, every replica becomes complete and readable, and no file is leaked.
-  void check_convergence(Server& server) {
+  void complete_replicas(Server& server) {
     for (uint32_t group = 0; group < kGroupCount && !::testing::Test::HasFailure(); ++group) {
       if (faults_.has_data_loss) {
         server.store->drop_replica(get_id(group));
@@ -348,12 +431,17 @@ class Scenario {
         ASSERT_LE(count, history_.size());
     }
     send_retention(server);
+  }
+
+  // Without faults, every replica becomes complete and readable.
+  void check_convergence(Server& server) {
     server.store.wait_until_idle();
-    faults_.has_data_loss = faults_.has_data_loss && &server != servers_.back().get();
-    for (uint32_t group = 0; group < kGroupCount; ++group) {
-      check_replica(server, group);
+    for (uint32_t group = 0; group < kGroupCount; ++group) check_replica(server, group);
+  }
+
+  void check_deletion(Server& server) {
+    for (uint32_t group = 0; group < kGroupCount; ++group)
       server.store->drop_replica(get_id(group));
-    }
     simulation_.run_for(1s);
     server.store.wait_until_idle();
     EXPECT_TRUE(server.store->list_replicas().empty());
@@ -367,6 +455,8 @@ class Scenario {
   Faults faults_;
   Workload workload_{simulation_};
   const size_t retain_count_ = random_.generate_between(1, 3);
+  std::optional<TestCoding> coding_;
+  TestMember::Group members_;
   std::vector<std::unique_ptr<Server>> servers_;
   std::array<GroupModel, kGroupCount> models_;
   std::map<EpochNumber, OpenEpoch> open_epochs_;
@@ -382,13 +472,16 @@ uint64_t get_environment_number(const char* name, uint64_t default_value) {
   return value != nullptr ? std::strtoull(value, nullptr, 10) : default_value;
 }
 
-void run_scenarios(Faults faults, const std::vector<std::string>& expected_counters) {
+void run_scenarios(Faults faults, const std::vector<std::string>& expected_counters,
+                   bool is_coded = false) {
   const uint64_t first_seed = get_environment_number("STORAGE_TEST_FIRST_SEED", 1);
   const uint64_t end_seed = first_seed + get_environment_number("STORAGE_TEST_SEED_COUNT", 25);
   Metrics::Values totals;
   for (uint64_t seed = first_seed; seed < end_seed; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    for (const auto& [name, value] : Scenario(seed, faults).run_steps(250)) totals[name] += value;
+    const uint32_t data_count = is_coded ? std::array{2U, 4U, 2U, 8U}[seed % 4] : 1;
+    for (const auto& [name, value] : Scenario(seed, faults, data_count).run_steps(250))
+      totals[name] += value;
     if (::testing::Test::HasFailure()) return;
   }
   for (const std::string& name : expected_counters) EXPECT_GT(totals[name], 0) << name;
@@ -416,6 +509,34 @@ TEST(StoreModelTest, MatchesModelWithFailedWritesAndFullDisk) {
 TEST(StoreModelTest, ReturnsNoWrongDataFromDamagedDisk) {
   run_scenarios({.has_crashes = true, .has_disk_errors = true, .has_data_loss = true},
                 {"storage_checksum_errors_total", "storage_damaged_replicas_total"});
+}
+
+TEST(StoreModelTest, CodedGroupMatchesModelWithoutFaults) {
+  run_scenarios({},
+                {"storage_fetched_fragments_total", "storage_decoded_fragments_total",
+                 "storage_expanded_records_total", "storage_plain_fetches_total",
+                 "storage_postponed_expansions_total", "storage_omitted_coded_records_total",
+                 "storage_expanded_transfer_records_total", "storage_punched_segments_total"},
+                /*is_coded=*/true);
+}
+
+TEST(StoreModelTest, CodedGroupMatchesModelAcrossCrashes) {
+  run_scenarios({.has_crashes = true},
+                {"storage_recovered_batches_total", "storage_rebuilt_batches_total",
+                 "storage_reindexed_segments_total"},
+                /*is_coded=*/true);
+}
+
+TEST(StoreModelTest, CodedGroupMatchesModelWithFailedWritesAndFullDisk) {
+  run_scenarios({.has_crashes = true, .has_disk_errors = true},
+                {"storage_no_space_total", "storage_failed_manifest_writes_total"},
+                /*is_coded=*/true);
+}
+
+TEST(StoreModelTest, CodedGroupReturnsNoWrongDataFromDamagedDisks) {
+  run_scenarios({.has_crashes = true, .has_disk_errors = true, .has_data_loss = true},
+                {"storage_checksum_errors_total", "storage_damaged_replicas_total"},
+                /*is_coded=*/true);
 }
 
 }  // namespace

@@ -89,10 +89,19 @@ class TestStore {
 
   Store* operator->() const { return store_.get(); }
   simulation::SimulatedDisk& get_disk() const { return node_.get_disk(); }
+  Runtime& get_runtime() const { return node_; }
+  // They end at a crash.
+  TaskScope& get_tasks() { return *tasks_; }
+  // Also after each restart.
+  void set_fragment_source(FragmentSource* source) {
+    fragment_source_ = source;
+    if (store_) store_->set_fragment_source(source);
+  }
   double get_metric(std::string_view name) const { return node_.get_metrics().get_series(name); }
 
   void crash_node(simulation::CrashKind kind = simulation::CrashKind::kPowerLoss) {
     node_.crash(kind);
+    tasks_ = std::make_unique<TaskScope>();
     store_.reset();
   }
 
@@ -130,9 +139,10 @@ class TestStore {
 
   // `duplicate_count` is the number of batches that two segments contain.
   Result<std::map<BatchKey, Buffer>> export_batches(ReplicaId replica, EpochNumber epoch,
-                                                    size_t duplicate_count = 0) {
+                                                    size_t duplicate_count = 0,
+                                                    std::optional<uint32_t> slot = std::nullopt) {
     const auto source = store_->open_batch_export(replica.container);
-    source->select_batches({epoch, replica.group}, {});
+    source->select_batches({.epoch = epoch, .group = replica.group, .slot = slot}, {});
     std::map<BatchKey, Buffer> encodings;
     size_t batch_count = 0;
     while (!source->is_finished()) {
@@ -157,8 +167,10 @@ class TestStore {
     }
   }
 
-  Status import_replica(const TestStore& source, ReplicaId replica, EpochNumber after_epoch) {
-    const std::unique_ptr<Export> output = source->open_export(replica, after_epoch);
+  Status import_replica(const TestStore& source, ReplicaId replica, EpochNumber after_epoch,
+                        std::optional<ExportTarget> target = std::nullopt) {
+    const std::unique_ptr<Export> output =
+        source->open_export(replica, after_epoch, kMaxEpoch, target);
     const std::unique_ptr<Import> input = store_->open_import(replica, output->get_range());
     RETURN_IF_ERROR(copy_parts(*output, *input, size_t{64} << 10));
     return simulation_.run_task(input->install());
@@ -177,6 +189,7 @@ class TestStore {
                                           .on_drain = [] {}}));
     RETURN_IF_ERROR(store);
     store_ = *std::move(store);
+    store_->set_fragment_source(fragment_source_);
     return {};
   }
 
@@ -190,7 +203,9 @@ class TestStore {
   simulation::Simulation& simulation_;
   simulation::SimulatedNode& node_;
   const TestOptions options_;
+  FragmentSource* fragment_source_ = nullptr;
   std::unique_ptr<Store> store_;
+  std::unique_ptr<TaskScope> tasks_ = std::make_unique<TaskScope>();
 };
 
 }  // namespace epochstore::storage::testing

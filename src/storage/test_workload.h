@@ -191,6 +191,14 @@ class Workload {
     const auto size = simulation_.run_task(view.get_value_size(object, get_value_key(index)));
     RETURN_IF_ERROR(size);
     EXPECT_EQ(*size, entry == expected.end() ? 0 : entry->second.size());
+    if (*size == 0) return {};
+    const Run range{static_cast<uint32_t>(*size / 3), static_cast<uint32_t>(*size / 2 + 1)};
+    const auto data =
+        simulation_.run_task(view.read_value_range(object, get_value_key(index), range));
+    RETURN_IF_ERROR(data);
+    BufferPool pool(0);
+    EXPECT_TRUE(decode_region_data(*data, {}, {}, pool)->view() ==
+                entry->second.substr(range.offset, range.length));
     return {};
   }
 

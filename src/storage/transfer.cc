@@ -41,13 +41,20 @@ SegmentList select_segments(const Replica& replica, const TransferRange& range) 
 class ReplicaExport final : public Export {
  public:
   ReplicaExport(Runtime& runtime, ReplicaReader source, EpochNumber after_epoch,
-                AccessPattern pattern, EpochNumber omittable_after_epoch)
+                AccessPattern pattern, EpochNumber omittable_after_epoch,
+                std::optional<SlotConversion> conversion)
       : runtime_(runtime),
         pattern_(pattern),
         source_(std::move(source)),
         range_(choose_range(source_.replica, after_epoch, omittable_after_epoch)),
         segments_(select_segments(source_.replica, range_)),
-        cursor_(source_.reader, segments_, make_group_scan(source_.id.group, pattern)) {}
+        cursor_(source_.reader, segments_, make_group_scan(source_.id.group, pattern)) {
+    range_.slot = conversion ? conversion->target_slot : source_.replica.state.slot;
+    if (conversion && range_.slot != source_.replica.state.slot) {
+      converter_.emplace(runtime, source_, conversion->target_slot,
+                         std::move(conversion->find_view));
+    }
+  }
 
   TransferRange get_range() const override { return range_; }
 
@@ -59,52 +66,65 @@ class ReplicaExport final : public Export {
 
  private:
   Task<Result<Buffer>> read_records(size_t max_bytes) {
-    std::vector<Entry> entries;
-    std::vector<std::string> sort_keys;
-    BufferList blocks;
+    while (!divider_ && sent_count_ == unsent_.entries.size()) {
+      unsent_ = {};
+      sent_count_ = 0;
+      CO_RETURN_IF_ERROR(co_await collect_entries(max_bytes));
+      if (unsent_.entries.empty()) co_return Buffer();
+      if (converter_) CO_RETURN_IF_ERROR(co_await converter_->convert_entries(unsent_, pattern_));
+    }
+    if (!divider_ && RecordDivider::should_divide(unsent_.entries[sent_count_], max_bytes)) {
+      divider_.emplace(source_.reader, unsent_.sort_keys[sent_count_],
+                       unsent_.entries[sent_count_]);
+      ++sent_count_;
+    }
+    if (!divider_) co_return co_await encode_whole_records(max_bytes);
+    Result<Buffer> part = co_await divider_->read_part(max_bytes, pattern_);
+    if (divider_->is_finished()) divider_.reset();
+    co_return part;
+  }
+
+  Task<Status> collect_entries(size_t max_bytes) {
     bool has_blocks = false;  // Those of `versions_`.
     size_t read_cost = 0;
-    for (size_t key_count = 1; !divider_;) {
-      if (next_entry_index_ == versions_.entries.size()) {
+    for (size_t key_count = 1;; ++next_entry_index_) {
+      while (next_entry_index_ == versions_.entries.size()) {
         const Result<bool> has_key = co_await cursor_.read_next(versions_, kMaxVersionCount);
         CO_RETURN_IF_ERROR(has_key);
         next_entry_index_ = 0;
-        if (!*has_key) break;
+        if (!*has_key) co_return Status();
         if (key_count++ % kKeysPerYield == 0) co_await runtime_.sleep_for({});
-        if (versions_.entries.empty()) continue;
         has_blocks = false;
       }
       const Entry& entry = versions_.entries[next_entry_index_];
-      if (entry.order.epoch > range_.after_epoch) {
-        read_cost += get_read_cost(entry);
-        if (!entries.empty() && read_cost > max_bytes) break;
-        if (RecordDivider::should_divide(entry, max_bytes)) {
-          divider_.emplace(source_.reader, versions_.sort_key, entry);
-          ++next_entry_index_;
-          break;
-        }
-        if (!std::exchange(has_blocks, true)) {
-          blocks.insert(blocks.end(), versions_.blocks.begin(), versions_.blocks.end());
-        }
-        entries.push_back(entry);
-        sort_keys.push_back(versions_.sort_key);
-      }
-      ++next_entry_index_;
+      if (entry.order.epoch <= range_.after_epoch) continue;
+      const uint32_t converted_bytes =
+          converter_ ? converter_->get_converted_bytes(versions_.sort_key, entry) : 0;
+      read_cost += std::max<size_t>(get_read_cost(entry), converted_bytes);
+      if (!unsent_.entries.empty() && read_cost > max_bytes) co_return Status();
+      if (!std::exchange(has_blocks, true))
+        std::ranges::copy(versions_.blocks, std::back_inserter(unsent_.buffers));
+      unsent_.entries.push_back(entry);
+      unsent_.sort_keys.push_back(versions_.sort_key);
     }
-    if (divider_) {
-      Result<Buffer> part = co_await divider_->read_part(max_bytes, pattern_);
-      if (divider_->is_finished()) divider_.reset();
-      co_return part;
-    }
-    if (entries.empty()) co_return Buffer();
+  }
 
+  // Takes all of `unsent_`, unless a conversion has enlarged it.
+  Task<Result<Buffer>> encode_whole_records(size_t max_bytes) {
+    std::span<const Entry> entries = std::span(unsent_.entries).subspan(sent_count_);
+    size_t read_cost = get_read_cost(entries.front());
+    entries = {entries.begin(),
+               std::find_if(entries.begin() + 1, entries.end(), [&](const Entry& entry) {
+                 return (read_cost += get_read_cost(entry)) > max_bytes;
+               })};
     const Result<BufferList> payloads =
         co_await read_stored_payloads(source_.reader, entries, pattern_);
     CO_RETURN_IF_ERROR(payloads);
     std::vector<TransferRecord> records;
     records.reserve(entries.size());
     for (size_t index = 0; index < entries.size(); ++index) {
-      records.push_back({sort_keys[index], entries[index].make_record((*payloads)[index].view())});
+      records.push_back({unsent_.sort_keys[sent_count_++],
+                         entries[index].make_record((*payloads)[index].view())});
     }
     co_return encode_transfer_part(records);
   }
@@ -112,12 +132,15 @@ class ReplicaExport final : public Export {
   Runtime& runtime_;
   const AccessPattern pattern_;
   ReplicaReader source_;
-  const TransferRange range_;
+  TransferRange range_;
   const SegmentList segments_;
   VersionCursor cursor_;
   KeyVersions versions_;
   size_t next_entry_index_ = 0;
-  std::optional<RecordDivider> divider_;  // Of the previous entry.
+  std::optional<EntryConverter> converter_;
+  EntryList unsent_;
+  size_t sent_count_ = 0;                 // Of `unsent_`.
+  std::optional<RecordDivider> divider_;  // Of the last of those.
 };
 
 class ReplicaImport final : public Import {
@@ -132,7 +155,8 @@ class ReplicaImport final : public Import {
         own_commits_(std::move(own_commits)),
         generation_(table.create_replica(id).generation),
         schedule_aggregation_(std::move(schedule_aggregation)),
-        sink_(context, id.container, IoClass::kRepair) {}
+        sink_(context, id.container, IoClass::kRepair),
+        status_(range.slot ? table.assign_slot(id, *range.slot) : Status()) {}
 
   Task<Status> add_part(Buffer part) override {
     if (status_.is_ok()) status_ = co_await store_part(std::move(part));
@@ -182,6 +206,15 @@ class ReplicaImport final : public Import {
     return segments;
   }
 
+  bool has_expected_slot(const TransferRecord& transferred) const {
+    const Record& record = transferred.record;
+    if (!record.is_coded()) return true;
+    const std::optional<Descriptor> descriptor = Descriptor::decode(record.descriptor);
+    return descriptor &&
+           make_slot_rotation(transferred.sort_key, *descriptor).get_slot(record.fragment_index) ==
+               range_.slot;
+  }
+
   Task<Status> admit_record(const Record& record) {
     const uint64_t byte_count =
         kObjectPrefixBytes + record.key.size() + record.region.size() + record.payload.size();
@@ -212,7 +245,7 @@ class ReplicaImport final : public Import {
                                    ? record.payload.size() <= missing_bytes
                                    : missing_bytes == 0;
       if (!is_expected || !is_valid_transfer_record(transferred) ||
-          record.order.epoch <= range_.after_epoch ||
+          !has_expected_slot(transferred) || record.order.epoch <= range_.after_epoch ||
           record.order.epoch > std::min(range_.through_epoch, range_.omitted_after_epoch)) {
         co_return make_error(ErrorCode::kCorruption, "transfer of group {} has an invalid record",
                              id_.group);
@@ -239,9 +272,10 @@ class ReplicaImport final : public Import {
 }  // namespace
 
 std::unique_ptr<Export> make_export(Runtime& runtime, ReplicaReader source, EpochNumber after_epoch,
-                                    AccessPattern pattern, EpochNumber omittable_after_epoch) {
+                                    AccessPattern pattern, EpochNumber omittable_after_epoch,
+                                    std::optional<SlotConversion> conversion) {
   return std::make_unique<ReplicaExport>(runtime, std::move(source), after_epoch, pattern,
-                                         omittable_after_epoch);
+                                         omittable_after_epoch, std::move(conversion));
 }
 
 std::unique_ptr<Import> make_import(StoreContext& context, ReplicaTable& table,

@@ -352,7 +352,7 @@ MUTATIONS: dict[str, list[Edit]] = {
     "block_checksum": [
         Edit(
             "src/storage/segment/segment_reader.cc",
-            "checksums.read_fixed<uint32_t>() != compute_piece_checksum(piece)",
+            "checksums.read_fixed<uint32_t>() != compute_block_checksum(piece)",
             "checksums.has_failed() && piece.empty()",
         )
     ],

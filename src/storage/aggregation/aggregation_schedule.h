@@ -23,6 +23,9 @@ struct ContainerState {
   bool is_awaiting_idle = false;  // It needs a step when the writes end or free space shrinks.
   Time earliest_step_time;        // Overrides `next_step_time`.
   Time earliest_compaction_time;
+  // After a failed expansion, coded records count as wholly live until `expansion_timer` fires.
+  std::unique_ptr<Timer> expansion_timer;
+  Duration expansion_delay{};
   // From the last analysis.
   Time analysis_time = Time::min();
   EpochNumber analyzed_epoch = 0;
@@ -34,7 +37,7 @@ struct ContainerState {
   // The sum of both by group, except for each group's last view.
   std::map<EpochNumber, std::vector<std::pair<GroupId, uint64_t>>> group_held_bytes;
   // Each group's live bytes, plus what it has installed since. Only their ratios are used.
-  std::map<GroupId, double> group_bytes;
+  std::map<GroupId, GroupBytes> group_bytes;
 };
 
 bool is_analysis_due(const StoreContext& context, const ContainerState& state,

@@ -12,6 +12,8 @@ namespace {
 constexpr auto kPollInterval = std::chrono::milliseconds(50);
 constexpr auto kBusyCheckInterval = std::chrono::seconds(1);
 constexpr auto kRetryDelay = std::chrono::seconds(2);
+constexpr auto kMinExpansionDelay = std::chrono::seconds(10);
+constexpr auto kMaxExpansionDelay = std::chrono::minutes(60);
 // A merge of small segments scans the others too only if that costs at most this much more.
 constexpr uint64_t kMaxScanRatio = 16;
 
@@ -23,7 +25,7 @@ void Aggregator::set_retained_epochs(ContainerId container, EpochNumber highest_
   ContainerState& state = position->second;
   if (is_new) {
     for (const ReplicaId id : list_replicas(container)) {
-      add_group_bytes(id, estimate_group_bytes(table_.get_replica(id).segments));
+      add_group_bytes(id, GroupBytes(table_.get_replica(id).segments));
     }
   }
   state.was_released = false;
@@ -113,10 +115,10 @@ uint64_t Aggregator::estimate_live_bytes(ContainerId container) const {
   return byte_count;
 }
 
-void Aggregator::add_group_bytes(ReplicaId id, uint64_t byte_count) {
+void Aggregator::add_group_bytes(ReplicaId id, const GroupBytes& bytes) {
   const auto position = containers_.find(id.container);
   if (position == containers_.end()) return;
-  position->second.group_bytes[id.group] += static_cast<double>(byte_count);
+  position->second.group_bytes[id.group].add_bytes(bytes);
 }
 
 std::map<GroupId, uint64_t> Aggregator::divide_among_groups(
@@ -124,11 +126,11 @@ std::map<GroupId, uint64_t> Aggregator::divide_among_groups(
   const auto position = containers_.find(container);
   if (position == containers_.end()) return {};
   double total_bytes = 0;
-  for (const auto& [group, bytes] : position->second.group_bytes) total_bytes += bytes;
+  for (const auto& [group, bytes] : position->second.group_bytes) total_bytes += bytes.local_bytes;
   const double scale = static_cast<double>(byte_count) / std::max(total_bytes, 1.0);
   std::map<GroupId, uint64_t> parts;
   for (const auto& [group, bytes] : position->second.group_bytes) {
-    parts.emplace_hint(parts.end(), group, static_cast<uint64_t>(bytes * scale));
+    parts.emplace_hint(parts.end(), group, static_cast<uint64_t>(bytes.local_bytes * scale));
   }
   for (const EpochNumber epoch : omitted_epochs) {
     const auto* const held_bytes = find_or_null(position->second.group_held_bytes, epoch);
@@ -137,6 +139,11 @@ std::map<GroupId, uint64_t> Aggregator::divide_among_groups(
       const auto part = parts.find(group);
       if (part != parts.end()) part->second -= std::min(part->second, bytes);
     }
+  }
+  for (auto& [group, part] : parts) {
+    const GroupBytes& bytes = position->second.group_bytes.at(group);
+    part += static_cast<uint64_t>(static_cast<double>(part) * bytes.peer_bytes /
+                                  std::max(bytes.local_bytes, 1.0));
   }
   return parts;
 }
@@ -149,6 +156,14 @@ std::vector<EpochNumber> Aggregator::list_views(const ContainerState& state,
                                  std::ranges::lower_bound(state.retained_epochs, last_view));
   views.push_back(last_view);
   return views;
+}
+
+EpochNumber Aggregator::find_view(ReplicaId id, EpochNumber epoch) const {
+  const ContainerState* const state = find_or_null(containers_, id.container);
+  if (state == nullptr) return epoch;
+  const std::vector<EpochNumber> views = list_views(*state, table_.get_replica(id));
+  const auto view = std::ranges::lower_bound(views, epoch);
+  return view != views.end() ? *view : epoch;
 }
 
 std::vector<ReplicaId> Aggregator::list_replicas(ContainerId container) const {
@@ -293,6 +308,22 @@ Task<Status> Aggregator::scan_replica(ReplicaId id, LivenessScan& scan, LiveSpac
   co_return Status();
 }
 
+// Each attempt rewrites the segments, so the attempts become rarer while members stay silent.
+void Aggregator::postpone_expansion(ContainerId container, ContainerState& state,
+                                    const Status& cause) {
+  context_.runtime.log(LogLevel::kInfo, "expansion in container {} is postponed: {}", container,
+                       cause.to_string());
+  context_.count_event("storage_postponed_expansions_total");
+  state.needs_analysis = state.is_analysis_requested = true;
+  state.expansion_delay =
+      std::clamp<Duration>(2 * state.expansion_delay, kMinExpansionDelay, kMaxExpansionDelay);
+  state.expansion_timer = context_.runtime.start_timer(state.expansion_delay, [this, container] {
+    containers_.at(container).expansion_timer.reset();
+    schedule_container(container);
+    request_analysis(container);
+  });
+}
+
 bool Aggregator::apply_removal(const Removal& removal, SegmentList replacements) {
   if (table_.get_replica(removal.id).generation != removal.generation) return false;
   table_.remove_segments(removal.id, removal.segment_ids);
@@ -332,7 +363,7 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
   decltype(state.group_held_bytes) group_held_bytes;
   uint64_t last_view_bytes = 0;
   std::map<ReplicaId, std::set<uint64_t>> scanned_ids;
-  std::map<GroupId, double> group_byte_changes;  // A replica can install epochs meanwhile.
+  std::map<GroupId, GroupBytes> group_byte_changes;  // A replica can install epochs meanwhile.
   std::vector<Removal> removals;
   for (const ReplicaId id : list_replicas(container)) {
     const Replica replica = table_.get_replica(id);
@@ -342,7 +373,8 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
     }
     const std::vector<EpochNumber> views = list_views(state, replica);
     LivenessScan scan(reader_, slicer_, replica.segments, id.group, views, &region_cache_);
-    const double estimated_bytes = state.group_bytes[id.group];
+    if (!state.expansion_timer) scan.allow_expansion();
+    const GroupBytes estimated_bytes = state.group_bytes[id.group];
     if (!(co_await scan_replica(id, scan, &counter, nullptr)).is_ok()) continue;
     group_byte_changes[id.group] = counter.get_group_bytes(id.group) - estimated_bytes;
 
@@ -396,7 +428,7 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
   }
   for (const auto& [group, change] : group_byte_changes) {
     if (!state.group_bytes.contains(group)) continue;  // It was dropped after its scan.
-    state.group_bytes[group] = std::max(state.group_bytes[group] + change, 0.0);
+    state.group_bytes[group].add_bytes(change);
   }
   uint64_t index_bytes = 0;
   for (const auto& [id, live] : state.live_spaces) index_bytes += live.rewritten_bytes;
@@ -428,7 +460,7 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
 Task<Status> Aggregator::compact_segments(ContainerId container, ContainerState& state,
                                           std::set<uint64_t> input_ids, bool should_scan_all) {
   Compactor compactor(
-      context_, table_, reader_, container, input_ids,
+      context_, table_, reader_, peers_, container, input_ids,
       is_nearly_full(context_) ? AccessPattern::kRepairScan : AccessPattern::kBackgroundScan);
   const auto removals =
       co_await copy_live_versions(container, state, compactor, input_ids, should_scan_all);
@@ -470,7 +502,8 @@ Task<Status> Aggregator::move_extents(ContainerId container, ContainerState& sta
   CO_RETURN_IF_ERROR(
       co_await table_.check_hole_support(*table_.get_segments(container).at(segment_id).segment));
   const std::set input_ids{segment_id};
-  Compactor compactor(context_, table_, reader_, container, input_ids, AccessPattern::kRepairScan);
+  Compactor compactor(context_, table_, reader_, peers_, container, input_ids,
+                      AccessPattern::kRepairScan);
   compactor.restrict_to_move(move);
   const auto removals =
       co_await copy_live_versions(container, state, compactor, input_ids, /*should_scan_all=*/true);
@@ -497,12 +530,13 @@ Task<Status> Aggregator::move_extents(ContainerId container, ContainerState& sta
 }
 
 Task<Result<std::vector<Aggregator::Removal>>> Aggregator::copy_live_versions(
-    ContainerId container, const ContainerState& state, Compactor& compactor,
+    ContainerId container, ContainerState& state, Compactor& compactor,
     const std::set<uint64_t>& input_ids, bool should_scan_all) {
   const auto is_other = [&](const auto& segment) {
     return !input_ids.contains(segment->info.id());
   };
   std::vector<Removal> removals;
+  Status status;
   for (const ReplicaId id : list_replicas(container)) {
     Replica replica = table_.get_replica(id);
     if (std::ranges::all_of(replica.segments, is_other)) continue;
@@ -514,12 +548,20 @@ Task<Result<std::vector<Aggregator::Removal>>> Aggregator::copy_live_versions(
       // kept.
       std::erase_if(replica.segments, is_other);
     }
-    LivenessScan scan(reader_, slicer_, replica.segments, id.group, std::move(views));
-    compactor.add_replica(id.group, replica);
-    CO_RETURN_IF_ERROR(co_await scan_replica(id, scan, nullptr, &compactor));
+    LivenessScan scan(reader_, slicer_, replica.segments, id.group, views);
+    if (!state.expansion_timer) scan.allow_expansion();
+    compactor.add_replica(id.group, replica, std::move(views));
+    status = co_await scan_replica(id, scan, nullptr, &compactor);
+    if (!status.is_ok()) break;
     removals.push_back({id, replica.generation, input_ids, scan.get_tombstone_epochs()});
   }
-  CO_RETURN_IF_ERROR(co_await compactor.finish_outputs());
+  if (status.is_ok()) status = co_await compactor.finish_outputs();
+  if (!compactor.get_expansion_status().is_ok()) {
+    postpone_expansion(container, state, compactor.get_expansion_status());
+  } else if (!state.expansion_timer) {
+    state.expansion_delay = {};
+  }
+  CO_RETURN_IF_ERROR(status);
   co_return removals;
 }
 

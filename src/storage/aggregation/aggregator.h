@@ -11,8 +11,12 @@ namespace epochstore::storage {
 // free dead records in the others, and compaction rewrites those that are sparse or small.
 class Aggregator {
  public:
-  Aggregator(StoreContext& context, ReplicaTable& table, SegmentReader& reader)
-      : context_(context), table_(table), reader_(reader) {}
+  Aggregator(StoreContext& context, ReplicaTable& table, SegmentReader& reader,
+             FragmentLoader& loader)
+      : context_(context),
+        table_(table),
+        reader_(reader),
+        peers_{&loader, {TrafficClass::kBackground}} {}
 
   void set_retained_epochs(ContainerId container, EpochNumber highest_committed_epoch,
                            std::vector<EpochNumber> retained_epochs);
@@ -22,15 +26,17 @@ class Aggregator {
   void release_container(ContainerId container);
   std::map<EpochNumber, uint64_t> get_retained_bytes(ContainerId container) const;
   std::map<EpochNumber, uint64_t> get_index_bytes(ContainerId container) const;
+  // Returns the replica's first preserved view at or after `epoch`, which it has installed.
+  EpochNumber find_view(ReplicaId id, EpochNumber epoch) const;
   void request_analysis(ContainerId container);
   bool was_analyzed(ContainerId container) const;
   // See ContainerUsage::live_bytes.
   uint64_t estimate_live_bytes(ContainerId container) const;
   // The groups share their segments, so until an analysis only the caller knows whose bytes are
   // new.
-  void add_group_bytes(ReplicaId id, uint64_t byte_count);
+  void add_group_bytes(ReplicaId id, const GroupBytes& bytes);
   // Divides `byte_count` in proportion to the groups' live bytes, and subtracts what only
-  // `omitted_epochs` need.
+  // `omitted_epochs` need. Each part is then scaled to include the group's peer bytes.
   std::map<GroupId, uint64_t> divide_among_groups(
       ContainerId container, uint64_t byte_count,
       std::span<const EpochNumber> omitted_epochs) const;
@@ -65,12 +71,12 @@ class Aggregator {
   Task<Status> move_extents(ContainerId container, ContainerState& state, const ExtentMove& move);
   // Passes the replicas that use the inputs to `compactor`, and makes its outputs durable.
   Task<Result<std::vector<Removal>>> copy_live_versions(ContainerId container,
-                                                        const ContainerState& state,
-                                                        Compactor& compactor,
+                                                        ContainerState& state, Compactor& compactor,
                                                         const std::set<uint64_t>& input_ids,
                                                         bool should_scan_all);
   Task<Status> scan_replica(ReplicaId id, LivenessScan& scan, LiveSpaceCounter* counter,
                             Compactor* compactor);
+  void postpone_expansion(ContainerId container, ContainerState& state, const Status& cause);
   // Returns whether the replica was still the one that was scanned.
   bool apply_removal(const Removal& removal, SegmentList replacements);
 
@@ -82,6 +88,7 @@ class Aggregator {
   StoreContext& context_;
   ReplicaTable& table_;
   SegmentReader& reader_;
+  const PeerAccess peers_;
   DisjointRegionCache region_cache_{context_.options.memory_bytes / 1024};
   std::map<ContainerId, ContainerState> containers_;
   std::set<ContainerId> scheduled_containers_;  // Includes all that have a `next_step_time`.

@@ -71,6 +71,15 @@ void ChunkLiveness::add_runs(const VisiblePart& part) {
   for (const Run& run : part.runs) append_run(record_runs_, run.offset, run.length);
 }
 
+// Expansion never enlarges a member.
+bool ChunkLiveness::should_expand(const Entry& entry, uint64_t live_bytes) const {
+  if (!may_expand_) return false;
+  const uint64_t payload_bytes = estimate_expanded_bytes(entry, live_bytes);
+  return payload_bytes < entry.payload_bytes &&
+         payload_bytes + encode_region(record_runs_).size() <
+             entry.payload_bytes + entry.region.size() + entry.descriptor.size();
+}
+
 void ChunkLiveness::finish_record(int view_index) {
   const VisibleRecord record = std::exchange(record_, {});
   if (record.entry == nullptr) return;
@@ -85,7 +94,8 @@ void ChunkLiveness::finish_record(int view_index) {
   if (!record.is_whole &&
       record.byte_count !=
           (is_write ? version.decoded_bytes : get_region_bounds(entry.region)->byte_count)) {
-    version.has_hidden_bytes = record.has_too_many_runs || region_bytes_ >= kMaxRegionBytes;
+    version.has_hidden_bytes = record.has_too_many_runs || region_bytes_ >= kMaxRegionBytes ||
+                               (entry.is_coded() && !should_expand(entry, record.byte_count));
     if (!version.has_hidden_bytes) {
       version.region = encode_region(record_runs_);
       version.region.shrink_to_fit();

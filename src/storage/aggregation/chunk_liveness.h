@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "runtime/work_slicer.h"
+#include "storage/coding/expansion.h"
 #include "storage/read/chunk_overlay.h"
 
 namespace epochstore::storage {
@@ -22,7 +23,9 @@ struct LiveVersion {
   }
   // The kept share of the stored payload.
   uint64_t get_payload_bytes() const {
-    return region.empty() ? entry->payload_bytes : entry->estimate_stored_bytes(decoded_bytes);
+    if (region.empty()) return entry->payload_bytes;
+    return entry->is_coded() ? estimate_expanded_bytes(*entry, decoded_bytes)
+                             : entry->estimate_stored_bytes(decoded_bytes);
   }
 };
 
@@ -39,11 +42,13 @@ class ChunkLiveness {
 
   // `enclosing_runs` is one run. The other arguments outlive the object.
   ChunkLiveness(std::string_view sort_key, const ObjectRangeTombstones& object_versions,
-                const RunList& enclosing_runs, WorkSlicer& slicer, Visitors visitors)
+                const RunList& enclosing_runs, WorkSlicer& slicer, bool may_expand,
+                Visitors visitors)
       : sort_key_(sort_key),
         object_versions_(object_versions),
         enclosing_runs_(enclosing_runs),
         slicer_(slicer),
+        may_expand_(may_expand),
         visitors_(visitors),
         visible_bytes_(enclosing_runs.front()) {}
 
@@ -66,6 +71,7 @@ class ChunkLiveness {
   };
 
   void add_runs(const VisiblePart& part);
+  bool should_expand(const Entry& entry, uint64_t live_bytes) const;
   void finish_record(int view_index);
   Task<> collect_written_bytes(std::span<const Entry> versions, ByteSet& written_bytes);
 
@@ -73,6 +79,7 @@ class ChunkLiveness {
   const ObjectRangeTombstones& object_versions_;
   const RunList enclosing_runs_;
   WorkSlicer& slicer_;
+  const bool may_expand_;
   const Visitors visitors_;
   ByteSet visible_bytes_;  // Those that a kWrite or a kLostRegion supplies.
   uint64_t visible_payload_bytes_ = 0;

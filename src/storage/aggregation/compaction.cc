@@ -20,7 +20,8 @@ struct AssembledRecord {
 
 }  // namespace
 
-void Compactor::add_replica(GroupId group, const Replica& replica) {
+void Compactor::add_replica(GroupId group, const Replica& replica, std::vector<EpochNumber> views) {
+  views_ = std::move(views);
   generations_[group] = replica.generation;
   for (const auto& segment : replica.segments) {
     if (input_ids_.contains(segment->info.id())) inputs_.try_emplace(segment->info.id(), segment);
@@ -33,7 +34,10 @@ size_t Compactor::estimate_memory_bytes(const LiveVersion& version, bool is_merg
   if (!is_merged && version.region.empty()) return overhead_bytes + entry.payload_bytes;
   const size_t run_count =
       estimate_run_count(version.region.empty() ? entry.region : version.region);
-  return overhead_bytes + version.decoded_bytes + run_count * kRunCost;
+  // A failed expansion copies the fragment.
+  const size_t data_bytes =
+      std::max(version.decoded_bytes, entry.is_coded() ? entry.payload_bytes : 0);
+  return overhead_bytes + data_bytes + run_count * kRunCost;
 }
 
 std::string_view Compactor::copy_to_arena(std::string_view bytes) {
@@ -74,11 +78,12 @@ Task<Status> Compactor::add_key(GroupId group, const LiveKey& key) {
     if (index == queued_count_) queue_output(group, key.sort_key);
     const size_t memory_bytes = estimate_memory_bytes(version, is_mergeable(key, version));
     outputs_[index].memory_bytes += memory_bytes;
+    if (version.view_index >= 0) outputs_[index].view = views_[version.view_index];
     queued_bytes_ += memory_bytes;
     auto& [entry, live_region] =
         outputs_[index].versions.emplace_back(*version.entry, version.region);
     for (std::string_view* bytes : {&live_region, &entry.region, &entry.checksums,
-                                    &entry.inline_payload, &entry.block_table}) {
+                                    &entry.inline_payload, &entry.block_table, &entry.descriptor}) {
       *bytes = copy_to_arena(*bytes);
     }
     if (queued_bytes_ >= kMaxQueuedBytes) {
@@ -196,7 +201,30 @@ Task<> Compactor::flag_damaged_replicas(std::span<Output> outputs) {
   }
 }
 
+// Leaves `output` verbatim: either the expanded record, which points into `buffers`, or the
+// fragment.
+Task<> Compactor::expand_output(Output& output, BufferList& buffers) {
+  auto& [entry, live_region] = output.versions.front();
+  RunList runs = *decode_region(std::exchange(live_region, {}));
+  if (!expansion_status_.is_ok()) co_return;
+  const Result<Entry> expanded = co_await expand_entry(
+      reader_, {peers_, output.sort_key, output.view}, entry, std::move(runs), pattern_, buffers);
+  if (expanded.is_ok()) {
+    context_.count_event("storage_expanded_records_total");
+    entry = *expanded;
+  } else if (expansion_status_.is_ok()) {
+    expansion_status_ = expanded.status();
+  }
+}
+
 Task<Status> Compactor::copy_outputs(std::span<Output> outputs) {
+  BufferList expanded_buffers;
+  std::vector<Task<>> expansions;
+  for (Output& output : outputs) {
+    if (!output.is_verbatim() && output.versions.front().entry.is_coded())
+      expansions.push_back(expand_output(output, expanded_buffers));
+  }
+  co_await wait_for_all(std::move(expansions));
   const Result<BufferList> payloads = co_await read_records(outputs);
   if (!payloads.is_ok()) {
     co_await flag_damaged_replicas(outputs);

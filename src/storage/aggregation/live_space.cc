@@ -80,7 +80,7 @@ void LiveSpaceCounter::attribute_index_bytes(const LiveKey& key) {
 void LiveSpaceCounter::add_key(GroupId group, const LiveKey& key) {
   ++key_count_;
   if (std::exchange(group_, group) != group) {
-    group_bytes_ = 0;
+    group_bytes_ = {};
     held_index_bytes_.clear();
   }
   added_index_bytes_.assign(key.overwrites.size(), 0);
@@ -106,7 +106,10 @@ void LiveSpaceCounter::add_key(GroupId group, const LiveKey& key) {
       counts.external_payload_bytes += payload_bytes;
       version_bytes += static_cast<double>(payload_bytes);
     }
-    group_bytes_ += version_bytes;
+    group_bytes_.local_bytes += version_bytes;
+    if (version.region.empty())
+      group_bytes_.peer_bytes +=
+          static_cast<double>(count_peer_bytes(entry.descriptor, payload_bytes));
     add_index_bytes(key, version, version_bytes - static_cast<double>(payload_bytes));
   }
   attribute_index_bytes(key);

@@ -19,6 +19,30 @@ struct LiveSpace {
 
 using LiveSpaceMap = std::map<uint64_t, LiveSpace>;  // By segment id.
 
+// The size of one group's records.
+struct GroupBytes {
+  GroupBytes() = default;
+  GroupBytes(uint64_t local, uint64_t peer)
+      : local_bytes(static_cast<double>(local)), peer_bytes(static_cast<double>(peer)) {}
+  // An estimate of one group's share.
+  explicit GroupBytes(const SegmentList& segments)
+      : GroupBytes(estimate_group_bytes(segments), estimate_group_peer_bytes(segments)) {}
+
+  // `change` can be negative, but the sums stay at or above 0.
+  void add_bytes(const GroupBytes& change) {
+    local_bytes = std::max(local_bytes + change.local_bytes, 0.0);
+    peer_bytes = std::max(peer_bytes + change.peer_bytes, 0.0);
+  }
+  friend GroupBytes operator-(GroupBytes left, const GroupBytes& right) {
+    left.local_bytes -= right.local_bytes;
+    left.peer_bytes -= right.peer_bytes;
+    return left;
+  }
+
+  double local_bytes = 0;
+  double peer_bytes = 0;  // See count_peer_bytes().
+};
+
 // The live payload bytes of keys, by size class.
 class KeySizeHistogram {
  public:
@@ -39,7 +63,9 @@ class LiveSpaceCounter {
   void add_key(GroupId group, const LiveKey& key);
   // For both, `group` is the one that was scanned last.
   bool has_live_versions(const Segment& segment, GroupId group) const;
-  double get_group_bytes(GroupId group) const { return group == group_ ? group_bytes_ : 0; }
+  GroupBytes get_group_bytes(GroupId group) const {
+    return group == group_ ? group_bytes_ : GroupBytes();
+  }
   // The same for the index bytes of the view's LivenessScan::get_held_bytes(), unless it is the
   // last.
   double get_held_index_bytes(GroupId group, size_t view_index) const {
@@ -66,7 +92,7 @@ class LiveSpaceCounter {
   void attribute_index_bytes(const LiveKey& key);
 
   std::optional<GroupId> group_;
-  double group_bytes_ = 0;  // The part of all rewritten_bytes that belongs to `group_`.
+  GroupBytes group_bytes_;  // Its `local_bytes` are the part of all rewritten_bytes of `group_`.
   std::vector<double> held_index_bytes_;  // By view of `group_`.
   // Per overwrite of the current key: the index bytes of the versions since the previous one.
   std::vector<double> added_index_bytes_;

@@ -248,7 +248,7 @@ Task<> LivenessScan::evaluate_history(LiveKey& key) {
   std::optional<ChunkLiveness> chunk;
   const RunList runs = intersect_runs(get_enclosing_runs(entries), {cursor_.get_window()});
   if (!runs.empty()) {
-    chunk.emplace(versions_.sort_key, object_versions_, runs, slicer_,
+    chunk.emplace(versions_.sort_key, object_versions_, runs, slicer_, may_expand_,
                   ChunkLiveness::Visitors{add_version, keep_tombstone});
   }
   const Entry* value = nullptr;

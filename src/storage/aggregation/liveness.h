@@ -30,7 +30,8 @@ struct LiveKey {
 inline bool is_mergeable(const LiveKey& key, const LiveVersion& version) {
   constexpr uint64_t kMaxMergedRecordBytes = uint64_t{64} << 10;
   return key.can_merge && version.entry->kind == RecordKind::kWrite && version.view_index >= 0 &&
-         !version.has_hidden_bytes && version.decoded_bytes <= kMaxMergedRecordBytes;
+         !version.has_hidden_bytes && !version.entry->is_coded() &&
+         version.decoded_bytes <= kMaxMergedRecordBytes;
 }
 
 // Remembers, by hash, lists of regions that do not overlap. Each checkpoint repeats a chunk's list,
@@ -62,6 +63,8 @@ class LivenessScan {
                GroupId group, std::vector<EpochNumber> views,
                DisjointRegionCache* region_cache = nullptr);
 
+  // Lets the results trim coded writes, which only expand_entry() can do. It precedes read_next().
+  void allow_expansion() { may_expand_ = true; }
   // Replaces `key` with the next result, which may have no versions. An object's erasing records
   // follow its other keys, and a chunk with many versions has several results. Returns false at the
   // end.
@@ -91,6 +94,7 @@ class LivenessScan {
   WindowedCursor cursor_;
   const std::vector<EpochNumber> views_;
   DisjointRegionCache* const region_cache_;
+  bool may_expand_ = false;
   KeyVersions versions_;
   bool has_unevaluated_key_ = false;
   // The versions that lie in several windows of the current chunk, and are already in a result.

@@ -30,6 +30,8 @@ struct BatchSelection {
   GroupId group;
   uint32_t share_index = 0;
   uint32_t share_count = 1;
+  // The target's, in a coded group. Without it, the batches have the source's own fragments.
+  std::optional<uint32_t> slot;
 
   bool is_in_share(const BatchKey& key) const {
     return (uint64_t{key.rank} + key.sequence) % share_count == share_index;
@@ -53,7 +55,8 @@ class BatchExport {
   virtual bool is_finished() const = 0;
   // Returns the encodings of the next batches, of about `max_bytes`. The work of a call is bounded,
   // so the result can be empty before the end. The first call makes the selected batches durable,
-  // and keeps their segments alive until they are read.
+  // and keeps their segments alive until they are read. It fails with kNotFound if all members
+  // have answered and have too few fragments of a batch, and with kUnavailable if one is silent.
   virtual Task<Result<BufferList>> read_part(size_t max_bytes) = 0;
 };
 

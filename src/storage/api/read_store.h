@@ -22,8 +22,9 @@ struct ListQuery {
   std::string start_key;  // Inclusive.
   uint32_t limit = 0;
   bool include_values = false;
-  size_t max_bytes = 0;                     // Ends the page early, after at least one entry.
-  size_t max_value_bytes = kMaxValueBytes;  // Larger values are omitted.
+  size_t max_bytes = 0;  // Ends the page early, after at least one entry.
+  // Larger values are omitted. With any such limit, so are the coded ones.
+  size_t max_value_bytes = kMaxValueBytes;
   bool may_omit_lost_keys = false;      // Instead of failing with kDataLost; a lost value is empty.
   EpochNumber min_lost_name_epoch = 0;  // See wire::ListRequest for these two.
   bool lists_stored_objects = false;

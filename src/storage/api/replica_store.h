@@ -24,6 +24,10 @@ struct ReplicaState {
   // Installed data failed a checksum or is missing. Reads that need it fail with kCorruption, and
   // a full import clears the flag. So does a periodic recheck that finds no damage.
   bool is_damaged = false;
+  // In a coded container, the slot whose fragments the replica stores, from its first coded batch
+  // or import until it is dropped. Digests are equal in all slots, so the caller must drop a
+  // replica whose slot is not the server's.
+  std::optional<uint32_t> slot;
 };
 
 // The installed state of a server's replicas.

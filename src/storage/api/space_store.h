@@ -27,6 +27,7 @@ struct ContainerUsage {
   // The part of stored_bytes that the last analysis has not found to be dead.
   uint64_t live_bytes = 0;
   bool counts_dropped_replica = false;  // live_bytes does so until the next analysis.
+  // For quotas: a coded record counts as one copy, the sum of its data fragments.
   std::map<GroupId, uint64_t> live_bytes_by_group;
 };
 

@@ -6,6 +6,7 @@
 
 #include "common/task.h"
 #include "epochstore/limits.h"
+#include "protocol/rpc/link_scheduler.h"
 #include "storage/api/batch_export.h"
 #include "storage/api/replica_store.h"
 
@@ -19,6 +20,14 @@ struct TransferRange {
   EpochNumber tombstone_horizon = 0;  // The highest epoch of any tombstone that was dropped.
   // The versions of later epochs are not sent; the target installs its own batches of those.
   EpochNumber omitted_after_epoch = kMaxEpoch;
+  std::optional<uint32_t> slot;  // Of the coded records. An import refuses those of any other.
+};
+
+// The member of a coded group for which an export is meant. The source reconstructs that slot's
+// fragments through the FragmentSource, unless it has the same slot.
+struct ExportTarget {
+  uint32_t slot = 0;
+  TrafficClass traffic_class = TrafficClass::kBackground;
 };
 
 struct SalvageRequest {
@@ -67,20 +76,27 @@ class TransferStore {
   virtual bool prepare_export(ContainerId container) = 0;
   // The batches that an export would find: the pending ones, or all of an installed epoch.
   virtual BatchTotals measure_exportable_batches(ReplicaId replica, EpochNumber epoch) const = 0;
-  virtual std::unique_ptr<BatchExport> open_batch_export(ContainerId container) = 0;
+  virtual std::unique_ptr<BatchExport> open_batch_export(
+      ContainerId container, TrafficClass traffic_class = TrafficClass::kUrgent) = 0;
   // Installed epochs above `after_epoch` stay exportable until aggregation frees part of their
   // segments. Up to `held_through` that is postponed, within a space limit. Replaces the last call.
   virtual void retain_batches(ReplicaId replica, EpochNumber after_epoch,
                               EpochNumber held_through) = 0;
   // Exports through `installed_through`; everything if `after_epoch` is below the tombstone
   // horizon. Omits the epochs above `omittable_after_epoch` that no compaction has rewritten.
-  virtual std::unique_ptr<Export> open_export(ReplicaId replica, EpochNumber after_epoch,
-                                              EpochNumber omittable_after_epoch = kMaxEpoch) = 0;
+  //
+  // If too few fragments of a coded record remain, the export has the record's live bytes as plain
+  // data, or omits it if no epoch of the last set_retained_epochs() shows it. The target must
+  // therefore know the source's retained epochs, as of the last part, before it installs.
+  virtual std::unique_ptr<Export> open_export(
+      ReplicaId replica, EpochNumber after_epoch, EpochNumber omittable_after_epoch = kMaxEpoch,
+      std::optional<ExportTarget> target = std::nullopt) = 0;
   // Exports what is readable of the views at `request.epochs`, as salvage_stream.h describes. The
   // caller guarantees that aggregation has preserved those views.
   virtual std::unique_ptr<Export> open_salvage_export(ReplicaId replica,
                                                       SalvageRequest request) = 0;
-  // `own_commits` includes every commit of the group that `range` omits.
+  // `own_commits` includes every commit of the group that `range` omits. The import fails with
+  // kConflict if the replica has another slot than `range`.
   virtual std::unique_ptr<Import> open_import(ReplicaId replica, TransferRange range,
                                               CommitDigests own_commits = {}) = 0;
 };

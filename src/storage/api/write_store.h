@@ -19,7 +19,8 @@ class WriteStore {
   virtual ~WriteStore() = default;
 
   // Takes a verified batch and streams it to disk. A duplicate has no effect. Fails with kNoSpace,
-  // or with kEpochClosed if the replica has installed that epoch or a later one.
+  // with kEpochClosed if the replica has installed that epoch or a later one, or with kConflict if
+  // the replica has another slot.
   virtual Status append_batch(const Batch& batch) = 0;
   // Bytes accepted and not yet written. They drain without further calls.
   virtual size_t get_buffered_bytes() const = 0;
@@ -45,8 +46,8 @@ class WriteStore {
   virtual BatchRangePage list_batches(ReplicaId replica, EpochNumber epoch, uint64_t cursor,
                                       size_t max_range_count) const = 0;
   virtual uint64_t count_pending_bytes(ContainerId container, EpochNumber epoch) const = 0;
-  // A lower bound on the size of the pending batches with user data. It omits those from before a
-  // restart or a failed write.
+  // A lower bound on the size of the pending batches with user data, in which a coded record counts
+  // as all its data fragments. It omits the batches from before a restart or a failed write.
   virtual uint64_t count_pending_data_bytes(ReplicaId replica, EpochNumber epoch) const = 0;
   // The catalog records of the durable pending batches, by object name. Needs no disk access.
   virtual std::map<std::string, std::vector<CatalogUpdate>> get_catalog_updates(

@@ -10,6 +10,11 @@
 namespace epochstore::storage {
 namespace {
 
+void add_batch_summary(const BatchView& batch, BatchSection& section) {
+  section.digest.add_hash(batch.hash);
+  if (batch.is_coded()) section.slot = batch.slot;
+}
+
 void add_catalog_update(const Record& record, BatchSection& section) {
   if (record.object != kCatalogObject) return;
   if (record.kind == RecordKind::kLostValue || record.kind == RecordKind::kLostKeys) return;
@@ -36,7 +41,7 @@ uint32_t get_locality_key(const Record& record) {
 void index_batch(const NumberedBatch& batch, uint64_t offset, IndexBuilder& index,
                  BatchTable& table) {
   BatchSection& section = table[batch.header.group];
-  section.digest.add_hash(batch.hash);
+  add_batch_summary(batch, section);
   section.batches.push_back({.key = batch.header.key,
                              .size = static_cast<uint32_t>(batch.encoding.size()),
                              .offset = offset,
@@ -59,7 +64,7 @@ Buffer pack_batches(std::span<const NumberedBatch> batches, uint64_t offset, Ind
   slots.reserve(record_count);
   size_t payload_bytes = 0;
   for (const NumberedBatch& batch : batches) {
-    section.digest.add_hash(batch.hash);
+    add_batch_summary(batch, section);
     section.batches.push_back({batch.header.key, static_cast<uint32_t>(batch.encoding.size()),
                                batch.record_count, section.entry_positions.size(),
                                batch.session_index});

@@ -6,13 +6,16 @@
 #include "storage/format/batch_key_set.h"
 
 // All counts and integers without a size are varints, and strings have a varint length.
-// table:   session count; per session its rank and id (8 bytes); per group its id and section
+// table:   session count; per session its rank and id (8 bytes); per group its id, plus
+//          (slot + 1) << 32 if it has coded batches, and its section
 // section: a string of the digest's sum (16 bytes); the count of catalog records, each with name,
 //          rank, sequence and value; then batches
 // batch:   session index, sequence, size, packed entry count; then the position of each packed
 //          entry, or the file offset if there is none
 namespace epochstore::storage {
 namespace {
+
+constexpr int kSlotShift = 32;
 
 void append_section(std::string& output, const BatchSection& section,
                     std::span<const uint32_t> stored_indexes) {
@@ -100,7 +103,8 @@ void append_batch_table(std::string& output, const BatchTable& table) {
   for (const auto& [group, section] : table) {
     encoded.clear();
     append_section(encoded, section, stored_indexes);
-    append_varint(output, group.value);
+    const uint64_t slot_field = section.slot ? *section.slot + 1 : 0;
+    append_varint(output, group.value | slot_field << kSlotShift);
     append_length_prefixed(output, encoded);
   }
 }
@@ -114,11 +118,13 @@ std::optional<BatchTable> decode_batch_table(std::string_view encoded, EpochNumb
   }
   BatchTable table;
   while (!reader.is_at_end()) {
-    const GroupId group(reader.read_varint<uint32_t>());
+    const uint64_t group_and_slot = reader.read_varint();
+    const GroupId group(static_cast<uint32_t>(group_and_slot));
     const std::string_view encoded_section = reader.read_length_prefixed();
     if (!only_groups.empty() && !std::ranges::binary_search(only_groups, group)) continue;
     std::optional<BatchSection> section = decode_section(encoded_section, epoch, sessions);
     if (!section) return std::nullopt;
+    if (const uint64_t slot_field = group_and_slot >> kSlotShift) section->slot = slot_field - 1;
     table[group] = *std::move(section);
   }
   if (reader.has_failed()) return std::nullopt;

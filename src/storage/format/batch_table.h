@@ -28,6 +28,7 @@ using CatalogUpdateList = std::vector<std::pair<std::string, CatalogUpdate>>;
 
 // One group's batches in one segment.
 struct BatchSection {
+  std::optional<uint32_t> slot;  // Of its coded batches.
   Digest digest;
   CatalogUpdateList catalog_updates;
   std::vector<StoredBatch> batches;

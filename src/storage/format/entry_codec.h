@@ -1,18 +1,22 @@
 #pragma once
 
+#include "epochstore/limits.h"
+#include "protocol/data/batch.h"
 #include "storage/format/index_format.h"
 
 // The encoding of an index entry after its key. Both directions run once per record and replica,
 // so they are inline.
 //
 // entry: kind and flags (1 byte), varints epoch, rank and sequence, the region with a varint
-//        length, any block table likewise, varints payload offset and size, piece checksums
+//        length; if it is coded, the descriptor likewise, the fragment index (1) and the varint
+//        size of the record's data; any block table with a varint length, varints payload offset
+//        and size, piece checksums
 namespace epochstore::storage {
 
-inline constexpr size_t kMaxEntryOverheadBytes = 2 + 7 * kMaxVarintBytes;
+inline constexpr size_t kMaxEntryOverheadBytes = 3 + 9 * kMaxVarintBytes;
 
-// These bits are 0 for a higher kind or one with kCompressedFlag, which then follows in a byte of
-// its own.
+// These bits are 0 for a higher kind or one with kCompressedFlag or kCodedFlag, which then follows
+// in a byte of its own.
 inline constexpr uint8_t kKindMask = 0x07;
 // The payload, with a varint length, replaces its offset, size and checksums.
 inline constexpr uint8_t kInlineFlag = 0x80;
@@ -27,7 +31,8 @@ inline constexpr uint8_t kAdjacentFlag = 0x08;    // The offset is `payload_end`
                                                 const EntryContext* previous) {
   const bool is_inline = is_inline_size(entry.payload_bytes);
   const auto kind = static_cast<uint8_t>(static_cast<uint8_t>(entry.kind) |
-                                         (entry.block_table.empty() ? 0 : kCompressedFlag));
+                                         (entry.block_table.empty() ? 0 : kCompressedFlag) |
+                                         (entry.is_coded() ? kCodedFlag : 0));
   unsigned tag = (kind <= kKindMask ? kind : 0) | (is_inline ? kInlineFlag : 0);
   if (previous != nullptr) {
     const bool has_payloads = !is_inline && previous->payload_bytes != 0;
@@ -45,6 +50,10 @@ inline constexpr uint8_t kAdjacentFlag = 0x08;    // The offset is `payload_end`
   if ((tag & kSameRankFlag) == 0) output = write_varint(output, entry.order.rank);
   output = write_varint(output, entry.order.sequence);
   if ((tag & kSameExtentFlag) == 0) output = write_length_prefixed(output, entry.region);
+  if (entry.is_coded()) {
+    output = write_fixed(write_length_prefixed(output, entry.descriptor), entry.fragment_index);
+    output = write_varint(output, entry.coded_data_bytes);
+  }
   if (!entry.block_table.empty()) output = write_length_prefixed(output, entry.block_table);
   if (is_inline) return write_length_prefixed(output, entry.inline_payload);
   if ((tag & kAdjacentFlag) == 0) output = write_varint(output, entry.payload_offset);
@@ -57,11 +66,21 @@ inline constexpr uint8_t kAdjacentFlag = 0x08;    // The offset is `payload_end`
   const auto tag = reader.read_fixed<uint8_t>();
   const bool has_same_extent = (tag & kSameExtentFlag) != 0;
   const int kind = (tag & kKindMask) != 0 ? tag & kKindMask : reader.read_fixed<uint8_t>();
-  entry = {.kind = static_cast<RecordKind>(kind & ~kCompressedFlag)};
+  entry = {.kind = static_cast<RecordKind>(kind & ~(kCompressedFlag | kCodedFlag))};
   entry.order.epoch = (tag & kSameEpochFlag) != 0 ? previous.epoch : reader.read_varint();
   entry.order.rank = (tag & kSameRankFlag) != 0 ? previous.rank : reader.read_varint<uint32_t>();
   entry.order.sequence = reader.read_varint();
   entry.region = has_same_extent ? previous.region : reader.read_length_prefixed();
+  if ((kind & kCodedFlag) != 0) {
+    // The descriptor is validated only when it is used.
+    entry.descriptor = reader.read_length_prefixed();
+    entry.fragment_index = reader.read_fixed<uint8_t>();
+    entry.coded_data_bytes = reader.read_varint<uint32_t>();
+    if (entry.coded_data_bytes == 0 || entry.coded_data_bytes > kMaxValueBytes) {
+      entry.descriptor = {};
+      reader.set_failed();
+    }
+  }
   if ((kind & kCompressedFlag) != 0) {
     entry.block_table = reader.read_length_prefixed();
     // The offsets are validated only when the payload is read.
@@ -79,7 +98,7 @@ inline constexpr uint8_t kAdjacentFlag = 0x08;    // The offset is `payload_end`
       (tag & kAdjacentFlag) != 0 ? previous.payload_end : reader.read_short_varint();
   entry.payload_bytes = has_same_extent ? previous.payload_bytes : reader.read_varint<uint32_t>();
   if (is_index_copy) return;
-  entry.checksums = reader.read_bytes(get_checksum_bytes(entry.get_decoded_bytes()));
+  entry.checksums = reader.read_bytes(entry.get_blocks().get_checksum_bytes());
 }
 
 }  // namespace epochstore::storage

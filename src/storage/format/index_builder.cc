@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "common/radix_sort.h"
+#include "protocol/coding/descriptor.h"
 #include "storage/format/entry_codec.h"
 
 namespace epochstore::storage {
@@ -127,42 +128,39 @@ char* IndexBuilder::reserve_bytes(size_t max_bytes) {
 }
 
 void IndexBuilder::add_record(std::string_view sort_key, Record record, uint64_t payload_offset,
-                              const PayloadHeader* header) {
+                              std::optional<uint32_t> payload_bytes) {
   record.object = get_sort_key_object(sort_key);
   record.key = sort_key.substr(kObjectPrefixBytes);
-  add_record(GroupId(static_cast<uint32_t>(get_key_word(sort_key, 0) >> 32)), record,
-             payload_offset, header);
+  add_record(get_sort_key_group(sort_key), record, payload_offset, payload_bytes);
 }
 
 void IndexBuilder::add_record(GroupId group, const Record& record, uint64_t payload_offset,
-                              const PayloadHeader* header) {
-  const std::string_view payload = record.payload;
-  const auto payload_bytes =
-      header != nullptr ? header->payload_bytes : static_cast<uint32_t>(payload.size());
-  const bool is_inline = is_inline_size(payload_bytes);
-  const BlockTable blocks(record.block_table, payload_bytes);
+                              std::optional<uint32_t> payload_bytes) {
+  Entry entry{.kind = record.kind,
+              .fragment_index = record.fragment_index,
+              .order = record.order,
+              .region = record.region,
+              .payload_bytes = payload_bytes.value_or(record.payload.size()),
+              .block_table = record.block_table,
+              .descriptor = record.descriptor};
+  const bool is_inline = is_inline_size(entry.payload_bytes);
+  if (is_inline) entry.inline_payload = record.payload;
+  if (record.is_coded()) {
+    const Descriptor descriptor = Descriptor::decode(record.descriptor).value();
+    entry.coded_data_bytes = static_cast<uint32_t>(descriptor.count_decoded_bytes());
+    peer_bytes_ += descriptor.count_stored_bytes() - entry.payload_bytes;
+  }
+  const BlockTable blocks = entry.get_blocks();
   char* const data =
       reserve_bytes(sizeof(uint32_t) + record.key.size() + kMaxEntryOverheadBytes +
-                    record.region.size() + record.block_table.size() +
-                    (is_inline ? payload.size() : get_checksum_bytes(blocks.get_decoded_bytes())));
+                    record.region.size() + record.descriptor.size() + record.block_table.size() +
+                    (is_inline ? entry.payload_bytes : blocks.get_checksum_bytes()));
   char* const body =
       write_bytes(write_fixed(data, static_cast<uint32_t>(record.key.size())), record.key);
-  char* end = write_entry(body,
-                          {.kind = record.kind,
-                           .order = record.order,
-                           .region = record.region,
-                           .payload_bytes = payload_bytes,
-                           .inline_payload = is_inline ? payload : std::string_view(),
-                           .block_table = record.block_table},
-                          nullptr);
-  if (header != nullptr) {
-    end = write_bytes(end, header->checksums);
-  } else if (!is_inline) {
-    for (size_t index = 0; index < blocks.get_block_count(); ++index) {
-      end = write_fixed(
-          end, compute_piece_checksum(payload.substr(blocks.get_block_offset(index),
-                                                     blocks.get_stored_block_bytes(index))));
-    }
+  char* end = write_entry(body, entry, nullptr);
+  if (!is_inline) {
+    end = record.checksums.empty() ? write_block_checksums(end, record.block_table, record.payload)
+                                   : write_bytes(end, record.checksums);
   }
   Slot& slot = slots_.emplace_back();
   slot.data = data;
@@ -171,7 +169,7 @@ void IndexBuilder::add_record(GroupId group, const Record& record, uint64_t payl
   slot.prefix_index = prefixes_.intern_value({group, record.object});
   last_buffer_used_bytes_ += static_cast<size_t>(end - data);
   entry_bytes_ += static_cast<size_t>(end - data);
-  saved_bytes_ += blocks.get_decoded_bytes() - payload.size();
+  saved_bytes_ += blocks.get_decoded_bytes() - entry.payload_bytes;
   has_object_range_tombstones_ |= erases_object(record.kind);
   min_epoch_ = std::min(min_epoch_, record.order.epoch);
   max_epoch_ = std::max(max_epoch_, record.order.epoch);
@@ -288,6 +286,7 @@ std::string IndexEncoder::finish(uint64_t index_offset, disk::SegmentInfo& info)
   info.set_entry_count(builder_.slots_.size());
   info.set_entry_memory_bytes(builder_.get_memory_bytes());
   info.set_saved_bytes(builder_.saved_bytes_);
+  info.set_peer_bytes(builder_.peer_bytes_);
   info.set_group_count(group_count_);
   return blocks_->finish(index_offset, info);
 }

@@ -14,12 +14,13 @@ namespace epochstore::storage {
 // Collects a segment's entries in any order.
 class IndexBuilder {
  public:
-  // `record.payload` is inline, or at `payload_offset` in the segment. A `header` replaces it.
+  // `record` is valid. Its payload is inline, or at `payload_offset` in the segment, and is hashed
+  // only if it has no `checksums`. With those, `payload_bytes` can replace one that is not inline.
   void add_record(GroupId group, const Record& record, uint64_t payload_offset,
-                  const PayloadHeader* header = nullptr);
+                  std::optional<uint32_t> payload_bytes = std::nullopt);
   // As above, but `sort_key` replaces the group, `record.object` and `record.key`.
   void add_record(std::string_view sort_key, Record record, uint64_t payload_offset,
-                  const PayloadHeader* header = nullptr);
+                  std::optional<uint32_t> payload_bytes = std::nullopt);
   // `entry_index` counts the records in the order of addition.
   void set_payload_offset(size_t entry_index, uint64_t payload_offset) {
     slots_[entry_index].payload_offset = payload_offset;
@@ -75,6 +76,7 @@ class IndexBuilder {
   Interner<Prefix> prefixes_;
   size_t entry_bytes_ = 0;
   uint64_t saved_bytes_ = 0;
+  uint64_t peer_bytes_ = 0;
   bool has_object_range_tombstones_ = false;
   EpochNumber min_epoch_ = ~EpochNumber{0};
   EpochNumber max_epoch_ = 0;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "common/hash.h"
+#include "protocol/coding/descriptor.h"
 #include "storage/format/entry_codec.h"
 
 // block: entries, the offset of each restart entry (4 bytes each), their count (4)
@@ -53,14 +54,19 @@ std::string make_sort_key(GroupId group, const ObjectId& object, std::string_vie
   return sort_key;
 }
 
+GroupId get_sort_key_group(std::string_view sort_key) {
+  return GroupId(static_cast<uint32_t>(get_key_word(sort_key, 0) >> 32));
+}
+
 ObjectId get_sort_key_object(std::string_view sort_key) {
   ByteReader reader(sort_key.substr(kGroupPrefixBytes));
   const uint64_t high = __builtin_bswap64(reader.read_fixed<uint64_t>());
   return {high, __builtin_bswap64(reader.read_fixed<uint64_t>())};
 }
 
-uint32_t compute_piece_checksum(std::string_view piece) {
-  return static_cast<uint32_t>(compute_hash64(piece));
+uint64_t count_copy_bytes(std::string_view descriptor) {
+  const std::optional<Descriptor> decoded = Descriptor::decode(descriptor);
+  return decoded ? decoded->count_stored_bytes() : 0;
 }
 
 void prefetch_filter(std::string_view filter, uint64_t key_hash) {

@@ -33,6 +33,7 @@ std::string make_group_prefix(GroupId group);
 void assign_sort_key(std::string& sort_key, GroupId group, const ObjectId& object,
                      std::string_view key);
 std::string make_sort_key(GroupId group, const ObjectId& object, std::string_view key = {});
+GroupId get_sort_key_group(std::string_view sort_key);
 ObjectId get_sort_key_object(std::string_view sort_key);
 
 // Eight bytes of `key`, from `offset`, as a big-endian number that is padded with zeros.
@@ -65,6 +66,8 @@ inline size_t count_common_bytes(std::string_view left, std::string_view right) 
 // One version of a key. The views point into an index block.
 struct Entry {
   RecordKind kind = RecordKind::kWrite;
+  uint8_t fragment_index = 0;     // Of a coded record.
+  uint32_t coded_data_bytes = 0;  // The same: the size of its decoded data, in all fragments.
   OrderKey order;
   std::string_view region;
   uint64_t payload_offset = 0;
@@ -73,29 +76,44 @@ struct Entry {
   std::string_view inline_payload;  // If not empty, it replaces the offset and the checksums.
   const Segment* segment = nullptr;
   std::string_view block_table;  // Not empty if the payload is compressed.
+  // Not empty if the record is coded. The payload, with its checksums and block table, is then one
+  // fragment, while `region` is that of the whole record.
+  std::string_view descriptor;
 
+  bool is_coded() const { return !descriptor.empty(); }
   BlockTable get_blocks() const { return {block_table, payload_bytes}; }
-  uint32_t get_decoded_bytes() const { return get_blocks().get_decoded_bytes(); }
+  uint32_t get_decoded_payload_bytes() const { return get_blocks().get_decoded_bytes(); }
+  // The size of the record's data.
+  uint32_t get_decoded_bytes() const {
+    return is_coded() ? coded_data_bytes : get_decoded_payload_bytes();
+  }
   // The share of `payload_bytes` that `decoded_bytes` of the data are taken to occupy.
   uint64_t estimate_stored_bytes(uint64_t decoded_bytes) const {
-    if (block_table.empty() || decoded_bytes == 0) return decoded_bytes;
-    return (decoded_bytes * payload_bytes - 1) / get_decoded_bytes() + 1;
+    if ((block_table.empty() && !is_coded()) || decoded_bytes == 0) return decoded_bytes;
+    return (decoded_bytes * payload_bytes + get_decoded_bytes() - 1) / get_decoded_bytes();
   }
-  // Leaves out the object and the key.
+  // Leaves out the object and the key. `stored_payload` has been verified against `checksums`.
   Record make_record(std::string_view stored_payload) const {
     return {.kind = kind,
             .order = order,
             .region = region,
             .payload = stored_payload,
-            .block_table = block_table};
+            .block_table = block_table,
+            .checksums = checksums,
+            .descriptor = descriptor,
+            .fragment_index = fragment_index};
   }
 };
 
-// Describes a stored payload that is not inline, and not in memory.
-struct PayloadHeader {
-  uint32_t payload_bytes = 0;
-  std::string_view checksums;
-};
+// The stored size of one copy of a coded record: the sum of its data fragments. 0 if `descriptor`
+// is empty or malformed.
+uint64_t count_copy_bytes(std::string_view descriptor);
+// The part of that copy which a member with `payload_bytes` of it does not hold. Quotas add it to
+// the member's own bytes.
+inline uint64_t count_peer_bytes(std::string_view descriptor, uint64_t payload_bytes) {
+  return descriptor.empty() ? 0
+                            : std::max(count_copy_bytes(descriptor), payload_bytes) - payload_bytes;
+}
 
 // What an entry's encoding may take from the entries before it, back to the last restart entry.
 struct EntryContext {
@@ -134,10 +152,6 @@ inline uint64_t get_entry_cost(std::string_view sort_key, uint64_t payload_bytes
   return sort_key.size() - kObjectPrefixBytes + 16 + payload_bytes;
 }
 
-inline uint64_t get_checksum_bytes(uint64_t decoded_bytes) {
-  return (decoded_bytes + kPieceBytes - 1) / kPieceBytes * sizeof(uint32_t);
-}
-uint32_t compute_piece_checksum(std::string_view piece);
 std::string make_filter(std::span<const uint64_t> key_hashes);
 void prefetch_filter(std::string_view filter, uint64_t key_hash);
 bool may_contain_key(std::string_view filter, uint64_t key_hash);

@@ -2,6 +2,8 @@
 
 #include "common/error.h"
 #include "epochstore/limits.h"
+#include "protocol/coding/descriptor.h"
+#include "protocol/data/batch.h"
 
 namespace epochstore::storage {
 namespace {
@@ -11,17 +13,26 @@ constexpr uint8_t kFormMask =
     static_cast<uint8_t>(RecordForm::kHeader) | static_cast<uint8_t>(RecordForm::kContinuation);
 
 size_t get_max_encoded_bytes(std::string_view sort_key, const Record& record) {
-  return sort_key.size() + record.region.size() + record.block_table.size() +
-         record.payload.size() + 8 * kMaxVarintBytes;
+  return sort_key.size() + record.region.size() + record.descriptor.size() +
+         record.checksums.size() + record.block_table.size() + record.payload.size() +
+         11 * kMaxVarintBytes;
 }
 
 char* write_record(char* output, std::string_view sort_key, const Record& record, RecordForm form) {
-  const auto tag =
-      static_cast<uint8_t>(static_cast<uint8_t>(record.kind) | static_cast<uint8_t>(form) |
-                           (record.block_table.empty() ? 0 : kCompressedFlag));
+  const auto tag = static_cast<uint8_t>(
+      static_cast<uint8_t>(record.kind) | static_cast<uint8_t>(form) |
+      (record.block_table.empty() ? 0 : kCompressedFlag) | (record.is_coded() ? kCodedFlag : 0));
   output = write_fixed(write_length_prefixed(output, sort_key), tag);
   output = write_varint(write_varint(output, record.order.epoch), record.order.rank);
   output = write_length_prefixed(write_varint(output, record.order.sequence), record.region);
+  if (record.is_coded()) {
+    output = write_fixed(write_length_prefixed(output, record.descriptor), record.fragment_index);
+    // An inline entry has none.
+    output = record.checksums.empty()
+                 ? write_length_prefixed(
+                       output, compute_block_checksums(record.block_table, record.payload))
+                 : write_length_prefixed(output, record.checksums);
+  }
   if (!record.block_table.empty()) output = write_length_prefixed(output, record.block_table);
   return write_length_prefixed(output, record.payload);
 }
@@ -53,14 +64,26 @@ bool is_valid_transfer_record(const TransferRecord& transferred) {
   const BlockTable blocks(record.block_table, payload_bytes);
   if (record.key.size() > kMaxKeyBytes || is_inline_size(payload_bytes) || !blocks.is_valid() ||
       blocks.get_decoded_bytes() > kMaxValueBytes ||
-      checksums.size() != get_checksum_bytes(blocks.get_decoded_bytes())) {
+      checksums.size() != blocks.get_checksum_bytes()) {
     return false;
+  }
+  uint64_t data_bytes = blocks.get_decoded_bytes();
+  if (record.is_coded()) {
+    const std::optional<Descriptor> descriptor = Descriptor::decode(record.descriptor);
+    if (!descriptor || record.fragment_index >= descriptor->get_fragment_count() ||
+        descriptor->fragments[record.fragment_index] !=
+            FragmentInfo{static_cast<uint32_t>(data_bytes),
+                         static_cast<uint32_t>(record.block_table.size() + payload_bytes),
+                         compute_fragment_checksum(record.block_table, checksums)}) {
+      return false;
+    }
+    data_bytes = descriptor->count_decoded_bytes();
   }
   if (record.kind != RecordKind::kWrite) {
     return is_valid_record({.kind = record.kind, .region = record.region, .payload = checksums});
   }
   const Result<RegionBounds> bounds = get_region_bounds(record.region);
-  return bounds.is_ok() && bounds->byte_count == blocks.get_decoded_bytes();
+  return bounds.is_ok() && bounds->byte_count == data_bytes;
 }
 
 Buffer encode_transfer_part(std::span<const TransferRecord> records) {
@@ -87,10 +110,15 @@ Result<std::vector<TransferRecord>> decode_transfer_part(const Buffer& part, Gro
     auto& [sort_key, record, form] = records.emplace_back();
     sort_key = reader.read_length_prefixed();
     const auto tag = reader.read_fixed<uint8_t>();
-    record.kind = static_cast<RecordKind>(tag & ~(kCompressedFlag | kFormMask));
+    record.kind = static_cast<RecordKind>(tag & kRecordKindMask);
     form = static_cast<RecordForm>(tag & kFormMask);
     record.order = {reader.read_varint(), reader.read_varint<uint32_t>(), reader.read_varint()};
     record.region = reader.read_length_prefixed();
+    if ((tag & kCodedFlag) != 0) {
+      record.descriptor = reader.read_length_prefixed();
+      record.fragment_index = reader.read_fixed<uint8_t>();
+      record.checksums = reader.read_length_prefixed();
+    }
     if ((tag & kCompressedFlag) != 0) record.block_table = reader.read_length_prefixed();
     record.payload = reader.read_length_prefixed();
     if (reader.has_failed() || sort_key.size() < kObjectPrefixBytes ||

@@ -7,8 +7,9 @@
 #include "storage/format/index_format.h"
 
 // part:   checksum (8 bytes, of the rest), then records
-// record: sort key, kind (1 byte), varints epoch, rank and sequence, region, payload; the strings
-//         have varint lengths
+// record: sort key, kind (1 byte), varints epoch, rank and sequence, region; if it is coded, the
+//         descriptor, the fragment index (1) and the checksums; any block table; payload. The
+//         strings have varint lengths.
 namespace epochstore::storage {
 
 // A large record is sent as a kHeader, whose payload is an encoded PayloadHeader, directly followed
@@ -22,13 +23,20 @@ struct TransferRecord {
   RecordForm form = RecordForm::kWhole;
 };
 
+// Describes a payload that is not inline, and not in memory.
+struct PayloadHeader {
+  uint32_t payload_bytes = 0;
+  std::string_view checksums;
+};
+
 std::string encode_payload_header(const PayloadHeader& header);
 PayloadHeader decode_payload_header(std::string_view encoded);
 // Like is_valid_record(). The compressed blocks of a divided record are checked when they are read.
 bool is_valid_transfer_record(const TransferRecord& transferred);
 
 Buffer encode_transfer_part(std::span<const TransferRecord> records);
-// Checks the checksum and the framing, and that each sort key names an object of `group`.
+// Checks the checksum and the framing, and that each sort key names an object of `group`. Only
+// coded records have `checksums`.
 Result<std::vector<TransferRecord>> decode_transfer_part(const Buffer& part, GroupId group);
 
 // Builds a part from records whose memory does not outlive add_record().

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/error.h"
+#include "storage/coding/fragment_loader.h"
 #include "storage/manifest/replica_table.h"
 #include "storage/segment/segment_reader.h"
 
@@ -8,11 +9,13 @@ namespace epochstore::storage {
 
 // A replica's installed segments at one moment, which it keeps alive.
 struct ReplicaReader {
-  ReplicaReader(ReplicaTable& replica_table, SegmentReader& segment_reader, ReplicaId replica_id)
+  ReplicaReader(ReplicaTable& replica_table, SegmentReader& segment_reader, ReplicaId replica_id,
+                const PeerAccess& peer_access = {})
       : table(replica_table),
         reader(segment_reader),
         id(replica_id),
-        replica(table.get_replica(id)) {}
+        replica(table.get_replica(id)),
+        peers(peer_access) {}
 
   // Passes on the result of `task`, and flags the replica if that is kCorruption.
   template <typename T>
@@ -26,6 +29,7 @@ struct ReplicaReader {
   SegmentReader& reader;
   const ReplicaId id;
   const Replica replica;
+  const PeerAccess peers;
 };
 
 }  // namespace epochstore::storage

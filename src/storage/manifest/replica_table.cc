@@ -54,6 +54,7 @@ void encode_replica_state(ReplicaId id, const Replica& replica, disk::Manifest::
   stored.set_installed_through(replica.state.installed_through);
   stored.set_tombstone_horizon(replica.tombstone_horizon);
   stored.set_is_damaged(replica.state.is_damaged);
+  if (replica.state.slot) stored.set_slot(*replica.state.slot);
 }
 
 }  // namespace
@@ -154,6 +155,18 @@ void ReplicaTable::set_installed_through(ReplicaId id, EpochNumber epoch) {
   replica.state.installed_through = epoch;
 }
 
+Status ReplicaTable::assign_slot(ReplicaId id, uint32_t slot) {
+  const std::optional<uint32_t> current_slot = get_replica(id).state.slot;
+  if (!current_slot) {
+    change_replica(id).state.slot = slot;
+    unrecorded_slots_[id.container] = ++assigned_slot_count_;
+  } else if (*current_slot != slot) {
+    return make_error(ErrorCode::kConflict, "the replica of group {} has slot {}, not slot {}",
+                      id.group, *current_slot, slot);
+  }
+  return {};
+}
+
 void ReplicaTable::raise_tombstone_horizon(ReplicaId id, EpochNumber epoch) {
   Replica& replica = change_replica(id);
   replica.tombstone_horizon = std::max(replica.tombstone_horizon, epoch);
@@ -239,6 +252,14 @@ void ReplicaTable::check_for_damage(ReplicaId id, uint64_t generation, const Sta
   report_change(id.container);
 }
 
+void ReplicaTable::check_segment_for_damage(ReplicaId id, const Segment& segment,
+                                            const Status& status) {
+  const Replica& replica = get_replica(id);
+  if (std::ranges::count(replica.segments, &segment, &std::shared_ptr<Segment>::get) != 0) {
+    check_for_damage(id, replica.generation, status);
+  }
+}
+
 void ReplicaTable::clear_damage(ReplicaId id, uint64_t generation) {
   const Replica& replica = get_replica(id);
   if (!replica.state.is_damaged || replica.generation != generation) return;
@@ -318,6 +339,11 @@ Task<Status> ReplicaTable::persist_changes() {
   waiters_.emplace_back(completion.make_callback());
   start_persisting();
   co_return co_await completion;
+}
+
+Task<Status> ReplicaTable::persist_slots(ContainerId container) {
+  if (!unrecorded_slots_.contains(container)) co_return Status();
+  co_return co_await persist_changes();
 }
 
 Task<Status> ReplicaTable::force_write() {
@@ -490,6 +516,7 @@ Task<Status> ReplicaTable::sync_recovered_files() {
 Task<Status> ReplicaTable::write_manifest(const std::vector<ReleasedFile>& released_files) {
   if (!context_.recovery_sync_status.is_ok()) CO_RETURN_IF_ERROR(co_await sync_recovered_files());
   const uint64_t generation_limit = next_generation_;
+  const uint64_t slot_count = assigned_slot_count_;
   disk::Manifest manifest = take_edit();
   earlier_needed_segment_ids_.merge(std::exchange(needed_segment_ids_, {}));
   for (const ReleasedFile& file : released_files) manifest.add_released_segments(file.segment_id);
@@ -507,6 +534,7 @@ Task<Status> ReplicaTable::write_manifest(const std::vector<ReleasedFile>& relea
     CO_RETURN_IF_ERROR(co_await manifest_file_.write_snapshot(manifest));
   }
   earlier_needed_segment_ids_.clear();
+  std::erase_if(unrecorded_slots_, [&](const auto& entry) { return entry.second <= slot_count; });
 
   for (const disk::Manifest::Replica& stored : manifest.replicas()) {
     const auto position =

@@ -55,6 +55,8 @@ class ReplicaTable {
   const Replica& create_replica(ReplicaId id);
   void set_state(ReplicaId id, const ReplicaState& state);
   void set_installed_through(ReplicaId id, EpochNumber epoch);
+  // Fails with kConflict if the replica has another slot.
+  Status assign_slot(ReplicaId id, uint32_t slot);
   void raise_tombstone_horizon(ReplicaId id, EpochNumber epoch);
   void add_segments(ReplicaId id, SegmentList segments);
   void remove_segments(ReplicaId id, const std::set<uint64_t>& segment_ids);
@@ -64,6 +66,8 @@ class ReplicaTable {
   void drop_replica(ReplicaId id);
   // Flags the replica if `status` is kCorruption and `generation` is still current.
   void check_for_damage(ReplicaId id, uint64_t generation, const Status& status);
+  // The same, if the replica has installed `segment`.
+  void check_segment_for_damage(ReplicaId id, const Segment& segment, const Status& status);
 
   // After the whole replica passed verification, if `generation` is still current.
   void clear_damage(ReplicaId id, uint64_t generation);
@@ -91,7 +95,9 @@ class ReplicaTable {
   bool is_manifest_full() const { return manifest_file_.is_full(); }
   // Waits for the next attempt to make the changes so far durable.
   Task<Status> persist_changes();
-  // The same, but it writes even if nothing has changed.
+  // The same, but it returns at once unless a slot of the container is not durable yet.
+  Task<Status> persist_slots(ContainerId container);
+  // Like persist_changes(), but it writes even if nothing has changed.
   Task<Status> force_write();
   // Schedules a check of the manifest files, which rewrites a damaged or missing one.
   void request_verification();
@@ -146,6 +152,9 @@ class ReplicaTable {
   std::set<uint64_t> earlier_needed_segment_ids_;
   std::vector<FileInfo> recovered_files_;  // Those that may still need a sync.
   uint64_t next_generation_ = 1;
+  uint64_t assigned_slot_count_ = 0;
+  // For each container with a slot that is not durable, `assigned_slot_count_` after its last one.
+  std::map<ContainerId, uint64_t> unrecorded_slots_;
   std::unique_ptr<Timer> verification_timer_;
   bool needs_verification_ = false;
   bool is_dirty_ = false;

@@ -5,14 +5,9 @@
 #include "common/error.h"
 
 namespace epochstore::storage {
-namespace {
 
-// A payload range is split at a larger gap, so that a strided read skips what it does not need.
-constexpr uint32_t kMaxRangeGapBytes = 2 * kPieceBytes;
-
-}  // namespace
-
-void ChunkAssembler::begin_region(const RunList& output_runs) {
+void ChunkAssembler::begin_region(const RunList& output_runs, const CodedScope& scope) {
+  scope_ = scope;
   output_runs_ = output_runs;
   output_index_ = 0;
   output_starts_.clear();
@@ -36,7 +31,7 @@ uint32_t ChunkAssembler::get_output_offset(uint32_t chunk_offset) {
 }
 
 void ChunkAssembler::add_part(const VisiblePart& part) {
-  if (part.entry->kind != RecordKind::kWrite) return;
+  if (part.entry->kind != RecordKind::kWrite && part.entry->kind != RecordKind::kPut) return;
   const uint64_t payload_end = part.payload_offset + count_bytes(part.entry_runs);
   const uint64_t payload_bytes = part.entry->get_decoded_bytes();
   if (part.is_clipped ? payload_end > payload_bytes : payload_end != payload_bytes) {
@@ -45,47 +40,81 @@ void ChunkAssembler::add_part(const VisiblePart& part) {
                    part.entry->segment->get_name());
     return;
   }
-  const size_t first_range_index = ranges_.size();
+  if (part.entry->is_coded() && !part.runs.empty()) return add_coded_runs(*part.entry, part.runs);
   auto entry_run = part.entry_runs.begin();
   uint32_t entry_run_start = part.payload_offset;
   for (const Run& run : part.runs) {
     for (; entry_run->get_end() <= run.offset; ++entry_run) entry_run_start += entry_run->length;
-    const uint32_t begin = entry_run_start + run.offset - entry_run->offset;
-    if (ranges_.size() == first_range_index || begin > ranges_.back().end + kMaxRangeGapBytes) {
-      ranges_.push_back({part.entry, begin, begin});
-      first_copy_indexes_.push_back(static_cast<uint32_t>(copies_.size()));
-    }
-    PayloadRange& range = ranges_.back();
-    range.skipped_bytes += begin - range.end;
-    range.end = begin + run.length;
-    copies_.push_back({begin - range.begin, get_output_offset(run.offset), run.length});
+    copier_.add_copy(*part.entry, entry_run_start + run.offset - entry_run->offset,
+                     get_output_offset(run.offset), run.length);
     written_bytes_ += run.length;
   }
 }
 
+void ChunkAssembler::add_coded_runs(const Entry& entry, const RunList& runs) {
+  EPOCHSTORE_CHECK(scope_.peers.loader != nullptr);
+  written_bytes_ += count_bytes(runs);
+  const Result<Descriptor> descriptor = decode_descriptor(entry);
+  if (!descriptor.is_ok()) {
+    status_ = descriptor.status();
+    return;
+  }
+  if (std::exchange(cursor_entry_, &entry) != &entry || !cursor_ ||
+      runs.front().offset < cursor_->get_position()) {
+    cursor_.emplace(entry.kind == RecordKind::kWrite ? entry.region : "", descriptor->grid);
+  }
+  bool fits_fragments = true;
+  cursor_->visit_cells(runs, [&](uint32_t index, uint32_t fragment_offset, const Run& run) {
+    fits_fragments &= fragment_offset + run.length <= descriptor->fragments[index].decoded_bytes;
+    const uint32_t output_offset = get_output_offset(run.offset);
+    if (index == entry.fragment_index && !scope_.replaces_damaged_fragment) {
+      return copier_.add_copy(entry, fragment_offset, output_offset, run.length);
+    }
+    if (remote_parts_.empty() || remote_parts_.back().entry != &entry ||
+        run.offset < remote_parts_.back().pieces.back().run.get_end()) {
+      remote_parts_.push_back({scope_, &entry, *descriptor});
+    }
+    remote_parts_.back().pieces.push_back({index, fragment_offset, output_offset, run});
+    ++remote_piece_count_;
+  });
+  if (fits_fragments) return;
+  status_ = make_error(ErrorCode::kCorruption,
+                       "{} has a record whose region and fragments differ in size",
+                       entry.segment->get_name());
+}
+
 Task<Status> ChunkAssembler::read_data(SegmentReader& reader, char* output, AccessPattern pattern) {
   CO_RETURN_IF_ERROR(status_);
-  const auto copy_range = [&](size_t range_index, std::string_view bytes, const Buffer&) {
-    const size_t end_index =
-        range_index + 1 < ranges_.size() ? first_copy_indexes_[range_index + 1] : copies_.size();
-    for (size_t index = first_copy_indexes_[range_index]; index < end_index; ++index) {
-      const Copy& copy = copies_[index];
-      std::copy_n(bytes.data() + copy.range_offset, copy.length, output + copy.output_offset);
-    }
-  };
-  status_ = co_await reader.visit_payloads(ranges_, pattern, copy_range);
-  ranges_.clear();
-  first_copy_indexes_.clear();
-  copies_.clear();
+  cursor_entry_ = nullptr;
+  if (remote_parts_.empty())
+    co_return status_ = co_await copier_.run_copies(reader, output, pattern);
+  std::vector<Task<Status>> copies;
+  copies.push_back(copier_.run_copies(reader, output, pattern));
+  for (RemotePart& part : remote_parts_)
+    copies.push_back(copy_remote_part(reader, part, output, pattern));
+  status_ = co_await wait_for_success(std::move(copies));
+  for (const RemotePart& part : std::exchange(remote_parts_, {})) {
+    if (part.layout) remote_layout_ = part.layout;
+  }
+  remote_piece_count_ = 0;
   co_return status_;
 }
 
-Task<Status> read_parts(SegmentReader& reader, std::span<const VisiblePart> parts,
+Task<Status> read_parts(SegmentReader& reader, CodedScope scope, std::span<const VisiblePart> parts,
                         const RunList& output_runs, char* output, AccessPattern pattern) {
   ChunkAssembler assembler;
-  assembler.begin_region(output_runs);
+  assembler.begin_region(output_runs, scope);
   for (const VisiblePart& part : parts) assembler.add_part(part);
   co_return co_await assembler.read_data(reader, output, pattern);
+}
+
+Task<Result<Buffer>> read_value_bytes(SegmentReader& reader, CodedScope scope, const Entry& put,
+                                      Run range, AccessPattern pattern) {
+  const VisiblePart part{&put, {{0, put.get_decoded_bytes()}}, {range}};
+  const Buffer output = Buffer::allocate(range.length);
+  CO_RETURN_IF_ERROR(
+      co_await read_parts(reader, scope, {&part, 1}, part.runs, output.data(), pattern));
+  co_return output;
 }
 
 }  // namespace epochstore::storage

@@ -260,14 +260,16 @@ RunList unite_runs(std::vector<Run> pieces) {
   return runs;
 }
 
+uint32_t choose_row_bytes(std::string_view written_region, const RunList& runs) {
+  RunList first_runs;
+  std::ignore = decode_region_slice(written_region, {0, kMaxChunkBytes}, 2, first_runs);
+  if (first_runs.size() < 2) return runs.front().length;
+  return std::min(runs.front().length, first_runs[1].offset - first_runs[0].offset);
+}
+
 ElementLayout choose_layout(const Entry& compressed_write, const RunList& runs) {
   ElementLayout layout = compressed_write.get_blocks().get_layout();
-  layout.row_bytes = runs.front().length;
-  RunList first_runs;
-  std::ignore = decode_region_slice(compressed_write.region, {0, kMaxChunkBytes}, 2, first_runs);
-  if (first_runs.size() > 1) {
-    layout.row_bytes = std::min(layout.row_bytes, first_runs[1].offset - first_runs[0].offset);
-  }
+  layout.row_bytes = choose_row_bytes(compressed_write.region, runs);
   return layout;
 }
 

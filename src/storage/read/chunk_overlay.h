@@ -118,5 +118,7 @@ RunList unite_runs(std::vector<Run> pieces);
 // The layout with which to compress the `runs` that are assembled from `compressed_write` and other
 // records. Servers know neither an array's element type nor whether its compression is off.
 ElementLayout choose_layout(const Entry& compressed_write, const RunList& runs);
+// The `row_bytes` of that layout, from the region of the write.
+uint32_t choose_row_bytes(std::string_view written_region, const RunList& runs);
 
 }  // namespace epochstore::storage

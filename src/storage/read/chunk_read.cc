@@ -5,7 +5,7 @@
 
 namespace epochstore::storage {
 
-ChunkRead::ChunkRead(SegmentReader& reader, WorkSlicer slicer,
+ChunkRead::ChunkRead(SegmentReader& reader, const CodedScope& scope, WorkSlicer slicer,
                      const ObjectRangeTombstones& object_versions, const RunList& runs,
                      std::string_view fill_value, const Buffer& output, AccessPattern pattern)
     : reader_(reader),
@@ -14,7 +14,7 @@ ChunkRead::ChunkRead(SegmentReader& reader, WorkSlicer slicer,
       fill_value_(fill_value),
       output_(output),
       pattern_(pattern) {
-  assembler_.begin_region(runs);
+  assembler_.begin_region(runs, scope);
   if (!object_versions.get_losses().empty()) unsupplied_bytes_.emplace(runs);
 }
 

@@ -9,9 +9,9 @@ namespace epochstore::storage {
 class ChunkRead {
  public:
   // The references outlive the object.
-  ChunkRead(SegmentReader& reader, WorkSlicer slicer, const ObjectRangeTombstones& object_versions,
-            const RunList& runs, std::string_view fill_value, const Buffer& output,
-            AccessPattern pattern);
+  ChunkRead(SegmentReader& reader, const CodedScope& scope, WorkSlicer slicer,
+            const ObjectRangeTombstones& object_versions, const RunList& runs,
+            std::string_view fill_value, const Buffer& output, AccessPattern pattern);
 
   // Makes lost bytes count as unwritten. Precedes the first part.
   void omit_lost_bytes() { omits_lost_bytes_ = true; }

@@ -42,9 +42,9 @@ void add_to_summary(std::string_view identity, std::string_view data, ViewSummar
   summary.byte_count += data.size();
 }
 
-Task<Status> add_chunk_to_summary(SegmentReader& reader, WorkSlicer& slicer,
-                                  Semaphore& large_summaries, WindowedCursor& cursor,
-                                  KeyVersions& versions,
+Task<Status> add_chunk_to_summary(SegmentReader& reader, const PeerAccess& peers,
+                                  WorkSlicer& slicer, Semaphore& large_summaries,
+                                  WindowedCursor& cursor, KeyVersions& versions,
                                   const ObjectRangeTombstones& object_versions, EpochNumber epoch,
                                   ViewSummary& summary) {
   const RunList enclosing_runs = cursor.is_divided() ? RunList{cursor.get_enclosing_run()}
@@ -57,7 +57,8 @@ Task<Status> add_chunk_to_summary(SegmentReader& reader, WorkSlicer& slicer,
   const Buffer data = Buffer::allocate(enclosing_runs.front().length);
   ByteSet written_bytes(enclosing_runs.front());
   ChunkAssembler assembler;
-  assembler.begin_region(enclosing_runs);
+  const std::string sort_key = versions.sort_key;  // Each window replaces `versions`.
+  assembler.begin_region(enclosing_runs, {peers, sort_key, epoch});
   while (true) {
     ChunkOverlay overlay(versions.sort_key, object_versions, epoch,
                          intersect_runs(enclosing_runs, {cursor.get_window()}));

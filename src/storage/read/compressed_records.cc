@@ -23,6 +23,7 @@ wire::CompressedRecord describe_compressed_record(const Entry& entry) {
 
 bool CompressedRecords::try_add_part(const VisiblePart& part) {
   const Entry& entry = *part.entry;
+  if (entry.is_coded()) return false;
   const size_t decoded_bytes = entry.get_decoded_bytes();
   const size_t description_bytes =
       entry.region.size() + entry.block_table.size() + kDescriptionOverheadBytes;

@@ -42,6 +42,12 @@ Task<Status> load_block(SegmentReader& reader, BlockVisit& visit) {
   co_return Status();
 }
 
+bool is_skipped(const Entry& entry, const KeyVersions& key) {
+  if (!key.selected_orders.empty())
+    return !std::ranges::binary_search(key.selected_orders, entry.order);
+  return !key.entries.empty() && is_superseded_by(entry, key.entries.back());
+}
+
 class Lookup {
  public:
   Lookup(EpochRange epochs, std::span<KeyVersions* const> keys, size_t max_count)
@@ -124,10 +130,8 @@ class Lookup {
       }
       for (; has_entry && decoder.get_key() == key->sort_key; has_entry = decoder.read_next()) {
         const Entry& entry = decoder.get_entry();
-        if (!is_selected(key->sort_key, entry, *visit.segment, epochs_) ||
-            (!key->entries.empty() && is_superseded_by(entry, key->entries.back()))) {
+        if (!is_selected(key->sort_key, entry, *visit.segment, epochs_) || is_skipped(entry, *key))
           continue;
-        }
         key->is_incomplete = key->entries.size() == max_count_;
         if (key->is_incomplete) continue;
         key->entries.emplace_back(entry).segment = visit.segment;

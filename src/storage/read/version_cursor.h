@@ -15,6 +15,8 @@ struct KeyVersions {
   std::vector<Entry> entries;
   BufferList blocks;           // What `entries` point into.
   bool is_incomplete = false;  // The reader's limit has left out versions, of any order key.
+  // If not empty, find_versions() returns only these, even if they are superseded. They ascend.
+  std::span<const OrderKey> selected_orders;
 
   std::string_view get_key() const { return std::string_view(sort_key).substr(kObjectPrefixBytes); }
   std::string_view get_object_prefix() const {

@@ -168,6 +168,10 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     co_return Status();
   }
 
+  CodedScope make_coded_scope(std::string_view sort_key) const {
+    return {source_.peers, sort_key, epoch_};
+  }
+
   WorkSlicer make_slicer() const { return WorkSlicer(runtime_, &context_.slice_queue); }
 
   // Most objects have no erasing record in any segment, which avoids a lookup. Others have
@@ -207,8 +211,8 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     const std::string& sort_key = newest_versions.sort_key;
     std::vector<Semaphore::Permit> permits;
     ChunkOverlay overlay(sort_key, object_versions, epoch_, runs, &context_.list_positions);
-    ChunkRead read(source_.reader, make_slicer(), object_versions, runs, fill_value, output,
-                   pattern);
+    ChunkRead read(source_.reader, make_coded_scope(sort_key), make_slicer(), object_versions, runs,
+                   fill_value, output, pattern);
     KeyVersions older_versions;
     for (size_t stage = 0; stage < 2 && !overlay.is_complete() && !read.has_lost_region();
          ++stage) {
@@ -248,8 +252,8 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     WindowedCursor cursor(source_.reader, slicer, source_.replica.segments,
                           {sort_key, sort_key, AccessPattern::kScan}, {0, epoch_},
                           {runs.front().offset, runs.back().get_end() - runs.front().offset});
-    ChunkRead read(source_.reader, make_slicer(), object_versions, runs, fill_value, output,
-                   pattern);
+    ChunkRead read(source_.reader, make_coded_scope(sort_key), make_slicer(), object_versions, runs,
+                   fill_value, output, pattern);
     if (omits_lost_bytes) read.omit_lost_bytes();
     KeyVersions versions;
     do {
@@ -288,7 +292,8 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     const size_t record_count = newest_versions.is_incomplete
                                     ? source_.reader.get_max_version_count()
                                     : newest_versions.entries.size();
-    if (record_count < kMinImageRecordCount) return 0;
+    // An image of coded records would need the other members' cells.
+    if (record_count < kMinImageRecordCount || source_.replica.state.slot) return 0;
     uint64_t max_size = std::min(kMaxImageBytes, kMaxImageBytesPerRecord * record_count);
     if (!count_chunk_read(newest_versions.sort_key)) {
       max_size = std::min(max_size, kMaxImageAmplification * count_bytes(runs));
@@ -406,6 +411,10 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     const auto puts = co_await find_puts(object, {&key_view, 1}, blocks);
     CO_RETURN_IF_ERROR(puts);
     const Entry put = puts->front().value_or(Entry());
+    if (put.is_coded()) {
+      co_return co_await read_put_range(make_sort_key(source_.id.group, object, key), put,
+                                        {0, put.get_decoded_bytes()});
+    }
     const Result<BufferList> payloads =
         co_await read_stored_payloads(source_.reader, {&put, 1}, AccessPattern::kLookup);
     CO_RETURN_IF_ERROR(payloads);
@@ -425,14 +434,44 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
                            "the value has {} bytes, but the range has {} bytes from offset {}",
                            put.get_decoded_bytes(), range.length, range.offset);
     }
-    const Buffer output = runtime_.get_buffer_pool().allocate(range.length);
-    const PayloadRange payload_range{&put, range.offset, range.get_end()};
-    const auto copy_range = [&](size_t, std::string_view bytes, const Buffer&) {
-      write_bytes(output.data(), bytes);
+    co_return co_await read_put_range(make_sort_key(source_.id.group, object, key), put, range);
+  }
+
+  Task<Result<RegionData>> read_put_range(std::string sort_key, const Entry& put, Run range) {
+    const Result<Buffer> bytes = co_await read_value_bytes(
+        source_.reader, make_coded_scope(sort_key), put, range, AccessPattern::kLookup);
+    CO_RETURN_IF_ERROR(bytes);
+    co_return RegionData{*bytes};
+  }
+
+  // Returns the decoded values of `puts`. `get_sort_key` is called with the index of each coded
+  // one.
+  Task<Result<BufferList>> read_puts(std::vector<Entry> puts,
+                                     absl::FunctionRef<std::string(size_t)> get_sort_key,
+                                     AccessPattern pattern) {
+    struct CodedPut {
+      size_t index = 0;
+      std::string sort_key;
+      Entry entry;
     };
-    CO_RETURN_IF_ERROR(co_await source_.reader.visit_payloads({&payload_range, 1},
-                                                              AccessPattern::kLookup, copy_range));
-    co_return RegionData{output};
+    std::vector<CodedPut> coded_puts;
+    for (size_t index = 0; index < puts.size(); ++index) {
+      if (puts[index].is_coded())
+        coded_puts.push_back({index, get_sort_key(index), std::exchange(puts[index], {})});
+    }
+    Result<BufferList> values = co_await read_whole_payloads(source_.reader, puts, pattern);
+    if (!values.is_ok() || coded_puts.empty()) co_return values;
+    std::vector<Task<Result<Buffer>>> reads;
+    reads.reserve(coded_puts.size());
+    for (const CodedPut& put : coded_puts) {
+      reads.push_back(read_value_bytes(source_.reader, make_coded_scope(put.sort_key), put.entry,
+                                       {0, put.entry.get_decoded_bytes()}, pattern));
+    }
+    for (size_t index = 0; const Result<Buffer>& value : co_await wait_for_all(std::move(reads))) {
+      CO_RETURN_IF_ERROR(value);
+      (*values)[coded_puts[index++].index] = *value;
+    }
+    co_return values;
   }
 
   Task<Result<std::vector<ValueResult>>> read_values(ObjectId object,
@@ -444,19 +483,21 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     std::vector<Entry> entries;
     entries.reserve(keys.size());
     for (const std::optional<Entry>& put : *puts) {
-      if (put && put->get_decoded_bytes() <= max_bytes) entries.push_back(*put);
+      entries.push_back(put && put->get_decoded_bytes() <= max_bytes ? *put : Entry());
     }
+    const auto get_sort_key = [&](size_t index) {
+      return make_sort_key(source_.id.group, object, keys[index]);
+    };
     Result<BufferList> payloads =
-        co_await read_whole_payloads(source_.reader, entries, AccessPattern::kLookup);
+        co_await read_puts(std::move(entries), get_sort_key, AccessPattern::kLookup);
     CO_RETURN_IF_ERROR(payloads);
     std::vector<ValueResult> values;
     values.reserve(keys.size());
-    auto payload = payloads->begin();
     for (const std::optional<Entry>& put : *puts) {
       if (!put) {
         values.emplace_back(std::optional<Buffer>());
       } else if (put->get_decoded_bytes() <= max_bytes) {
-        values.emplace_back(std::optional(std::move(*payload++)));
+        values.emplace_back(std::optional(std::move((*payloads)[values.size()])));
       } else {
         values.emplace_back(make_error(ErrorCode::kLimitExceeded,
                                        "the value has {} bytes; max_bytes is {}",
@@ -507,7 +548,9 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       if (entry->kind == RecordKind::kLostValue && !query.may_omit_lost_keys)
         co_return make_lost_key_error(versions);
       const size_t value_bytes = query.include_values ? entry->get_decoded_bytes() : 0;
-      const bool is_omitted = value_bytes > query.max_value_bytes;
+      const bool is_omitted =
+          value_bytes > query.max_value_bytes ||
+          (query.max_value_bytes < kMaxValueBytes && query.include_values && entry->is_coded());
       page_bytes += versions.get_key().size() + (is_omitted ? 0 : value_bytes);
       if (!page.entries.empty() &&
           (page.entries.size() >= query.limit || page_bytes > query.max_bytes)) {
@@ -521,8 +564,11 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       blocks.insert(blocks.end(), versions.blocks.begin(), versions.blocks.end());
     }
 
+    const auto get_sort_key = [&](size_t index) {
+      return make_sort_key(group, query.object, page.entries[index].key);
+    };
     const Result<BufferList> values =
-        co_await read_whole_payloads(source_.reader, puts, AccessPattern::kLookup);
+        co_await read_puts(std::move(puts), get_sort_key, AccessPattern::kLookup);
     CO_RETURN_IF_ERROR(values);
     for (size_t index = 0; index < values->size(); ++index) {
       page.entries[index].value = (*values)[index].view();
@@ -545,8 +591,9 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     if (!puts.empty() && puts.back().get_decoded_bytes() > kScanReadBytes) {
       permit.emplace(co_await context_.large_summaries.acquire_permit());
     }
+    const auto get_sort_key = [&](size_t index) { return values[index].sort_key; };
     const Result<BufferList> payloads =
-        co_await read_whole_payloads(source_.reader, puts, AccessPattern::kScan);
+        co_await read_puts(std::move(puts), get_sort_key, AccessPattern::kScan);
     CO_RETURN_IF_ERROR(payloads);
     for (size_t index = 0; index < values.size(); ++index) {
       add_to_summary(values[index].sort_key, (*payloads)[index].view(), summary);
@@ -585,7 +632,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
         values.push_back({versions.sort_key, {*entry}, versions.blocks});
         value_bytes += get_read_cost(*entry) + entry->get_decoded_bytes() - entry->payload_bytes;
       }
-      CO_RETURN_IF_ERROR(co_await add_chunk_to_summary(source_.reader, slicer,
+      CO_RETURN_IF_ERROR(co_await add_chunk_to_summary(source_.reader, source_.peers, slicer,
                                                        context_.large_summaries, cursor, versions,
                                                        object_versions, epoch_, summary));
       if (value_bytes < kScanReadBytes) continue;

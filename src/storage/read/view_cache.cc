@@ -8,8 +8,9 @@ constexpr uint64_t kBytesPerSegment = 40;  // Its reference, and its entries in 
 
 }  // namespace
 
-std::shared_ptr<View> ViewCache::open_view(ReplicaId replica, EpochNumber epoch) {
-  if (const auto cached = views_.find({replica, epoch}); cached != views_.end()) {
+std::shared_ptr<View> ViewCache::open_view(ReplicaId replica, EpochNumber epoch,
+                                           const FetchPolicy& policy) {
+  if (const auto cached = views_.find({replica, epoch, policy}); cached != views_.end()) {
     return cached->second.view;
   }
   context_.count_event("storage_created_views_total");
@@ -21,15 +22,16 @@ std::shared_ptr<View> ViewCache::open_view(ReplicaId replica, EpochNumber epoch)
     eviction_key_ = victim->first;
     erase_view(victim);
   }
-  std::shared_ptr<View> view = make_view(view_context_, {table_, reader_, replica}, epoch);
-  views_[{replica, epoch}] = {view, view_bytes};
+  std::shared_ptr<View> view =
+      make_view(view_context_, {table_, reader_, replica, {&loader_, policy}}, epoch);
+  views_[{replica, epoch, policy}] = {view, view_bytes};
   memory_bytes_ += view_bytes;
   return view;
 }
 
 void ViewCache::erase_replica(ReplicaId replica) {
-  for (auto position = views_.lower_bound({replica, 0});
-       position != views_.end() && position->first.first == replica;) {
+  for (auto position = views_.lower_bound({replica, 0, {}});
+       position != views_.end() && std::get<ReplicaId>(position->first) == replica;) {
     position = erase_view(position);
   }
 }

@@ -10,13 +10,14 @@ namespace epochstore::storage {
 class ViewCache {
  public:
   ViewCache(StoreContext& context, ReplicaTable& table, SegmentReader& reader,
-            SegmentLocator& locator)
+            SegmentLocator& locator, FragmentLoader& loader)
       : context_(context),
         table_(table),
         reader_(reader),
+        loader_(loader),
         view_context_{context.runtime, locator} {}
 
-  std::shared_ptr<View> open_view(ReplicaId replica, EpochNumber epoch);
+  std::shared_ptr<View> open_view(ReplicaId replica, EpochNumber epoch, const FetchPolicy& policy);
   // Call before each change to the replica, so that no cached view keeps a removed segment alive.
   void erase_replica(ReplicaId replica);
 
@@ -25,13 +26,14 @@ class ViewCache {
     std::shared_ptr<View> view;
     uint64_t memory_bytes = 0;
   };
-  using ViewMap = std::map<std::pair<ReplicaId, EpochNumber>, CachedView>;
+  using ViewMap = std::map<std::tuple<ReplicaId, EpochNumber, FetchPolicy>, CachedView>;
 
   ViewMap::iterator erase_view(ViewMap::iterator position);
 
   StoreContext& context_;
   ReplicaTable& table_;
   SegmentReader& reader_;
+  FragmentLoader& loader_;
   ViewContext view_context_;
   ViewMap views_;
   uint64_t memory_bytes_ = 0;

@@ -66,6 +66,7 @@ class SalvageExport final : public Export {
          !is_finished_ && part_.get_size() < max_bytes && runtime_.get_time() < deadline;
          ++step_count) {
       CO_RETURN_IF_ERROR(co_await source_.watch_for_damage(run_step()));
+      CO_RETURN_IF_ERROR(peer_status_);
       if (step_count % kStepsPerYield == 0) co_await runtime_.sleep_for({});
     }
     co_return part_.take_part();
@@ -74,6 +75,17 @@ class SalvageExport final : public Export {
  private:
   KeyRange make_key_range(const std::string& prefix) const {
     return {prefix, prefix, AccessPattern::kLookup, &gap_finder_.get_skipped_blocks()};
+  }
+
+  CodedScope make_coded_scope(EpochRange epochs) const {
+    return {source_.peers, versions_.sort_key, epochs.last, /*replaces_damaged_fragment=*/true};
+  }
+
+  // Returns whether a read has succeeded. Data is not unreadable because a member is silent, so
+  // that ends the export.
+  bool check_read(const Status& status) {
+    if (status.code() == ErrorCode::kUnavailable) peer_status_ = status;
+    return status.is_ok();
   }
 
   // The epochs after the previous requested epoch, through `epochs_[index]`.
@@ -257,7 +269,7 @@ class SalvageExport final : public Export {
         (order.epoch <= find_last_unknown_epoch(epochs) && is_incomplete_epoch(order.epoch))) {
       co_return;
     }
-    if (entry->get_decoded_bytes() <= kSalvageWindowBytes) {
+    if (entry->get_decoded_bytes() <= kSalvageWindowBytes && !entry->is_coded()) {
       const Result<BufferList> payloads = co_await source_.watch_for_damage(
           read_whole_payloads(source_.reader, {entry, 1}, AccessPattern::kLookup));
       if (payloads.is_ok()) {
@@ -280,16 +292,17 @@ class SalvageExport final : public Export {
   Task<> add_value_parts(PayloadRange range, EpochRange epochs) {
     const uint32_t size = range.end - range.begin;
     const std::string region = encode_region({{range.begin, size}});
-    const auto add_data = [&](size_t /*index*/, std::string_view data, const Buffer& /*source*/) {
-      add_record({.kind = RecordKind::kWrite,
-                  .order = range.entry->order,
-                  .region = region,
-                  .payload = data},
-                 epochs, SalvageTag::kValuePart);
-    };
-    const Status status = co_await source_.watch_for_damage(
-        source_.reader.visit_payloads({&range, 1}, AccessPattern::kScan, add_data));
-    if (status.is_ok() || size <= kPieceBytes) co_return;
+    const Result<Buffer> data = co_await source_.watch_for_damage(
+        read_value_bytes(source_.reader, make_coded_scope(epochs), *range.entry,
+                         {range.begin, size}, AccessPattern::kScan));
+    if (check_read(data.status())) {
+      co_return add_record({.kind = RecordKind::kWrite,
+                            .order = range.entry->order,
+                            .region = region,
+                            .payload = data->view()},
+                           epochs, SalvageTag::kValuePart);
+    }
+    if (size <= kPieceBytes || !peer_status_.is_ok()) co_return;
     const auto middle = static_cast<uint32_t>(range.begin + round_up(size / 2, kPieceBytes));
     co_await add_value_parts({range.entry, range.begin, middle}, epochs);
     co_await add_value_parts({range.entry, middle, range.end}, epochs);
@@ -321,9 +334,9 @@ class SalvageExport final : public Export {
   Task<bool> add_write(std::span<const VisiblePart> parts, EpochRange epochs) {
     const RunList runs = unite_part_runs(parts);
     const Buffer data = Buffer::allocate(count_bytes(runs));
-    const Status status = co_await source_.watch_for_damage(
-        read_parts(source_.reader, parts, runs, data.data(), AccessPattern::kScan));
-    if (!status.is_ok()) co_return false;
+    const Status status = co_await source_.watch_for_damage(read_parts(
+        source_.reader, make_coded_scope(epochs), parts, runs, data.data(), AccessPattern::kScan));
+    if (!check_read(status)) co_return false;
     std::optional<ElementLayout> layout;
     for (const VisiblePart& part : parts) {
       if (!layout && !part.entry->block_table.empty()) layout = choose_layout(*part.entry, runs);
@@ -341,7 +354,7 @@ class SalvageExport final : public Export {
                     EpochRange epochs) {
     VisiblePart united = part;
     united.runs = unite_part_runs(pieces);
-    if (co_await add_write({&united, 1}, epochs)) co_return;
+    if (co_await add_write({&united, 1}, epochs) || !peer_status_.is_ok()) co_return;
     if (pieces.size() == 1) {
       co_return add_unreadable_runs(united.runs, get_unreadable_epoch(part, epochs), epochs);
     }
@@ -350,7 +363,7 @@ class SalvageExport final : public Export {
   }
 
   Task<> add_writes(std::span<const VisiblePart> parts, EpochRange epochs) {
-    if (co_await add_write(parts, epochs)) co_return;
+    if (co_await add_write(parts, epochs) || !peer_status_.is_ok()) co_return;
     if (parts.size() == 1) {
       const std::vector<VisiblePart> pieces = split_into_pieces(parts.front());
       co_return co_await add_pieces(parts.front(), pieces, epochs);
@@ -392,7 +405,8 @@ class SalvageExport final : public Export {
       const Entry& entry = *part->entry;
       if (part->runs.empty() || !is_chunk_update(entry) || !is_sent_update(entry, epochs)) continue;
       const EpochNumber epoch = get_tentative_epoch(*part, epochs);
-      if (entry.kind == RecordKind::kWrite && !entry.segment->is_index_copy()) {
+      if (entry.kind == RecordKind::kWrite &&
+          (!entry.segment->is_index_copy() || entry.is_coded())) {
         writes[epoch].push_back(*part);
         continue;
       }
@@ -432,6 +446,7 @@ class SalvageExport final : public Export {
   GapFinder gap_finder_;
   TransferPartBuilder part_;
   bool is_finished_ = false;
+  Status peer_status_;
   WorkSlicer slicer_{runtime_};
   std::vector<Gap> gaps_;
   std::vector<Gap> incomplete_ranges_;  // `gaps_` with their source epochs, by interval.

@@ -25,7 +25,7 @@ size_t ChunkImage::get_memory_bytes(size_t data_bytes) {
 }
 
 uint32_t ChunkImage::compute_checksum(size_t piece_index) const {
-  return compute_piece_checksum(
+  return compute_block_checksum(
       data_.view().substr(piece_index * kImagePieceBytes, kImagePieceBytes));
 }
 

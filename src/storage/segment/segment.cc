@@ -97,6 +97,14 @@ void Segment::set_size(uint64_t size) {
   context_.space.record_resize(std::exchange(size_, size), size);
 }
 
+uint64_t estimate_group_peer_bytes(const SegmentList& segments) {
+  uint64_t byte_count = 0;
+  for (const auto& segment : segments) {
+    byte_count += segment->info.peer_bytes() / std::max<uint32_t>(segment->info.group_count(), 1);
+  }
+  return byte_count;
+}
+
 uint64_t estimate_group_bytes(const SegmentList& segments) {
   uint64_t byte_count = 0;
   for (const auto& segment : segments) {

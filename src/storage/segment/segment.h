@@ -93,5 +93,7 @@ using SegmentList = std::vector<std::shared_ptr<Segment>>;
 
 // One group's share of `segments`.
 uint64_t estimate_group_bytes(const SegmentList& segments);
+// The same for their count_peer_bytes().
+uint64_t estimate_group_peer_bytes(const SegmentList& segments);
 
 }  // namespace epochstore::storage

@@ -16,7 +16,8 @@ enum class CacheKind : uint8_t {
   kIndexBlock,
   kPayloadPage,
   kPayloadExtent,
-  kChunkImage
+  kChunkImage,
+  kFragment  // Another member's.
 };
 
 inline bool is_payload(CacheKind kind) {
@@ -24,6 +25,7 @@ inline bool is_payload(CacheKind kind) {
 }
 
 // A range of a segment's file. For an image, `offset` is the hash of its identity and `size` is 0.
+// For a fragment, both are the hash.
 struct CacheKey {
   uint64_t segment_id = 0;
   CacheKind kind = CacheKind::kDirectory;

@@ -20,6 +20,8 @@ class SegmentFile {
   uint64_t get_size() const { return size_; }
   // The size at which the segment is full.
   uint64_t get_target_bytes() const;
+  // The first error fails the file.
+  void record_result(const Status& status);
   bool has_failed() const { return !status_.is_ok(); }
   const std::shared_ptr<Segment>& get_segment() const { return segment_; }
 
@@ -47,7 +49,6 @@ class SegmentFile {
   uint64_t choose_allocation_limit() const;
   Task<> allocate_through(uint64_t end_offset);
   Task<> run_writes();
-  void record_result(const Status& status);
 
   StoreContext& context_;
   std::shared_ptr<Segment> segment_;

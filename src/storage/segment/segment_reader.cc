@@ -38,7 +38,7 @@ bool has_valid_checksums(const PayloadRange& range, std::string_view pieces) {
   ByteReader reader(pieces);
   for (size_t index = range.get_first_piece(); index < range.get_end_piece(); ++index) {
     const std::string_view piece = reader.read_bytes(blocks.get_stored_block_bytes(index));
-    if (checksums.read_fixed<uint32_t>() != compute_piece_checksum(piece)) return false;
+    if (checksums.read_fixed<uint32_t>() != compute_block_checksum(piece)) return false;
   }
   return true;
 }
@@ -166,8 +166,17 @@ Task<Result<Buffer>> SegmentReader::load_block(const Segment& segment,
 
 const Buffer* SegmentReader::find_cached_block(const Segment& segment,
                                                const IndexDirectory::Block& block) {
-  const CacheValue* const value = cache_.find_value(get_block_key(segment, block));
+  return find_cached_bytes(get_block_key(segment, block));
+}
+
+const Buffer* SegmentReader::find_cached_bytes(const CacheKey& key) {
+  const CacheValue* const value = cache_.find_value(key);
   return value != nullptr ? &value->bytes : nullptr;
+}
+
+void SegmentReader::cache_copy(const CacheKey& key, std::string_view bytes) {
+  if (!can_load(bytes.size()) || has_value(key)) return;
+  cache_.insert_value(key, {.bytes = Buffer::copy_from(bytes)}, bytes.size());
 }
 
 void SegmentReader::prefetch_index(std::shared_ptr<const Segment> segment) {
@@ -228,7 +237,7 @@ Status SegmentReader::visit_range(const PayloadRange& range, size_t range_index,
     visit(range_index, pieces, source);
   } else {
     const size_t end =
-        std::min<size_t>(round_up(range.end, kPieceBytes), entry.get_decoded_bytes());
+        std::min<size_t>(round_up(range.end, kPieceBytes), entry.get_decoded_payload_bytes());
     const Buffer data = context_.runtime.get_buffer_pool().allocate(offset + end - range.begin);
     if (!decode_blocks(entry.get_blocks(), range.get_first_piece(), range.get_end_piece(), pieces,
                        data.data())) {
@@ -321,9 +330,11 @@ Task<Result<BufferList>> read_payloads(SegmentReader& reader, std::span<const En
   ranges.reserve(entries.size());
   size_t small_bytes = 0;
   for (const Entry& entry : entries) {
-    ranges.push_back(
-        {.entry = &entry, .end = entry.get_decoded_bytes(), .should_decode = should_decode});
-    const size_t size = should_decode ? entry.get_decoded_bytes() : entry.payload_bytes;
+    EPOCHSTORE_CHECK(!should_decode || !entry.is_coded());  // A fragment is not the record's data.
+    ranges.push_back({.entry = &entry,
+                      .end = entry.get_decoded_payload_bytes(),
+                      .should_decode = should_decode});
+    const size_t size = should_decode ? entry.get_decoded_payload_bytes() : entry.payload_bytes;
     if (size <= kMaxSmallExtentBytes || size == entry.inline_payload.size()) small_bytes += size;
   }
   // Small payloads are copied, so that they do not keep far larger reads in memory.

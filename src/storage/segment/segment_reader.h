@@ -37,6 +37,10 @@ class SegmentReader {
   Task<Status> visit_payloads(std::span<const PayloadRange> ranges, AccessPattern pattern,
                               PayloadVisitor visit);
 
+  // Like find_cached_block(), for the bytes of any key.
+  const Buffer* find_cached_bytes(const CacheKey& key);
+  // Has no effect if `bytes` would displace much of the cache.
+  void cache_copy(const CacheKey& key, std::string_view bytes);
   // Whether the value is cached or is being loaded.
   bool has_value(const CacheKey& key) { return cache_.find_value(key) || waiters_.contains(key); }
   // Unless has_value() holds, starts `loader`, which owns all that it uses, and caches its result.
@@ -96,7 +100,8 @@ class SegmentReader {
   TaskScope tasks_;
 };
 
-// The first decodes compressed payloads; the second keeps them for Entry::make_record().
+// The first decodes compressed payloads, and takes no coded entry. The second keeps them for
+// Entry::make_record().
 Task<Result<BufferList>> read_whole_payloads(SegmentReader& reader, std::span<const Entry> entries,
                                              AccessPattern pattern);
 Task<Result<BufferList>> read_stored_payloads(SegmentReader& reader, std::span<const Entry> entries,
@@ -106,7 +111,8 @@ Task<Result<BufferList>> read_stored_payloads(SegmentReader& reader, std::span<c
 // that an entry takes during the step.
 inline constexpr size_t kScanReadBytes = size_t{8} << 20;
 inline size_t get_read_cost(const Entry& entry) {
-  return entry.payload_bytes + entry.region.size() + 2 * entry.block_table.size() + 256;
+  return entry.payload_bytes + entry.region.size() + entry.descriptor.size() +
+         2 * entry.block_table.size() + 256;
 }
 
 }  // namespace epochstore::storage

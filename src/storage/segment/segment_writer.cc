@@ -111,7 +111,9 @@ void SegmentWriter::add_record(std::string_view sort_key, const Record& record, 
   if (form == RecordForm::kContinuation) return file_.append_bytes(record.payload);
   if (form == RecordForm::kHeader) {
     const PayloadHeader header = decode_payload_header(record.payload);
-    return index_.add_record(sort_key, record, file_.get_size(), &header);
+    Record described = record;
+    described.checksums = header.checksums;
+    return index_.add_record(sort_key, described, file_.get_size(), header.payload_bytes);
   }
   index_.add_record(sort_key, record, file_.get_size());
   if (!is_inline_size(record.payload.size())) file_.append_bytes(record.payload);

@@ -24,6 +24,7 @@ class SegmentWriter {
   void add_record(std::string_view sort_key, const Record& record,
                   RecordForm form = RecordForm::kWhole);
   bool is_full() const;
+  void record_result(const Status& status) { file_.record_result(status); }
   bool has_failed() const { return file_.has_failed(); }
   const std::shared_ptr<Segment>& get_segment() const { return file_.get_segment(); }
 

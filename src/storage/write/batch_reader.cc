@@ -155,9 +155,10 @@ class SectionReader {
         const std::string_view sort_key = list->sort_keys[index];
         if (entry.order.sequence < previous_sequence) co_return report_mismatch();
         previous_sequence = entry.order.sequence;
-        builder.add_record({entry.kind, get_sort_key_object(sort_key),
-                            sort_key.substr(kObjectPrefixBytes), entry.order, entry.region,
-                            (*payloads)[index].view(), entry.block_table});
+        Record record = entry.make_record((*payloads)[index].view());
+        record.object = get_sort_key_object(sort_key);
+        record.key = sort_key.substr(kObjectPrefixBytes);
+        builder.add_record(record);
       }
       if (builder.get_size() > std::min<size_t>(stored->size, kMaxBatchBytes / 2)) {
         co_return report_mismatch();

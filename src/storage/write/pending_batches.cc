@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "common/lookup.h"
 #include "protocol/space_remedy.h"
 
 namespace epochstore::storage {
@@ -21,6 +22,15 @@ constexpr size_t kMaxPackBytes = size_t{1} << 20;
 constexpr size_t kMaxPackRecordCount = 8192;
 
 void remove_pending_group(Segment& segment) { segment.remove_pending_group(); }
+
+uint64_t count_batch_peer_bytes(const BatchView& batch) {
+  uint64_t byte_count = 0;
+  for (RecordReader reader(batch); batch.is_coded() && reader.read_next();) {
+    byte_count +=
+        count_peer_bytes(reader.get_record().descriptor, reader.get_record().payload.size());
+  }
+  return byte_count;
+}
 
 }  // namespace
 
@@ -56,6 +66,11 @@ uint64_t PendingBatches::count_appended_bytes(ReplicaId replica, EpochNumber epo
   return group != nullptr ? group->appended_bytes : 0;
 }
 
+uint64_t PendingBatches::count_appended_peer_bytes(ReplicaId replica, EpochNumber epoch) const {
+  const Group* const group = find_group(replica, epoch);
+  return group != nullptr ? group->peer_bytes : 0;
+}
+
 uint64_t PendingBatches::count_data_bytes(ReplicaId replica, EpochNumber epoch) const {
   const Group* const group = find_group(replica, epoch);
   return group != nullptr ? group->data_bytes : 0;
@@ -83,10 +98,13 @@ Status PendingBatches::append_batch(const Batch& batch) {
                       context_.space.get_capacity_bytes(), kNoSpaceRemedy);
   }
 
+  if (batch.is_coded()) RETURN_IF_ERROR(table_.assign_slot(replica, batch.slot));
   context_.last_append_time = context_.runtime.get_time();
   if (group == nullptr) group = &get_or_add_group(replica, header.epoch);
   group->appended_bytes += batch.bytes.size();
-  if (has_user_data(batch)) group->data_bytes += batch.bytes.size();
+  const uint64_t peer_bytes = count_batch_peer_bytes(batch);
+  group->peer_bytes += peer_bytes;
+  if (has_user_data(batch)) group->data_bytes += batch.bytes.size() + peer_bytes;
   const NumberedBatch numbered_batch{batch.get_view(), group->keys.insert_key(header.key)};
   if (!BatchWindow::is_small_batch(batch)) {
     const EpochKey key{header.container, header.epoch};
@@ -252,6 +270,8 @@ void PendingBatches::close_segment(const EpochKey& key, Epoch& epoch) {
 Task<> PendingBatches::finish_segment(EpochKey key, std::unique_ptr<SegmentWriter> writer) {
   // Any other segment usually ends at a seal, so it is pending only briefly.
   const bool should_list = writer->is_full();
+  // A restart ignores the batches whose slot is not the one that the manifest has for the replica.
+  writer->record_result(co_await table_.persist_slots(key.first));
   // Reads go first unless a flush waits. Buffered writes do even then, or the disk would idle while
   // the index is encoded. Nothing does while the indexes of several segments are in memory.
   const Status status = co_await writer->finish([this, should_list] {
@@ -391,6 +411,22 @@ std::vector<BatchSource> PendingBatches::list_sources(ReplicaId replica, EpochNu
     }
   }
   return sources;
+}
+
+SegmentList PendingBatches::list_durable_segments(ReplicaId replica, EpochNumber epoch) const {
+  SegmentList segments = list_segments(list_sources(replica, epoch));
+  if (const auto* const parts = find_or_null(damaged_parts_, std::pair(replica, epoch))) {
+    for (const auto& [id, part] : *parts) {
+      if (part.segment->is_durable()) segments.push_back(part.segment);
+    }
+  }
+  return segments;
+}
+
+Task<Status> PendingBatches::flush_replica(ReplicaId replica, EpochNumber epoch) {
+  if (get_durable_digest(replica, epoch).batch_count == count_batches(replica, epoch))
+    co_return Status();
+  co_return co_await flush_epoch(replica.container, epoch);
 }
 
 std::map<std::string, std::vector<CatalogUpdate>> PendingBatches::get_catalog_updates(

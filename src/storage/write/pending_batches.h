@@ -35,6 +35,7 @@ class PendingBatches {
   bool has_batch(const BatchHeader& header) const;
   size_t count_batches(ReplicaId replica, EpochNumber epoch) const;
   uint64_t count_appended_bytes(ReplicaId replica, EpochNumber epoch) const;
+  uint64_t count_appended_peer_bytes(ReplicaId replica, EpochNumber epoch) const;
   uint64_t count_data_bytes(ReplicaId replica, EpochNumber epoch) const;
   BatchRangePage list_batches(ReplicaId replica, EpochNumber epoch, uint64_t cursor,
                               size_t max_count) const;
@@ -44,6 +45,11 @@ class PendingBatches {
 
   // Of the durable batches.
   std::vector<BatchSource> list_sources(ReplicaId replica, EpochNumber epoch) const;
+  // Those of list_sources(), and the damaged ones.
+  SegmentList list_durable_segments(ReplicaId replica, EpochNumber epoch) const;
+  // Flushes the epoch if the replica has batches of it that are not durable. A complete replica
+  // must not end the open segment of the others.
+  Task<Status> flush_replica(ReplicaId replica, EpochNumber epoch);
   // Returns the segments of the replica's durable batches if those match `expected`.
   std::optional<SegmentList> find_matching_segments(ReplicaId replica, EpochNumber epoch,
                                                     const Digest& expected) const;
@@ -75,6 +81,7 @@ class PendingBatches {
     BatchWindow window;
     std::map<uint64_t, Part> parts;  // By segment id.
     uint64_t appended_bytes = 0;     // By this process.
+    uint64_t peer_bytes = 0;         // The count_peer_bytes() of those batches.
     uint64_t data_bytes = 0;         // See WriteStore::count_pending_data_bytes.
     bool has_duplicates = false;     // A restart found a batch in two segments.
   };

@@ -1,6 +1,7 @@
 #include "storage/write/segment_batch_export.h"
 
 #include "common/error.h"
+#include "storage/coding/batch_converter.h"
 #include "storage/write/batch_range_set.h"
 
 namespace epochstore::storage {
@@ -12,12 +13,13 @@ constexpr size_t kMaxSegmentsPerPart = 16;
 class SegmentBatchExport final : public BatchExport {
  public:
   SegmentBatchExport(StoreContext& context, SegmentReader& reader, PendingBatches& pending,
-                     InstalledBatches& installed, ContainerId container)
+                     InstalledBatches& installed, ContainerId container, const PeerAccess& peers)
       : context_(context),
         reader_(reader),
         pending_(pending),
         installed_(installed),
-        container_(container) {}
+        container_(container),
+        peers_(peers) {}
 
   void select_batches(const BatchSelection& selection,
                       std::span<const BatchRange> excluded_ranges) override {
@@ -27,29 +29,14 @@ class SegmentBatchExport final : public BatchExport {
     for (const BatchRange& range : excluded_ranges) filter.excluded_keys.insert_range(range);
   }
 
-  bool is_finished() const override { return has_started_ && unread_segments_.empty(); }
+  bool is_finished() const override {
+    return has_started_ && unread_segments_.empty() && unsent_batches_.empty();
+  }
 
   Task<Result<BufferList>> read_part(size_t max_bytes) override {
     if (!std::exchange(has_started_, true)) CO_RETURN_IF_ERROR(co_await collect_segments());
-    BufferList encodings;
-    for (size_t memory_bytes = 0, segment_count = 0;
-         !is_finished() && memory_bytes < max_bytes && segment_count < kMaxSegmentsPerPart;
-         ++segment_count) {
-      UnreadSegment& unread = unread_segments_.begin()->second;
-      CO_RETURN_IF_ERROR(co_await load_sections(unread));
-      std::vector<Task<Result<std::vector<Batch>>>> reads;
-      while (!unread.sections.empty() && memory_bytes < max_bytes) {
-        const auto [group, section] = *unread.sections.begin();
-        reads.push_back(read_batches({unread.segment, section}, group,
-                                     take_batch_indexes(unread, max_bytes, memory_bytes)));
-      }
-      for (const auto& batches : co_await wait_for_all(std::move(reads))) {
-        CO_RETURN_IF_ERROR(batches);
-        for (const Batch& batch : *batches) encodings.push_back(batch.bytes);
-      }
-      if (unread.sections.empty()) unread_segments_.erase(unread_segments_.begin());
-    }
-    co_return encodings;
+    if (unsent_batches_.empty()) CO_RETURN_IF_ERROR(co_await read_next_batches(max_bytes));
+    co_return co_await take_encodings(max_bytes);
   }
 
  private:
@@ -62,16 +49,60 @@ class SegmentBatchExport final : public BatchExport {
     std::map<GroupId, std::shared_ptr<const BatchSection>> sections;  // Null until it is loaded.
     size_t next_batch_index = 0;                                      // In the first section.
   };
+  struct UnsentBatch {
+    std::shared_ptr<Segment> segment;
+    Batch batch;
+  };
+
+  Task<Status> read_next_batches(size_t max_bytes) {
+    for (size_t memory_bytes = 0, segment_count = 0;
+         !unread_segments_.empty() && memory_bytes < max_bytes &&
+         segment_count < kMaxSegmentsPerPart;
+         ++segment_count) {
+      UnreadSegment& unread = unread_segments_.begin()->second;
+      CO_RETURN_IF_ERROR(co_await load_sections(unread));
+      std::vector<Task<Result<std::vector<Batch>>>> reads;
+      while (!unread.sections.empty() && memory_bytes < max_bytes) {
+        const auto [group, section] = *unread.sections.begin();
+        reads.push_back(read_batches({unread.segment, section}, group,
+                                     take_batch_indexes(unread, max_bytes, memory_bytes)));
+      }
+      for (auto& batches : co_await wait_for_all(std::move(reads))) {
+        CO_RETURN_IF_ERROR(batches);
+        for (Batch& batch : *batches) unsent_batches_.push_back({unread.segment, std::move(batch)});
+      }
+      if (unread.sections.empty()) unread_segments_.erase(unread_segments_.begin());
+    }
+    co_return Status();
+  }
+
+  // The target's fragments can be far larger than the source's, so some batches can remain.
+  Task<Result<BufferList>> take_encodings(size_t max_bytes) {
+    std::vector<Task<Result<Buffer>>> conversions;
+    for (size_t byte_count = 0;
+         conversions.size() < unsent_batches_.size() && byte_count < max_bytes;) {
+      const auto& [segment, batch] = unsent_batches_[conversions.size()];
+      const uint32_t slot =
+          filters_.at({batch.header.epoch, batch.header.group}).selection.slot.value_or(batch.slot);
+      byte_count += estimate_converted_bytes(batch, slot);
+      // The target lacks these batches.
+      const PeerAccess peers{peers_.loader, {peers_.policy.traffic_class, /*avoided_slot=*/slot}};
+      conversions.push_back(convert_batch(peers, *segment, batch, slot));
+    }
+    BufferList encodings;
+    for (const Result<Buffer>& encoding : co_await wait_for_all(std::move(conversions))) {
+      CO_RETURN_IF_ERROR(encoding);
+      encodings.push_back(*encoding);
+      unsent_batches_.pop_front();
+    }
+    co_return encodings;
+  }
 
   Task<Status> collect_segments() {
     for (const auto& [key, filter] : filters_) {
       const auto [epoch, group] = key;
       const ReplicaId replica{container_, group};
-      // A target is a source too, and must not end its open segment for its complete groups.
-      if (pending_.get_durable_digest(replica, epoch).batch_count !=
-          pending_.count_batches(replica, epoch)) {
-        CO_RETURN_IF_ERROR(co_await pending_.flush_epoch(container_, epoch));
-      }
+      CO_RETURN_IF_ERROR(co_await pending_.flush_replica(replica, epoch));
       std::vector<BatchSource> sources = pending_.list_sources(replica, epoch);
       if (sources.empty()) sources = installed_.list_sources(replica, epoch);
       for (BatchSource& source : sources) {
@@ -144,17 +175,20 @@ class SegmentBatchExport final : public BatchExport {
   PendingBatches& pending_;
   InstalledBatches& installed_;
   const ContainerId container_;
+  const PeerAccess peers_;
   std::map<std::pair<EpochNumber, GroupId>, Filter> filters_;
   bool has_started_ = false;
   std::map<std::pair<EpochNumber, uint64_t /*segment id*/>, UnreadSegment> unread_segments_;
+  std::deque<UnsentBatch> unsent_batches_;
 };
 
 }  // namespace
 
 std::unique_ptr<BatchExport> make_batch_export(StoreContext& context, SegmentReader& reader,
                                                PendingBatches& pending, InstalledBatches& installed,
-                                               ContainerId container) {
-  return std::make_unique<SegmentBatchExport>(context, reader, pending, installed, container);
+                                               ContainerId container, PeerAccess peers) {
+  return std::make_unique<SegmentBatchExport>(context, reader, pending, installed, container,
+                                              peers);
 }
 
 }  // namespace epochstore::storage

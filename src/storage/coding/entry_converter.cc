@@ -1,0 +1,136 @@
+#include "storage/coding/entry_converter.h"
+
+#include "storage/coding/expansion.h"
+#include "storage/read/chunk_overlay.h"
+#include "storage/read/key_lookup.h"
+#include "storage/read/visibility.h"
+
+namespace epochstore::storage {
+namespace {
+
+void add_checksums(Entry& entry, BufferList& buffers) {
+  const std::string checksums = compute_block_checksums(entry.block_table, entry.inline_payload);
+  entry.checksums = buffers.emplace_back(Buffer::copy_from(checksums)).view();
+}
+
+}  // namespace
+
+uint32_t EntryConverter::get_target_index(std::string_view sort_key,
+                                          const Descriptor& descriptor) const {
+  return make_slot_rotation(sort_key, descriptor).get_fragment_index(target_slot_);
+}
+
+uint32_t EntryConverter::get_converted_bytes(std::string_view sort_key, const Entry& entry) const {
+  const std::optional<Descriptor> descriptor =
+      entry.is_coded() ? Descriptor::decode(entry.descriptor) : std::nullopt;
+  return descriptor ? descriptor->fragments[get_target_index(sort_key, *descriptor)].stored_bytes
+                    : 0;
+}
+
+Task<Status> EntryConverter::convert_entries(EntryList& list, AccessPattern pattern) {
+  std::vector<size_t> indexes;
+  std::vector<Entry> coded_entries;
+  for (size_t index = 0; index < list.entries.size(); ++index) {
+    if (!list.entries[index].is_coded()) continue;
+    indexes.push_back(index);
+    coded_entries.push_back(list.entries[index]);
+  }
+  const Result<BufferList> payloads =
+      co_await read_stored_payloads(source_.reader, coded_entries, pattern);
+  CO_RETURN_IF_ERROR(payloads);
+  std::vector<Task<Result<bool>>> conversions;
+  conversions.reserve(indexes.size());
+  for (const size_t index : indexes) {
+    conversions.push_back(convert_entry(list, index, (*payloads)[conversions.size()], pattern));
+  }
+  std::vector<bool> is_kept(list.entries.size(), true);
+  for (size_t position = 0;
+       const Result<bool>& result : co_await wait_for_all(std::move(conversions))) {
+    CO_RETURN_IF_ERROR(result);
+    is_kept[indexes[position++]] = *result;
+  }
+  EntryList kept{.buffers = std::move(list.buffers)};
+  for (size_t index = 0; index < is_kept.size(); ++index) {
+    if (!is_kept[index]) continue;
+    kept.entries.push_back(list.entries[index]);
+    kept.sort_keys.push_back(std::move(list.sort_keys[index]));
+  }
+  list = std::move(kept);
+  co_return Status();
+}
+
+Task<Result<bool>> EntryConverter::convert_entry(EntryList& list, size_t index, Buffer payload,
+                                                 AccessPattern pattern) {
+  Entry& entry = list.entries[index];
+  const Result<Descriptor> descriptor = decode_descriptor(entry);
+  CO_RETURN_IF_ERROR(descriptor);
+  const uint32_t target_index = get_target_index(list.sort_keys[index], *descriptor);
+  const Result<Buffer> fragment = co_await convert_fragment(
+      source_.peers, list.sort_keys[index], entry, *descriptor, payload, target_index);
+  if (fragment.status().code() == ErrorCode::kCorruption) co_return fragment.status();
+  if (!fragment.is_ok()) co_return co_await keep_live_bytes(list, index, pattern);
+  entry = make_fragment_entry(entry, *descriptor, target_index,
+                              list.buffers.emplace_back(*fragment).view());
+  add_checksums(entry, list.buffers);
+  co_return true;
+}
+
+Task<Result<bool>> EntryConverter::keep_live_bytes(EntryList& list, size_t index,
+                                                   AccessPattern pattern) {
+  Entry& entry = list.entries[index];
+  const EpochNumber view = find_view_(entry.order.epoch);
+  const Result<RunList> runs = co_await find_visible_runs(list.sort_keys[index], entry, view);
+  CO_RETURN_IF_ERROR(runs);
+  runtime_.get_metrics().increment(runs->empty() ? "storage_omitted_coded_records_total"
+                                                 : "storage_expanded_transfer_records_total");
+  if (runs->empty()) co_return false;
+  const Result<Entry> expanded =
+      co_await expand_entry(source_.reader, {source_.peers, list.sort_keys[index], view}, entry,
+                            *runs, pattern, list.buffers);
+  CO_RETURN_IF_ERROR(expanded);
+  entry = *expanded;
+  add_checksums(entry, list.buffers);
+  co_return true;
+}
+
+// The result can include bytes that a later epoch hides, but never lacks one that `view` shows.
+Task<Result<RunList>> EntryConverter::find_visible_runs(std::string sort_key, const Entry& entry,
+                                                        EpochNumber view) {
+  const Replica& current = source_.table.get_replica(source_.id);
+  if (current.generation != source_.replica.generation) {
+    co_return make_error(ErrorCode::kConflict, "group {} was replaced during its transfer",
+                         source_.id.group);
+  }
+  // Any other new segment can have the record's own bytes, merged into a record of a later epoch.
+  SegmentList segments = source_.replica.segments;
+  std::ranges::copy_if(current.segments, std::back_inserter(segments), [&](const auto& segment) {
+    return segment->get_min_source_epoch() > source_.replica.state.installed_through;
+  });
+  KeyVersions object_key{sort_key.substr(0, kObjectPrefixBytes)};
+  KeyVersions versions{sort_key};
+  for (KeyVersions* const key : {&object_key, &versions}) {
+    CO_RETURN_IF_ERROR(co_await find_versions(source_.reader, segments, {entry.order.epoch, view},
+                                              {&key, 1}, key->blocks));
+  }
+  const ObjectRangeTombstones object_versions(std::move(object_key));
+  const auto is_same = [&](const Entry* other) {
+    return other != nullptr && other->order == entry.order && other->is_coded();
+  };
+  RunList runs;
+  if (entry.kind == RecordKind::kPut) {
+    if (is_same(find_visible_update(versions, object_versions, view)))
+      runs = {{0, entry.get_decoded_bytes()}};
+    co_return runs;
+  }
+  ChunkOverlay overlay(sort_key, object_versions, view, get_enclosing_runs({&entry, 1}));
+  overlay.add_versions(versions.entries);
+  while (const VisiblePart* const part = overlay.run_step()) {
+    if (is_same(part->entry)) {
+      for (const Run& run : part->runs) append_run(runs, run.offset, run.length);
+    }
+    if (slicer_.add_cost(overlay.get_step_cost())) co_await slicer_.start_next_slice();
+  }
+  co_return runs;
+}
+
+}  // namespace epochstore::storage

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+
+#include "runtime/work_slicer.h"
+#include "storage/manifest/replica_reader.h"
+
+namespace epochstore::storage {
+
+// Entries of one replica, with all that they point into.
+struct EntryList {
+  std::vector<Entry> entries;
+  std::vector<std::string> sort_keys;  // One per entry.
+  BufferList buffers;
+};
+
+// Returns the first view at or after an epoch that the replica preserves at the time of the call.
+using ViewFinder = std::function<EpochNumber(EpochNumber)>;
+
+// Turns the coded entries of a transfer into those of the target's slot. If too few fragments
+// remain, an entry becomes a plain record with its live bytes, or is omitted if it has none. See
+// spec/coded_aggregation.pml.
+class EntryConverter {
+ public:
+  // `source` outlives the converter.
+  EntryConverter(Runtime& runtime, ReplicaReader& source, uint32_t target_slot,
+                 ViewFinder find_view)
+      : runtime_(runtime),
+        source_(source),
+        target_slot_(target_slot),
+        find_view_(std::move(find_view)) {}
+
+  // The size of the fragment that replaces the payload of `entry`, or 0.
+  uint32_t get_converted_bytes(std::string_view sort_key, const Entry& entry) const;
+  // The converted entries have inline payloads of any size, and checksums.
+  Task<Status> convert_entries(EntryList& list, AccessPattern pattern);
+
+ private:
+  uint32_t get_target_index(std::string_view sort_key, const Descriptor& descriptor) const;
+  // Both return false if the entry is to be omitted.
+  Task<Result<bool>> convert_entry(EntryList& list, size_t index, Buffer payload,
+                                   AccessPattern pattern);
+  Task<Result<bool>> keep_live_bytes(EntryList& list, size_t index, AccessPattern pattern);
+  Task<Result<RunList>> find_visible_runs(std::string sort_key, const Entry& entry,
+                                          EpochNumber view);
+
+  Runtime& runtime_;
+  ReplicaReader& source_;
+  const uint32_t target_slot_;
+  const ViewFinder find_view_;
+  WorkSlicer slicer_{runtime_};
+};
+
+}  // namespace epochstore::storage

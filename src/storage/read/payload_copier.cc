@@ -1,0 +1,23 @@
+#include "storage/read/payload_copier.h"
+
+#include <algorithm>
+
+namespace epochstore::storage {
+
+Task<Status> PayloadCopier::run_copies(SegmentReader& reader, char* output, AccessPattern pattern) {
+  const auto copy_range = [&](size_t range_index, std::string_view bytes, const Buffer&) {
+    const size_t end_index =
+        range_index + 1 < ranges_.size() ? first_copy_indexes_[range_index + 1] : copies_.size();
+    for (size_t index = first_copy_indexes_[range_index]; index < end_index; ++index) {
+      const Copy& copy = copies_[index];
+      std::copy_n(bytes.data() + copy.range_offset, copy.length, output + copy.output_offset);
+    }
+  };
+  const Status status = co_await reader.visit_payloads(ranges_, pattern, copy_range);
+  ranges_.clear();
+  first_copy_indexes_.clear();
+  copies_.clear();
+  co_return status;
+}
+
+}  // namespace epochstore::storage
