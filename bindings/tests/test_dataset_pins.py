@@ -66,6 +66,10 @@ def count_leases(container):
     return sum(bool(pin["time_to_live_ms"]) for pin in list_pins(container))
 
 
+def has_lease_and_ordinary_pin(container):
+    return sorted(bool(pin["time_to_live_ms"]) for pin in list_pins(container)) == [False, True]
+
+
 def open_variable(source):
     return xarray.open_dataset(source, engine="epochstore", chunks={})["sst"]
 
@@ -83,7 +87,7 @@ def test_persisted_variable_is_computed_once_a_worker_arrives(
         }[source_type]
         variable = (open_variable(get_source()) * 2).persist()
         outlast_lease(container)
-        assert len(list_pins(container)) == count_leases(container) == 1
+        assert has_lease_and_ordinary_pin(container)  # The scheduler is in this process.
         dask_client.cluster.scale(1)
         wait_until(lambda: run_renewals() or dask_client.nthreads())
         assert variable.values.tolist() == [2] * 4
@@ -121,7 +125,7 @@ def test_loop_that_pickles_nothing_takes_no_lease(container):
     wait_for_no_pins(container)
 
 
-def test_loop_that_closes_nothing_keeps_only_leases_in_the_scheduler_log(
+def test_loop_that_closes_nothing_keeps_only_the_epochs_in_the_scheduler_log(
     container, output_directory, short_leases
 ):
     with (
@@ -132,7 +136,8 @@ def test_loop_that_closes_nothing_keeps_only_leases_in_the_scheduler_log(
             commit_values(container, [value])
             assert open_variable(container).sum().compute() == 4 * value
         outlast_lease(container, dask_client)
-        assert len(list_pins(container)) <= 10
+        assert len({pin["epoch"] for pin in list_pins(container)}) <= 10
+        assert len(list_pins(container)) <= 2 * count_leases(container) <= 20
     wait_for_no_pins(container)
 
 
@@ -142,6 +147,7 @@ def test_renewal_thread_keeps_the_lease_of_a_copy(container):
         import gc, pickle, time, xarray
         from epochstore import _lease
         _lease._LEASE_SECONDS, _lease._RENEWAL_INTERVAL_SECONDS = {LEASE_SECONDS}, 0.2
+        _lease._dask_process.is_user_process = lambda: False  # As in a worker.
         dataset = pickle.loads(pickle.dumps(xarray.open_dataset(container, engine="epochstore")))
         gc.collect()
         for number in 2, 3, 4:
@@ -218,7 +224,7 @@ def test_dataset_that_a_worker_opened_keeps_its_pin_until_it_is_closed(container
     commit_values(container, [1])
     with open_multiple(container, parallel=True) as dataset:
         dask_client.submit(lambda data: pickle.loads(data).close(), pickle.dumps(dataset)).result()
-        wait_until(lambda: run_renewals(dask_client) or len(list_pins(container)) == 1)
+        wait_until(lambda: run_renewals(dask_client) or has_lease_and_ordinary_pin(container))
         commit_values(container, [2, 3, 4])
         assert dataset["sst"].values.tolist() == [1] * 4
     wait_for_no_pins(container, dask_client)
@@ -255,14 +261,6 @@ def test_variable_that_a_task_returns_keeps_its_pin(container, dask_client, shor
     assert future.result(TIMEOUT_SECONDS).values.tolist() == [1] * 4
 
 
-LEASE_BUG = pytest.mark.xfail(
-    strict=True,
-    raises=epochstore.SnapshotReleasedError,
-    reason="journal/bugs/pins/lease-ends-for-live-reader.md",
-)
-
-
-@LEASE_BUG
 def test_variable_that_only_the_scheduler_holds_keeps_its_pin(container, dask_client, short_leases):
     commit_values(container, [1])
     dask_client.run(shorten_leases)
@@ -273,7 +271,6 @@ def test_variable_that_only_the_scheduler_holds_keeps_its_pin(container, dask_cl
     assert dask_client.get_dataset("sst").values.tolist() == [1] * 4
 
 
-@LEASE_BUG
 def test_returned_variable_keeps_its_pin_while_the_client_is_paused(container, dask_client):
     commit_values(container, [1])
     dask_client.run(shorten_leases)
@@ -284,7 +281,44 @@ def test_returned_variable_keeps_its_pin_while_the_client_is_paused(container, d
         time.sleep(0.2)
     commit_values(container, [2, 3, 4])
     run_renewals()
+    assert count_leases(container) == 0
     assert variable.compute(scheduler="sync").values.tolist() == [1] * 4
+
+
+def test_variable_that_is_sent_after_a_pause_gets_another_lease(container, short_leases):
+    commit_values(container, [1])
+    variable = pickle.loads(pickle.dumps(open_variable(container)))
+    gc.collect()
+    wait_until(lambda: has_lease_and_ordinary_pin(container))
+    wait_until(lambda: count_leases(container) == 0)
+    pickle.dumps(variable)
+    wait_until(lambda: has_lease_and_ordinary_pin(container))
+    del variable
+    wait_for_no_pins(container)
+
+
+def test_separate_scheduler_renews_a_lease_while_its_variable_is_published(container):
+    def run_scheduler_renewals():
+        dask_client.run_on_scheduler(lambda: _lease._renew_leases())
+        renew_leases()
+
+    commit_values(container, [1])
+    with (
+        distributed.SubprocessCluster(
+            host="127.0.0.1", n_workers=0, dashboard_address="127.0.0.1:0"
+        ) as cluster,
+        distributed.Client(cluster) as dask_client,
+        pytest.MonkeyPatch.context() as monkeypatch,
+    ):
+        monkeypatch.setattr(_lease, "_LEASE_SECONDS", 4 * LEASE_SECONDS)
+        dask_client.publish_dataset(sst=open_variable(container))
+        deadline = time.monotonic() + 5 * LEASE_SECONDS
+        while time.monotonic() < deadline:
+            run_scheduler_renewals()
+            time.sleep(0.5)
+        assert len(list_pins(container)) == count_leases(container) == 1
+        dask_client.unpublish_dataset("sst")
+        wait_until(lambda: run_scheduler_renewals() or not list_pins(container))
 
 
 @pytest.mark.parametrize("has_worker_exited", [False, True])
@@ -322,7 +356,7 @@ def test_dataset_that_a_process_pool_opened_keeps_its_pin(container, context):
         # A new client prunes the pins of processes that have exited.
         reopened = epochstore.connect().open_container(container.name)
         commit_values(reopened, [2, 3, 4], overwrite=True)
-        assert len(list_pins(container)) == 1
+        wait_until(lambda: has_lease_and_ordinary_pin(container))
         assert dataset["sst"].values.tolist() == [1] * 4
     assert list_pins(container) == []
 
@@ -356,7 +390,7 @@ def test_datasets_that_are_opened_by_name_share_a_client(container):
 def test_task_of_a_process_pool_that_closes_its_copy_keeps_the_lease(container):
     commit_values(container, [1])
     with pickle.loads(pickle.dumps(xarray.open_dataset(container))) as dataset:
-        wait_until(lambda: run_renewals() or len(list_pins(container)) == count_leases(container))
+        wait_until(lambda: run_renewals() or has_lease_and_ordinary_pin(container))
         dask.delayed(lambda data: pickle.loads(data).close())(pickle.dumps(dataset)).compute(
             scheduler="processes", num_workers=1
         )

@@ -47,11 +47,19 @@ client id is the pin's. It is acquired on a thread, since Dask pickles in event 
 `BatchedSend.recent_message_log` keeps 1,000 messages. Letting only workers renew would avoid that, but needs a test for "this is the scheduler", and loses the epoch while a job waits for workers.
 The design therefore errs towards keeping the pin.
 
+**A lease alone [broke the rule](../bugs/pins/lease-ends-for-live-reader.md)** for a paused client and for a published dataset. Two additions repair that:
+
+- A copy in the user's process also takes an ordinary pin. Doing so only for the results of tasks would leave a persisted dataset unprotected while a `LocalCluster` is suspended.
+  The copies in that scheduler's log therefore have pins too, but of the same epochs as their leases. A copy that is pickled after its lease may have expired takes a new lease.
+  The first version also pinned for the graphs that tasks submit, which outlasted the task's `close()`; the pickle now states that origin.
+- Each client asks its scheduler once to renew for published datasets. The scheduler unpickles each one once, and keeps the leases that this creates.
+  Keeping every lease while anything is published would leak without bound, and workers that fetch all published datasets would multiply the traffic.
+
 **Costs.**
 
 - A loop that uses a distributed scheduler and closes nothing keeps up to about 330 leases. In 0.8.0 it kept none. The store refuses further pins before they take the next checkpoint's room, but a writer's count toward the quota.
-- A dataset that exists only as bytes, such as a published one, is not renewed. 0.8.0 searched those bytes with a regular expression.
-- A lease expires if all processes with copies are suspended for ten minutes, and the original is gone.
+- A pickle file is not renewed.
+- A lease expires if only a separate scheduler and its workers have copies, and all are suspended for ten minutes.
 - xarray also pickles to compute the token of `chunk()`, so an unclosed dataset can leave a lease for ten minutes without any copy.
 - Each process logs one renewal per lease every two minutes.
 

@@ -15,7 +15,7 @@ from ._container_handle import ContainerHandle
 from ._conversion import RESERVED_PREFIX, decode_attribute, decode_key, encode_key, encode_keys
 from ._indexing import AdvancedIndex, list_parts, parse_index
 from ._lazy_handle import HandleOwner
-from ._lease import Lease, LeaseSource
+from ._lease import Lease, LeaseSource, watch_published_datasets
 from ._lifetime import CLEANUP_TIMEOUT_SECONDS, register_handle, run_cleanup
 from .errors import InvalidArgumentError, NotFoundError, SnapshotReleasedError
 
@@ -302,11 +302,14 @@ class Snapshot(HandleOwner[_core.Snapshot]):
     def _enable_lease(self) -> None:
         if self._lease is None and not self._is_copy:
             self._lease = LeaseSource(self._container, self._handle, self._time_to_live)
+            watch_published_datasets()
 
     def _release_pins(self, timeout: float | None) -> None:
         self._release_pin(timeout)
         if isinstance(self._lease, LeaseSource):
             self._lease.release_pin(timeout)
+        else:
+            self._lease = None  # With the last copy of this process, its ordinary pin ends.
 
     def _release_pin(self, timeout: float | None) -> None:
         if callable(self._handle_source):  # An unpickled copy has no pin, and need not connect.

@@ -23,6 +23,7 @@ from xarray.coding.variables import lazy_elemwise_func  # type: ignore[attr-defi
 from xarray.core import indexing
 
 from .._casting import check_exact_masking
+from .._dask_process import is_in_dask_task
 from .._lifetime import CLEANUP_TIMEOUT_SECONDS, run_cleanup
 from .._schema.model import Schema, Variable, read_snapshot_schema
 from .._schema.time_bounds import (
@@ -42,7 +43,6 @@ from .._schema.time_decoding import (
 from ..client import Client, Container, connect, resolve_config_path
 from ..errors import DataLostError, InvalidArgumentError
 from ..reader import ArrayReader, Snapshot
-from .dask_task import is_in_dask_task
 from .vectorized_read import read_vectorized
 
 # The largest default Dask chunk. A task per stored chunk (at most 4 MiB) costs more than its read.

@@ -19,12 +19,12 @@ import distributed
 import numpy as np
 from dask.layers import ArraySliceDep
 
+from .._dask_process import is_in_dask_task
 from .._schema.model import Slab
 from .._schema.writer import DaskWrite, replace_array
 from ..client import Container
 from ..errors import EpochAbortedError
 from ..writer import ArrayWriter, CommitResult, Epoch
-from .dask_task import is_in_dask_task
 from .dataset_commit import DatasetCommit
 
 # Each attempt is a new epoch, and computes the whole dataset again.
