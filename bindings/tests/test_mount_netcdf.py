@@ -76,6 +76,40 @@ def test_imported_files(client, output_directory):
     check_file()
 
 
+@pytest.mark.parametrize("hiding_length", [2, 4, 6])
+def test_dimension_that_would_hide_another_is_renamed(
+    client, container, output_directory, hiding_length
+):
+    arrays = {
+        "g/u": (np.arange(4), "x"),
+        "g/x": (np.arange(hiding_length) + 10, "g/x"),
+        "g/h/u": (np.arange(hiding_length) + 20, "g/x"),
+        "g/h/v": (np.arange(3) + 30, "g/h/x"),
+        "g/text": (np.array([b"abcde"] * 4), "x"),
+        "g/w": (np.arange(2), "g/string5"),
+        "other/v": (np.arange(5), "other/x"),
+    }
+    with container.open_epoch(1) as epoch:
+        for name, (values, dimension) in arrays.items():
+            array = epoch.require_array(
+                name, values.shape, values.dtype, dimension_names=[dimension]
+            )
+            array[:] = values
+    assert_mount_equals_export(container, output_directory)
+    for name, (values, _) in arrays.items():
+        group, _, base_name = name.rpartition("/")
+        with xarray.open_dataset(output_directory / "export.nc", group=group) as dataset:
+            assert_array_equal(dataset[base_name], values, strict=True)
+            assert name != "g/u" or not dataset["u"].coords
+            assert name != "other/v" or dataset["v"].dims == ("x",)
+    imported = client.create_container(uuid.uuid4().hex)
+    import_file(imported, output_directory / "export.nc")
+    with imported.acquire_snapshot() as snapshot:
+        assert not snapshot.attrs
+        for name, (_, dimension) in arrays.items():
+            assert snapshot.open_array(name).dimension_names[0] == dimension
+
+
 ATTRIBUTE_VALUES = {
     "_FillValue": [-1, 7, 255, 1e20, np.nan, np.float32(0.1), 2j, "NA", b"", np.int8([3]), 2**60],
     "missing_value": [-1, 7.0, 0.1, np.nan, np.inf, [1, 2], "é", b"N", ["a", "b"], True, 1 + 0j],

@@ -105,6 +105,16 @@ def test_missing_cftime_element_is_not_read_as_a_date(
         assert_array_equal(dates, expected[name].values[:2])
 
 
+@pytest.mark.parametrize("marker", [-999, np.nan])
+def test_missing_float16_time_is_not_read_as_a_date(container, output_directory, marker):
+    with container.open_epoch(1) as epoch:
+        array = epoch.require_array("field", 2, "f2", fill_value=marker)
+        array.attrs.update({"units": "days since 2000-01-01", "calendar": "noleap"})
+        array[0] = 180
+    actual = load_export(container, output_directory / "output.zarr")
+    assert_array_equal(actual["field"], [180, np.nan])
+
+
 def test_missing_datetime64_element_is_decoded(container, output_directory):
     with container.open_epoch(1) as epoch:
         array = epoch.require_array("field", 2, "f8", fill_value=-999)

@@ -154,7 +154,6 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 |---|---|
 | open | [The engine and the exports disagreed on missing values and packing](datasets/exports-decoded-differently.md) |
 | limit | [Times depended on the Dask chunks of a read](datasets/chunked-read-truncates-times.md) |
-| limit | [The netCDF4 package misreads a variable whose dimension is hidden by one of its group](datasets/netcdf4-misreads-hidden-dimension.md) |
 | fixed | [An assignment stored masked elements as data](datasets/assignment-drops-masks.md) |
 | fixed | [Time bounds got the units of another NetCDF group](datasets/bounds-inherit-from-another-group.md) |
 | fixed | [xarray could not open the NetCDF export of masked complex numbers](datasets/complex-marker-prevents-open.md) |
@@ -175,6 +174,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [`import_netcdf` committed values that the file never had](datasets/netcdf-import-of-changed-file.md) |
 | fixed | [`import_netcdf` committed wrong values from its copy of an open file](datasets/netcdf-import-reads-wrong-copy.md) |
 | fixed | [NetCDF conversions refused valid data, and kept a failed file's space](datasets/netcdf-refusals-and-leaked-space.md) |
+| fixed | [The netCDF4 package misreads a variable whose dimension is hidden by one of its group](datasets/netcdf4-misreads-hidden-dimension.md) |
 | fixed | [The exact masking of packed integers missed markers](datasets/packed-integers-lose-marker.md) |
 | fixed | [Pickling blocked while the coordinators were paused](datasets/pickling-blocks-on-paused-nodes.md) |
 | fixed | [A dataset with a reversed `lat` relabelled the stored variables](datasets/reordered-coordinate-relabels-variables.md) |
@@ -186,6 +186,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [write_dataset() stores masked elements of Dask blocks as data](datasets/write-dataset-unmasks-dask-blocks.md) |
 | fixed | [`write_dataset` verified with another decoding than readers use](datasets/write-dataset-verifies-other-decoding.md) |
 | fixed | [The xarray engine returned elements for an empty reversed slice](datasets/xarray-reverses-empty-slice.md) |
+| fixed | [A missing `float16` time in a Zarr export is read as the reference date](datasets/zarr-float16-time-read-as-date.md) |
 
 ## files
 
@@ -295,7 +296,6 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [The lease of a Dask result ends while its reader still needs it](pins/lease-ends-for-live-reader.md) |
 | fixed | [An outage of the servers released the epochs of an age rule](pins/age-rules-count-server-outage.md) |
 | fixed | [A leader change widened an age rule's interval](pins/age-rules-omit-idle-time.md) |
 | fixed | [A variable of a dataset that a Dask task opened lost its pin](pins/dask-task-variable-loses-pin.md) |
@@ -303,6 +303,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [An interrupted acquire_snapshot() left a pin after a normal exit](pins/interrupted-acquisition-leaks-pin.md) |
 | fixed | [An interrupted open kept its caller's variables](pins/interrupted-open-keeps-caller-pin.md) |
 | fixed | [A larger retain_count releases epochs that both policies cover](pins/larger-retain-count-releases-retained-epochs.md) |
+| fixed | [The lease of a Dask result ends while its reader still needs it](pins/lease-ends-for-live-reader.md) |
 | fixed | [A new leader aborted an epoch instead of ending a silent fenced pin](pins/new-leader-aborts-for-silent-pin.md) |
 | fixed | [A pending Dask task kept unrelated pins](pins/pending-task-keeps-unrelated-pin.md) |
 | fixed | [A persisted Dask dataset lost its pin](pins/persisted-dataset-loses-pin.md) |

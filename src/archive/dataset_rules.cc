@@ -171,6 +171,32 @@ std::vector<DimensionNames> assign_dimension_names(std::span<const ObjectInfo> a
   return names;
 }
 
+std::map<std::string, std::string> rename_hiding_dimensions(
+    const std::map<std::string, DimensionNames>& variables, const DimensionNames& dimensions) {
+  const auto get_name = [](const std::string& path) { return path.substr(path.rfind('/') + 1); };
+  const std::set<std::string> dimension_paths(dimensions.begin(), dimensions.end());
+  std::set<std::string> used_names;
+  for (const std::string& path : dimensions) used_names.insert(get_name(path));
+  std::map<std::string, std::string> new_paths;
+  for (const auto& [variable, paths] : variables) {
+    used_names.insert(get_name(variable));
+    for (std::string_view prefix = get_parent_prefix(variable); !prefix.empty();
+         prefix = get_parent_prefix(prefix)) {
+      used_names.insert(get_name(std::string(prefix.substr(0, prefix.size() - 1))));
+      for (const std::string& path : paths) {
+        const std::string hiding_path = std::string(prefix) + get_name(path);
+        if (hiding_path.size() > path.size() && dimension_paths.contains(hiding_path)) {
+          new_paths.emplace(hiding_path, hiding_path);
+        }
+      }
+    }
+  }
+  for (auto& [path, new_path] : new_paths) {
+    while (!used_names.insert(get_name(new_path)).second) new_path += '_';
+  }
+  return new_paths;
+}
+
 MissingValues find_missing_values(const ArraySpec& spec, const Attributes& attributes) {
   MissingValues values{cast_fill_attribute(spec, attributes),
                        cast_attribute(spec, attributes, kMissingValueAttribute)};

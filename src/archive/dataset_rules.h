@@ -21,6 +21,15 @@ using DimensionNames = std::vector<std::string>;
 std::vector<DimensionNames> assign_dimension_names(std::span<const ObjectInfo> arrays,
                                                    bool avoids_scalar_names);
 
+// The netCDF4 package looks a variable's dimensions up by name, starting in its group, so "g/x"
+// hides "x" from "g/u". Returns a new path for each such hiding dimension. `variables` maps paths
+// to the paths of dimensions, and `dimensions` also has the unused ones.
+std::map<std::string, std::string> rename_hiding_dimensions(
+    const std::map<std::string, DimensionNames>& variables, const DimensionNames& dimensions);
+
+// Of a NetCDF group: a JSON object that maps the new names of its dimensions to the stored ones.
+inline constexpr const char* kRenamedDimensionsAttribute = "_epochstore_renamed_dimensions";
+
 struct VariableMetadata {
   DimensionNames dimension_names;  // As declared.
   Attributes attributes;

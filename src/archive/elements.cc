@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstring>
 #include <limits>
+#include <vector>
 
 #include "protocol/data/data_types.h"
 
@@ -95,6 +96,22 @@ std::optional<std::string> cast_element(DataType source_type, std::string_view e
   const bool may_round = is_float(type) || is_complex(type);
   if (may_round ? is_finite(decoded) == is_finite(number) : decoded == number) return result;
   return std::nullopt;
+}
+
+std::string widen_float16(std::string_view elements) {
+  static const std::vector<float> kValues = [] {
+    std::vector<float> values;
+    for (uint32_t bits = 0; bits <= UINT16_MAX; ++bits) {
+      values.push_back(static_cast<float>(decode_float16(static_cast<uint16_t>(bits))));
+    }
+    return values;
+  }();
+  std::string widened(2 * elements.size(), '\0');
+  for (size_t offset = 0; offset + 1 < elements.size(); offset += 2) {
+    const float value = kValues[load_value<uint16_t>(elements.substr(offset, 2))];
+    std::memcpy(&widened[2 * offset], &value, sizeof(value));
+  }
+  return widened;
 }
 
 }  // namespace epochstore::archive

@@ -32,4 +32,7 @@ Number decode_number(DataType type, std::string_view element);
 std::optional<std::string> cast_element(DataType source_type, std::string_view element,
                                         DataType type);
 
+// Converts float16 elements to float32.
+std::string widen_float16(std::string_view elements);
+
 }  // namespace epochstore::archive

@@ -68,6 +68,14 @@ std::vector<Float> mask_elements(std::string_view elements,
 }
 
 template <typename Float>
+std::vector<Float> mask_float16(std::string_view elements,
+                                const std::vector<std::string>& markers) {
+  std::vector<std::string> widened_markers(markers.size());
+  std::ranges::transform(markers, widened_markers.begin(), widen_float16);
+  return mask_elements<float, Float>(widen_float16(elements), widened_markers);
+}
+
+template <typename Float>
 auto select_mask_function(DataType type) {
   switch (type) {
     case DataType::kInt8:
@@ -86,6 +94,8 @@ auto select_mask_function(DataType type) {
       return mask_elements<uint32_t, Float>;
     case DataType::kUint64:
       return mask_elements<uint64_t, Float>;
+    case DataType::kFloat16:
+      return mask_float16<Float>;
     case DataType::kFloat32:
       return mask_elements<float, Float>;
     default:
@@ -95,9 +105,7 @@ auto select_mask_function(DataType type) {
 
 }  // namespace
 
-bool is_unpackable(DataType type) {
-  return type >= DataType::kInt8 && type <= DataType::kFloat64 && type != DataType::kFloat16;
-}
+bool is_unpackable(DataType type) { return type >= DataType::kInt8 && type <= DataType::kFloat64; }
 
 std::optional<uint64_t> find_unpacking_version(const client::PlannedObject& object) {
   if (!object.array) return std::nullopt;
@@ -109,7 +117,8 @@ std::optional<uint64_t> find_unpacking_version(const client::PlannedObject& obje
   }
   const bool needs_float64 = object.attributes.contains("add_offset") &&
                              (type == DataType::kInt32 || type == DataType::kUint32);
-  if (is_unpackable(type) && has_float32_packing(object.attributes) && !needs_float64) return 2;
+  if (!is_unpackable(type) || type == DataType::kFloat16 || needs_float64) return std::nullopt;
+  if (has_float32_packing(object.attributes)) return 2;
   return std::nullopt;
 }
 

@@ -4,6 +4,7 @@
 #include <ctime>
 #include <numeric>
 
+#include "archive/elements.h"
 #include "archive/zarr_metadata.h"
 #include "client/copy/work_share.h"
 #include "common/error.h"
@@ -113,7 +114,7 @@ ByteSource create_variable_source(const Snapshot& snapshot, const PlannedObject&
     if (!is_widened) return flat_array->read_elements(offset, output);
     std::string elements(output.size() / 2, '\0');
     RETURN_IF_ERROR(flat_array->read_elements(offset / 2, elements));
-    std::ranges::copy(widen_float16(elements), output.begin());
+    std::ranges::copy(archive::widen_float16(elements), output.begin());
     return Status();
   };
   return {size, is_widened ? sizeof(float) : array.array.value().element_bytes, fetch_range};

@@ -145,6 +145,7 @@ class Mapper {
     }
     define_unused_dimensions();
     sort_dimensions(dimension_names);
+    RETURN_IF_ERROR(rename_hiding_dimensions());
     return std::move(model_);
   }
 
@@ -276,7 +277,7 @@ class Mapper {
     const auto number_type = map_number_type(type, layout);
     RETURN_IF_ERROR(number_type);
     return NetcdfAttribute{name, *number_type,
-                           type == DataType::kFloat16 ? widen_float16(bytes) : bytes};
+                           type == DataType::kFloat16 ? archive::widen_float16(bytes) : bytes};
   }
 
   // Those in `layouts` come first, in its order.
@@ -370,11 +371,7 @@ class Mapper {
   Status avoid_decoding_defects(const PlannedObject& array, const Json& layout,
                                 Attributes& attributes) const {
     const ArraySpec& spec = array.array.value();
-    // The scan has no float16, but the converted markers are exact in float32.
-    const bool is_widened = spec.data_type == DataType::kFloat16;
-    const PlannedObject widened{{array.name, ArraySpec{DataType::kFloat32, spec.shape}},
-                                attributes};
-    const auto scan = archive::create_array_scan(is_widened ? widened : array, time_attributes_);
+    const auto scan = archive::create_array_scan(array, time_attributes_);
     if (!scan) return {};
     const std::string default_marker = archive::get_default_fill_value(spec.data_type);
     const std::string import_digest = layout.value("import_digest", "");
@@ -382,7 +379,7 @@ class Mapper {
     crypto_hash_sha256_state hash;
     crypto_hash_sha256_init(&hash);
     RETURN_IF_ERROR(read_values_(array, [&](std::string_view elements) {
-      scan->add_elements(is_widened ? widen_float16(elements) : elements);
+      scan->add_elements(elements);
       for (size_t offset = 0; offset < elements.size(); offset += spec.element_bytes) {
         has_default_marker |= elements.substr(offset, spec.element_bytes) == default_marker;
       }
@@ -525,6 +522,36 @@ class Mapper {
     }
   }
 
+  Status rename_hiding_dimensions() {
+    std::map<std::string, archive::DimensionNames> variables;
+    for (const NetcdfVariable& variable : model_.variables) {
+      archive::DimensionNames& paths = variables[variable.path];
+      for (const size_t index : variable.dimension_indexes) {
+        paths.push_back(model_.dimensions[index].path);
+      }
+    }
+    archive::DimensionNames paths;
+    for (const NetcdfDimension& dimension : model_.dimensions) paths.push_back(dimension.path);
+    const auto new_paths = archive::rename_hiding_dimensions(variables, paths);
+    std::map<std::string, nlohmann::json> stored_names;  // By group.
+    for (NetcdfDimension& dimension : model_.dimensions) {
+      const auto entry = new_paths.find(dimension.path);
+      if (entry == new_paths.end()) continue;
+      RETURN_IF_ERROR(reserve_path(entry->second, MemberKind::kVariableOrDimension));
+      const auto [group, new_name] = split_path(entry->second);
+      stored_names[group][new_name] = split_path(dimension.path).second;
+      dimension.path = entry->second;
+    }
+    for (const auto& [group, names] : stored_names) {
+      auto& attributes = model_.groups[group_indexes_.at(group)].attributes;
+      std::erase_if(attributes, [](const NetcdfAttribute& attribute) {
+        return attribute.name == archive::kRenamedDimensionsAttribute;
+      });
+      attributes.push_back({archive::kRenamedDimensionsAttribute, {}, names.dump()});
+    }
+    return {};
+  }
+
   const client::CopyPlan& contents_;
   const ValueReader& read_values_;
   const WarningHandler& warn_;
@@ -546,25 +573,6 @@ class Mapper {
 Result<NetcdfModel> map_to_netcdf(const client::CopyPlan& contents, const ValueReader& read_values,
                                   const WarningHandler& warn) {
   return Mapper(contents, read_values, warn).map_contents();
-}
-
-std::string widen_float16(std::string_view elements) {
-  static const std::vector<float> kValues = [] {
-    std::vector<float> values;
-    for (uint32_t bits = 0; bits <= UINT16_MAX; ++bits) {
-      const std::string element{static_cast<char>(bits), static_cast<char>(bits >> 8)};
-      values.push_back(
-          static_cast<float>(archive::decode_number(DataType::kFloat16, element).real()));
-    }
-    return values;
-  }();
-  std::string widened(2 * elements.size(), '\0');
-  for (size_t offset = 0; offset + 1 < elements.size(); offset += 2) {
-    uint16_t bits = 0;
-    std::memcpy(&bits, &elements[offset], sizeof(bits));
-    std::memcpy(&widened[2 * offset], &kValues[bits], sizeof(float));
-  }
-  return widened;
 }
 
 }  // namespace epochstore::mount

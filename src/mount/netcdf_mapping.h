@@ -22,7 +22,4 @@ using ValueReader =
 Result<NetcdfModel> map_to_netcdf(const client::CopyPlan& contents, const ValueReader& read_values,
                                   const WarningHandler& warn);
 
-// Converts float16 elements to float32, the type of their variable or attribute.
-std::string widen_float16(std::string_view elements);
-
 }  // namespace epochstore::mount

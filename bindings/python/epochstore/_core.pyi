@@ -29,6 +29,11 @@ class BasicIndex:
 def parse_basic_index(key: object, array_shape: Sequence[int]) -> BasicIndex | None: ...
 
 # Each array is (name, shape, dimension_names).
+RENAMED_DIMENSIONS_ATTRIBUTE: str
+
+def rename_hiding_dimensions(
+    variables: dict[str, list[str]], dimensions: list[str], /
+) -> dict[str, str]: ...
 def assign_dimension_names(
     arrays: Sequence[tuple[str, Sequence[int], Sequence[str]]], avoids_scalar_names: bool, /
 ) -> list[list[str]]: ...

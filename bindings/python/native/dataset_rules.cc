@@ -91,6 +91,8 @@ AttributeTuples convert_netcdf_attributes(uint8_t data_type, uint32_t element_by
 
 void bind_dataset_rules(nb::module_& module) {
   module.def("assign_dimension_names", assign_dimension_names);
+  module.def("rename_hiding_dimensions", archive::rename_hiding_dimensions);
+  module.attr("RENAMED_DIMENSIONS_ATTRIBUTE") = archive::kRenamedDimensionsAttribute;
   module.def("link_time_bounds", link_time_bounds);
   module.def("convert_netcdf_attributes", convert_netcdf_attributes);
   module.def("find_missing_values", find_missing_values);

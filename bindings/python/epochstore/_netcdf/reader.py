@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import dataclasses
 import fcntl
+import json
 import os
 import shutil
 import tempfile
@@ -13,6 +14,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from .. import _core
 from .._conversion import decode_key, decode_text, describe_attribute
 from .._schema.decoding_defects import record_imported_defects, undo_attribute_overrides
 from .._schema.model import (
@@ -63,9 +65,30 @@ def open_netcdf(path: str, slab_bytes: int) -> Iterator[Schema]:
                 for group, _ in _list_groups("", file_id):
                     hdf5.check_no_virtual_dataset(hdf5_file, group)
         schema = _SchemaReader(path, file_id, hdf5_file, slab_bytes).read_schema()
+        _restore_dimension_names(schema)
         record_imported_defects(schema, slab_bytes)
         undo_attribute_overrides(schema, slab_bytes)
         yield schema
+
+
+def _restore_dimension_names(schema: Schema) -> None:
+    """Reverts the export's renaming of the dimensions that would hide others."""
+    stored_paths = {}
+    for group, layout in schema.groups.items():
+        attribute_path = join_path(group, _core.RENAMED_DIMENSIONS_ATTRIBUTE)
+        try:
+            names = json.loads(schema.attributes[attribute_path]).items()
+            paths = {join_path(group, new): join_path(group, stored) for new, stored in names}
+        except (AttributeError, KeyError, TypeError, ValueError):  # Not an export's attribute.
+            continue
+        del schema.attributes[attribute_path]
+        layout["attributes"].pop(_core.RENAMED_DIMENSIONS_ATTRIBUTE, None)
+        for path, stored_path in paths.items():
+            if path in schema.dimensions and stored_path not in schema.dimensions:
+                schema.dimensions[stored_path] = schema.dimensions.pop(path)
+                stored_paths[path] = stored_path
+    for variable in schema.variables.values():
+        variable.dimensions = tuple(stored_paths.get(path, path) for path in variable.dimensions)
 
 
 def _may_have_stale_cache(path: str) -> bool:

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from .. import _core
 from .._conversion import describe_attribute, encode_key
 from .._dimensions import make_unique_name
 from .._schema.decoding_defects import find_attribute_overrides
@@ -83,6 +84,7 @@ class _FileWriter:
         self._group_ids = {"": self._file_id}
         self._dimension_ids: dict[str, int] = {}
         self._fixed_lengths: dict[str, int] = {}  # 0 for an unlimited dimension.
+        self._new_dimension_paths: dict[str, str] = {}
         self._user_type_ids: dict[str, int] = {}  # By the JSON text of the UserType.
         self._user_type_names: set[str] = set()
         self._pending_fill_names: dict[str, str] = {}  # By variable name.
@@ -175,25 +177,46 @@ class _FileWriter:
             written_names.update(variable.dimensions if 0 not in variable.data.shape else ())
         for name in _sort_names({name: layouts.get(name, {}) for name in lengths}):
             is_unlimited = name in layouts and layouts[name]["is_unlimited"]
-            length = 0 if is_unlimited and name in written_names else lengths[name]
+            is_growing = is_unlimited and name in written_names
+            self._fixed_lengths[name] = 0 if is_growing else lengths[name]
+        self._rename_hiding_dimensions()
+        for name, length in self._fixed_lengths.items():
             self._define_dimension(name, length)
+
+    def _rename_hiding_dimensions(self) -> None:
+        """See src/archive/dataset_rules.h."""
+        variables = self._schema.variables.items()
+        used = {name: self._list_dimensions(variable) for name, variable in variables}
+        paths = {*self._fixed_lengths, *(path for paths in used.values() for path in paths)}
+        self._new_dimension_paths = _core.rename_hiding_dimensions(used, list(paths))
+        stored_names: dict[str, dict[str, str]] = {}  # By group.
+        for path, new_path in self._new_dimension_paths.items():
+            group, _, name = new_path.rpartition("/")
+            stored_names.setdefault(group, {})[name] = path.rpartition("/")[2]
+        for group, names in stored_names.items():
+            text = json.dumps(names, ensure_ascii=False, separators=(",", ":"), sort_keys=True)
+            ids = self._require_group(f"group {group!r}", group), nc.NC_GLOBAL
+            self._write_attributes(group, ids, {_core.RENAMED_DIMENSIONS_ATTRIBUTE: text}, {})
 
     def _define_dimension(self, name: str, fixed_length: int) -> None:
         variables = self._schema.variables.items()
         users = (f" of variable {user!r}" for user, item in variables if name in item.dimensions)
         subject = f"dimension {name!r}{next(users, '')}"
         with nc.translate_errors(f"cannot export {subject}"):
+            path = self._new_dimension_paths.get(name, name)
             self._dimension_ids[name] = nc.query_int(
-                "nc_def_dim", *self._resolve_path(subject, name), ctypes.c_size_t(fixed_length)
+                "nc_def_dim", *self._resolve_path(subject, path), ctypes.c_size_t(fixed_length)
             )
         self._fixed_lengths[name] = fixed_length
 
-    def _require_character_dimension(self, length: int) -> str:
-        other_names = {name for name, other in self._fixed_lengths.items() if other != length}
-        name = make_unique_name(f"string{length}", other_names)
-        if name not in self._dimension_ids:
-            self._define_dimension(name, length)
-        return name
+    def _list_dimensions(self, variable: Variable) -> list[str]:
+        """Includes the dimension of the characters."""
+        dtype = variable.data.dtype
+        if dtype.kind != "S" or dtype.itemsize == 1 or _is_text(variable):
+            return list(variable.dimensions)
+        lengths = self._fixed_lengths.items()
+        other_names = {name for name, length in lengths if length != dtype.itemsize}
+        return [*variable.dimensions, make_unique_name(f"string{dtype.itemsize}", other_names)]
 
     def _require_user_type(self, user_type: UserType) -> int:
         key = json.dumps(user_type)
@@ -214,7 +237,7 @@ class _FileWriter:
 
     def _define_variable(self, name: str) -> _FileVariable:
         variable, subject = self._schema.variables[name], f"variable {name!r}"
-        dimensions, dtype = list(variable.dimensions), variable.data.dtype
+        dimensions, dtype = self._list_dimensions(variable), variable.data.dtype
         for dimension in dimensions:
             if "/" in dimension and not name.startswith(dimension[: dimension.rindex("/") + 1]):
                 raise InvalidArgumentError(
@@ -225,9 +248,9 @@ class _FileWriter:
                 type_id = nc.NC_STRING if _is_text(variable) else nc.NC_CHAR
             else:
                 type_id = self._require_numeric_type(dtype, variable.layout.get("user_type"))
-            has_character_dimension = type_id == nc.NC_CHAR and dtype.itemsize > 1
-            if has_character_dimension:
-                dimensions.append(self._require_character_dimension(dtype.itemsize))
+            has_character_dimension = len(dimensions) > len(variable.dimensions)
+            if has_character_dimension and dimensions[-1] not in self._dimension_ids:
+                self._define_dimension(dimensions[-1], dtype.itemsize)
             group_id, base_name = self._resolve_path(subject, name)
             dimension_ids = np.array([self._dimension_ids[item] for item in dimensions], np.intc)
             variable_id = nc.query_int(
