@@ -45,7 +45,12 @@ byte transfer_oldest_epoch; /* What the last part carries; 0 before it. */
 #ifdef WITHOUT_PLAIN_VIEW_CHECK
 #define ANSWERS_PLAIN(peer, epoch) (stored_form[peer] != FRAGMENT && installed_epoch[peer] != 0)
 #else
+#ifdef WITHOUT_RETAINED_PLAIN_VIEW
+#define ANSWERS_PLAIN(peer, epoch) \
+  (stored_form[peer] != FRAGMENT && (SERVES(peer, epoch) || installed_epoch[peer] == (epoch)))
+#else
 #define ANSWERS_PLAIN(peer, epoch) (stored_form[peer] != FRAGMENT && SERVES(peer, epoch))
+#endif
 #endif
 
 #ifdef WITHOUT_PLAIN_FALLBACK

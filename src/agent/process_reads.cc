@@ -31,7 +31,8 @@ Result<client::ReadCall::Request> decode_read(wire::AgentMessage::Read& read,
                  .policy = read.should_spread() ? client::ReplicaPolicy::kSpread
                                                 : client::ReplicaPolicy::kAffinity,
                  .has_unchecked_names = encoded.view().has_unchecked_names(),
-                 .omits_lost_bytes = encoded.view().omits_lost_bytes()},
+                 .omits_lost_bytes = encoded.view().omits_lost_bytes(),
+                 .grid = {.data_count = std::max(object.data_count(), 1U)}},
       .unreachable_timeout = Duration(read.unreachable_timeout_ns())};
   request.items.reserve(encoded.items().size());
   for (int index = 0; wire::ReadRequest::Item & item : *encoded.mutable_items()) {
@@ -40,7 +41,7 @@ Result<client::ReadCall::Request> decode_read(wire::AgentMessage::Read& read,
                         item.group(), group_count);
     }
     request.items.push_back({GroupId(item.group()), std::move(*item.mutable_key()), item.region(),
-                             read.byte_counts(index++)});
+                             read.byte_counts(index++), CellFilter::decode(item.cells())});
   }
   return request;
 }
@@ -78,13 +79,17 @@ void ProcessReads::cancel_read(uint64_t id) {
 void ProcessReads::add_result(uint64_t id, uint32_t index, std::optional<RegionData> data) {
   Read& read = reads_.at(id);
   read.results.add_indexes(index);
-  read.results.add_byte_counts(data ? static_cast<int64_t>(data->bytes.size()) : -1);
+  read.results.add_byte_counts(data ? static_cast<int64_t>(data->get_stored_bytes()) : -1);
   if (data) {
-    for (wire::CompressedRecord& record : data->compressed_records) {
-      *(*read.results.mutable_compressed_records())[index].add_records() = std::move(record);
+    if (data->omitted_value_bytes != 0) {
+      (*read.results.mutable_omitted_value_bytes())[index] = data->omitted_value_bytes;
     }
-    read.byte_count += data->bytes.size();
-    if (!data->bytes.empty()) read.buffers.push_back(std::move(data->bytes));
+    // The scheduler has cut the item from one buffer, so it adds at most one.
+    google::protobuf::RepeatedPtrField<wire::StoredRecord> headers;
+    read.byte_count += data->move_to(headers, read.buffers);
+    if (!headers.empty()) {
+      *(*read.results.mutable_records())[index].mutable_records() = std::move(headers);
+    }
   }
   if (read.call->is_ended() || read.byte_count >= kMaxUnsentBytes) send_results(id, {});
 }

@@ -49,6 +49,19 @@ Task<Status> run_next_reads(std::vector<Task<Status>>& reads) {
   co_return Status();
 }
 
+// Decodes into the caller's `memory`. Only an index list needs a copy of the whole piece.
+Status store_piece(const ChunkPiece& piece, const RegionParts& parts, void* memory,
+                   BufferPool& pool) {
+  if (PieceWriter::can_write(piece)) {
+    PieceWriter writer(piece, memory);
+    return decode_region_data(parts, [&](std::string_view bytes) { writer.append_bytes(bytes); });
+  }
+  const Result<Buffer> data = decode_region_data(parts, pool);
+  RETURN_IF_ERROR(data);
+  scatter_piece(piece, data->data(), memory);
+  return {};
+}
+
 }  // namespace
 
 SnapshotReader::SnapshotReader(Context& context, std::shared_ptr<const ContainerState> container,
@@ -267,18 +280,12 @@ Task<Result<bool>> SnapshotReader::read_pieces(ReadTarget target, const Readable
     pieces.emplace(piece_count++, std::move(piece));
     return true;
   };
-  Buffer fill_data;
-  const auto store_piece = [&](const ChunkPiece& piece, std::optional<std::string_view> bytes) {
-    if (!bytes && fill_data.size() < piece.byte_count) {
-      fill_data = Buffer::allocate(piece.byte_count);
-      fill_with_pattern(fill_data, spec.fill_value);
-    }
-    scatter_piece(piece, bytes.value_or(fill_data.view()).data(), destination.data);
-  };
+  BufferPool& pool = context_.runtime.get_buffer_pool();
   bool should_fill = should_always_fill;
-  const auto sink = [&](uint64_t number, std::optional<std::string_view> bytes) {
-    should_fill |= bytes.has_value();
-    if (should_fill) store_piece(pieces.extract(number).mapped(), bytes);
+  const auto sink = [&](uint64_t number, const ItemData& data) {
+    should_fill |= data.is_present;
+    if (!should_fill) return Status();
+    return store_piece(pieces.extract(number).mapped(), data.parts, destination.data, pool);
   };
   target.fill_value = spec.fill_value;
   target.omits_lost_bytes = array.omits_lost_bytes;
@@ -288,7 +295,12 @@ Task<Result<bool>> SnapshotReader::read_pieces(ReadTarget target, const Readable
   CO_RETURN_IF_ERROR(
       co_await context_.reads.read_items(context_.dispatcher, std::move(target), source, sink));
   if (!should_fill) co_return false;
-  for (const auto& [number, piece] : pieces) store_piece(piece, std::nullopt);
+  const RegionData no_data;
+  for (const auto& [number, piece] : pieces) {
+    const std::string region = encode_region({{0, piece.byte_count}});
+    CO_RETURN_IF_ERROR(store_piece(
+        piece, {region, piece.byte_count, spec.fill_value, {&no_data, 1}}, destination.data, pool));
+  }
   co_return true;
 } catch (const std::bad_alloc&) {
   co_return make_allocation_error();
@@ -322,8 +334,8 @@ Task<Result<SnapshotReader::Values>> SnapshotReader::read_values(
     return true;
   };
   Values values(keys.size());
-  const auto sink = [&](uint64_t number, std::optional<std::string_view> bytes) {
-    values[number] = bytes;
+  const auto sink = [&](uint64_t number, const ItemData& data) {
+    return data.decode_value(values[number]);
   };
   if (keys.size() <= kMaxSpreadKeyCount) target.policy = ReplicaPolicy::kSpread;
   CO_RETURN_IF_ERROR(

@@ -43,7 +43,7 @@ bool are_members_regular(const google::protobuf::RepeatedPtrField<wire::Member>&
   return members.size() == kRegularMemberCount &&
          std::ranges::none_of(members, [](const wire::Member& member) {
            return member.is_learner() || member.has_replaced_server() ||
-                  member.departure_version() != 0;
+                  member.departure_version() != 0 || member.slot() != 0;
          });
 }
 

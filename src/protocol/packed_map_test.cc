@@ -21,7 +21,7 @@ wire::ClusterMap make_new_map(uint32_t server_count, uint32_t group_count,
 }
 
 TEST(PackedMapTest, PackingLosesNothing) {
-  ASSERT_EQ(wire::Member::descriptor()->field_count(), 5) << "is_regular() must cover each field";
+  ASSERT_EQ(wire::Member::descriptor()->field_count(), 6) << "is_regular() must cover each field";
   for (uint64_t seed = 0; seed < 256; ++seed) {
     std::mt19937_64 random(seed);
     wire::ClusterMap map = make_new_map(1 + random() % 1200, 1 + random() % 50, random);

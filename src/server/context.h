@@ -20,12 +20,14 @@ struct Limits {
       : store_bytes(settings.server_memory_bytes / 2),
         write_bytes(std::clamp<size_t>(settings.server_memory_bytes / 32, 4096, size_t{256} << 20)),
         read_bytes(std::max<size_t>(settings.server_memory_bytes / 8, 4096)),
+        fragment_bytes(read_bytes / 2),
         part_bytes(std::clamp<size_t>(settings.server_memory_bytes / 256, 4096, size_t{4} << 20)),
         page_range_count(part_bytes / 2048) {}
 
   size_t store_bytes;       // Indexes and caches.
   size_t write_bytes;       // Granted bytes in transit plus bytes not yet on disk.
   size_t read_bytes;        // Responses being assembled.
+  size_t fragment_bytes;    // The same, for the other members of coded groups.
   size_t part_bytes;        // One response of a repair or a transfer.
   size_t page_range_count;  // One request of a repair.
 };

@@ -107,6 +107,8 @@ Task<Result<Reply>> RequestRouter::execute_request(InboundConnection& connection
       co_return co_await reads_.handle_list(connection, message.list());
     case wire::Message::kVerify:
       co_return co_await reads_.handle_verify(connection, message.verify());
+    case wire::Message::kReadFragments:
+      co_return co_await fragments_.handle_read(connection, message.read_fragments());
     case wire::Message::kCountBatches:
       co_return replication_.handle_count_batches(message.count_batches());
     case wire::Message::kOpenTransfer:

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "server/coding/fragment_service.h"
 #include "server/read/read_service.h"
 #include "server/replication/replication_service.h"
 #include "server/write/write_service.h"
@@ -21,6 +22,7 @@ class RequestRouter {
         get_node_status_(std::move(get_node_status)),
         writes_(context, peers),
         reads_(context),
+        fragments_(context),
         replication_(context) {}
 
   Status start_listening(const std::string& address);
@@ -44,6 +46,7 @@ class RequestRouter {
   std::function<wire::NodeStatus()> get_node_status_;
   WriteService writes_;
   ReadService reads_;
+  FragmentService fragments_;
   ReplicationService replication_;
   // Clients also learn of a failure from the leader, so pings get only 2% of the core.
   PingPacer ping_pacer_{std::chrono::milliseconds(1)};

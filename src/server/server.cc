@@ -6,6 +6,7 @@
 
 #include "protocol/directive_pages.h"
 #include "protocol/problem.h"
+#include "server/coding/fragment_fetcher.h"
 #include "server/disk_monitor.h"
 #include "server/leader_session.h"
 #include "server/replication/reconciler.h"
@@ -236,6 +237,7 @@ class ServerCore {
   std::unique_ptr<Timer> update_timer_;
   std::unique_ptr<Timer> tick_timer_;
   PeerClient peers_;
+  FragmentFetcher fragment_fetcher_{context_, peers_};
   FetchScheduler fetches_{context_, peers_};
   Reconciler reconciler_;
   Sealer sealer_;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/coding.h"
+#include "protocol/compression/region_decoder.h"
 #include "simulated_runtime/compressible_bytes.h"
 #include "storage/test_store.h"
 
@@ -197,8 +198,9 @@ class Workload {
         simulation_.run_task(view.read_value_range(object, get_value_key(index), range));
     RETURN_IF_ERROR(data);
     BufferPool pool(0);
-    EXPECT_TRUE(decode_region_data(*data, {}, {}, pool)->view() ==
-                entry->second.substr(range.offset, range.length));
+    EXPECT_TRUE(
+        decode_region_data({.byte_count = range.length, .parts = {&*data, 1}}, pool)->view() ==
+        entry->second.substr(range.offset, range.length));
     return {};
   }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "epochstore/limits.h"
+#include "protocol/compression/region_data.h"
 #include "protocol/container_record.h"
 
 namespace epochstore::server {
@@ -261,7 +262,9 @@ std::string ServerFixture::describe_value(const Response& response) {
   if (!response.is_ok()) return fmt::format("<{}>", get_error_name(response.status().code()));
   const auto& item = response->message.read_response().items().at(0);
   if (item.has_error()) return describe_value(decode_error(item.error()));
-  EXPECT_EQ(item.checksum(), compute_hash64(response->payload.view()));
+  const RegionData data = RegionData::split_bytes(item.records(), response->payload).value();
+  EXPECT_TRUE(std::ranges::all_of(data.records, &StoredRecord::has_valid_checksums));
+  EXPECT_EQ(item.checksum(), compute_hash64(data.bytes.view()));
   return std::string(response->payload.view());
 }
 

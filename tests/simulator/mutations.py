@@ -359,9 +359,12 @@ MUTATIONS: dict[str, list[Edit]] = {
     "read_response_checksum": [
         Edit(
             "src/client/read/read_scheduler.cc",
-            "compute_hash64(bytes.view()) == result.checksum()",
+            "compute_hash64(data->bytes.view()) == result.checksum()",
             "true",
         )
+    ],
+    "stored_block_checksums": [
+        Edit("src/client/read/read_scheduler.cc", "data && has_valid_blocks &&", "data &&")
     ],
     "object_id_separation": [
         Edit(
@@ -549,7 +552,7 @@ MUTATIONS: dict[str, list[Edit]] = {
     "region_slices": [
         Edit(
             "src/server/read/region_reader.cc",
-            "estimate_run_count(region) <= kMaxSliceRunCount &&",
+            "estimate_run_count(query.region) > kMaxSliceRunCount ||",
             "",
         )
     ],

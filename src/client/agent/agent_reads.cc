@@ -67,10 +67,14 @@ Status AgentReads::complete_items(const SentCall& sent,
         offset = 0;
       }
     }
-    const auto records = results.compressed_records().find(index);
-    if (data && records != results.compressed_records().end()) {
-      data->compressed_records.assign(records->second.records().begin(),
-                                      records->second.records().end());
+    if (const auto records = results.records().find(index);
+        data && records != results.records().end()) {
+      data = RegionData::split_bytes(records->second.records(), data->bytes);
+      if (!data) return make_malformed_error();
+    }
+    if (const auto omitted = results.omitted_value_bytes().find(index);
+        data && omitted != results.omitted_value_bytes().end()) {
+      data->omitted_value_bytes = omitted->second;
     }
     sent.call->complete_item(sent.item_indexes[index], std::move(data));
   }

@@ -1,7 +1,9 @@
 #include "client/array/chunk_piece.h"
 
+#include <algorithm>
 #include <cstring>
 #include <span>
+#include <utility>
 
 namespace epochstore::client {
 namespace {
@@ -58,6 +60,49 @@ void gather_piece(const ChunkPiece& piece, const void* memory, char* data) {
 
 void scatter_piece(const ChunkPiece& piece, const char* data, void* memory) {
   copy_piece(piece, static_cast<char*>(memory), data);
+}
+
+PieceWriter::PieceWriter(const ChunkPiece& piece, void* memory)
+    : row_bytes_(piece.blocks.front().length),
+      loops_(piece.loops),
+      memory_(static_cast<char*>(memory)),
+      row_offset_(piece.blocks.front().memory_offset) {
+  if (loops_.empty()) loops_.push_back({.count = 1});
+  indexes_.resize(loops_.size());
+}
+
+void PieceWriter::append_bytes(std::string_view bytes) {
+  while (!bytes.empty()) {
+    char* const row = memory_ + row_offset_;
+    if (written_row_bytes_ == 0 && bytes.size() >= 2 * size_t{row_bytes_}) {
+      ChunkPiece::Loop loop = loops_.back();
+      loop.count = std::min<size_t>(loop.count - indexes_.back(), bytes.size() / row_bytes_);
+      copy_box({&loop, 1}, row_bytes_, row, bytes.data());
+      bytes.remove_prefix(size_t{loop.count} * row_bytes_);
+      advance_rows(loop.count);
+      continue;
+    }
+    const size_t length = std::min<size_t>(bytes.size(), row_bytes_ - written_row_bytes_);
+    copy_bytes(row + written_row_bytes_, bytes.data(), length);
+    bytes.remove_prefix(length);
+    written_row_bytes_ += length;
+    if (written_row_bytes_ != row_bytes_) continue;
+    written_row_bytes_ = 0;
+    advance_rows(1);
+  }
+}
+
+// `row_count` does not pass the end of the innermost loop.
+void PieceWriter::advance_rows(uint32_t row_count) {
+  for (size_t depth = loops_.size(); depth-- > 0; row_count = 1) {
+    const ChunkPiece::Loop& loop = loops_[depth];
+    if (indexes_[depth] + row_count < loop.count) {
+      indexes_[depth] += row_count;
+      row_offset_ += row_count * loop.memory_stride;
+      return;
+    }
+    row_offset_ -= std::exchange(indexes_[depth], 0) * loop.memory_stride;
+  }
 }
 
 }  // namespace epochstore::client

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 namespace epochstore::client {
 
@@ -41,5 +42,25 @@ class SelectionSplitter {
 // `memory` is the first selected element, and `data` has `piece.byte_count` bytes.
 void gather_piece(const ChunkPiece& piece, const void* memory, char* data);
 void scatter_piece(const ChunkPiece& piece, const char* data, void* memory);
+
+// Like scatter_piece(), for data that arrives in consecutive parts.
+class PieceWriter {
+ public:
+  static bool can_write(const ChunkPiece& piece) { return piece.blocks.size() == 1; }
+  PieceWriter(const ChunkPiece& piece, void* memory);
+
+  // The parts have at most `piece.byte_count` bytes in total.
+  void append_bytes(std::string_view bytes);
+
+ private:
+  void advance_rows(uint32_t row_count);
+
+  const uint32_t row_bytes_;                        // A row is one repetition of the piece's block.
+  absl::InlinedVector<ChunkPiece::Loop, 4> loops_;  // At least one.
+  absl::InlinedVector<uint32_t, 4> indexes_;        // By loop.
+  char* const memory_;
+  int64_t row_offset_;  // From `memory_`.
+  uint32_t written_row_bytes_ = 0;
+};
 
 }  // namespace epochstore::client

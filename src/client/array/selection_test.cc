@@ -135,7 +135,16 @@ void check_round_trip(const ArraySpec& spec, const Selection& selection, const S
       }
     }
     RC_ASSERT((*reads)->get_next_piece(piece));
-    scatter_piece(piece, reinterpret_cast<const char*>(data.data()), destination_view.data);
+    std::string_view bytes(reinterpret_cast<const char*>(data.data()), piece.byte_count);
+    if (!PieceWriter::can_write(piece) || *rc::gen::arbitrary<bool>()) {
+      scatter_piece(piece, bytes.data(), destination_view.data);
+      continue;
+    }
+    for (PieceWriter writer(piece, destination_view.data); !bytes.empty();) {
+      const auto size = generate_in_range<size_t>(1, bytes.size());
+      writer.append_bytes(bytes.substr(0, size));
+      bytes.remove_prefix(size);
+    }
   }
   RC_ASSERT(stored == expected);
   RC_ASSERT(destination.elements == expected_destination.elements);

@@ -17,7 +17,6 @@ constexpr size_t kWakeBytes = size_t{4} << 20;
 // One call of read_items(). Its batches are cancelled once that call has dropped it.
 struct ItemReader::Operation {
   const ReadTarget target;
-  uint64_t item_count = 0;
   size_t unfinished_count = 0;
   std::vector<DoneItem> done_items;
   size_t done_bytes = 0;
@@ -32,7 +31,6 @@ struct ItemReader::Operation {
 // Consecutive items of one operation. The handlers of `call` own it.
 struct ItemReader::Batch {
   std::weak_ptr<Operation> operation;
-  uint64_t first_number = 0;
   std::weak_ptr<ReadCall> call;
   size_t pending_bytes = 0;
 };
@@ -40,33 +38,26 @@ struct ItemReader::Batch {
 Task<Status> ItemReader::read_items(Dispatcher& dispatcher, ReadTarget target, ItemSource source,
                                     ItemSink sink) try {
   const auto operation = std::make_shared<Operation>(std::move(target));
-  size_t window_bytes = 0;
+  CellSplitter splitter(operation->target);
   bool has_more = true;
   while (true) {
     std::vector<ReadItem> items;
-    while (has_more && window_bytes < kOperationWindowBytes) {
+    while (splitter.get_pending_bytes() < kOperationWindowBytes) {
       CO_RETURN_IF_ERROR(check_memory_reserve());
+      if (splitter.add_omitted_value(items)) continue;
       ReadItem item;
-      has_more = source(item);
-      if (has_more) window_bytes += items.emplace_back(std::move(item)).get_cost();
+      has_more = has_more && source(item);
+      if (!has_more) break;
+      splitter.add_item(std::move(item), items);
     }
-    if (window_bytes == 0) co_return Status();
+    if (splitter.get_pending_bytes() == 0) co_return Status();
     std::vector<DoneItem> done_items;
     CO_RETURN_IF_ERROR(
         co_await dispatcher.call(exchange_items(operation, std::move(items), done_items)));
+    // Here, decoding uses the caller's core rather than the loop's.
     for (DoneItem& done : done_items) {
       CO_RETURN_IF_ERROR(check_memory_reserve());
-      window_bytes -= done.item->get_cost();
-      const std::optional<RegionData> data = std::exchange(done.data, std::nullopt);
-      if (!data) {
-        sink(done.number, std::nullopt);
-        continue;
-      }
-      // Here, decoding uses the caller's core rather than the loop's.
-      const Result<Buffer> bytes = decode_region_data(
-          *data, done.item->region, operation->target.fill_value, runtime_.get_buffer_pool());
-      CO_RETURN_IF_ERROR(bytes);
-      sink(done.number, bytes->view());
+      CO_RETURN_IF_ERROR(splitter.accept_result(*done.item, std::exchange(done.data, {}), sink));
     }
   }
 } catch (const std::bad_alloc&) {
@@ -83,7 +74,7 @@ Task<Result<std::optional<std::string>>> ItemReader::get_value(Dispatcher& dispa
     return !std::exchange(is_requested, true);
   };
   std::optional<std::string> value;
-  const auto sink = [&](uint64_t, std::optional<std::string_view> bytes) { value = bytes; };
+  const auto sink = [&](uint64_t, const ItemData& data) { return data.decode_value(value); };
   CO_RETURN_IF_ERROR(co_await read_items(dispatcher, std::move(target), source, sink));
   co_return value;
 }
@@ -108,12 +99,11 @@ Task<Status> ItemReader::exchange_items(std::shared_ptr<Operation> operation,
 
 void ItemReader::queue_batch(const std::shared_ptr<Operation>& operation,
                              std::vector<ReadItem> items) {
-  const auto batch = std::make_shared<Batch>(operation, operation->item_count);
+  const auto batch = std::make_shared<Batch>(operation);
   for (const ReadItem& item : items) batch->pending_bytes += item.get_cost();
   if (operation->target.object == kCatalogObject) {
     runtime_.get_metrics().increment("client_catalog_lookups_total");
   }
-  operation->item_count += items.size();
   operation->unfinished_count += items.size();
   auto call = std::make_shared<ReadCall>(
       ReadCall::Request{operation->target, std::move(items), options_.unreachable_timeout},
@@ -137,8 +127,8 @@ void ItemReader::complete_item(Batch& batch, uint32_t index, std::optional<Regio
   if (!operation) return;
   --operation->unfinished_count;
   // The cost of a key omits its value.
-  operation->done_bytes += std::max(item.get_cost(), data ? data->bytes.size() : 0);
-  operation->done_items.push_back({batch.first_number + index, {call, &item}, std::move(data)});
+  operation->done_bytes += std::max(item.get_cost(), data ? data->get_stored_bytes() : 0);
+  operation->done_items.push_back({{call, &item}, std::move(data)});
   if (operation->is_ready()) operation->on_ready.notify_all();
 }
 

@@ -7,7 +7,7 @@
 #include <optional>
 #include <vector>
 
-#include "client/read/read_call.h"
+#include "client/read/cell_splitter.h"
 #include "client/session/cluster_monitor.h"
 #include "client/session/dispatcher.h"
 #include "client/session/server_transport.h"
@@ -20,15 +20,12 @@ class ItemReader {
  public:
   // Returns false after the last item. Items are numbered from 0.
   using ItemSource = absl::FunctionRef<bool(ReadItem&)>;
-  // Receives an item's number and verified bytes, in any order. An absent key has no bytes, and an
-  // unwritten region may have none.
-  using ItemSink = absl::FunctionRef<void(uint64_t, std::optional<std::string_view>)>;
 
   ItemReader(Runtime& runtime, const CoreOptions& options, const ClusterMonitor& monitor,
              ServerTransport& transport)
       : runtime_(runtime), options_(options), monitor_(monitor), transport_(transport) {}
 
-  // Runs on the caller's side, as do `source` and `sink`.
+  // Runs on the caller's side, as do `source` and `sink`. The items have no CellFilter.
   Task<Status> read_items(Dispatcher& dispatcher, ReadTarget target, ItemSource source,
                           ItemSink sink);
   // Returns the value of one key, or nothing if it is absent.
@@ -39,7 +36,6 @@ class ItemReader {
   struct Operation;
   struct Batch;
   struct DoneItem {
-    uint64_t number = 0;
     std::shared_ptr<const ReadItem> item;
     std::optional<RegionData> data;
   };

@@ -93,18 +93,17 @@ class KeyLister {
               .byte_count = value.byte_count};
       return true;
     };
-    Status status;
-    const auto sink = [&](uint64_t number, std::optional<std::string_view> bytes) {
+    const auto sink = [&](uint64_t number, const ItemData& data) -> Status {
       KeyValuePair& entry = page_.entries[omitted_values_[number].entry_index];
-      entry.value = bytes.value_or("");
-      if (entry.value.size() == omitted_values_[number].byte_count) return;
-      status =
-          make_error(ErrorCode::kCorruption, "key {} was listed with {} bytes, but has {}",
-                     quote_text(entry.key), omitted_values_[number].byte_count, entry.value.size());
+      std::optional<std::string> value;
+      RETURN_IF_ERROR(data.decode_value(value));
+      entry.value = std::move(value).value_or("");
+      if (entry.value.size() == omitted_values_[number].byte_count) return {};
+      return make_error(ErrorCode::kCorruption, "key {} was listed with {} bytes, but has {}",
+                        quote_text(entry.key), omitted_values_[number].byte_count,
+                        entry.value.size());
     };
-    CO_RETURN_IF_ERROR(
-        co_await context_.reads.read_items(context_.direct_dispatcher, target_, source, sink));
-    co_return status;
+    co_return co_await context_.reads.read_items(context_.direct_dispatcher, target_, source, sink);
   }
 
   // Returns once every source has an entry or is at its end.

@@ -13,8 +13,11 @@ namespace epochstore::client {
 struct ReadItem {
   GroupId group;
   std::string key;
-  std::string region;       // Empty to get the value of `key`.
-  uint32_t byte_count = 0;  // Of the region's data, or of the value if that is known.
+  std::string region;  // Empty to get the value of `key`.
+  // Of the region's data, or of the value if that is known. With `cells`, only of those.
+  uint32_t byte_count = 0;
+  CellFilter cells;
+  uint64_t number = 0;  // Set by the CellSplitter. The items of one region or value share it.
 
   // The bytes that the item counts for in windows and requests. The constant bounds their item
   // count, and estimates the size of a value.
@@ -81,16 +84,25 @@ inline uint32_t append_read_object(wire::ReadRequest& request, const ReadTarget&
   object.set_id_high(target.object.high);
   object.set_id_low(target.object.low);
   object.set_fill_value(target.fill_value);
+  if (target.grid.data_count > 1) object.set_data_count(target.grid.data_count);
   return static_cast<uint32_t>(request.objects_size() - 1);
 }
 
-inline void append_read_item(wire::ReadRequest& request, uint32_t object_index,
-                             const ReadItem& item) {
+inline wire::ReadRequest::Item& append_read_item(wire::ReadRequest& request, uint32_t object_index,
+                                                 const ReadItem& item) {
   wire::ReadRequest::Item& entry = *request.add_items();
   entry.set_object_index(object_index);
   entry.set_group(item.group.value);
   entry.set_key(item.key);
   if (!item.region.empty()) entry.set_region(item.region);  // Even an empty one would allocate.
+  if (!item.cells.selects_all()) {
+    wire::CellFilter& cells = *entry.mutable_cells();
+    cells.set_cell_bytes(item.cells.grid.cell_bytes);
+    cells.set_data_count(item.cells.grid.data_count);
+    cells.set_index(item.cells.index);
+    cells.set_byte_count(item.byte_count);
+  }
+  return entry;
 }
 
 }  // namespace epochstore::client

@@ -18,6 +18,17 @@ namespace {
 constexpr size_t kSharedRequestBytes = size_t{64} << 10;
 // While servers defer requests, retries back off to this many heartbeat intervals.
 constexpr int kMaxRetryDelayFactor = 32;
+// A hedge for cells takes two round trips, and moves k whole fragments.
+constexpr int kCellHedgeDelayFactor = 4;
+
+std::optional<ReplicaSelector::CellSlots> find_cell_slots(const ObjectId& object,
+                                                          const ReadItem& item) {
+  if (item.cells.selects_all()) return std::nullopt;
+  const uint32_t data_count = item.cells.grid.data_count;
+  const SlotRotation rotation(object, item.key, data_count);
+  return {{static_cast<uint8_t>(rotation.get_slot(item.cells.index)),
+           static_cast<uint8_t>(rotation.get_slot(data_count))}};
+}
 
 template <typename Values>
 void erase_value(Values& values, typename Values::value_type value) {
@@ -30,6 +41,7 @@ struct ReadScheduler::Item {
   const std::shared_ptr<ReadCall> call;
   const uint32_t index;
   const ReplicaPolicy policy;
+  const std::optional<ReplicaSelector::CellSlots> cell_slots;
 
   std::optional<ServerId> queue_server;  // The server in whose `own_items` it waits.
   absl::InlinedVector<ServerId, 4> tried_servers;
@@ -57,11 +69,11 @@ struct ReadScheduler::Item {
 struct ReadScheduler::Request {
   ServerId server;
   Items items;  // They have one view.
-  bool is_hedge = false;
+  RequestKind kind = RequestKind::kOrdinary;
   Time send_time;
   std::optional<ReadWindow::Ticket> ticket;  // Empty once the request is abandoned.
   std::unique_ptr<Timer> timer;
-  uint64_t read_id = 0;  // 0 once the request is cancelled.
+  uint64_t read_id = 0;  // 0 once the request is cancelled, or if it cannot be.
 };
 
 void ReadScheduler::start_read(const std::shared_ptr<ReadCall>& call) {
@@ -75,7 +87,8 @@ void ReadScheduler::start_read(const std::shared_ptr<ReadCall>& call) {
     const bool is_hot = !item.region.empty() && selector_.count_access(compute_hash64(
                                                     item.key, target.object.low + target.epoch));
     const ReplicaPolicy policy = is_hot ? ReplicaPolicy::kSpread : target.policy;
-    unassigned_items_.emplace_back(items, &items->emplace_back(call, index, policy));
+    unassigned_items_.emplace_back(
+        items, &items->emplace_back(call, index, policy, find_cell_slots(target.object, item)));
   }
   schedule_dispatch();
 }
@@ -104,7 +117,7 @@ void ReadScheduler::dispatch_items() {
     for (const ServerId server : servers) {
       servers_[server.value].is_changed = false;
       for (Items items; !(items = take_items(server, should_steal)).empty();) {
-        send_request(server, std::move(items), /*is_hedge=*/false);
+        send_request(server, std::move(items), RequestKind::kOrdinary);
       }
     }
   }
@@ -126,7 +139,8 @@ void ReadScheduler::queue_item(const ItemPointer& item, Time now) {
   state.queued_bytes += item->get_cost();
   selector_.add_outstanding_bytes(*item->queue_server, item->get_cost());
   mark_changed(*item->queue_server);
-  for (const auto& [server, is_learner] : selector_.get_members(item->get_request().group)) {
+  if (item->cell_slots) return;
+  for (const auto& [server, is_learner, slot] : selector_.get_members(item->get_request().group)) {
     if (server == item->queue_server || is_learner) continue;
     servers_[server.value].stealable_items.push_back(/*process_id=*/0, item);
     mark_changed(server);
@@ -153,6 +167,7 @@ std::optional<ServerId> ReadScheduler::choose_replica(const Item& item, ReplicaP
                                                       ReplicaSelector::Predicate is_avoided,
                                                       Time now) {
   ReplicaSelector::Query query{item.get_request().group, policy, item.tried_servers, now};
+  query.cells = item.cell_slots;
   if (query.policy == ReplicaPolicy::kSpread) query.random = runtime_.generate_random();
   const auto can_share_request = [&](ServerId server) {
     const size_t queued_bytes = servers_[server.value].queued_bytes;
@@ -211,13 +226,14 @@ void ReadScheduler::start_steal_timer(ServerId server, Duration delay) {
   });
 }
 
-void ReadScheduler::send_request(ServerId server, Items items, bool is_hedge) {
-  auto request = std::make_unique<Request>(server, std::move(items), is_hedge, runtime_.get_time());
+void ReadScheduler::send_request(ServerId server, Items items, RequestKind kind) {
+  auto request = std::make_unique<Request>(server, std::move(items), kind, runtime_.get_time());
   wire::Message message;
   wire::ReadRequest& body = *message.mutable_read();
   *body.mutable_view() = request->items.front()->get_target().encode_view();
-  body.set_is_hedge(is_hedge);
-  request->read_id = next_read_id_++;
+  body.set_is_hedge(kind == RequestKind::kHedge);
+  body.set_should_verify_blocks(kind == RequestKind::kVerification);
+  if (kind != RequestKind::kVerification) request->read_id = next_read_id_++;
   body.set_read_id(request->read_id);
   size_t byte_count = 0;
   const ReadTarget* last_target = nullptr;
@@ -225,11 +241,16 @@ void ReadScheduler::send_request(ServerId server, Items items, bool is_hedge) {
   for (const ItemPointer& item : request->items) {
     const ReadTarget& target = item->get_target();
     if (last_target == nullptr || last_target->object != target.object ||
-        last_target->fill_value != target.fill_value) {
+        last_target->fill_value != target.fill_value || last_target->grid != target.grid) {
       object_index = append_read_object(body, target);
       last_target = &target;
     }
-    append_read_item(body, object_index, item->get_request());
+    wire::ReadRequest::Item& entry = append_read_item(body, object_index, item->get_request());
+    if (item->cell_slots &&
+        !selector_.has_slot(item->get_request().group, server, item->cell_slots->owner)) {
+      entry.set_avoided_slot(item->cell_slots->owner);
+      runtime_.get_metrics().increment("client_read_degraded_items_total");
+    }
     item->tried_servers.push_back(server);
     item->requests.push_back(request.get());
     if (!item->first_send_time) item->first_send_time = request->send_time;
@@ -237,7 +258,7 @@ void ReadScheduler::send_request(ServerId server, Items items, bool is_hedge) {
   }
   request->ticket = servers_[server.value].window.add_request(byte_count);
   selector_.add_outstanding_bytes(server, byte_count);
-  start_request_timer(*request, latency_.get_hedge_delay());
+  start_request_timer(*request, get_hedge_delay(*request));
   runtime_.get_metrics().increment("client_read_requests_total");
   links_.get_link(server).call(std::move(message), {}, wire::Message::kReadResponse,
                                [this, request = std::move(request)](const Response& response) {
@@ -257,9 +278,14 @@ void ReadScheduler::start_request_timer(Request& request, Duration delay) {
         state.answered_send_time >= request.send_time + settings_.lag_timeout) {
       return abandon_request(request);
     }
-    if (now - request.send_time >= latency_.get_hedge_delay()) hedge_items(request);
+    if (now - request.send_time >= get_hedge_delay(request)) hedge_items(request);
     start_request_timer(request, 2 * delay);
   });
+}
+
+Duration ReadScheduler::get_hedge_delay(const Request& request) const {
+  return latency_.get_hedge_delay() *
+         (request.items.front()->cell_slots ? kCellHedgeDelayFactor : 1);
 }
 
 // A hedge needs room in the window, and the server declines it unless it is idle. Hedges therefore
@@ -281,7 +307,8 @@ void ReadScheduler::hedge_items(const Request& request) {
   }
   for (auto& [server, items] : hedges) {
     runtime_.get_metrics().increment("client_read_hedges_total");
-    send_request(server, std::move(items), /*is_hedge=*/!is_lookup);
+    send_request(server, std::move(items),
+                 is_lookup ? RequestKind::kOrdinary : RequestKind::kHedge);
     if (next_probe_time_ && !is_lookup) return delay_next_probe();
   }
 }
@@ -339,7 +366,7 @@ void ReadScheduler::handle_response(Request& request, const Response& response) 
     servers_[request.server.value].response_time = runtime_.get_time();
     // A deferral is quick, but must not widen the window.
     if (!response->message.read_response().items().empty()) record_latency(request);
-    if (request.is_hedge) next_probe_time_.reset();
+    if (request.kind == RequestKind::kHedge) next_probe_time_.reset();
     monitor_.observe_map_version(response->message.read_response().map_version());
     const size_t served_count = accept_results(request, *response);
     cancel_duplicates(request);
@@ -363,14 +390,16 @@ void ReadScheduler::record_latency(const Request& request) {
 
 size_t ReadScheduler::accept_results(const Request& request, const Envelope& response) {
   const auto& results = response.message.read_response().items();
+  Items corrupt_items;
   size_t served_count = 0;
   size_t offset = 0;
   for (int index = 0; const ItemPointer& item : request.items) {
     if (index < results.size()) {
       const wire::ReadResponse::Item& result = results[index++];
       const size_t size = std::min<uint64_t>(result.byte_count(), response.payload.size() - offset);
-      if (item->is_pending()) {
-        accept_result(request.server, *item, result, response.payload.slice(offset, size));
+      if (item->is_pending() &&
+          !accept_result(request.server, *item, result, response.payload.slice(offset, size))) {
+        corrupt_items.push_back(item);
       }
       offset += size;
     } else if (index != 0) {
@@ -387,6 +416,9 @@ size_t ReadScheduler::accept_results(const Request& request, const Envelope& res
       ++served_count;
     }
   }
+  if (!corrupt_items.empty() && request.kind != RequestKind::kVerification) {
+    send_request(request.server, std::move(corrupt_items), RequestKind::kVerification);
+  }
   return served_count;
 }
 
@@ -400,6 +432,8 @@ void ReadScheduler::cancel_duplicates(const Request& winner) {
       }
       if (loser->send_time < winner.send_time) {
         selector_.record_late_request(loser->server, loser->send_time, runtime_.get_time());
+        // No other server steals cells, so the penalty must move those that wait.
+        if (item->cell_slots) reassign_queue(loser->server);
       }
       if (std::ranges::any_of(loser->items, &Item::is_pending)) continue;
       wire::Message message;
@@ -410,29 +444,34 @@ void ReadScheduler::cancel_duplicates(const Request& winner) {
   }
 }
 
-void ReadScheduler::accept_result(ServerId server, Item& item,
-                                  const wire::ReadResponse::Item& result, Buffer bytes) {
-  const bool has_known_size =
-      !item.get_request().region.empty() && result.compressed_records().empty();
+bool ReadScheduler::accept_result(ServerId server, Item& item,
+                                  const wire::ReadResponse::Item& result, const Buffer& bytes) {
   if (result.has_error()) {
     item.last_error = decode_error(result.error());
     if (item.last_error.code() == ErrorCode::kNotFound) {
-      return item.call->complete_item(item.index, std::nullopt);
+      item.call->complete_item(item.index, std::nullopt);
+      return true;
     }
     if (is_final_read_error(item.last_error.code())) item.call->fail_items(item.last_error);
-  } else if (bytes.size() ==
-                 (has_known_size ? item.get_request().byte_count : result.byte_count()) &&
-             compute_hash64(bytes.view()) == result.checksum()) {
-    const auto& records = result.compressed_records();
-    return item.call->complete_item(item.index,
-                                    RegionData{std::move(bytes), {records.begin(), records.end()}});
-  } else {
-    runtime_.get_metrics().increment("client_read_checksum_failures_total");
-    item.last_error =
-        make_error(ErrorCode::kCorruption, "{} bytes from server {} fail their checksum",
-                   bytes.size(), server);
+    runtime_.get_metrics().increment("client_read_failovers_total");
+    return true;
   }
+  const bool has_known_size = !item.get_request().region.empty() && result.records().empty();
+  std::optional<RegionData> data = RegionData::split_bytes(result.records(), bytes);
+  const bool has_valid_blocks =
+      !data || std::ranges::all_of(data->records, &StoredRecord::has_valid_checksums);
+  if (data && has_valid_blocks &&
+      bytes.size() == (has_known_size ? item.get_request().byte_count : result.byte_count()) &&
+      compute_hash64(data->bytes.view()) == result.checksum()) {
+    data->omitted_value_bytes = result.omitted_value_bytes();
+    item.call->complete_item(item.index, std::move(data));
+    return true;
+  }
+  runtime_.get_metrics().increment("client_read_checksum_failures_total");
   runtime_.get_metrics().increment("client_read_failovers_total");
+  item.last_error = make_error(ErrorCode::kCorruption,
+                               "{} bytes from server {} fail their checksum", bytes.size(), server);
+  return has_valid_blocks;
 }
 
 void ReadScheduler::handle_exhausted_item(const ItemPointer& item) {

@@ -24,6 +24,9 @@ namespace epochstore::client {
 // front. A server whose own queue is empty steals the items that have waited long elsewhere, so
 // each gets work at its own pace. The items of a late request are hedged: sent again to a replica
 // that is idle. The request that loses is cancelled.
+//
+// The preferred replica of an item with a CellFilter is the owner of those cells. Any other member
+// must fetch k fragments to answer it, so such an item is not stolen, and is hedged later.
 class ReadScheduler {
  public:
   ReadScheduler(Runtime& runtime, const Settings& settings, ClusterMonitor& monitor,
@@ -42,6 +45,13 @@ class ReadScheduler {
   struct Request;
   using ItemPointer = std::shared_ptr<Item>;
   using Items = std::vector<ItemPointer>;
+  enum class RequestKind : uint8_t {
+    kOrdinary,
+    kHedge,
+    // Repeats items whose stored blocks have failed their checksums, so that the server verifies
+    // them, and repairs its replica if they are damaged.
+    kVerification,
+  };
   struct ServerState {
     // Both keep the entries of items that have left them, until those reach the front.
     RoundRobinQueue<ItemPointer> own_items;
@@ -69,8 +79,9 @@ class ReadScheduler {
   Items take_items(ServerId server, bool should_steal);
   void start_steal_timer(ServerId server, Duration delay);
 
-  void send_request(ServerId server, Items items, bool is_hedge);
+  void send_request(ServerId server, Items items, RequestKind kind);
   void start_request_timer(Request& request, Duration delay);
+  Duration get_hedge_delay(const Request& request) const;
   void hedge_items(const Request& request);
   void delay_next_probe();
   void abandon_request(Request& request);
@@ -80,8 +91,9 @@ class ReadScheduler {
   void record_latency(const Request& request);
   // Returns the number of items that the server has served.
   size_t accept_results(const Request& request, const Envelope& response);
-  void accept_result(ServerId server, Item& item, const wire::ReadResponse::Item& result,
-                     Buffer bytes);
+  // Returns false if a stored block fails its checksum.
+  bool accept_result(ServerId server, Item& item, const wire::ReadResponse::Item& result,
+                     const Buffer& bytes);
   void cancel_duplicates(const Request& winner);
   void handle_exhausted_item(const ItemPointer& item);
   // Retries the `max_count` items that have waited longest.

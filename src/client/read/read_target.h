@@ -7,6 +7,7 @@
 #include "common/error.h"
 #include "common/identifiers.h"
 #include "epochstore/status.h"
+#include "protocol/coding/cells.h"
 #include "protocol/data/record.h"
 #include "protocol/schema/storage_service.pb.h"
 
@@ -26,6 +27,8 @@ struct ReadTarget {
   bool lists_stored_objects = false;
   bool has_unchecked_names = false;
   bool omits_lost_bytes = false;
+  // That of an array's chunks. For values, only `data_count` matters.
+  CellGrid grid;
 
   bool has_same_view(const ReadTarget& other) const {
     return container == other.container && epoch == other.epoch &&

@@ -14,7 +14,7 @@ Task<Status> check_value(ClusterContext& context, Dispatcher& dispatcher, ReadTa
     item = {.group = group, .key = key};
     return !std::exchange(is_requested, true);
   };
-  const auto sink = [](uint64_t /*number*/, std::optional<std::string_view> /*bytes*/) {};
+  const auto sink = [](uint64_t /*number*/, const ItemData& /*data*/) { return Status(); };
   co_return co_await context.reads.read_items(dispatcher, std::move(target), source, sink);
 }
 

@@ -13,6 +13,11 @@ namespace {
 constexpr uint32_t kHotAccessCount = 16;
 constexpr int kPenaltyFactor = 4;
 
+// Lower is better. The subtraction wraps around, which puts the lower slots last.
+size_t get_slot_preference(ReplicaSelector::CellSlots cells, uint8_t slot) {
+  return slot == cells.owner ? 0 : 1 + static_cast<uint8_t>(slot - cells.first_parity);
+}
+
 }  // namespace
 
 // Greedy and deterministic: each server is the first choice of equally many groups, and the second
@@ -26,7 +31,8 @@ void ReplicaSelector::update_map(const wire::ClusterMap& map) {
   std::map<std::pair<ServerId, ServerId>, uint32_t> second_counts;
   for (int group = 0; auto& members : groups_) {
     for (const wire::Member& member : unpacked_map.groups(group++).members()) {
-      members.push_back({ServerId(member.server()), member.is_learner()});
+      members.push_back(
+          {ServerId(member.server()), member.is_learner(), static_cast<uint8_t>(member.slot())});
     }
     if (members.size() < 2) continue;
     const auto get_first_rank = [&](const Member& member) {
@@ -46,23 +52,30 @@ void ReplicaSelector::update_map(const wire::ClusterMap& map) {
 std::optional<ServerId> ReplicaSelector::choose_server(const Query& query, Predicate is_avoided,
                                                        Predicate can_share_request) const {
   const auto& members = groups_[query.group.value];
-  const bool has_affinity = query.policy == ReplicaPolicy::kAffinity;
+  const bool has_affinity = query.cells || query.policy == ReplicaPolicy::kAffinity;
   const size_t rotation = has_affinity ? 0 : query.random % members.size();
   std::optional<ServerId> best_server;
   std::tuple<bool, bool, bool, bool, size_t> best_rank;
   for (size_t index = 0; index < members.size(); ++index) {
-    const auto [server, is_learner] = members[(index + rotation) % members.size()];
+    const auto [server, is_learner, slot] = members[(index + rotation) % members.size()];
     if (std::ranges::count(query.excluded_servers, server) != 0) continue;
     const ServerState& state = servers_[server.value];
+    const size_t preference = query.cells ? get_slot_preference(*query.cells, slot) : index;
     const std::tuple rank(is_avoided(server), is_learner, state.is_slow(query.now),
                           !has_affinity && !can_share_request(server),
-                          has_affinity ? index : state.outstanding_bytes);
+                          has_affinity ? preference : state.outstanding_bytes);
     if (!best_server || rank < best_rank) {
       best_server = server;
       best_rank = rank;
     }
   }
   return best_server;
+}
+
+bool ReplicaSelector::has_slot(GroupId group, ServerId server, uint8_t slot) const {
+  return std::ranges::any_of(get_members(group), [&](const Member& member) {
+    return member.server == server && member.slot == slot;
+  });
 }
 
 bool ReplicaSelector::count_access(uint64_t item_hash) {

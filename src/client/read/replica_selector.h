@@ -28,6 +28,13 @@ class ReplicaSelector {
   struct Member {
     ServerId server;
     bool is_learner = false;
+    uint8_t slot = 0;
+  };
+  // Where the cells of a read are. The other members must decode them.
+  struct CellSlots {
+    uint8_t owner = 0;
+    // All clients prefer it next, and then the following slots, so that they share one cache.
+    uint8_t first_parity = 0;
   };
   struct Query {
     GroupId group;
@@ -35,6 +42,7 @@ class ReplicaSelector {
     std::span<const ServerId> excluded_servers;
     Time now;
     uint64_t random = 0;
+    std::optional<CellSlots> cells;  // They replace `policy`.
   };
 
   // A slow server is avoided for at most `max_penalty` at a time.
@@ -50,6 +58,7 @@ class ReplicaSelector {
   bool count_access(uint64_t item_hash);
 
   std::span<const Member> get_members(GroupId group) const { return groups_[group.value]; }
+  bool has_slot(GroupId group, ServerId server, uint8_t slot) const;
   void add_outstanding_bytes(ServerId server, size_t byte_count);
   void remove_outstanding_bytes(ServerId server, size_t byte_count);
   // A request to `server` is stuck, or another server has answered its hedge first.

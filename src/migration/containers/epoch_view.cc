@@ -246,7 +246,9 @@ Task<Status> EpochView::read_block(std::string name, const ArraySpec& spec,
               piece.byte_count};
       return !std::exchange(is_requested, true);
     };
-    const auto sink = [](uint64_t /*number*/, std::optional<std::string_view> /*bytes*/) {};
+    const auto sink = [](uint64_t /*number*/, const client::ItemData& /*data*/) {
+      return Status();
+    };
     const Result<bool> is_lost =
         is_data_lost(co_await context_.reads.read_items(context_.dispatcher, target, source, sink));
     CO_RETURN_IF_ERROR(is_lost);

@@ -3,7 +3,7 @@
 #include "common/coding.h"
 #include "common/error.h"
 #include "protocol/compression/payload_codec.h"
-#include "protocol/compression/region_data.h"
+#include "protocol/compression/region_decoder.h"
 
 namespace epochstore {
 namespace {
@@ -52,15 +52,21 @@ void check_region_decoder(ByteReader& reader, BufferPool& pool) {
     return bounds.is_ok() && bounds->byte_count > UINT16_MAX ? "" : region;
   };
   const std::string_view region = read_small_region();
-  RegionData data;
-  for (int count = reader.read_fixed<uint8_t>() % 4; count > 0; --count) {
-    wire::CompressedRecord& record = data.compressed_records.emplace_back();
-    record.set_region(std::string(read_small_region()));
-    record.set_block_table(std::string(reader.read_length_prefixed()));
-    record.set_payload_bytes(reader.read_fixed<uint8_t>());
+  const CellGrid grid{1U + reader.read_fixed<uint8_t>() % 3, 1U + reader.read_fixed<uint8_t>()};
+  std::vector<RegionData> parts(grid.data_count);
+  for (RegionData& data : parts) {
+    for (int count = reader.read_fixed<uint8_t>() % 4; count > 0; --count) {
+      StoredRecord& record = data.records.emplace_back();
+      record.header.set_region(std::string(read_small_region()));
+      record.header.set_block_table(std::string(reader.read_length_prefixed()));
+      record.payload = Buffer::copy_from(reader.read_length_prefixed());
+      std::ignore = record.has_valid_checksums();
+    }
+    data.bytes = Buffer::copy_from(reader.read_length_prefixed());
   }
-  data.bytes = Buffer::copy_from(reader.get_remaining());
-  std::ignore = decode_region_data(data, region, "fill", pool);
+  const Result<RegionBounds> bounds = get_region_bounds(region);
+  const size_t byte_count = bounds.is_ok() ? bounds->byte_count : reader.read_fixed<uint16_t>();
+  std::ignore = decode_region_data({region, byte_count, "fill", parts, grid}, pool);
 }
 
 }  // namespace

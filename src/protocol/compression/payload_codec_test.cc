@@ -7,7 +7,6 @@
 #include <cmath>
 #include <random>
 
-#include "protocol/compression/region_data.h"
 #include "protocol/data/batch.h"
 #include "simulated_runtime/compressible_bytes.h"
 #include "simulated_runtime/random.h"
@@ -177,52 +176,6 @@ TEST_F(PayloadCodecTest, ABatchIsAcceptedExactlyIfItsRecordDecodes) {
   }
   EXPECT_GT(refusal_count, 200);
   EXPECT_LT(refusal_count, 550);
-}
-
-TEST_F(PayloadCodecTest, RegionDataPlacesRecordsAndRefusesThoseThatDoNotFit) {
-  const auto [block_table, payload] =
-      compress_payload(std::string(400, 'c'), {1}, pool_).value_or(CompressedPayload());
-  wire::CompressedRecord record;
-  record.set_region(encode_region({{2, 200}, {300, 200}}));
-  record.set_block_table(block_table);
-  record.set_payload_bytes(payload.size());
-  const auto decode_text = [&, bytes = std::string(payload.view())](const RunList& runs,
-                                                                    const std::string& rest) {
-    const Result<Buffer> data = decode_region_data({Buffer::copy_from(bytes + rest), {record}},
-                                                   encode_region(runs), ".", pool_);
-    return data.is_ok() ? std::string(data->view()) : "malformed";
-  };
-  const std::string row(200, 'c');
-  const RunList runs{{0, 203}, {300, 200}, {600, 1}};
-  EXPECT_EQ(decode_text(runs, "wxyz"), "wx" + row + "y" + row + "z");
-  EXPECT_EQ(decode_text(runs, ""), ".." + row + "." + row + ".");
-  EXPECT_EQ(decode_text(runs, "wxy"), "malformed");
-  EXPECT_EQ(decode_text(runs, "vwxyz"), "malformed");
-  EXPECT_EQ(decode_text({{3, 600}}, ""), "malformed");
-  EXPECT_EQ(decode_text({{0, 499}}, ""), "malformed");
-}
-
-TEST(RegionDataTest, CompressedRegionDecodesToItsDataAndIsNeverLarger) {
-  BufferPool pool(size_t{16} << 20);
-  size_t smaller_count = 0;
-  EXPECT_TRUE(rc::check([&] {
-    const auto element_bytes = *rc::gen::element<uint32_t>(1, 2, 3, 4, 8, 16, 24);
-    const auto row_bytes = element_bytes * *rc::gen::inRange<uint32_t>(1, 200);
-    const auto row_count = *rc::gen::inRange<uint32_t>(2, 40);
-    const std::string region = encode_box_region({0, row_bytes}, {{{row_count, 2 * row_bytes}}});
-    std::mt19937 generator(*rc::gen::arbitrary<uint32_t>());
-    std::string data(row_bytes * row_count, '.');
-    std::generate_n(data.begin(), generator() % (data.size() + 1), std::ref(generator));
-    const std::string fill_value(element_bytes, '.');
-    const RegionData compressed =
-        compress_region_data({Buffer::copy_from(data)}, region, fill_value, pool);
-    RC_ASSERT(compressed.bytes.size() <= data.size());
-    smaller_count += compressed.bytes.size() < data.size() ? 1 : 0;
-    RC_ASSERT(decode_region_data(compressed, region, fill_value, pool)->view() == data);
-    RC_ASSERT(compressed.compressed_records.empty() ||
-              !decode_region_data(compressed, encode_region({{0, 1}}), fill_value, pool).is_ok());
-  }));
-  EXPECT_GT(smaller_count, 20);
 }
 
 }  // namespace

@@ -1,24 +1,62 @@
 #pragma once
 
+#include <optional>
 #include <string_view>
 #include <vector>
 
 #include "common/buffer_pool.h"
-#include "epochstore/status.h"
-#include "protocol/data/region.h"
+#include "protocol/coding/cells.h"
 #include "protocol/schema/storage_service.pb.h"
 
+// The result of a read, in which wholly visible records stay as they are stored, with the checksums
+// of their blocks.
 namespace epochstore {
 
-// The result of a read, in which wholly visible records stay compressed. Without such records,
-// `bytes` is the plain data. Otherwise it holds their payloads, and then the data of the rest of
-// the region, which is omitted if none of it is written. A record without a region is the whole
-// value or region.
-struct RegionData {
-  Buffer bytes;
-  std::vector<wire::CompressedRecord> compressed_records;
+// Selects the bytes of a chunk or a value that one data fragment holds. By default, all.
+struct CellFilter {
+  CellGrid grid;
+  uint32_t index = 0;
 
-  // Without an omitted rest. The block tables must be valid.
+  static CellFilter decode(const wire::CellFilter& encoded) {
+    if (encoded.data_count() == 0) return {};
+    return {{encoded.data_count(), encoded.cell_bytes()}, encoded.index()};
+  }
+  bool selects_all() const { return grid.data_count == 1; }
+  void filter_runs(RunList& runs) const {
+    if (!selects_all()) runs = grid.filter_runs(runs, index);
+  }
+};
+
+struct StoredRecord {
+  wire::StoredRecord header;
+  Buffer payload;
+
+  // `block_table` is valid. Computes the checksums if `block_checksums` is empty.
+  static StoredRecord create(std::string_view region, std::string_view block_table,
+                             std::string_view block_checksums, Buffer payload);
+  // False also if the header is malformed.
+  bool has_valid_checksums() const;
+};
+
+// The data of a region or a value, or of its cells in one data fragment. In the latter case, a
+// record too has only those cells of its region.
+struct RegionData {
+  // What the records do not have. It is empty if none of that is written, or if a record without a
+  // region replaces it.
+  Buffer bytes;
+  std::vector<StoredRecord> records;
+  uint32_t omitted_value_bytes = 0;  // See wire::ReadResponse.
+
+  // Divides the payloads of `headers` and what follows them. Returns nothing if `bytes` is short.
+  static std::optional<RegionData> split_bytes(
+      const google::protobuf::RepeatedPtrField<wire::StoredRecord>& headers, const Buffer& bytes);
+  // The inverse, which leaves this object empty. Returns the number of bytes that it has appended.
+  size_t move_to(google::protobuf::RepeatedPtrField<wire::StoredRecord>& headers,
+                 BufferList& buffers);
+
+  bool is_empty() const { return bytes.empty() && records.empty(); }
+  size_t get_stored_bytes() const;
+  // Without unwritten bytes that are omitted. The block tables must be valid.
   size_t get_decoded_bytes() const;
 };
 
@@ -35,13 +73,9 @@ void visit_data_offsets(const RunList& enclosing_runs, const RunList& runs, Visi
   }
 }
 
-// Returns the plain data of `region`, or of a value if `region` is empty. Fails with kCorruption.
-Result<Buffer> decode_region_data(const RegionData& data, std::string_view region,
-                                  std::string_view fill_value, BufferPool& pool);
-
-// Returns `data` with the whole of `region` as one compressed record if that is smaller, and
-// otherwise unchanged. Unwritten elements then take one bit each, or less.
-RegionData compress_region_data(RegionData data, std::string_view region,
-                                std::string_view fill_value, BufferPool& pool);
+// Replaces `data.bytes` by a compressed record if that is smaller. Unwritten elements then take one
+// bit each, or less.
+void compress_region_data(RegionData& data, std::string_view region, size_t element_bytes,
+                          BufferPool& pool);
 
 }  // namespace epochstore

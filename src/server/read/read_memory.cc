@@ -13,21 +13,23 @@ constexpr size_t kMaxSmallReadBytes = size_t{128} << 10;
 
 }  // namespace
 
-ReadMemory::ReadMemory(ServerContext& context)
+ReadMemory::ReadMemory(ServerContext& context, size_t budget_bytes, std::string_view gauge_name)
     : context_(context),
-      small_reads_(context.runtime, context.limits.read_bytes / 2),
-      responses_(context.runtime, context.limits.read_bytes),
-      large_values_(context.runtime, context.limits.read_bytes / 2),
-      work_(context.runtime, context.limits.read_bytes) {}
+      budget_bytes_(budget_bytes),
+      gauge_name_(gauge_name),
+      small_reads_(context.runtime, budget_bytes / 2),
+      responses_(context.runtime, budget_bytes),
+      large_values_(context.runtime, budget_bytes / 2),
+      work_(context.runtime, budget_bytes) {}
 
 Task<Result<ReadMemory::Reservation>> ReadMemory::reserve_response(InboundConnection& connection,
                                                                    ReadCost cost) {
   if (const auto queue = queues_.find(connection.id); queue != queues_.end()) {
     release_sent_responses(queue->second);
   }
-  const size_t max_small_bytes = std::min(context_.limits.read_bytes / 128, kMaxSmallReadBytes);
+  const size_t max_small_bytes = std::min(budget_bytes_ / 128, kMaxSmallReadBytes);
   Reservation reservation{.includes_work = cost.response_bytes <= max_small_bytes &&
-                                           cost.work_bytes <= context_.limits.read_bytes / 8};
+                                           cost.work_bytes <= budget_bytes_ / 8};
   std::vector<Semaphore::Permit>& permits = reservation.permits;
   permits.reserve(2);
   permits.push_back(co_await connection.read_memory.acquire_permit(cost.response_bytes));
@@ -100,8 +102,7 @@ void ReadMemory::poll_queues() {
     held_bytes += queue.held_bytes;
   }
   std::erase_if(queues_, [](const auto& entry) { return entry.second.responses.empty(); });
-  context_.runtime.get_metrics().set_gauge("server_unsent_read_bytes",
-                                           static_cast<double>(held_bytes));
+  context_.runtime.get_metrics().set_gauge(gauge_name_, static_cast<double>(held_bytes));
   if (queues_.empty()) return poll_timer_.reset();
   close_stalled_connections();
   schedule_poll(has_progress ? kMinPollDelay : std::min(2 * poll_delay_, kMaxPollDelay));

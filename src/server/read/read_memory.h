@@ -15,7 +15,7 @@ struct ReadCost {
   size_t work_bytes = 0;      // Disk buffers and run lists, until the response is assembled.
 };
 
-// Keeps the memory of all reads within the server's budget (journal/design/read-memory.md).
+// Keeps the memory of reads within a budget (journal/design/read-memory.md).
 //
 // A response holds its memory until it has left the connection's send queue. Readers that stop
 // receiving would thus block all others, so their connections are closed when a read waits for that
@@ -27,7 +27,8 @@ class ReadMemory {
     bool includes_work = false;
   };
 
-  explicit ReadMemory(ServerContext& context);
+  // `gauge_name` is a literal, under which the unsent bytes are reported.
+  ReadMemory(ServerContext& context, size_t budget_bytes, std::string_view gauge_name);
 
   // Connections take turns, and small reads do not wait for large ones of other connections.
   Task<Result<Reservation>> reserve_response(InboundConnection& connection, ReadCost cost);
@@ -59,6 +60,8 @@ class ReadMemory {
   void close_stalled_connections();
 
   ServerContext& context_;
+  const size_t budget_bytes_;
+  const std::string_view gauge_name_;
   Semaphore small_reads_;  // Their responses and work.
   Semaphore responses_;
   // These two are acquired while one of the above is held; a second permit of it could deadlock.

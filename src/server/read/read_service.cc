@@ -9,6 +9,7 @@
 #include "common/lookup.h"
 #include "common/radix_sort.h"
 #include "epochstore/limits.h"
+#include "protocol/coding/erasure_code.h"
 #include "protocol/data/key_page.h"
 #include "server/read/region_reader.h"
 
@@ -21,6 +22,8 @@ constexpr int kMaxConcurrentItemCount = 512;
 // A request is admitted on the assumption that no value is larger. One that is costs a second
 // lookup.
 constexpr size_t kSmallValueBytes = size_t{16} << 10;
+// Far below what make_chunk_grid() returns. It bounds the runs into which cells divide a region.
+constexpr size_t kMinChunkCellBytes = 128;
 constexpr size_t kMinItemBytes = kDiskBlockBytes;
 // The memory of a parsed request and of each item, beyond their encoding.
 constexpr size_t kRequestOverheadBytes = 4096;
@@ -50,6 +53,25 @@ ObjectId get_object_id(const wire::ReadRequest& request, const wire::ReadRequest
   return {object.id_high(), object.id_low()};
 }
 
+bool is_whole_value(const wire::ReadRequest::Item& item) {
+  return item.region().empty() && !item.has_cells();
+}
+
+// `region_bytes` is 0 for a value.
+Status validate_cells(const wire::CellFilter& cells, size_t region_bytes) {
+  const uint64_t value_end = uint64_t{cells.index()} * cells.cell_bytes() + cells.byte_count();
+  if (cells.data_count() >= 2 && cells.data_count() <= kMaxDataCount &&
+      cells.index() < cells.data_count() && cells.byte_count() != 0 &&
+      (region_bytes == 0
+           ? cells.byte_count() <= cells.cell_bytes() && value_end <= kMaxValueBytes
+           : cells.byte_count() <= region_bytes && cells.cell_bytes() >= kMinChunkCellBytes &&
+                 cells.cell_bytes() <= kMaxChunkBytes)) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument, "the cells {{{}}} are invalid for {} region bytes",
+                    cells.ShortDebugString(), region_bytes);
+}
+
 // Returns each item's cost.
 Result<std::vector<ReadCost>> validate_read(const wire::ReadRequest& request) {
   if (static_cast<size_t>(request.items_size()) > kMaxReadItemCount) {
@@ -64,18 +86,28 @@ Result<std::vector<ReadCost>> validate_read(const wire::ReadRequest& request) {
       return make_error(ErrorCode::kInvalidArgument, "object_index {} is not below {}",
                         item.object_index(), request.objects_size());
     }
+    if (item.has_avoided_slot() && item.avoided_slot() >= kMaxFragmentCount) {
+      return make_error(ErrorCode::kInvalidArgument, "avoided_slot {} is not below {}",
+                        item.avoided_slot(), kMaxFragmentCount);
+    }
     if (item.region().empty()) {
-      costs.push_back({kSmallValueBytes, kSmallValueBytes});
+      if (item.has_cells()) RETURN_IF_ERROR(validate_cells(item.cells(), 0));
+      const size_t byte_count = item.has_cells() ? item.cells().byte_count() : kSmallValueBytes;
+      costs.push_back({byte_count, std::max(byte_count, kSmallValueBytes)});
       continue;
     }
-    const Result<RegionBounds> bounds = get_region_bounds(item.region());
+    Result<RegionBounds> bounds = get_region_bounds(item.region());
     if (!bounds.is_ok()) return Status(ErrorCode::kInvalidArgument, bounds.status().message());
     const size_t element_bytes = get_object(request, item).fill_value().size();
     if (element_bytes == 0 || element_bytes > kMaxElementBytes) {
       return make_error(ErrorCode::kInvalidArgument, "fill_value has {} bytes; expected 1 to {}",
                         element_bytes, kMaxElementBytes);
     }
-    costs.push_back(estimate_region_cost(item.region(), *bounds));
+    if (item.has_cells()) {
+      RETURN_IF_ERROR(validate_cells(item.cells(), bounds->byte_count));
+      bounds->byte_count = item.cells().byte_count();
+    }
+    costs.push_back(estimate_region_cost(item.region(), *bounds, CellFilter::decode(item.cells())));
   }
   return costs;
 }
@@ -101,12 +133,9 @@ bool append_item(Result<RegionData> result, size_t& total_bytes, Reply& reply) {
     return true;
   }
   total_bytes += decoded_bytes;
-  item.set_byte_count(result->bytes.size());
   item.set_checksum(compute_hash64(result->bytes.view()));
-  for (wire::CompressedRecord& record : result->compressed_records) {
-    *item.add_compressed_records() = std::move(record);
-  }
-  if (!result->bytes.empty()) reply.payload.push_back(std::move(result->bytes));
+  item.set_omitted_value_bytes(result->omitted_value_bytes);
+  item.set_byte_count(result->move_to(*item.mutable_records(), reply.payload));
   return true;
 }
 
@@ -200,21 +229,21 @@ Task<Result<Reply>> ReadService::handle_read(InboundConnection& connection,
 
   const Result<std::vector<ReadCost>> costs = validate_read(request);
   CO_RETURN_IF_ERROR(costs);
-  std::vector<uint32_t> groups;
+  std::vector<ViewKey> view_keys;
   ReadCost total_cost;
   size_t requested_bytes = 0;
   for (size_t index = 0; const auto& item : request.items()) {
     const ReadCost& cost = (*costs)[index++];
-    groups.push_back(item.group());
+    view_keys.push_back(get_view_key(item));
     total_cost.response_bytes += cost.response_bytes;
     total_cost.work_bytes += cost.work_bytes;
-    requested_bytes += item.region().empty() ? kItemOverheadBytes : cost.response_bytes;
+    requested_bytes += is_whole_value(item) ? kItemOverheadBytes : cost.response_bytes;
   }
   backlog_bytes_ += requested_bytes;
   const absl::Cleanup release_backlog = [&] { backlog_bytes_ -= requested_bytes; };
 
   Result<ReadScope> scope =
-      co_await admit_request(connection, request.view(), std::move(groups), total_cost);
+      co_await admit_request(connection, request.view(), std::move(view_keys), total_cost);
   CO_RETURN_IF_ERROR(scope);
   Reply reply;
   if (!connection.is_read_cancelled(request.read_id())) {
@@ -269,12 +298,12 @@ Task<Reply> ReadService::read_items(const wire::ReadRequest& request,
 
 Task<> ReadService::read_window(const wire::ReadRequest& request, int first_index,
                                 const ReadScope& scope, std::vector<Result<RegionData>>& results) {
-  // The values of one object and group form a batch, and each chunk is one by itself.
+  // The values of one object and group form a batch, and each other item is one by itself.
   std::vector<uint64_t> batch_ids(results.size());
   for (int index = first_index; uint64_t& id : batch_ids) {
     const auto& item = request.items(index++);
-    id = item.region().empty() ? uint64_t{item.object_index()} << 32 | item.group()
-                               : uint64_t{1} << 63 | static_cast<uint64_t>(index);
+    id = is_whole_value(item) ? uint64_t{item.object_index()} << 32 | item.group()
+                              : uint64_t{1} << 63 | static_cast<uint64_t>(index);
   }
   const auto get_batch_id = [&](int index) { return batch_ids[index - first_index]; };
   std::vector<int> indexes(results.size());
@@ -289,9 +318,10 @@ Task<> ReadService::read_window(const wire::ReadRequest& request, int first_inde
   }
   co_await wait_for_all(std::move(reads));
   for (int index = first_index; Result<RegionData> & result : results) {
-    const uint32_t group = request.items(index++).group();
+    const auto& item = request.items(index++);
     if (result.is_ok() || result.status().code() != ErrorCode::kNotFound) continue;
-    const Status status = co_await check_absence(request.view(), **scope.views.at(group));
+    const Status status =
+        co_await check_absence(request.view(), **scope.views.at(get_view_key(item)));
     if (!status.is_ok()) result = status;
   }
 }
@@ -300,7 +330,7 @@ Task<> ReadService::read_batch(const wire::ReadRequest& request, std::span<const
                                const ReadScope& scope, int first_index,
                                std::vector<Result<RegionData>>& results) {
   const auto& first_item = request.items(indexes.front());
-  const ViewResult& view = scope.views.at(first_item.group());
+  const ViewResult& view = scope.views.at(get_view_key(first_item));
   if (indexes.size() > 1 && view.is_ok()) {
     std::vector<std::string_view> keys;
     keys.reserve(indexes.size());
@@ -329,17 +359,19 @@ Task<> ReadService::read_large_values(const wire::ReadRequest& request, int firs
     if (!is_large_value(results[offset])) continue;
     const int index = first_index + static_cast<int>(offset);
     const auto& item = request.items(index);
-    const Result<size_t> size = co_await (*scope.views.at(item.group()))
+    const Result<size_t> size = co_await (*scope.views.at(get_view_key(item)))
                                     ->get_value_size(get_object_id(request, item), item.key());
     if (!size.is_ok()) {
       results[offset] = convert_store_error(size.status());
+    } else if (get_object(request, item).data_count() > 1) {
+      results[offset] = RegionData{.omitted_value_bytes = static_cast<uint32_t>(*size)};
     } else if (total_bytes != 0 && total_bytes + *size > context_.limits.read_bytes / 4) {
       results.erase(results.begin() + static_cast<ptrdiff_t>(offset), results.end());
     } else {
       total_bytes += *size;
       offsets.push_back(offset);
-      reads.push_back(read_large_value(**scope.views.at(item.group()), get_object_id(request, item),
-                                       item.key()));
+      reads.push_back(read_large_value(**scope.views.at(get_view_key(item)),
+                                       get_object_id(request, item), item.key()));
     }
   }
   co_await memory_.reserve_large_values(scope.connection, scope.reservation, total_bytes);
@@ -352,25 +384,40 @@ Task<> ReadService::read_large_values(const wire::ReadRequest& request, int firs
 Task<Result<RegionData>> ReadService::read_item(const wire::ReadRequest& request, int index,
                                                 const ReadScope& scope) {
   const auto& item = request.items(index);
-  const ViewResult& view = scope.views.at(item.group());
+  const ViewResult& view = scope.views.at(get_view_key(item));
   CO_RETURN_IF_ERROR(view);
   const ObjectId object = get_object_id(request, item);
-  if (item.region().empty()) {
+  if (is_whole_value(item)) {
     co_return convert_value(co_await (*view)->get_value(object, item.key(), kSmallValueBytes));
   }
-  const std::string& fill_value = get_object(request, item).fill_value();
-  Result<RegionData> data =
-      co_await read_region(context_.runtime, **view, object, item.key(), item.region(), fill_value,
-                           request.view().omits_lost_bytes());
+  const CellFilter cells = CellFilter::decode(item.cells());
+  if (item.region().empty()) {
+    const Run cell{cells.index * cells.grid.cell_bytes, item.cells().byte_count()};
+    Result<RegionData> data = co_await (*view)->read_value_range(object, item.key(), cell);
+    if (!data.is_ok()) co_return convert_store_error(data.status());
+    co_return data;
+  }
+  const RegionQuery query{
+      .object = object,
+      .key = item.key(),
+      .region = item.region(),
+      .byte_count = item.has_cells() ? item.cells().byte_count()
+                                     : get_region_bounds(item.region())->byte_count,
+      .fill_value = get_object(request, item).fill_value(),
+      .options = {.cells = cells, .should_verify_blocks = request.should_verify_blocks()},
+      .omits_lost_bytes = request.view().omits_lost_bytes()};
+  Result<RegionData> data = co_await read_region(context_.runtime, **view, query);
   if (!data.is_ok()) co_return convert_store_error(data.status());
-  if (data->bytes.empty()) co_return Status(ErrorCode::kNotFound, "");
+  if (data->is_empty()) co_return Status(ErrorCode::kNotFound, "");
   // Records that the region cuts are decoded. Compressing them again pays only while the link is
   // the limit, and not the processor (journal/design/restart-reads.md).
   const Time now = context_.runtime.get_time();
   if (replies_.get_queued_bytes() != 0) compression_end_time_ = now + kCompressionPeriod;
-  if (now >= compression_end_time_) co_return data;
-  co_return compress_region_data(*std::move(data), item.region(), fill_value,
-                                 context_.runtime.get_buffer_pool());
+  if (now < compression_end_time_) {
+    compress_region_data(*data, item.region(), query.fill_value.size(),
+                         context_.runtime.get_buffer_pool());
+  }
+  co_return data;
 }
 
 Task<Result<Reply>> ReadService::handle_list(InboundConnection& connection,
@@ -380,11 +427,12 @@ Task<Result<Reply>> ReadService::handle_list(InboundConnection& connection,
   size_t page_bytes = context_.limits.read_bytes / 16;
   const bool may_omit_values = request.max_page_bytes() != 0;
   if (may_omit_values) page_bytes = std::min<size_t>(page_bytes, request.max_page_bytes());
-  std::vector<uint32_t> groups(request.groups().begin(), request.groups().end());
+  std::vector<ViewKey> view_keys;
+  for (const uint32_t group : request.groups()) view_keys.push_back({group});
   // The entries are in index blocks, in the groups' pages and in the merged one.
   const ReadCost cost{page_bytes, 2 * page_bytes + limit * kItemOverheadBytes};
   Result<ReadScope> scope =
-      co_await admit_request(connection, request.view(), std::move(groups), cost);
+      co_await admit_request(connection, request.view(), std::move(view_keys), cost);
   CO_RETURN_IF_ERROR(scope);
 
   // Keys are hashed over groups, so twice a group's share of the page rarely truncates it.
@@ -403,7 +451,7 @@ Task<Result<Reply>> ReadService::handle_list(InboundConnection& connection,
       .min_lost_name_epoch = request.min_lost_name_epoch(),
       .lists_stored_objects = request.lists_stored_objects()};
   std::vector<Task<Result<storage::KeyPage>>> listings;
-  for (const auto& [group, view] : scope->views) {
+  for (const auto& [key, view] : scope->views) {
     CO_RETURN_IF_ERROR(view);
     CO_RETURN_IF_ERROR(co_await check_absence(request.view(), **view));
     listings.push_back((*view)->list_keys(query));
@@ -414,7 +462,7 @@ Task<Result<Reply>> ReadService::handle_list(InboundConnection& connection,
   auto next_view = scope->views.begin();
   for (Result<storage::KeyPage>& page : co_await wait_for_all(std::move(listings))) {
     if (!page.is_ok()) co_return convert_store_error(page.status());
-    const uint32_t group = (next_view++)->first;
+    const uint32_t group = (next_view++)->first.group;
     for (const auto& [key, size] : page->omitted_value_bytes) omitted_values[key] = {group, size};
     pages.emplace_back(
         Page<KeyValuePair>{std::move(page->entries), std::move(page->next_start_key)});
@@ -427,10 +475,11 @@ Task<Result<Reply>> ReadService::handle_list(InboundConnection& connection,
 
 Task<Result<Reply>> ReadService::handle_verify(InboundConnection& connection,
                                                const wire::VerifyRequest& request) {
+  const ViewKey view_key{request.group()};
   const Result<ReadScope> scope = co_await admit_request(
-      connection, request.view(), std::vector{request.group()}, {context_.limits.read_bytes / 8});
+      connection, request.view(), std::vector{view_key}, {context_.limits.read_bytes / 8});
   CO_RETURN_IF_ERROR(scope);
-  const ViewResult& view = scope->views.at(request.group());
+  const ViewResult& view = scope->views.at(view_key);
   CO_RETURN_IF_ERROR(view);
   context_.store.prepare_verification(
       {ContainerId(request.view().container()), GroupId(request.group())});
@@ -448,21 +497,21 @@ Task<Result<Reply>> ReadService::handle_verify(InboundConnection& connection,
 
 Task<Result<ReadService::ReadScope>> ReadService::admit_request(InboundConnection& connection,
                                                                 const wire::ReadView& view,
-                                                                std::vector<uint32_t> groups,
+                                                                std::vector<ViewKey> keys,
                                                                 ReadCost cost) {
   CO_RETURN_IF_ERROR(
       context_.cluster.check_container_access(connection.principal, ContainerId(view.container())));
   const auto group_count = static_cast<uint32_t>(context_.cluster.get_map().groups_size());
-  if (!groups.empty() && std::ranges::max(groups) >= group_count) {
+  if (!keys.empty() && std::ranges::max(keys).group >= group_count) {
     co_return make_error(ErrorCode::kInvalidArgument, "group {} is not below group_count {}",
-                         std::ranges::max(groups), group_count);
+                         std::ranges::max(keys).group, group_count);
   }
   CO_RETURN_IF_ERROR(co_await wait_for_commit(view));
 
   Result<ReadMemory::Reservation> reservation = co_await memory_.reserve_response(connection, cost);
   CO_RETURN_IF_ERROR(reservation);
   ReadScope scope{connection, *std::move(reservation)};
-  CO_RETURN_IF_ERROR(open_views(view, groups, scope));
+  CO_RETURN_IF_ERROR(open_views(view, keys, scope));
   co_return scope;
 }
 
@@ -485,7 +534,7 @@ Task<Status> ReadService::wait_for_commit(const wire::ReadView& view) {
 
 // Not a coroutine: a directive between the check of the retained set and open_view() would let
 // aggregation merge the view away.
-Status ReadService::open_views(const wire::ReadView& view, const std::vector<uint32_t>& groups,
+Status ReadService::open_views(const wire::ReadView& view, const std::vector<ViewKey>& keys,
                                ReadScope& scope) {
   const ContainerId id(view.container());
   const ContainerState* container = context_.cluster.find_container(id);
@@ -499,17 +548,18 @@ Status ReadService::open_views(const wire::ReadView& view, const std::vector<uin
     return make_error(ErrorCode::kSnapshotReleased, "epoch {} of container {} is not retained",
                       epoch, id);
   }
-  for (const uint32_t group : groups) {
-    if (scope.views.contains(group)) continue;
-    const ReplicaId replica{id, GroupId(group)};
+  for (const ViewKey& key : keys) {
+    if (scope.views.contains(key)) continue;
+    const ReplicaId replica{id, GroupId(key.group)};
     if (context_.is_replica_complete(*container, replica, epoch)) {
-      scope.views.emplace(group, context_.store.open_view(replica, epoch));
+      scope.views.emplace(
+          key, context_.store.open_view(replica, epoch, {.avoided_slot = key.avoided_slot}));
       continue;
     }
     context_.increment_metric("reads_of_incomplete_replicas_total");
-    scope.views.emplace(group, make_error(ErrorCode::kUnavailable,
-                                          "server {} is not complete through epoch {} in group {}",
-                                          context_.id, epoch, group));
+    scope.views.emplace(key, make_error(ErrorCode::kUnavailable,
+                                        "server {} is not complete through epoch {} in group {}",
+                                        context_.id, epoch, key.group));
   }
   return {};
 }

@@ -14,7 +14,9 @@ namespace epochstore::server {
 // a committed epoch is immutable.
 class ReadService {
  public:
-  explicit ReadService(ServerContext& context) : context_(context), memory_(context) {}
+  explicit ReadService(ServerContext& context)
+      : context_(context),
+        memory_(context, context.limits.read_bytes, "server_unsent_read_bytes") {}
 
   Task<Result<Reply>> handle_read(InboundConnection& connection, const wire::ReadRequest& request);
   Task<Result<Reply>> handle_list(InboundConnection& connection, const wire::ListRequest& request);
@@ -23,19 +25,28 @@ class ReadService {
 
  private:
   using ViewResult = Result<std::shared_ptr<storage::View>>;
+  struct ViewKey {
+    uint32_t group = 0;
+    std::optional<uint32_t> avoided_slot;
+
+    auto operator<=>(const ViewKey&) const = default;
+  };
 
   // The memory and the views of an admitted request.
   struct ReadScope {
     InboundConnection& connection;
     ReadMemory::Reservation reservation;
-    std::map<uint32_t, ViewResult> views;  // By group.
+    std::map<ViewKey, ViewResult> views;
   };
 
+  static ViewKey get_view_key(const wire::ReadRequest::Item& item) {
+    return {item.group(),
+            item.has_avoided_slot() ? std::optional(item.avoided_slot()) : std::nullopt};
+  }
   Task<Result<ReadScope>> admit_request(InboundConnection& connection, const wire::ReadView& view,
-                                        std::vector<uint32_t> groups, ReadCost cost);
+                                        std::vector<ViewKey> keys, ReadCost cost);
   Task<Status> wait_for_commit(const wire::ReadView& view);
-  Status open_views(const wire::ReadView& view, const std::vector<uint32_t>& groups,
-                    ReadScope& scope);
+  Status open_views(const wire::ReadView& view, const std::vector<ViewKey>& keys, ReadScope& scope);
   // Without items, which makes the client repeat them elsewhere or later.
   Reply make_empty_reply(bool is_declined) const;
   Task<Reply> read_items(const wire::ReadRequest& request, const std::vector<ReadCost>& costs,
@@ -43,15 +54,15 @@ class ReadService {
   // Reads the items from `first_index` on into `results`, with one lookup for a group's values.
   Task<> read_window(const wire::ReadRequest& request, int first_index, const ReadScope& scope,
                      std::vector<Result<RegionData>>& results);
-  // `indexes` are values of one object and group, or one region. `results` start at item
+  // `indexes` are values of one object and group, or one other item. `results` start at item
   // `first_index`.
   Task<> read_batch(const wire::ReadRequest& request, std::span<const int> indexes,
                     const ReadScope& scope, int first_index,
                     std::vector<Result<RegionData>>& results);
   Task<Result<RegionData>> read_item(const wire::ReadRequest& request, int index,
                                      const ReadScope& scope);
-  // Reads the values that `results`, which start at item `first_index`, found too large. Drops the
-  // results that do not fit the budget, but never the first.
+  // Reads the values that `results`, which start at item `first_index`, found too large, or only
+  // their sizes. Drops the results that do not fit the budget, but never the first.
   Task<> read_large_values(const wire::ReadRequest& request, int first_index, ReadScope& scope,
                            std::vector<Result<RegionData>>& results);
 

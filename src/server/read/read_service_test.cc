@@ -1,6 +1,7 @@
 #include <rapidcheck.h>
 
 #include "epochstore/limits.h"
+#include "protocol/compression/region_data.h"
 #include "protocol/data/record.h"
 #include "protocol/data/region.h"
 #include "server_fixture/server_fixture.h"
@@ -86,6 +87,38 @@ TEST_F(ReadServiceTest, ReadsRegionsWithTheFillValue) {
   EXPECT_EQ(describe_value(call_server(0, request)), "CD_.");
   request.mutable_read()->mutable_items(0)->set_region("\xff");
   EXPECT_EQ(describe_value(call_server(0, request)), "<invalid_argument>");
+}
+
+TEST_F(ReadServiceTest, ReadsOnlyTheRequestedCells) {
+  const std::string data = std::string(256, 'a') + std::string(256, 'b') + std::string(256, 'c');
+  const std::string region = encode_region({{0, 768}});
+  write_to_servers(
+      kMembers, make_batch({.object = kObject, .key = "chunk", .region = region, .payload = data},
+                           {kContainer, 1, GroupId(0)}));
+  commit_put(1, "key", data);
+  const auto read_cells = [&](const std::string& key, const std::string& item_region,
+                              const CellFilter& filter, uint32_t byte_count) {
+    wire::Message request = make_get(1, key);
+    request.mutable_read()->mutable_objects(0)->set_fill_value("_");
+    wire::ReadRequest::Item& item = *request.mutable_read()->mutable_items(0);
+    item.set_region(item_region);
+    item.mutable_cells()->set_data_count(filter.grid.data_count);
+    item.mutable_cells()->set_cell_bytes(filter.grid.cell_bytes);
+    item.mutable_cells()->set_index(filter.index);
+    item.mutable_cells()->set_byte_count(byte_count);
+    return describe_value(call_server(0, request));
+  };
+  const std::string edges = encode_region({{255, 2}, {511, 2}, {767, 3}});
+  EXPECT_EQ(read_cells("chunk", edges, {{2, 256}, 0}, 3), "acc");
+  EXPECT_EQ(read_cells("chunk", edges, {{2, 256}, 1}, 4), "bb__");
+  EXPECT_EQ(read_cells("key", "", {{2, 510}, 1}, 4), "bbcc");
+
+  EXPECT_EQ(read_cells("chunk", edges, {{2, 256}, 0}, 2), "<invalid_argument>");
+  EXPECT_EQ(read_cells("chunk", edges, {{2, 0}, 0}, 3), "<invalid_argument>");
+  EXPECT_EQ(read_cells("chunk", edges, {{0, 256}, 0}, 3), "<invalid_argument>");
+  EXPECT_EQ(read_cells("chunk", edges, {{2, 256}, 2}, 3), "<invalid_argument>");
+  EXPECT_EQ(read_cells("key", "", {{2, 510}, 1}, 259), "<invalid_argument>");
+  EXPECT_EQ(read_cells("key", "", {{2, UINT32_MAX}, 1}, 4), "<invalid_argument>");
 }
 
 TEST_F(ReadServiceTest, OneRequestReadsSeveralObjects) {

@@ -1,6 +1,7 @@
 #include "server/read/region_reader.h"
 
 #include "common/coding.h"
+#include "common/error.h"
 #include "protocol/data/region_slice.h"
 
 namespace epochstore::server {
@@ -11,50 +12,61 @@ constexpr size_t kRunMemoryBytes = 96;
 // A disk read covers the checksummed pieces at both ends of a run.
 constexpr size_t kMaxRunPaddingBytes = size_t{32} << 10;
 
-Task<Result<RegionData>> read_slices(Runtime& runtime, storage::View& view, ObjectId object,
-                                     const std::string& key, std::string_view region,
-                                     const std::string& fill_value, bool omits_lost_bytes) {
-  const Result<RegionBounds> bounds = get_region_bounds(region);
-  CO_RETURN_IF_ERROR(bounds);
-  const Buffer output = runtime.get_buffer_pool().allocate(bounds->byte_count);
+Status make_size_error(const RegionQuery& query) {
+  return make_error(ErrorCode::kInvalidArgument, "the region's cells do not have byte_count {}",
+                    query.byte_count);
+}
+
+Task<Result<RegionData>> read_slices(Runtime& runtime, storage::View& view, RegionQuery query) {
+  const std::string key(query.key);
+  const std::string fill_value(query.fill_value);
+  const Buffer output = runtime.get_buffer_pool().allocate(query.byte_count);
   size_t output_offset = 0;
   bool is_written = false;
   RunList runs;
-  for (RegionCursor cursor(region, {0, bounds->end}); cursor.read_slice(runs);) {
-    const Buffer slice = output.slice(output_offset, count_bytes(runs));
-    output_offset += slice.size();
+  for (RegionCursor cursor(query.region, {0, UINT32_MAX}); cursor.read_slice(runs);) {
+    query.options.cells.filter_runs(runs);
+    const size_t slice_bytes = count_bytes(runs);
+    if (slice_bytes > output.size() - output_offset) co_return make_size_error(query);
+    const Buffer slice = output.slice(output_offset, slice_bytes);
+    output_offset += slice_bytes;
     runtime.get_metrics().increment("read_slices_total");
-    const Result<Buffer> data =
-        co_await (omits_lost_bytes ? view.read_remaining_bytes(object, key, runs, fill_value)
-                                   : view.read_chunk(object, key, runs, fill_value));
+    const Result<Buffer> data = co_await (
+        query.omits_lost_bytes ? view.read_remaining_bytes(query.object, key, runs, fill_value)
+                               : view.read_chunk(query.object, key, runs, fill_value));
     CO_RETURN_IF_ERROR(data);
     is_written |= !data->empty();
     if (data->empty()) fill_with_pattern(slice, fill_value);
     write_bytes(slice.data(), data->view());
     co_await runtime.sleep_for({});
   }
-  EPOCHSTORE_CHECK(output_offset == output.size());
+  if (output_offset != output.size()) co_return make_size_error(query);
   co_return RegionData{is_written ? output : Buffer()};
 }
 
 }  // namespace
 
-ReadCost estimate_region_cost(std::string_view region, const RegionBounds& bounds) {
+ReadCost estimate_region_cost(std::string_view region, const RegionBounds& bounds,
+                              const CellFilter& cells) {
   const size_t run_count = estimate_run_count(region);
-  const size_t disk_bytes = std::min<size_t>(bounds.end - bounds.begin + kMaxRunPaddingBytes,
-                                             bounds.byte_count + run_count * kMaxRunPaddingBytes);
+  const size_t cell_count = cells.selects_all() ? 0 : bounds.byte_count / cells.grid.cell_bytes;
+  const size_t disk_bytes =
+      std::min<size_t>((bounds.end - bounds.begin) / cells.grid.data_count + kMaxRunPaddingBytes,
+                       bounds.byte_count + run_count * kMaxRunPaddingBytes);
   return {std::max<size_t>(bounds.byte_count, kDiskBlockBytes),
-          disk_bytes + std::min(run_count, kMaxSliceRunCount) * kRunMemoryBytes};
+          disk_bytes + (std::min(run_count, kMaxSliceRunCount) + cell_count) * kRunMemoryBytes};
 }
 
-Task<Result<RegionData>> read_region(Runtime& runtime, storage::View& view, ObjectId object,
-                                     const std::string& key, std::string_view region,
-                                     const std::string& fill_value, bool omits_lost_bytes) {
-  if (RunList runs; !omits_lost_bytes && estimate_run_count(region) <= kMaxSliceRunCount &&
-                    decode_region(region, runs)) {
-    return view.read_region_data(object, key, std::move(runs), fill_value);
+Task<Result<RegionData>> read_region(Runtime& runtime, storage::View& view, RegionQuery query) {
+  RunList runs;
+  if (query.omits_lost_bytes || estimate_run_count(query.region) > kMaxSliceRunCount ||
+      !decode_region(query.region, runs)) {
+    co_return co_await read_slices(runtime, view, query);
   }
-  return read_slices(runtime, view, object, key, region, fill_value, omits_lost_bytes);
+  query.options.cells.filter_runs(runs);
+  if (count_bytes(runs) != query.byte_count) co_return make_size_error(query);
+  co_return co_await view.read_region_data(query.object, std::string(query.key), std::move(runs),
+                                           std::string(query.fill_value), query.options);
 }
 
 }  // namespace epochstore::server

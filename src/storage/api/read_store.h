@@ -34,6 +34,11 @@ struct KeyPage : Page<KeyValuePair> {
   std::map<std::string, size_t> omitted_value_bytes;  // By key.
 };
 
+struct RegionOptions {
+  CellFilter cells;  // The runs have passed it. A fragment with the same cells can stay as stored.
+  bool should_verify_blocks = true;  // Of the records that stay as stored.
+};
+
 struct ViewSummary {
   Digest digest;
   uint64_t byte_count = 0;
@@ -59,9 +64,10 @@ class View {
   // The result can be empty if all of it is the fill value.
   virtual Task<Result<Buffer>> read_chunk(ObjectId object, std::string key, RunList runs,
                                           std::string fill_value) = 0;
-  // The same, but wholly visible records stay compressed.
+  // The same, but wholly visible records stay as stored.
   virtual Task<Result<RegionData>> read_region_data(ObjectId object, std::string key, RunList runs,
-                                                    std::string fill_value) = 0;
+                                                    std::string fill_value,
+                                                    RegionOptions options = {}) = 0;
   // Like read_chunk(), but lost bytes count as unwritten.
   virtual Task<Result<Buffer>> read_remaining_bytes(ObjectId object, std::string key, RunList runs,
                                                     std::string fill_value) = 0;

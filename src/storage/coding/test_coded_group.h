@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protocol/coding/test_batches.h"
+#include "protocol/compression/region_decoder.h"
 #include "storage/test_store.h"
 
 namespace epochstore::storage::testing {
@@ -107,7 +108,8 @@ class TestMember final : public FragmentSource {
     } else if (const Result<RegionData> range =
                    co_await view->read_value_range(read.object, read.key, read.runs.front());
                range.is_ok()) {
-      data = decode_region_data(*range, {}, {}, store.get_runtime().get_buffer_pool());
+      data = decode_region_data({.byte_count = count_bytes(read.runs), .parts = {&*range, 1}},
+                                store.get_runtime().get_buffer_pool());
     } else {
       data = range.status();
     }

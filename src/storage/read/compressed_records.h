@@ -2,20 +2,24 @@
 
 #include <vector>
 
-#include "protocol/compression/region_data.h"
+#include "storage/api/read_store.h"
 #include "storage/read/chunk_overlay.h"
 
 namespace epochstore::storage {
 
-wire::CompressedRecord describe_compressed_record(const Entry& entry);
+// `payload` is that of `put` as stored, and has been verified.
+RegionData make_value_data(const Entry& put, Buffer payload);
 
 // Collects the records that a read passes on without decoding them.
 class CompressedRecords {
  public:
-  // Takes `part` if it is a whole record whose encoding is smaller than its data.
+  explicit CompressedRecords(const RegionOptions& options) : options_(options) {}
+
+  // Takes `part` if it is a whole record or fragment that is large enough to pay for its header.
   bool try_add_part(const VisiblePart& part);
   // For index blocks that the entries point into, and that the caller does not keep.
   void keep_index_blocks(BufferList blocks) { index_blocks_ = std::move(blocks); }
+  void clear() { *this = CompressedRecords(options_); }
   bool is_empty() const { return entries_.empty(); }
   uint64_t get_decoded_bytes() const { return count_bytes(runs_); }
 
@@ -25,6 +29,9 @@ class CompressedRecords {
                                             const RunList& runs, std::string_view data);
 
  private:
+  bool is_whole_payload(const VisiblePart& part) const;
+
+  RegionOptions options_;
   std::vector<Entry> entries_;
   BufferList index_blocks_;
   RunList runs_;  // Of all entries, unsorted.

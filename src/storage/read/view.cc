@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/compression/region_decoder.h"
 #include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"
 #include "storage/read/chunk_read.h"
@@ -63,9 +64,10 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   Task<Result<Buffer>> read_chunk(ObjectId object, std::string key, RunList runs,
                                   std::string fill_value) override {
     if (runs.empty()) co_return Buffer();
-    const Result<RegionData> data = co_await read_region_data(object, key, runs, fill_value);
+    const Result<RegionData> data = co_await read_region_data(object, key, runs, fill_value, {});
     CO_RETURN_IF_ERROR(data);
-    co_return decode_region_data(*data, encode_region(runs), fill_value,
+    if (data->records.empty()) co_return data->bytes;
+    co_return decode_region_data({encode_region(runs), count_bytes(runs), fill_value, {&*data, 1}},
                                  runtime_.get_buffer_pool());
   }
   Task<Result<Buffer>> read_remaining_bytes(ObjectId object, std::string key, RunList runs,
@@ -88,9 +90,10 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     return source_.watch_for_damage(read_range(object, std::move(key), range));
   }
   Task<Result<RegionData>> read_region_data(ObjectId object, std::string key, RunList runs,
-                                            std::string fill_value) override {
+                                            std::string fill_value,
+                                            RegionOptions options) override {
     return source_.watch_for_damage(
-        read_runs(object, std::move(key), std::move(runs), std::move(fill_value)));
+        read_runs(object, std::move(key), std::move(runs), std::move(fill_value), options));
   }
   Task<Result<std::vector<ValueResult>>> get_values(ObjectId object,
                                                     std::span<const std::string_view> keys,
@@ -224,7 +227,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       const KeyVersions& versions = stage == 0 ? newest_versions : older_versions;
       if (versions.is_incomplete) {
         permits.clear();
-        if (compressed != nullptr) *compressed = {};
+        if (compressed != nullptr) compressed->clear();
         co_return co_await read_windows(sort_key, object_versions, runs, fill_value, output,
                                         pattern);
       }
@@ -322,7 +325,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   }
 
   Task<Result<RegionData>> read_runs(ObjectId object, std::string key, RunList runs,
-                                     std::string fill_value) {
+                                     std::string fill_value, RegionOptions options) {
     if (runs.empty()) co_return RegionData();
     const Buffer output = runtime_.get_buffer_pool().allocate(count_bytes(runs));
     KeyVersions versions = make_versions(object, key);
@@ -347,7 +350,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
         co_return RegionData{output};
       }
     }
-    CompressedRecords compressed;
+    CompressedRecords compressed(options);
     const Result<bool> is_written = co_await assemble_runs(
         object, versions, runs, fill_value, output, AccessPattern::kSharedRead, &compressed);
     CO_RETURN_IF_ERROR(is_written);
@@ -411,16 +414,8 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     const auto puts = co_await find_puts(object, {&key_view, 1}, blocks);
     CO_RETURN_IF_ERROR(puts);
     const Entry put = puts->front().value_or(Entry());
-    if (put.is_coded()) {
-      co_return co_await read_put_range(make_sort_key(source_.id.group, object, key), put,
-                                        {0, put.get_decoded_bytes()});
-    }
-    const Result<BufferList> payloads =
-        co_await read_stored_payloads(source_.reader, {&put, 1}, AccessPattern::kLookup);
-    CO_RETURN_IF_ERROR(payloads);
-    RegionData data{payloads->front()};
-    if (!put.block_table.empty()) data.compressed_records = {describe_compressed_record(put)};
-    co_return data;
+    co_return co_await read_put_range(make_sort_key(source_.id.group, object, key), put,
+                                      {0, put.get_decoded_bytes()});
   }
 
   Task<Result<RegionData>> read_range(ObjectId object, std::string key, Run range) {
@@ -438,6 +433,14 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   }
 
   Task<Result<RegionData>> read_put_range(std::string sort_key, const Entry& put, Run range) {
+    const CellGrid grid = Descriptor::decode(put.descriptor).value_or(Descriptor()).grid;
+    // The payload is the whole value, or one cell. A parity fragment's cell would follow the value.
+    if (range == Run{put.fragment_index * grid.cell_bytes, put.get_decoded_payload_bytes()}) {
+      const Result<BufferList> payloads =
+          co_await read_stored_payloads(source_.reader, {&put, 1}, AccessPattern::kLookup);
+      CO_RETURN_IF_ERROR(payloads);
+      co_return make_value_data(put, payloads->front());
+    }
     const Result<Buffer> bytes = co_await read_value_bytes(
         source_.reader, make_coded_scope(sort_key), put, range, AccessPattern::kLookup);
     CO_RETURN_IF_ERROR(bytes);

@@ -19,6 +19,7 @@ struct PayloadRange {
   uint32_t skipped_bytes = 0;  // Between `begin` and `end`, but not needed.
   bool should_decode =
       true;  // If not, the range consists of whole pieces, which are read as stored.
+  bool should_verify = true;  // If not, whoever decodes the stored pieces verifies them.
 
   uint32_t get_used_bytes() const { return end - begin - skipped_bytes; }
   size_t get_first_piece() const { return begin / kPieceBytes; }

@@ -254,7 +254,7 @@ Status SegmentReader::visit_read(std::span<const PayloadRange> ranges, const Dis
     const PayloadRange& range = ranges[extent.range_index];
     const std::string_view pieces =
         get_pieces(range, data.view(), range.entry->payload_offset - read.begin);
-    if (!has_valid_checksums(range, pieces)) {
+    if (range.should_verify && !has_valid_checksums(range, pieces)) {
       // The error may be transient, and must not outlast its cause in the cache.
       if (read.cache_kind) cache_.erase_segment(extent.segment->info.id());
       return report_corruption(*extent.segment, extent.begin, "payload checksum mismatch");
@@ -325,7 +325,8 @@ Task<Status> SegmentReader::visit_payloads(std::span<const PayloadRange> ranges,
 namespace {
 
 Task<Result<BufferList>> read_payloads(SegmentReader& reader, std::span<const Entry> entries,
-                                       AccessPattern pattern, bool should_decode) {
+                                       AccessPattern pattern, bool should_decode,
+                                       bool should_verify) {
   std::vector<PayloadRange> ranges;
   ranges.reserve(entries.size());
   size_t small_bytes = 0;
@@ -333,7 +334,8 @@ Task<Result<BufferList>> read_payloads(SegmentReader& reader, std::span<const En
     EPOCHSTORE_CHECK(!should_decode || !entry.is_coded());  // A fragment is not the record's data.
     ranges.push_back({.entry = &entry,
                       .end = entry.get_decoded_payload_bytes(),
-                      .should_decode = should_decode});
+                      .should_decode = should_decode,
+                      .should_verify = should_verify});
     const size_t size = should_decode ? entry.get_decoded_payload_bytes() : entry.payload_bytes;
     if (size <= kMaxSmallExtentBytes || size == entry.inline_payload.size()) small_bytes += size;
   }
@@ -358,12 +360,12 @@ Task<Result<BufferList>> read_payloads(SegmentReader& reader, std::span<const En
 
 Task<Result<BufferList>> read_whole_payloads(SegmentReader& reader, std::span<const Entry> entries,
                                              AccessPattern pattern) {
-  return read_payloads(reader, entries, pattern, /*should_decode=*/true);
+  return read_payloads(reader, entries, pattern, /*should_decode=*/true, /*should_verify=*/true);
 }
 
 Task<Result<BufferList>> read_stored_payloads(SegmentReader& reader, std::span<const Entry> entries,
-                                              AccessPattern pattern) {
-  return read_payloads(reader, entries, pattern, /*should_decode=*/false);
+                                              AccessPattern pattern, bool should_verify) {
+  return read_payloads(reader, entries, pattern, /*should_decode=*/false, should_verify);
 }
 
 }  // namespace epochstore::storage

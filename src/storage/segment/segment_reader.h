@@ -105,7 +105,7 @@ class SegmentReader {
 Task<Result<BufferList>> read_whole_payloads(SegmentReader& reader, std::span<const Entry> entries,
                                              AccessPattern pattern);
 Task<Result<BufferList>> read_stored_payloads(SegmentReader& reader, std::span<const Entry> entries,
-                                              AccessPattern pattern);
+                                              AccessPattern pattern, bool should_verify = true);
 
 // A scan reads payloads in steps of about kScanReadBytes, counted by get_read_cost(): the memory
 // that an entry takes during the step.

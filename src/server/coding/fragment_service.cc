@@ -1,0 +1,125 @@
+#include "server/coding/fragment_service.h"
+
+#include "common/hash.h"
+#include "protocol/compression/region_decoder.h"
+#include "server/read/region_reader.h"
+
+namespace epochstore::server {
+namespace {
+
+// The index blocks and the disk buffer of a fragment, beyond its bytes.
+constexpr size_t kFragmentOverheadBytes = 3 * kDiskBlockBytes;
+// A peer divides its requests, so that only a single fragment can be large.
+constexpr size_t kMaxResponseBytes = 2 * kMaxChunkBytes;
+
+Result<ReadCost> validate_request(const wire::ReadFragmentsRequest& request) {
+  if (request.traffic_class() > static_cast<uint32_t>(TrafficClass::kBackground)) {
+    return make_error(ErrorCode::kInvalidArgument, "traffic_class {} is unknown",
+                      request.traffic_class());
+  }
+  if (request.has_plain_read()) {
+    const std::string& region = request.plain_read().region();
+    const Result<RegionBounds> bounds = get_region_bounds(region);
+    if (!bounds.is_ok()) return Status(ErrorCode::kInvalidArgument, bounds.status().message());
+    return estimate_region_cost(region, *bounds);
+  }
+  size_t byte_count = 0;
+  for (const auto& fragment : request.fragments()) byte_count += fragment.byte_count();
+  if (byte_count > kMaxResponseBytes) {
+    return make_error(ErrorCode::kLimitExceeded, "the fragments have {} bytes; the limit is {}",
+                      byte_count, kMaxResponseBytes);
+  }
+  return ReadCost{byte_count, request.fragments().size() * kFragmentOverheadBytes};
+}
+
+}  // namespace
+
+Task<Result<Reply>> FragmentService::handle_read(InboundConnection& connection,
+                                                 const wire::ReadFragmentsRequest& request) {
+  const Result<ReadCost> cost = validate_request(request);
+  CO_RETURN_IF_ERROR(cost);
+  Result<ReadMemory::Reservation> reservation =
+      co_await memory_.reserve_response(connection, *cost);
+  CO_RETURN_IF_ERROR(reservation);
+  const auto work_permit = co_await memory_.reserve_work(*reservation, cost->work_bytes);
+
+  const ReplicaId replica{ContainerId(request.container()), GroupId(request.group())};
+  // An outdated map must not make the peer conclude that the data is gone.
+  if (!context_.cluster.is_assigned(replica)) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "server {} has no replica of group {} of container {}", context_.id,
+                         replica.group, replica.container);
+  }
+  Result<storage::FragmentList> results =
+      co_await (request.has_plain_read() ? read_plain_data(replica, request.plain_read())
+                                         : read_fragments(replica, request));
+  CO_RETURN_IF_ERROR(results);
+  Reply reply;
+  wire::ReadFragmentsResponse& response = *reply.message.mutable_read_fragments_response();
+  for (std::optional<Buffer>& result : *results) {
+    response.add_is_present(result.has_value());
+    if (!result || result->empty()) continue;
+    if (request.has_plain_read()) response.set_plain_checksum(compute_hash64(result->view()));
+    reply.payload.push_back(*std::move(result));
+  }
+  context_.increment_metric("served_fragment_bytes_total", get_total_size(reply.payload));
+  memory_.hold_until_sent(connection, *std::move(reservation), reply);
+  co_return reply;
+}
+
+Task<Result<storage::FragmentList>> FragmentService::read_fragments(
+    ReplicaId replica, const wire::ReadFragmentsRequest& request) {
+  std::vector<storage::FragmentId> ids;
+  ids.reserve(request.fragments().size());
+  for (const auto& fragment : request.fragments()) {
+    ids.push_back({.object = {fragment.object_high(), fragment.object_low()},
+                   .key = fragment.key(),
+                   .order = {fragment.epoch(), fragment.rank(), fragment.sequence()},
+                   .checksum = fragment.checksum(),
+                   .byte_count = fragment.byte_count()});
+  }
+  co_return co_await context_.store.read_fragments(
+      replica, std::move(ids), static_cast<TrafficClass>(request.traffic_class()));
+}
+
+// Whether the view at `epoch` equals a retained one. Any other can lack records, even the replica's
+// last view: its transfer may have omitted them (spec/coded_aggregation.pml).
+bool FragmentService::has_retained_view(ReplicaId replica, EpochNumber epoch) const {
+  const ContainerState* const container = context_.cluster.find_container(replica.container);
+  if (container == nullptr) return false;
+  const auto retained_epoch = std::ranges::lower_bound(container->retained_epochs, epoch);
+  return retained_epoch != container->retained_epochs.end() &&
+         context_.is_replica_complete(*container, replica, *retained_epoch) &&
+         (*retained_epoch == epoch ||
+          context_.store.get_replica_state(replica).installed_through <= epoch);
+}
+
+Task<Result<storage::FragmentList>> FragmentService::read_plain_data(
+    ReplicaId replica, const wire::ReadFragmentsRequest::PlainRead& read) {
+  if (!has_retained_view(replica, read.epoch())) {
+    co_return make_error(ErrorCode::kUnavailable, "server {} has no view of epoch {} in group {}",
+                         context_.id, read.epoch(), replica.group);
+  }
+  const auto view = context_.store.open_view(replica, read.epoch(), {.is_local_only = true});
+  const ObjectId object{read.object_high(), read.object_low()};
+  const RegionBounds bounds = *get_region_bounds(read.region());
+  // Every requested byte is visible, so any fill value will do.
+  const RegionQuery query{object, read.key(), read.region(), bounds.byte_count, /*fill_value=*/"."};
+  const Result<RegionData> data =
+      co_await (read.is_value()
+                    ? view->read_value_range(object, read.key(), {bounds.begin, bounds.byte_count})
+                    : read_region(context_.runtime, *view, query));
+  const ErrorCode code = data.status().code();
+  if (code == ErrorCode::kNotFound || code == ErrorCode::kCorruption ||
+      code == ErrorCode::kDataLost || (data.is_ok() && data->is_empty())) {
+    co_return storage::FragmentList(1);
+  }
+  CO_RETURN_IF_ERROR(data);
+  const Result<Buffer> bytes =
+      decode_region_data({read.region(), bounds.byte_count, query.fill_value, {&*data, 1}},
+                         context_.runtime.get_buffer_pool());
+  CO_RETURN_IF_ERROR(bytes);
+  co_return storage::FragmentList{*bytes};
+}
+
+}  // namespace epochstore::server

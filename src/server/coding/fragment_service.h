@@ -1,0 +1,33 @@
+#pragma once
+
+#include "server/read/read_memory.h"
+
+namespace epochstore::server {
+
+// Answers the other members of coded groups from this server's own disk.
+//
+// A client's read holds its memory while it waits for a peer's fragments. If the peer's answer
+// needed that kind of memory too, two busy servers would wait for each other, so it has a budget of
+// its own.
+class FragmentService {
+ public:
+  explicit FragmentService(ServerContext& context)
+      : context_(context),
+        memory_(context, context.limits.fragment_bytes, "server_unsent_fragment_bytes") {}
+
+  Task<Result<Reply>> handle_read(InboundConnection& connection,
+                                  const wire::ReadFragmentsRequest& request);
+
+ private:
+  Task<Result<storage::FragmentList>> read_fragments(ReplicaId replica,
+                                                     const wire::ReadFragmentsRequest& request);
+  bool has_retained_view(ReplicaId replica, EpochNumber epoch) const;
+  // Returns one element, like read_fragments().
+  Task<Result<storage::FragmentList>> read_plain_data(
+      ReplicaId replica, const wire::ReadFragmentsRequest::PlainRead& read);
+
+  ServerContext& context_;
+  ReadMemory memory_;
+};
+
+}  // namespace epochstore::server
