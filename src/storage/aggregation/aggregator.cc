@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <cmath>
 
 #include "common/error.h"
 #include "common/lookup.h"
@@ -13,7 +14,7 @@ constexpr auto kPollInterval = std::chrono::milliseconds(50);
 constexpr auto kBusyCheckInterval = std::chrono::seconds(1);
 constexpr auto kRetryDelay = std::chrono::seconds(2);
 constexpr auto kMinExpansionDelay = std::chrono::seconds(10);
-constexpr auto kMaxExpansionDelay = std::chrono::minutes(60);
+constexpr auto kMaxExpansionDelay = std::chrono::minutes(5);
 // A merge of small segments scans the others too only if that costs at most this much more.
 constexpr uint64_t kMaxScanRatio = 16;
 
@@ -142,8 +143,9 @@ std::map<GroupId, uint64_t> Aggregator::divide_among_groups(
   }
   for (auto& [group, part] : parts) {
     const GroupBytes& bytes = position->second.group_bytes.at(group);
-    part += static_cast<uint64_t>(static_cast<double>(part) * bytes.peer_bytes /
-                                  std::max(bytes.local_bytes, 1.0));
+    const double kept_fraction =
+        static_cast<double>(part) / std::max(std::floor(bytes.local_bytes * scale), 1.0);
+    part += static_cast<uint64_t>(kept_fraction * bytes.peer_bytes);
   }
   return parts;
 }

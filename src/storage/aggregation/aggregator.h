@@ -36,7 +36,7 @@ class Aggregator {
   // new.
   void add_group_bytes(ReplicaId id, const GroupBytes& bytes);
   // Divides `byte_count` in proportion to the groups' live bytes, and subtracts what only
-  // `omitted_epochs` need. Each part is then scaled to include the group's peer bytes.
+  // `omitted_epochs` need. Then adds the matching share of each group's peer bytes.
   std::map<GroupId, uint64_t> divide_among_groups(
       ContainerId container, uint64_t byte_count,
       std::span<const EpochNumber> omitted_epochs) const;

@@ -26,7 +26,9 @@ Result<Descriptor> decode_descriptor(const Entry& entry) {
   const std::optional<Descriptor> descriptor = Descriptor::decode(entry.descriptor);
   if (!descriptor || entry.fragment_index >= descriptor->get_fragment_count() ||
       descriptor->fragments[entry.fragment_index].decoded_bytes !=
-          entry.get_blocks().get_decoded_bytes()) {
+          entry.get_decoded_payload_bytes() ||
+      descriptor->fragments[entry.fragment_index].stored_bytes !=
+          entry.block_table.size() + entry.payload_bytes) {
     return make_error(ErrorCode::kCorruption, "{} has an entry with a malformed descriptor",
                       entry.segment->get_name());
   }
@@ -81,6 +83,15 @@ CacheKey RecordLoad::get_cache_key(uint32_t index) const {
 void RecordLoad::add_fragment(uint32_t index, Buffer bytes) {
   fragments_[index] = std::move(bytes);
   loaded_.set(index);
+}
+
+bool RecordLoad::take_cached_fragments(FragmentSet needed) {
+  for (uint32_t index = 0; index < needed.size() && !is_scan(pattern_); ++index) {
+    if (!needed[index] || loaded_[index]) continue;
+    if (const Buffer* const bytes = loader_.reader_.find_cached_bytes(get_cache_key(index)))
+      add_fragment(index, *bytes);
+  }
+  return (needed & ~loaded_).none();
 }
 
 void RecordLoad::record_failure(uint32_t index, Status status) {
@@ -231,16 +242,10 @@ Task<Result<Buffer>> RecordLoad::load_visible_data(FragmentSet needed,
   if (policy_.is_local_only) {
     co_return make_error(ErrorCode::kNotFound, "the data is in another member's fragment");
   }
-  SegmentReader& reader = loader_.reader_;
-  FragmentSet cached;
-  for (uint32_t index = 0; index < needed.size() && !is_scan(pattern_); ++index) {
-    const Buffer* const bytes =
-        needed[index] ? reader.find_cached_bytes(get_cache_key(index)) : nullptr;
-    if (bytes != nullptr) add_fragment(index, *bytes);
-    cached[index] = bytes != nullptr;
-  }
-  if (cached == needed) co_return Buffer();
+  if (take_cached_fragments(needed)) co_return Buffer();
   co_await reserve_memory();
+  // The loads that had the memory can have fetched the same fragments.
+  if (take_cached_fragments(needed)) co_return Buffer();
   enum class Attempt : uint8_t { kResponsiveMembers, kAllMembers, kConfirmation };
   for (const Attempt attempt :
        {Attempt::kResponsiveMembers, Attempt::kAllMembers, Attempt::kConfirmation}) {
@@ -251,8 +256,8 @@ Task<Result<Buffer>> RecordLoad::load_visible_data(FragmentSet needed,
     CO_RETURN_IF_ERROR(is_loaded);
     if (*is_loaded) {
       for (uint32_t index = 0; index < needed.size() && !is_scan(pattern_); ++index) {
-        if (needed[index] && !cached[index])
-          reader.cache_copy(get_cache_key(index), fragments_[index].view());
+        if (needed[index])
+          loader_.reader_.cache_copy(get_cache_key(index), fragments_[index].view());
       }
       co_return Buffer();
     }

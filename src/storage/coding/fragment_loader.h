@@ -78,6 +78,8 @@ class RecordLoad {
   FragmentRequestQueue::Destination get_destination(uint32_t index) const;
   CacheKey get_cache_key(uint32_t index) const;
   void add_fragment(uint32_t index, Buffer bytes);
+  // Returns whether it has all of `needed`.
+  bool take_cached_fragments(FragmentSet needed);
   void record_failure(uint32_t index, Status status);
   Task<> reserve_memory();
   FragmentSet list_candidates(bool asks_slow_members) const;

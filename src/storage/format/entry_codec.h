@@ -76,7 +76,8 @@ inline constexpr uint8_t kAdjacentFlag = 0x08;    // The offset is `payload_end`
     entry.descriptor = reader.read_length_prefixed();
     entry.fragment_index = reader.read_fixed<uint8_t>();
     entry.coded_data_bytes = reader.read_varint<uint32_t>();
-    if (entry.coded_data_bytes == 0 || entry.coded_data_bytes > kMaxValueBytes) {
+    if (entry.coded_data_bytes == 0 || entry.coded_data_bytes > kMaxValueBytes ||
+        (entry.kind != RecordKind::kWrite && entry.kind != RecordKind::kPut)) {
       entry.descriptor = {};
       reader.set_failed();
     }

@@ -293,6 +293,10 @@ Task<Status> SegmentReader::visit_payloads(std::span<const PayloadRange> ranges,
     if (!entry.block_table.empty() && is_new_entry && !entry.get_blocks().is_valid()) {
       co_return report_corruption(*entry.segment, entry.payload_offset, "malformed block table");
     }
+    // A copy of the record needs a valid descriptor.
+    if (entry.is_coded() && !range.should_decode && count_copy_bytes(entry.descriptor) == 0) {
+      co_return report_corruption(*entry.segment, entry.payload_offset, "malformed descriptor");
+    }
     if (!entry.inline_payload.empty()) {
       CO_RETURN_IF_ERROR(
           visit_range(range, index, get_pieces(range, entry.inline_payload, 0), {}, visit));

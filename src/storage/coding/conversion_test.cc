@@ -1,0 +1,154 @@
+// Transfers, batch streams and salvages of coded records.
+#include "storage/coding/test_coded_store.h"
+#include "storage/format/segment_name.h"
+#include "storage/salvage/salvage_merger.h"
+
+namespace epochstore::storage::testing {
+namespace {
+
+class ConversionTest : public CodedStoreTest {
+ protected:
+  ConversionTest() { start_group(4); }
+
+  static Status rebuild_member(TestMember& target, const TestMember& source) {
+    target.store->drop_replica(kReplica);
+    return target.store.import_replica(source.store, kReplica, 0, ExportTarget{target.slot});
+  }
+};
+
+TEST_F(ConversionTest, TwoRebuiltMembersReplaceTwoOthers) {
+  coding_.layout = ElementLayout();
+  // Its fragments are divided in a transfer.
+  std::string chunk = generate_bytes(random_, 9 << 20);
+  std::fill_n(chunk.begin(), 1 << 20, 'a');
+  commit_epoch({make_write(0, 0, chunk), make_put(0, "whole")});
+  get_owner(4).store->drop_replica(kReplica);
+  ASSERT_TRUE(rebuild_member(get_owner(0), get_owner(5)).is_ok());
+  ASSERT_TRUE(rebuild_member(get_owner(4), get_owner(1)).is_ok());
+  EXPECT_LT(get_owner(4).store->estimate_replica_bytes(kReplica), chunk.size() / 4);
+  get_owner(1).is_silent = get_owner(2).is_silent = true;
+  EXPECT_TRUE(has_chunk(get_owner(3), chunk));
+}
+
+TEST_F(ConversionTest, MoveWithinASlotNeedsNoOtherMember) {
+  commit_epoch({make_write(0, 0, generate_bytes(random_, 50'000))});
+  TestStore learner(simulation_, "learner");
+  ASSERT_TRUE(learner.import_replica(members_[3]->store, kReplica, 0, ExportTarget{3}).is_ok());
+  EXPECT_EQ(learner->get_replica_state(kReplica).slot, 3);
+  EXPECT_EQ(count_calls(), 0);
+}
+
+TEST_F(ConversionTest, TransferOutlivesTheRecordsThatOtherMembersFree) {
+  const std::string kept_chunk = generate_bytes(random_, 40'000);
+  std::string cut_chunk = generate_bytes(random_, 900'000);
+  commit_epoch({make_write(0, 0, generate_bytes(random_, 400'000)), make_write(1, 0, kept_chunk),
+                make_write(2, 0, cut_chunk)});
+  TestMember& target = *members_[0];
+  TestMember& source = *members_[1];
+  const std::unique_ptr<Export> output =
+      source.store->open_export(kReplica, 0, kMaxEpoch, ExportTarget{0});
+
+  const std::vector records{make_write(0, 0, generate_bytes(random_, 400'000)),
+                            make_write(2, 0, generate_bytes(random_, 890'000))};
+  const std::vector<Batch> missed_batches = make_epoch(records)[0];
+  commit_epoch(records);
+  cut_chunk.replace(0, 890'000, records[1].payload);
+  measure_used_bytes();
+  target.store->drop_replica(kReplica);
+  const std::unique_ptr<Import> input = target.store->open_import(kReplica, output->get_range());
+  ASSERT_TRUE(target.store.copy_parts(*output, *input, 4096).is_ok());
+  ASSERT_TRUE(simulation_.run_task(input->install()).is_ok());
+  EXPECT_EQ(sum_metric("storage_omitted_coded_records_total"), 1);
+  EXPECT_EQ(sum_metric("storage_expanded_transfer_records_total"), 1);
+
+  ASSERT_TRUE(target.store.commit_batches(kReplica, 2, missed_batches).is_ok());
+  EXPECT_TRUE(has_chunk(target, records[0].payload, 0));
+  EXPECT_TRUE(has_chunk(target, kept_chunk, 1));
+  EXPECT_TRUE(has_chunk(target, cut_chunk, 2));
+}
+
+TEST_F(ConversionTest, TransferNeverOmitsALiveRecord) {
+  commit_epoch({make_write(0, 0, generate_bytes(random_, 50'000))});
+  members_[2]->is_silent = members_[3]->is_silent = true;
+  EXPECT_EQ(rebuild_member(*members_[0], *members_[1]).code(), ErrorCode::kUnavailable);
+  EXPECT_FALSE(members_[1]->store->get_replica_state(kReplica).is_damaged);
+}
+
+TEST_F(ConversionTest, BatchStreamTellsLostBatchesFromSilentMembers) {
+  // The second record supersedes the first, which the stream needs all the same.
+  const auto batches = make_epoch({make_write(0, 0, generate_bytes(random_, 9000)),
+                                   make_write(0, 0, generate_bytes(random_, 9000))});
+  const auto append_batches = [&](uint32_t slot) {
+    for (const Batch& batch : batches[slot])
+      ASSERT_TRUE(members_[slot]->store->append_batch(batch).is_ok());
+  };
+  const auto export_batches = [&] {
+    return members_[0]->store.export_batches(kReplica, 1, 0, /*slot=*/5);
+  };
+  for (const uint32_t slot : {0, 1, 2}) append_batches(slot);
+  EXPECT_EQ(export_batches().status().code(), ErrorCode::kNotFound);
+  append_batches(3);
+  members_[3]->is_silent = true;
+  EXPECT_EQ(export_batches().status().code(), ErrorCode::kUnavailable);
+  members_[3]->is_silent = false;
+  const auto encodings = export_batches();
+  for (const Batch& batch : batches[5])
+    EXPECT_EQ(encodings->at(batch.header.key).view(), batch.encoding);
+}
+
+TEST_F(ConversionTest, PartsStayBoundedIfOnlyTheTargetsFragmentsAreLarge) {
+  coding_.chunk_cell_bytes = 1 << 20;
+  std::vector<OwnedRecord> records;
+  for (uint32_t index = 0; index < 16; ++index)
+    records.push_back(make_write(0, index * 50'000, generate_bytes(random_, 50'000)));
+  commit_epoch(records);
+  const TestStore& source = get_owner(1).store;  // Its fragments are empty.
+  const auto stream = source->open_batch_export(kContainer);
+  stream->select_batches({.epoch = 1, .group = kReplica.group, .slot = get_owner(0).slot}, {});
+  EXPECT_EQ(simulation_.run_task(stream->read_part(120'000))->size(), 3);
+  const auto transfer =
+      source->open_export(kReplica, 0, kMaxEpoch, ExportTarget{get_owner(0).slot});
+  EXPECT_LE(simulation_.run_task(transfer->read_part(120'000))->size(), 120'000);
+}
+
+TEST_F(ConversionTest, SalvageRestoresAnEmptySegmentFromItsIndexCopy) {
+  const std::string chunk = generate_bytes(random_, 50'000);
+  const std::string value = generate_bytes(random_, 5000);
+  commit_epoch({make_write(0, 0, chunk), make_put(0, value)});
+  TestMember& member = get_owner(0);
+  member.store.wait_until_idle();
+  member.store.crash_node();
+  simulation::DiskImage image = member.store.get_disk().capture_image();
+  for (auto& [name, contents] : image) {
+    if (parse_segment_name(name)) contents.clear();
+  }
+  member.store.get_disk().restore_image(image);
+  member.store.restart_node();
+
+  const auto open_export = [&] {
+    return member.store->open_salvage_export(kReplica, {.epochs = {1}});
+  };
+  const std::unique_ptr<Import> import = member.store->open_import(kReplica, {0, 1, 1});
+  get_owner(1).is_silent = get_owner(2).is_silent = true;
+  const std::unique_ptr<Export> failed_export = open_export();
+  Status status;
+  for (int count = 0; count < 10 && status.is_ok(); ++count)
+    status = simulation_.run_task(failed_export->read_part(1 << 20)).status();
+  EXPECT_EQ(status.code(), ErrorCode::kUnavailable);
+
+  get_owner(2).is_silent = false;
+  std::vector<SalvageMerger::PartReader> readers;
+  readers.emplace_back([stream = open_export()] { return stream->read_part(1 << 20); });
+  SalvageMerger merger(kReplica.group, std::move(readers), {});
+  for (Buffer part; !(part = *simulation_.run_task(merger.read_part(1 << 20))).empty();) {
+    ASSERT_TRUE(simulation_.run_task(import->add_part(part)).is_ok());
+  }
+  ASSERT_TRUE(simulation_.run_task(import->install()).is_ok());
+  EXPECT_EQ(*read_chunk(member, {{0, 50'000}}, {.is_local_only = true}), chunk);
+  const auto view = member.store->open_view(kReplica, 1, {.is_local_only = true});
+  EXPECT_EQ(simulation_.run_task(view->get_value(kObject, make_put(0, "").key))->value().view(),
+            value);
+}
+
+}  // namespace
+}  // namespace epochstore::storage::testing
