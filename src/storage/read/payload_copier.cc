@@ -4,6 +4,12 @@
 
 namespace epochstore::storage {
 
+void PayloadCopier::begin_range(const Entry& entry, uint32_t payload_offset) {
+  last_entry_ = &entry;
+  ranges_.push_back({&entry, payload_offset, payload_offset});
+  first_copy_indexes_.push_back(static_cast<uint32_t>(copies_.size()));
+}
+
 Task<Status> PayloadCopier::run_copies(SegmentReader& reader, char* output, AccessPattern pattern) {
   const auto copy_range = [&](size_t range_index, std::string_view bytes, const Buffer&) {
     const size_t end_index =
@@ -14,6 +20,7 @@ Task<Status> PayloadCopier::run_copies(SegmentReader& reader, char* output, Acce
     }
   };
   const Status status = co_await reader.visit_payloads(ranges_, pattern, copy_range);
+  last_entry_ = nullptr;
   ranges_.clear();
   first_copy_indexes_.clear();
   copies_.clear();

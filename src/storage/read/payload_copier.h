@@ -10,13 +10,11 @@ namespace epochstore::storage {
 class PayloadCopier {
  public:
   // `entry` outlives the next run_copies(). Copies from one payload should ascend.
-  void add_copy(const Entry& entry, uint32_t payload_offset, uint32_t output_offset,
-                uint32_t length) {
-    if (ranges_.empty() || ranges_.back().entry != &entry || payload_offset < ranges_.back().end ||
-        payload_offset > ranges_.back().end + kMaxRangeGapBytes) {
-      ranges_.push_back({&entry, payload_offset, payload_offset});
-      first_copy_indexes_.push_back(static_cast<uint32_t>(copies_.size()));
-    }
+  [[gnu::always_inline]] void add_copy(const Entry& entry, uint32_t payload_offset,
+                                       uint32_t output_offset, uint32_t length) {
+    // The difference wraps around for an offset before the end of the range.
+    if (last_entry_ != &entry || payload_offset - ranges_.back().end > kMaxRangeGapBytes)
+      begin_range(entry, payload_offset);
     PayloadRange& range = ranges_.back();
     range.skipped_bytes += payload_offset - range.end;
     range.end = payload_offset + length;
@@ -36,6 +34,9 @@ class PayloadCopier {
     uint32_t length = 0;
   };
 
+  void begin_range(const Entry& entry, uint32_t payload_offset);
+
+  const Entry* last_entry_ = nullptr;  // That of the last of `ranges_`.
   std::vector<PayloadRange> ranges_;
   std::vector<uint32_t> first_copy_indexes_;  // Per range.
   std::vector<Copy> copies_;
