@@ -67,6 +67,46 @@ TEST_F(ConversionTest, TransferOutlivesTheRecordsThatOtherMembersFree) {
   EXPECT_TRUE(has_chunk(target, cut_chunk, 2));
 }
 
+TEST_F(ConversionTest, TransferOmitsADeletedRecordWhoseTombstoneIsGone) {
+  commit_epoch({make_write(0, 0, generate_bytes(random_, 50'000)),
+                make_put(0, generate_bytes(random_, 5000))});
+  const std::unique_ptr<Export> output =
+      members_[1]->store->open_export(kReplica, 0, kMaxEpoch, ExportTarget{0});
+  commit_epoch({{RecordKind::kEraseObject, kObject}});
+  simulation_.run_for(std::chrono::minutes(1));
+  ASSERT_EQ(members_[1]->store->estimate_replica_bytes(kReplica), 0);
+  const Result<Buffer> part = simulation_.run_task(output->read_part(1 << 20));
+  EXPECT_TRUE(part.is_ok() && part->empty()) << part.status().to_string();
+  EXPECT_FALSE(members_[1]->store->get_replica_state(kReplica).is_damaged);
+}
+
+TEST_F(ConversionTest, TransferKeepsBytesThatTheSourceHasMergedIntoALaterEpoch) {
+  std::string chunk = generate_bytes(random_, 900'000);
+  commit_epoch({make_write(0, 0, chunk)});
+  const std::unique_ptr<Export> output =
+      members_[1]->store->open_export(kReplica, 0, kMaxEpoch, ExportTarget{0});
+  std::vector<std::vector<Batch>> missed_batches;
+  // The first leaves 1,000 bytes, and the small segments of the others are merged with them.
+  for (uint32_t index = 0; index < 10; ++index) {
+    const OwnedRecord record = index == 0 ? make_write(0, 1000, generate_bytes(random_, 899'000))
+                                          : make_write(0, index * 10, "later");
+    chunk.replace(index == 0 ? 1000 : index * 10, record.payload.size(), record.payload);
+    missed_batches.push_back(make_epoch({record})[0]);
+    commit_epoch({record});
+    measure_used_bytes();
+  }
+  ASSERT_GE(members_[1]->store.get_metric("storage_merged_chunks_total"), 1);
+  TestStore& target = members_[0]->store;
+  target->drop_replica(kReplica);
+  const std::unique_ptr<Import> input = target->open_import(kReplica, output->get_range());
+  ASSERT_TRUE(target.copy_parts(*output, *input, 4096).is_ok());
+  ASSERT_TRUE(simulation_.run_task(input->install()).is_ok());
+  for (EpochNumber epoch = 2; const std::vector<Batch>& batches : missed_batches) {
+    ASSERT_TRUE(target.commit_batches(kReplica, epoch++, batches).is_ok());
+  }
+  EXPECT_TRUE(has_chunk(*members_[0], chunk));
+}
+
 TEST_F(ConversionTest, TransferNeverOmitsALiveRecord) {
   commit_epoch({make_write(0, 0, generate_bytes(random_, 50'000))});
   members_[2]->is_silent = members_[3]->is_silent = true;

@@ -13,6 +13,16 @@ void add_checksums(Entry& entry, BufferList& buffers) {
   entry.checksums = buffers.emplace_back(Buffer::copy_from(checksums)).view();
 }
 
+// Since the export began, the replica can have expanded `record`, and merged the result into a
+// write with a higher order key.
+bool may_have_bytes_of(const Entry& version, const Entry& record) {
+  if (version.kind != RecordKind::kWrite) return false;
+  return version.order == record.order ||
+         (version.order > record.order && !version.is_coded() &&
+          version.segment->info.batch_epoch() == 0 &&
+          version.segment->get_min_source_epoch() <= record.order.epoch);
+}
+
 }  // namespace
 
 uint32_t EntryConverter::get_target_index(std::string_view sort_key,
@@ -93,7 +103,8 @@ Task<Result<bool>> EntryConverter::keep_live_bytes(EntryList& list, size_t index
   co_return true;
 }
 
-// The result can include bytes that a later epoch hides, but never lacks one that `view` shows.
+// Searches the replica as it is now, since `view` can be later than the export. The result can
+// include bytes that a later write hides, but never lacks one that `view` shows.
 Task<Result<RunList>> EntryConverter::find_visible_runs(std::string sort_key, const Entry& entry,
                                                         EpochNumber view) {
   const Replica& current = source_.table.get_replica(source_.id);
@@ -101,11 +112,7 @@ Task<Result<RunList>> EntryConverter::find_visible_runs(std::string sort_key, co
     co_return make_error(ErrorCode::kConflict, "group {} was replaced during its transfer",
                          source_.id.group);
   }
-  // Any other new segment can have the record's own bytes, merged into a record of a later epoch.
-  SegmentList segments = source_.replica.segments;
-  std::ranges::copy_if(current.segments, std::back_inserter(segments), [&](const auto& segment) {
-    return segment->get_min_source_epoch() > source_.replica.state.installed_through;
-  });
+  const SegmentList segments = current.segments;
   KeyVersions object_key{sort_key.substr(0, kObjectPrefixBytes)};
   KeyVersions versions{sort_key};
   for (KeyVersions* const key : {&object_key, &versions}) {
@@ -113,24 +120,23 @@ Task<Result<RunList>> EntryConverter::find_visible_runs(std::string sort_key, co
                                               {&key, 1}, key->blocks));
   }
   const ObjectRangeTombstones object_versions(std::move(object_key));
-  const auto is_same = [&](const Entry* other) {
-    return other != nullptr && other->order == entry.order && other->is_coded();
-  };
   RunList runs;
   if (entry.kind == RecordKind::kPut) {
-    if (is_same(find_visible_update(versions, object_versions, view)))
+    const Entry* const visible = find_visible_update(versions, object_versions, view);
+    if (visible != nullptr && visible->order == entry.order)
       runs = {{0, entry.get_decoded_bytes()}};
     co_return runs;
   }
-  ChunkOverlay overlay(sort_key, object_versions, view, get_enclosing_runs({&entry, 1}));
+  const Result<RunList> written_runs = decode_region(entry.region);
+  CO_RETURN_IF_ERROR(written_runs);
+  ChunkOverlay overlay(sort_key, object_versions, view, *written_runs);
   overlay.add_versions(versions.entries);
   while (const VisiblePart* const part = overlay.run_step()) {
-    if (is_same(part->entry)) {
-      for (const Run& run : part->runs) append_run(runs, run.offset, run.length);
-    }
+    if (may_have_bytes_of(*part->entry, entry))
+      runs.insert(runs.end(), part->runs.begin(), part->runs.end());
     if (slicer_.add_cost(overlay.get_step_cost())) co_await slicer_.start_next_slice();
   }
-  co_return runs;
+  co_return unite_runs(std::move(runs));
 }
 
 }  // namespace epochstore::storage
