@@ -129,6 +129,12 @@ const ContainerState* ClusterState::find_container(ContainerId container) const 
   return found == containers_.end() ? nullptr : &found->second;
 }
 
+std::optional<uint32_t> ClusterState::find_slot(GroupId group) const {
+  if (!is_member(group)) return std::nullopt;
+  const auto& members = map_.groups(static_cast<int>(group.value)).members();
+  return std::ranges::find(members, self_.value, &wire::Member::server)->slot();
+}
+
 bool ClusterState::is_peer(GroupId group, ServerId server) const {
   return server != self_ && is_member(group) &&
          std::ranges::count(map_.groups(static_cast<int>(group.value)).members(), server.value,

@@ -71,6 +71,8 @@ class ClusterState {
   // Checks that `principal` may read `container`. Writes also need an access other than kReadOnly.
   Status check_container_access(const Principal& principal, ContainerId container) const;
   bool is_member(GroupId group) const { return assignments_.contains(group); }
+  // Empty unless is_member().
+  std::optional<uint32_t> find_slot(GroupId group) const;
   bool is_peer(GroupId group, ServerId server) const;
   // Whether this server must keep `replica`.
   bool is_assigned(ReplicaId replica) const {

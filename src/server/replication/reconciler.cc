@@ -176,15 +176,22 @@ Task<> Reconciler::flush_committed_epoch(ContainerId id, EpochNumber epoch) {
   on_change_(id);
 }
 
+// A server that rejoined a group in another slot has the right digests, but the wrong fragments.
+bool Reconciler::should_keep_replica(ReplicaId replica) const {
+  const std::optional<uint32_t> stored_slot = context_.store.get_replica_state(replica).slot;
+  return context_.cluster.is_assigned(replica) &&
+         (!stored_slot || stored_slot == context_.cluster.find_slot(replica.group));
+}
+
 void Reconciler::handle_attempt_end(ReplicaId replica) {
   // The replica may have been removed while the transfer was being installed.
-  if (!context_.cluster.is_assigned(replica)) context_.store.drop_replica(replica);
+  if (!should_keep_replica(replica)) context_.store.drop_replica(replica);
   on_change_(replica.container);
 }
 
 void Reconciler::drop_unassigned_replicas() {
   for (const ReplicaId replica : context_.store.list_replicas()) {
-    if (context_.cluster.is_assigned(replica)) continue;
+    if (should_keep_replica(replica)) continue;
     context_.increment_metric("dropped_replicas_total");
     context_.store.drop_replica(replica);
   }

@@ -38,6 +38,7 @@ class Reconciler {
   std::optional<EpochNumber> install_commits(ReplicaId replica, const wire::GroupHistory& history,
                                              const PendingEpochs& pending);
   Task<> flush_committed_epoch(ContainerId id, EpochNumber epoch);
+  bool should_keep_replica(ReplicaId replica) const;
   void handle_attempt_end(ReplicaId replica);
 
   ServerContext& context_;
