@@ -6,8 +6,12 @@ namespace {
 // Whatever a server accepts must be reproducible from its records.
 void check_batch(std::string_view bytes) {
   const Result<Batch> batch = decode_batch(Buffer::copy_from(bytes));
-  if (!batch.is_ok() || !batch->is_reproducible) return;
+  if (!batch.is_ok()) return;
   BatchBuilder builder;
+  bool has_checksums = batch->is_coded();
+  for (RecordReader reader(*batch); reader.read_next();)
+    has_checksums |= !reader.get_record().checksums.empty();
+  if (!has_checksums) builder.omit_checksums();
   for (RecordReader reader(*batch); reader.read_next();) builder.add_record(reader.get_record());
   EPOCHSTORE_CHECK(builder.finish(batch->header).encoding == batch->encoding);
 }

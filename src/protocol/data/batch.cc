@@ -111,6 +111,7 @@ bool validate_and_count_records(Batch& batch) {
   ObjectId previous_object;
   uint64_t previous_sequence = 0;
   bool has_checksums = false;
+  bool lacks_checksums = false;  // As in 0.8.0, whose batches have none at all.
   RecordReader records(batch);
   for (; records.read_next(); ++batch.record_count) {
     const Record& record = records.get_record();
@@ -125,7 +126,7 @@ bool validate_and_count_records(Batch& batch) {
       return false;
     }
     has_checksums |= record.is_coded() || !record.checksums.empty();
-    batch.is_reproducible &= !is_large || !record.checksums.empty();
+    lacks_checksums |= is_large && record.checksums.empty();
     canonical_size += 1 + (record.object != previous_object ? kHashBytes : 0) +
                       get_varint_size(record.order.sequence - previous_sequence) +
                       count_field_bytes(record);
@@ -133,6 +134,7 @@ bool validate_and_count_records(Batch& batch) {
     previous_sequence = record.order.sequence;
   }
   return !records.has_failed() && batch.record_count != 0 && canonical_size == batch.bytes.size() &&
+         !(has_checksums && lacks_checksums) &&
          has_checksums == (batch.encoding[kVersionOffset] == kChecksummedVersion);
 }
 
@@ -241,7 +243,7 @@ char* BatchBuilder::add_record_with_space(const Record& record, size_t payload_b
 
   char* const records = buffer_.data() + kMaxHeaderBytes;
   const bool is_new_object = record.object != previous_object_;
-  const size_t checksum_bytes = count_checksum_bytes(record, payload_bytes);
+  const size_t checksum_bytes = omits_checksums_ ? 0 : count_checksum_bytes(record, payload_bytes);
   const auto tag = static_cast<uint8_t>(static_cast<uint8_t>(record.kind) |
                                         (is_new_object ? kNewObjectFlag : 0) |
                                         encode_flags(record, checksum_bytes != 0));

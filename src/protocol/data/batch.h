@@ -49,9 +49,6 @@ struct BatchView {
   // Of the coded records. Without any, `data_count` is 1, and the encoding suits every slot.
   uint8_t data_count = 1;
   uint8_t slot = 0;
-  // False for a large payload without checksums, as 0.8.0 and earlier releases sent it.
-  // BatchBuilder cannot reproduce such a batch, so it must be stored verbatim.
-  bool is_reproducible = true;
 
   bool is_coded() const { return data_count != 1; }
 };
@@ -139,6 +136,10 @@ class BatchBuilder {
   // Returns the size of those fields of `record`, if its payload has `payload_bytes`.
   static size_t get_field_bytes(const Record& record, size_t payload_bytes);
 
+  // Encodes large payloads without checksums, which reproduces the batches of 0.8.0 and earlier
+  // releases. It precedes the first record, and no record may be coded.
+  void omit_checksums() { omits_checksums_ = true; }
+
   // Appends `record`, of whose order key only `sequence` is used. Sequences must not decrease. The
   // builder computes the checksums that the encoding needs, unless `record` has them.
   void add_record(const Record& record);
@@ -163,6 +164,7 @@ class BatchBuilder {
   uint64_t previous_sequence_ = 0;
   uint32_t record_count_ = 0;
   bool has_checksums_ = false;
+  bool omits_checksums_ = false;
   // The fields of the last record, while its checksums are not computed.
   struct PendingChecksums {
     char* output = nullptr;

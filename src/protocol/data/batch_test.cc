@@ -88,9 +88,11 @@ TEST(Batch, AcceptsLargePayloadWithoutChecksumsFromEarlierReleases) {
   const Result<Batch> batch =
       decode_batch(replace_records(build_batch({.kind = RecordKind::kPut}), record));
   ASSERT_TRUE(batch.is_ok());
-  EXPECT_FALSE(batch->is_reproducible);
+  BatchBuilder builder;
+  builder.omit_checksums();
+  builder.add_record({.kind = RecordKind::kPut, .payload = value});
+  EXPECT_EQ(builder.finish(batch->header).encoding, batch->encoding);
   const Batch current = build_batch({.kind = RecordKind::kPut, .payload = value});
-  EXPECT_TRUE(decode_batch(current.bytes)->is_reproducible);
   EXPECT_EQ(current.bytes.size(), batch->bytes.size() + 5);
 }
 

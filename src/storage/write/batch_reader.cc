@@ -133,6 +133,23 @@ class SectionReader {
     co_return list;
   }
 
+  // Returns nothing unless the result has the stored size.
+  std::optional<Batch> build_batch(const StoredBatch& stored, std::span<const Record> records,
+                                   bool omits_checksums) const {
+    if (!std::ranges::is_sorted(records, {},
+                                [](const Record& record) { return record.order.sequence; }))
+      return std::nullopt;
+    BatchBuilder builder;
+    if (omits_checksums) builder.omit_checksums();
+    builder.reserve(stored.size);
+    for (const Record& record : records) builder.add_record(record);
+    if (builder.get_size() > std::min<size_t>(stored.size, kMaxBatchBytes / 2)) return std::nullopt;
+    Batch batch = builder.finish(
+        {ContainerId(segment_.info.container()), segment_.info.batch_epoch(), group_, stored.key});
+    if (batch.bytes.size() != stored.size) return std::nullopt;
+    return batch;
+  }
+
   Task<Status> rebuild_packed_batches(std::vector<Request> requests) {
     std::vector<uint32_t> positions;
     for (const Request& request : requests) {
@@ -147,25 +164,20 @@ class SectionReader {
 
     size_t index = 0;
     for (const auto [stored, result] : requests) {
-      BatchBuilder builder;
-      builder.reserve(stored->size);
-      uint64_t previous_sequence = 0;
-      for (const size_t end = index + stored->packed_entry_count; index < end; ++index) {
-        const Entry& entry = list->entries[index];
+      std::vector<Record> records;
+      for (; records.size() < stored->packed_entry_count; ++index) {
         const std::string_view sort_key = list->sort_keys[index];
-        if (entry.order.sequence < previous_sequence) co_return report_mismatch();
-        previous_sequence = entry.order.sequence;
-        Record record = entry.make_record((*payloads)[index].view());
+        Record& record =
+            records.emplace_back(list->entries[index].make_record((*payloads)[index].view()));
         record.object = get_sort_key_object(sort_key);
         record.key = sort_key.substr(kObjectPrefixBytes);
-        builder.add_record(record);
       }
-      if (builder.get_size() > std::min<size_t>(stored->size, kMaxBatchBytes / 2)) {
-        co_return report_mismatch();
-      }
-      *result = builder.finish({ContainerId(segment_.info.container()), segment_.info.batch_epoch(),
-                                group_, stored->key});
-      if (result->bytes.size() != stored->size) co_return report_mismatch();
+      std::optional<Batch> batch = build_batch(*stored, records, /*omits_checksums=*/false);
+      // Only the size shows that a release before 0.9.0 has written the batch.
+      if (!batch && std::ranges::none_of(records, &Record::is_coded))
+        batch = build_batch(*stored, records, /*omits_checksums=*/true);
+      if (!batch) co_return report_mismatch();
+      *result = *std::move(batch);
     }
     context_.runtime.get_metrics().increment("storage_rebuilt_batches_total",
                                              static_cast<double>(requests.size()));

@@ -13,9 +13,8 @@ constexpr size_t kMaxBufferBytes = size_t{64} << 10;
 }  // namespace
 
 bool BatchWindow::is_small_batch(const BatchView& batch) {
-  return batch.is_reproducible &&
-         batch.encoding.size() <= std::clamp(batch.record_count * kSmallRecordBytes,
-                                             kSmallBatchBytes, kMaxSmallBatchBytes);
+  return batch.encoding.size() <=
+         std::clamp(batch.record_count * kSmallRecordBytes, kSmallBatchBytes, kMaxSmallBatchBytes);
 }
 
 void BatchWindow::add_batch(const NumberedBatch& batch) {

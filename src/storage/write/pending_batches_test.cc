@@ -76,6 +76,21 @@ class PendingBatchesTest : public ::testing::Test {
   uint64_t key_count_ = 0;
 };
 
+TEST_F(PendingBatchesTest, RebuildsAPackedBatchWithoutChecksumsFromEarlierReleases) {
+  const std::string value(kMinChecksummedBytes, 'v');
+  BatchBuilder builder;
+  builder.omit_checksums();
+  builder.add_record({.kind = RecordKind::kPut, .key = "large", .payload = value});
+  for (uint64_t sequence = 1; sequence < 10; ++sequence) {
+    builder.add_record({.kind = RecordKind::kPut, .key = "small", .order = {.sequence = sequence}});
+  }
+  const Batch batch = builder.finish({kContainer, kEpoch, kReplica.group});
+  ASSERT_TRUE(store_->append_batch(batch).is_ok());
+  ASSERT_TRUE(flush_epoch().is_ok());
+  expect_durable_batches({batch});
+  EXPECT_EQ(store_.get_metric("storage_rebuilt_batches_total"), 1);
+}
+
 TEST_F(PendingBatchesTest, WritesSmallValuesWithLittleOverhead) {
   const std::vector<Batch> batches = append_batches(2000, 0, 8, 256);
   ASSERT_TRUE(flush_epoch().is_ok());
