@@ -347,6 +347,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [Deleted values kept their space for minutes beside many keys](space/deleted-values-stay-for-minutes.md) |
 | fixed | [Creating an existing container or snapshot failed with `no_space`](space/existing-name-gets-no-space.md) |
 | fixed | [The status was healthy while drives without inodes aborted every checkpoint](space/healthy-status-without-inodes.md) |
+| fixed | [A launch could pause coordinators on full drives](space/launch-pauses-full-coordinators.md) |
 | fixed | [Each quota check scanned all groups, and two suspected stalls](space/quota-checks-scan-all-groups.md) |
 | fixed | [An epoch that awaited its successor's publication counted against the quota](space/superseded-epoch-exceeds-quota.md) |
 | fixed | [Range tombstones accumulated behind a snapshot, and slowed every read](space/tombstones-accumulate-behind-snapshot.md) |

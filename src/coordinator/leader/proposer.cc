@@ -14,11 +14,15 @@ constexpr size_t kRequestOverheadBytes = 256;
 constexpr uint64_t kUptimeReplicationIntervalMs = 1000;
 // The entries in flight must not use up the reserve of a full drive before the leader learns of it.
 constexpr size_t kRepeatedStorageWeight = 16;
+constexpr size_t kJoinStorageWeight = 4;
 
-// The state keeps the contents of these requests, and their responses for retries.
-bool is_stored_repeatedly(const wire::Message& request) {
-  return request.has_create_named_snapshot() || request.has_acquire_pin() ||
-         request.has_create_container() || request.has_issue_credential();
+// The state keeps the contents of some requests, and also their responses for retries.
+size_t get_storage_weight(const wire::Message& request) {
+  if (request.has_join_epoch()) return kJoinStorageWeight;
+  const bool is_stored_repeatedly = request.has_create_named_snapshot() ||
+                                    request.has_acquire_pin() || request.has_create_container() ||
+                                    request.has_issue_credential();
+  return is_stored_repeatedly ? kRepeatedStorageWeight : 1;
 }
 
 void mark_space_shortage(consensus::wire::SpaceShortage shortage, stored::LogEntry& entry) {
@@ -33,8 +37,7 @@ void mark_space_shortage(consensus::wire::SpaceShortage shortage, stored::LogEnt
 
 void Proposer::propose_command(stored::Command command, Callback<Reply> on_reply) {
   if (annotate_) annotate_(command);
-  const size_t weight =
-      is_stored_repeatedly(command.request().message()) ? kRepeatedStorageWeight : 1;
+  const size_t weight = get_storage_weight(command.request().message());
   Batch& batch = add_to_batch(command.ByteSizeLong(), weight);
   *batch.entry.add_commands() = std::move(command);
   batch.reply_callbacks.push_back(std::move(on_reply));
