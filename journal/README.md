@@ -35,6 +35,7 @@ entry, or a part of it.
 | Entry | Subject | Superseded |
 |---|---|---|
 | [leader-overload](design/leader-overload.md) | counts instead of scans, bounded steps, and a queue of seals for many jobs | |
+| [commit-cost](design/commit-cost.md) | seals on the written groups only, postponed directives, and reports with exceptions | |
 | [consensus-library](design/consensus-library.md) | libraft, and its workarounds | the recovery rule, by [coordinator-recovery](design/coordinator-recovery.md) |
 | [coordinator-recovery](design/coordinator-recovery.md) | recovery with a coordinator missing, and replacement | |
 | [log-identity](design/log-identity.md) | detecting a stale log, and rebuilding it from the servers | |

@@ -4,7 +4,6 @@
 #include "coordinator/placement/server_loads.h"
 #include "coordinator/state/request_traits.h"
 #include "protocol/data/catalog.h"
-#include "protocol/directive_pages.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -253,9 +252,8 @@ void Leader::open_session(const Requester& requester, const wire::RegisterServer
     }
   }
   if (is_usable) {
-    context_.connections.send_pages(
-        requester.connection, requester.request_id,
-        encode_directive_pages(sessions_.make_complete_directive(request)));
+    context_.connections.send_pages(requester.connection, requester.request_id,
+                                    sessions_.encode_complete_directive(request));
   } else {
     context_.connections.close_connection(requester.connection);
   }
@@ -275,15 +273,15 @@ void Leader::handle_report(ConnectionId connection, wire::ServerReport& report) 
     return;
   }
   profiler_.record_report(*server, report);
-  monitor_.record_report(*server, report, [this](uint64_t container, GroupId group) {
-    pruner_.note_progress(container, group);
-  });
+  monitor_.record_report(*server, report,
+                         [&](uint64_t container) { pruner_.note_progress(container, *server); });
   witnesses_.record_report(*server, report);
   for (wire::SealReport& seal : *report.mutable_seals()) {
     catalogs_.record_report(seal);
     commits_.handle_report(*server, std::move(seal));
   }
-  if (report.is_heartbeat()) sessions_.request_directive(*server);
+  if (report.requests_directive()) sessions_.request_directive(*server);
+  if (report.is_heartbeat()) sessions_.request_postponed_directive(*server);
   verifier_.record_report(*server);
   if (verifier_.is_log_current()) publisher_.propose_publications();
   release_held_requests();
@@ -380,7 +378,7 @@ void Leader::update_outage(uint64_t uptime_ms) {
 void Leader::handle_tick() {
   const bool is_waiting_for_gateway = update_gateway_pause(context_.clock.handle_tick());
   monitor_.handle_tick();
-  prober_.handle_tick(commits_.get_longest_wait());
+  prober_.handle_tick(commits_.select_awaited_servers());
   sessions_.handle_tick();
   // Until then, the writers' joins and finishes are held or refused.
   contacts_.handle_tick(!verifier_.is_log_current() ||

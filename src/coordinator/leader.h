@@ -72,7 +72,8 @@ class Leader {
   uint64_t map_version_;
   LogVerifier verifier_;
   ServerMonitor monitor_;
-  ServerProfiler profiler_{context_, monitor_};
+  ServerProfiler profiler_{context_, monitor_,
+                           [this](EpochId id) { return commits_.find_sealed_servers(id); }};
   ServerSessions sessions_;
   ServerProber prober_{context_, monitor_, sessions_};
   QuotaMonitor quotas_{context_, monitor_, sessions_};

@@ -59,7 +59,7 @@ Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_command
     case Message::kJoinEpoch:
       return prepare_join_epoch(principal, request);
     case Message::kFinishEpoch:
-      return prepare_finish_epoch(request.message().finish_epoch());
+      return prepare_finish_epoch(*request.mutable_message()->mutable_finish_epoch());
     case Message::kTakeOver:
       return prepare_take_over(principal, request);
     case Message::kAcquirePin:
@@ -112,8 +112,9 @@ Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_join_ep
 }
 
 LoggedRequestService::ResponsePlan LoggedRequestService::prepare_finish_epoch(
-    const wire::FinishEpochRequest& request) {
+    wire::FinishEpochRequest& request) {
   components_.commits.anticipate_finish(request);
+  request.clear_written_groups();
   return {.finish_response =
               [this, id = EpochId{request.container(), request.epoch()}](const wire::Message&) {
                 if (id.epoch != 0) components_.leases.record_progress(id, std::nullopt);

@@ -55,7 +55,7 @@ class LoggedRequestService {
   Result<ResponsePlan> prepare_command(const Principal& principal, stored::Request& request);
   Result<ResponsePlan> prepare_join_epoch(const Principal& principal, stored::Request& request);
   Result<ResponsePlan> prepare_take_over(const Principal& principal, stored::Request& request);
-  ResponsePlan prepare_finish_epoch(const wire::FinishEpochRequest& request);
+  ResponsePlan prepare_finish_epoch(wire::FinishEpochRequest& request);
   ResponsePlan prepare_acquire_pin(stored::Request& request);
   ResponsePlan prepare_create_named_snapshot(stored::Request& request);
   ResponsePlan prepare_update_container(stored::Request& request);

@@ -8,7 +8,7 @@
 #include <set>
 
 #include "common/error.h"
-#include "protocol/data/digest.h"
+#include "protocol/group_digests.h"
 #include "protocol/schema/message.pb.h"
 #include "protocol/settings.h"
 

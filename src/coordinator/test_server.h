@@ -10,6 +10,7 @@
 #include "protocol/map_delta.h"
 #include "protocol/packed_map.h"
 #include "protocol/rpc/leader_search.h"
+#include "protocol/seal_report.h"
 #include "simulated_runtime/simulation.h"
 
 namespace epochstore::coordinator {
@@ -85,9 +86,7 @@ class TestServer {
     if (!directive.containers().empty()) {
       wire::ContainerDirective entry = directive.containers(0);
       if (entry.omits_groups()) *entry.mutable_groups() = container.groups();
-      if (!entry.has_only_retained_epochs()) container = entry;
-      *container.mutable_retained_epochs() = entry.retained_epochs();
-      *container.mutable_uncharged_epochs() = entry.uncharged_epochs();
+      container = entry;
     }
     revision_ = directive.revision().number();
     if (directive.has_map() || directive.has_map_delta() || !directive.containers().empty() ||
@@ -174,6 +173,7 @@ class TestServer {
                                                          container.seals(index).epoch(),
                                                          container.highest_committed_epoch());
     }
+    wire::ReplicaSizes sizes;
     for (int group = 0; group < map.groups_size(); ++group) {
       const wire::Member* member = find_member(map.groups(group), ServerId(id_));
       if (!member) {
@@ -183,20 +183,24 @@ class TestServer {
       const bool is_complete = install_commits(group);
       auto& entry = *progress.add_groups();
       entry.set_group(group);
-      entry.set_assignment(member->assignment());
+      progress.set_last_assignment(std::max(progress.last_assignment(), member->assignment()));
       entry.set_repair_error(repair_error);
       const uint64_t live_bytes = empty_groups.contains(group) ? 0 : live_bytes_per_group;
-      entry.set_charged_bytes(live_bytes - std::min(live_bytes, count_uncharged_bytes()));
+      sizes.add_groups(group);
+      sizes.add_charged_bytes(live_bytes - std::min(live_bytes, count_uncharged_bytes()));
       progress.set_live_bytes(progress.live_bytes() + live_bytes);
       entry.set_durable_through(installs_late ? previously_installed_[group] : installed[group]);
+      sizes.add_installed_epochs(entry.durable_through());
       for (int index = 0; index < report.seals_size(); ++index) {
-        auto& seal = *report.mutable_seals(index)->add_groups();
+        wire::SealReport::Group seal;
         seal.set_group(group);
         seal.set_assignment(member->assignment());
         seal.set_is_complete(is_complete);
         fill_seal_report(container.seals(index), seal);
+        add_seal_entry(std::move(seal), *report.mutable_seals(index));
       }
     }
+    progress.set_replica_sizes(sizes.SerializeAsString());
     if (is_heartbeat) previously_installed_ = installed;
     report.set_capacity_bytes(capacity_bytes);
     report.set_available_bytes(capacity_bytes);

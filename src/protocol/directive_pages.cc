@@ -1,28 +1,28 @@
 #include "protocol/directive_pages.h"
 
+#include "protocol/encoded_field.h"
+
 namespace epochstore {
 
-std::vector<std::string> encode_directive_pages(wire::Message message) {
+std::vector<std::string> encode_directive_pages(wire::Directive directive,
+                                                std::span<const std::string> containers) {
   std::vector<std::string> pages;
-  wire::Directive& directive = *message.mutable_directive();
-  if (directive.containers_size() > 1) {
-    wire::Message page_message;
-    wire::Directive& page = *page_message.mutable_directive();
-    page.set_has_more_pages(true);
-    size_t byte_count = 0;
-    for (wire::ContainerDirective& container : *directive.mutable_containers()) {
-      byte_count += container.ByteSizeLong();
-      *page.add_containers() = std::move(container);
-      if (byte_count < kControlPageBytes) continue;
-      pages.push_back(page_message.SerializeAsString());
-      page.set_page_index(page.page_index() + 1);
-      page.clear_containers();
-      byte_count = 0;
+  std::string fields;
+  const auto end_page = [&](wire::Directive& page) {
+    page.set_page_index(static_cast<uint32_t>(pages.size()));
+    page.AppendToString(&fields);
+    append_field(wire::Message::kDirectiveFieldNumber, fields, pages.emplace_back());
+    fields.clear();
+  };
+  for (const std::string& container : containers) {
+    if (fields.size() >= kControlPageBytes) {
+      wire::Directive page;
+      page.set_has_more_pages(true);
+      end_page(page);
     }
-    directive.mutable_containers()->Swap(page.mutable_containers());
-    directive.set_page_index(page.page_index());
+    append_field(wire::Directive::kContainersFieldNumber, container, fields);
   }
-  pages.push_back(message.SerializeAsString());
+  end_page(directive);
   return pages;
 }
 

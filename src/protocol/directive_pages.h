@@ -1,6 +1,7 @@
 // A directive grows with the containers, so it travels in pages that fit a frame.
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -11,8 +12,10 @@ namespace epochstore {
 // A page of a directive, or a server's report, ends with the entry that reaches this size.
 inline constexpr size_t kControlPageBytes = size_t{1} << 20;
 
-// `message` has a directive. Returns at least one encoded message.
-std::vector<std::string> encode_directive_pages(wire::Message message);
+// `containers` are the directive's, each an encoded wire::ContainerDirective. Returns at least one
+// encoded wire::Message.
+std::vector<std::string> encode_directive_pages(wire::Directive directive,
+                                                std::span<const std::string> containers);
 
 // Joins the pages that arrive on one connection.
 class DirectiveAssembler {

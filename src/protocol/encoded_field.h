@@ -20,4 +20,9 @@ inline std::string encode_field_header(int field_number, size_t size) {
   return {header.data(), end};
 }
 
+inline void append_field(int field_number, std::string_view value, std::string& message) {
+  message += encode_field_header(field_number, value.size());
+  message += value;
+}
+
 }  // namespace epochstore

@@ -73,37 +73,43 @@ bool is_complete_through(const wire::GroupHistory& history, EpochNumber installe
   return next == nullptr || next->epoch() > epoch;
 }
 
-bool ClusterState::restore_omitted_groups(wire::Directive& directive) const {
-  for (wire::ContainerDirective& container : *directive.mutable_containers()) {
-    if (!container.omits_groups()) continue;
+bool ClusterState::has_omitted_groups(const wire::Directive& directive) const {
+  return std::ranges::all_of(directive.containers(), [this](const auto& container) {
     const ContainerState* state = find_container(ContainerId(container.container()));
-    if (state == nullptr || state->groups_token != container.groups_token()) return false;
-    container.clear_omits_groups();
-    for (const auto& [group, history] : state->histories) *container.add_groups() = history;
-  }
-  return true;
+    return !container.omits_groups() || (state && state->groups_token == container.groups_token());
+  });
 }
 
-void ClusterState::apply_directive(const wire::Directive& directive) {
+bool ClusterState::apply_container(const wire::ContainerDirective& directive) {
+  const auto [entry, is_new] = containers_.try_emplace(ContainerId(directive.container()));
+  ContainerState previous = std::exchange(entry->second, decode_container(directive));
+  ContainerState& state = entry->second;
+  if (directive.omits_groups()) state.histories = std::move(previous.histories);
+  const auto get_epochs = [](const ContainerState& container) {
+    return std::tie(container.highest_committed_epoch, container.retained_epochs,
+                    container.uncharged_epochs, container.aborted_ranges);
+  };
+  return is_new || !directive.groups().empty() || state.groups_token != previous.groups_token ||
+         get_epochs(state) != get_epochs(previous) || !state.seals.empty() ||
+         !previous.seals.empty();
+}
+
+std::vector<ContainerId> ClusterState::apply_directive(const wire::Directive& directive) {
   is_synchronized_ = true;
   log_index_ = directive.log_index();
   if (directive.has_map_delta()) apply_map_delta(directive.map_delta(), map_);
   if (directive.has_map()) map_ = directive.map();
   if (has_map_change(directive)) update_assignments();
   if (directive.is_complete()) {
-    containers_.clear();
+    std::set<ContainerId> ids;
+    for (const auto& container : directive.containers()) ids.emplace(container.container());
+    std::erase_if(containers_, [&](const auto& entry) { return !ids.contains(entry.first); });
     deleted_since_complete_directive_.clear();
     next_container_at_complete_directive_ = directive.next_container();
   }
+  std::vector<ContainerId> changed_containers;
   for (const auto& container : directive.containers()) {
-    const ContainerId id(container.container());
-    if (!container.has_only_retained_epochs()) {
-      containers_[id] = decode_container(container);
-    } else if (containers_.contains(id)) {
-      ContainerState decoded = decode_container(container);
-      containers_[id].retained_epochs = std::move(decoded.retained_epochs);
-      containers_[id].uncharged_epochs = std::move(decoded.uncharged_epochs);
-    }
+    if (apply_container(container)) changed_containers.emplace_back(container.container());
   }
   for (const uint64_t container : directive.deleted_containers()) {
     containers_.erase(ContainerId(container));
@@ -111,7 +117,10 @@ void ClusterState::apply_directive(const wire::Directive& directive) {
   }
   min_credential_ = directive.min_credential();
   revoked_.insert(directive.revoked_credentials().begin(), directive.revoked_credentials().end());
-  suspected_ = {directive.suspected_servers().begin(), directive.suspected_servers().end()};
+  if (!directive.keeps_suspected_servers()) {
+    suspected_ = {directive.suspected_servers().begin(), directive.suspected_servers().end()};
+  }
+  return changed_containers;
 }
 
 void ClusterState::update_assignments() {

@@ -52,10 +52,10 @@ class ClusterState {
  public:
   explicit ClusterState(ServerId self) : self_(self) {}
 
-  // Adds the groups that the leader has omitted. Returns false if this state lacks them.
-  bool restore_omitted_groups(wire::Directive& directive) const;
-  // `directive` omits no groups.
-  void apply_directive(const wire::Directive& directive);
+  // Whether this state has the groups that the leader has omitted.
+  bool has_omitted_groups(const wire::Directive& directive) const;
+  // Requires has_omitted_groups(). Returns the containers whose state may have changed.
+  std::vector<ContainerId> apply_directive(const wire::Directive& directive);
 
   // False until the first directive.
   bool is_synchronized() const { return is_synchronized_; }
@@ -86,6 +86,8 @@ class ClusterState {
 
  private:
   void update_assignments();
+  // Returns false if the container is unchanged.
+  bool apply_container(const wire::ContainerDirective& directive);
 
   ServerId self_;
   bool is_synchronized_ = false;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 
 #include "common/error.h"
 #include "protocol/rpc/link_scheduler.h"
@@ -50,6 +51,7 @@ struct ServerContext {
   ClusterState cluster{id};
   StateRecorder recorder{store, cluster, id};
 
+  std::function<void()> request_directive = [] {};  // See LeaderSession.
   // Notified after each directive, and every heartbeat_interval so that waiters see timeouts.
   Notifier state_changed;
   // Notified when the store's buffered bytes fell, and every heartbeat_interval.

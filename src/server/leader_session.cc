@@ -60,6 +60,11 @@ void LeaderSession::schedule_report() {
   report_timer_ = context_.runtime.start_timer({}, [this] { send_report(/*is_tick=*/false); });
 }
 
+void LeaderSession::request_directive() {
+  needs_directive_ = true;
+  schedule_report();
+}
+
 void LeaderSession::handle_tick() {
   if (phase_ == Phase::kDisconnected) register_server();
   send_report(/*is_tick=*/true);
@@ -126,7 +131,7 @@ void LeaderSession::handle_registration(Response& response) {
   if (!directive.is_complete() || directive.has_map_delta() ||
       directive.log_index() < context_.cluster.get_log_index() ||
       (!directive.has_map() && !context_.cluster.is_synchronized()) ||
-      !context_.cluster.restore_omitted_groups(directive)) {
+      !context_.cluster.has_omitted_groups(directive)) {
     abandon_stale_session();
     return;
   }
@@ -172,7 +177,7 @@ void LeaderSession::handle_message(Envelope& envelope) {
       directive.incarnation() > incarnation_ ||
       (directive.has_map_delta() &&
        !can_apply_map_delta(directive.map_delta(), context_.cluster.get_map())) ||
-      !context_.cluster.restore_omitted_groups(directive)) {
+      !context_.cluster.has_omitted_groups(directive)) {
     abandon_stale_session();
     return;
   }
@@ -214,17 +219,19 @@ void LeaderSession::send_report(bool is_tick) {
   handlers_.fill_report(is_first, get_window_bytes(), report);
   for (const auto& container : report.containers()) unanswered_bytes_ += container.ByteSizeLong();
   const Time now = context_.runtime.get_time();
-  report.set_is_heartbeat(is_tick &&
-                          (now - heartbeat_time_ >= context_.timeouts.idle_report_interval ||
-                           context_.cluster.get_log_index() < context_.awaited_log_index));
+  const bool awaits_log = is_tick && context_.cluster.get_log_index() < context_.awaited_log_index;
+  report.set_is_heartbeat(
+      awaits_log || (is_tick && now - heartbeat_time_ >= context_.timeouts.idle_report_interval));
+  report.set_requests_directive(std::exchange(needs_directive_, false) || awaits_log);
   const bool is_periodic =
       report.is_heartbeat() ||
       (is_tick && now - periodic_report_time_ >= context_.timeouts.busy_report_interval &&
        get_counters(report) != sent_counters_);
-  const bool has_news =
-      !report.seals().empty() || !report.containers().empty() || report.recorded_revision() != 0 ||
-      report.map_version() != sent_map_version_ || report.disk_error() != sent_disk_error_ ||
-      is_significant_change(sent_capacity_bytes_, report.capacity_bytes());
+  const bool has_news = report.requests_directive() || !report.seals().empty() ||
+                        !report.containers().empty() || report.recorded_revision() != 0 ||
+                        report.map_version() != sent_map_version_ ||
+                        report.disk_error() != sent_disk_error_ ||
+                        is_significant_change(sent_capacity_bytes_, report.capacity_bytes());
   if (!std::exchange(is_report_requested_, false) && !is_first && !is_periodic && !has_news) return;
   sent_map_version_ = report.map_version();
   sent_disk_error_ = report.disk_error();

@@ -26,6 +26,8 @@ class LeaderSession {
 
   // Reports what has changed, after the events that are ready now.
   void schedule_report();
+  // The leader postpones the directive for a commit that wrote to none of this server's groups.
+  void request_directive();
   // Called every heartbeat_interval.
   void handle_tick();
 
@@ -59,6 +61,7 @@ class LeaderSession {
   uint64_t refused_log_id_ = 0;
   bool is_first_report_ = true;
   bool is_report_requested_ = false;
+  bool needs_directive_ = false;
   size_t unanswered_bytes_ = 0;      // Of container reports.
   bool is_awaiting_window_ = false;  // The report that filled the window is unanswered.
   uint64_t sent_map_version_ = 0;

@@ -6,6 +6,7 @@
 #include "protocol/data/write_set.h"
 #include "protocol/directive_pages.h"
 #include "protocol/name_digest.h"
+#include "protocol/seal_report.h"
 
 namespace epochstore::server {
 namespace {
@@ -358,7 +359,7 @@ Task<wire::SealReport> Sealer::build_report(Seal& seal) {
     groups.push_back(build_group_report(seal, group));
   }
   for (auto& group : co_await wait_for_all(std::move(groups))) {
-    *report.add_groups() = std::move(group);
+    add_seal_entry(std::move(group), report);
   }
   co_return report;
 }

@@ -38,6 +38,9 @@ class ServerCore {
       fill_report(is_first, window_bytes, report);
     };
     session_.emplace(context_, options_, std::move(handlers));
+    context_.request_directive = [this] {
+      if (session_) session_->request_directive();
+    };
     schedule_tick();
     return {};
   }
@@ -63,7 +66,7 @@ class ServerCore {
 
  private:
   void apply_directive(const wire::Directive& directive) {
-    context_.cluster.apply_directive(directive);
+    const std::vector<ContainerId> changed_containers = context_.cluster.apply_directive(directive);
     if (has_map_change(directive) || directive.is_complete() ||
         !directive.deleted_containers().empty()) {
       reconciler_.drop_unassigned_replicas();
@@ -75,8 +78,7 @@ class ServerCore {
         outdated_containers_.insert(id);
       }
     }
-    for (const wire::ContainerDirective& entry : directive.containers()) {
-      const ContainerId id(entry.container());
+    for (const ContainerId id : changed_containers) {
       const ContainerState* container = context_.cluster.find_container(id);
       if (container == nullptr) continue;
       context_.store.set_retained_epochs(id, container->highest_committed_epoch,

@@ -180,12 +180,12 @@ void StateRecorder::record_map() {
 
 void StateRecorder::record_container(wire::ContainerDirective container) {
   const ContainerId id(container.container());
-  if (container.has_only_retained_epochs()) {
-    std::optional<wire::ContainerDirective> stored = load_container(id.value);
-    if (!stored) return;
-    stored->mutable_retained_epochs()->Swap(container.mutable_retained_epochs());
-    container = *std::move(stored);
+  if (container.omits_groups()) {
+    for (const auto& [group, history] : cluster_.find_container(id)->histories) {
+      *container.add_groups() = history;
+    }
   }
+  container.clear_omits_groups();
   container.clear_groups_token();
   container.clear_requests_analysis();
   container.clear_uncharged_epochs();

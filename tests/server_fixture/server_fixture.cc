@@ -5,6 +5,7 @@
 #include "epochstore/limits.h"
 #include "protocol/compression/region_data.h"
 #include "protocol/container_record.h"
+#include "protocol/seal_report.h"
 
 namespace epochstore::server {
 namespace {
@@ -153,10 +154,17 @@ std::optional<wire::SealReport::Group> ServerFixture::find_seal_report(uint32_t 
                                                                        uint32_t group) {
   const auto& seals = coordinator.records[server].seals;
   if (!seals.contains(epoch)) return std::nullopt;
-  for (const auto& report : seals.at(epoch).groups()) {
-    if (report.group() == group) return report;
-  }
-  return std::nullopt;
+  std::optional<wire::SealReport::Group> report;
+  visit_seal_entries(seals.at(epoch), [&](const SealEntry& entry) {
+    if (entry.group.value != group) return;
+    report = entry.details ? *entry.details : wire::SealReport::Group();
+    report->set_assignment(entry.assignment);
+    report->set_is_complete(entry.is_complete);
+    if (entry.digest.batch_count != 0) *report->mutable_digest() = encode_digest(entry.digest);
+    report->set_estimated_bytes(entry.estimated_bytes);
+    report->set_data_bytes(entry.data_bytes);
+  });
+  return report;
 }
 
 bool ServerFixture::wait_for_certificate(uint32_t server, EpochNumber epoch) {
@@ -173,9 +181,11 @@ bool ServerFixture::wait_for_certificate(uint32_t server, EpochNumber epoch) {
 bool ServerFixture::wait_for_install(uint32_t server, EpochNumber epoch, uint32_t group) {
   const auto is_installed = [&] {
     const auto& report = coordinator.records[server].container;
-    return report && std::ranges::any_of(report->groups(), [&](const auto& entry) {
-             return entry.group() == group && entry.durable_through() == epoch;
-           });
+    if (!report) return false;
+    const auto entry =
+        std::ranges::find(report->groups(), group, &wire::ContainerReport::Group::group);
+    return (entry != report->groups().end() ? entry->durable_through()
+                                            : report->durable_through()) == epoch;
   };
   return simulation.run_until(is_installed, kTimeout);
 }

@@ -13,16 +13,21 @@ if(EPOCHSTORE_SANITIZERS)
   # The CPU limit that ends an endless loop follows the sanitizer's slowdown.
   set(simulator_arguments --seed-count 200 --max-cpu-seconds 1200)
   set(membership_arguments --seed-count 50 --max-cpu-seconds 1200)
+  set(sparse_arguments --seed-count 20 --max-cpu-seconds 1200)
 else()
   set(simulator_arguments --seed-count 2000
       --required-counters ${CMAKE_CURRENT_SOURCE_DIR}/required_counters.txt)
   set(membership_arguments --seed-count 500)
+  set(sparse_arguments --seed-count 300)
 endif()
 epochstore_add_test(simulator DETERMINISTIC COST 100
                     COMMAND epochstore-simulator ${simulator_arguments})
 epochstore_add_test(simulator_membership DETERMINISTIC COST 100
   COMMAND epochstore-simulator --profile membership ${membership_arguments})
-set_tests_properties(simulator simulator_membership PROPERTIES PROCESSORS ${processor_count})
+epochstore_add_test(simulator_sparse DETERMINISTIC COST 100
+  COMMAND epochstore-simulator --profile sparse ${sparse_arguments})
+set_tests_properties(simulator simulator_membership simulator_sparse
+                     PROPERTIES PROCESSORS ${processor_count})
 
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 epochstore_add_test(mutation_patterns DETERMINISTIC RELEASE_ONLY

@@ -2,16 +2,18 @@
 
 #include <algorithm>
 
+#include "protocol/seal_report.h"
+
 namespace epochstore::simulation {
 
 void CertificateChecker::record_report(const std::string& server,
                                        const wire::ServerReport& report) {
   for (const wire::SealReport& seal : report.seals()) {
-    for (const wire::SealReport::Group& group : seal.groups()) {
-      if (!group.is_complete() || !group.has_digest()) continue;
-      servers_[server].certificates.emplace(seal.container(), seal.epoch(), group.group(),
-                                            group.digest().SerializeAsString());
-    }
+    visit_seal_entries(seal, [&](const SealEntry& entry) {
+      if (!entry.is_complete || entry.digest.batch_count == 0) return;
+      servers_[server].certificates.emplace(seal.container(), seal.epoch(), entry.group.value,
+                                            encode_digest(entry.digest).SerializeAsString());
+    });
   }
 }
 

@@ -93,7 +93,8 @@ void define_options(CLI::App& application, Options& options) {
   application.add_option("--log-level", options.log.level, "With --seed")
       ->transform(CLI::CheckedTransformer(log_levels));
   const std::map<std::string, Profile> profiles = {{"general", Profile::kGeneral},
-                                                   {"membership", Profile::kMembership}};
+                                                   {"membership", Profile::kMembership},
+                                                   {"sparse", Profile::kSparse}};
   application.add_option("--profile", options.profile, "The mix of workloads and faults")
       ->transform(CLI::CheckedTransformer(profiles));
   application.add_option("--first-seed", options.seeds.first_seed);

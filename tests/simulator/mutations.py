@@ -114,7 +114,9 @@ MUTATIONS: dict[str, list[Edit]] = {
     "digest_comparison_at_commit": [
         Edit("src/coordinator/commit/certifier.cc", "tally_->get_sum() != expected_ ||", ""),
         Edit(
-            "src/coordinator/state/container.cc", "if (sum == expected) return", "if (true) return"
+            "src/coordinator/state/certificates.cc",
+            "if (sum == expected) return",
+            "if (true) return",
         ),
     ],
     "digest_comparison_at_install": [
@@ -129,15 +131,17 @@ MUTATIONS: dict[str, list[Edit]] = {
         Edit(
             "src/coordinator/commit/seal_tally.cc", "copy_count < kMinCopyCount", "copy_count < 1"
         ),
-        Edit("src/coordinator/state/container.cc", "copy_count < kMinCopyCount", "copy_count < 1"),
         Edit(
-            "src/coordinator/state/container.cc",
-            "std::min(min_copy_count, copy_count)",
-            "std::min(min_copy_count, std::max(copy_count, 2U))",
+            "src/coordinator/state/certificates.cc", "copy_count < kMinCopyCount", "copy_count < 1"
+        ),
+        Edit(
+            "src/coordinator/state/certificates.cc",
+            "std::min(copies.min_copy_count, copy_count)",
+            "std::min(copies.min_copy_count, std::max(copy_count, 2U))",
         ),
     ],
     "completeness_of_certifying_replicas": [
-        Edit("src/coordinator/commit/seal_tally.cc", "= entry.is_complete(),", "= true,")
+        Edit("src/coordinator/commit/seal_tally.cc", "may_certify && entry.is_complete}", "true}")
     ],
     "incarnation_check_at_apply": [_ACCEPT_ANY_INCARNATION],
     "incarnation_check": [
@@ -411,7 +415,7 @@ MUTATIONS: dict[str, list[Edit]] = {
         Edit("src/client/agent/agent_connection.cc", "max_silence_ = timeout;", "")
     ],
     "probe_at_seal": [
-        Edit(_SERVER_PROBER, "seal_wait >= heartbeat_interval", "seal_wait < Duration::zero()")
+        Edit(_SERVER_PROBER, "awaited_servers[server]", "seal_wait < Duration::zero()")
     ],
     "probe_after_silence_report": [
         Edit(_SERVER_PROBER, "server.value >= monitor_.get_server_count() ||", "true ||")

@@ -143,6 +143,19 @@ void apply_membership_profile(Random& random, Scenario& scenario) {
   faults.replica_loss_probability_after_commit = 0;
 }
 
+void apply_sparse_profile(Random& random, Scenario& scenario) {
+  ClusterDefinition& cluster = scenario.cluster;
+  cluster.initial_servers.clear();
+  const uint32_t server_count = random.pick_value({16, 24});
+  const uint32_t domain_count = random.pick_value({3, 4, 16});
+  for (uint32_t index = 0; index < server_count; ++index) {
+    cluster.initial_servers.push_back(
+        {fmt::format("server-{}:1", index), fmt::format("domain-{}", index % domain_count)});
+  }
+  cluster.group_count = random.pick_value({12, 40});
+  scenario.workload.max_writer_count = std::min<uint32_t>(scenario.workload.max_writer_count, 3);
+}
+
 }  // namespace
 
 Scenario generate_scenario(Random& random, Profile profile) {
@@ -152,6 +165,7 @@ Scenario generate_scenario(Random& random, Profile profile) {
                     .workload = generate_workload(random),
                     .faults = generate_faults(random)};
   if (profile == Profile::kMembership) apply_membership_profile(random, scenario);
+  if (profile == Profile::kSparse) apply_sparse_profile(random, scenario);
   if (random.generate_bool(0.4)) scenario.workload.container.replication = Replication::kDeferred;
   scenario.has_mixed_drives = random.generate_bool(0.25);
   return scenario;

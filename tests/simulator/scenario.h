@@ -98,6 +98,7 @@ struct Scenario {
 enum class Profile : uint8_t {
   kGeneral,
   kMembership,  // Groups move all the time, under overlapping epochs and single server failures.
+  kSparse,      // More servers than witnesses, so that a commit involves only some of them.
 };
 
 Scenario generate_scenario(Random& random, Profile profile);

@@ -19,6 +19,7 @@
 #include "common/task.h"
 #include "protocol/data/digest.h"
 #include "protocol/data/placement.h"
+#include "protocol/group_list.h"
 #include "protocol/schema/coordinator_service.pb.h"
 #include "protocol/schema/epoch_service.pb.h"
 #include "runtime/runtime.h"
@@ -73,6 +74,7 @@ struct EpochSession : BatchEpoch {
   uint64_t added_bytes = 0;  // The sum over its ranks.
   std::vector<wire::FinishEpochRequest::Rank> unsent_finishes;
   RankWrites unsent_writes;          // Cover at least `unsent_finishes`.
+  GroupList written_groups;          // By all ranks of this client.
   RankWrites::PartNames part_names;  // Of the ranks' updates, for the message of a conflict.
   bool is_abort_requested = false;
   bool has_conflict = false;  // The cause of the abort in `outcome`.

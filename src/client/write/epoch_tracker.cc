@@ -375,6 +375,7 @@ void EpochTracker::handle_batch_submitted(const OutgoingBatch& batch) {
     rank.epoch->added_bytes += batch.bytes.size();
   }
   ++batch.epoch->pending_batch_count;
+  rank.epoch->written_groups.add_group(batch.group);
 }
 
 void EpochTracker::handle_batch_done(const OutgoingBatch& batch, const Status& status) {
@@ -442,6 +443,10 @@ Task<> EpochTracker::send_finishes(std::shared_ptr<EpochSession> session) {
   body.set_epoch(session->epoch);
   body.mutable_ranks()->Add(finishes.begin(), finishes.end());
   std::exchange(session->unsent_writes, {}).fill_request(body);
+  if (const auto& groups = session->written_groups.get_groups()) {
+    wire::FinishEpochRequest::GroupList& list = *body.mutable_written_groups();
+    for (const GroupId group : *groups) list.add_groups(group.value);
+  }
   const Response response = co_await send_finish_request(std::move(request));
   if (response.is_ok() || session->outcome) co_return;
   co_await request_decision(

@@ -44,10 +44,12 @@ std::optional<GroupId> find_full_group(const ServerMonitor& monitor, const Membe
 
 }  // namespace
 
-Certifier::Certifier(LeaderContext& context, const ServerMonitor& monitor, EpochId id)
+Certifier::Certifier(LeaderContext& context, const ServerMonitor& monitor, EpochId id,
+                     std::shared_ptr<const SealScope> scope)
     : context_(context),
       monitor_(monitor),
       id_(id),
+      scope_(std::move(scope)),
       base_epoch_(get_container().get_committed_epoch()),
       expected_(context.state.find_open_epoch(id)->get_digest()),
       open_map_version_(context.state.find_open_epoch(id)->get_open_map_version()),
@@ -70,29 +72,28 @@ Duration Certifier::get_total_duration() const {
 }
 
 void Certifier::reset_reports() {
-  tally_.emplace(context_.get_membership());
+  servers_ = list_servers(scope_->servers);
+  tally_.emplace(context_.get_membership(), scope_->groups);
   incarnations_.assign(context_.get_membership().get_server_count(), 0);
   suspected_reporters_.clear();
 }
 
-void Certifier::set_report(ServerId server, const wire::SealReport* report) {
+void Certifier::set_report(ServerId server, SealReportPointer report) {
   if (std::exchange(incarnations_[server], 0) != 0) tally_->remove_report(server);
-  changed_servers_.insert(server);
+  changed_servers_.push_back(server);
   suspected_reporters_.erase(server);
   if (!report || report->base_epoch() != base_epoch_) return;
   incarnations_[server] = context_.get_membership().get_process(server).incarnation();
-  wire::SealReport incomplete_report;
-  if (monitor_.is_suspected(server)) {
-    suspected_reporters_.insert(server);
-    incomplete_report = *std::exchange(report, &incomplete_report);
-    for (auto& group : *incomplete_report.mutable_groups()) group.set_is_complete(false);
-  }
-  tally_->add_report(
-      server, *report, [this](GroupId group, const wire::Member& member, bool is_complete) {
-        // A member that joined during the epoch has missed its first batches.
-        return member.assignment() > open_map_version_ ||
-               (!is_complete && !monitor_.is_caught_up(get_container(), group, member));
-      });
+  const bool is_suspected = monitor_.is_suspected(server);
+  if (is_suspected) suspected_reporters_.insert(server);
+  const auto is_behind = [this](GroupId group, const SealTally::Replica& replica) {
+    // A member that joined during the epoch has missed its first batches.
+    if (replica.assignment > open_map_version_) return true;
+    if (replica.is_complete) return false;
+    const wire::GroupEntry& entry = context_.get_membership().get_group(group);
+    return !monitor_.is_caught_up(get_container(), group, *find_member(entry, replica.server));
+  };
+  tally_->add_report(server, std::move(report), !is_suspected, is_behind);
 }
 
 bool Certifier::has_suspicion_changed(ServerId server) const {
@@ -101,7 +102,7 @@ bool Certifier::has_suspicion_changed(ServerId server) const {
 }
 
 std::set<ServerId> Certifier::plan_repairs(bool include_unchanged) {
-  const std::set<ServerId> changed_servers = std::exchange(changed_servers_, {});
+  const std::vector<ServerId> changed_servers = std::exchange(changed_servers_, {});
   const std::set<GroupId>& differing_groups = tally_->get_differing_groups();
   std::set<ServerId> ordered_servers;
   const auto plan_group = [&](GroupId id) {
@@ -182,7 +183,7 @@ bool Certifier::is_repair_current(const Repair& repair, const SealTally::Replica
   const SealTally::Group& group = tally_->get_group(GroupId(repair.order.group()));
   if (repair.candidate != group.candidate) return false;
   const Duration now = context_.get_time();
-  if (target.finished_repair_attempt == repair.order.attempt()) {
+  if (target.get_finished_repair_attempt() == repair.order.attempt()) {
     return now - repair.issue_time < context_.settings.heartbeat_interval;
   }
   const Duration progress_time =
@@ -234,7 +235,7 @@ bool Certifier::is_third_copy_awaited() {
   if (!quorum_time_) quorum_time_ = now;
   if (now - *quorum_time_ >= context_.timeouts.max_third_copy_wait) return false;
   bool is_awaited = false;
-  for (const ServerId server : incarnations_.get_ids()) {
+  for (const ServerId server : servers_) {
     if (tally_->is_awaited(server) && !monitor_.is_suspected(server) &&
         now - std::max(*quorum_time_, monitor_.get_progress_time(server)) < lag_timeout) {
       is_awaited |= can_deliver_in_time(server);
@@ -292,8 +293,8 @@ std::optional<std::string> Certifier::find_abort_reason() {
     const SealTally::Group& group = tally_->get_group(*tally_->get_conflicting_groups().begin());
     context_.increment_metric("catalog_conflict_aborts_total");
     return "conflict: " + std::ranges::find_if(group.replicas, [&](const auto& replica) {
-                            return group.is_copy(replica) && !replica.catalog_conflict.empty();
-                          })->catalog_conflict;
+                            return group.is_copy(replica) && replica.has_catalog_conflict();
+                          })->details->catalog_conflict();
   }
   if (is_whole && tally_->get_under_replicated_group_count() == 0 && can_record_commit()) {
     return std::nullopt;
@@ -335,15 +336,18 @@ stored::Command Certifier::make_commit() const {
   commit.set_container(id_.container);
   commit.set_epoch(id_.epoch);
   commit.set_base_epoch(base_epoch_);
-  commit.mutable_incarnations()->Add(incarnations_.begin(), incarnations_.end());
+  for (const ServerId server : servers_) {
+    commit.add_reporters(server.value);
+    commit.add_reporter_incarnations(incarnations_[server]);
+  }
   tally_->add_certificates(commit);
-  commit.set_is_base_replicated(tally_->is_base_replicated());
+  commit.set_is_base_replicated(scope_->has_all_groups && tally_->is_base_replicated());
   return command;
 }
 
 std::string Certifier::describe_wait() const {
   std::vector<ServerId> servers;
-  for (const ServerId server : incarnations_.get_ids()) {
+  for (const ServerId server : servers_) {
     const bool is_needed = !context_.get_membership().get_groups_of(server).empty() ||
                            is_witness(context_.get_membership().get_map(), server);
     if (tally_->is_awaited(server) ||

@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "coordinator/commit/seal_scope.h"
 #include "coordinator/commit/seal_tally.h"
 #include "coordinator/leader/leader_context.h"
 #include "coordinator/leader/server_monitor.h"
@@ -14,11 +15,12 @@ namespace epochstore::coordinator {
 // Drives a container's lowest undecided epoch, once sealed, to a commit or abort command.
 class Certifier {
  public:
-  Certifier(LeaderContext& context, const ServerMonitor& monitor, EpochId id);
+  Certifier(LeaderContext& context, const ServerMonitor& monitor, EpochId id,
+            std::shared_ptr<const SealScope> scope);
 
   // Replaces the server's report; null withdraws it. A report can be much older than the decision,
   // so that of a suspected server proves no copy.
-  void set_report(ServerId server, const wire::SealReport* report);
+  void set_report(ServerId server, SealReportPointer report);
   // Whether the server's report must be set again.
   bool has_suspicion_changed(ServerId server) const;
   // Withdraws all reports, and adopts the current cluster map.
@@ -34,6 +36,9 @@ class Certifier {
   uint64_t sum_data_bytes() const { return tally_->sum_data_bytes(); }
 
   EpochNumber get_epoch() const { return id_.epoch; }
+  size_t get_group_count() const { return scope_->groups.size(); }
+  // Those with the seal order, as of the last reset_reports().
+  const std::vector<ServerId>& get_servers() const { return servers_; }
   Duration get_start_time() const { return start_time_; }
   // Includes the time that earlier leaders spent on this certification.
   Duration get_total_duration() const;
@@ -63,15 +68,17 @@ class Certifier {
   LeaderContext& context_;
   const ServerMonitor& monitor_;
   const EpochId id_;
+  const std::shared_ptr<const SealScope> scope_;
   const EpochNumber base_epoch_;
   const Digest expected_;
   const uint64_t open_map_version_;
   const bool is_deferred_;
   const Duration start_time_;
   const Duration third_copy_timeout_;
+  std::vector<ServerId> servers_;
   std::optional<SealTally> tally_;
   IdVector<ServerId, uint64_t> incarnations_;  // 0 without a report.
-  std::set<ServerId> changed_servers_;
+  std::vector<ServerId> changed_servers_;
   std::set<ServerId> suspected_reporters_;
   std::map<ServerId, std::map<GroupId, Repair>> repairs_;
   uint64_t next_attempt_;

@@ -32,7 +32,17 @@ size_t CommitDriver::get_slot_count() const {
 }
 
 void CommitDriver::order_seal(EpochId id) {
-  if (!std::exchange(epochs_[id].has_seal_order, true)) sessions_.publish_container(id.container);
+  EpochProgress& progress = epochs_[id];
+  if (progress.scope) return;
+  // An earlier leader may have received some finishes. A commit after a deferred one also asks all
+  // groups whether their copies are complete.
+  const Container& container = context_.state.get_containers().at(id.container);
+  if (!progress.is_sealed_early || container.get_retention().get_replicated_epoch()) {
+    progress.finishing_groups.add_all_groups();
+  }
+  progress.scope =
+      std::make_shared<SealScope>(context_.get_membership(), progress.finishing_groups);
+  sessions_.publish_container(id.container, progress.scope->servers);
 }
 
 // An epoch behind an undecided one cannot use a slot, so it enters the queue once it is the lowest.
@@ -60,6 +70,10 @@ void CommitDriver::anticipate_finish(const wire::FinishEpochRequest& request) {
   const OpenEpoch* epoch = context_.state.find_open_epoch(id);
   if (!epoch || epoch->is_sealed() || !epoch->check_finish(request).is_ok()) return;
   EpochProgress& progress = epochs_[id];
+  if (!request.has_written_groups()) progress.finishing_groups.add_all_groups();
+  for (const GroupId group : view_as_ids<GroupId>(request.written_groups().groups())) {
+    progress.finishing_groups.add_group(group);
+  }
   for (const auto& rank : request.ranks()) {
     if (!progress.finishing_ranks.insert(rank.rank()).second) continue;
     progress.finishing_digest += decode_digest(rank.digest());
@@ -72,7 +86,13 @@ void CommitDriver::anticipate_finish(const wire::FinishEpochRequest& request) {
 }
 
 void CommitDriver::handle_changes(const Changes& changes, bool has_map_changed) {
+  if (has_map_changed) {
+    for (auto& [id, progress] : epochs_) {
+      if (progress.scope) progress.scope->add_servers(context_.get_membership());
+    }
+  }
   for (const EpochId& id : changes.decided_epochs) {
+    if (const ServerMask* servers = find_sealed_servers(id)) sessions_.request_directives(*servers);
     deleter_.add_object(epochs_.extract(id));
     queue_.erase_epoch(id);
   }
@@ -100,7 +120,7 @@ void CommitDriver::select_epoch(uint64_t id) {
     return;
   }
   if (find_certifier(lowest)) return;
-  certifications_[id] = {std::make_unique<Certifier>(context_, monitor_, lowest)};
+  certifications_[id] = {std::make_unique<Certifier>(context_, monitor_, lowest, progress->scope)};
   load_reports(id, certifications_[id]);
   schedule_evaluation(id);
 }
@@ -108,7 +128,7 @@ void CommitDriver::select_epoch(uint64_t id) {
 void CommitDriver::load_reports(uint64_t container, Certification& certification) {
   Certifier& certifier = *certification.certifier;
   for (const auto& [server, report] : epochs_[{container, certifier.get_epoch()}].reports) {
-    if (sessions_.is_current(server)) certifier.set_report(server, &report);
+    if (sessions_.is_current(server)) certifier.set_report(server, report);
   }
   certification.needs_reports = false;
 }
@@ -127,9 +147,10 @@ Certifier* CommitDriver::find_certifier(EpochId id) const {
 void CommitDriver::handle_report(ServerId server, wire::SealReport report) {
   const EpochId id{report.container(), report.epoch()};
   if (!context_.state.find_open_epoch(id)) return;
-  const wire::SealReport& kept = epochs_[id].reports[server] = std::move(report);
+  const auto& kept = epochs_[id].reports[server] =
+      std::make_shared<const wire::SealReport>(std::move(report));
   if (Certifier* certifier = find_current_certifier(id)) {
-    certifier->set_report(server, &kept);
+    certifier->set_report(server, kept);
     schedule_evaluation(id.container);
   }
 }
@@ -153,16 +174,26 @@ void CommitDriver::handle_tick(bool may_commit) {
                                            static_cast<double>(queue_.get_waiting_count()));
   deferral_planner_.handle_tick();
   for (auto& [container, certification] : certifications_) {
-    certification.needs_all_repairs = true;
+    certification.needs_full_check = true;
     schedule_evaluation(container);
   }
 }
 
-Duration CommitDriver::get_longest_wait() const {
-  Duration wait{};
-  for (const auto& [container, certification] : certifications_)
-    wait = std::max(wait, context_.get_time() - certification.certifier->get_start_time());
-  return wait;
+ServerMask CommitDriver::select_awaited_servers() const {
+  ServerMask servers(context_.get_membership().get_server_count());
+  for (const auto& [container, certification] : certifications_) {
+    const Certifier& certifier = *certification.certifier;
+    if (context_.get_time() - certifier.get_start_time() < context_.settings.heartbeat_interval) {
+      continue;
+    }
+    for (const ServerId server : certifier.get_servers()) servers[server] = true;
+  }
+  return servers;
+}
+
+const ServerMask* CommitDriver::find_sealed_servers(EpochId id) const {
+  const EpochProgress* progress = find_or_null(epochs_, id);
+  return progress && progress->scope ? &progress->scope->servers : nullptr;
 }
 
 void CommitDriver::collect_timers(TimerSet& timers) const {
@@ -205,30 +236,29 @@ size_t CommitDriver::evaluate_container(uint64_t container) {
   if (!certification || certification->is_decision_proposed || !verifier_.is_log_current())
     return 0;
   Certifier& certifier = *certification->certifier;
-  // A pass that builds or reads every group's tally takes several times as long as other visits.
-  const size_t tally_cost = 2 * size_t{context_.get_membership().get_group_count()};
-  size_t cost = context_.get_membership().get_server_count();
+  const size_t tally_cost = certifier.get_group_count();
+  size_t cost = certifier.get_servers().size();
   if (certification->needs_reports) {
     certifier.reset_reports();
     load_reports(container, *certification);
     cost += tally_cost;
   }
-  const auto& reports = epochs_[{container, certifier.get_epoch()}].reports;
-  for (const ServerId server : monitor_.get_server_ids()) {
-    if (!certifier.has_suspicion_changed(server)) continue;
-    certifier.set_report(server, sessions_.is_current(server) ? &reports.at(server) : nullptr);
-  }
-  for (const ServerId server :
-       certifier.plan_repairs(std::exchange(certification->needs_all_repairs, false))) {
+  const bool needs_full_check = std::exchange(certification->needs_full_check, false);
+  if (needs_full_check) update_suspicions(container, certifier);
+  for (const ServerId server : certifier.plan_repairs(needs_full_check)) {
     sessions_.publish_container(container, server);
   }
-  if (std::optional<stored::Command> command = certifier.decide_epoch(may_commit_)) {
+  std::optional<stored::Command> command = certifier.decide_epoch(may_commit_);
+  if (command && command->has_commit_epoch() && update_suspicions(container, certifier)) {
+    command = certifier.decide_epoch(may_commit_);
+  }
+  if (command) {
     const EpochId id{container, certifier.get_epoch()};
     cost += tally_cost;
     quotas_.record_certified_bytes(id, certifier.sum_data_bytes());
     if (command->has_commit_epoch() && quotas_.describe_excess(id)) return cost;
     certification->is_decision_proposed = true;
-    deferral_planner_.record_group_bytes(container, reports);
+    deferral_planner_.record_group_bytes(container, epochs_[id].reports);
     propose_decision({container, certifier.get_epoch()}, certifier.get_start_time(),
                      *std::move(command));
   } else if (context_.get_time() - certifier.get_start_time() >
@@ -240,16 +270,26 @@ size_t CommitDriver::evaluate_container(uint64_t container) {
   return cost;
 }
 
+bool CommitDriver::update_suspicions(uint64_t container, Certifier& certifier) {
+  const SealReports& reports = epochs_[{container, certifier.get_epoch()}].reports;
+  bool has_changed = false;
+  for (const ServerId server : certifier.get_servers()) {
+    if (!certifier.has_suspicion_changed(server)) continue;
+    certifier.set_report(server, sessions_.is_current(server) ? reports.at(server) : nullptr);
+    has_changed = true;
+  }
+  return has_changed;
+}
+
 void CommitDriver::propose_decision(EpochId id, Duration start_time, stored::Command command) {
   auto on_reply = [this, id, start_time,
-                   commit = command.commit_epoch()](const Reply& reply) mutable {
+                   is_commit = command.has_commit_epoch()](const Reply& reply) {
     --proposed_decision_count_;
     start_evaluation_timer();
     if (!reply.is_ok()) {
       context_.increment_metric("refused_decisions_total");
       if (find_certifier(id)) certifications_.at(id.container).is_decision_proposed = false;
-    } else if (commit.epoch() != 0) {
-      tasks_.spawn(record_commit(std::move(commit)));
+    } else if (is_commit) {
       context_.runtime.get_metrics().observe_seconds(
           "certification_seconds",
           std::chrono::duration<double>(context_.get_time() - start_time).count());
@@ -259,18 +299,12 @@ void CommitDriver::propose_decision(EpochId id, Duration start_time, stored::Com
   context_.proposer.propose_command(std::move(command), std::move(on_reply));
 }
 
-// This visits every replica, so it waits until the decision has been sent to the writers.
-Task<> CommitDriver::record_commit(stored::CommitEpoch commit) {
-  co_await context_.runtime.sleep_for({});
-  if (context_.state.get_containers().contains(commit.container())) monitor_.record_commit(commit);
-}
-
 void CommitDriver::add_seal_orders(ServerId server, const Container& container,
                                    wire::ContainerDirective& directive) const {
   for (const auto& [number, epoch] : container.get_open_epochs()) {
     const EpochId id{container.get_id(), number};
     const EpochProgress* progress = find_or_null(epochs_, id);
-    if (!progress || !progress->has_seal_order) continue;
+    if (!progress || !progress->scope || !progress->scope->servers[server]) continue;
     wire::SealOrder& order = *directive.add_seals();
     order.set_epoch(number);
     *order.mutable_digest() =

@@ -27,8 +27,10 @@ class CommitDriver {
   void handle_report(ServerId server, wire::SealReport report);
   void handle_session_end(ServerId server);
   void handle_tick(bool may_commit);
-  // The longest time for which this leader has been certifying an undecided epoch.
-  Duration get_longest_wait() const;
+  // Those of the epochs that this leader has been certifying for at least heartbeat_interval.
+  ServerMask select_awaited_servers() const;
+  // Null until the epoch's seal is ordered.
+  const ServerMask* find_sealed_servers(EpochId id) const;
   void collect_timers(TimerSet& timers) const;
 
   void add_seal_orders(ServerId server, const Container& container,
@@ -42,17 +44,19 @@ class CommitDriver {
   struct EpochProgress {
     std::unordered_set<uint32_t> finishing_ranks;  // Finished, in the log or not; never iterated.
     Digest finishing_digest;                       // The sum over `finishing_ranks`.
+    GroupList finishing_groups;                    // Their written groups.
     bool is_sealed_early = false;
     bool has_entered_queue = false;
     bool is_admitted = false;
-    bool has_seal_order = false;
-    std::map<ServerId, wire::SealReport> reports;  // From each server's current session.
+    std::shared_ptr<SealScope> scope;  // Null until the seal is ordered.
+    SealReports reports;               // From each server's current session.
   };
   struct Certification {
     std::unique_ptr<Certifier> certifier;
     bool is_decision_proposed = false;
-    bool needs_reports = false;      // The certifier has an older cluster map.
-    bool needs_all_repairs = false;  // The next evaluation also plans the unchanged groups.
+    bool needs_reports = false;  // The certifier has an older cluster map.
+    // The next evaluation also checks the servers and groups without a new report.
+    bool needs_full_check = false;
     int warning_count = 0;
   };
 
@@ -71,7 +75,8 @@ class CommitDriver {
   size_t evaluate_container(uint64_t container);
   void load_reports(uint64_t container, Certification& certification);
   void propose_decision(EpochId id, Duration start_time, stored::Command command);
-  Task<> record_commit(stored::CommitEpoch commit);
+  // Returns whether a report has gained or lost its validity.
+  bool update_suspicions(uint64_t container, Certifier& certifier);
 
   LeaderContext& context_;
   const LogVerifier& verifier_;
@@ -89,7 +94,6 @@ class CommitDriver {
   bool may_commit_ = true;
   std::unique_ptr<Timer> timer_;
   DeferredDeleter deleter_{context_.runtime, context_.settings.heartbeat_interval};
-  TaskScope tasks_;
 };
 
 }  // namespace epochstore::coordinator

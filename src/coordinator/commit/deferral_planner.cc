@@ -5,6 +5,7 @@
 #include "common/lookup.h"
 #include "protocol/deferral.h"
 #include "protocol/packed_map.h"
+#include "protocol/seal_report.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -30,18 +31,16 @@ std::optional<wire::Deferral> DeferralPlanner::plan_deferral(
   return plan->second;
 }
 
-void DeferralPlanner::record_group_bytes(uint64_t container,
-                                         const std::map<ServerId, wire::SealReport>& reports) {
+void DeferralPlanner::record_group_bytes(uint64_t container, const SealReports& reports) {
   const auto& containers = context_.state.get_containers();
   if (!containers.at(container).get_settings().is_replication_deferred()) return;
   IdVector<GroupId, double> epoch_bytes(context_.get_membership().get_group_count());
   for (const auto& [server, report] : reports) {
-    for (const wire::SealReport::Group& entry : report.groups()) {
-      const GroupId group(entry.group());
-      if (!epoch_bytes.contains(group)) continue;
-      epoch_bytes[group] =
-          std::max(epoch_bytes[group], static_cast<double>(entry.estimated_bytes()));
-    }
+    visit_seal_entries(*report, [&](const SealEntry& entry) {
+      if (!epoch_bytes.contains(entry.group)) return;
+      epoch_bytes[entry.group] =
+          std::max(epoch_bytes[entry.group], static_cast<double>(entry.estimated_bytes));
+    });
   }
   IdVector<GroupId, double>& sums = group_bytes_[container];
   sums.resize(epoch_bytes.size());

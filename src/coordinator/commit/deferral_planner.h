@@ -6,6 +6,7 @@
 
 #include "coordinator/commit/deferral_balancer.h"
 #include "coordinator/commit/replication_tracker.h"
+#include "coordinator/commit/seal_tally.h"
 
 namespace epochstore::coordinator {
 
@@ -19,7 +20,7 @@ class DeferralPlanner {
   // Empty unless `request` may open a deferred epoch.
   std::optional<wire::Deferral> plan_deferral(const wire::JoinEpochRequest& request);
   // A group has about the same size in each checkpoint, since its chunks are the same.
-  void record_group_bytes(uint64_t container, const std::map<ServerId, wire::SealReport>& reports);
+  void record_group_bytes(uint64_t container, const SealReports& reports);
   void handle_tick();
 
  private:

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_set.hpp>
 #include <map>
 #include <vector>
 
@@ -20,10 +21,14 @@ class DigestPruner {
   DigestPruner(LeaderContext& context, const ServerMonitor& monitor, ServerSessions& sessions)
       : context_(context), monitor_(monitor), sessions_(sessions) {}
 
-  void note_progress(uint64_t container, GroupId group);
+  void note_progress(uint64_t container, ServerId server) { servers_[container].insert(server); }
   void propose_drops();
 
  private:
+  using Servers = boost::container::flat_set<ServerId>;
+  // The groups of one command, each with the epoch of its first dropped digest.
+  using FirstEpochs = std::vector<std::pair<GroupId, EpochNumber>>;
+
   struct Drop {
     EpochNumber through_epoch = 0;  // 0 if no digest can be dropped.
     // The lowest among the members. Ignores learners, which no snapshot has counted as a copy.
@@ -31,14 +36,17 @@ class DigestPruner {
   };
 
   // Returns the number of groups that it has visited.
-  size_t propose_drop(const Container& container, const std::vector<bool>& groups);
-  Drop plan_drop(const Container& container, const GroupHistories::Entry& entry) const;
+  size_t propose_drop(const Container& container, const Servers& servers);
+  void publish_drops(uint64_t container, const FirstEpochs& drops);
+  std::vector<GroupId> list_groups_of(const Servers& servers) const;
+  Drop plan_drop(const Container& container, const ReplicaTracker::Reports& reports,
+                 const GroupHistories::Entry& entry) const;
 
   LeaderContext& context_;
   const ServerMonitor& monitor_;
   ServerSessions& sessions_;
-  // By container, whether each group has progress since the last proposal.
-  std::map<uint64_t, std::vector<bool>> groups_;
+  // By container, the servers with progress since the last proposal.
+  std::map<uint64_t, Servers> servers_;
   RoundRobin round_robin_;
   size_t proposed_group_count_ = 0;  // In the commands that have not applied.
 };

@@ -77,7 +77,7 @@ size_t ReplicationTracker::propose_replication(const Container& container) {
     context_.proposer.propose_command(
         std::move(command), [this, id](const Reply&) { proposing_containers_.erase(id); });
   }
-  return container.get_histories().get_entries().size();
+  return container.get_histories().get_entry_count();
 }
 
 void ReplicationTracker::describe_epoch(const Container& container, wire::EpochInfo& info) const {

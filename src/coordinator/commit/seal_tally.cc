@@ -4,6 +4,7 @@
 
 #include "protocol/data/write_set.h"
 #include "protocol/name_digest.h"
+#include "protocol/seal_report.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -18,67 +19,80 @@ DomainSet SealTally::Group::collect_copy_domains() const {
   return collect_domains(replicas, [this](const Replica& replica) { return is_copy(replica); });
 }
 
-SealTally::SealTally(const Membership& membership)
+SealTally::SealTally(const Membership& membership, std::span<const GroupId> groups)
     : membership_(membership),
-      groups_(membership.get_group_count()),
+      map_version_(membership.get_map().version()),
+      reports_(membership.get_server_count()),
       awaited_counts_(membership.get_server_count()),
       missing_batch_counts_(membership.get_server_count()) {
-  for (const GroupId group : groups_.get_ids()) {
-    for (const wire::Member& member : membership.get_group(group).members()) {
-      const ServerId server(member.server());
-      groups_[group].replicas.push_back(
-          {server, member.assignment(), membership.get_domain(server)});
+  size_t replica_count = 0;
+  for (const GroupId group : groups) replica_count += membership.get_replicas(group).size();
+  replicas_.reserve(replica_count);  // The groups point into it.
+  groups_.reserve(groups.size());
+  for (const GroupId group : groups) {
+    const size_t offset = replicas_.size();
+    for (const Membership::Replica& replica : membership.get_replicas(group)) {
+      replicas_.push_back({replica.server, replica.domain, replica.assignment});
     }
+    groups_.push_back({group, std::span(replicas_).subspan(offset)});
   }
 }
 
-void SealTally::add_report(ServerId server, const wire::SealReport& report,
+const SealTally::Group* SealTally::find_group(GroupId group) const {
+  if (groups_.empty()) return nullptr;
+  // The groups of a large epoch are consecutive.
+  const size_t index = group.value - groups_.front().id.value;
+  if (index < groups_.size() && groups_[index].id == group) return &groups_[index];
+  const auto found = std::ranges::lower_bound(groups_, group, {}, &Group::id);
+  return found != groups_.end() && found->id == group ? &*found : nullptr;
+}
+
+std::pair<SealTally::Group*, SealTally::Replica*> SealTally::find_replica(GroupId id,
+                                                                          ServerId server) {
+  const Group* group = find_group(id);
+  if (!group) return {};
+  const auto replica = std::ranges::find(group->replicas, server, &Replica::server);
+  if (replica == group->replicas.end()) return {};
+  return {&groups_[group - groups_.data()], &*replica};
+}
+
+void SealTally::add_report(ServerId server, SealReportPointer report, bool may_certify,
                            BehindPredicate is_behind) {
-  for (const auto& entry : report.groups()) {
-    if (entry.group() >= groups_.size()) continue;
-    const wire::Member* member = find_member(membership_.get_group(GroupId(entry.group())), server);
-    if (!member || member->assignment() != entry.assignment()) continue;
-    replace_replica(
-        GroupId(entry.group()),
-        {.server = server,
-         .assignment = entry.assignment(),
-         .has_report = true,
-         .is_complete = entry.is_complete(),
-         .has_no_space = entry.error().code() == static_cast<uint32_t>(ErrorCode::kNoSpace),
-         .is_excluded_from_wait =
-             entry.has_error() || is_behind(GroupId(entry.group()), *member, entry.is_complete()),
-         .digest = decode_digest(entry.digest()),
-         .data_bytes = entry.data_bytes(),
-         .finished_repair_attempt = entry.finished_repair_attempt(),
-         .catalog_conflict = entry.catalog_conflict(),
-         .implicit_creations = entry.has_implicit_creations()
-                                   ? std::make_shared<wire::WriteSet>(entry.implicit_creations())
-                                   : nullptr,
-         .name_change = entry.has_name_change()
-                            ? std::make_shared<wire::NameChange>(entry.name_change())
-                            : nullptr});
-  }
+  reports_[server] = std::move(report);
+  visit_seal_entries(*reports_[server], [&](const SealEntry& entry) {
+    const auto [group, replica] = find_replica(entry.group, server);
+    if (!replica || replica->assignment != entry.assignment) return;
+    Replica reported{.server = server,
+                     .domain = replica->domain,
+                     .assignment = entry.assignment,
+                     .digest = entry.digest,
+                     .data_bytes = entry.data_bytes,
+                     .details = entry.details,
+                     .has_report = true,
+                     .is_complete = may_certify && entry.is_complete};
+    reported.is_excluded_from_wait =
+        (entry.details && entry.details->has_error()) || is_behind(entry.group, reported);
+    replace_replica(*group, *replica, reported);
+  });
 }
 
 void SealTally::remove_report(ServerId server) {
-  for (const GroupId group : membership_.get_groups_of(server)) {
-    const wire::Member* member = find_member(membership_.get_group(group), server);
-    replace_replica(group, {server, member->assignment()});
+  for (const GroupId id : membership_.get_groups_of(server)) {
+    if (const auto [group, replica] = find_replica(id, server); replica) {
+      replace_replica(*group, *replica, {server, replica->domain, replica->assignment});
+    }
   }
+  reports_[server].reset();
 }
 
-void SealTally::replace_replica(GroupId id, Replica replica) {
-  Group& group = groups_[id];
-  update_totals(id, -1);
-  const ServerId server = replica.server;
-  replica.domain = membership_.get_domain(server);
-  *std::ranges::find(group.replicas, server, &Replica::server) = std::move(replica);
+void SealTally::replace_replica(Group& group, Replica& replica, const Replica& replacement) {
+  update_totals(group, -1);
+  replica = replacement;
   group.candidate = std::ranges::max_element(group.replicas, {}, &Replica::digest)->digest;
-  update_totals(id, 1);
+  update_totals(group, 1);
 }
 
-void SealTally::update_totals(GroupId id, int sign) {
-  const Group& group = groups_[id];
+void SealTally::update_totals(const Group& group, int sign) {
   if (group.is_empty()) return;
   sum_ += sign > 0 ? group.candidate : negate_digest(group.candidate);
   const DomainSet copy_domains = group.collect_copy_domains();
@@ -87,14 +101,14 @@ void SealTally::update_totals(GroupId id, int sign) {
 
   const auto update_set = [&](std::set<GroupId>& groups) {
     if (sign > 0) {
-      groups.insert(id);
+      groups.insert(group.id);
     } else {
-      groups.erase(id);
+      groups.erase(group.id);
     }
   };
   for (const Replica& replica : group.replicas) {
     if (group.is_copy(replica)) {
-      if (!replica.catalog_conflict.empty()) update_set(conflicting_groups_);
+      if (replica.has_catalog_conflict()) update_set(conflicting_groups_);
       continue;
     }
     if (copy_count < kReplicaCount && !replica.is_excluded_from_wait &&
@@ -107,7 +121,7 @@ void SealTally::update_totals(GroupId id, int sign) {
         sign * (group.candidate.batch_count - replica.digest.batch_count);
   }
   const auto has_space = [&](const Replica& replica) {
-    return !replica.has_no_space || replica.digest == group.candidate;
+    return !replica.has_no_space() || replica.digest == group.candidate;
   };
   if (!std::ranges::all_of(group.replicas, has_space) &&
       collect_domains(group.replicas, has_space).get_count() < kMinCopyCount) {
@@ -151,21 +165,22 @@ uint64_t SealTally::sum_data_bytes() const {
 
 void SealTally::add_certificates(stored::CommitEpoch& command) const {
   WriteSet creations;
-  for (const GroupId id : groups_.get_ids()) {
-    const Group& group = groups_[id];
+  command.set_map_version(map_version_);
+  for (const Group& group : groups_) {
     if (group.is_empty()) continue;
-    auto& certificate = *command.add_certificates();
-    certificate.set_group(id.value);
-    *certificate.mutable_digest() = encode_digest(group.candidate);
+    add_group_digest(group.id, group.candidate, *command.mutable_digests());
+    uint32_t copy_count = 0;
     for (const Replica& replica : group.replicas) {
       if (!group.is_copy(replica)) continue;
-      if (replica.name_change && certificate.servers().empty()) {
-        add_name_change(*replica.name_change, *command.mutable_name_change());
+      command.add_copy_servers(replica.server.value);
+      ++copy_count;
+      if (!replica.details) continue;
+      if (replica.details->has_name_change() && copy_count == 1) {
+        add_name_change(replica.details->name_change(), *command.mutable_name_change());
       }
-      certificate.add_servers(replica.server.value);
-      certificate.add_assignments(replica.assignment);
-      if (replica.implicit_creations) creations.add_writes(*replica.implicit_creations);
+      creations.add_writes(replica.details->implicit_creations());
     }
+    command.add_copy_counts(copy_count);
   }
   if (!creations.is_empty()) *command.mutable_implicit_creations() = creations.encode_writes();
 }

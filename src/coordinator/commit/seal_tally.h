@@ -1,7 +1,7 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
+#include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -11,28 +11,37 @@
 
 namespace epochstore::coordinator {
 
-// What the replicas reported for one sealed epoch under one cluster map. Running totals keep the
-// cost of a report proportional to its size.
+using SealReportPointer = std::shared_ptr<const wire::SealReport>;
+using SealReports = std::map<ServerId, SealReportPointer>;
+
+// What the replicas of some groups reported for one sealed epoch under one cluster map. Running
+// totals keep the cost of a report proportional to its size.
 class SealTally {
  public:
   struct Replica {
     ServerId server;
-    uint64_t assignment = 0;
     uint32_t domain = 0;
-    bool has_report = false;
-    bool is_complete = false;
-    bool has_no_space = false;
-    // It failed or is catching up, so a commit that has two copies does not wait for it.
-    bool is_excluded_from_wait = false;
+    uint64_t assignment = 0;
     Digest digest;
     uint64_t data_bytes = 0;
-    uint64_t finished_repair_attempt = 0;
-    std::string catalog_conflict;
-    std::shared_ptr<const wire::WriteSet> implicit_creations;  // Null if there are none.
-    std::shared_ptr<const wire::NameChange> name_change;       // Likewise.
+    // For the fields that most entries lack. The tally keeps their report.
+    const wire::SealReport::Group* details = nullptr;
+    bool has_report = false;
+    bool is_complete = false;
+    // It failed or is catching up, so a commit that has two copies does not wait for it.
+    bool is_excluded_from_wait = false;
+
+    bool has_no_space() const {
+      return details && details->error().code() == static_cast<uint32_t>(ErrorCode::kNoSpace);
+    }
+    bool has_catalog_conflict() const { return details && !details->catalog_conflict().empty(); }
+    uint64_t get_finished_repair_attempt() const {
+      return details ? details->finished_repair_attempt() : 0;
+    }
   };
   struct Group {
-    absl::InlinedVector<Replica, kReplicaCount> replicas;
+    GroupId id;
+    std::span<Replica> replicas;
     // The reported digest with the most batches. Replicas hold subsets of what the ranks sent, so
     // the candidates add up to the ranks' sum only if each is the whole of its group.
     Digest candidate;
@@ -45,16 +54,22 @@ class SealTally {
     // One for each failure domain.
     int count_copies() const { return collect_copy_domains().get_count(); }
   };
-  using BehindPredicate =
-      absl::FunctionRef<bool(GroupId group, const wire::Member&, bool is_complete)>;
+  // Whether a commit must not wait for the replica, whose other fields are set.
+  using BehindPredicate = absl::FunctionRef<bool(GroupId group, const Replica&)>;
 
-  explicit SealTally(const Membership& membership);
+  // `groups` ascend.
+  SealTally(const Membership& membership, std::span<const GroupId> groups);
+  SealTally(const SealTally&) = delete;
 
-  // The server must have no report in the tally. Entries of other assignments are ignored.
-  void add_report(ServerId server, const wire::SealReport& report, BehindPredicate is_behind);
+  // The server must have no report in the tally. Entries of other groups or assignments are
+  // ignored. Unless `may_certify`, its replicas count as incomplete.
+  void add_report(ServerId server, SealReportPointer report, bool may_certify,
+                  BehindPredicate is_behind);
   void remove_report(ServerId server);
 
-  const Group& get_group(GroupId group) const { return groups_[group]; }
+  // Null if the tally does not cover the group.
+  const Group* find_group(GroupId group) const;
+  const Group& get_group(GroupId group) const { return *find_group(group); }
   const Digest& get_sum() const { return sum_; }
   // Written groups with fewer than kMinCopyCount copies.
   size_t get_under_replicated_group_count() const { return under_replicated_group_count_; }
@@ -72,19 +87,24 @@ class SealTally {
   // Groups in which too few failure domains have space for the candidate.
   const std::set<GroupId>& get_full_groups() const { return full_groups_; }
 
-  // Whether every group is complete through the base epoch in kReplicaCount failure domains.
+  // Whether each of its groups is complete through the base epoch in kReplicaCount failure domains.
   bool is_base_replicated() const;
   // Of one copy of each group; see wire::SealReport::Group::data_bytes.
   uint64_t sum_data_bytes() const;
   void add_certificates(stored::CommitEpoch& command) const;
 
  private:
-  void replace_replica(GroupId group, Replica replica);
+  // Returns nulls unless the server is a member of that group, and the tally covers it.
+  std::pair<Group*, Replica*> find_replica(GroupId group, ServerId server);
+  void replace_replica(Group& group, Replica& replica, const Replica& replacement);
   // Adds the group's share to the totals if `sign` is 1, and removes it if -1.
-  void update_totals(GroupId group, int sign);
+  void update_totals(const Group& group, int sign);
 
   const Membership& membership_;
-  IdVector<GroupId, Group> groups_;
+  const uint64_t map_version_;
+  std::vector<Replica> replicas_;
+  std::vector<Group> groups_;
+  IdVector<ServerId, SealReportPointer> reports_;
   Digest sum_;
   size_t under_replicated_group_count_ = 0;
   IdVector<ServerId, int> awaited_counts_;

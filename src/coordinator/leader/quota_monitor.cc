@@ -66,7 +66,7 @@ void QuotaMonitor::handle_tick() {
                                                                   const Container& container) {
     if (container.get_settings().quota_bytes() == 0) return size_t{0};
     for (const auto& [number, epoch] : container.get_open_epochs()) check_epoch(container, number);
-    return container.get_open_epochs().empty() ? 0 : container.get_histories().get_entries().size();
+    return container.get_open_epochs().empty() ? 0 : container.get_histories().get_entry_count();
   });
 }
 
@@ -77,11 +77,13 @@ bool QuotaMonitor::is_awaiting_analysis(const Container& container) const {
   return watch && watch->excess_start_time;
 }
 
-// Only a whole directive requests an analysis, and the last one included the released epochs.
+// The analysis that the epoch waits for has to follow each release.
 void QuotaMonitor::handle_changes(const Changes& changes) {
-  for (const uint64_t id : changes.trimmed_containers) {
-    const Container* container = find_or_null(context_.state.get_containers(), id);
-    if (container && is_awaiting_analysis(*container)) sessions_.publish_container(id);
+  for (const auto* ids : {&changes.containers, &changes.trimmed_containers}) {
+    for (const uint64_t id : *ids) {
+      const Container* container = find_or_null(context_.state.get_containers(), id);
+      if (container && is_awaiting_analysis(*container)) sessions_.publish_container(id);
+    }
   }
 }
 

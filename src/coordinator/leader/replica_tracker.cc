@@ -7,21 +7,38 @@
 namespace epochstore::coordinator {
 namespace {
 
+using MissingCopy = CommitCopies::MissingCopy;
+
 // A deferred third copy takes half of the epoch's duration on idle links, and 1.5 times it beside
 // the next epoch's writes.
 constexpr uint64_t kLateDurationFactor = 2;
-constexpr size_t kMaxTimedOutReplicasPerTick = size_t{1} << 14;
 
-// `entries` ascend by group. Returns null unless one has `group` and `assignment`.
-auto* find_assigned(auto&& entries, GroupId group, uint64_t assignment) {
-  const auto found = std::ranges::partition_point(
-      entries, [group](const auto& entry) { return entry.group < group; });
-  const bool is_found =
-      found != entries.end() && found->group == group && found->assignment == assignment;
-  return is_found ? &*found : nullptr;
+bool is_impaired(const wire::ContainerReport::Group& replica) {
+  return replica.is_damaged() || replica.has_missing_epochs() || !replica.repair_error().empty();
 }
 
 }  // namespace
+
+const ReplicaTracker::Reports::Exception* ReplicaTracker::Reports::Report::find_exception(
+    GroupId group) const {
+  const auto found = std::ranges::lower_bound(exceptions, group, {}, &Exception::group);
+  return found != exceptions.end() && found->group == group ? &*found : nullptr;
+}
+
+const ReplicaTracker::Reports::Report* ReplicaTracker::Reports::find_report(
+    ServerId server, uint64_t assignment) const {
+  const bool is_covered =
+      reports_.contains(server) && assignment <= reports_[server].last_assignment;
+  return is_covered ? &reports_[server] : nullptr;
+}
+
+EpochNumber ReplicaTracker::Reports::get_durable_through(GroupId group, ServerId server,
+                                                         uint64_t assignment) const {
+  const Report* report = find_report(server, assignment);
+  if (!report) return 0;
+  const Exception* exception = report->find_exception(group);
+  return exception ? exception->durable_through : report->durable_through;
+}
 
 ReplicaTracker::ReplicaTracker(const StateMachine& state, std::chrono::milliseconds lag_timeout,
                                std::function<uint64_t()> get_uptime_ms)
@@ -29,258 +46,229 @@ ReplicaTracker::ReplicaTracker(const StateMachine& state, std::chrono::milliseco
       lag_timeout_ms_(lag_timeout.count()),
       get_uptime_ms_(std::move(get_uptime_ms)) {
   handle_changes({});
-  for (const auto& [id, container] : state.get_containers()) count_written_groups(container);
+}
+
+const ReplicaTracker::ContainerProgress& ReplicaTracker::get_progress(uint64_t container) const {
+  static const ContainerProgress kNoProgress;
+  const ContainerProgress* progress = find_or_null(containers_, container);
+  return progress ? *progress : kNoProgress;
 }
 
 void ReplicaTracker::handle_changes(const Changes& changes) {
-  const Membership& membership = state_.get_membership();
-  container_counts_.resize(membership.get_group_count());
-  while (member_counts_.size() < membership.get_server_count()) {
-    member_counts_.emplace_back();
-    update_memberships(ServerId(member_counts_.size() - 1));
-  }
-  for (const ServerId server : changes.servers) update_memberships(server);
+  servers_.resize(state_.get_membership().get_server_count());
+  for (const AppliedCommit& commit : changes.commits) record_commit(commit);
+  for (const ServerId server : changes.servers) add_new_assignments(server);
   for (const uint64_t id : changes.containers) {
-    const Container* container = find_or_null(state_.get_containers(), id);
-    if (!container) {
-      erase_container(id);
-      continue;
-    }
-    IdVector<ServerId, uint8_t> is_updated(member_counts_.size());
-    for (const GroupId group : count_written_groups(*container)) {
-      for (const wire::Member& member : membership.get_group(group).members()) {
-        const ServerId server(member.server());
-        if (std::exchange(is_updated[server], 1) != 0) continue;
-        if (containers_[id].servers.contains(server.value)) {
-          update_replicas(*container, server, [](std::span<Replica>) {});
-        }
+    if (state_.get_containers().contains(id)) continue;
+    containers_.erase(id);
+    for (ServerProgress& server : servers_) server.backlogs.erase(id);
+  }
+}
+
+void ReplicaTracker::add_new_assignments(ServerId id) {
+  ServerProgress& server = servers_[id];
+  if (server.session_number == 0) return;
+  const Membership& membership = state_.get_membership();
+  const uint64_t previous_assignment = std::exchange(server.last_assignment, 0);
+  std::vector<GroupId> new_groups;
+  for (const GroupId group : membership.get_groups_of(id)) {
+    const uint64_t assignment = membership.get_assignment(group, id);
+    if (assignment > previous_assignment) new_groups.push_back(group);
+    server.last_assignment = std::max(server.last_assignment, assignment);
+  }
+  for (const auto& [container_id, container] : state_.get_containers()) {
+    for (const GroupId group : new_groups) {
+      if (!container.get_histories().find_entry(group)) continue;
+      Backlog& backlog =
+          server.backlogs.try_emplace(container_id, Backlog{.groups = std::vector<GroupId>()})
+              .first->second;
+      backlog.certified_until_uptime_ms = 0;
+      if (auto& groups = backlog.groups) {
+        groups->insert(std::ranges::lower_bound(*groups, group), group);
       }
     }
   }
 }
 
-// The replicas of an ended membership stay until their set changes, but count nowhere.
-void ReplicaTracker::update_memberships(ServerId server) {
-  const Membership& membership = state_.get_membership();
-  const std::vector<MemberCounts> previous = std::exchange(member_counts_[server], {});
-  for (const GroupId group : membership.get_groups_of(server)) {
-    const uint64_t assignment = find_member(membership.get_group(group), server)->assignment();
-    const MemberCounts* counts = find_assigned(previous, group, assignment);
-    member_counts_[server].push_back(counts ? *counts : MemberCounts{group, assignment});
-  }
-}
-
-std::vector<GroupId> ReplicaTracker::count_written_groups(const Container& container) {
-  ContainerProgress& progress = containers_[container.get_id()];
-  const EpochNumber counted_epoch =
-      std::exchange(progress.committed_epoch, container.get_committed_epoch());
-  std::vector<GroupId> groups;
-  if (progress.committed_epoch == counted_epoch) return groups;
-  progress.written_groups.resize(container_counts_.size());
-  for (const GroupHistories::Entry& entry : container.get_histories().get_entries()) {
-    if (entry.last_written <= counted_epoch) continue;
-    groups.push_back(entry.group);
-    if (!progress.written_groups[entry.group.value]) ++container_counts_[entry.group];
-    progress.written_groups[entry.group.value] = true;
-  }
-  return groups;
-}
-
-void ReplicaTracker::erase_container(uint64_t container) {
-  const auto node = containers_.extract(container);
-  if (!node) return;
-  const ContainerProgress& progress = node.mapped();
-  for (const ServerId server : member_counts_.get_ids()) {
-    if (const ReplicaSet* set = find_or_null(progress.servers, server.value)) {
-      uncount_replicas(container, server, *set);
+void ReplicaTracker::record_commit(const AppliedCommit& commit) {
+  const uint64_t uptime_ms = get_uptime_ms_();
+  const CommitCopies& copies = commit.copies;
+  ContainerProgress& progress = containers_[commit.id.container];
+  std::deque<RecentCommit>& commits = progress.commits;
+  while (!commits.empty() && commits.front().timeout_uptime_ms <= uptime_ms) commits.pop_front();
+  commits.push_back({commit.id.epoch, uptime_ms + lag_timeout_ms_, session_count_,
+                     copies.map_version, copies.missing_copies});
+  for (const ServerId server : list_servers(copies.servers)) {
+    if (servers_[server].session_number == 0) continue;
+    Backlog& backlog = servers_[server]
+                           .backlogs.try_emplace(commit.id.container, uptime_ms + lag_timeout_ms_)
+                           .first->second;
+    backlog.last_epoch = commit.id.epoch;
+    backlog.groups.reset();
+    const Reports::Report* report = progress.reports.find_report(server, /*assignment=*/0);
+    if (std::ranges::binary_search(copies.missing_copies, server, {}, &MissingCopy::server) ||
+        (report && !report->exceptions.empty())) {
+      backlog.certified_until_uptime_ms = 0;
     }
   }
-  for (const GroupId group : list_ids<GroupId>(progress.written_groups.size())) {
-    container_counts_[group] -= progress.written_groups[group.value];
+}
+
+void ReplicaTracker::start_session(ServerId id) {
+  ServerProgress& server = servers_[id];
+  if (server.session_number != 0) end_session(id);
+  server.session_number = ++session_count_;
+  const Membership& membership = state_.get_membership();
+  for (const GroupId group : membership.get_groups_of(id)) {
+    server.last_assignment = std::max(server.last_assignment, membership.get_assignment(group, id));
+  }
+  for (const auto& [container_id, container] : state_.get_containers()) {
+    if (container.get_histories().get_entry_count() != 0) server.backlogs.try_emplace(container_id);
   }
 }
 
 void ReplicaTracker::end_session(ServerId server) {
+  servers_[server] = {};
   for (auto& [id, progress] : containers_) {
-    const ReplicaSet* set = find_or_null(progress.servers, server.value);
-    if (!set) continue;
-    timeouts_.erase({set->timeout_uptime_ms, id, server});
-    progress.servers.erase(server.value);
+    if (!progress.reports.reports_.contains(server)) continue;
+    progress.reports.reports_[server] = {};
     progress.impaired_replicas.erase(server);
     ++progress.version;
   }
-  for (MemberCounts& counts : member_counts_[server]) counts = {counts.group, counts.assignment};
 }
 
-void ReplicaTracker::handle_tick() {
-  const uint64_t uptime_ms = get_uptime_ms_();
-  for (size_t count = 0; count < kMaxTimedOutReplicasPerTick && !timeouts_.empty();) {
-    const auto [timeout_uptime_ms, container, server] = *timeouts_.begin();
-    if (timeout_uptime_ms > uptime_ms) return;
-    update_replicas(state_.get_containers().at(container), server,
-                    [&](std::span<Replica> replicas) { count += replicas.size(); });
-  }
-}
-
-void ReplicaTracker::record_report(ServerId server, const wire::ContainerReport& report,
-                                   absl::FunctionRef<void(GroupId)> on_progress) {
+bool ReplicaTracker::record_report(ServerId server, const wire::ContainerReport& report) {
   const Container* container = find_or_null(state_.get_containers(), report.container());
-  if (!container) return;
+  if (!container) return false;
   ContainerProgress& progress = containers_[report.container()];
   progress.impaired_replicas.erase(server);
-  update_replicas(*container, server, [&](std::span<Replica> replicas) {
-    // The report omits a replica that has installed nothing.
-    std::vector<EpochNumber> epochs(replicas.size());
-    for (const wire::ContainerReport::Group& group : report.groups()) {
-      const Replica* replica = find_assigned(replicas, GroupId(group.group()), group.assignment());
-      if (replica) epochs[replica - replicas.data()] = group.durable_through();
-      if (group.is_damaged() || group.has_missing_epochs() || !group.repair_error().empty()) {
-        progress.impaired_replicas[server].push_back(group);
-      }
-    }
-    for (size_t index = 0; index < replicas.size(); ++index) {
-      Replica& replica = replicas[index];
-      if (epochs[index] == replica.durable_through) continue;
-      // A lower durable_through means damage, which voids an earlier certificate.
-      if (epochs[index] < replica.durable_through) replica.certified_through = 0;
-      replica.durable_through = epochs[index];
-      ++progress.version;
-      const GroupHistories::Entry* entry = container->get_histories().find_entry(replica.group);
-      if (entry && entry->digest_count != 0 && entry->first_listed_epoch <= epochs[index]) {
-        on_progress(replica.group);
-      }
-    }
-  });
+  Reports::Report current{report.durable_through(), report.last_assignment()};
+  for (const wire::ContainerReport::Group& replica : report.groups()) {
+    current.exceptions.push_back(
+        {GroupId(replica.group()), replica.is_damaged(), replica.durable_through()});
+    if (is_impaired(replica)) progress.impaired_replicas[server].push_back(replica);
+  }
+  std::ranges::sort(current.exceptions, {}, &Reports::Exception::group);
+  progress.reports.reports_.resize(servers_.size());
+  Reports::Report& kept = progress.reports.reports_[server];
+  const bool has_changed = kept != current;
+  if (!current.exceptions.empty() || current.durable_through < kept.durable_through) {
+    servers_[server].backlogs[report.container()].certified_until_uptime_ms = 0;
+  }
+  kept = std::move(current);
+  update_backlog(*container, server, kept);
+  progress.version += has_changed;
+  return has_changed;
 }
 
-void ReplicaTracker::record_certificates(const stored::CommitEpoch& commit,
-                                         absl::FunctionRef<bool(ServerId)> is_in_session) {
-  IdVector<ServerId, std::vector<std::pair<GroupId, uint64_t>>> copies(member_counts_.size());
-  for (const stored::CommitEpoch::Certificate& certificate : commit.certificates()) {
-    for (int index = 0; index < certificate.servers_size(); ++index) {
-      copies[ServerId(certificate.servers(index))].emplace_back(GroupId(certificate.group()),
-                                                                certificate.assignments(index));
+// Only a report that is behind the container, without a certificate for the difference, makes this
+// visit the server's groups.
+void ReplicaTracker::update_backlog(const Container& container, ServerId id,
+                                    const Reports::Report& report) {
+  ServerProgress& server = servers_[id];
+  const auto entry = server.backlogs.find(container.get_id());
+  if (entry == server.backlogs.end()) return;
+  Backlog& backlog = entry->second;
+  std::vector<GroupId> groups;
+  const auto add_if_behind = [&](GroupId group, EpochNumber durable_through) {
+    if (durable_through < container.get_histories().get_last_written(group)) {
+      groups.push_back(group);
+    }
+  };
+  if (report.last_assignment < server.last_assignment) {
+    backlog.groups.reset();
+    return;
+  }
+  if (report.durable_through >= container.get_committed_epoch()) {
+    for (const auto& exception : report.exceptions) {
+      add_if_behind(exception.group, exception.durable_through);
+    }
+  } else if (get_uptime_ms_() < backlog.certified_until_uptime_ms &&
+             report.durable_through < backlog.last_epoch) {
+    return;
+  } else {
+    for (const GroupId group : state_.get_membership().get_groups_of(id)) {
+      const Reports::Exception* exception = report.find_exception(group);
+      add_if_behind(group, exception ? exception->durable_through : report.durable_through);
     }
   }
-  const uint64_t uptime_ms = get_uptime_ms_();
-  const Container& container = state_.get_containers().at(commit.container());
-  for (const ServerId server : copies.get_ids()) {
-    if (copies[server].empty() || !is_in_session(server)) continue;
-    update_replicas(container, server, [&](std::span<Replica> replicas) {
-      for (const auto& [group, assignment] : copies[server]) {
-        Replica* replica = find_assigned(replicas, group, assignment);
-        if (!replica) continue;
-        replica->certified_through = commit.epoch();
-        replica->certified_uptime_ms = uptime_ms;
-      }
-    });
+  if (!groups.empty()) {
+    backlog.groups = std::move(groups);
+    return;
   }
-}
-
-void ReplicaTracker::uncount_replicas(uint64_t container, ServerId server, const ReplicaSet& set) {
-  if (set.timeout_uptime_ms != 0) timeouts_.erase({set.timeout_uptime_ms, container, server});
-  member_replicas_.clear();
-  auto replica = set.replicas.begin();
-  for (MemberCounts& counts : member_counts_[server]) {
-    while (replica != set.replicas.end() && replica->group < counts.group) ++replica;
-    if (replica == set.replicas.end() || replica->group != counts.group ||
-        replica->assignment != counts.assignment) {
-      member_replicas_.push_back({.group = counts.group, .assignment = counts.assignment});
-      continue;
-    }
-    counts.caught_up_count -= replica->counted_lag == Lag::kNone;
-    counts.on_time_count -= replica->counted_lag != Lag::kLate;
-    member_replicas_.push_back(*replica);
-  }
-}
-
-void ReplicaTracker::update_replicas(const Container& container, ServerId server,
-                                     absl::FunctionRef<void(std::span<Replica>)> update) {
-  ReplicaSet& set = containers_[container.get_id()].servers[server.value];
-  uncount_replicas(container.get_id(), server, set);
-  update(member_replicas_);
-  const uint64_t uptime_ms = get_uptime_ms_();
-  set.timeout_uptime_ms = 0;
-  size_t written_count = 0;
-  for (size_t index = 0; index < member_replicas_.size(); ++index) {
-    Replica replica = member_replicas_[index];
-    if (!container.get_histories().find_entry(replica.group)) continue;
-    const auto [lag, timeout_uptime_ms] = evaluate_lag(container, replica, uptime_ms);
-    replica.counted_lag = lag;
-    member_counts_[server][index].caught_up_count += lag == Lag::kNone;
-    member_counts_[server][index].on_time_count += lag != Lag::kLate;
-    if (timeout_uptime_ms != 0 &&
-        (set.timeout_uptime_ms == 0 || timeout_uptime_ms < set.timeout_uptime_ms)) {
-      set.timeout_uptime_ms = timeout_uptime_ms;
-    }
-    member_replicas_[written_count++] = replica;
-  }
-  member_replicas_.resize(written_count);
-  set.replicas = member_replicas_;
-  if (set.timeout_uptime_ms != 0) {
-    timeouts_.emplace(set.timeout_uptime_ms, container.get_id(), server);
-  }
-}
-
-ReplicaTracker::TimedLag ReplicaTracker::evaluate_lag(const Container& container,
-                                                      const Replica& replica,
-                                                      uint64_t uptime_ms) const {
-  const GroupHistories::Entry& entry = *container.get_histories().find_entry(replica.group);
-  if (replica.durable_through >= entry.last_written) return {Lag::kNone};
-  if (const uint64_t timeout_uptime_ms = replica.certified_uptime_ms + lag_timeout_ms_;
-      replica.certified_through >= entry.last_written && uptime_ms < timeout_uptime_ms) {
-    return {Lag::kNone, timeout_uptime_ms};
-  }
-  if (!container.get_retention().get_replicated_epoch() ||
-      replica.durable_through < entry.previous_written) {
-    return {};
-  }
-  const wire::EpochInfo info = container.describe_epoch(entry.last_written);
-  const uint64_t duration_ms =
-      info.has_open_uptime_ms() ? info.decision_uptime_ms() - info.open_uptime_ms() : 0;
-  const uint64_t timeout_uptime_ms =
-      info.decision_uptime_ms() + kLateDurationFactor * duration_ms + lag_timeout_ms_;
-  if (!info.is_replication_deferred() || uptime_ms >= timeout_uptime_ms) return {};
-  return {Lag::kDeferred, timeout_uptime_ms};
+  server.backlogs.erase(entry);
+  if (server.backlogs.empty()) server.backlogs.rehash(0);  // Iteration visits the whole capacity.
 }
 
 ReplicaTracker::Lag ReplicaTracker::get_lag(GroupId group, const wire::Member& member) const {
-  const MemberCounts& counts =
-      *find_assigned(member_counts_[ServerId(member.server())], group, member.assignment());
-  if (counts.caught_up_count == container_counts_[group]) return Lag::kNone;
-  return counts.on_time_count == container_counts_[group] ? Lag::kDeferred : Lag::kLate;
+  const ServerProgress& server = servers_[ServerId(member.server())];
+  const auto& containers = state_.get_containers();
+  Lag lag = Lag::kNone;
+  if (server.session_number == 0) {
+    const auto has_written = [group](const auto& entry) {
+      return entry.second.get_histories().find_entry(group) != nullptr;
+    };
+    return std::ranges::any_of(containers, has_written) ? Lag::kLate : lag;
+  }
+  const uint64_t uptime_ms = server.backlogs.empty() ? 0 : get_uptime_ms_();
+  for (const auto& [id, backlog] : server.backlogs) {
+    if (uptime_ms < backlog.certified_until_uptime_ms ||
+        (backlog.groups && !std::ranges::binary_search(*backlog.groups, group))) {
+      continue;
+    }
+    lag = std::max(lag, compute_lag(containers.at(id), group, member));
+    if (lag == Lag::kLate) break;
+  }
+  return lag;
 }
 
 ReplicaTracker::Lag ReplicaTracker::compute_lag(const Container& container, GroupId group,
                                                 const wire::Member& member) const {
-  if (!container.get_histories().find_entry(group)) return Lag::kNone;
-  const Replica* replica = find_replica(container.get_id(), group, member);
-  return replica ? evaluate_lag(container, *replica, get_uptime_ms_()).lag : Lag::kLate;
+  const GroupHistories::Entry* entry = container.get_histories().find_entry(group);
+  if (!entry) return Lag::kNone;
+  const ContainerProgress& progress = get_progress(container.get_id());
+  const ServerId server(member.server());
+  const EpochNumber durable_through =
+      progress.reports.get_durable_through(group, server, member.assignment());
+  if (durable_through >= entry->last_written ||
+      has_certified(progress, entry->last_written, group, member)) {
+    return Lag::kNone;
+  }
+  const bool is_deferred = container.get_retention().get_replicated_epoch() &&
+                           progress.reports.find_report(server, member.assignment()) &&
+                           durable_through >= entry->previous_written &&
+                           get_uptime_ms_() < get_deferral_timeout(container, entry->last_written);
+  return is_deferred ? Lag::kDeferred : Lag::kLate;
 }
 
-const ReplicaTracker::Replica* ReplicaTracker::find_replica(uint64_t container, GroupId group,
-                                                            const wire::Member& member) const {
-  const ContainerProgress* progress = find_or_null(containers_, container);
-  const ReplicaSet* set = progress ? find_or_null(progress->servers, member.server()) : nullptr;
-  return set ? find_assigned(set->replicas, group, member.assignment()) : nullptr;
+// `epoch` has written to `group`.
+bool ReplicaTracker::has_certified(const ContainerProgress& progress, EpochNumber epoch,
+                                   GroupId group, const wire::Member& member) const {
+  const auto commit = std::ranges::lower_bound(progress.commits, epoch, {}, &RecentCommit::epoch);
+  const ServerId server(member.server());
+  const uint64_t session_number = servers_[server].session_number;
+  if (commit == progress.commits.end() || commit->epoch != epoch || session_number == 0 ||
+      session_number > commit->session_count || member.assignment() > commit->map_version) {
+    return false;
+  }
+  const auto get_key = [](const MissingCopy& copy) { return std::pair(copy.server, copy.group); };
+  const Reports::Report* report = progress.reports.find_report(server, member.assignment());
+  const Reports::Exception* exception = report ? report->find_exception(group) : nullptr;
+  return !std::ranges::binary_search(commit->missing_copies, std::pair(server, group), {},
+                                     get_key) &&
+         !(exception && exception->is_damaged) && get_uptime_ms_() < commit->timeout_uptime_ms;
 }
 
-EpochNumber ReplicaTracker::get_durable_through(uint64_t container, GroupId group,
-                                                const wire::Member& member) const {
-  const Replica* replica = find_replica(container, group, member);
-  return replica ? replica->durable_through : 0;
-}
-
-uint64_t ReplicaTracker::get_progress_version(uint64_t container) const {
-  const ContainerProgress* progress = find_or_null(containers_, container);
-  return progress ? progress->version : 0;
-}
-
-const ReplicaTracker::ImpairedReplicas& ReplicaTracker::get_impaired_replicas(
-    uint64_t container) const {
-  static const ImpairedReplicas kNoReplicas;
-  const ContainerProgress* progress = find_or_null(containers_, container);
-  return progress ? progress->impaired_replicas : kNoReplicas;
+uint64_t ReplicaTracker::get_deferral_timeout(const Container& container, EpochNumber epoch) const {
+  auto& [known_epoch, timeout_uptime_ms] = containers_.at(container.get_id()).deferral_timeout;
+  if (std::exchange(known_epoch, epoch) == epoch) return timeout_uptime_ms;
+  const wire::EpochInfo info = container.describe_epoch(epoch);
+  const uint64_t duration_ms =
+      info.has_open_uptime_ms() ? info.decision_uptime_ms() - info.open_uptime_ms() : 0;
+  timeout_uptime_ms =
+      info.is_replication_deferred()
+          ? info.decision_uptime_ms() + kLateDurationFactor * duration_ms + lag_timeout_ms_
+          : 0;
+  return timeout_uptime_ms;
 }
 
 }  // namespace epochstore::coordinator

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <functional>
 #include <map>
-#include <set>
-#include <span>
+#include <optional>
 #include <vector>
 
 #include "coordinator/state/state_machine.h"
@@ -12,8 +12,9 @@
 namespace epochstore::coordinator {
 
 // What each replica has installed, according to the reports and certificates of its server's
-// current session. For each member of a group, it counts the containers in which that member lags,
-// so that no query visits every pair of container and group.
+// current session. It keeps one epoch per server and container, and the replicas that are below it.
+// For each server, it lists the containers in which a replica may lag, so that no query visits
+// every pair of container and group.
 class ReplicaTracker {
  public:
   // Ascending by severity.
@@ -24,85 +25,107 @@ class ReplicaTracker {
   };
   using ImpairedReplicas = std::map<ServerId, std::vector<wire::ContainerReport::Group>>;
 
+  // The servers' last reports of one container.
+  class Reports {
+   public:
+    // The replica durably holds all committed writes up to the result.
+    EpochNumber get_durable_through(GroupId group, ServerId server, uint64_t assignment) const;
+
+   private:
+    friend class ReplicaTracker;
+
+    struct Exception {
+      GroupId group;
+      bool is_damaged = false;
+      EpochNumber durable_through = 0;
+
+      bool operator==(const Exception&) const = default;
+    };
+    // See wire::ContainerReport.
+    struct Report {
+      EpochNumber durable_through = 0;
+      uint64_t last_assignment = 0;
+      std::vector<Exception> exceptions;  // Ascending by group.
+
+      bool operator==(const Report&) const = default;
+      const Exception* find_exception(GroupId group) const;
+    };
+
+    // Null unless the server has reported since `assignment`.
+    const Report* find_report(ServerId server, uint64_t assignment) const;
+
+    IdVector<ServerId, Report> reports_;
+  };
+
   ReplicaTracker(const StateMachine& state, std::chrono::milliseconds lag_timeout,
                  std::function<uint64_t()> get_uptime_ms);
 
   // Must follow each log entry, before any other call.
   void handle_changes(const Changes& changes);
-  // Applies the timeouts to the counts.
-  void handle_tick();
-  // Calls `on_progress` for each group in which the replica has newly installed a listed digest.
-  void record_report(ServerId server, const wire::ContainerReport& report,
-                     absl::FunctionRef<void(GroupId)> on_progress);
-  // `commit` has applied. Only the certificates of the servers in `is_in_session` count.
-  void record_certificates(const stored::CommitEpoch& commit,
-                           absl::FunctionRef<bool(ServerId)> is_in_session);
+  void start_session(ServerId server);
   void end_session(ServerId server);
+  // The server has a session. Returns whether the progress of one of its replicas has changed.
+  bool record_report(ServerId server, const wire::ContainerReport& report);
 
-  // The worst of all containers, with the timeouts as of the last tick.
+  // The worst of all containers.
   Lag get_lag(GroupId group, const wire::Member& member) const;
   Lag compute_lag(const Container& container, GroupId group, const wire::Member& member) const;
-  EpochNumber get_durable_through(uint64_t container, GroupId group,
-                                  const wire::Member& member) const;
-  // Changes whenever get_durable_through() does for some replica of the container.
-  uint64_t get_progress_version(uint64_t container) const;
+  const Reports& get_reports(uint64_t container) const { return get_progress(container).reports; }
+  // Changes whenever Reports::get_durable_through() does for some replica of the container.
+  uint64_t get_progress_version(uint64_t container) const {
+    return get_progress(container).version;
+  }
   // The last reports of the replicas that are damaged or miss data.
-  const ImpairedReplicas& get_impaired_replicas(uint64_t container) const;
+  const ImpairedReplicas& get_impaired_replicas(uint64_t container) const {
+    return get_progress(container).impaired_replicas;
+  }
 
  private:
-  struct Replica {
-    GroupId group;
-    Lag counted_lag = Lag::kLate;
-    uint64_t assignment = 0;
-    EpochNumber durable_through = 0;
-    EpochNumber certified_through = 0;
-    uint64_t certified_uptime_ms = 0;
-  };
-  // One server's replicas of one container.
-  struct ReplicaSet {
-    std::vector<Replica> replicas;   // Ascending by group; without unwritten groups.
-    uint64_t timeout_uptime_ms = 0;  // At which the first `counted_lag` grows; 0 if none does.
+  struct RecentCommit {
+    EpochNumber epoch = 0;
+    uint64_t timeout_uptime_ms = 0;  // From then on, its certificates do not count.
+    uint64_t session_count = 0;      // Sessions with a higher number began after it.
+    uint64_t map_version = 0;
+    std::vector<CommitCopies::MissingCopy> missing_copies;
   };
   struct ContainerProgress {
-    EpochNumber committed_epoch = 0;   // As of the last handle_changes().
-    std::vector<bool> written_groups;  // Likewise.
     uint64_t version = 0;
-    boost::unordered_flat_map<uint32_t /*server*/, ReplicaSet> servers;  // Never iterated.
+    Reports reports;
+    std::deque<RecentCommit> commits;  // Ascending.
     ImpairedReplicas impaired_replicas;
+    // The last result of get_deferral_timeout(), and its epoch.
+    mutable std::pair<EpochNumber, uint64_t> deferral_timeout;
   };
-  // A server's membership in one group. The counts cover the containers that have written to it.
-  struct MemberCounts {
-    GroupId group;
-    uint64_t assignment = 0;
-    uint32_t caught_up_count = 0;  // With Lag::kNone.
-    uint32_t on_time_count = 0;    // With any lag but Lag::kLate.
+  // A container of which some replica on a server may not have the last write durably.
+  struct Backlog {
+    // Until then no replica lags, since the server has certified every commit that it lacks.
+    uint64_t certified_until_uptime_ms = 0;
+    EpochNumber last_epoch = 0;  // The last commit to its groups that this leader has seen.
+    // Ascending. The server's other replicas do not lag. If absent, any may.
+    std::optional<std::vector<GroupId>> groups;
   };
-  struct TimedLag {
-    Lag lag = Lag::kLate;
-    uint64_t timeout_uptime_ms = 0;  // At which it grows; 0 if it does not.
+  struct ServerProgress {
+    uint64_t session_number = 0;  // 0 without a session.
+    uint64_t last_assignment = 0;
+    // By container. No result depends on their order.
+    boost::unordered_flat_map<uint64_t, Backlog> backlogs;
   };
 
-  void update_memberships(ServerId server);
-  // Returns the groups that the container has written since the last call.
-  std::vector<GroupId> count_written_groups(const Container& container);
-  void erase_container(uint64_t container);
-  // Passes `update` one replica for each of the server's groups, and then counts them again.
-  void update_replicas(const Container& container, ServerId server,
-                       absl::FunctionRef<void(std::span<Replica>)> update);
-  // Subtracts `set` from the counts, and leaves its current replicas in `member_replicas_`.
-  void uncount_replicas(uint64_t container, ServerId server, const ReplicaSet& set);
-  TimedLag evaluate_lag(const Container& container, const Replica& replica,
-                        uint64_t uptime_ms) const;
-  const Replica* find_replica(uint64_t container, GroupId group, const wire::Member& member) const;
+  const ContainerProgress& get_progress(uint64_t container) const;
+  void add_new_assignments(ServerId server);
+  void record_commit(const AppliedCommit& commit);
+  void update_backlog(const Container& container, ServerId server, const Reports::Report& report);
+  bool has_certified(const ContainerProgress& progress, EpochNumber epoch, GroupId group,
+                     const wire::Member& member) const;
+  // The uptime at which a deferred copy of `epoch` is late; 0 if the epoch is not deferred.
+  uint64_t get_deferral_timeout(const Container& container, EpochNumber epoch) const;
 
   const StateMachine& state_;
   const uint64_t lag_timeout_ms_;
   const std::function<uint64_t()> get_uptime_ms_;
   std::map<uint64_t, ContainerProgress> containers_;
-  IdVector<ServerId, std::vector<MemberCounts>> member_counts_;  // Each ascending by group.
-  IdVector<GroupId, uint32_t> container_counts_;                 // Of those that have written it.
-  std::set<std::tuple<uint64_t /*uptime_ms*/, uint64_t /*container*/, ServerId>> timeouts_;
-  std::vector<Replica> member_replicas_;  // Parallel to one server's `member_counts_`.
+  IdVector<ServerId, ServerProgress> servers_;
+  uint64_t session_count_ = 0;
 };
 
 }  // namespace epochstore::coordinator

@@ -18,11 +18,13 @@ constexpr uint32_t kGroupCount = 5;
 constexpr uint64_t kLagTimeoutMs = 100;
 
 // Applies random events to a tracker and to a model that keeps one entry per replica, and compares
-// the tracker's counts with a scan of that model.
+// the tracker's results with a scan of that model.
 class ReplicaTrackerTest : public ::testing::TestWithParam<uint64_t> {
  protected:
   struct ModelReplica {
     EpochNumber durable_through = 0;
+    bool is_reported = false;
+    bool is_damaged = false;
     EpochNumber certified_through = 0;
     uint64_t certified_uptime_ms = 0;
   };
@@ -69,6 +71,7 @@ class ReplicaTrackerTest : public ::testing::TestWithParam<uint64_t> {
     replicas_.clear();
     tracker_.emplace(state_, std::chrono::milliseconds(kLagTimeoutMs),
                      [this] { return uptime_ms_; });
+    servers_in_session_.clear();
   }
 
   void create_container() {
@@ -92,20 +95,29 @@ class ReplicaTrackerTest : public ::testing::TestWithParam<uint64_t> {
     stored::Command command = parse_text<stored::Command>(
         "commit_epoch <container: {} epoch: {} base_epoch: {}>", id, epoch, epoch - 1);
     stored::CommitEpoch& commit = *command.mutable_commit_epoch();
-    commit.mutable_incarnations()->Resize(kServerCount, 1);
+    commit.set_map_version(state_.get_membership().get_map().version());
+    for (uint32_t server = 0; server < kServerCount; ++server) commit.add_reporters(server);
+    commit.mutable_reporter_incarnations()->Resize(kServerCount, 1);
     Batches batches;
     for (const GroupId group : state_.get_membership().get_group_ids()) {
       if (draw_below(3) == 0) continue;
       batches.insert(group.value);
-      auto& certificate = *commit.add_certificates();
-      certificate.set_group(group.value);
-      *certificate.mutable_digest() = encode_digest(compute_digest({group.value}));
-      const uint32_t omitted_server = draw_below(kServerCount);
+      add_group_digest(group, compute_digest({group.value}), *commit.mutable_digests());
+      ModelWrite& write = writes_[{id, group}];
+      write = {write.epoch, epoch,
+               container.get_settings().is_replication_deferred() ? uptime_ms_ + kLagTimeoutMs : 0};
+      const uint32_t omitted_server = draw_below(2 * kServerCount);
+      uint32_t copy_count = 0;
       for (const wire::Member& member : get_group(group).members()) {
+        ModelReplica& replica = replicas_[{member.server(), id, group, member.assignment()}];
         if (member.server() == omitted_server) continue;
-        certificate.add_servers(member.server());
-        certificate.add_assignments(member.assignment());
+        commit.add_copy_servers(member.server());
+        ++copy_count;
+        if (!servers_in_session_.contains(member.server())) continue;
+        replica.certified_through = epoch;
+        replica.certified_uptime_ms = uptime_ms_;
       }
+      commit.add_copy_counts(copy_count);
     }
     stored::Command join = make_request_command({}, make_join(epoch));
     join.mutable_request()->mutable_message()->mutable_join_epoch()->set_container(id);
@@ -115,55 +127,48 @@ class ReplicaTrackerTest : public ::testing::TestWithParam<uint64_t> {
     ASSERT_THAT(apply_command(join), is_ok());
     ASSERT_THAT(apply_command(make_request_command({}, finish)), is_ok());
     ASSERT_THAT(apply_command(command), is_ok());
-
-    const ServerId absent_server(draw_below(2 * kServerCount));
-    tracker_->record_certificates(commit, [&](ServerId server) { return server != absent_server; });
-    for (const auto& certificate : commit.certificates()) {
-      const GroupId group(certificate.group());
-      ModelWrite& write = writes_[{id, group}];
-      write = {write.epoch, epoch,
-               container.get_settings().is_replication_deferred() ? uptime_ms_ + kLagTimeoutMs : 0};
-      for (int index = 0; index < certificate.servers_size(); ++index) {
-        const uint32_t server = certificate.servers(index);
-        if (server == absent_server.value) continue;
-        add_model_replicas(server, id);
-        ModelReplica& replica = replicas_.at({server, id, group, certificate.assignments(index)});
-        replica.certified_through = epoch;
-        replica.certified_uptime_ms = uptime_ms_;
-      }
-    }
   }
 
-  void add_model_replicas(uint32_t server, uint64_t container) {
-    for (const GroupId group : state_.get_membership().get_groups_of(ServerId(server))) {
-      replicas_.try_emplace({server, container, group,
-                             find_member(get_group(group), ServerId(server))->assignment()});
-    }
-  }
-
+  // A replica is an exception unless the server's epoch is equivalent to its own.
   void report_container(uint32_t server, const Container& container, bool is_complete) {
+    if (servers_in_session_.insert(server).second) tracker_->start_session(ServerId(server));
+    const Membership& membership = state_.get_membership();
+    const auto get_replica = [&](GroupId group) -> ModelReplica& {
+      return replicas_[{server, container.get_id(), group,
+                        membership.get_assignment(group, ServerId(server))}];
+    };
     wire::ContainerReport report;
     report.set_container(container.get_id());
-    add_model_replicas(server, container.get_id());
-    for (const GroupId group : state_.get_membership().get_groups_of(ServerId(server))) {
-      const uint64_t assignment = find_member(get_group(group), ServerId(server))->assignment();
+    for (const GroupId group : membership.get_groups_of(ServerId(server))) {
       const ModelWrite write = writes_[{container.get_id(), group}];
       const std::array epochs = {write.epoch, write.epoch, write.previous_epoch, EpochNumber{0}};
+      ModelReplica& replica = get_replica(group);
+      replica.is_reported = true;
+      replica.is_damaged = !is_complete && draw_below(8) == 0;
       const EpochNumber epoch = epochs[is_complete ? 0 : draw_below(epochs.size())];
-      ModelReplica& replica = replicas_.at({server, container.get_id(), group, assignment});
-      if (std::exchange(replica.durable_through, epoch) > epoch) replica.certified_through = 0;
-      if (epoch == 0 && draw_below(2) == 0) continue;
+      replica.durable_through = replica.is_damaged ? 0 : std::max(replica.durable_through, epoch);
+      report.set_durable_through(std::max(report.durable_through(), replica.durable_through));
+      report.set_last_assignment(
+          std::max(report.last_assignment(), membership.get_assignment(group, ServerId(server))));
+    }
+    for (const GroupId group : membership.get_groups_of(ServerId(server))) {
+      const ModelWrite write = writes_[{container.get_id(), group}];
+      const ModelReplica& replica = get_replica(group);
+      const bool is_equivalent = replica.durable_through == write.epoch ||
+                                 (replica.durable_through == write.previous_epoch &&
+                                  report.durable_through() < write.epoch);
+      if (is_equivalent && !replica.is_damaged) continue;
       auto& entry = *report.add_groups();
       entry.set_group(group.value);
-      // The report of an earlier assignment proves nothing.
-      entry.set_assignment(epoch == 0 ? assignment - 1 : assignment);
-      entry.set_durable_through(epoch == 0 ? write.epoch : epoch);
+      entry.set_is_damaged(replica.is_damaged);
+      entry.set_durable_through(replica.durable_through);
     }
-    tracker_->record_report(ServerId(server), report, [](GroupId) {});
+    tracker_->record_report(ServerId(server), report);
   }
 
   void end_session() {
     const uint32_t server = draw_below(kServerCount);
+    if (servers_in_session_.erase(server) == 0) return;
     tracker_->end_session(ServerId(server));
     std::erase_if(replicas_, [&](const auto& entry) { return std::get<0>(entry.first) == server; });
   }
@@ -199,11 +204,11 @@ class ReplicaTrackerTest : public ::testing::TestWithParam<uint64_t> {
         find_or_null(replicas_, ReplicaKey{member.server(), container, group, member.assignment()});
     if (!replica) return Lag::kLate;
     if (replica->durable_through >= write.epoch ||
-        (replica->certified_through >= write.epoch &&
+        (replica->certified_through >= write.epoch && !replica->is_damaged &&
          uptime_ms_ < replica->certified_uptime_ms + kLagTimeoutMs)) {
       return Lag::kNone;
     }
-    return replica->durable_through >= write.previous_epoch &&
+    return replica->is_reported && replica->durable_through >= write.previous_epoch &&
                    uptime_ms_ < write.deferral_end_uptime_ms
                ? Lag::kDeferred
                : Lag::kLate;
@@ -215,11 +220,7 @@ class ReplicaTrackerTest : public ::testing::TestWithParam<uint64_t> {
         Lag worst_lag = Lag::kNone;
         for (const auto& [id, container] : state_.get_containers()) {
           const Lag lag = tracker_->compute_lag(container, group, member);
-          // A member that joined after its server's last report has no entry in the model.
-          const Lag expected_lag = compute_model_lag(id, group, member);
-          const bool is_reported =
-              replicas_.contains({member.server(), id, group, member.assignment()});
-          ASSERT_TRUE(lag == expected_lag || (!is_reported && lag == Lag::kDeferred))
+          ASSERT_EQ(lag, compute_model_lag(id, group, member))
               << "container " << id << ", group " << group.value << ", server " << member.server();
           worst_lag = std::max(worst_lag, lag);
         }
@@ -235,10 +236,11 @@ class ReplicaTrackerTest : public ::testing::TestWithParam<uint64_t> {
   std::optional<ReplicaTracker> tracker_;
   std::map<ReplicaKey, ModelReplica> replicas_;
   std::map<std::pair<uint64_t, GroupId>, ModelWrite> writes_;
+  std::set<uint32_t> servers_in_session_;
   std::map<Lag, int> lag_counts_;
 };
 
-TEST_P(ReplicaTrackerTest, CountsEqualAFullScanAfterEachRandomEvent) {
+TEST_P(ReplicaTrackerTest, LagsEqualAFullScanAfterEachRandomEvent) {
   for (int step = 0; step < 2000; ++step) {
     SCOPED_TRACE(step);
     const uint32_t choice = draw_below(100);
@@ -256,7 +258,6 @@ TEST_P(ReplicaTrackerTest, CountsEqualAFullScanAfterEachRandomEvent) {
       commit_epoch();
     } else if (choice < 50) {
       uptime_ms_ += draw_below(kLagTimeoutMs);
-      tracker_->handle_tick();
     } else {
       report_container(draw_below(kServerCount), draw_container(), choice < 80);
     }

@@ -30,6 +30,11 @@ void ServerMonitor::handle_changes(const Changes& changes) {
       Server{.max_report_delay = {context_.timeouts.overdue_report, kMaxReportDelayFactor},
              .due_time = context_.get_time()});
   replicas_.handle_changes(changes);
+  for (const AppliedCommit& commit : changes.commits) {
+    for (const CommitCopies::MissingCopy& copy : commit.copies.missing_copies) {
+      if (copy.is_group_degraded) servers_[copy.server].last_missed_commit = commit.id;
+    }
+  }
   for (const uint64_t container : changes.containers) {
     if (!context_.state.get_containers().contains(container))
       space_.handle_container_deletion(container);
@@ -37,7 +42,6 @@ void ServerMonitor::handle_changes(const Changes& changes) {
 }
 
 void ServerMonitor::handle_tick() {
-  replicas_.handle_tick();
   overload_.handle_tick(servers_.size(), context_.get_time());
   context_.runtime.get_metrics().set_gauge("is_overloaded", is_overloaded());
   const std::vector<ServerId> previous_servers = std::exchange(suspected_servers_, {});
@@ -103,7 +107,7 @@ void ServerMonitor::record_suspicion(ServerId server) const {
 void ServerMonitor::start_session(ServerId id) {
   Server& server = servers_[id];
   slow_server_detector_.end_session(id);
-  if (server.session) replicas_.end_session(id);
+  replicas_.start_session(id);
   server.session = Session{context_.get_membership().get_process(id).incarnation()};
   server.contact_time = server.progress_time = context_.get_time();
   server.due_time = server.contact_time + context_.settings.heartbeat_interval;
@@ -119,7 +123,7 @@ void ServerMonitor::end_session(ServerId server) {
 }
 
 void ServerMonitor::record_report(ServerId id, const wire::ServerReport& report,
-                                  absl::FunctionRef<void(uint64_t, GroupId)> on_progress) {
+                                  absl::FunctionRef<void(uint64_t)> on_progress) {
   Server& server = servers_[id];
   Session& session = *server.session;
   report_time_ = context_.get_time();
@@ -162,33 +166,12 @@ void ServerMonitor::record_report(ServerId id, const wire::ServerReport& report,
   session.has_failing_learner = report.has_failing_learner();
   session.remaining_transfer_bytes = report.remaining_transfer_bytes();
   for (const auto& container : report.containers()) {
-    replicas_.record_report(id, container,
-                            [&](GroupId group) { on_progress(container.container(), group); });
+    if (replicas_.record_report(id, container)) on_progress(container.container());
   }
 }
 
 void ServerMonitor::expect_report(ServerId server) {
   servers_[server].due_time = std::min(servers_[server].due_time, context_.get_time());
-}
-
-void ServerMonitor::record_commit(const stored::CommitEpoch& commit) {
-  for (const auto& certificate : commit.certificates()) {
-    const GroupId group(certificate.group());
-    const auto has_certified = [&](const wire::Member& member) {
-      return std::ranges::count(certificate.servers(), member.server()) != 0;
-    };
-    if (context_.get_membership().count_domains(group, has_certified) < kReplicaCount) {
-      for (const wire::Member& member : context_.get_membership().get_group(group).members()) {
-        if (has_certified(member)) continue;
-        servers_[ServerId(member.server())].last_missed_commit = {commit.container(),
-                                                                  commit.epoch()};
-      }
-    }
-  }
-  replicas_.record_certificates(commit, [&](ServerId server) {
-    const std::optional<Session>& session = servers_[server].session;
-    return session && session->incarnation == commit.incarnations(server.value);
-  });
 }
 
 bool ServerMonitor::is_suspected(ServerId id) const {

@@ -25,13 +25,12 @@ class ServerMonitor {
 
   void start_session(ServerId server);
   void end_session(ServerId server);
-  // Calls `on_progress` for each container and group with a newly installed listed digest.
+  // Calls `on_progress` for each container in which one of the server's replicas has changed.
   void record_report(ServerId server, const wire::ServerReport& report,
-                     absl::FunctionRef<void(uint64_t, GroupId)> on_progress);
+                     absl::FunctionRef<void(uint64_t)> on_progress);
   // The server was probed, so its next report is due now.
   void expect_report(ServerId server);
   void reset_report_delay(ServerId server) { servers_[server].due_time = context_.get_time(); }
-  void record_commit(const stored::CommitEpoch& commit);
   // Whether `id` is the last commit that this leader has seen without one of the server's copies.
   bool has_missed_commit(ServerId server, EpochId id) const {
     return servers_[server].last_missed_commit == id;
@@ -96,7 +95,8 @@ class ServerMonitor {
 
   EpochNumber get_durable_through(uint64_t container, GroupId group,
                                   const wire::Member& member) const {
-    return replicas_.get_durable_through(container, group, member);
+    return replicas_.get_reports(container).get_durable_through(group, ServerId(member.server()),
+                                                                member.assignment());
   }
   // The highest epoch that members in `domain_count` failure domains have installed durably, or 0.
   EpochNumber find_epoch_in_domains(uint64_t container, GroupId group, int domain_count) const;

@@ -14,7 +14,7 @@ void ServerProber::handle_silence_report(ServerId server) {
   }
 }
 
-void ServerProber::handle_tick(Duration seal_wait) {
+void ServerProber::handle_tick(const ServerMask& awaited_servers) {
   const Duration heartbeat_interval = context_.settings.heartbeat_interval;
   for (const ServerId server : monitor_.get_server_ids()) {
     // A report that this leader has yet to read is not late.
@@ -27,7 +27,7 @@ void ServerProber::handle_tick(Duration seal_wait) {
     if (monitor_.get_report_delay(server) >= heartbeat_interval) {
       // If a packet was lost, later ones make TCP resend it without a timeout.
       probe_server(server);
-    } else if (seal_wait >= heartbeat_interval) {
+    } else if (awaited_servers[server]) {
       probe_unless_recently_heard(server);
     }
   }

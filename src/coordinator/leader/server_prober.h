@@ -15,8 +15,8 @@ class ServerProber {
 
   // A client waits for `server`. The id comes from the network.
   void handle_silence_report(ServerId server);
-  // `seal_wait` is the longest time for which an undecided epoch has been sealed.
-  void handle_tick(Duration seal_wait);
+  // A decision has waited for heartbeat_interval, and depends on `awaited_servers`.
+  void handle_tick(const ServerMask& awaited_servers);
 
  private:
   // These two return whether they sent a probe.

@@ -1,6 +1,7 @@
 #include "coordinator/leader/server_profiler.h"
 
 #include "common/lookup.h"
+#include "protocol/seal_report.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -17,8 +18,9 @@ uint64_t compute_increase(uint64_t previous, uint64_t current) {
 // Not 0. Equal for a report that is only repeated, as in a new session.
 uint64_t measure_progress(const wire::SealReport& report) {
   uint64_t progress = 1 + report.base_epoch();
-  for (const auto& group : report.groups())
-    progress += group.digest().batch_count() + group.is_complete();
+  visit_seal_entries(report, [&](const SealEntry& entry) {
+    progress += entry.digest.batch_count + entry.is_complete;
+  });
   return progress;
 }
 
@@ -37,8 +39,9 @@ std::optional<EpochId> find_decided_epoch(const stored::Command& command) {
 
 }  // namespace
 
-ServerProfiler::ServerProfiler(LeaderContext& context, const ServerMonitor& monitor)
-    : context_(context), monitor_(monitor) {
+ServerProfiler::ServerProfiler(LeaderContext& context, const ServerMonitor& monitor,
+                               SealedServerSource find_sealed_servers)
+    : context_(context), monitor_(monitor), find_sealed_servers_(std::move(find_sealed_servers)) {
   for (const auto& [id, container] : context.state.get_containers()) {
     for (const auto& [number, epoch] : container.get_open_epochs()) {
       epochs_[{id, number}].has_leader_changed = true;
@@ -98,7 +101,8 @@ std::optional<wire::EpochProfile> ServerProfiler::describe_profile(EpochId id) c
   if (!container) return std::nullopt;
   auto profile = container->describe_profile(id.epoch, context_.runtime.get_unix_milliseconds());
   if (const Epoch* epoch = find_or_null(epochs_, id); epoch && profile) {
-    *profile->mutable_servers() = rank_servers(*epoch, profile->certify_ms());
+    *profile->mutable_servers() =
+        rank_servers(*epoch, find_sealed_servers_(id), profile->certify_ms());
   }
   return profile;
 }
@@ -109,12 +113,15 @@ ServerProfiler::Counters ServerProfiler::get_counters(ServerId server) const {
   return counters;
 }
 
-wire::ServerProfiles ServerProfiler::rank_servers(const Epoch& epoch, uint64_t certify_ms) const {
+wire::ServerProfiles ServerProfiler::rank_servers(const Epoch& epoch,
+                                                  const ServerMask* sealed_servers,
+                                                  uint64_t certify_ms) const {
   wire::ServerProfiles result;
   result.set_has_leader_changed(epoch.has_leader_changed);
   const uint64_t now_ms = context_.runtime.get_unix_milliseconds();
   std::vector<ServerProfile> profiles;
   for (const ServerId id : monitor_.get_server_ids()) {
+    if (sealed_servers && !(sealed_servers->contains(id) && (*sealed_servers)[id])) continue;
     if (context_.get_membership().get_groups_of(id).empty()) continue;
     const EpochServer server = epoch.servers.contains(id) ? epoch.servers[id] : EpochServer();
     if (server.was_suspected && !server.seal_report_unix_ms && monitor_.is_suspected(id)) {

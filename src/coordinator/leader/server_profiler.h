@@ -12,7 +12,11 @@ namespace epochstore::coordinator {
 // result enters the log within the command that decides the epoch.
 class ServerProfiler {
  public:
-  ServerProfiler(LeaderContext& context, const ServerMonitor& monitor);
+  // Returns the servers that have the epoch's seal order, or null if there is none yet.
+  using SealedServerSource = std::function<const ServerMask*(EpochId)>;
+
+  ServerProfiler(LeaderContext& context, const ServerMonitor& monitor,
+                 SealedServerSource find_sealed_servers);
 
   // Starts to observe the epoch, if it is undecided and new.
   void record_join(EpochId id);
@@ -49,10 +53,12 @@ class ServerProfiler {
   };
 
   Counters get_counters(ServerId server) const;
-  wire::ServerProfiles rank_servers(const Epoch& epoch, uint64_t certify_ms) const;
+  wire::ServerProfiles rank_servers(const Epoch& epoch, const ServerMask* sealed_servers,
+                                    uint64_t certify_ms) const;
 
   LeaderContext& context_;
   const ServerMonitor& monitor_;
+  const SealedServerSource find_sealed_servers_;
   IdVector<ServerId, Server> servers_;
   std::map<EpochId, Epoch> epochs_;
 };

@@ -1,8 +1,5 @@
 #include "coordinator/leader/server_sessions.h"
 
-#include <array>
-
-#include "common/hash.h"
 #include "common/lookup.h"
 #include "coordinator/state/witness_set.h"
 #include "protocol/directive_pages.h"
@@ -20,8 +17,6 @@ constexpr size_t kMaxDirectivesPerIteration = 256;
 constexpr size_t kMaxDirectiveBytesPerIteration = size_t{512} << 10;
 // Further named snapshots follow once per heartbeat_interval, so they delay no commit.
 constexpr size_t kSnapshotPageBytes = kMaxQueuedBytes / 2;
-// A rebuild of the log needs those that a server's record lags behind the newest one.
-constexpr size_t kRecordedCommitRangeCount = 16;
 
 // An unknown field has the same bytes on the wire as the typed one, and lets all recipients share
 // one serialization.
@@ -31,32 +26,6 @@ void add_encoded_field(google::protobuf::Message& message, int field_number,
       ->MutableUnknownFields(&message)
       ->AddLengthDelimited(field_number)
       ->assign(encoded);
-}
-
-// A container can retain thousands of epochs, so only the witnesses record all of their times.
-void add_commit_times(const Container& container, bool is_witness,
-                      wire::ContainerDirective& output) {
-  const auto& times = container.get_retention().get_commit_times();
-  for (auto time = times.lower_bound(is_witness ? 0 : container.get_committed_epoch());
-       time != times.end(); ++time) {
-    *output.add_commit_times() = time->second;
-  }
-}
-
-std::string_view view_bytes(const auto& values) {
-  return {reinterpret_cast<const char*>(values.data()), std::span(values).size_bytes()};
-}
-
-// The token depends only on the state, so another leader or a restored log accepts it exactly if it
-// has the same commits. It ignores the digests of the newest epoch: a server holds that epoch
-// whether or not they are listed, and is not told of their removal.
-uint64_t compute_groups_token(uint64_t log_id, const Container& container,
-                              const std::vector<GroupId>& groups) {
-  const EpochNumber epoch = container.get_committed_epoch();
-  const Digest& total = container.get_total_digest();
-  const std::array<uint64_t, 5> values = {log_id, epoch, total.sum.high, total.sum.low,
-                                          container.get_histories().count_digests_below(epoch)};
-  return compute_hash64(view_bytes(values), compute_hash64(view_bytes(groups))) | 1;
 }
 
 }  // namespace
@@ -99,24 +68,25 @@ bool ServerSessions::has_unread_report(ServerId server) const {
   return channel && channel->has_unread_input();
 }
 
-wire::Message ServerSessions::make_complete_directive(const wire::RegisterServerRequest& request) {
+std::vector<std::string> ServerSessions::encode_complete_directive(
+    const wire::RegisterServerRequest& request) {
   const ServerId server(request.server());
-  auto& tokens = sessions_.at(server).groups_tokens;
-  tokens.clear();
+  Session& session = sessions_.at(server);
+  session.map_version = request.map_version();
+  session.change_count = change_count_;
+  session.groups_tokens.clear();
   for (int index = 0;
        index < std::min(request.token_containers_size(), request.groups_tokens_size()); ++index) {
-    tokens[request.token_containers(index)] = request.groups_tokens(index);
+    session.groups_tokens[request.token_containers(index)] = request.groups_tokens(index);
   }
-  Session everything{.incarnation = sessions_.at(server).incarnation,
-                     .map_version = request.map_version()};
   for (const auto& [id, container] : context_.state.get_containers()) {
-    everything.changed_containers.insert(id);
-    sessions_.at(server).snapshot_cursors[id].clear();
+    session.changed_containers.insert(session.changed_containers.end(), id);
+    session.snapshot_cursors[id].clear();
   }
   for (const auto& [id, credential] : context_.state.get_credentials()) {
-    if (credential.is_revoked()) everything.revoked_credentials.push_back(id);
+    if (credential.is_revoked()) session.revoked_credentials.push_back(id);
   }
-  return make_directive(server, everything, /*is_complete=*/true);
+  return encode_directive(server, session, /*is_complete=*/true);
 }
 
 wire::Message ServerSessions::make_map_response(const wire::GetClusterMapRequest& request) {
@@ -154,12 +124,18 @@ const std::string& ServerSessions::encode_map_delta(uint64_t base_version) {
 void ServerSessions::publish_changes(const Changes& changes, bool has_map_changed) {
   map_changes_.record_map(context_.get_membership().get_map());
   is_after_decision_ |= !changes.decided_epochs.empty() || !changes.trimmed_containers.empty();
-  for (const uint64_t container : changes.containers) publish_container(container);
-  for (const uint64_t container : changes.trimmed_containers) {
-    for (auto& [server, session] : sessions_) {
-      session.trimmed_containers.insert(container);
-      request_directive(server);
-    }
+  for (const AppliedCommit& commit : changes.commits) {
+    const ServerMask& servers = commit.copies.servers;
+    containers_[commit.id.container].overwritten_servers[commit.base_epoch].assign(servers.begin(),
+                                                                                   servers.end());
+    request_directives(servers);
+  }
+  for (const auto* ids : {&changes.containers, &changes.trimmed_containers}) {
+    for (const uint64_t container : *ids) record_change(container);
+  }
+  // A reader may use any server, and must not depend on the coordinators once it has its pin.
+  for (const auto* ids : {&changes.broadcast_containers, &changes.pinned_containers}) {
+    for (const uint64_t container : *ids) broadcast_change(container);
   }
   for (const uint64_t container : changes.snapshot_containers) {
     for (auto& [server, session] : sessions_) session.snapshot_cursors[container].clear();
@@ -176,8 +152,49 @@ void ServerSessions::publish_changes(const Changes& changes, bool has_map_change
   }
 }
 
+void ServerSessions::record_change(uint64_t id) {
+  ContainerChanges& changes = containers_[id];
+  changed_containers_.erase(changes.change_number);
+  const Container* container = find_or_null(context_.state.get_containers(), id);
+  if (!container) {
+    containers_.erase(id);
+    for (const auto& [server, session] : sessions_) publish_container(id, server);
+    return;
+  }
+  changes.change_number = ++change_count_;
+  changes.is_broadcast = false;
+  changed_containers_[changes.change_number] = id;
+  for (const ServerId server : list_witnesses(context_.get_membership().get_map())) {
+    request_directive(server);
+  }
+  publish_releases(*container);
+}
+
+void ServerSessions::broadcast_change(uint64_t container) {
+  ContainerChanges* changes = find_or_null(containers_, container);
+  if (!changes || std::exchange(changes->is_broadcast, true)) return;
+  for (const auto& [server, session] : sessions_) {
+    if (session.change_count < changes->change_number) request_directive(server);
+  }
+}
+
+// The next write may need the space before the next heartbeat.
+void ServerSessions::publish_releases(const Container& container) {
+  std::erase_if(containers_.at(container.get_id()).overwritten_servers, [&](const auto& entry) {
+    const auto& [epoch, servers] = entry;
+    if (container.get_retention().is_retained(epoch)) return false;
+    request_directives({servers.begin(), servers.end()});
+    return true;
+  });
+}
+
 void ServerSessions::publish_container(uint64_t container) {
-  for (const auto& [server, session] : sessions_) publish_container(container, server);
+  record_change(container);
+  broadcast_change(container);
+}
+
+void ServerSessions::publish_container(uint64_t container, const ServerMask& servers) {
+  for (const ServerId server : list_servers(servers)) publish_container(container, server);
 }
 
 void ServerSessions::publish_container(uint64_t container, ServerId server) {
@@ -190,6 +207,18 @@ void ServerSessions::publish_container(uint64_t container, ServerId server) {
 void ServerSessions::request_directive(ServerId server) {
   pending_servers_.insert(server);
   schedule_directives();
+}
+
+void ServerSessions::request_directives(const ServerMask& servers) {
+  for (const ServerId server : list_servers(servers)) request_directive(server);
+}
+
+void ServerSessions::request_postponed_directive(ServerId server) {
+  const Session& session = sessions_.at(server);
+  if (session.change_count != change_count_ ||
+      session.revision != context_.state.get_revision().number()) {
+    request_directive(server);
+  }
 }
 
 void ServerSessions::request_report(ServerId server) {
@@ -207,7 +236,9 @@ void ServerSessions::handle_tick() {
   const bool has_suspicion_changed =
       published_suspected_servers_ != monitor_.get_suspected_servers();
   published_suspected_servers_ = monitor_.get_suspected_servers();
+  suspicion_change_count_ += has_suspicion_changed;
   const bool is_page_due = context_.get_time() >= next_page_time_;
+  if (!has_suspicion_changed && !is_page_due) return;
   if (is_page_due) next_page_time_ = context_.get_time() + context_.settings.heartbeat_interval;
   for (const auto& [server, session] : sessions_) {
     const bool has_backlog = session.is_deferred || !session.snapshot_cursors.empty();
@@ -249,25 +280,18 @@ size_t ServerSessions::send_directive(ServerId server) {
     context_.increment_metric("deferred_directives_total");
     return 0;
   }
-  const std::vector<std::string> pages =
-      encode_directive_pages(make_directive(server, *session, /*is_complete=*/false));
+  const std::vector<std::string> pages = encode_directive(server, *session, /*is_complete=*/false);
   connections.send_pages(session->connection, /*request_id=*/0, pages);
-  session->map_version = context_.get_membership().get_map().version();
-  session->changed_containers.clear();
-  session->trimmed_containers.clear();
-  session->revoked_credentials.clear();
-  session->needs_report = session->needs_revision_record = false;
   return (pages.size() - 1) * kControlPageBytes + pages.back().size();
 }
 
-wire::Message ServerSessions::make_directive(ServerId server, const Session& session,
-                                             bool is_complete) {
-  wire::Message message;
-  wire::Directive& directive = *message.mutable_directive();
+std::vector<std::string> ServerSessions::encode_directive(ServerId server, Session& session,
+                                                          bool is_complete) {
+  wire::Directive directive;
   directive.set_log_index(context_.applied_index);
   directive.set_is_complete(is_complete);
-  directive.set_requests_report(session.needs_report);
-  directive.set_requests_revision_record(session.needs_revision_record);
+  directive.set_requests_report(std::exchange(session.needs_report, false));
+  directive.set_requests_revision_record(std::exchange(session.needs_revision_record, false));
   directive.set_incarnation(session.incarnation);
   directive.set_next_container(context_.state.get_next_container());
   *directive.mutable_revision() = context_.state.get_revision();
@@ -282,24 +306,46 @@ wire::Message ServerSessions::make_directive(ServerId server, const Session& ses
                         encode_map(/*is_packed=*/true));
     }
   }
-  auto entries = take_snapshot_pages(sessions_.at(server));
-  for (const uint64_t id : session.changed_containers) entries.try_emplace(id);
-  for (const uint64_t id : session.trimmed_containers) {
-    if (!entries.contains(id)) entries[id].set_has_only_retained_epochs(true);
+  session.map_version = context_.get_membership().get_map().version();
+  session.revision = directive.revision().number();
+  for (const uint64_t id : std::exchange(session.revoked_credentials, {})) {
+    directive.add_revoked_credentials(id);
   }
-  for (auto& [id, entry] : entries) {
-    if (const Container* container = find_or_null(context_.state.get_containers(), id)) {
-      fill_container(server, *container, entry);
-      *directive.add_containers() = std::move(entry);
-    } else {
-      directive.add_deleted_containers(id);
-      sessions_.at(server).groups_tokens.erase(id);
+  if (std::exchange(session.suspicion_change_count, suspicion_change_count_) ==
+          suspicion_change_count_ &&
+      !is_complete) {
+    directive.set_keeps_suspected_servers(true);
+  } else {
+    for (const ServerId id : monitor_.get_suspected_servers()) {
+      directive.add_suspected_servers(id.value);
     }
   }
-  for (const uint64_t id : session.revoked_credentials) directive.add_revoked_credentials(id);
-  for (const ServerId id : monitor_.get_suspected_servers())
-    directive.add_suspected_servers(id.value);
-  return message;
+  const std::vector<std::string> containers = encode_containers(server, session, directive);
+  return encode_directive_pages(std::move(directive), containers);
+}
+
+std::vector<std::string> ServerSessions::encode_containers(ServerId server, Session& session,
+                                                           wire::Directive& directive) {
+  auto entries = take_snapshot_pages(session);
+  for (const uint64_t id : std::exchange(session.changed_containers, {})) entries.try_emplace(id);
+  for (auto change = changed_containers_.upper_bound(session.change_count);
+       change != changed_containers_.end(); ++change) {
+    entries.try_emplace(change->second);
+  }
+  session.change_count = change_count_;
+  std::vector<std::string> encoded;
+  for (auto& [id, entry] : entries) {
+    const Container* container = find_or_null(context_.state.get_containers(), id);
+    if (!container) {
+      directive.add_deleted_containers(id);
+      session.groups_tokens.erase(id);
+      continue;
+    }
+    add_seals_(server, *container, entry);
+    encoded.push_back(
+        encoder_.encode_container(server, *container, std::move(entry), session.groups_tokens[id]));
+  }
+  return encoded;
 }
 
 std::map<uint64_t, wire::ContainerDirective> ServerSessions::take_snapshot_pages(
@@ -322,58 +368,6 @@ std::map<uint64_t, wire::ContainerDirective> ServerSessions::take_snapshot_pages
     if (next != snapshots.end()) cursors[cursor.key()] = next->first;
   }
   return pages;
-}
-
-void ServerSessions::fill_container(ServerId server, const Container& container,
-                                    wire::ContainerDirective& output) {
-  output.set_container(container.get_id());
-  for (const EpochNumber epoch : container.get_retention().list_retained_epochs()) {
-    output.add_retained_epochs(epoch);
-  }
-  for (const EpochNumber epoch : container.get_retention().list_uncharged_epochs()) {
-    output.add_uncharged_epochs(epoch);
-  }
-  if (output.has_only_retained_epochs()) return;
-  output.set_highest_committed_epoch(container.get_committed_epoch());
-  for (auto& range : container.get_outcomes().list_aborted_above(container.get_committed_epoch())) {
-    *output.add_aborted_epochs() = std::move(range);
-  }
-  add_groups(server, container, output);
-  add_seals_(server, container, output);
-
-  *output.mutable_info() = container.get_info();
-  add_commit_times(container, is_witness(context_.get_membership().get_map(), server), output);
-  *output.mutable_total() = encode_digest(container.get_total_digest());
-  for (auto& range : container.get_outcomes().list_committed_ranges(kRecordedCommitRangeCount)) {
-    *output.add_committed_epochs() = std::move(range);
-  }
-}
-
-void ServerSessions::add_groups(ServerId server, const Container& container,
-                                wire::ContainerDirective& output) {
-  const std::vector<GroupId>& groups = context_.get_membership().get_groups_of(server);
-  const uint64_t token =
-      compute_groups_token(context_.state.get_revision().log_id(), container, groups);
-  auto& tokens = sessions_.at(server).groups_tokens;
-  if (const uint64_t* known_token = find_or_null(tokens, container.get_id());
-      known_token && *known_token == token) {
-    output.set_groups_token(token);
-    output.set_omits_groups(true);
-    return;
-  }
-  const GroupHistories& histories = container.get_histories();
-  for (const GroupId group : groups) {
-    const GroupHistories::Entry* entry = histories.find_entry(group);
-    if (!entry) continue;
-    output.set_groups_token(token);
-    add_encoded_field(output, wire::ContainerDirective::kGroupsFieldNumber,
-                      histories.get_encoded_history(*entry));
-  }
-  if (output.groups_token() == 0) {
-    tokens.erase(container.get_id());
-  } else {
-    tokens[container.get_id()] = token;
-  }
 }
 
 }  // namespace epochstore::coordinator

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "coordinator/leader/container_encoder.h"
 #include "coordinator/leader/leader_context.h"
 #include "coordinator/leader/server_monitor.h"
 #include "protocol/map_delta.h"
@@ -14,6 +15,10 @@ namespace epochstore::coordinator {
 
 // The leader's connection to each server, and the directives that it sends there. A session keeps
 // only the ids of what changed, so a slow server costs bounded memory.
+//
+// Each directive has all changes since the previous one. A commit triggers one only for the
+// witnesses and the members of its groups. The others get it with their next heartbeat, when a
+// reader pins an epoch of that container, or when they ask (journal/design/commit-cost.md).
 class ServerSessions {
  public:
   // Adds the seal orders for one server and container.
@@ -24,7 +29,7 @@ class ServerSessions {
     map_changes_.record_map(context.get_membership().get_map());
   }
 
-  // The server has no session. The caller sends make_complete_directive() at once.
+  // The server has no session. The caller sends encode_complete_directive() at once.
   void open_session(ServerId server, ConnectionId connection);
   void erase_session(ServerId server);
   void close_all_connections();
@@ -35,14 +40,18 @@ class ServerSessions {
   // The server has a session.
   bool has_unread_report(ServerId server) const;
 
-  wire::Message make_complete_directive(const wire::RegisterServerRequest& request);
+  // Returns its pages.
+  std::vector<std::string> encode_complete_directive(const wire::RegisterServerRequest& request);
   wire::Message make_map_response(const wire::GetClusterMapRequest& request);
 
   // These send a directive at the end of the loop iteration, or of a later one if many are due.
   void publish_changes(const Changes& changes, bool has_map_changed);
   void publish_container(uint64_t container);
   void publish_container(uint64_t container, ServerId server);
+  void publish_container(uint64_t container, const ServerMask& servers);
   void request_directive(ServerId server);
+  void request_directives(const ServerMask& servers);
+  void request_postponed_directive(ServerId server);
   // The report is due from the moment at which the directive is sent.
   void request_report(ServerId server);
   void request_revision_record(ServerId server);
@@ -54,8 +63,11 @@ class ServerSessions {
     ConnectionId connection = 0;
     uint64_t incarnation = 0;
     uint64_t map_version = 0;
-    std::set<uint64_t> changed_containers;
-    std::set<uint64_t> trimmed_containers;  // See Changes.
+    // These three are the values of the last directive.
+    uint64_t revision = 0;
+    uint64_t change_count = 0;
+    uint64_t suspicion_change_count = 0;
+    std::set<uint64_t> changed_containers;  // Besides those of `changed_containers_`.
     // By container, the first snapshot name that the server still needs; empty if it needs all.
     std::map<uint64_t, std::string> snapshot_cursors;
     std::vector<uint64_t> revoked_credentials;
@@ -66,28 +78,42 @@ class ServerSessions {
     bool is_deferred = false;  // The last directive was not sent.
   };
 
+  struct ContainerChanges {
+    uint64_t change_number = 0;  // Of its last change.
+    bool is_broadcast = false;   // A directive with that change was requested for every server.
+    // By retained epoch, the servers that the next commit wrote to. Its release frees space there.
+    std::map<EpochNumber, std::vector<bool>> overwritten_servers;
+  };
+
   struct EncodedMap {
     uint64_t version = 0;
     std::string bytes;
   };
 
+  void record_change(uint64_t container);
+  void broadcast_change(uint64_t container);
+  void publish_releases(const Container& container);
   void schedule_directives();
   void send_directives();
   // Returns the bytes that it has sent.
   size_t send_directive(ServerId server);
-  wire::Message make_directive(ServerId server, const Session& session, bool is_complete);
+  // Returns its pages, and marks its contents as sent.
+  std::vector<std::string> encode_directive(ServerId server, Session& session, bool is_complete);
+  std::vector<std::string> encode_containers(ServerId server, Session& session,
+                                             wire::Directive& directive);
   // The result has only the fields for named snapshots, by container.
   std::map<uint64_t, wire::ContainerDirective> take_snapshot_pages(Session& session) const;
-  void fill_container(ServerId server, const Container& container,
-                      wire::ContainerDirective& output);
-  void add_groups(ServerId server, const Container& container, wire::ContainerDirective& output);
   const std::string& encode_map(bool is_packed);
   const std::string& encode_map_delta(uint64_t base_version);
 
   LeaderContext& context_;
   ServerMonitor& monitor_;
   SealSource add_seals_;
+  ContainerEncoder encoder_{context_};
   std::map<ServerId, Session> sessions_;
+  uint64_t change_count_ = 0;
+  std::map<uint64_t, ContainerChanges> containers_;
+  std::map<uint64_t, uint64_t> changed_containers_;  // By ContainerChanges::change_number.
   std::map<ConnectionId, ServerId> servers_;
   std::set<ServerId> pending_servers_;
   std::set<ServerId> urgent_servers_;  // Clients wait for their record, so they are served first.
@@ -95,6 +121,7 @@ class ServerSessions {
   bool is_after_decision_ = false;  // Until `pending_servers_` is empty.
   std::unique_ptr<Timer> timer_;
   std::vector<ServerId> published_suspected_servers_;
+  uint64_t suspicion_change_count_ = 0;
   Duration next_page_time_{};
   EncodedMap encoded_map_;
   EncodedMap encoded_packed_map_;

@@ -50,7 +50,7 @@ void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& repo
   for (const wire::ContainerReport& container : report.containers()) {
     if (!context_.state.get_containers().contains(container.container())) continue;
     ContainerSpace& entry = space.containers[container.container()];
-    const std::vector<ReplicaSpace> previous_replicas = std::move(entry.replicas);
+    if (entry.replica_sizes != container.replica_sizes()) used_bytes_.erase(container.container());
     entry = {.checkpoint_bytes = container.checkpoint_bytes(),
              .max_checkpoint_bytes = container.max_checkpoint_bytes(),
              .stored_bytes = container.stored_bytes(),
@@ -59,17 +59,12 @@ void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& repo
              .counts_dropped_replica = container.counts_dropped_replica(),
              .uncharged_epochs = {container.uncharged_epochs().begin(),
                                   container.uncharged_epochs().end()},
+             .replica_sizes = container.replica_sizes(),
              .demand = entry.demand};
-    entry.replicas.reserve(container.groups_size());
+    entry.retained_bytes.reserve(container.retained_bytes_size());
     for (const auto& epoch : container.retained_bytes()) {
       entry.retained_bytes.emplace_back(epoch.epoch(), epoch.byte_count());
     }
-    for (const wire::ContainerReport::Group& group : container.groups()) {
-      entry.replicas.push_back({GroupId(group.group()),
-                                std::max(group.installed_through(), group.durable_through()),
-                                group.charged_bytes()});
-    }
-    if (entry.replicas != previous_replicas) used_bytes_.erase(container.container());
     update_holders(container.container(), server, entry);
     if (const RetentionPlan* plan = find_or_null(plans_, container.container())) {
       update_demand(server, entry, *plan);
@@ -128,20 +123,24 @@ double SpaceMonitor::sum_charged_bytes(uint64_t container) const {
     int count = 0;
     double total_bytes = 0;
   };
+  wire::ReplicaSizes sizes;
   std::vector<Copies> current_copies;
   boost::unordered_flat_map<uint32_t /*group*/, size_t> indexes;  // Never iterated.
   for (const ServerId server : spaces_.get_ids()) {
     const ContainerSpace* space = find_or_null(spaces_[server].containers, container);
     if (!space) continue;
     const bool is_up = is_up_(server);
-    for (const ReplicaSpace& replica : space->replicas) {
-      const auto [position, is_new] = indexes.try_emplace(replica.group.value, indexes.size());
+    if (!sizes.ParseFromString(space->replica_sizes)) continue;
+    const int count =
+        std::min({sizes.groups_size(), sizes.installed_epochs_size(), sizes.charged_bytes_size()});
+    for (int index = 0; index < count; ++index) {
+      const auto [position, is_new] = indexes.try_emplace(sizes.groups(index), indexes.size());
       Copies& copies = is_new ? current_copies.emplace_back() : current_copies[position->second];
-      const std::pair priority(is_up, replica.installed_through);
+      const std::pair priority(is_up, sizes.installed_epochs(index));
       if (priority > copies.priority) copies = {priority};
       if (priority != copies.priority) continue;
       ++copies.count;
-      copies.total_bytes += static_cast<double>(replica.charged_bytes);
+      copies.total_bytes += static_cast<double>(sizes.charged_bytes(index));
     }
   }
   double byte_count = 0;

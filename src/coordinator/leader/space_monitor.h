@@ -60,13 +60,6 @@ class SpaceMonitor {
   IdVector<ServerId, int> list_max_group_counts(double Forecast::* demand) const;
 
  private:
-  struct ReplicaSpace {
-    GroupId group;
-    EpochNumber installed_through = 0;
-    uint64_t charged_bytes = 0;
-
-    bool operator==(const ReplicaSpace&) const = default;
-  };
   struct ContainerSpace {
     // Ascending by epoch. Every report replaces all entries, which would be slow in a map.
     std::vector<std::pair<EpochNumber, uint64_t>> retained_bytes;
@@ -77,8 +70,8 @@ class SpaceMonitor {
     uint64_t live_bytes = 0;
     bool counts_dropped_replica = false;
     std::vector<EpochNumber> uncharged_epochs;
-    std::vector<ReplicaSpace> replicas;
-    mutable Demand demand;  // Under the container's entry in `plans_`.
+    std::string replica_sizes;  // See wire::ContainerReport.
+    mutable Demand demand;      // Under the container's entry in `plans_`.
   };
   struct ServerSpace {
     uint64_t capacity_bytes = 0;

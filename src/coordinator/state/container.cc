@@ -35,45 +35,6 @@ std::string describe_dependency(const wire::EpochInfo& info) {
                      info.has_conflict() ? ": " + info.detail() : "");
 }
 
-// Returns the minimum copy count, if the certificates are current and account for `expected`.
-Result<uint32_t> check_certificates(const stored::CommitEpoch& command, const Digest& expected,
-                                    const ApplyContext& context) {
-  const Membership& membership = context.membership;
-  Digest sum;
-  uint32_t min_copy_count = kReplicaCount;
-  int64_t previous_group = -1;
-  for (const auto& certificate : command.certificates()) {
-    if (certificate.group() <= previous_group ||
-        certificate.servers_size() != certificate.assignments_size()) {
-      return make_error(ErrorCode::kInvalidArgument, "the certificate of group {} is malformed",
-                        certificate.group());
-    }
-    previous_group = certificate.group();
-    const auto& servers = certificate.servers();
-    DomainSet domains;
-    for (int index = 0; index < servers.size(); ++index) {
-      const ServerId server(servers[index]);
-      if (server.value < static_cast<uint32_t>(command.incarnations_size()) &&
-          membership.is_current_replica(GroupId(certificate.group()), server,
-                                        command.incarnations(server.value),
-                                        certificate.assignments(index))) {
-        domains.add_domain(membership.get_domain(server));
-      }
-    }
-    const uint32_t copy_count = domains.get_count();
-    if (copy_count < kMinCopyCount) {
-      return make_error(ErrorCode::kUnavailable, "group {} has {} current copies, and needs {}",
-                        certificate.group(), copy_count, kMinCopyCount);
-    }
-    min_copy_count = std::min(min_copy_count, copy_count);
-    sum += decode_digest(certificate.digest());
-  }
-  if (sum == expected) return min_copy_count;
-  return make_error(ErrorCode::kConflict,
-                    "the digest of the groups' {} batches differs from that of the ranks' {}",
-                    sum.batch_count, expected.batch_count);
-}
-
 wire::CommitTime make_commit_time(EpochNumber epoch, const ApplyContext& context) {
   wire::CommitTime time;
   time.set_epoch(epoch);
@@ -181,7 +142,7 @@ Status Container::update_settings(const wire::ContainerSettings& settings, Apply
   retention_.apply_settings(get_settings(),
                             [&](EpochNumber epoch) { retain_until_publication(epoch); });
   if (!get_settings().is_replication_deferred()) retention_.set_replicated_epoch(std::nullopt);
-  context.changes.containers.insert(get_id());
+  context.changes.broadcast_container(get_id());
   return {};
 }
 
@@ -409,12 +370,13 @@ void Container::close_epoch(wire::EpochInfo info, wire::EpochInfo::State state,
   record_profile(info, context);
   if (auto epoch = open_epochs_.extract(info.epoch()))
     context.changes.closed_epochs.push_back(std::move(epoch.mapped()));
-  context.changes.containers.insert(get_id());
   context.changes.decided_epochs.push_back({get_id(), info.epoch()});
   if (state == wire::EpochInfo::COMMITTED) {
+    context.changes.containers.insert(get_id());
     outcomes_.add_commit(std::move(info));
     return;
   }
+  context.changes.broadcast_container(get_id());  // Any server may hold batches to discard.
   outcomes_.add_abort(std::move(info), [this](EpochNumber low, EpochNumber high) {
     const auto next = open_epochs_.upper_bound(low);
     return next != open_epochs_.end() && next->first < high;
@@ -439,13 +401,11 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
     return abort_for_dependency(command.epoch(), dependency, context);
   }
   RETURN_IF_ERROR(abort_on_conflict(epoch, context));
-  const auto min_copy_count = check_certificates(command, epoch.get_digest(), context);
-  RETURN_IF_ERROR(min_copy_count);
+  Result<CommitCopies> copies = check_certificates(command, epoch.get_digest(), context.membership);
+  RETURN_IF_ERROR(copies);
 
-  for (const auto& certificate : command.certificates()) {
-    total_digest_ += decode_digest(certificate.digest());
-  }
-  histories_.append_commit(command);
+  total_digest_ += epoch.get_digest();
+  histories_.append_commit(command.epoch(), command.digests());
   retain_replicated_epoch(epoch, command);
   add_unpublished_commit(command.epoch(), context);
   apply_name_change(command.epoch(), command.name_change());
@@ -457,7 +417,9 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
       command.epoch(), make_commit_time(command.epoch(), context), get_settings(),
       [&](EpochNumber dropped_epoch) { retain_until_publication(dropped_epoch); });
   wire::EpochInfo info = epoch.describe_epoch();
-  info.set_min_copy_count(*min_copy_count);
+  info.set_min_copy_count(copies->min_copy_count);
+  context.changes.commits.push_back(
+      {{get_id(), command.epoch()}, command.base_epoch(), *std::move(copies)});
   record_writes(epoch, command);
   runs_.record_commit(epoch.get_run_id(), command.epoch());
   close_epoch(std::move(info), wire::EpochInfo::COMMITTED, context);

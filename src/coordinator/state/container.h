@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/state/certificates.h"
 #include "coordinator/state/group_histories.h"
 #include "coordinator/state/membership.h"
 #include "coordinator/state/open_epoch.h"
@@ -24,15 +25,30 @@ struct EpochId {
   auto operator<=>(const EpochId&) const = default;
 };
 
+struct AppliedCommit {
+  EpochId id;
+  EpochNumber base_epoch = 0;
+  CommitCopies copies;
+};
+
 // What applying log entries changed, for the leader to act on.
 struct Changes {
+  // Every server has to learn of this change at once.
+  void broadcast_container(uint64_t id) {
+    containers.insert(id);
+    broadcast_containers.insert(id);
+  }
+
   std::set<uint64_t> containers;  // Deleted, or their directives differ other than by a seal.
   std::set<ServerId> servers;     // They joined or left a group, or became witnesses.
-  std::set<uint64_t> snapshot_containers;  // Those of `containers` whose named snapshots changed.
+  std::set<uint64_t> broadcast_containers;  // A subset of `containers`.
+  std::set<uint64_t> pinned_containers;     // They have a new pin.
+  std::set<uint64_t> snapshot_containers;   // Those of `containers` whose named snapshots changed.
   std::set<uint64_t> published_containers;
   std::set<uint64_t> trimmed_containers;  // Their publication released epochs.
   std::vector<EpochId> sealed_epochs;
   std::vector<EpochId> decided_epochs;
+  std::vector<AppliedCommit> commits;
   std::vector<OpenEpoch> closed_epochs;  // Their state, so that the caller chooses when to free it.
   std::vector<uint64_t> revoked_credentials;
   bool has_pin_change = false;  // A pin was added or renewed.
@@ -60,7 +76,7 @@ class Container {
  public:
   Container(uint64_t id, std::string name, uint64_t original_id = 0);
   explicit Container(const stored::Container& saved);
-  // Without the histories; see GroupHistories::get_encoded_fields().
+  // Without the histories; see GroupHistories::list_encoded_fields().
   stored::Container save_state() const;
 
   Status update_settings(const wire::ContainerSettings& settings, ApplyContext& context);

@@ -68,6 +68,7 @@ Result<wire::PinInfo> Container::acquire_pin(const wire::AcquirePinRequest& requ
   retention_.add_pin(pin);
   note_retention_change(previous, context);
   context.changes.has_pin_change = true;
+  context.changes.pinned_containers.insert(get_id());
   return info;
 }
 
@@ -102,7 +103,7 @@ Result<wire::PinInfo> Container::create_named_snapshot(
   RETURN_IF_ERROR(check_epoch_is_retained(snapshot.epoch()));
   RETURN_IF_ERROR(admit_held_epoch(snapshot.epoch(), /*is_pin=*/false, context));
   retention_.add_named_snapshot(snapshot);
-  context.changes.containers.insert(get_id());
+  context.changes.broadcast_container(get_id());
   context.changes.snapshot_containers.insert(get_id());
   return snapshot;
 }
@@ -112,7 +113,7 @@ Status Container::delete_named_snapshot(const std::string& name, ApplyContext& c
   if (!retention_.delete_named_snapshot(name)) {
     return make_error(ErrorCode::kNotFound, "snapshot {} does not exist", quote_text(name));
   }
-  context.changes.containers.insert(get_id());
+  context.changes.broadcast_container(get_id());
   context.changes.snapshot_containers.insert(get_id());
   return {};
 }
@@ -120,7 +121,7 @@ Status Container::delete_named_snapshot(const std::string& name, ApplyContext& c
 void Container::note_retention_change(const Retention::Summary& previous,
                                       ApplyContext& context) const {
   if (retention_.get_summary() != previous) {
-    context.changes.containers.insert(get_id());
+    context.changes.broadcast_container(get_id());
   }
 }
 

@@ -148,7 +148,7 @@ Result<wire::TakeOverResponse> Container::take_over(const wire::TakeOverRequest&
     close_epoch(std::move(info), wire::EpochInfo::ABORTED, context);
   }
   // Servers then refuse a restored log that lacks the takeover.
-  context.changes.containers.insert(get_id());
+  context.changes.broadcast_container(get_id());
   return runs_.get_takeover();
 }
 

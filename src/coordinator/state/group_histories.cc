@@ -1,22 +1,50 @@
 #include "coordinator/state/group_histories.h"
 
 #include <algorithm>
-#include <array>
 #include <bit>
 
 #include "common/error.h"
 #include "epochstore/limits.h"
 #include "protocol/container_record.h"
 #include "protocol/encoded_field.h"
+#include "protocol/group_digests.h"
 
 namespace epochstore::coordinator {
 namespace {
 
-constexpr uint32_t kGroupsPerWord = 64;
-constexpr size_t kArenaBytes = size_t{16} << 10;  // Parsing one history then allocates nothing.
+using Entry = GroupHistories::Entry;
 
-void parse_history(std::string_view encoded, wire::GroupHistory& history) {
-  EPOCHSTORE_CHECK(history.ParseFromArray(encoded.data(), static_cast<int>(encoded.size())));
+constexpr uint32_t kGroupsPerPage = 64;
+// A wire::Digest has fewer than 128 bytes, so its length takes one byte, as does the tag of
+// `total`.
+constexpr uint32_t kTotalHeaderBytes = 2;
+
+void parse_message(std::string_view encoded, google::protobuf::MessageLite& message) {
+  EPOCHSTORE_CHECK(message.ParseFromArray(encoded.data(), static_cast<int>(encoded.size())));
+}
+
+uint32_t measure_total_field(const wire::GroupHistory& history) {
+  if (!history.has_total() || history.has_missed()) return 0;
+  return kTotalHeaderBytes + static_cast<uint32_t>(history.total().ByteSizeLong());
+}
+
+void encode_history(const wire::GroupHistory& history, Entry& entry, std::string& encoded) {
+  const auto& commits = history.digests();
+  entry.digest_count = static_cast<uint32_t>(commits.size());
+  entry.total_size = measure_total_field(history);
+  entry.first_listed_epoch = commits.empty() ? 0 : commits[0].epoch();
+  entry.last_written = get_last_written(history);
+  entry.previous_written =
+      commits.size() < 2 ? history.digest_floor() : commits[commits.size() - 2].epoch();
+  history.SerializeToString(&encoded);
+}
+
+void edit_parsed_history(Entry& entry, std::string& encoded,
+                         absl::FunctionRef<void(wire::GroupHistory&)> edit) {
+  wire::GroupHistory history;
+  parse_message(encoded, history);
+  edit(history);
+  encode_history(history, entry, encoded);
 }
 
 }  // namespace
@@ -30,41 +58,81 @@ GroupHistories::GroupHistories(
   std::vector<Update> updates;
   for (int index = 0; index < histories.size(); ++index) {
     updates.emplace_back(GroupId(histories[index].group()), index);
+    newest_epoch_ = std::max(newest_epoch_, coordinator::get_last_written(histories[index]));
   }
-  update_histories(std::move(updates),
-                   [&](int index, wire::GroupHistory& history) { history = histories[index]; });
-}
-
-void GroupHistories::append_commit(const stored::CommitEpoch& command) {
-  std::vector<Update> updates;
-  for (int index = 0; index < command.certificates_size(); ++index) {
-    updates.emplace_back(GroupId(command.certificates(index).group()), index);
-  }
-  update_histories(std::move(updates), [&](int index, wire::GroupHistory& history) {
-    epochstore::append_commit(command.epoch(), command.certificates(index).digest(), history);
+  update_histories(std::move(updates), [&](int index, Entry& entry, std::string& encoded) {
+    encode_history(histories[index], entry, encoded);
   });
 }
 
+// Parsing a history would take most of the time, so this replaces only its last field, `total`.
+void GroupHistories::append_commit(EpochNumber epoch, const wire::GroupDigests& digests) {
+  std::vector<Update> updates;
+  for (int index = 0; index < digests.groups_size(); ++index) {
+    updates.emplace_back(GroupId(digests.groups(index)), index);
+  }
+  newest_epoch_ = epoch;
+  newest_digest_count_ = 0;
+  wire::GroupHistory suffix;
+  suffix.add_digests()->set_epoch(epoch);
+  update_histories(std::move(updates), [&](int index, Entry& entry, std::string& encoded) {
+    Digest digest = get_group_digest(digests, index);
+    if (entry.total_size == 0 && !encoded.empty()) {
+      return edit_parsed_history(entry, encoded, [&](wire::GroupHistory& history) {
+        epochstore::append_commit(epoch, encode_digest(digest), history);
+      });
+    }
+    *suffix.mutable_digests(0)->mutable_digest() = encode_digest(digest);
+    suffix.set_group(encoded.empty() ? entry.group.value : 0);
+    if (!encoded.empty()) {
+      const size_t total_offset = encoded.size() - entry.total_size;
+      parse_message(std::string_view(encoded).substr(total_offset + kTotalHeaderBytes),
+                    *suffix.mutable_total());
+      digest += decode_digest(suffix.total());
+      encoded.resize(total_offset);
+    }
+    *suffix.mutable_total() = encode_digest(digest);
+    suffix.AppendToString(&encoded);
+    entry.total_size = measure_total_field(suffix);
+    if (entry.digest_count++ == 0) entry.first_listed_epoch = epoch;
+    entry.previous_written = std::exchange(entry.last_written, epoch);
+  });
+}
+
+// Usually all digests are dropped, which leaves only `total` of the earlier bytes.
 void GroupHistories::drop_digests(const stored::DropDigests& command) {
   std::vector<Update> updates;
   for (int index = 0; index < command.groups_size(); ++index) {
     const GroupId group(command.groups(index));
     if (find_entry(group) != nullptr) updates.emplace_back(group, index);
   }
-  update_histories(std::move(updates), [&](int index, wire::GroupHistory& history) {
-    drop_missed_digests_through(
-        command.through_epochs(index),
-        index < command.installed_epochs_size() ? command.installed_epochs(index) : kMaxEpoch,
-        history);
+  wire::GroupHistory prefix;
+  std::string encoded_prefix;
+  update_histories(std::move(updates), [&](int index, Entry& entry, std::string& encoded) {
+    const EpochNumber epoch = command.through_epochs(index);
+    const EpochNumber installed_epoch =
+        index < command.installed_epochs_size() ? command.installed_epochs(index) : kMaxEpoch;
+    if (entry.total_size == 0 || epoch < entry.last_written || installed_epoch < epoch) {
+      return edit_parsed_history(entry, encoded, [&](wire::GroupHistory& history) {
+        drop_missed_digests_through(epoch, installed_epoch, history);
+      });
+    }
+    prefix.set_group(entry.group.value);
+    prefix.set_digest_floor(entry.last_written);
+    prefix.SerializeToString(&encoded_prefix);
+    encoded.replace(0, encoded.size() - entry.total_size, encoded_prefix);
+    entry.digest_count = 0;
+    entry.first_listed_epoch = 0;
+    entry.previous_written = entry.last_written;
   });
 }
 
-const GroupHistories::Entry* GroupHistories::find_entry(GroupId group) const {
-  if (group.value / kGroupsPerWord >= index_.size()) return nullptr;
-  const IndexWord& word = index_[group.value / kGroupsPerWord];
-  const uint64_t bit = uint64_t{1} << group.value % kGroupsPerWord;
-  if ((word.written_groups & bit) == 0) return nullptr;
-  return &entries_[word.first_entry_index + std::popcount(word.written_groups & (bit - 1))];
+const Entry* GroupHistories::find_entry(GroupId group) const {
+  if (group.value / kGroupsPerPage >= pages_.size()) return nullptr;
+  const Page* page = pages_[group.value / kGroupsPerPage].get();
+  const uint64_t bit = uint64_t{1} << group.value % kGroupsPerPage;
+  if (!page || (page->written_groups & bit) == 0) return nullptr;
+  return &page->entries[std::popcount(page->written_groups & (bit - 1))];
 }
 
 EpochNumber GroupHistories::get_last_written(GroupId group) const {
@@ -72,79 +140,83 @@ EpochNumber GroupHistories::get_last_written(GroupId group) const {
   return entry ? entry->last_written : 0;
 }
 
+std::string_view GroupHistories::get_encoded_history(const Entry& entry) const {
+  const Page& page = *pages_[entry.group.value / kGroupsPerPage];
+  return page.encoded_fields.view().substr(entry.offset, entry.size);
+}
+
 wire::GroupHistory GroupHistories::decode_history(const Entry& entry) const {
   wire::GroupHistory history;
-  parse_history(get_encoded_history(entry), history);
+  parse_message(get_encoded_history(entry), history);
   return history;
 }
 
-void GroupHistories::update_histories(
-    std::vector<Update> updates, absl::FunctionRef<void(int, wire::GroupHistory&)> update_history) {
-  if (updates.empty()) return;
-  if (!std::ranges::is_sorted(updates)) std::ranges::sort(updates);
-  std::string fields;
-  fields.reserve(encoded_fields_.size());
-  std::vector<Entry> entries;
-  entries.reserve(std::max(entries_.size(), updates.size()));
-  size_t kept_index = 0;
-  const auto get_field_offset = [this](size_t index) {
-    return index == 0 ? 0 : entries_[index - 1].offset + entries_[index - 1].size;
-  };
-  const auto keep_entries_below = [&](size_t end_index) {
-    const uint32_t offset = get_field_offset(kept_index);
-    const uint32_t shift = static_cast<uint32_t>(fields.size()) - offset;  // May wrap around.
-    fields += encoded_fields_.view().substr(offset, get_field_offset(end_index) - offset);
-    for (; kept_index < end_index; ++kept_index) {
-      entries.emplace_back(entries_[kept_index]).offset += shift;
-    }
-  };
-
-  alignas(std::max_align_t) std::array<char, kArenaBytes> arena_block;
-  for (auto update = updates.begin(); update != updates.end();) {
-    const GroupId group = update->first;
-    size_t index = kept_index;
-    while (index < entries_.size() && entries_[index].group < group) ++index;
-    keep_entries_below(index);
-    google::protobuf::Arena arena(arena_block.data(), arena_block.size());
-    auto& history = *google::protobuf::Arena::CreateMessage<wire::GroupHistory>(&arena);
-    if (index < entries_.size() && entries_[index].group == group) {
-      parse_history(get_encoded_history(entries_[kept_index++]), history);
-    }
-    history.set_group(group.value);
-    for (; update != updates.end() && update->first == group; ++update) {
-      update_history(update->second, history);
-    }
-    const size_t size = history.ByteSizeLong();
-    fields += encode_field_header(stored::Container::kHistoriesFieldNumber, size);
-    entries.push_back({group, static_cast<uint32_t>(fields.size()), static_cast<uint32_t>(size),
-                       static_cast<uint32_t>(history.digests_size()),
-                       history.digests().empty() ? 0 : history.digests(0).epoch(),
-                       coordinator::get_last_written(history),
-                       history.digests_size() < 2
-                           ? history.digest_floor()
-                           : history.digests(history.digests_size() - 2).epoch()});
-    fields.resize(fields.size() + size);
-    history.SerializeWithCachedSizesToArray(
-        reinterpret_cast<uint8_t*>(&fields[entries.back().offset]));
+BufferList GroupHistories::list_encoded_fields() const {
+  BufferList fields;
+  for (const std::shared_ptr<const Page>& page : pages_) {
+    if (page) fields.push_back(page->encoded_fields);
   }
-  keep_entries_below(entries_.size());
-  encoded_fields_ = Buffer::copy_from(fields);
-  entries_ = std::move(entries);
-  index_entries();
+  return fields;
 }
 
-void GroupHistories::index_entries() {
-  index_.assign(entries_.back().group.value / kGroupsPerWord + 1, {});
-  newest_epoch_ = std::ranges::max(entries_, {}, &Entry::last_written).last_written;
-  digest_count_ = newest_digest_count_ = 0;
-  for (uint32_t entry_index = 0; const Entry& entry : entries_) {
-    IndexWord& word = index_[entry.group.value / kGroupsPerWord];
-    if (word.written_groups == 0) word.first_entry_index = entry_index;
-    word.written_groups |= uint64_t{1} << entry.group.value % kGroupsPerWord;
-    digest_count_ += entry.digest_count;
-    newest_digest_count_ += entry.digest_count != 0 && entry.last_written == newest_epoch_;
-    ++entry_index;
+void GroupHistories::update_histories(std::vector<Update> updates, Updater update_history) {
+  if (!std::ranges::is_sorted(updates)) std::ranges::sort(updates);
+  for (auto first = updates.begin(); first != updates.end();) {
+    const auto end = std::find_if(first, updates.end(), [&](const Update& update) {
+      return update.first.value / kGroupsPerPage != first->first.value / kGroupsPerPage;
+    });
+    update_page({first, end}, update_history);
+    first = end;
   }
+}
+
+void GroupHistories::update_page(std::span<const Update> updates, Updater update_history) {
+  static const Page kEmptyPage;
+  const size_t page_index = updates.front().first.value / kGroupsPerPage;
+  if (page_index >= pages_.size()) pages_.resize(page_index + 1);
+  const Page& previous = pages_[page_index] ? *pages_[page_index] : kEmptyPage;
+  Page page{.written_groups = previous.written_groups};
+  for (const auto& [group, argument] : updates) {
+    page.written_groups |= uint64_t{1} << group.value % kGroupsPerPage;
+  }
+  page.entries.reserve(std::popcount(page.written_groups));
+  std::string fields;
+  fields.reserve(2 * previous.encoded_fields.size());
+  const auto add_entry = [&](Entry entry, std::string_view encoded) {
+    append_field(stored::Container::kHistoriesFieldNumber, encoded, fields);
+    entry.offset = static_cast<uint32_t>(fields.size() - encoded.size());
+    entry.size = static_cast<uint32_t>(encoded.size());
+    page.entries.push_back(entry);
+  };
+
+  auto kept = previous.entries.begin();
+  std::string encoded;
+  for (auto update = updates.begin(); update != updates.end();) {
+    Entry entry{.group = update->first};
+    for (; kept != previous.entries.end() && kept->group < entry.group; ++kept) {
+      add_entry(*kept, get_encoded_history(*kept));
+    }
+    encoded.clear();
+    if (kept != previous.entries.end() && kept->group == entry.group) {
+      entry = *kept++;
+      encoded = get_encoded_history(entry);
+    }
+    count_digests(entry, -1);
+    for (; update != updates.end() && update->first == entry.group; ++update) {
+      update_history(update->second, entry, encoded);
+    }
+    count_digests(entry, 1);
+    add_entry(entry, encoded);
+  }
+  for (; kept != previous.entries.end(); ++kept) add_entry(*kept, get_encoded_history(*kept));
+  page.encoded_fields = Buffer::copy_from(fields);
+  entry_count_ += page.entries.size() - previous.entries.size();
+  pages_[page_index] = std::make_shared<const Page>(std::move(page));
+}
+
+void GroupHistories::count_digests(const Entry& entry, int sign) {
+  digest_count_ += sign * int64_t{entry.digest_count};
+  if (entry.digest_count != 0 && entry.last_written == newest_epoch_) newest_digest_count_ += sign;
 }
 
 }  // namespace epochstore::coordinator

@@ -2,7 +2,8 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <span>
+#include <memory>
+#include <ranges>
 #include <string_view>
 #include <vector>
 
@@ -17,15 +18,17 @@ namespace epochstore::coordinator {
 EpochNumber get_last_written(const wire::GroupHistory& history);
 
 // The wire::GroupHistory of each group that one container has ever written. A cluster has millions
-// of them, so they are kept encoded in one immutable buffer: a directive copies its bytes, and a
-// snapshot shares them. An index answers the frequent questions without parsing.
+// of them, so they are kept encoded in immutable pages: a directive copies their bytes, a snapshot
+// shares them, and a commit replaces only the pages of its groups. An index answers the frequent
+// questions without parsing.
 class GroupHistories {
  public:
   struct Entry {
     GroupId group;
-    uint32_t offset = 0;  // Of the encoded history in get_encoded_fields().
+    uint32_t offset = 0;  // Of the encoded history in its page.
     uint32_t size = 0;
     uint32_t digest_count = 0;
+    uint32_t total_size = 0;             // Of its last field if that is `total`, and otherwise 0.
     EpochNumber first_listed_epoch = 0;  // Of the first digest; 0 if there is none.
     EpochNumber last_written = 0;
     EpochNumber previous_written = 0;  // Equals `last_written` if there is no digest.
@@ -34,23 +37,27 @@ class GroupHistories {
   GroupHistories() = default;
   explicit GroupHistories(const google::protobuf::RepeatedPtrField<wire::GroupHistory>& histories);
 
-  // The certificates ascend by group.
-  void append_commit(const stored::CommitEpoch& command);
+  // `epoch` is above all earlier ones, and `digests` has parallel lists without a repeated group.
+  void append_commit(EpochNumber epoch, const wire::GroupDigests& digests);
   // `groups` and `through_epochs` have equal lengths. Ignores groups without a history.
   void drop_digests(const stored::DropDigests& command);
 
   // Ascending by group.
-  std::span<const Entry> get_entries() const { return entries_; }
+  auto get_entries() const {
+    const auto get_page_entries = [](const std::shared_ptr<const Page>& page) {
+      return page ? std::span<const Entry>(page->entries) : std::span<const Entry>();
+    };
+    return pages_ | std::views::transform(get_page_entries) | std::views::join;
+  }
+  size_t get_entry_count() const { return entry_count_; }
   // Null if the group was never written. Takes constant time.
   const Entry* find_entry(GroupId group) const;
   // 0 if the group was never written.
   EpochNumber get_last_written(GroupId group) const;
-  std::string_view get_encoded_history(const Entry& entry) const {
-    return encoded_fields_.view().substr(entry.offset, entry.size);
-  }
+  std::string_view get_encoded_history(const Entry& entry) const;
   wire::GroupHistory decode_history(const Entry& entry) const;
   // All histories, as the field `histories` of stored::Container.
-  const Buffer& get_encoded_fields() const { return encoded_fields_; }
+  BufferList list_encoded_fields() const;
   // The listed digests of epochs below `epoch`, which is at least the last that wrote to any group.
   uint64_t count_digests_below(EpochNumber epoch) const {
     return digest_count_ - (epoch == newest_epoch_ ? newest_digest_count_ : 0);
@@ -58,21 +65,25 @@ class GroupHistories {
 
  private:
   // Covers 64 consecutive groups.
-  struct IndexWord {
+  struct Page {
     uint64_t written_groups = 0;  // A bit for each.
-    uint32_t first_entry_index = 0;
+    std::vector<Entry> entries;
+    Buffer encoded_fields;
   };
   // A group to change, and the argument for the function that changes it.
   using Update = std::pair<GroupId, int>;
+  // Changes an encoded history, which is empty for a new group, and the fields of its entry that
+  // follow `size`.
+  using Updater = absl::FunctionRef<void(int, Entry&, std::string& encoded)>;
 
-  // Calls `update_history` for each of `updates`, with an empty history for a new group.
-  void update_histories(std::vector<Update> updates,
-                        absl::FunctionRef<void(int, wire::GroupHistory&)> update_history);
-  void index_entries();
+  void update_histories(std::vector<Update> updates, Updater update_history);
+  // `updates` ascend, and are in one page.
+  void update_page(std::span<const Update> updates, Updater update_history);
+  // Adds the entry's digests to the counts if `sign` is 1, and removes them if -1.
+  void count_digests(const Entry& entry, int sign);
 
-  Buffer encoded_fields_;
-  std::vector<Entry> entries_;
-  std::vector<IndexWord> index_;
+  std::vector<std::shared_ptr<const Page>> pages_;  // Null where no group is written.
+  size_t entry_count_ = 0;
   EpochNumber newest_epoch_ = 0;
   uint64_t digest_count_ = 0;
   uint64_t newest_digest_count_ = 0;  // Of `newest_epoch_`.

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "protocol/container_record.h"
+#include "protocol/group_digests.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -35,10 +36,14 @@ void expect_equal_histories(const GroupHistories& histories, const Model& model,
     }
     EXPECT_EQ(entry->previous_written, previous_written);
   }
-  EXPECT_EQ(histories.get_encoded_fields().view(), expected.SerializeAsString());
-  EXPECT_EQ(histories.count_digests_below(committed_epoch), older_digest_count);
-  EXPECT_EQ(GroupHistories(expected.histories()).get_encoded_fields().view(),
+  EXPECT_EQ(concatenate_buffers(histories.list_encoded_fields()).view(),
             expected.SerializeAsString());
+  EXPECT_EQ(histories.count_digests_below(committed_epoch), older_digest_count);
+  EXPECT_EQ(histories.get_entry_count(), model.size());
+  const GroupHistories restored(expected.histories());
+  EXPECT_EQ(concatenate_buffers(restored.list_encoded_fields()).view(),
+            expected.SerializeAsString());
+  EXPECT_EQ(restored.count_digests_below(committed_epoch), older_digest_count);
 }
 
 TEST(GroupHistoriesTest, RandomCommitsAndDropsMatchParsedHistories) {
@@ -46,18 +51,16 @@ TEST(GroupHistoriesTest, RandomCommitsAndDropsMatchParsedHistories) {
   GroupHistories histories;
   Model model;
   for (EpochNumber epoch = 1; epoch <= 200 && !HasFailure(); ++epoch) {
-    stored::CommitEpoch commit;
-    commit.set_epoch(epoch);
+    wire::GroupDigests digests;
     const uint64_t written_percent = random() % 4 * random() % 30;
     for (uint32_t group = 0; group < kGroupCount; ++group) {
       if (random() % 100 >= written_percent) continue;
-      auto& certificate = *commit.add_certificates();
-      certificate.set_group(group);
-      certificate.mutable_digest()->set_batch_count(1 + random() % 1000);
+      const Digest digest{1 + random() % 1000, {random() % 2 * random(), random()}};
+      add_group_digest(GroupId(group), digest, digests);
       model[group].set_group(group);
-      append_commit(epoch, certificate.digest(), model[group]);
+      append_commit(epoch, encode_digest(digest), model[group]);
     }
-    histories.append_commit(commit);
+    histories.append_commit(epoch, digests);
     expect_equal_histories(histories, model, epoch);
 
     stored::DropDigests drop;  // Unordered, with repeated and unwritten groups.

@@ -19,6 +19,14 @@ bool is_nearly_equal(uint64_t left_bytes, uint64_t right_bytes) {
 
 }  // namespace
 
+std::vector<ServerId> list_servers(const ServerMask& servers) {
+  std::vector<ServerId> ids;
+  for (const ServerId server : servers.get_ids()) {
+    if (servers[server]) ids.push_back(server);
+  }
+  return ids;
+}
+
 const wire::Member* find_member(const wire::GroupEntry& group, ServerId server) {
   for (const wire::Member& member : group.members()) {
     if (member.server() == server.value) return &member;
@@ -258,12 +266,23 @@ Status Membership::set_server_entry(ServerId server, wire::ServerEntry entry) {
   return {};
 }
 
+bool Membership::is_current_process(ServerId server, uint64_t incarnation) const {
+  return processes_.contains(server) && incarnation != 0 &&
+         processes_[server].incarnation() == incarnation;
+}
+
+void Membership::select_members(std::span<const GroupId> groups, ServerMask& servers) const {
+  servers.resize(get_server_count());
+  for (const GroupId group : groups) {
+    for (const Replica& replica : get_replicas(group)) servers[replica.server] = true;
+  }
+}
+
 bool Membership::is_current_replica(GroupId group, ServerId server, uint64_t incarnation,
                                     uint64_t assignment) const {
   if (group.value >= get_group_count()) return false;
   const wire::Member* member = find_member(get_group(group), server);
-  return member && member->assignment() == assignment && incarnation != 0 &&
-         processes_[server].incarnation() == incarnation;
+  return member && member->assignment() == assignment && is_current_process(server, incarnation);
 }
 
 Status Membership::change_members(const stored::ChangeMembers& command,
@@ -363,9 +382,15 @@ void Membership::index_groups() {
   processes_.resize(get_server_count());
   domains_ = number_domains(map_);
   groups_.assign(get_server_count(), {});
+  replicas_.clear();
+  replica_offsets_ = {0};
   for (const GroupId group : get_group_ids()) {
-    for (const auto& member : get_group(group).members())
-      groups_[ServerId(member.server())].push_back(group);
+    for (const wire::Member& member : get_group(group).members()) {
+      const ServerId server(member.server());
+      groups_[server].push_back(group);
+      replicas_.push_back({server, domains_[server], member.assignment(), member.is_learner()});
+    }
+    replica_offsets_.push_back(static_cast<uint32_t>(replicas_.size()));
   }
 }
 

@@ -5,6 +5,7 @@
 #include <bitset>
 #include <optional>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "common/id_vector.h"
@@ -21,6 +22,11 @@ inline constexpr int kMaxServerCount = 1 << 16;
 // Bit i stands for a group's member i.
 using MemberMask = std::bitset<kMaxMemberCount>;
 
+// Nonzero for the selected servers. It can be shorter than the server list.
+using ServerMask = IdVector<ServerId, uint8_t>;
+
+std::vector<ServerId> list_servers(const ServerMask& servers);
+
 // Returns null if `server` is not a member of `group`.
 const wire::Member* find_member(const wire::GroupEntry& group, ServerId server);
 
@@ -34,6 +40,15 @@ class Membership {
  public:
   // Whether the witness holds everything that was committed to the group.
   using CompletenessPredicate = absl::FunctionRef<bool(GroupId group, const stored::Witness&)>;
+
+  // The fields of a wire::Member that each commit reads. The map's messages would cost several
+  // cache misses per group.
+  struct Replica {
+    ServerId server;
+    uint32_t domain = 0;
+    uint64_t assignment = 0;
+    bool is_learner = false;
+  };
 
   Membership() = default;
   explicit Membership(const stored::Snapshot& saved);
@@ -51,6 +66,7 @@ class Membership {
   Status change_members(const stored::ChangeMembers& command, CompletenessPredicate is_complete,
                         std::set<ServerId>& changed_servers);
 
+  bool is_current_process(ServerId server, uint64_t incarnation) const;
   // Whether a report with these values comes from a current member's current process.
   bool is_current_replica(GroupId group, ServerId server, uint64_t incarnation,
                           uint64_t assignment) const;
@@ -62,6 +78,18 @@ class Membership {
   auto get_group_ids() const { return list_ids<GroupId>(get_group_count()); }
   const wire::ServerEntry& get_server(ServerId server) const { return map_.servers(server.value); }
   const wire::GroupEntry& get_group(GroupId group) const { return map_.groups(group.value); }
+  // Parallel to the group's members.
+  std::span<const Replica> get_replicas(GroupId group) const {
+    return std::span(replicas_).subspan(
+        replica_offsets_[group.value],
+        replica_offsets_[group.value + 1] - replica_offsets_[group.value]);
+  }
+  // `server` is a member of `group`.
+  uint64_t get_assignment(GroupId group, ServerId server) const {
+    return std::ranges::find(get_replicas(group), server, &Replica::server)->assignment;
+  }
+  // Adds the members of `groups` to `servers`, and extends it to all servers.
+  void select_members(std::span<const GroupId> groups, ServerMask& servers) const;
   const stored::ServerProcess& get_process(ServerId server) const { return processes_[server]; }
   uint32_t get_domain(ServerId server) const { return domains_[server]; }
   // These count the failure domains of the group's members that are selected.
@@ -96,6 +124,8 @@ class Membership {
   IdVector<ServerId, stored::ServerProcess> processes_;
   IdVector<ServerId, std::vector<GroupId>> groups_;
   ServerDomains domains_;
+  std::vector<Replica> replicas_;          // Ascending by group.
+  std::vector<uint32_t> replica_offsets_;  // Of each group in `replicas_`, and of its end.
 };
 
 }  // namespace epochstore::coordinator

@@ -124,11 +124,11 @@ BufferList StateMachine::encode_snapshot() const {
   BufferList parts = {Buffer::copy_from(saved.SerializeAsString())};
   for (const auto& [id, container] : containers_) {
     const std::string fields = container.save_state().SerializeAsString();
-    const Buffer& histories = container.get_histories().get_encoded_fields();
-    parts.push_back(Buffer::copy_from(encode_field_header(stored::Snapshot::kContainersFieldNumber,
-                                                          fields.size() + histories.size()) +
-                                      fields));
-    if (!histories.empty()) parts.push_back(histories);
+    const BufferList histories = container.get_histories().list_encoded_fields();
+    const size_t size = fields.size() + get_total_size(histories);
+    parts.push_back(Buffer::copy_from(
+        encode_field_header(stored::Snapshot::kContainersFieldNumber, size) + fields));
+    parts.insert(parts.end(), histories.begin(), histories.end());
   }
   return parts;
 }
@@ -492,7 +492,7 @@ Status StateMachine::delete_container(const Container& container, ApplyContext& 
   for (const auto& [number, epoch] : container.get_open_epochs()) {
     context.changes.decided_epochs.push_back({id, number});
   }
-  context.changes.containers.insert(id);
+  context.changes.broadcast_container(id);
   std::erase_if(credentials_, [id](const auto& entry) { return entry.second.container() == id; });
   container_ids_.erase(container.get_name());
   run_directory_.erase_container(id);
@@ -519,7 +519,8 @@ Status StateMachine::replace_original(Container& copy, ApplyContext& context) {
   run_directory_.erase_container(original_id);
   run_directory_.erase_container(copy.get_id());
   containers_.erase(original_id);
-  context.changes.containers.insert({original_id, copy.get_id()});
+  context.changes.broadcast_container(original_id);
+  context.changes.broadcast_container(copy.get_id());
   context.changes.snapshot_containers.insert(copy.get_id());
   return {};
 }

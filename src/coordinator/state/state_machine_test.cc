@@ -66,14 +66,13 @@ class StateMachineTest : public ::testing::Test {
   // Certified in incarnation 1 and assignment 1.
   stored::Command make_commit(EpochNumber epoch, const std::vector<uint32_t>& servers = {0, 1, 2}) {
     auto command = parse_text<stored::Command>(
-        "commit_epoch <container: 1 epoch: {} base_epoch: {} incarnations: [1, 1, 1, 1]>", epoch,
-        get_container().get_committed_epoch());
-    auto& certificate = *command.mutable_commit_epoch()->add_certificates();
-    *certificate.mutable_digest() = encode_digest(compute_digest({epoch}));
-    for (const uint32_t server : servers) {
-      certificate.add_servers(server);
-      certificate.add_assignments(1);
-    }
+        "commit_epoch <container: 1 epoch: {} base_epoch: {} map_version: 1 "
+        "reporters: [0, 1, 2, 3] reporter_incarnations: [1, 1, 1, 1]>",
+        epoch, get_container().get_committed_epoch());
+    stored::CommitEpoch& commit = *command.mutable_commit_epoch();
+    add_group_digest(GroupId(0), compute_digest({epoch}), *commit.mutable_digests());
+    commit.add_copy_counts(servers.size());
+    commit.mutable_copy_servers()->Add(servers.begin(), servers.end());
     return command;
   }
 

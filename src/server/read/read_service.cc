@@ -524,6 +524,7 @@ Task<Status> ReadService::wait_for_commit(const wire::ReadView& view) {
   };
   if (is_decided()) co_return Status();
   context_.increment_metric("reads_waiting_for_commit_total");
+  context_.request_directive();
   if (co_await context_.wait_until(is_decided, context_.timeouts.commit_notice)) {
     co_return Status();
   }

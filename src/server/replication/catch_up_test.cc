@@ -260,7 +260,8 @@ TEST_F(CatchUpTest, SalvageThatFailsIsReportedUntilItsCauseEnds) {
       std::exchange(disk.get_options().capacity_bytes, disk.get_used_bytes() + 100'000);
   EXPECT_EQ(read_value(2, 1, "22"), "<corruption>");
   const auto get_repair_error = [&] {
-    return coordinator.records[2].container.value().groups(0).repair_error();
+    const auto& exceptions = coordinator.records[2].container.value().groups();
+    return exceptions.empty() ? "" : exceptions[0].repair_error();
   };
   EXPECT_TRUE(
       simulation.run_until([&] { return get_repair_error().starts_with("no_space"); }, kTimeout));

@@ -202,42 +202,65 @@ void Reconciler::drop_unassigned_replicas() {
   std::erase_if(initial_epochs_, is_deleted);
 }
 
+// Returns the entry without `durable_through`, or nothing if the replica is not impaired.
+std::optional<wire::ContainerReport::Group> Reconciler::describe_impairment(ReplicaId replica,
+                                                                            bool is_damaged) const {
+  const Status error = catch_up_.get_repair_error(replica);
+  const MissingData* missing = find_or_null(context_.missing_data, replica);
+  if (!is_damaged && error.is_ok() && !missing) return std::nullopt;
+  wire::ContainerReport::Group entry;
+  entry.set_is_damaged(is_damaged);
+  if (!error.is_ok()) entry.set_repair_error(error.to_string());
+  if (missing) {
+    entry.mutable_missing_epochs()->set_first(missing->report.extents().begin()->epoch());
+    entry.mutable_missing_epochs()->set_last(missing->report.extents().rbegin()->epoch());
+    entry.mutable_awaited_servers()->Add(missing->awaited_servers.begin(),
+                                         missing->awaited_servers.end());
+  }
+  return entry;
+}
+
+// The report's epoch is the highest of any replica, so a commit to other servers leaves it
+// unchanged.
+void Reconciler::add_replicas(ContainerId id, const storage::ContainerUsage& usage,
+                              wire::ContainerReport& report) const {
+  const ContainerState& container = *context_.cluster.find_container(id);
+  std::vector<std::pair<GroupId, storage::ReplicaState>> replicas;
+  for (const auto& [group, assignment] : context_.cluster.get_assignments()) {
+    storage::ReplicaState state = context_.store.get_replica_state({id, group});
+    if (state.is_damaged) state.durable_through = 0;
+    replicas.emplace_back(group, state);
+    report.set_last_assignment(std::max(report.last_assignment(), assignment));
+    report.set_durable_through(std::max(report.durable_through(), state.durable_through));
+  }
+  wire::ReplicaSizes sizes;
+  for (const auto& [group, state] : replicas) {
+    auto impairment = describe_impairment({id, group}, state.is_damaged);
+    if (state.installed_through != 0 || impairment) {
+      const uint64_t* const byte_count = find_or_null(usage.live_bytes_by_group, group);
+      sizes.add_groups(group.value);
+      sizes.add_installed_epochs(state.installed_through);
+      sizes.add_charged_bytes(byte_count ? *byte_count : 0);
+    }
+    if (!impairment && is_complete_through(container.get_history(group), state.durable_through,
+                                           report.durable_through())) {
+      continue;
+    }
+    wire::ContainerReport::Group& entry = *report.add_groups();
+    if (impairment) entry = *std::move(impairment);
+    entry.set_group(group.value);
+    entry.set_durable_through(state.durable_through);
+  }
+  report.set_replica_sizes(sizes.SerializeAsString());
+}
+
 wire::ContainerReport Reconciler::build_report(ContainerId id) const {
   wire::ContainerReport report;
   report.set_container(id.value);
-  std::span<const EpochNumber> uncharged_epochs;
-  if (const ContainerState* container = context_.cluster.find_container(id))
-    uncharged_epochs = container->uncharged_epochs;
+  const auto& uncharged_epochs = context_.cluster.find_container(id)->uncharged_epochs;
   report.mutable_uncharged_epochs()->Add(uncharged_epochs.begin(), uncharged_epochs.end());
   const storage::ContainerUsage usage = context_.store.get_container_usage(id, uncharged_epochs);
-  for (const auto& [group, assignment] : context_.cluster.get_assignments()) {
-    const storage::ReplicaState state = context_.store.get_replica_state({id, group});
-    auto& entry = *report.add_groups();
-    entry.set_group(group.value);
-    entry.set_assignment(assignment);
-    entry.set_durable_through(state.is_damaged ? 0 : state.durable_through);
-    if (state.installed_through != entry.durable_through()) {
-      entry.set_installed_through(state.installed_through);
-    }
-    if (const uint64_t* const byte_count = find_or_null(usage.live_bytes_by_group, group)) {
-      entry.set_charged_bytes(*byte_count);
-    }
-    entry.set_is_damaged(state.is_damaged);
-    if (const Status error = catch_up_.get_repair_error({id, group}); !error.is_ok()) {
-      entry.set_repair_error(error.to_string());
-    }
-    if (const auto found = context_.missing_data.find({id, group});
-        found != context_.missing_data.end()) {
-      const MissingData& missing = found->second;
-      entry.mutable_missing_epochs()->set_first(missing.report.extents().begin()->epoch());
-      entry.mutable_missing_epochs()->set_last(missing.report.extents().rbegin()->epoch());
-      entry.mutable_awaited_servers()->Add(missing.awaited_servers.begin(),
-                                           missing.awaited_servers.end());
-    } else if (state.installed_through == 0 && !entry.is_damaged() &&
-               entry.repair_error().empty()) {
-      report.mutable_groups()->RemoveLast();
-    }
-  }
+  add_replicas(id, usage, report);
   report.set_checkpoint_bytes(usage.checkpoint_bytes);
   report.set_max_checkpoint_bytes(usage.max_checkpoint_bytes);
   report.set_stored_bytes(usage.stored_bytes);

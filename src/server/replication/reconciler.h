@@ -17,6 +17,7 @@ class Reconciler {
   void reconcile_container(ContainerId id);
   // Drops the replicas of deleted containers, and of groups from which this server was removed.
   void drop_unassigned_replicas();
+  // The container is known.
   wire::ContainerReport build_report(ContainerId id) const;
 
   CatchUp& get_catch_up() { return catch_up_; }
@@ -40,6 +41,10 @@ class Reconciler {
   Task<> flush_committed_epoch(ContainerId id, EpochNumber epoch);
   bool should_keep_replica(ReplicaId replica) const;
   void handle_attempt_end(ReplicaId replica);
+  std::optional<wire::ContainerReport::Group> describe_impairment(ReplicaId replica,
+                                                                  bool is_damaged) const;
+  void add_replicas(ContainerId id, const storage::ContainerUsage& usage,
+                    wire::ContainerReport& report) const;
 
   ServerContext& context_;
   Callback<ContainerId> on_change_;

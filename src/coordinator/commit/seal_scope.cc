@@ -1,0 +1,23 @@
+#include "coordinator/commit/seal_scope.h"
+
+#include "coordinator/state/witness_set.h"
+
+namespace epochstore::coordinator {
+
+SealScope::SealScope(const Membership& membership, const GroupList& written_groups) {
+  if (const auto& listed_groups = written_groups.get_groups()) {
+    groups.assign(listed_groups->begin(),
+                  listed_groups->lower_bound(GroupId(membership.get_group_count())));
+  } else {
+    std::ranges::copy(membership.get_group_ids(), std::back_inserter(groups));
+  }
+  has_all_groups = groups.size() == membership.get_group_count();
+  add_servers(membership);
+}
+
+void SealScope::add_servers(const Membership& membership) {
+  membership.select_members(groups, servers);
+  for (const ServerId server : list_witnesses(membership.get_map())) servers[server] = true;
+}
+
+}  // namespace epochstore::coordinator

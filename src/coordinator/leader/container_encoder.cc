@@ -1,0 +1,95 @@
+#include "coordinator/leader/container_encoder.h"
+
+#include "common/hash.h"
+#include "coordinator/state/witness_set.h"
+#include "protocol/encoded_field.h"
+
+namespace epochstore::coordinator {
+namespace {
+
+// A rebuild of the log needs those that a server's record lags behind the newest one.
+constexpr size_t kRecordedCommitRangeCount = 16;
+
+wire::ContainerDirective make_shared_fields(const Container& container, bool is_witness) {
+  const Retention& retention = container.get_retention();
+  const Outcomes& outcomes = container.get_outcomes();
+  wire::ContainerDirective fields;
+  fields.set_container(container.get_id());
+  fields.set_highest_committed_epoch(container.get_committed_epoch());
+  for (const EpochNumber epoch : retention.list_retained_epochs())
+    fields.add_retained_epochs(epoch);
+  for (const EpochNumber epoch : retention.list_uncharged_epochs()) {
+    fields.add_uncharged_epochs(epoch);
+  }
+  for (auto& range : outcomes.list_aborted_above(container.get_committed_epoch())) {
+    *fields.add_aborted_epochs() = std::move(range);
+  }
+  *fields.mutable_info() = container.get_info();
+  *fields.mutable_total() = encode_digest(container.get_total_digest());
+  for (auto& range : outcomes.list_committed_ranges(kRecordedCommitRangeCount)) {
+    *fields.add_committed_epochs() = std::move(range);
+  }
+  // A container can retain thousands of epochs, so only the witnesses record all of their times.
+  const auto& times = retention.get_commit_times();
+  for (auto time = times.lower_bound(is_witness ? 0 : container.get_committed_epoch());
+       time != times.end(); ++time) {
+    *fields.add_commit_times() = time->second;
+  }
+  return fields;
+}
+
+std::string_view view_bytes(const auto& values) {
+  return {reinterpret_cast<const char*>(values.data()), std::span(values).size_bytes()};
+}
+
+// The token depends only on the state, so another leader or a restored log accepts it exactly if it
+// has the same commits. It ignores the digests of the newest epoch: a server holds that epoch
+// whether or not they are listed, and is not told of their removal.
+uint64_t compute_groups_token(uint64_t log_id, const Container& container,
+                              const std::vector<GroupId>& groups) {
+  const EpochNumber epoch = container.get_committed_epoch();
+  const Digest& total = container.get_total_digest();
+  const std::array<uint64_t, 5> values = {log_id, epoch, total.sum.high, total.sum.low,
+                                          container.get_histories().count_digests_below(epoch)};
+  return compute_hash64(view_bytes(values), compute_hash64(view_bytes(groups))) | 1;
+}
+
+}  // namespace
+
+const std::string& ContainerEncoder::get_shared_fields(const Container& container,
+                                                       bool is_witness) {
+  if (std::exchange(log_index_, context_.applied_index) != context_.applied_index) {
+    shared_fields_.clear();
+  }
+  std::string& encoded = shared_fields_[container.get_id()][is_witness];
+  if (encoded.empty()) encoded = make_shared_fields(container, is_witness).SerializeAsString();
+  return encoded;
+}
+
+std::string ContainerEncoder::encode_container(ServerId server, const Container& container,
+                                               wire::ContainerDirective fields,
+                                               uint64_t& groups_token) {
+  const Membership& membership = context_.get_membership();
+  std::string encoded = get_shared_fields(container, is_witness(membership.get_map(), server));
+  const std::vector<GroupId>& groups = membership.get_groups_of(server);
+  const uint64_t token =
+      compute_groups_token(context_.state.get_revision().log_id(), container, groups);
+  if (groups_token == token) {
+    fields.set_omits_groups(true);
+  } else {
+    groups_token = 0;
+    const GroupHistories& histories = container.get_histories();
+    for (const GroupId group : groups) {
+      const GroupHistories::Entry* entry = histories.find_entry(group);
+      if (!entry) continue;
+      groups_token = token;
+      append_field(wire::ContainerDirective::kGroupsFieldNumber,
+                   histories.get_encoded_history(*entry), encoded);
+    }
+  }
+  fields.set_groups_token(groups_token);
+  fields.AppendToString(&encoded);
+  return encoded;
+}
+
+}  // namespace epochstore::coordinator

@@ -1,0 +1,110 @@
+// Commits that involve only some of the servers, so that the others learn of them later.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "log_loss/test_cluster.h"
+
+namespace epochstore::log_loss {
+namespace {
+
+constexpr uint32_t kServerCount = 48;
+constexpr size_t kWitnessCount = 12;
+
+class SmallCommitTest : public testing::Test, public TestCluster {
+ protected:
+  SmallCommitTest()
+      : TestCluster(kServerCount, /*seed=*/1, /*group_count=*/256, /*domain_count=*/4) {
+    EXPECT_EQ(create_container("ocean").to_string(), "ok");
+    EXPECT_EQ(commit_epoch(1).to_string(), "ok");
+    simulation.run_for(3s);
+    simulation.get_network().set_frame_observer(
+        [this](const auto& /*source*/, const auto& target, std::string_view header) {
+          wire::Message message;
+          ASSERT_TRUE(message.ParseFromArray(header.data(), static_cast<int>(header.size())));
+          for (const wire::ContainerDirective& container : message.directive().containers()) {
+            if (!container.seals().empty()) sealed_servers_.insert(target.index);
+            directives_[target.index] = container;
+          }
+        });
+  }
+  ~SmallCommitTest() override { simulation.get_network().set_frame_observer({}); }
+
+  size_t count_informed_servers(EpochNumber epoch) const {
+    return std::ranges::count_if(directives_, [epoch](const auto& entry) {
+      return entry.second.highest_committed_epoch() >= epoch;
+    });
+  }
+
+  Status commit_one_chunk(EpochNumber epoch) {
+    return commit_epoch(epoch, /*first_chunk=*/epoch, /*chunk_count=*/1);
+  }
+
+  // Both are by the index of the simulated host.
+  std::set<size_t> sealed_servers_;
+  std::map<size_t, wire::ContainerDirective> directives_;  // The last of each server.
+};
+
+TEST_F(SmallCommitTest, OnlyWitnessesAndMembersSealAndOthersLearnWithTheirHeartbeat) {
+  ASSERT_EQ(commit_one_chunk(2).to_string(), "ok");
+  EXPECT_GT(sealed_servers_.size(), kWitnessCount);
+  EXPECT_LE(sealed_servers_.size(), kWitnessCount + 2 * 3);  // The chunk and its declaration.
+  EXPECT_LT(count_informed_servers(2), kServerCount * 3 / 4);
+  simulation.run_for(1200ms);
+  EXPECT_EQ(count_informed_servers(2), kServerCount);
+}
+
+TEST_F(SmallCommitTest, PinInformsEveryServer) {
+  ASSERT_EQ(commit_one_chunk(2).to_string(), "ok");
+  wire::Message request;
+  request.mutable_acquire_pin()->set_container(1);
+  request.mutable_acquire_pin()->set_pin(7);
+  ASSERT_EQ(call_leader(request).status().to_string(), "ok");
+  EXPECT_EQ(count_informed_servers(2), kServerCount);
+}
+
+// Without a pin, as for a writer's catalog lookup.
+TEST_F(SmallCommitTest, ServerAsksForTheCommitThatAReadNeeds) {
+  for (EpochNumber epoch = 2; epoch < 10; ++epoch) {
+    ASSERT_EQ(commit_one_chunk(epoch).to_string(), "ok");
+    const auto server = std::ranges::find_if(server_nodes, [&](const auto* node) {
+      return directives_[node->get_host().index].highest_committed_epoch() < epoch;
+    });
+    ASSERT_NE(server, server_nodes.end());
+    wire::Message request;
+    request.mutable_read()->mutable_view()->set_container(1);
+    request.mutable_read()->mutable_view()->set_epoch(epoch);
+    const Time start_time = (*server)->get_time();
+    EXPECT_EQ(call_node(**server, request).status().to_string(), "ok");
+    EXPECT_LT((*server)->get_time() - start_time, 50ms);
+  }
+}
+
+// Epoch 2 overwrites all of epoch 1, and epoch 3 releases it.
+TEST_F(SmallCommitTest, ReleaseReachesTheServersOnWhichItFreesSpace) {
+  ASSERT_EQ(commit_epoch(2).to_string(), "ok");
+  const std::set<size_t> servers = sealed_servers_;
+  ASSERT_EQ(commit_one_chunk(3).to_string(), "ok");
+  simulation.run_for(20ms);
+  for (const size_t server : servers) {
+    EXPECT_THAT(directives_[server].retained_epochs(), testing::ElementsAre(2, 3)) << server;
+  }
+}
+
+TEST_F(SmallCommitTest, RebuildKeepsCommitsThatMostServersHaveNotRecorded) {
+  for (EpochNumber epoch = 2; epoch <= 4; ++epoch) ASSERT_TRUE(commit_one_chunk(epoch).is_ok());
+  ASSERT_LT(count_informed_servers(4), kServerCount);
+  replace_logs({});
+  stop_servers();
+  start_nodes();
+  const Result<coordinator::RebuiltLog> log = rebuild_log();
+  ASSERT_EQ(log.status().to_string(), "ok");
+  EXPECT_THAT(log->undecided, testing::IsEmpty());
+  ASSERT_EQ(install_log(*log).to_string(), "ok");
+  EXPECT_EQ(check_snapshot(), "epoch 4");
+  EXPECT_EQ(commit_one_chunk(5).to_string(), "ok");
+  EXPECT_EQ(check_snapshot(), "epoch 5");
+}
+
+}  // namespace
+}  // namespace epochstore::log_loss
