@@ -13,7 +13,6 @@
 
 #include "benchmarks/checkpoint/run_concurrently.h"
 #include "benchmarks/checkpoint/socket.h"
-#include "protocol/quorum.h"
 
 namespace epochstore::bench {
 namespace {
@@ -136,8 +135,9 @@ Status LinkSource::send_shares() {
   std::vector<uint64_t> payload(kBlockBytes / sizeof(uint64_t));
   fill_payload(process_index_, 0, payload);
   const std::string_view block(reinterpret_cast<const char*>(payload.data()), kBlockBytes);
-  const uint64_t share_bytes = divide_rounding_up(kReplicaCount * options_.workload.epoch_bytes,
-                                                  get_source_count() * sockets.size());
+  const auto sent_bytes = static_cast<uint64_t>(options_.get_redundancy() *
+                                                static_cast<double>(options_.workload.epoch_bytes));
+  const uint64_t share_bytes = divide_rounding_up(sent_bytes, get_source_count() * sockets.size());
   const double deadline = get_time() + options_.timeout_seconds;
   const auto send_share = [&](size_t index) {
     return send_stream(sockets[index], share_bytes, block, deadline);

@@ -196,6 +196,7 @@ void add_cluster_options(CLI::App& command, CheckpointOptions& options) {
       .add_option("--replication", options.replication,
                   "Of the container; use deferred with --epoch-interval-seconds")
       ->check(CLI::IsMember({"immediate", "deferred"}));
+  command.add_option("--code", options.code, "The container's erasure code, such as 8+2");
   command.add_flag("--measure-rebuild", options.should_measure_rebuild,
                    "Remove the server that is down for the restart phase, and time the rebuild");
   command.add_option("--host-count", options.host_count, "Client hosts that run this command")

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdlib>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -67,6 +68,7 @@ struct CheckpointOptions {
   uint32_t slow_run_ms = 20;
   uint32_t writer_timeout_ms = 0;
   std::string replication = "immediate";
+  std::string code = "1+2";
   bool has_ready_successor = false;
   bool should_measure_rebuild = false;
 
@@ -79,6 +81,8 @@ struct CheckpointOptions {
     return fault == Fault::kPauseWriter || fault == Fault::kKillWriter;
   }
   bool has_node_fault() const { return fault != Fault::kNone && !has_writer_fault(); }
+  // The bytes that the container's code stores per byte of large records.
+  double get_redundancy() const { return 1 + 2 / std::strtod(code.c_str(), nullptr); }
   uint32_t get_fault_step() const { return workload.step_count / 2; }
 };
 

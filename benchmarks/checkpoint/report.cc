@@ -6,7 +6,6 @@
 #include <cmath>
 
 #include "benchmarks/checkpoint/checkpoint_profile.h"
-#include "protocol/quorum.h"
 
 namespace epochstore::bench {
 namespace {
@@ -184,13 +183,13 @@ Json describe_role(const RoleUsage& initial, const RoleUsage& final) {
           {"received_bytes", final.received_bytes - initial.received_bytes}};
 }
 
-void add_usage_fields(Json& report, const Measurements& measurements) {
+void add_usage_fields(Json& report, double redundancy, const Measurements& measurements) {
   if (!measurements.checkpoint_usage || !measurements.idle_usage) return;
   const Usage& initial = measurements.initial_usage;
   const Usage& final = *measurements.checkpoint_usage;
   const RoleUsage& idle = measurements.idle_usage->servers;
   const double user_bytes = sum_user_bytes(measurements);
-  const double retained_bytes = kReplicaCount * static_cast<double>(measurements.retained_bytes);
+  const double retained_bytes = redundancy * static_cast<double>(measurements.retained_bytes);
   double peak_used_bytes = idle.used_bytes;
   for (const UsageSample& sample : measurements.timeline) {
     peak_used_bytes = std::max(peak_used_bytes, sample.used_bytes);
@@ -200,8 +199,9 @@ void add_usage_fields(Json& report, const Measurements& measurements) {
   report["writer_cpu_seconds_per_gb"] =
       measurements.writer_cpu_seconds / user_bytes * kBytesPerGigabyte;
   report["write_amplification"] =
-      (idle.written_bytes - initial.servers.written_bytes) / (kReplicaCount * user_bytes);
+      (idle.written_bytes - initial.servers.written_bytes) / (redundancy * user_bytes);
   report["space_amplification"] = (idle.used_bytes - initial.servers.used_bytes) / retained_bytes;
+  report["stored_bytes_per_user_byte"] = redundancy * report["space_amplification"].get<double>();
   report["peak_space_amplification"] =
       (peak_used_bytes - initial.servers.used_bytes) / retained_bytes;
   report["client_peak_resident_bytes"] = measurements.client_peak_resident_bytes;
@@ -307,7 +307,7 @@ Json build_report(const CheckpointOptions& options, const Measurements& measurem
   add_link_roofline_fields(report, measurements);
   add_read_fields(report, options, measurements);
   add_aging_fields(report, measurements);
-  add_usage_fields(report, measurements);
+  add_usage_fields(report, options.get_redundancy(), measurements);
   report["fault"] = {{"name", get_fault_name(options.fault)}};
   report.update(measurements.details, /*merge_objects=*/true);
   add_fault_fields(report, options, measurements);

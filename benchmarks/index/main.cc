@@ -117,7 +117,7 @@ class Benchmark {
   }
 
   ReplicaId get_replica(const std::string& key) const {
-    return {kContainer, get_group(kObject, key, options_.group_count)};
+    return {kContainer, get_group(kObject, key, {0, options_.group_count})};
   }
 
   bool is_overwritten(uint64_t record_index) const {

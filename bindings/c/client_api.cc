@@ -23,6 +23,8 @@ Status create_container(const epochstore_client* client, const char* name,
     converted.writer_timeout = to_optional_timeout(options->writer_timeout_ms);
     converted.stall_timeout = to_optional_timeout(options->stall_timeout_ms);
     converted.epoch_timeout = to_optional_timeout(options->epoch_timeout_ms);
+    if (options->code != nullptr) converted.code = options->code;
+    if (options->group_count != 0) converted.group_count = options->group_count;
   }
   return store_handle(client->client.create_container(name, converted), container);
 }

@@ -70,40 +70,51 @@ contains
   end subroutine
 
   subroutine create_container(self, name, container, retain_count, writer_timeout, stall_timeout, &
-      epoch_timeout, status, replication)
+      epoch_timeout, status, replication, code, group_count)
     class(epochstore_client), intent(in) :: self
     character(*), intent(in) :: name
     type(epochstore_container), intent(inout) :: container
     integer, intent(in), optional :: retain_count
     real(real64), intent(in), optional :: writer_timeout, stall_timeout, epoch_timeout
     integer, intent(out), optional :: status
-    character(*), intent(in), optional :: replication
+    character(*), intent(in), optional :: replication, code
+    integer, intent(in), optional :: group_count
+    character(:, c_char), allocatable, target :: c_code
     type(c_container_options) :: options
-    integer :: code
+    integer :: error_code
     logical :: is_deferred
-    code = epochstore_ok
+    error_code = epochstore_ok
     is_deferred = .false.
     if (present(replication)) then
       is_deferred = replication == 'deferred'
       if (.not. is_deferred .and. replication /= 'immediate') then
         call refuse_argument('replication is ' // trim(replication) // &
-          '; it must be immediate or deferred', code)
+          '; it must be immediate or deferred', error_code)
       end if
     end if
     if (present(retain_count)) then
-      call check_minimum('retain_count', [int(retain_count, int64)], 1, code)
+      call check_minimum('retain_count', [int(retain_count, int64)], 1, error_code)
       options%retain_count = retain_count
     end if
-    options%writer_timeout_ms = to_milliseconds('writer_timeout', writer_timeout, code)
-    options%stall_timeout_ms = to_milliseconds('stall_timeout', stall_timeout, code)
-    options%epoch_timeout_ms = to_milliseconds('epoch_timeout', epoch_timeout, code)
-    call container%close()
-    if (code == epochstore_ok .and. is_deferred) then
-      code = c_create_deferred_container(self%handle, to_c_string(name), options, container%handle)
-    else if (code == epochstore_ok) then
-      code = c_create_container(self%handle, to_c_string(name), options, container%handle)
+    if (present(code)) then
+      c_code = to_c_string(code)
+      options%code = c_loc(c_code)
     end if
-    call finish_call(code, status)
+    if (present(group_count)) then
+      call check_minimum('group_count', [int(group_count, int64)], 1, error_code)
+      options%group_count = group_count
+    end if
+    options%writer_timeout_ms = to_milliseconds('writer_timeout', writer_timeout, error_code)
+    options%stall_timeout_ms = to_milliseconds('stall_timeout', stall_timeout, error_code)
+    options%epoch_timeout_ms = to_milliseconds('epoch_timeout', epoch_timeout, error_code)
+    call container%close()
+    if (error_code == epochstore_ok .and. is_deferred) then
+      error_code = c_create_deferred_container(self%handle, to_c_string(name), options, &
+        container%handle)
+    else if (error_code == epochstore_ok) then
+      error_code = c_create_container(self%handle, to_c_string(name), options, container%handle)
+    end if
+    call finish_call(error_code, status)
   end subroutine
 
   subroutine open_container(self, name, container, status)

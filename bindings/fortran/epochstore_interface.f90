@@ -13,6 +13,8 @@ module epochstore_interface
   type, bind(c) :: c_container_options
     integer(c_int32_t) :: retain_count = 0
     integer(c_int64_t) :: writer_timeout_ms = 0, stall_timeout_ms = 0, epoch_timeout_ms = 0
+    type(c_ptr) :: code = c_null_ptr
+    integer(c_int32_t) :: group_count = 0
   end type
 
   type, bind(c) :: c_epoch_options

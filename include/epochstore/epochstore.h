@@ -85,6 +85,8 @@ typedef struct epochstore_container_options {
   uint64_t writer_timeout_ms;
   uint64_t stall_timeout_ms;
   uint64_t epoch_timeout_ms;
+  const char* code;      // An erasure code such as "8+2". NULL: three full copies.
+  uint32_t group_count;  // How many groups hold the container. 0: all.
 } epochstore_container_options;
 
 // Retains the first epoch that commits in each interval, for the duration.

@@ -152,6 +152,11 @@ struct ContainerOptions {
   std::optional<std::vector<AgeRule>> retain_by_age;
   std::optional<Replication> replication;  // Default kImmediate.
   std::optional<uint64_t> quota_bytes;     // See Quota. Default: no quota.
+  // The next two apply when the container is created, and never change.
+  // An erasure code such as "8+2", which needs 10 failure domains. Default: three full copies.
+  std::optional<std::string> code;
+  // How many groups hold the container. Fewer make each commit cheaper. Default: all.
+  std::optional<uint32_t> group_count;
 };
 
 inline constexpr uint64_t kMaxQuotaBytes = uint64_t{1} << 62;

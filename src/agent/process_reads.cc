@@ -13,7 +13,8 @@ constexpr size_t kMinSeparateItemBytes = size_t{8} << 10;
 constexpr size_t kMaxUrgentReadBytes = size_t{16} << 10;
 
 Result<client::ReadCall::Request> decode_read(wire::AgentMessage::Read& read,
-                                              uint32_t group_count) {
+                                              const wire::ClusterMap& map) {
+  const uint32_t group_count = count_groups(map);
   wire::ReadRequest& encoded = *read.mutable_request();
   if (encoded.objects_size() != 1 || encoded.items().empty() ||
       read.byte_counts_size() != encoded.items_size()) {
@@ -24,6 +25,7 @@ Result<client::ReadCall::Request> decode_read(wire::AgentMessage::Read& read,
   const wire::ReadRequest::Object& object = encoded.objects(0);
   client::ReadCall::Request request{
       .target = {.container = ContainerId(encoded.view().container()),
+                 .layout = get_layout(map, GroupId(encoded.items(0).group())),
                  .epoch = encoded.view().epoch(),
                  .is_lower_bound = encoded.view().is_lower_bound(),
                  .object = {object.id_high(), object.id_low()},
@@ -53,7 +55,7 @@ ProcessReads::~ProcessReads() {
 }
 
 Status ProcessReads::start_read(wire::AgentMessage::Read& read) {
-  Result<client::ReadCall::Request> request = decode_read(read, context_.monitor.get_group_count());
+  Result<client::ReadCall::Request> request = decode_read(read, context_.monitor.get_map());
   RETURN_IF_ERROR(request);
   const uint64_t id = read.id();
   cancel_read(id);  // No handler may outlive this object, even if an id repeats.

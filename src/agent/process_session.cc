@@ -109,7 +109,7 @@ Status ProcessSession::accept_batches(const wire::AgentMessage::Batches& batches
                                       const BufferList& buffers) {
   Result<BufferList> slices = slice_batches(batches, buffers);
   RETURN_IF_ERROR(slices);
-  const uint32_t group_count = context_.monitor.get_group_count();
+  const uint32_t group_count = context_.monitor.count_all_groups();
   if (std::ranges::max(batches.groups()) >= group_count) {
     return make_error(ErrorCode::kInvalidArgument, "a batch's group is not below {}", group_count);
   }
@@ -232,8 +232,12 @@ Task<Response> ProcessSession::call_server(wire::AgentMessage::Call& call) {
 }
 
 Task<Response> ProcessSession::list_catalog(const wire::AgentMessage::ListCatalog& request) {
+  const GroupLayout layout = decode_layout(request.layout());
+  if (!covers_layout(context_.monitor.get_map(), layout)) {
+    co_return Status(ErrorCode::kInvalidArgument, "the cluster map lacks the container's layout");
+  }
   const client::CatalogListing listing = co_await context_.catalogs.wait_for_listing(
-      {ContainerId(request.container()), request.epoch(), request.open_epoch()});
+      {ContainerId(request.container()), layout, request.epoch(), request.open_epoch()});
   if (!listing) co_return Status(ErrorCode::kUnavailable, "the catalog could not be listed");
   wire::CatalogPage page;
   for (const auto& [name, value] : listing->entries) {

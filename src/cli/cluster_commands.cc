@@ -5,6 +5,8 @@
 
 #include "cli/cluster_report.h"
 #include "cli/command.h"
+#include "cli/layout_options.h"
+#include "client/session/container_settings.h"
 #include "common/file.h"
 #include "config/host_list.h"
 #include "config/setting_table.h"
@@ -249,6 +251,21 @@ Status run_set_placement(Session& session, const PlacementOptions& options) {
   return {};
 }
 
+Status run_add_layout(Session& session, const ContainerOptions& options) {
+  const Result<uint32_t> data_count = client::parse_code(options.code.value_or(format_code(1)));
+  RETURN_IF_ERROR(data_count);
+  wire::Message request;
+  request.mutable_add_layout()->set_data_count(*data_count);
+  request.mutable_add_layout()->set_group_count(options.group_count.value_or(0));
+  const auto response = session.call_leader(std::move(request));
+  RETURN_IF_ERROR(response);
+  const wire::GroupLayout& layout = response->group_layout();
+  print_result(describe_layout(layout), session.use_json(),
+               fmt::format("new containers with code {} use a layout of {} groups",
+                           format_code(layout.data_count()), layout.group_count()));
+  return {};
+}
+
 void add_format_options(CLI::App& parser, FormatOptions& options) {
   add_number(parser, "--group-count", options.group_count,
              "Replica groups (default: 10 per server, at least 256)", 1, kMaxGroupCount);
@@ -318,6 +335,13 @@ void add_cluster_commands(CommandTable& table) {
   placement.parser.add_option("placement", placement.options.placement)
       ->check(CLI::IsMember({"drive-size", "equal"}))
       ->required();
+
+  const auto layout = table.add_json_command(
+      group, "add-layout", "Add groups for new containers, such as after the cluster has grown",
+      run_add_layout);
+  table.add_directory_option(layout.parser);
+  add_layout_options(layout.parser, layout.options,
+                     "Groups of the layout (default: about 30 replicas per server)");
 
   const auto restart = table.add_json_command(
       group, "restart", "Restart this host's nodes one at a time", run_restart);

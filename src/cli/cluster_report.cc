@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "cli/layout_options.h"
 #include "cluster/data_directories.h"
 
 namespace epochstore::cli {
@@ -166,6 +167,10 @@ Json describe_cluster(const Config& config, const ClusterHealth& health) {
     report["map_version"] = status->map_version();
     report["placement"] = status->placement() == wire::BY_DRIVE_SIZE ? "drive-size" : "equal";
     report["group_count"] = status->group_count();
+    for (const wire::ClusterStatus::Layout& layout : status->layouts()) {
+      report["layouts"].emplace_back(describe_layout(layout.layout()))["container_count"] =
+          layout.container_count();
+    }
     report["degraded_group_count"] = status->degraded_group_count();
     report["replicating_group_count"] = status->replicating_group_count();
     report["unavailable_group_count"] = status->unavailable_group_count();
@@ -184,6 +189,13 @@ std::string format_cluster_report(const Json& report, bool include_all_nodes) {
                         report["group_count"].dump(), report["degraded_group_count"].dump(),
                         report["unavailable_group_count"].dump(),
                         report["rebuild"]["summary"].get<std::string>());
+  }
+  if (const Json layouts = report.value("layouts", Json::array()); layouts.size() > 1) {
+    for (const Json& layout : layouts) {
+      text += fmt::format("layout   code {}, {} groups, {} containers\n",
+                          layout["code"].get<std::string>(), layout["group_count"].dump(),
+                          layout["container_count"].dump());
+    }
   }
   if (const int count = report.value("replicating_group_count", 0); count != 0) {
     text += fmt::format("deferred {} groups are getting their third copy\n", count);

@@ -1,10 +1,15 @@
+#include <cmath>
+
 #include "cli/age_rule_text.h"
 #include "cli/command.h"
 #include "cli/data_access.h"
+#include "cli/layout_options.h"
 #include "cli/output.h"
 #include "client/api/warning.h"
 #include "client/copy/copy.h"
+#include "client/session/container_settings.h"
 #include "coordinator/state/age_rules.h"
+#include "protocol/group_layout.h"
 
 namespace epochstore::cli {
 namespace {
@@ -19,6 +24,7 @@ struct ContainerArguments {
   uint64_t epoch_timeout_ms = 0;
   std::string replication;
   std::optional<uint64_t> quota_bytes;  // 0 removes the quota.
+  ContainerOptions layout;              // Only `code` and `group_count`.
   bool force = false;
   std::optional<uint64_t> restart_epoch;  // 0 ends the choice.
   bool omit_lost = false;
@@ -69,6 +75,8 @@ Json describe_container(const wire::ContainerInfo& container) {
       {"retain_count", container.settings().retain_count()},
       {"retain_by_age", format_age_rules(container.settings().retain_by_age())},
       {"max_retained_count", coordinator::count_max_retained_epochs(container.settings())},
+      {"code", format_code(container.layout().data_count())},
+      {"group_count", container.layout().group_count()},
       {"replication", format_replication(container.settings().is_replication_deferred())},
       {"replicated_epoch",
        container.has_replicated_epoch() ? Json(container.replicated_epoch()) : Json()},
@@ -81,10 +89,11 @@ Json describe_container(const wire::ContainerInfo& container) {
 Status run_create(Session& session, const ContainerArguments& arguments) {
   const auto settings = encode_settings(arguments);
   RETURN_IF_ERROR(settings);
+  const auto creation = client::encode_creation(arguments.name, arguments.layout);
+  RETURN_IF_ERROR(creation);
   wire::Message request;
-  auto& body = *request.mutable_create_container();
-  body.set_name(arguments.name);
-  *body.mutable_settings() = *settings;
+  *request.mutable_create_container() = *creation;
+  *request.mutable_create_container()->mutable_settings() = *settings;
   const auto response = session.call_leader(std::move(request));
   RETURN_IF_ERROR(response);
   print_result(describe_container(response->container_info()), session.use_json(),
@@ -102,6 +111,15 @@ Status run_list(Session& session, const ContainerArguments& /*arguments*/) {
   return {};
 }
 
+// The cost of redundancy and of dead space. Small records cost as many copies as a group has
+// members.
+Json compute_storage_ratio(const wire::ContainerInfo& container) {
+  if (container.used_bytes() == 0) return {};
+  const double ratio =
+      static_cast<double>(container.stored_bytes()) / static_cast<double>(container.used_bytes());
+  return std::round(100 * ratio) / 100;
+}
+
 Status run_show(Session& session, const ContainerArguments& arguments) {
   wire::Message request;
   request.mutable_get_container()->set_name(arguments.name);
@@ -113,6 +131,7 @@ Status run_show(Session& session, const ContainerArguments& arguments) {
   record["used_bytes"] = container.used_bytes();
   record["logical_bytes"] = container.logical_bytes();
   record["stored_bytes"] = container.stored_bytes();
+  record["stored_per_used_byte"] = compute_storage_ratio(container);
   print_record(record, session.use_json());
   return {};
 }
@@ -253,7 +272,9 @@ void add_name_and_settings(const CommandTable::Command<ContainerArguments>& comm
 
 void add_container_commands(CommandTable& table) {
   CLI::App& group = table.add_group("container", "Manage containers");
-  add_name_and_settings(table.add_json_command(group, "create", "Create a container", run_create));
+  const auto create = table.add_json_command(group, "create", "Create a container", run_create);
+  add_name_and_settings(create);
+  add_layout_options(create.parser, create.options.layout);
   table.add_json_command(group, "list", "List the containers", run_list);
   add_name(table.add_json_command(group, "show", "Show a container", run_show));
   const auto set =

@@ -103,8 +103,8 @@ Result<LossSurvey> LossSurvey::create(Session& session, const wire::ContainerInf
       survey.record_creation(creation.object(), creation.absent_at());
   }
   for (const uint64_t epoch : container.retained_epochs()) {
-    std::vector<PageQuery> queries(survey.map_.groups_size());
-    for (uint32_t group = 0; PageQuery & query : queries) query.group = group++;
+    std::vector<PageQuery> queries;
+    for (const GroupId group : survey.layout_.get_group_ids()) queries.push_back({group.value});
     while (!queries.empty())
       queries = survey.read_pages(**session.get_admin_client(), epoch, std::move(queries));
   }
@@ -137,7 +137,7 @@ void LossSurvey::read_exact_listing(AdminClient& admin, uint64_t epoch,
   ExactListing& listing = exact_listings_[epoch];
   listing.min_lost_name_epoch = min_lost_name_epoch;
   std::vector<PageQuery> queries;
-  for (uint32_t group = 0; group < static_cast<uint32_t>(map_.groups_size()); ++group) {
+  for (uint32_t group = layout_.first_group; group < layout_.get_end_group(); ++group) {
     const GroupLoss* const loss = find_or_null(losses_, group);
     if (loss != nullptr ? has_catalog_extent(loss->report) : unlisted_groups_.contains(group))
       continue;
@@ -151,8 +151,7 @@ void LossSurvey::read_exact_listing(AdminClient& admin, uint64_t epoch,
 uint64_t LossSurvey::find_replacement_epoch(AdminClient& admin, uint64_t after_epoch,
                                             uint64_t epoch) const {
   const ObjectId object = client::get_replacement_object_id();
-  const GroupId group =
-      get_group(object, client::kReplacementKey, static_cast<uint32_t>(map_.groups_size()));
+  const GroupId group = get_group(object, client::kReplacementKey, layout_);
   const int member_count = map_.groups(static_cast<int>(group.value)).members_size();
   for (const uint64_t view_epoch : std::views::reverse(container_.retained_epochs())) {
     if (view_epoch <= after_epoch || view_epoch > epoch) continue;
@@ -236,14 +235,13 @@ void LossSurvey::add_object(const std::string& name, std::string_view definition
     if (losses_.contains(group.value))
       parts_[group.value].insert({encode_object_id(id), {name, part}});
   };
-  const auto group_count = static_cast<uint32_t>(map_.groups_size());
-  const GroupId catalog_group = get_catalog_group(name, group_count);
+  const GroupId catalog_group = get_catalog_group(name, layout_);
   for (const ObjectId& id : migration::list_attribute_ids(container_, name))
     add_part(catalog_group, id, "attributes");
   if (name.empty()) return;
   add_part(catalog_group, kCatalogObject, "definition");
   const ObjectId id = migration::get_data_id(container_, name);
-  for (const GroupId group : list_data_groups(id, decode_array(definition), group_count))
+  for (const GroupId group : list_data_groups(id, decode_array(definition), layout_))
     add_part(group, id, "data");
 }
 
@@ -260,8 +258,7 @@ std::vector<std::string> LossSurvey::list_object_ids(uint32_t group) const {
 void LossSurvey::add_creations(wire::AcceptLossRequest& request) const {
   for (const auto& [id, part] : parts_.at(request.group())) {
     const uint64_t* const absent_at = find_or_null(creations_, part.name);
-    const GroupId catalog_group =
-        get_catalog_group(part.name, static_cast<uint32_t>(map_.groups_size()));
+    const GroupId catalog_group = get_catalog_group(part.name, layout_);
     if (absent_at == nullptr || *absent_at == 0 || part.part == "definition" ||
         unlisted_groups_.contains(catalog_group.value)) {
       continue;
@@ -285,8 +282,7 @@ void LossSurvey::add_absences(wire::AcceptLossRequest& request) const {
     wire::AcceptLossRequest::Absence& absence = *request.add_absences();
     absence.set_epoch(extent.epoch());
     for (const auto& [id, part] : parts_.at(request.group())) {
-      const GroupId catalog_group =
-          get_catalog_group(part.name, static_cast<uint32_t>(map_.groups_size()));
+      const GroupId catalog_group = get_catalog_group(part.name, layout_);
       if (!part.name.empty() && listing->complete_groups.contains(catalog_group.value) &&
           !listing->names.contains(part.name)) {
         absence.add_objects(id);

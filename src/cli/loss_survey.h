@@ -6,6 +6,7 @@
 #include "cli/output.h"
 #include "cli/session.h"
 #include "protocol/data/object_id.h"
+#include "protocol/group_layout.h"
 
 namespace epochstore::cli {
 
@@ -70,7 +71,7 @@ class LossSurvey {
   };
 
   LossSurvey(const wire::ContainerInfo& container, const GroupLosses& losses)
-      : container_(container), losses_(losses) {}
+      : container_(container), layout_(decode_layout(container.layout())), losses_(losses) {}
 
   cluster::NodeCall make_list_call(const PageQuery& query, uint64_t epoch,
                                    const ObjectId& object) const;
@@ -91,6 +92,7 @@ class LossSurvey {
   void add_object(const std::string& name, std::string_view definition);
 
   const wire::ContainerInfo& container_;
+  const GroupLayout layout_;
   const GroupLosses& losses_;
   wire::ClusterMap map_;
   std::set<std::pair<std::string, std::string>> added_definitions_;

@@ -5,6 +5,7 @@
 #include "cli/data_access.h"
 #include "cli/output.h"
 #include "client/copy/copy.h"
+#include "protocol/group_layout.h"
 
 namespace epochstore::cli {
 namespace {
@@ -15,17 +16,21 @@ constexpr auto kPollInterval = std::chrono::milliseconds(100);
 // Has every full member of each group read and checksum its view, and compares the digests.
 class Verifier {
  public:
-  Verifier(Session& session, wire::ReadView view) : session_(session), view_(std::move(view)) {}
+  Verifier(Session& session, wire::ReadView view, const GroupLayout& layout)
+      : session_(session), view_(std::move(view)), layout_(layout) {}
 
   Status verify_groups() {
     RETURN_IF_ERROR(refresh_map());
     ProgressBar progress("verifying");
     // About three requests per server are in progress at a time.
-    const int round_size = map_.servers_size();
-    for (int first = 0; first < map_.groups_size(); first += round_size) {
+    const int round_size =
+        std::max(map_.servers_size() * kReplicaCount / layout_.get_member_count(), 1);
+    const auto first_group = static_cast<int>(layout_.first_group);
+    const auto end_group = static_cast<int>(layout_.get_end_group());
+    for (int first = first_group; first < end_group; first += round_size) {
       RETURN_IF_ERROR(check_interrupt());
-      RETURN_IF_ERROR(verify_round(first, std::min(first + round_size, map_.groups_size())));
-      progress.show_progress(first + round_size, map_.groups_size(),
+      RETURN_IF_ERROR(verify_round(first, std::min(first + round_size, end_group)));
+      progress.show_progress(first - first_group + round_size, layout_.group_count,
                              format_bytes(static_cast<double>(verified_bytes_)));
     }
     return {};
@@ -33,7 +38,7 @@ class Verifier {
 
   Json get_report() const {
     return {{"epoch", view_.epoch()},
-            {"group_count", map_.groups_size()},
+            {"group_count", layout_.group_count},
             {"verified_replica_count", verified_replica_count_},
             {"verified_bytes", verified_bytes_},
             {"mismatched_group_count", mismatched_groups_.size()},
@@ -67,7 +72,7 @@ class Verifier {
 
   std::string describe_success() const {
     return fmt::format("epoch {} is intact: all {} replicas of its {} groups agree ({} read)",
-                       view_.epoch(), verified_replica_count_, map_.groups_size(),
+                       view_.epoch(), verified_replica_count_, layout_.group_count,
                        format_bytes(static_cast<double>(verified_bytes_)));
   }
 
@@ -178,6 +183,7 @@ class Verifier {
   Session& session_;
   wire::ClusterMap map_;
   const wire::ReadView view_;
+  const GroupLayout layout_;
   std::set<uint32_t> silent_servers_;
   std::set<int> mismatched_groups_;
   std::set<int> groups_with_lost_data_;
@@ -213,7 +219,7 @@ Status run_verify(Session& session, const SnapshotSelector& selector) {
     view.set_container(container->id());
     view.set_epoch(snapshot.get_epoch());
     RETURN_IF_ERROR(wait_for_replication(session, view));
-    Verifier verifier(session, view);
+    Verifier verifier(session, view, decode_layout(container->layout()));
     RETURN_IF_ERROR(verifier.verify_groups());
     const Json report = verifier.get_report();
     if (session.use_json()) {

@@ -83,6 +83,7 @@ Task<Result<ContainerClient>> fetch_container(Context& context, wire::Message re
                          "must rewrite it with `epochstore upgrade`",
                          quote_text(info.name()));
   }
+  CO_RETURN_IF_ERROR(co_await context.monitor.load_layout(decode_layout(info.layout())));
   const ContainerRegistry::Entry entry = context.containers.find_or_add_entry(info);
   entry.state->observe_epoch(info.highest_committed_epoch());
   co_await prune_listed_pins(context, info);
@@ -242,6 +243,8 @@ ContainerId ContainerClient::get_id() const { return state_->id; }
 
 uint64_t ContainerClient::get_rebuild_id() const { return state_->rebuild_id; }
 
+const GroupLayout& ContainerClient::get_layout() const { return state_->layout; }
+
 ContainerClient ContainerClient::create_separate_handle() const {
   return {*context_, state_, std::make_shared<CallerState>()};
 }
@@ -365,12 +368,10 @@ Task<Result<Metrics::Values>> ClientCore::get_metrics() {
 
 Task<Result<ContainerClient>> ClientCore::create_container(std::string name,
                                                            ContainerOptions options) {
-  CO_RETURN_IF_ERROR(validate_name("container name", name));
-  auto settings = encode_settings(options);
-  CO_RETURN_IF_ERROR(settings);
+  auto creation = encode_creation(std::move(name), options);
+  CO_RETURN_IF_ERROR(creation);
   wire::Message request;
-  request.mutable_create_container()->set_name(std::move(name));
-  *request.mutable_create_container()->mutable_settings() = *std::move(settings);
+  *request.mutable_create_container() = *std::move(creation);
   co_return co_await context_->dispatcher.call(fetch_container(*context_, std::move(request)));
 }
 

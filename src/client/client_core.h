@@ -48,6 +48,7 @@ class ContainerClient {
   const std::string& get_name() const;
   ContainerId get_id() const;
   uint64_t get_rebuild_id() const;
+  const GroupLayout& get_layout() const;
   EpochNumber get_observed_epoch() const;
   ContainerClient create_separate_handle() const;
 

@@ -42,7 +42,7 @@ ClusterContext::ClusterContext(Runtime& event_loop, ClusterDefinition cluster_de
                                 runtime, *agent, monitor, direct_transport, handlers.on_batch_done)
                           : nullptr),
       transport(agent ? *agent_transport : direct_transport),
-      reads(runtime, options, monitor, transport) {
+      reads(runtime, options, transport) {
   // Now, so that an agent starts while the application prepares its first call.
   if (agent) agent->try_attach();
 }

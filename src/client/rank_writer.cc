@@ -98,7 +98,7 @@ RankWriter::RankWriter(Context& context, std::shared_ptr<RankSession> session)
     : context_(context),
       session_(std::move(session)),
       buffer_(std::make_shared<RankBuffer>(context.write_buffer, session_)),
-      group_count_(context.monitor.get_group_count()),
+      layout_(session_->epoch->container->layout),
       writes_(session_->writer_count) {
   context.write_buffer.claim_budget_share();
 }
@@ -202,11 +202,11 @@ Task<Status> RankWriter::update_chunks(WritableObject& array, const Selection& s
   array.has_records = true;
   writes_.add_elements(array.name);
   if (const std::string box =
-          source == nullptr ? encode_large_box(*array.array, selection, group_count_) : "";
+          source == nullptr ? encode_large_box(*array.array, selection, layout_.group_count) : "";
       !box.empty()) {
-    for (uint32_t group = 0; group < group_count_; ++group) {
+    for (const GroupId group : layout_.get_group_ids()) {
       if (is_out_of_space()) CO_RETURN_IF_ERROR(co_await wait_for_space());
-      buffer_->add_record(GroupId(group),
+      buffer_->add_record(group,
                           {.kind = RecordKind::kPunchBox, .object = array.id, .region = box});
     }
     guard.dismiss();
@@ -215,7 +215,7 @@ Task<Status> RankWriter::update_chunks(WritableObject& array, const Selection& s
   for (ChunkPiece piece; (*splitter)->get_next_piece(piece);) {
     context_.write_buffer.announce_record(get_field_bytes(piece, source != nullptr));
     if (is_out_of_space()) CO_RETURN_IF_ERROR(co_await wait_for_space());
-    const GroupId group = get_group(array.id, piece.key, group_count_);
+    const GroupId group = get_group(array.id, piece.key, layout_);
     Record record{
         .kind = RecordKind::kPunch, .object = array.id, .key = piece.key, .region = piece.region};
     if (source == nullptr) {
@@ -252,7 +252,7 @@ void RankWriter::add_key_record(WritableObject& object, RecordKind kind, std::st
   writes_.add_key(object.name, key);
   if (kind == RecordKind::kPut) session_->adds_data.store(true, std::memory_order_relaxed);
   session_->logical_bytes += key.size() + value.size();
-  buffer_->add_record(get_group(object.id, key, group_count_),
+  buffer_->add_record(get_group(object.id, key, layout_),
                       {.kind = kind, .object = object.id, .key = key, .payload = value},
                       choose_layout(value));
   start_conflict_check_if_due();

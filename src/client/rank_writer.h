@@ -17,6 +17,7 @@
 #include "epochstore/status.h"
 #include "epochstore/types.h"
 #include "protocol/data/record.h"
+#include "protocol/group_layout.h"
 
 namespace epochstore::client {
 
@@ -190,7 +191,7 @@ class RankWriter {
   Context& context_;
   std::shared_ptr<RankSession> session_;
   std::shared_ptr<RankBuffer> buffer_;
-  uint32_t group_count_;
+  const GroupLayout layout_;
   std::map<std::string, CatalogEntry, std::less<>> catalog_;
   std::map<std::string, Absence, std::less<>> absences_;  // Of the names that lookups did not find.
   RankWrites writes_;

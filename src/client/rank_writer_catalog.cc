@@ -43,7 +43,8 @@ Task<Result<ObjectState>> look_up_object(Context& context, RankSession& rank, st
 
   ++session.server_wait_count;
   const absl::Cleanup end_lookup = [&] { --session.server_wait_count; };
-  const CatalogVersion version{session.container->id, min_epoch, session.epoch};
+  const CatalogVersion version{session.container->id, session.container->layout, min_epoch,
+                               session.epoch};
   if (!needs_servers) {
     const auto listing = co_await context.dispatcher.call(context.catalogs.get_listing(version));
     CO_RETURN_IF_ERROR(listing);
@@ -58,11 +59,12 @@ Task<Result<bool>> is_name_known(Context& context, EpochSession& session, std::s
   ++session.server_wait_count;
   const absl::Cleanup end_lookup = [&] { --session.server_wait_count; };
   const ReadTarget catalog{.container = session.container->id,
+                           .layout = session.container->layout,
                            .epoch = session.container->observed_epoch,
                            .is_lower_bound = true,
                            .object = kCatalogObject,
                            .may_omit_lost_keys = true};
-  const std::vector groups{get_catalog_group(name, context.monitor.get_group_count())};
+  const std::vector groups{get_catalog_group(name, session.container->layout)};
   const ListOptions options{.prefix = name, .limit = 1};
   const auto page =
       co_await context.dispatcher.call(list_key_page(context, catalog, groups, options));
@@ -76,6 +78,7 @@ Task<Status> check_for_loss_markers(Context& context, EpochSession& session, std
   ++session.server_wait_count;
   const absl::Cleanup end_lookup = [&] { --session.server_wait_count; };
   ReadTarget target{.container = session.container->id,
+                    .layout = session.container->layout,
                     .epoch = session.container->observed_epoch,
                     .is_lower_bound = true,
                     .object = get_object_id(name)};
@@ -86,7 +89,7 @@ Task<Status> check_for_loss_markers(Context& context, EpochSession& session, std
   }
   const std::vector<GroupId> groups = session.groups_with_lost_keys.value();
   CO_RETURN_IF_ERROR(co_await check_for_lost_keys(context, target, groups));
-  const std::vector attribute_groups{get_catalog_group(name, context.monitor.get_group_count())};
+  const std::vector attribute_groups{get_catalog_group(name, session.container->layout)};
   if (!std::ranges::includes(groups, attribute_groups)) co_return Status();
   target.object = get_attribute_object_id(name);
   co_return co_await check_for_lost_keys(context, target, attribute_groups);
@@ -185,7 +188,7 @@ Task<Status> RankWriter::redefine_lost_object(const Object& object) {
   // `loss accept` has marked the lost attributes of the known names only.
   if (!*is_known) {
     buffer_->add_record(
-        get_catalog_group(object->name, group_count_),
+        get_catalog_group(object->name, layout_),
         {.kind = RecordKind::kLostKeys, .object = get_attribute_object_id(object->name)});
   }
   CatalogEntry& entry = add_catalog_entry(object);
@@ -216,7 +219,7 @@ Task<Result<RankWriter::Object>> RankWriter::require_object(std::string_view nam
                                                             std::optional<ArraySpec> requested) {
   std::optional<ArraySpec> completed;
   if (requested) {
-    Result<ArraySpec> spec = complete_array_spec(*requested, group_count_);
+    Result<ArraySpec> spec = complete_array_spec(*requested, layout_.group_count);
     CO_RETURN_IF_ERROR(spec);
     completed = *std::move(spec);
   }
@@ -274,7 +277,7 @@ Task<Status> RankWriter::add_tombstones(const WritableObject& object, Record tom
   const bool needs_all_groups =
       session_->epoch->container->has_accepted_loss || tombstone.kind == RecordKind::kLostKeys;
   for (const GroupId group :
-       list_data_groups(object.id, needs_all_groups ? std::nullopt : object.array, group_count_)) {
+       list_data_groups(object.id, needs_all_groups ? std::nullopt : object.array, layout_)) {
     if (is_out_of_space()) CO_RETURN_IF_ERROR(co_await wait_for_space());
     buffer_->add_record(group, tombstone);
   }
@@ -333,7 +336,7 @@ Task<Status> RankWriter::delete_object(std::string_view name) {
   PartialUpdateGuard guard(*this);
   CO_RETURN_IF_ERROR(
       co_await add_tombstones(*object, {.kind = RecordKind::kEraseObject, .object = object->id}));
-  const GroupId group = get_catalog_group(name, group_count_);
+  const GroupId group = get_catalog_group(name, layout_);
   const ObjectId attributes = get_attribute_object_id(name);
   buffer_->add_record(group, {.kind = RecordKind::kEraseObject, .object = attributes});
   const CatalogEntry first_entry{
@@ -397,7 +400,7 @@ Task<Status> RankWriter::update_attribute(std::string_view object_name, Record r
   writes_.add_attribute(object_name, record.key);
   if (record.kind == RecordKind::kPut) session_->adds_data.store(true, std::memory_order_relaxed);
   record.object = get_attribute_object_id(object_name);
-  buffer_->add_record(get_catalog_group(object_name, group_count_), record);
+  buffer_->add_record(get_catalog_group(object_name, layout_), record);
   guard.dismiss();
   co_return Status();
 }

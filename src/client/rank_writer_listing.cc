@@ -27,6 +27,7 @@ Task<Result<std::vector<KeyValuePair>>> list_committed_keys(Context& context, Ep
   ++session.server_wait_count;
   const absl::Cleanup end_listing = [&] { --session.server_wait_count; };
   const ReadTarget target{.container = session.container->id,
+                          .layout = session.container->layout,
                           .epoch = min_epoch,
                           .is_lower_bound = true,
                           .object = object,
@@ -40,8 +41,10 @@ Task<Result<ObjectStates>> list_committed_objects(Context& context, EpochSession
   if (min_epoch == 0) co_return states;
   ++session.server_wait_count;
   const absl::Cleanup end_listing = [&] { --session.server_wait_count; };
-  const ReadTarget view{
-      .container = session.container->id, .epoch = min_epoch, .is_lower_bound = true};
+  const ReadTarget view{.container = session.container->id,
+                        .layout = session.container->layout,
+                        .epoch = min_epoch,
+                        .is_lower_bound = true};
   const auto entries = co_await list_complete_catalog(context, context.dispatcher, view);
   CO_RETURN_IF_ERROR(entries);
   for (const auto& [name, value] : *entries) {
@@ -55,14 +58,16 @@ Task<Result<ObjectStates>> list_committed_objects(Context& context, EpochSession
 // Fails with kDataLost if any epoch has lost names, even before a replacement. Runs on the loop.
 Task<Status> check_for_lost_names(Context& context, const ContainerState& container) {
   ReadTarget target{.container = container.id,
+                    .layout = container.layout,
                     .epoch = container.observed_epoch,
                     .is_lower_bound = true,
                     .object = kCatalogObject,
                     .min_lost_name_epoch = 1};
   const ListOptions options{.limit = 1};
-  CO_RETURN_IF_ERROR(co_await list_key_page(context, target, list_all_groups(context), options));
+  CO_RETURN_IF_ERROR(
+      co_await list_key_page(context, target, container.layout.list_groups(), options));
   target.object = get_attribute_object_id("");
-  const std::vector groups{get_catalog_group("", context.monitor.get_group_count())};
+  const std::vector groups{get_catalog_group("", container.layout)};
   co_return (co_await list_key_page(context, target, groups, options)).status();
 }
 
@@ -115,9 +120,9 @@ Task<Result<ContainerContents>> RankWriter::list_committed_contents() {
   session.container->catalog.clear_entries();
   const EpochNumber min_epoch = session.container->observed_epoch;
   const auto entries = co_await list_committed_keys(context_, session, min_epoch, kCatalogObject,
-                                                    list_all_groups(context_));
+                                                    layout_.list_groups());
   CO_RETURN_IF_ERROR(entries);
-  const std::vector attribute_groups{get_catalog_group("", group_count_)};
+  const std::vector attribute_groups{get_catalog_group("", layout_)};
   const auto attributes = co_await list_committed_keys(
       context_, session, min_epoch, get_attribute_object_id(""), attribute_groups);
   CO_RETURN_IF_ERROR(attributes);
@@ -145,7 +150,7 @@ Task<Status> RankWriter::record_replacement(const ContainerContents& contents) {
     const ObjectId object = get_replacement_object_id();
     const std::string value = encode_replacement(get_epoch());
     session_->epoch->should_record_name_digest = true;
-    buffer_->add_record(get_group(object, kReplacementKey, group_count_),
+    buffer_->add_record(get_group(object, kReplacementKey, layout_),
                         make_maintenance_put(object, kReplacementKey, value));
   } else if (!status.is_ok() || !container.has_accepted_loss) {
     co_return status;
@@ -165,6 +170,7 @@ Task<Status> RankWriter::erase_unnamed_records(const ContainerContents& contents
   std::ranges::for_each(contents.objects, keep_name, &ObjectInfo::name);
   std::ranges::for_each(contents.lost_object_names, keep_name);
   const ReadTarget target{.container = session.container->id,
+                          .layout = session.container->layout,
                           .epoch = session.container->observed_epoch,
                           .is_lower_bound = true,
                           .lists_stored_objects = true};
@@ -172,11 +178,11 @@ Task<Status> RankWriter::erase_unnamed_records(const ContainerContents& contents
     const ListOptions options{
         .start_key = *start_key, .limit = kStoredObjectsPerPage, .include_values = true};
     auto page = co_await context_.dispatcher.call(
-        list_key_page(context_, target, list_all_groups(context_), options));
+        list_key_page(context_, target, layout_.list_groups(), options));
     CO_RETURN_IF_ERROR(page);
     for (const KeyValuePair& entry : page->entries) {
       const std::optional<StoredObject> object = decode_stored_object(entry.value);
-      if (!object || object->group.value >= group_count_) {
+      if (!object || !layout_.contains_group(object->group)) {
         co_return make_error(ErrorCode::kCorruption, "the listed object id {} is malformed",
                              quote_text(entry.value));
       }
@@ -211,10 +217,11 @@ Task<Status> RankWriter::rewrite_container_attributes() {
   EpochSession& session = *session_->epoch;
   const ObjectId object = get_attribute_object_id("");
   const ReadTarget target{.container = session.container->id,
+                          .layout = session.container->layout,
                           .epoch = session.container->observed_epoch,
                           .is_lower_bound = true,
                           .object = object};
-  const GroupId group = get_catalog_group("", group_count_);
+  const GroupId group = get_catalog_group("", layout_);
   const auto records = co_await list_committed_keys(context_, session, target.epoch, target.object,
                                                     std::vector{group});
   CO_RETURN_IF_ERROR(records);

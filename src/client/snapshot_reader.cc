@@ -111,7 +111,8 @@ Status SnapshotReader::check_held() const {
 }
 
 ReadTarget SnapshotReader::make_target(const ObjectId& object) const {
-  return {.container = container_->id, .epoch = epoch_, .object = object};
+  return {
+      .container = container_->id, .layout = container_->layout, .epoch = epoch_, .object = object};
 }
 
 template <typename Read>
@@ -125,8 +126,8 @@ std::invoke_result_t<Read, ReadTarget> SnapshotReader::read_object(std::string_v
   result = co_await read(target);
   CO_RETURN_IF_ERROR(result);
   // A name that is known now was known to every loss that the read has met.
-  CO_RETURN_IF_ERROR(
-      co_await read_object_state(context_, context_.dispatcher, {container_->id, epoch_}, name));
+  CO_RETURN_IF_ERROR(co_await read_object_state(
+      context_, context_.dispatcher, {container_->id, container_->layout, epoch_}, name));
   co_return result;
 }
 
@@ -134,8 +135,9 @@ Task<Result<ReadableObject>> SnapshotReader::open_object(std::string_view name) 
   CO_RETURN_IF_ERROR(check_held());
   CO_RETURN_IF_ERROR(validate_name("object name", name));
   if (epoch_ != 0) {
-    Result<ObjectState> state = co_await catalog_reader_.find_object(
-        context_, context_.dispatcher, container_->catalog, {container_->id, epoch_}, name);
+    Result<ObjectState> state =
+        co_await catalog_reader_.find_object(context_, context_.dispatcher, container_->catalog,
+                                             {container_->id, container_->layout, epoch_}, name);
     CO_RETURN_IF_ERROR(state);
     if (state->exists) {
       co_return ReadableObject{get_object_id(name), std::move(state->array), std::string(name),
@@ -175,7 +177,7 @@ Task<Result<Page<KeyValuePair>>> SnapshotReader::list_page(ReadTarget target,
   if (epoch_ == 0) co_return Page<KeyValuePair>();
   if (target.object != kCatalogObject) {
     co_return co_await context_.dispatcher.call(
-        list_key_page(context_, target, list_all_groups(context_), options));
+        list_key_page(context_, target, target.layout.list_groups(), options));
   }
   co_return co_await list_complete_catalog_page(context_, context_.dispatcher, target, options);
 }
@@ -199,7 +201,7 @@ Task<Result<Page<ObjectInfo>>> SnapshotReader::list_objects(ListOptions options)
 Task<Result<std::vector<KeyValuePair>>> SnapshotReader::list_attributes(
     ReadTarget target, std::string_view object_name) const try {
   if (epoch_ == 0) co_return std::vector<KeyValuePair>();
-  const std::vector groups{get_catalog_group(object_name, context_.monitor.get_group_count())};
+  const std::vector groups{get_catalog_group(object_name, container_->layout)};
   const auto list = [&](const ReadTarget& listed) {
     return list_all_keys(context_, listed, groups);
   };
@@ -233,7 +235,7 @@ Task<Result<ReadablePage>> SnapshotReader::list_readable_entries(
   CO_RETURN_IF_ERROR(check_held());
   std::optional<GroupId> group;
   if (attribute_owner) {
-    group = get_catalog_group(*attribute_owner, context_.monitor.get_group_count());
+    group = get_catalog_group(*attribute_owner, container_->layout);
   }
   co_return co_await list_readable_page(context_, context_.dispatcher, make_target(object), group,
                                         std::move(options));
@@ -273,7 +275,7 @@ Task<Result<bool>> SnapshotReader::read_pieces(ReadTarget target, const Readable
   const auto source = [&](ReadItem& item) {
     ChunkPiece piece;
     if (!(*splitter)->get_next_piece(piece)) return false;
-    item.group = get_group(object, piece.key, context_.monitor.get_group_count());
+    item.group = get_group(object, piece.key, container_->layout);
     item.key = std::exchange(piece.key, {});
     item.region = std::exchange(piece.region, {});
     item.byte_count = piece.byte_count;
@@ -330,7 +332,7 @@ Task<Result<SnapshotReader::Values>> SnapshotReader::read_values(
   const auto source = [&](ReadItem& item) {
     if (key_index == keys.size()) return false;
     item.key = keys[key_index++];
-    item.group = get_group(object, item.key, context_.monitor.get_group_count());
+    item.group = get_group(object, item.key, container_->layout);
     return true;
   };
   Values values(keys.size());

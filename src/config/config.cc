@@ -319,10 +319,6 @@ Status validate_topology(const Config& config) {
   return check_distinct_addresses(config);
 }
 
-uint32_t get_default_group_count(size_t server_count) {
-  return static_cast<uint32_t>(std::clamp<size_t>(10 * server_count, 256, kMaxGroupCount));
-}
-
 Config generate_config(const fs::path& directory) {
   const fs::path path = get_absolute_path(directory / kConfigFileName);
   return {.path = path,

@@ -7,6 +7,7 @@
 
 #include "config/node_config.h"
 #include "epochstore/status.h"
+#include "protocol/group_layout.h"
 #include "protocol/settings.h"
 #include "runtime/network/credentials.h"
 
@@ -14,7 +15,6 @@ namespace epochstore {
 
 inline constexpr std::string_view kConfigFileName = "cluster.toml";
 inline constexpr uint32_t kMaxServerCount = 10'000;
-inline constexpr uint32_t kMaxGroupCount = uint32_t{1} << 20;
 
 // The contents of cluster.toml and of the key file that it names.
 struct Config {
@@ -51,7 +51,5 @@ void set_data_directory(const std::filesystem::path& path, NodeConfig& node);
 
 // Checks that `config` describes nodes that can form a cluster.
 Status validate_topology(const Config& config);
-
-uint32_t get_default_group_count(size_t server_count);
 
 }  // namespace epochstore

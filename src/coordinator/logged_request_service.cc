@@ -71,7 +71,13 @@ Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_command
       return prepare_create_named_snapshot(request);
     case Message::kUpdateContainer:
       return prepare_update_container(request);
+    case Message::kAddLayout:
+      RETURN_IF_ERROR(
+          layouts_.propose_requested_layout(*request.mutable_message()->mutable_add_layout()));
+      return ResponsePlan{.record_fallback = WitnessTracker::Fallback::kTimeout};
     case Message::kCreateContainer:
+      RETURN_IF_ERROR(layouts_.propose_missing_layout(request.message().create_container()));
+      return ResponsePlan{.record_fallback = WitnessTracker::Fallback::kTimeout};
     case Message::kReplaceOriginal:
     case Message::kIssueCredential:
     case Message::kRevokeCredential:

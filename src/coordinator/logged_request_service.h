@@ -10,6 +10,7 @@
 #include "coordinator/leader/log_verifier.h"
 #include "coordinator/leader/pin_monitor.h"
 #include "coordinator/leader/server_profiler.h"
+#include "coordinator/placement/layout_proposer.h"
 
 namespace epochstore::coordinator {
 
@@ -66,6 +67,7 @@ class LoggedRequestService {
 
   LeaderContext& context_;
   const Components components_;
+  LayoutProposer layouts_{context_};
 };
 
 }  // namespace epochstore::coordinator

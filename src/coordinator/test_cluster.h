@@ -23,7 +23,11 @@ class ClusterTest : public ::testing::Test {
     for (uint32_t index = 0; index < kCoordinatorCount; ++index) start_coordinator(index);
     while (servers_.size() < server_count) start_server();
     client_ = connect_client({});
-    expect_success(parse_text("create_container <name: 'ocean' token: 1>"));
+    if (!creation_fields_.empty()) get_map();  // A new layout needs a formatted cluster.
+    const Response response =
+        call_leader(parse_text("create_container <name: 'ocean' token: 1 {}>", creation_fields_));
+    ASSERT_THAT(response, is_ok());
+    layout_ = decode_layout(response->message.container_info().layout());
     wait_until_settled();
   }
 
@@ -114,7 +118,7 @@ class ClusterTest : public ::testing::Test {
     expect_success(make_join(epoch));
     const wire::ClusterMap map = get_map();
     Batches written;
-    for (int group = 0; group < map.groups_size(); ++group) {
+    for (uint32_t group = layout_.first_group; group < layout_.get_end_group(); ++group) {
       const uint64_t batch = *written.insert(epoch << 32 | group).first;
       for (const wire::Member& member : map.groups(group).members()) {
         TestServer& server = *servers_[member.server()];
@@ -146,6 +150,8 @@ class ClusterTest : public ::testing::Test {
   simulation::Simulation simulation_{1};
   simulation::SimulatedNode& operator_node_ = simulation_.add_node("operator");
   ClusterDefinition cluster_;
+  std::string creation_fields_;  // Further ones of container 1's CreateContainerRequest.
+  GroupLayout layout_{0, 0};     // Of container 1.
   std::vector<simulation::SimulatedNode*> nodes_;
   std::unique_ptr<Coordinator> coordinators_[kCoordinatorCount];
   TestServer::Servers servers_;

@@ -180,6 +180,10 @@ class TestServer {
         installed.erase(group);
         continue;
       }
+      if (container.info().has_layout() &&
+          !decode_layout(container.info().layout()).contains_group(GroupId(group))) {
+        continue;
+      }
       const bool is_complete = install_commits(group);
       auto& entry = *progress.add_groups();
       entry.set_group(group);

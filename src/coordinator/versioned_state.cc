@@ -65,6 +65,7 @@ Result<StateMachine> convert_snapshot(migration::OldLogState& old_state, uint64_
   for (stored::Container& container : *snapshot.mutable_containers()) {
     mark_obsolete_epochs(container);
     wire::ContainerInfo& info = *container.mutable_info();
+    *info.mutable_layout() = encode_layout(get_first_layout(snapshot.map()));
     if (!undecided_ids.contains(info.id())) continue;
     // A choice without an epoch, which the operator must complete.
     info.mutable_restart_choice()->set_highest_committed_epoch(info.highest_committed_epoch());

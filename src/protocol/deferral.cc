@@ -26,7 +26,8 @@ std::optional<ServerId> find_deferred_member(
     const google::protobuf::RepeatedPtrField<wire::Member>& members) {
   const std::string& bytes = deferral.member_numbers();
   const size_t offset = group.value / kGroupsPerByte;
-  if (offset >= bytes.size() || !are_members_regular(members)) return std::nullopt;
+  if (offset >= bytes.size() || !are_members_regular({group.value, 1}, members))
+    return std::nullopt;
   const int number =
       static_cast<uint8_t>(bytes[offset]) >> get_shift(group) & ((1 << kBitsPerGroup) - 1);
   if (number == 0) return std::nullopt;

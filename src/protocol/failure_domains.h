@@ -5,7 +5,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <functional>
 
 #include "common/id_vector.h"
 #include "common/identifiers.h"
@@ -21,7 +20,7 @@ using ServerDomains = IdVector<ServerId, uint32_t>;
 // active servers would then have fewer than kReplicaCount domains.
 ServerDomains number_domains(const wire::ClusterMap& map);
 
-// The distinct failure domains of some members of one group.
+// The distinct failure domains of some servers. Copies of data are counted by CopySet instead.
 class DomainSet {
  public:
   void add_domain(uint32_t domain) {
@@ -35,15 +34,5 @@ class DomainSet {
  private:
   absl::InlinedVector<uint32_t, kReplicaCount + 1> domains_;
 };
-
-// Returns the `domain` fields of the elements for which `is_counted` holds.
-template <typename Elements, typename Predicate>
-DomainSet collect_domains(const Elements& elements, Predicate is_counted) {
-  DomainSet domains;
-  for (const auto& element : elements) {
-    if (std::invoke(is_counted, element)) domains.add_domain(element.domain);
-  }
-  return domains;
-}
 
 }  // namespace epochstore

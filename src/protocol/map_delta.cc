@@ -22,6 +22,8 @@ void MapChangeTracker::record_map(const wire::ClusterMap& map) {
   if (map.version() == map_.version()) return;
   // A version that was left out may hold a change that `map` has undone.
   if (map_.version() == 0 || map.version() != map_.version() + 1) first_version_ = map.version();
+  // A delta has no packed form, so it would be several times as large as the whole map.
+  if (map.groups_size() != map_.groups_size()) first_version_ = map.version();
   record_changes(map_.servers(), map.servers(), map.version(), server_versions_);
   record_changes(map_.groups(), map.groups(), map.version(), group_versions_);
   map_ = map;

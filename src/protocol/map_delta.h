@@ -20,7 +20,7 @@ class MapChangeTracker {
 
  private:
   wire::ClusterMap map_;
-  uint64_t first_version_ = 0;  // Every version since this one was recorded.
+  uint64_t first_version_ = 0;  // Every version since this one was recorded, and has its layouts.
   std::vector<uint64_t> server_versions_;
   std::vector<uint64_t> group_versions_;
 };

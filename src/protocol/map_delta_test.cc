@@ -46,6 +46,17 @@ TEST(MapDeltaTest, HasNoDeltaFromAnUnrecordedVersion) {
   for (const uint64_t version : {0, 2, 4, 6}) EXPECT_FALSE(tracker.can_make_delta(version));
 }
 
+TEST(MapDeltaTest, HasNoDeltaAcrossANewLayout) {
+  std::vector<wire::ClusterMap> maps = make_map_versions();
+  MapChangeTracker tracker;
+  for (wire::ClusterMap& map : maps) {
+    if (map.version() >= 10) map.add_groups()->add_members();
+    tracker.record_map(map);
+  }
+  EXPECT_FALSE(tracker.can_make_delta(9));
+  EXPECT_TRUE(tracker.can_make_delta(10));
+}
+
 TEST(MapDeltaTest, RefusesIdsOutsideTheMap) {
   const wire::ClusterMap map = make_map_versions().front();
   wire::ClusterMapDelta delta;

@@ -5,9 +5,9 @@
 
 namespace epochstore {
 
-// How many members a group has, each in its own failure domain.
+// How many copies a healthy group has; protocol/copy_set.h defines a copy.
 inline constexpr int kReplicaCount = 3;
-// How many members of a group hold a batch before its writer finishes and its epoch commits.
+// How many copies a batch has before its writer finishes and its epoch commits.
 inline constexpr int kMinCopyCount = 2;
 
 // How many other coordinators a starting coordinator has to hear from: the smallest count that

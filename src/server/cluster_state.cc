@@ -11,6 +11,7 @@ namespace {
 ContainerState decode_container(const wire::ContainerDirective& directive) {
   ContainerState state;
   state.original_id = ContainerId(directive.info().original_id());
+  state.layout = decode_layout(directive.info().layout());
   state.highest_committed_epoch = directive.highest_committed_epoch();
   state.retained_epochs.assign(directive.retained_epochs().begin(),
                                directive.retained_epochs().end());

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <map>
+#include <ranges>
 #include <set>
 #include <vector>
 
 #include "common/identifiers.h"
+#include "protocol/group_layout.h"
 #include "protocol/schema/control_service.pb.h"
 #include "runtime/network/network.h"
 #include "storage/store.h"
@@ -20,6 +22,7 @@ using storage::ReplicaId;
 // The last ContainerDirective, indexed for lookup.
 struct ContainerState {
   ContainerId original_id;  // See wire::ContainerInfo.
+  GroupLayout layout{0, 0};
   EpochNumber highest_committed_epoch = 0;
   std::vector<EpochNumber> retained_epochs;           // Ascending.
   std::vector<EpochNumber> uncharged_epochs;          // See wire::ContainerDirective.
@@ -63,6 +66,12 @@ class ClusterState {
   const wire::ClusterMap& get_map() const { return map_; }
   // This server's groups, each with its assignment.
   const std::map<GroupId, uint64_t>& get_assignments() const { return assignments_; }
+  // Those in the container's layout.
+  auto get_assignments(const ContainerState& container) const {
+    return std::ranges::subrange(
+        assignments_.lower_bound(GroupId(container.layout.first_group)),
+        assignments_.lower_bound(GroupId(container.layout.get_end_group())));
+  }
   const std::map<ContainerId, ContainerState>& get_containers() const { return containers_; }
 
   // Null for a container that is deleted or not yet known.

@@ -353,9 +353,10 @@ Task<wire::SealReport> Sealer::build_report(Seal& seal) {
   wire::SealReport report;
   report.set_container(seal.container.value);
   report.set_epoch(seal.epoch);
-  report.set_base_epoch(context_.cluster.find_container(seal.container)->highest_committed_epoch);
+  const ContainerState& container = *context_.cluster.find_container(seal.container);
+  report.set_base_epoch(container.highest_committed_epoch);
   std::vector<Task<wire::SealReport::Group>> groups;
-  for (const auto& [group, assignment] : context_.cluster.get_assignments()) {
+  for (const auto& [group, assignment] : context_.cluster.get_assignments(container)) {
     groups.push_back(build_group_report(seal, group));
   }
   for (auto& group : co_await wait_for_all(std::move(groups))) {

@@ -47,7 +47,9 @@ void add_replicas(const storage::Store& store, ContainerId container,
     wire::Inventory::Replica& replica = *(replicas[group] = inventory.add_replicas());
     replica.set_container(container.value);
     replica.set_group(group.value);
-    replica.set_installed_through(store.get_replica_state({container, group}).installed_through);
+    const storage::ReplicaState state = store.get_replica_state({container, group});
+    replica.set_installed_through(state.installed_through);
+    if (state.slot) replica.set_slot(*state.slot);
   }
   for (const auto& [epoch, pending_groups] : store.list_pending_epochs(container)) {
     if (const std::string digest = store.find_seal(container, epoch); !digest.empty()) {
@@ -165,6 +167,7 @@ void StateRecorder::record_map() {
   record_.set_map_version(map.version());
   record_.set_placement(map.placement());
   *record_.mutable_witnesses() = map.witnesses();
+  *record_.mutable_added_layouts() = map.added_layouts();
   record_.set_server_count(static_cast<uint32_t>(map.servers_size()));
   record_.set_group_count(static_cast<uint32_t>(map.groups_size()));
   if (self_.value < record_.server_count()) {

@@ -33,7 +33,8 @@ TEST_F(ClientFaultsTest, InterruptedWaitForTheHostBudgetDoesNotShortenTheNext) {
   DirectDispatcher dispatcher(client_node_);
   WriteBuffer buffer(client_node_, dispatcher, options, [](const auto&) {});
   buffer.announce_record(8 << 20);
-  const EpochSession epoch(std::make_shared<ContainerState>(ContainerId(1), "test", 0), 1);
+  const EpochSession epoch(
+      std::make_shared<ContainerState>(ContainerId(1), "test", 0, GroupLayout(0, 1)), 1);
 
   bool has_space = false;
   TaskScope heartbeats;

@@ -156,7 +156,7 @@ class RebuiltFieldsTest : public testing::Test, public TestCluster {
 
   void populate_state() {
     ASSERT_TRUE(create_container("ocean").is_ok());
-    ASSERT_TRUE(create_container("empty").is_ok());
+    expect_success(parse_text("create_container <name: 'empty' data_count: 2 group_count: 3>"));
     expect_success(parse_text(
         "update_container <container: 1 has_accepted_loss: true settings <retain_count: 3 "
         "quota_bytes: 1000000000 is_replication_deferred: true "

@@ -123,8 +123,8 @@ TEST_F(LegacyBackupTest, EpochWithOnlyAContainerAttributeIsReadable) {
     client::WritableObject attributes{.id = migration::get_legacy_attribute_id(""),
                                       .is_declared = true};
     std::string name = "title";
-    while (get_group(attributes.id, name, definition.group_count) !=
-           get_catalog_group("", definition.group_count)) {
+    while (get_group(attributes.id, name, {0, definition.group_count}) !=
+           get_catalog_group("", {0, definition.group_count})) {
       name += '_';
     }
     const std::string value = *client::encode_attribute({.bytes = "spin-up"});

@@ -5,6 +5,7 @@
 #include "epochstore/limits.h"
 #include "protocol/compression/region_data.h"
 #include "protocol/container_record.h"
+#include "protocol/group_layout.h"
 #include "protocol/seal_report.h"
 
 namespace epochstore::server {
@@ -28,6 +29,7 @@ ServerFixture::ServerFixture(uint64_t seed)
       coordinator(coordinator_node, settings),
       servers_(kServerCount) {
   coordinator.state.add_containers()->set_container(kContainer.value);
+  *get_container().mutable_info()->mutable_layout() = encode_layout({0, kGroupCount});
   coordinator.state.set_next_container(kContainer.value + 1);
   for (uint32_t group = 0; group < kGroupCount; ++group) {
     coordinator.state.mutable_map()->add_groups();

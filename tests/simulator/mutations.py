@@ -23,7 +23,7 @@ _ACCEPT_ANY_INCARNATION = Edit(
 )
 _SKIP_REMOVAL_WITNESSES = Edit(
     "src/coordinator/state/membership.cc",
-    "if (complete_domains.get_count() < kMinCopyCount) return false;",
+    "if (complete_copies.count_copies() < kMinCopyCount) return false;",
     "",
 )
 
@@ -196,7 +196,7 @@ MUTATIONS: dict[str, list[Edit]] = {
         _SKIP_REMOVAL_WITNESSES,
         Edit(
             "src/coordinator/placement/membership_planner.cc",
-            "if (removal.witnesses_size() < required_count) {",
+            "if (count_copies(group, witnesses) < required_count) {",
             "if (false) {",
         ),
         Edit(

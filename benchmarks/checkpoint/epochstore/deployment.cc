@@ -7,6 +7,7 @@
 #include "benchmarks/checkpoint/epochstore/replication_monitor.h"
 #include "benchmarks/checkpoint/epochstore/session.h"
 #include "benchmarks/checkpoint/epochstore/usage_monitor.h"
+#include "client/session/container_settings.h"
 #include "cluster/local_cluster.h"
 #include "common/error.h"
 
@@ -42,9 +43,10 @@ class StoreDeployment final : public Deployment {
   }
 
   Status create_container(const std::string& name) override {
+    const auto encoded = client::encode_creation(name, {.code = options_.code});
+    RETURN_IF_ERROR(encoded);
     wire::Message request;
-    auto& creation = *request.mutable_create_container();
-    creation.set_name(name);
+    auto& creation = *request.mutable_create_container() = *encoded;
     creation.set_token(admin_->generate_token());
     creation.mutable_settings()->set_retain_count(kRetainCount);
     creation.mutable_settings()->set_writer_timeout_ms(options_.writer_timeout_ms);

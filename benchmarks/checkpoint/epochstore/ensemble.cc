@@ -66,8 +66,7 @@ class Ensemble {
     RETURN_IF_ERROR(cluster_.start(convert_to_duration(options_.timeout_seconds)));
     const auto status = cluster_.get_admin_client().get_cluster_status(kSampleInterval);
     RETURN_IF_ERROR(status);
-    group_count_ = status->group_count();
-    report["group_count"] = group_count_;
+    report["group_count"] = status->group_count();
     RETURN_IF_ERROR(create_containers());
     for (uint32_t server = 0; server < options_.down_server_count; ++server) {
       RETURN_IF_ERROR(cluster_.kill_node({cluster::Role::kServer, server}));
@@ -94,9 +93,17 @@ class Ensemble {
         RETURN_IF_ERROR(client);
         clients_.push_back(*std::move(client));
       }
-      auto container = clients_.back().create_container(fmt::format("job-{}", job));
+      wire::Message request;
+      const std::string& name = *request.mutable_get_container()->mutable_name() =
+          fmt::format("job-{}", job);
+      auto container = clients_.back().create_container(
+          name, {.code = options_.codes[job % options_.codes.size()],
+                 .group_count = options_.container_group_count});
       RETURN_IF_ERROR(container);
       containers_.push_back(*std::move(container));
+      const auto response = cluster_.get_admin_client().call_leader(request, kSampleInterval);
+      RETURN_IF_ERROR(response);
+      group_counts_.push_back(response->container_info().layout().group_count());
     }
     return {};
   }
@@ -130,7 +137,7 @@ class Ensemble {
     const auto run_job = [&](size_t job) -> Status {
       for (EpochNumber epoch = 1; epoch <= options_.epoch_count; ++epoch) {
         const Result<double> seconds = write_checkpoint(
-            containers_[job], epoch, make_values(job, epoch, kChunksPerGroup * group_count_));
+            containers_[job], epoch, make_values(job, epoch, kChunksPerGroup * group_counts_[job]));
         RETURN_IF_ERROR(seconds);
         commit_seconds[job * options_.epoch_count + epoch - 1] = *seconds;
       }
@@ -152,7 +159,9 @@ class Ensemble {
     if (end->election_count != start->election_count) return {};
     report["leader_cpu_seconds_per_group"] =
         (end->cpu_seconds - start->cpu_seconds) /
-        static_cast<double>(commit_seconds.size() * group_count_);
+        static_cast<double>(commit_seconds.size() *
+                            std::reduce(group_counts_.begin(), group_counts_.end() - 1) /
+                            options_.job_count);
     return {};
   }
 
@@ -182,8 +191,9 @@ class Ensemble {
   Status verify_checkpoints(Json& report) {
     uint32_t violation_count = 0;
     for (uint32_t job = 0; job < options_.job_count; ++job) {
-      const Result<bool> is_correct = has_values(
-          containers_[job], make_values(job, options_.epoch_count, kChunksPerGroup * group_count_));
+      const Result<bool> is_correct =
+          has_values(containers_[job],
+                     make_values(job, options_.epoch_count, kChunksPerGroup * group_counts_[job]));
       RETURN_IF_ERROR(is_correct);
       violation_count += !*is_correct;
     }
@@ -193,7 +203,7 @@ class Ensemble {
 
   const EnsembleOptions& options_;
   LocalCluster& cluster_;
-  uint32_t group_count_ = 0;
+  std::vector<uint64_t> group_counts_;  // Parallel to `containers_`.
   std::vector<Client> clients_;
   std::vector<Container> containers_;  // By job.
   double step_seconds_ = 0;            // The longest of a leader so far.
@@ -225,6 +235,10 @@ void add_ensemble_options(CLI::App& command, EnsembleOptions& options) {
   command.option_defaults()->always_capture_default();
   command.add_option("--servers", options.server_count, "Servers of the local cluster");
   command.add_option("--groups", options.group_count, "Its replica groups; 0: the default");
+  command.add_option("--codes", options.codes, "The jobs' erasure codes in turn, such as 1+2,8+2")
+      ->delimiter(',');
+  command.add_option("--container-groups", options.container_group_count,
+                     "Groups of each job's container; default: all");
   command.add_option("--jobs", options.job_count, "Each has one rank, thread and container")
       ->check(CLI::Range(1U, 10'000U));
   command.add_option("--epochs", options.epoch_count, "Checkpoints per job")

@@ -1,6 +1,9 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
 
 namespace CLI {  // NOLINT(readability-identifier-naming)
 class App;
@@ -13,6 +16,8 @@ namespace epochstore::bench {
 struct EnsembleOptions {
   uint32_t server_count = 12;
   uint32_t group_count = 0;
+  std::vector<std::string> codes{"1+2"};
+  std::optional<uint32_t> container_group_count;
   uint32_t job_count = 20;
   uint32_t epoch_count = 2;
   uint32_t down_server_count = 1;

@@ -347,6 +347,8 @@ class Client(HandleOwner[_core.Client]):
         epoch_timeout: float | None = None,
         replication: Literal["immediate", "deferred"] = "immediate",
         quota_bytes: int | None = None,
+        code: str | None = None,
+        group_count: int | None = None,
     ) -> Container:
         """Raises AlreadyExistsError if `name` is in use."""
         if replication not in ("immediate", "deferred"):
@@ -362,6 +364,8 @@ class Client(HandleOwner[_core.Client]):
             list(retain_by_age),
             replication == "deferred",
             check_optional_unsigned("quota_bytes", quota_bytes, 64),
+            code,
+            check_optional_unsigned("group_count", group_count, 32),
         )
         return self._wrap_container(name, handle)
 

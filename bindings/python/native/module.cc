@@ -627,7 +627,8 @@ void bind_client(nb::module_& module) {
           [](const Client& self, std::string_view name, std::optional<uint32_t> retain_count,
              Seconds writer_timeout, Seconds stall_timeout, Seconds epoch_timeout,
              const AgeRuleSeconds& retain_by_age, bool is_replication_deferred,
-             std::optional<uint64_t> quota_bytes) {
+             std::optional<uint64_t> quota_bytes, std::optional<std::string> code,
+             std::optional<uint32_t> group_count) {
             const ContainerOptions options{
                 retain_count,
                 to_milliseconds("writer_timeout", writer_timeout),
@@ -635,13 +636,15 @@ void bind_client(nb::module_& module) {
                 to_milliseconds("epoch_timeout", epoch_timeout),
                 to_age_rules(retain_by_age),
                 is_replication_deferred ? Replication::kDeferred : Replication::kImmediate,
-                quota_bytes};
+                quota_bytes,
+                std::move(code),
+                group_count};
             return call_blocking([&] { return self.create_container(name, options); });
           },
           nb::arg("name"), nb::arg("retain_count").none(), nb::arg("writer_timeout").none(),
           nb::arg("stall_timeout").none(), nb::arg("epoch_timeout").none(),
           nb::arg("retain_by_age"), nb::arg("is_replication_deferred"),
-          nb::arg("quota_bytes").none())
+          nb::arg("quota_bytes").none(), nb::arg("code").none(), nb::arg("group_count").none())
       .def("open_container",
            [](const Client& self, std::string_view name) {
              return call_blocking([&] { return self.open_container(name); });

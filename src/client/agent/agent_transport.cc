@@ -28,9 +28,11 @@ AgentTransport::AgentTransport(Runtime& runtime, AgentConnection& agent,
 }
 
 // With the process's map, an agent that starts during an outage of the coordinators serves reads.
+// The agent also learns of a new layout before the process's first request for its groups.
 bool AgentTransport::try_use_agent() {
   if (!agent_.try_attach()) return false;
-  if (!std::exchange(has_sent_map_, true)) {
+  const uint32_t group_count = monitor_.count_all_groups();
+  if (std::exchange(sent_group_count_, group_count) != group_count) {
     wire::AgentMessage message;
     *message.mutable_cluster_map() = monitor_.get_map();
     agent_.send_message(std::move(message));
@@ -129,6 +131,7 @@ Task<CatalogListing> AgentTransport::list_catalog(CatalogVersion version) {
   if (!try_use_agent()) co_return co_await fallback_.list_catalog(version);
   wire::AgentMessage::Call call;
   call.mutable_list_catalog()->set_container(version.container.value);
+  *call.mutable_list_catalog()->mutable_layout() = encode_layout(version.layout);
   call.mutable_list_catalog()->set_epoch(version.epoch);
   call.mutable_list_catalog()->set_open_epoch(version.open_epoch);
   const AgentConnection::CallResult result = co_await call_agent(std::move(call));
@@ -190,7 +193,7 @@ void AgentTransport::report_closed_epochs() {
 }
 
 void AgentTransport::handle_failure() {
-  has_sent_map_ = false;
+  sent_group_count_ = 0;
   epochs_.clear();
   bypassed_servers_.clear();
   std::vector<OutgoingBatch> batches;

@@ -51,7 +51,7 @@ class AgentTransport final : public ServerTransport {
   const BatchHandler on_batch_done_;
 
   // These belong to the current agent.
-  bool has_sent_map_ = false;
+  uint32_t sent_group_count_ = 0;  // Of the last map that this agent has got from the process.
   uint64_t next_batch_id_ = 1;
   std::map<uint64_t, SentBatches> batches_;          // By the id of the first.
   std::vector<std::shared_ptr<BatchEpoch>> epochs_;  // Those of `batches_` that are open.

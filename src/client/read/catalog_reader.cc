@@ -19,8 +19,8 @@ constexpr uint32_t kMaxListedObjectCount = 8192;
 constexpr size_t kMaxRecentRequestCount = 8;
 
 ReadTarget make_catalog_target(const CatalogVersion& version) {
-  return {version.container, version.epoch, /*is_lower_bound=*/version.open_epoch != 0,
-          kCatalogObject};
+  return {version.container, version.layout, version.epoch,
+          /*is_lower_bound=*/version.open_epoch != 0, kCatalogObject};
 }
 
 }  // namespace
@@ -30,10 +30,10 @@ Task<CatalogListing> read_catalog_listing(ClusterContext& context, CatalogVersio
   const ListOptions options{.limit = kMaxListedObjectCount, .include_values = true};
   ReadTarget target = make_catalog_target(version);
   target.min_lost_name_epoch = 1;
-  auto page = co_await list_key_page(context, target, list_all_groups(context), options);
+  auto page = co_await list_key_page(context, target, target.layout.list_groups(), options);
   if (page.status().code() == ErrorCode::kDataLost) {
     target.min_lost_name_epoch = 0;
-    page = co_await list_key_page(context, target, list_all_groups(context), options);
+    page = co_await list_key_page(context, target, target.layout.list_groups(), options);
     if (page.is_ok()) page->next_start_key = "";
   }
   co_return page.is_ok() ? std::make_shared<Page<KeyValuePair>>(*std::move(page)) : nullptr;

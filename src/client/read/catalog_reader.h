@@ -54,7 +54,7 @@ class CatalogReader {
 
  private:
   std::mutex mutex_;
-  CatalogVersion version_;  // Of the next two fields.
+  std::optional<CatalogVersion> version_;  // Of the next two fields.
   size_t lookup_count_ = 0;
   CatalogListing listing_;
 };

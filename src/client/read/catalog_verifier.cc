@@ -41,16 +41,18 @@ Task<Result<CatalogVerifier::Catalog>> CatalogVerifier::read_catalog(ReadTarget 
   if (digest == nullptr) co_return Catalog(catalog);
 
   ReadTarget target{.container = view.container,
+                    .layout = view.layout,
                     .epoch = epoch,
                     .object = kCatalogObject,
                     .may_omit_lost_keys = true};
-  auto entries = co_await list_all_keys(context_, target, list_all_groups(context_));
+  auto entries = co_await list_all_keys(context_, target, target.layout.list_groups());
   CO_RETURN_IF_ERROR(entries);
   catalog->is_complete = sum_name_hashes(*entries) == digest->sum();
   if (catalog->is_complete && digest->first_assumed_epoch() != 0) {
     target.may_omit_lost_keys = false;
     target.min_lost_name_epoch = digest->first_assumed_epoch();
-    const Status status = co_await check_for_lost_keys(context_, target, list_all_groups(context_));
+    const Status status =
+        co_await check_for_lost_keys(context_, target, target.layout.list_groups());
     if (status.code() != ErrorCode::kDataLost) CO_RETURN_IF_ERROR(status);
     catalog->is_complete = status.is_ok();
   }

@@ -66,7 +66,7 @@ Task<Status> ItemReader::read_items(Dispatcher& dispatcher, ReadTarget target, I
 
 Task<Result<std::optional<std::string>>> ItemReader::get_value(Dispatcher& dispatcher,
                                                                ReadTarget target, std::string key) {
-  const GroupId group = get_group(target.object, key, monitor_.get_group_count());
+  const GroupId group = get_group(target.object, key, target.layout);
   target.policy = ReplicaPolicy::kSpread;
   bool is_requested = false;
   const auto source = [&](ReadItem& item) {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "client/read/cell_splitter.h"
-#include "client/session/cluster_monitor.h"
+#include "client/session/core_options.h"
 #include "client/session/dispatcher.h"
 #include "client/session/server_transport.h"
 
@@ -21,9 +21,8 @@ class ItemReader {
   // Returns false after the last item. Items are numbered from 0.
   using ItemSource = absl::FunctionRef<bool(ReadItem&)>;
 
-  ItemReader(Runtime& runtime, const CoreOptions& options, const ClusterMonitor& monitor,
-             ServerTransport& transport)
-      : runtime_(runtime), options_(options), monitor_(monitor), transport_(transport) {}
+  ItemReader(Runtime& runtime, const CoreOptions& options, ServerTransport& transport)
+      : runtime_(runtime), options_(options), transport_(transport) {}
 
   // Runs on the caller's side, as do `source` and `sink`. The items have no CellFilter.
   Task<Status> read_items(Dispatcher& dispatcher, ReadTarget target, ItemSource source,
@@ -51,7 +50,6 @@ class ItemReader {
 
   Runtime& runtime_;
   const CoreOptions& options_;
-  const ClusterMonitor& monitor_;
   ServerTransport& transport_;
 
   std::deque<std::pair<std::shared_ptr<ReadCall>, size_t /*cost*/>> waiting_calls_;

@@ -330,15 +330,6 @@ class KeyLister {
 
 }  // namespace
 
-std::vector<GroupId> list_all_groups(const ClusterContext& context) {
-  std::vector<GroupId> groups;
-  groups.reserve(context.monitor.get_group_count());
-  for (uint32_t index = 0; index < context.monitor.get_group_count(); ++index) {
-    groups.emplace_back(index);
-  }
-  return groups;
-}
-
 Task<Result<Page<KeyValuePair>>> list_key_page(ClusterContext& context, ReadTarget target,
                                                std::vector<GroupId> groups, ListOptions options) {
   if (groups.empty()) co_return Page<KeyValuePair>();

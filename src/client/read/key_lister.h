@@ -10,8 +10,6 @@ namespace epochstore::client {
 
 struct ClusterContext;
 
-std::vector<GroupId> list_all_groups(const ClusterContext& context);
-
 // Returns one page of the keys in `groups`. Each server is asked for about its share of the page,
 // so the cost does not grow with limit times server count. Runs on the loop.
 Task<Result<Page<KeyValuePair>>> list_key_page(ClusterContext& context, ReadTarget target,

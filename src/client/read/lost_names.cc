@@ -75,15 +75,15 @@ Task<Status> check_for_lost_keys(ClusterContext& context, ReadTarget target,
 Task<Result<std::vector<GroupId>>> list_groups_with_lost_keys(ClusterContext& context,
                                                               ReadTarget target) {
   target.lists_stored_objects = true;
-  const uint32_t group_count = context.monitor.get_group_count();
-  const ListOptions options{
-      .prefix = encode_object_id(kGroupLossObject), .limit = group_count, .include_values = true};
-  const auto page = co_await list_key_page(context, target, list_all_groups(context), options);
+  const ListOptions options{.prefix = encode_object_id(kGroupLossObject),
+                            .limit = target.layout.group_count,
+                            .include_values = true};
+  const auto page = co_await list_key_page(context, target, target.layout.list_groups(), options);
   CO_RETURN_IF_ERROR(page);
   std::vector<GroupId> groups;
   for (const KeyValuePair& entry : page->entries) {
     const std::optional<StoredObject> object = decode_stored_object(entry.value);
-    if (object && object->id == kGroupLossObject && object->group.value < group_count) {
+    if (object && object->id == kGroupLossObject && target.layout.contains_group(object->group)) {
       groups.push_back(object->group);
     }
   }
@@ -95,7 +95,7 @@ Task<Result<Page<KeyValuePair>>> list_complete_catalog_page(ClusterContext& cont
                                                             ListOptions options) {
   view.object = kCatalogObject;
   const auto list = [&](const ReadTarget& target) {
-    return list_key_page(context, target, list_all_groups(context), options);
+    return list_key_page(context, target, target.layout.list_groups(), options);
   };
   auto page = co_await list_complete_names(context, dispatcher, view, list);
   if (page.status().code() != ErrorCode::kDataLost) co_return page;
@@ -127,7 +127,7 @@ Task<Result<ObjectState>> resolve_lost_name(ClusterContext& context, Dispatcher&
 
   if (const EpochNumber epoch = replacement->epoch; epoch != 0) {
     catalog.min_lost_name_epoch = epoch;
-    const std::vector groups{get_catalog_group(name, context.monitor.get_group_count())};
+    const std::vector groups{get_catalog_group(name, catalog.layout)};
     const ListOptions options{.prefix = name, .limit = 1, .include_values = true};
     const auto page = co_await dispatcher.call(list_key_page(context, catalog, groups, options));
     if (page.status().code() != ErrorCode::kDataLost) {

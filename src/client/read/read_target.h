@@ -9,6 +9,7 @@
 #include "epochstore/status.h"
 #include "protocol/coding/cells.h"
 #include "protocol/data/record.h"
+#include "protocol/group_layout.h"
 #include "protocol/schema/storage_service.pb.h"
 
 namespace epochstore::client {
@@ -16,6 +17,7 @@ namespace epochstore::client {
 // One object in one view; see wire::ReadView.
 struct ReadTarget {
   ContainerId container;
+  GroupLayout layout;  // The container's. In an agent, that of the map.
   EpochNumber epoch = 0;
   bool is_lower_bound = false;
   ObjectId object;

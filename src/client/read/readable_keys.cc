@@ -21,7 +21,7 @@ Task<Status> check_value(ClusterContext& context, Dispatcher& dispatcher, ReadTa
 Task<Result<ReadablePage>> list_readable_page(ClusterContext& context, Dispatcher& dispatcher,
                                               ReadTarget target, std::optional<GroupId> only_group,
                                               ListOptions options) {
-  const std::vector groups = only_group ? std::vector{*only_group} : list_all_groups(context);
+  const std::vector groups = only_group ? std::vector{*only_group} : target.layout.list_groups();
   target.min_lost_name_epoch = 1;
   const Status completeness =
       co_await dispatcher.call(check_for_lost_keys(context, target, groups));
@@ -37,8 +37,7 @@ Task<Result<ReadablePage>> list_readable_page(ClusterContext& context, Dispatche
   for (KeyValuePair& entry : listed->entries) {
     Status status;
     if (entry.value.empty()) {  // Such a listing also shows a lost value as empty.
-      const GroupId group = only_group.value_or(
-          get_group(target.object, entry.key, context.monitor.get_group_count()));
+      const GroupId group = only_group.value_or(get_group(target.object, entry.key, target.layout));
       status = co_await check_value(context, dispatcher, target, group, entry.key);
     }
     if (status.code() == ErrorCode::kDataLost) {

@@ -10,6 +10,7 @@
 #include "common/identifiers.h"
 #include "epochstore/status.h"
 #include "epochstore/types.h"
+#include "protocol/group_layout.h"
 
 namespace epochstore::client {
 
@@ -31,6 +32,7 @@ Result<ObjectState> decode_object_state(std::string_view name,
 // The catalog of one container at one epoch; see wire::ReadView.
 struct CatalogVersion {
   ContainerId container;
+  GroupLayout layout;
   EpochNumber epoch = 0;
   // 0 for a snapshot. Otherwise the open epoch that needs the catalog, for which `epoch` is a lower
   // bound. Open epochs share no listing, since a stale one can be the cause of an abort.

@@ -47,8 +47,18 @@ Task<Response> ClusterMonitor::call(wire::Message request, wire::Message::BodyCa
 }
 
 Task<Status> ClusterMonitor::load_map(Duration unreachable_timeout) {
-  if (group_count_ != 0) co_return Status();
+  if (count_all_groups() != 0) co_return Status();
   co_return co_await fetch_map(unreachable_timeout);
+}
+
+Task<Status> ClusterMonitor::load_layout(GroupLayout layout) {
+  if (!covers_layout(map_, layout)) {
+    CO_RETURN_IF_ERROR(co_await fetch_map(options_.unreachable_timeout));
+  }
+  if (covers_layout(map_, layout)) co_return Status();
+  co_return make_error(ErrorCode::kCorruption,
+                       "cluster map {} lacks the container's {} groups from group {} on",
+                       map_.version(), layout.group_count, layout.first_group);
 }
 
 Task<Status> ClusterMonitor::fetch_map(std::optional<Duration> unreachable_timeout) {
@@ -62,15 +72,14 @@ Task<Status> ClusterMonitor::fetch_map(std::optional<Duration> unreachable_timeo
 }
 
 Status ClusterMonitor::adopt_map(wire::ClusterMap map) {
-  const bool is_first = group_count_ == 0;
+  const bool is_first = count_all_groups() == 0;
   if (!is_first && map.version() <= map_.version()) return {};
   const uint32_t group_count = map.packed_groups().group_count();
-  if (!is_valid_packed_map(map) || (!is_first && group_count != group_count_)) {
+  if (!is_valid_packed_map(map) || group_count < count_all_groups()) {
     return make_error(ErrorCode::kCorruption, "cluster map {} with {} groups is malformed",
                       map.version(), group_count);
   }
   map_ = std::move(map);
-  group_count_ = group_count;
   unpacked_groups_.clear();
   runtime_.get_metrics().increment("client_map_updates_total");
   handlers_.on_map_change();
@@ -84,7 +93,7 @@ Status ClusterMonitor::adopt_map(wire::ClusterMap map) {
 const google::protobuf::RepeatedPtrField<wire::Member>& ClusterMonitor::get_members(
     GroupId group) const {
   const auto [entry, is_new] = unpacked_groups_.try_emplace(group.value);
-  if (is_new) entry->second = unpack_group(map_.packed_groups(), group.value);
+  if (is_new) entry->second = unpack_group(map_, group.value);
   return entry->second.members();
 }
 

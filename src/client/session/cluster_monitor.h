@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <optional>
 #include <set>
@@ -8,12 +7,13 @@
 
 #include "client/session/coordinator_transport.h"
 #include "client/session/core_options.h"
+#include "protocol/group_layout.h"
 #include "protocol/rpc/call_sequencer.h"
 
 namespace epochstore::client {
 
 // The client's session with the coordinators: requests, the one heartbeat of the process, and the
-// cluster map. Used on the loop only, except for get_group_count().
+// cluster map. Used on the loop only.
 class ClusterMonitor {
  public:
   struct Handlers {
@@ -34,11 +34,14 @@ class ClusterMonitor {
 
   // Returns at once if a map is loaded. Heartbeats start with the first map.
   Task<Status> load_map(Duration unreachable_timeout);
+  // Returns once the map has the groups of a container's `layout`, which may be newer.
+  Task<Status> load_layout(GroupLayout layout);
   // Takes a packed map from another source than the coordinators, unless a newer one is loaded.
   Status adopt_map(wire::ClusterMap map);
   // Its groups are packed.
   const wire::ClusterMap& get_map() const { return map_; }
-  uint32_t get_group_count() const { return group_count_; }
+  // Of all layouts. A container's records are placed by its own layout.
+  uint32_t count_all_groups() const { return count_groups(map_); }
   // The reference is valid until the map changes.
   const google::protobuf::RepeatedPtrField<wire::Member>& get_members(GroupId group) const;
   bool is_suspected(ServerId server) const { return suspected_servers_.contains(server); }
@@ -67,7 +70,6 @@ class ClusterMonitor {
 
   wire::ClusterMap map_;
   mutable std::unordered_map<uint32_t, wire::GroupEntry> unpacked_groups_;  // Those in use.
-  std::atomic<uint32_t> group_count_ = 0;
   bool is_fetching_map_ = false;
   uint64_t deferred_map_version_ = 0;  // The highest observed during the running fetch.
   std::set<ServerId> suspected_servers_;

@@ -11,7 +11,8 @@ ContainerRegistry::Entry ContainerRegistry::find_or_add_entry(const wire::Contai
   const ContainerId id(info.id());
   Entry& entry = entries_[id];
   if (!entry.state) {
-    entry = {std::make_shared<ContainerState>(id, info.name(), get_rebuild_id(info)),
+    entry = {std::make_shared<ContainerState>(id, info.name(), get_rebuild_id(info),
+                                              decode_layout(info.layout())),
              std::make_shared<CallerState>()};
   }
   return entry;

@@ -1,6 +1,11 @@
 #include "client/session/container_settings.h"
 
+#include <cstdlib>
+
 #include "client/session/validation.h"
+#include "protocol/coding/erasure_code.h"
+#include "protocol/data/catalog.h"
+#include "protocol/group_layout.h"
 
 namespace epochstore::client {
 
@@ -34,6 +39,43 @@ Result<wire::ContainerSettings> encode_settings(const ContainerOptions& options)
     rule.set_duration_ms(encode_timeout(duration));
   }
   return settings;
+}
+
+Result<uint32_t> parse_code(std::string_view code) {
+  uint32_t data_count = 1;
+  while (data_count <= kMaxDataCount && code != format_code(data_count)) ++data_count;
+  if (data_count > kMaxDataCount) {
+    return make_error(ErrorCode::kInvalidArgument, "code is {}; expected one of {} to {}",
+                      quote_text(code), format_code(1), format_code(kMaxDataCount));
+  }
+  const char* const test_switch = std::getenv("EPOCHSTORE_TEST_CODED");
+  if (data_count > 1 && (test_switch == nullptr || std::string_view(test_switch) != "1")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "code {} is not released yet; tests enable it with EPOCHSTORE_TEST_CODED=1",
+                      code);
+  }
+  return data_count;
+}
+
+Result<wire::CreateContainerRequest> encode_creation(std::string name,
+                                                     const ContainerOptions& options) {
+  RETURN_IF_ERROR(validate_name("container name", name));
+  Result<wire::ContainerSettings> settings = encode_settings(options);
+  RETURN_IF_ERROR(settings);
+  if (options.group_count == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "group_count is 0; it must be at least 1, or absent for all groups");
+  }
+  wire::CreateContainerRequest request;
+  request.set_name(std::move(name));
+  *request.mutable_settings() = *std::move(settings);
+  request.set_group_count(options.group_count.value_or(0));
+  if (options.code) {
+    const Result<uint32_t> data_count = parse_code(*options.code);
+    RETURN_IF_ERROR(data_count);
+    request.set_data_count(*data_count);
+  }
+  return request;
 }
 
 }  // namespace epochstore::client

@@ -31,6 +31,7 @@ struct ContainerState {
   const ContainerId id;
   const std::string name;
   const uint64_t rebuild_id;  // See wire::JoinEpochRequest.
+  const GroupLayout layout;
   // The highest committed epoch that this client has seen. Only the loop changes it.
   std::atomic<EpochNumber> observed_epoch = 0;
   std::atomic<bool> has_accepted_loss = false;  // See wire::ContainerInfo; as of the last join.

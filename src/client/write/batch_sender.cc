@@ -97,6 +97,7 @@ void BatchSender::assign_targets(const PendingPointer& pending) {
       return previous.server == target.server && previous.assignment == target.assignment;
     });
   };
+  pending->data_count = get_layout(monitor_.get_map(), pending->batch.group).data_count;
   for (const wire::Member& member : monitor_.get_members(pending->batch.group)) {
     const BatchTarget target{ServerId(member.server()), member.assignment()};
     const auto previous = find_previous(target);
@@ -107,6 +108,7 @@ void BatchSender::assign_targets(const PendingPointer& pending) {
       pending->targets.push_back(target);
     }
     pending->targets.back().domain = domains_[target.server];
+    pending->targets.back().slot = member.slot();
     pending->targets.back().is_departing = member.departure_version() != 0;
   }
   if (previous_targets.empty()) defer_target(*pending);
@@ -145,7 +147,7 @@ void BatchSender::update_deferral(PendingBatch& pending) {
 }
 
 bool BatchSender::can_reach_quorum_without_deferred(const PendingBatch& pending) {
-  return pending.count_domains([this](const BatchTarget& target) {
+  return pending.count_copies([this](const BatchTarget& target) {
     return !target.is_departing && !target.is_deferrable &&
            (target.delivery == Delivery::kAcknowledged || !is_impaired(target));
   }) >= kMinCopyCount;
@@ -158,7 +160,7 @@ void BatchSender::relay_for_quorum(const PendingPointer& pending, Time now) {
       now < pending->relay_time + settings_.suspect_timeout) {
     return;
   }
-  const int direct_count = pending->count_domains([this](const BatchTarget& target) {
+  const int direct_count = pending->count_copies([this](const BatchTarget& target) {
     return !target.is_departing &&
            (target.delivery == Delivery::kAcknowledged || !is_link_blocked(target.server));
   });
@@ -362,7 +364,7 @@ bool BatchSender::can_skip(const PendingBatch& pending, const BatchTarget& targe
     return other.delivery == Delivery::kAcknowledged &&
            (other.server < target.server || !is_lagging(other));
   };
-  return is_lagging(target) && pending.count_domains(is_preferred_copy) >= kMinCopyCount;
+  return is_lagging(target) && pending.count_copies(is_preferred_copy) >= kMinCopyCount;
 }
 
 bool BatchSender::has_current_map(const PendingBatch& pending) const {
@@ -383,7 +385,7 @@ void BatchSender::evaluate_batch(PendingBatch& pending) {
   const size_t acknowledged_count = count_targets(Delivery::kAcknowledged);
   const bool has_quorum =
       has_current_map(pending) &&
-      static_cast<size_t>(pending.count_domains([](const BatchTarget& target) {
+      static_cast<size_t>(pending.count_copies([](const BatchTarget& target) {
         return target.delivery == Delivery::kAcknowledged && !target.is_departing;
       })) >= quorum_count;
   if (!has_quorum) pending.quorum_time.reset();  // A map change can end a quorum.
@@ -511,7 +513,7 @@ void BatchSender::check_deadlines(PendingBatch& pending, Time now) {
   }
 
   // The batch waits for a quorum. If too few members are usable, a new map may help.
-  const int usable_count = pending.count_domains([this](const BatchTarget& target) {
+  const int usable_count = pending.count_copies([this](const BatchTarget& target) {
     return !target.is_departing &&
            (target.delivery == Delivery::kAcknowledged || !is_unreachable(target));
   });

@@ -7,6 +7,7 @@
 #include "client/session/cluster_monitor.h"
 #include "client/session/server_link.h"
 #include "client/write/pending_batch.h"
+#include "protocol/failure_domains.h"
 #include "protocol/rpc/credit_window.h"
 #include "protocol/timeouts.h"
 

@@ -24,10 +24,10 @@ Hash128 compute_fingerprint(const std::vector<Declaration>& declarations) {
   return compute_hash128(bytes);
 }
 
-void add_declarations(const Context& context, const FinishingRank& rank) {
+void add_declarations(const FinishingRank& rank) {
   for (const auto& [kind, name, value] : rank.declarations) {
     rank.buffer->add_record(
-        get_catalog_group(name, context.monitor.get_group_count()),
+        get_catalog_group(name, rank.session->epoch->container->layout),
         {.kind = kind, .object = kCatalogObject, .key = name, .payload = value});
   }
 }
@@ -51,19 +51,18 @@ Task<> claim_and_finish(Context& context, FinishingRank rank) {
     context.runtime.get_metrics().increment("client_omitted_declarations_total",
                                             static_cast<double>(rank.declarations.size()));
   } else {
-    add_declarations(context, rank);
+    add_declarations(rank);
   }
   context.epochs.finish_rank(*rank.session, rank.buffer->flush(), rank.writes);
 }
 
-Task<> record_name_digest(Context& context, ContainerId container, EpochNumber epoch) {
-  const auto entries = co_await list_complete_catalog(context, context.direct_dispatcher,
-                                                      {.container = container, .epoch = epoch});
+Task<> record_name_digest(Context& context, ReadTarget view) {
+  const auto entries = co_await list_complete_catalog(context, context.direct_dispatcher, view);
   if (!entries.is_ok()) co_return;
   wire::Message request;
   wire::RecordNameDigestRequest& body = *request.mutable_record_name_digest();
-  body.set_container(container.value);
-  body.set_epoch(epoch);
+  body.set_container(view.container.value);
+  body.set_epoch(view.epoch);
   body.set_sum(sum_name_hashes(*entries));
   static_cast<void>(co_await context.monitor.call(std::move(request), wire::Message::kEmpty));
 }
@@ -71,8 +70,9 @@ Task<> record_name_digest(Context& context, ContainerId container, EpochNumber e
 // The client's shutdown waits for the listing, but not for the decision.
 Task<> wait_and_record_name_digest(Context& context, std::shared_ptr<RankSession> rank) {
   if (!(co_await EpochTracker::wait_for_decision(rank)).is_ok()) co_return;
+  const ContainerState& container = *rank->epoch->container;
   context.cleanup.spawn(
-      record_name_digest(context, rank->epoch->container->id, rank->epoch->epoch));
+      record_name_digest(context, {container.id, container.layout, rank->epoch->epoch}));
 }
 
 }  // namespace
@@ -94,7 +94,7 @@ void declare_and_finish(Context& context, FinishingRank rank) {
     });
     return;
   }
-  add_declarations(context, rank);
+  add_declarations(rank);
   context.dispatcher.post(
       [&context, session = rank.session, digest = rank.buffer->flush(),
        writes = std::move(rank.writes)] { context.epochs.finish_rank(*session, digest, writes); });

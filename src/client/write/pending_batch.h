@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "client/write/outgoing_batch.h"
-#include "protocol/failure_domains.h"
+#include "protocol/copy_set.h"
 #include "runtime/runtime.h"
 
 namespace epochstore::client {
@@ -21,6 +21,7 @@ struct BatchTarget {
   ServerId server;
   uint64_t assignment = 0;  // A server that left the group and rejoined has dropped its batches.
   uint32_t domain = 0;
+  uint32_t slot = 0;
   Delivery delivery = Delivery::kQueued;
   bool was_unavailable = false;  // It answered that it cannot take the batch yet.
   bool is_departing = false;     // Its acknowledgement does not count towards the quorum.
@@ -35,6 +36,7 @@ using PendingList = std::list<PendingPointer>;
 struct PendingBatch {
   OutgoingBatch batch;
   absl::InlinedVector<BatchTarget, 3> targets;
+  uint32_t data_count = 1;        // See GroupLayout.
   std::optional<ServerId> relay;  // Set while any target is kRelayed.
   Time relay_time = Time::min();  // When a relay was last chosen.
   Time submit_time;
@@ -43,10 +45,10 @@ struct PendingBatch {
   bool is_done = false;
   PendingList::iterator position;
 
-  // The number of failure domains of the targets for which `is_counted` holds.
+  // The number of copies that the targets make for which `is_counted` holds.
   template <typename Predicate>
-  int count_domains(Predicate is_counted) const {
-    return collect_domains(targets, is_counted).get_count();
+  int count_copies(Predicate is_counted) const {
+    return epochstore::count_copies(data_count, targets, is_counted);
   }
 
   BatchTarget* find_deferred_target() {

@@ -27,19 +27,19 @@ Duration compute_third_copy_timeout(const LeaderContext& context, EpochId id) {
 }
 
 // A group in which so many servers report no available bytes that it cannot get enough copies.
-std::optional<GroupId> find_full_group(const ServerMonitor& monitor, const Membership& membership) {
+std::optional<GroupId> find_full_group(const ServerMonitor& monitor, const Membership& membership,
+                                       const GroupLayout& layout) {
   const wire::ClusterStatus status = monitor.describe_cluster();
   const auto& forecasts = monitor.get_space().get_forecasts();
   const auto is_full = [&](const wire::Member& member) {
     return forecasts[ServerId(member.server())].capacity_bytes != 0 &&
            status.servers(static_cast<int>(member.server())).available_bytes() == 0;
   };
-  const auto& groups = membership.get_map().groups();
-  const auto group = std::ranges::find_if(groups, [&](const wire::GroupEntry& entry) {
-    return std::ranges::count_if(entry.members(), is_full) > kReplicaCount - kMinCopyCount;
-  });
-  if (group == groups.end()) return std::nullopt;
-  return GroupId(static_cast<uint32_t>(group - groups.begin()));
+  for (const GroupId group : layout.get_group_ids()) {
+    const auto full_count = std::ranges::count_if(membership.get_group(group).members(), is_full);
+    if (full_count > kReplicaCount - kMinCopyCount) return group;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -142,7 +142,7 @@ bool Certifier::should_repair(const SealTally::Group& group) const {
     return !monitor_.is_suspected(replica.server) &&
            (!replica.has_report || replica.digest == group.candidate);
   };
-  return collect_domains(group.replicas, may_be_copy).get_count() < kMinCopyCount;
+  return count_copies(group.data_count, group.replicas, may_be_copy) < kMinCopyCount;
 }
 
 bool Certifier::is_usable_source(const SealTally::Replica& replica) const {
@@ -302,8 +302,8 @@ std::optional<std::string> Certifier::find_abort_reason() {
   const auto abort_for_space = [&](GroupId group) {
     context_.increment_metric("no_space_aborts_total");
     return fmt::format("no_space: fewer than {} replicas of group {} have space; {}; {}",
-                       kMinCopyCount, group, kNoSpaceRemedy,
-                       get_container().get_retention().describe_holders());
+                       get_container().get_layout().data_count + kMinCopyCount - 1, group,
+                       kNoSpaceRemedy, get_container().get_retention().describe_holders());
   };
   if (!tally_->get_full_groups().empty()) {
     return abort_for_space(*tally_->get_full_groups().begin());
@@ -316,7 +316,8 @@ std::optional<std::string> Certifier::find_abort_reason() {
     loss_time_ = now;
   } else if (now - *loss_time_ >= context_.settings.suspect_timeout) {
     // Replicas that all failed to store a batch agree, so the tally has no full group.
-    if (const auto group = find_full_group(monitor_, context_.get_membership())) {
+    if (const auto group =
+            find_full_group(monitor_, context_.get_membership(), get_container().get_layout())) {
       return abort_for_space(*group);
     }
     context_.increment_metric("lost_batch_aborts_total");

@@ -27,7 +27,10 @@ CommitDriver::CommitDriver(LeaderContext& context, const LogVerifier& verifier,
 
 // With two slots, the servers flush one epoch while the leader decides another.
 size_t CommitDriver::get_slot_count() const {
-  const size_t group_count = std::max(context_.get_membership().get_group_count(), 1U);
+  uint32_t group_count = 1;
+  for (const GroupLayout& layout : context_.get_membership().get_layouts()) {
+    group_count = std::max(group_count, layout.group_count);
+  }
   return std::max<size_t>(2, context_.timeouts.max_sealing_group_count / group_count);
 }
 
@@ -40,8 +43,8 @@ void CommitDriver::order_seal(EpochId id) {
   if (!progress.is_sealed_early || container.get_retention().get_replicated_epoch()) {
     progress.finishing_groups.add_all_groups();
   }
-  progress.scope =
-      std::make_shared<SealScope>(context_.get_membership(), progress.finishing_groups);
+  progress.scope = std::make_shared<SealScope>(context_.get_membership(), container.get_layout(),
+                                               progress.finishing_groups);
   sessions_.publish_container(id.container, progress.scope->servers);
 }
 

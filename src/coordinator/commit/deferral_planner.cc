@@ -65,8 +65,9 @@ wire::Deferral DeferralPlanner::build_deferral(const Container& container) const
   const IdVector<GroupId, double> weights = estimate_weights(container.get_id());
   std::vector<GroupId> groups;
   std::vector<DeferralChoice> choices;
-  for (const GroupId group : membership.get_group_ids()) {
-    if (!are_members_regular(membership.get_group(group).members())) continue;
+  for (const GroupId group : container.get_layout().get_group_ids()) {
+    if (!are_members_regular(container.get_layout(), membership.get_group(group).members()))
+      continue;
     DeferralChoice choice = list_choices(container, group, previous);
     if (choice.eligible_members.none()) continue;
     choice.weight = weights[group];
@@ -85,11 +86,13 @@ IdVector<GroupId, double> DeferralPlanner::estimate_weights(uint64_t container) 
   IdVector<GroupId, double> weights(context_.get_membership().get_group_count(), 1);
   const IdVector<GroupId, double>* sums = find_or_null(group_bytes_, container);
   if (sums == nullptr) return weights;
-  std::vector<double> ordered_sums = *sums;
+  const GroupLayout layout = context_.state.get_containers().at(container).get_layout();
+  std::vector<double> ordered_sums(sums->begin() + layout.first_group,
+                                   sums->begin() + layout.get_end_group());
   const auto median = ordered_sums.begin() + std::ssize(ordered_sums) / 2;
   std::ranges::nth_element(ordered_sums, median);
   if (*median == 0) return weights;
-  for (const GroupId group : sums->get_ids()) {
+  for (const GroupId group : layout.get_group_ids()) {
     weights[group] = std::clamp((*sums)[group] / *median, 1 / kMaxWeightRatio, kMaxWeightRatio);
   }
   return weights;

@@ -95,7 +95,7 @@ DigestPruner::Drop DigestPruner::plan_drop(const Container& container,
   }
   if (const int excess_count = static_cast<int>(entry.digest_count) - max_count; excess_count > 0) {
     const EpochNumber bound =
-        std::min(monitor_.find_epoch_in_domains(container.get_id(), group, kMinCopyCount),
+        std::min(monitor_.find_epoch_with_copies(container.get_id(), group, kMinCopyCount),
                  container.get_histories().decode_history(entry).digests(excess_count - 1).epoch());
     if (bound > epoch) context_.increment_metric("forced_digest_drops_total");
     epoch = std::max(epoch, bound);

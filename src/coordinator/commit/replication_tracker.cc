@@ -7,7 +7,7 @@ namespace epochstore::coordinator {
 EpochNumber ReplicationTracker::find_replicated_epoch(const Container& container,
                                                       const GroupHistories::Entry& entry) const {
   const EpochNumber third_epoch =
-      monitor_.find_epoch_in_domains(container.get_id(), entry.group, kReplicaCount);
+      monitor_.find_epoch_with_copies(container.get_id(), entry.group, kReplicaCount);
   if (third_epoch >= entry.last_written) return container.get_committed_epoch();
   const wire::GroupHistory history = container.get_histories().decode_history(entry);
   if (third_epoch < history.digest_floor()) return third_epoch;

@@ -4,14 +4,15 @@
 
 namespace epochstore::coordinator {
 
-SealScope::SealScope(const Membership& membership, const GroupList& written_groups) {
+SealScope::SealScope(const Membership& membership, const GroupLayout& layout,
+                     const GroupList& written_groups) {
   if (const auto& listed_groups = written_groups.get_groups()) {
-    groups.assign(listed_groups->begin(),
-                  listed_groups->lower_bound(GroupId(membership.get_group_count())));
+    groups.assign(listed_groups->lower_bound(GroupId(layout.first_group)),
+                  listed_groups->lower_bound(GroupId(layout.get_end_group())));
   } else {
-    std::ranges::copy(membership.get_group_ids(), std::back_inserter(groups));
+    groups = layout.list_groups();
   }
-  has_all_groups = groups.size() == membership.get_group_count();
+  has_all_groups = groups.size() == layout.group_count;
   add_servers(membership);
 }
 

@@ -15,8 +15,9 @@ Digest negate_digest(const Digest& digest) {
 
 }  // namespace
 
-DomainSet SealTally::Group::collect_copy_domains() const {
-  return collect_domains(replicas, [this](const Replica& replica) { return is_copy(replica); });
+CopySet SealTally::Group::collect_candidate_copies() const {
+  return collect_copies(data_count, replicas,
+                        [this](const Replica& replica) { return is_copy(replica); });
 }
 
 SealTally::SealTally(const Membership& membership, std::span<const GroupId> groups)
@@ -32,9 +33,10 @@ SealTally::SealTally(const Membership& membership, std::span<const GroupId> grou
   for (const GroupId group : groups) {
     const size_t offset = replicas_.size();
     for (const Membership::Replica& replica : membership.get_replicas(group)) {
-      replicas_.push_back({replica.server, replica.domain, replica.assignment});
+      replicas_.push_back({replica.server, replica.domain, replica.assignment, replica.slot});
     }
-    groups_.push_back({group, std::span(replicas_).subspan(offset)});
+    groups_.push_back(
+        {group, membership.get_layout(group).data_count, std::span(replicas_).subspan(offset)});
   }
 }
 
@@ -65,6 +67,7 @@ void SealTally::add_report(ServerId server, SealReportPointer report, bool may_c
     Replica reported{.server = server,
                      .domain = replica->domain,
                      .assignment = entry.assignment,
+                     .slot = replica->slot,
                      .digest = entry.digest,
                      .data_bytes = entry.data_bytes,
                      .details = entry.details,
@@ -79,7 +82,8 @@ void SealTally::add_report(ServerId server, SealReportPointer report, bool may_c
 void SealTally::remove_report(ServerId server) {
   for (const GroupId id : membership_.get_groups_of(server)) {
     if (const auto [group, replica] = find_replica(id, server); replica) {
-      replace_replica(*group, *replica, {server, replica->domain, replica->assignment});
+      replace_replica(*group, *replica,
+                      {server, replica->domain, replica->assignment, replica->slot});
     }
   }
   reports_[server].reset();
@@ -95,8 +99,8 @@ void SealTally::replace_replica(Group& group, Replica& replica, const Replica& r
 void SealTally::update_totals(const Group& group, int sign) {
   if (group.is_empty()) return;
   sum_ += sign > 0 ? group.candidate : negate_digest(group.candidate);
-  const DomainSet copy_domains = group.collect_copy_domains();
-  const int copy_count = copy_domains.get_count();
+  const CopySet copies = group.collect_candidate_copies();
+  const int copy_count = copies.count_copies();
   if (copy_count < kMinCopyCount) under_replicated_group_count_ += sign;
 
   const auto update_set = [&](std::set<GroupId>& groups) {
@@ -112,7 +116,7 @@ void SealTally::update_totals(const Group& group, int sign) {
       continue;
     }
     if (copy_count < kReplicaCount && !replica.is_excluded_from_wait &&
-        !copy_domains.has_domain(replica.domain)) {
+        copies.is_improved_by(replica.slot, replica.domain)) {
       awaited_counts_[replica.server] += sign;
     }
     if (!replica.has_report || replica.digest == group.candidate) continue;
@@ -124,7 +128,7 @@ void SealTally::update_totals(const Group& group, int sign) {
     return !replica.has_no_space() || replica.digest == group.candidate;
   };
   if (!std::ranges::all_of(group.replicas, has_space) &&
-      collect_domains(group.replicas, has_space).get_count() < kMinCopyCount) {
+      count_copies(group.data_count, group.replicas, has_space) < kMinCopyCount) {
     update_set(full_groups_);
   }
 }
@@ -147,7 +151,7 @@ std::optional<Digest> SealTally::sum_agreed_digests(
 
 bool SealTally::is_base_replicated() const {
   return std::ranges::all_of(groups_, [](const Group& group) {
-    return collect_domains(group.replicas, &Replica::is_complete).get_count() >= kReplicaCount;
+    return count_copies(group.data_count, group.replicas, &Replica::is_complete) >= kReplicaCount;
   });
 }
 

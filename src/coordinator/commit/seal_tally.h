@@ -22,6 +22,7 @@ class SealTally {
     ServerId server;
     uint32_t domain = 0;
     uint64_t assignment = 0;
+    uint32_t slot = 0;
     Digest digest;
     uint64_t data_bytes = 0;
     // For the fields that most entries lack. The tally keeps their report.
@@ -41,6 +42,7 @@ class SealTally {
   };
   struct Group {
     GroupId id;
+    uint32_t data_count = 1;  // See GroupLayout.
     std::span<Replica> replicas;
     // The reported digest with the most batches. Replicas hold subsets of what the ranks sent, so
     // the candidates add up to the ranks' sum only if each is the whole of its group.
@@ -50,9 +52,8 @@ class SealTally {
     bool is_copy(const Replica& replica) const {
       return replica.is_complete && replica.digest == candidate;
     }
-    DomainSet collect_copy_domains() const;
-    // One for each failure domain.
-    int count_copies() const { return collect_copy_domains().get_count(); }
+    CopySet collect_candidate_copies() const;
+    int count_copies() const { return collect_candidate_copies().count_copies(); }
   };
   // Whether a commit must not wait for the replica, whose other fields are set.
   using BehindPredicate = absl::FunctionRef<bool(GroupId group, const Replica&)>;
@@ -87,7 +88,7 @@ class SealTally {
   // Groups in which too few failure domains have space for the candidate.
   const std::set<GroupId>& get_full_groups() const { return full_groups_; }
 
-  // Whether each of its groups is complete through the base epoch in kReplicaCount failure domains.
+  // Whether each of its groups is complete through the base epoch in kReplicaCount copies.
   bool is_base_replicated() const;
   // Of one copy of each group; see wire::SealReport::Group::data_bytes.
   uint64_t sum_data_bytes() const;

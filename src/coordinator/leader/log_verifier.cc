@@ -137,7 +137,13 @@ bool LogVerifier::has_quorum_in_every_group() const {
     return confirming_servers_.contains(ServerId(member.server()));
   };
   return std::ranges::all_of(membership.get_group_ids(), [&](GroupId group) {
-    return membership.count_domains(group, is_confirming) >= kMinCopyCount;
+    // Any two domains of a group include a member of each certificate, whatever the code.
+    DomainSet domains;
+    for (const wire::Member& member : membership.get_group(group).members()) {
+      if (is_confirming(member))
+        domains.add_domain(membership.get_domain(ServerId(member.server())));
+    }
+    return domains.get_count() >= kMinCopyCount;
   });
 }
 

@@ -82,8 +82,8 @@ void ServerMonitor::record_learner_waits(Duration elapsed) {
     for (int index = 0; index < members.size(); ++index) {
       if (!members[index].is_learner()) continue;
       const MemberMask mask = find_lagging_members(group);
-      // With a single source, the fault may be the source's, and any other learner would wait too.
-      if (mask[index] && members.size() - static_cast<int>(mask.count()) >= kMinCopyCount)
+      // Without a spare source, the fault may be a source's, and any other learner would wait too.
+      if (mask[index] && members.size() - mask.count() > membership.get_layout(group).data_count)
         has_waiting_learner[ServerId(members[index].server())] = 1;
     }
   }
@@ -231,19 +231,20 @@ bool ServerMonitor::has_reported_incarnation(ServerId server) const {
              context_.get_membership().get_process(server).incarnation();
 }
 
-EpochNumber ServerMonitor::find_epoch_in_domains(uint64_t container, GroupId group,
-                                                 int domain_count) const {
+EpochNumber ServerMonitor::find_epoch_with_copies(uint64_t container, GroupId group,
+                                                  int copy_count) const {
   const Membership& membership = context_.get_membership();
-  absl::InlinedVector<std::pair<EpochNumber, uint32_t>, kMaxMemberCount> replicas;
-  for (const wire::Member& member : membership.get_group(group).members()) {
-    replicas.emplace_back(get_durable_through(container, group, member),
-                          membership.get_domain(ServerId(member.server())));
+  const ReplicaTracker::Reports& reports = replicas_.get_reports(container);
+  absl::InlinedVector<std::tuple<EpochNumber, uint32_t, uint32_t>, kMaxMemberCount> replicas;
+  for (const Membership::Replica& replica : membership.get_replicas(group)) {
+    replicas.emplace_back(reports.get_durable_through(group, replica.server, replica.assignment),
+                          replica.slot, replica.domain);
   }
   std::ranges::sort(replicas, std::greater());
-  DomainSet domains;
-  for (const auto& [epoch, domain] : replicas) {
-    domains.add_domain(domain);
-    if (domains.get_count() == domain_count) return epoch;
+  CopySet copies(membership.get_layout(group).data_count);
+  for (const auto& [epoch, slot, domain] : replicas) {
+    copies.add_member(slot, domain);
+    if (copies.count_copies() >= copy_count) return epoch;
   }
   return 0;
 }
@@ -309,8 +310,8 @@ wire::ClusterStatus ServerMonitor::describe_cluster() const {
     const auto& members = membership.get_group(group).members();
     const MemberMask lagging_members =
         find_lagging_members(group, ReplicaTracker::Lag::kNone, is_server_up);
-    const int complete_count = membership.count_domains(group, ~lagging_members);
-    bool is_moving = members.size() > kReplicaCount;
+    const int complete_count = membership.count_copies(group, ~lagging_members);
+    bool is_moving = members.size() > membership.get_layout(group).get_member_count();
     for (int index = 0; index < members.size(); ++index) {
       const wire::Member& member = members[index];
       auto& server = *status.mutable_servers(member.server());
@@ -324,7 +325,7 @@ wire::ClusterStatus ServerMonitor::describe_cluster() const {
       const MemberMask late_members =
           find_lagging_members(group, ReplicaTracker::Lag::kDeferred, is_server_up);
       if (complete_count >= kMinCopyCount &&
-          membership.count_domains(group, ~late_members) >= kReplicaCount) {
+          membership.count_copies(group, ~late_members) >= kReplicaCount) {
         status.set_replicating_group_count(status.replicating_group_count() + 1);
       } else {
         status.set_degraded_group_count(status.degraded_group_count() + 1);
@@ -332,6 +333,14 @@ wire::ClusterStatus ServerMonitor::describe_cluster() const {
     }
     status.set_unavailable_group_count(status.unavailable_group_count() + (complete_count == 0));
     status.set_moving_group_count(status.moving_group_count() + is_moving);
+  }
+  for (const GroupLayout& layout : membership.get_layouts()) {
+    wire::ClusterStatus::Layout& entry = *status.add_layouts();
+    *entry.mutable_layout() = encode_layout(layout);
+    entry.set_container_count(
+        std::ranges::count_if(context_.state.get_containers(), [&](const auto& container) {
+          return layout.contains_group(GroupId(container.second.get_layout().first_group));
+        }));
   }
   add_space_problems(context_, space_, status);
   return status;

@@ -98,8 +98,8 @@ class ServerMonitor {
     return replicas_.get_reports(container).get_durable_through(group, ServerId(member.server()),
                                                                 member.assignment());
   }
-  // The highest epoch that members in `domain_count` failure domains have installed durably, or 0.
-  EpochNumber find_epoch_in_domains(uint64_t container, GroupId group, int domain_count) const;
+  // The highest epoch that members that make `copy_count` copies have installed durably, or 0.
+  EpochNumber find_epoch_with_copies(uint64_t container, GroupId group, int copy_count) const;
   // Whether the member has installed the group's last write, or has just certified it and is about
   // to. This guides decisions and status; only a witness permits a removal.
   bool is_caught_up(const Container& container, GroupId group, const wire::Member& member) const {

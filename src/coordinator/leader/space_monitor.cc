@@ -47,11 +47,15 @@ void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& repo
   } else {
     full_manifest_servers_.erase(server);
   }
+  const Membership& membership = context_.get_membership();
+  space.demands.resize(membership.get_layouts().size());
   for (const wire::ContainerReport& container : report.containers()) {
-    if (!context_.state.get_containers().contains(container.container())) continue;
+    const Container* state = find_or_null(context_.state.get_containers(), container.container());
+    if (!state) continue;
     ContainerSpace& entry = space.containers[container.container()];
     if (entry.replica_sizes != container.replica_sizes()) used_bytes_.erase(container.container());
-    entry = {.checkpoint_bytes = container.checkpoint_bytes(),
+    entry = {.layout_index = membership.get_layout_index(GroupId(state->get_layout().first_group)),
+             .checkpoint_bytes = container.checkpoint_bytes(),
              .max_checkpoint_bytes = container.max_checkpoint_bytes(),
              .stored_bytes = container.stored_bytes(),
              .logical_bytes = container.logical_bytes(),
@@ -96,7 +100,7 @@ void SpaceMonitor::update_holders(uint64_t container, ServerId server,
 void SpaceMonitor::handle_container_deletion(uint64_t container) {
   for (ServerSpace& space : spaces_) {
     if (const auto node = space.containers.extract(container)) {
-      space.demand.add_demand(node.mapped().demand, -1);
+      space.demands[node.mapped().layout_index].add_demand(node.mapped().demand, -1);
     }
   }
   plans_.erase(container);
@@ -239,7 +243,7 @@ void SpaceMonitor::update_demand(ServerId server, const ContainerSpace& space,
       plan.has_next_checkpoint ? static_cast<double>(space.max_checkpoint_bytes) : 0;
   const double retained_bytes =
       kSpaceAmplification * estimate_stored_bytes(space, plan.retained_epochs);
-  spaces_[server].demand.add_demand(space.demand, -1);
+  spaces_[server].demands[space.layout_index].add_demand(space.demand, -1);
   space.demand = {
       .retained_bytes = std::round(retained_bytes),
       .required_bytes =
@@ -247,7 +251,7 @@ void SpaceMonitor::update_demand(ServerId server, const ContainerSpace& space,
       .unheld_bytes = std::round(next_bytes + kSpaceAmplification *
                                                   estimate_stored_bytes(space, plan.policy_epochs)),
       .unfilled_bytes = std::round(plan.unfilled_count * checkpoint_bytes)};
-  spaces_[server].demand.add_demand(space.demand, 1);
+  spaces_[server].demands[space.layout_index].add_demand(space.demand, 1);
 }
 
 const IdVector<ServerId, SpaceMonitor::Forecast>& SpaceMonitor::get_forecasts() const {
@@ -275,7 +279,7 @@ const IdVector<ServerId, SpaceMonitor::Forecast>& SpaceMonitor::get_forecasts() 
   forecasts_.assign(membership.get_server_count(), {});
   const IdVector<ServerId, double> weights = membership.list_weights();
   for (const ServerId server : spaces_.get_ids()) {
-    forecasts_[server].add_demand(spaces_[server].demand, 1);
+    for (const Demand& demand : spaces_[server].demands) forecasts_[server].add_demand(demand, 1);
     if (is_up_(server) && membership.get_server(server).state() == wire::ServerEntry::ACTIVE) {
       forecasts_[server].weight = weights[server];
       forecasts_[server].capacity_bytes = static_cast<double>(spaces_[server].capacity_bytes);
@@ -369,31 +373,60 @@ std::optional<stored::SpaceLimit> SpaceMonitor::find_request_limit(
   return find_held_epoch_limit(*container);
 }
 
-// Groups differ little in size, so each further one counts with the mean.
-IdVector<ServerId, int> SpaceMonitor::list_max_group_counts(double Forecast::* demand) const {
+// The groups of one layout differ little in size, so each further one counts with their mean.
+double SpaceMonitor::estimate_replica_bytes(double Demand::* demand, size_t layout_index) const {
+  const Membership& membership = context_.get_membership();
   const IdVector<ServerId, Forecast>& forecasts = get_forecasts();
-  IdVector<ServerId, double> replica_counts(forecasts.size());
-  for (const wire::GroupEntry& group : context_.get_membership().get_map().groups()) {
-    for (const wire::Member& member : group.members()) {
-      if (!member.is_learner()) ++replica_counts[ServerId(member.server())];
+  double total_bytes = 0;
+  for (const ServerId server : spaces_.get_ids()) {
+    const std::vector<Demand>& demands = spaces_[server].demands;
+    if (forecasts[server].capacity_bytes == 0 || layout_index >= demands.size()) continue;
+    total_bytes += demands[layout_index].*demand;
+  }
+  double total_count = 0;
+  for (const GroupId group : membership.get_layouts()[layout_index].get_group_ids()) {
+    for (const Membership::Replica& replica : membership.get_replicas(group)) {
+      total_count += !replica.is_learner && forecasts[replica.server].capacity_bytes != 0;
     }
   }
-  double total_bytes = 0;
-  double total_count = 0;
-  for (const ServerId server : forecasts.get_ids()) {
-    if (forecasts[server].capacity_bytes == 0) continue;
-    total_bytes += forecasts[server].*demand;
-    total_count += replica_counts[server];
+  return total_bytes / std::max(total_count, 1.0);
+}
+
+IdVector<ServerId, int> SpaceMonitor::list_max_group_counts(
+    double Demand::* demand, const GroupLayout& layout,
+    const stored::ChangeMembers& planned) const {
+  const Membership& membership = context_.get_membership();
+  const IdVector<ServerId, Forecast>& forecasts = get_forecasts();
+  std::vector<double> replica_bytes;  // By layout index.
+  while (replica_bytes.size() < membership.get_layouts().size()) {
+    replica_bytes.push_back(estimate_replica_bytes(demand, replica_bytes.size()));
   }
-  const double replica_bytes = total_bytes / std::max(total_count, 1.0);
+  IdVector<ServerId, double> replica_counts(forecasts.size());
+  IdVector<ServerId, double> reserved_bytes(forecasts.size());
+  const auto add_replica = [&](GroupId group, ServerId server, bool is_learner) {
+    if (layout.contains_group(group)) {
+      replica_counts[server] += !is_learner;
+    } else if (is_learner) {
+      reserved_bytes[server] += replica_bytes[membership.get_layout_index(group)];
+    }
+  };
+  for (const GroupId group : membership.get_group_ids()) {
+    for (const Membership::Replica& replica : membership.get_replicas(group)) {
+      add_replica(group, replica.server, replica.is_learner);
+    }
+  }
+  for (const stored::ChangeMembers::Addition& addition : planned.additions()) {
+    add_replica(GroupId(addition.group()), ServerId(addition.server()), /*is_learner=*/true);
+  }
+  const double item_bytes = replica_bytes[membership.get_layout_index(GroupId(layout.first_group))];
   IdVector<ServerId, int> counts;
   for (const ServerId server : forecasts.get_ids()) {
     const Forecast& forecast = forecasts[server];
-    const double free_bytes = forecast.capacity_bytes - forecast.*demand;
+    const double free_bytes = forecast.capacity_bytes - forecast.*demand - reserved_bytes[server];
     counts.push_back(
         clamp_count(forecast.capacity_bytes == 0
                         ? kUnlimitedCount
-                        : replica_counts[server] + count_fitting_items(free_bytes, replica_bytes)));
+                        : replica_counts[server] + count_fitting_items(free_bytes, item_bytes)));
   }
   return counts;
 }

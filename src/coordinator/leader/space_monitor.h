@@ -56,11 +56,14 @@ class SpaceMonitor {
   std::optional<stored::SpaceLimit> find_held_epoch_limit(const Container& container) const;
   // Empty also if `request` cannot retain a further epoch.
   std::optional<stored::SpaceLimit> find_request_limit(const wire::Message& request) const;
-  // For each server, the number of groups with which the `demand` of its forecast still fits.
-  IdVector<ServerId, int> list_max_group_counts(double Forecast::* demand) const;
+  // For each server, the number of groups of `layout` with which the `demand` of its forecast still
+  // fits, beside its learners in other layouts and those that `planned` adds there.
+  IdVector<ServerId, int> list_max_group_counts(double Demand::* demand, const GroupLayout& layout,
+                                                const stored::ChangeMembers& planned = {}) const;
 
  private:
   struct ContainerSpace {
+    size_t layout_index = 0;  // In Membership::get_layouts().
     // Ascending by epoch. Every report replaces all entries, which would be slow in a map.
     std::vector<std::pair<EpochNumber, uint64_t>> retained_bytes;
     uint64_t checkpoint_bytes = 0;
@@ -77,7 +80,7 @@ class SpaceMonitor {
     uint64_t capacity_bytes = 0;
     uint64_t map_version = 0;
     std::unordered_map<uint64_t, ContainerSpace> containers;  // Never iterated.
-    mutable Demand demand;                                    // The sum over `containers`.
+    mutable std::vector<Demand> demands;  // The sums over `containers`, by layout index.
   };
   // What a container's demand depends on, besides the reports.
   struct RetentionPlan {
@@ -94,6 +97,7 @@ class SpaceMonitor {
   void update_holders(uint64_t container, ServerId server, const ContainerSpace& space);
   static double estimate_stored_bytes(const ContainerSpace& space,
                                       const std::vector<EpochNumber>& retained_epochs);
+  double estimate_replica_bytes(double Demand::* demand, size_t layout_index) const;
   double compute_rebuild_fraction() const;
   bool is_active(const Container& container) const;
   RetentionPlan make_plan(const Container& container) const;

@@ -65,12 +65,19 @@ void add_blocked_rebuild(const LeaderContext& context, const SpaceMonitor& space
       std::ranges::any_of(context.get_membership().get_map().groups(), has_learner)) {
     return;
   }
-  const std::vector<int> max_counts =
-      space.list_max_group_counts(&SpaceMonitor::Forecast::required_bytes);
-  int full_count = 0;
-  for (int id = 0; id < status.servers_size(); ++id) {
-    full_count += static_cast<int>(status.servers(id).group_count()) >= max_counts[id];
+  const Membership& membership = context.get_membership();
+  ServerMask full_servers(membership.get_server_count());
+  for (const GroupLayout& layout : membership.get_layouts()) {
+    const IdVector<ServerId, int> max_counts =
+        space.list_max_group_counts(&SpaceMonitor::Demand::required_bytes, layout);
+    for (const ServerId server : membership.get_server_ids()) {
+      full_servers[server] |=
+          std::ranges::count_if(membership.get_groups_of(server), [&](GroupId group) {
+            return layout.contains_group(group);
+          }) >= max_counts[server];
+    }
   }
+  const size_t full_count = list_servers(full_servers).size();
   if (full_count == 0) return;
   add_problem(status, "rebuild_no_space",
               fmt::format("{} groups wait for a new replica, for which {} servers have no room",

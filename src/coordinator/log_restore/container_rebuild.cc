@@ -40,6 +40,20 @@ PendingDigests find_pending_digests(const ContainerInventory& inventory, GroupId
   return digests;
 }
 
+// Digests are equal in all slots, but a coded record needs `data_count` of them.
+bool has_enough_slots(const ContainerInventory& inventory, GroupId group, EpochNumber epoch,
+                      const Digest& digest, uint32_t data_count) {
+  std::set<uint32_t> slots;
+  for (const auto& [server, replica] : inventory.replicas.at(group)) {
+    for (const wire::GroupHistory::Commit& pending : replica->pending_epochs()) {
+      if (pending.epoch() != epoch || decode_digest(pending.digest()) != digest) continue;
+      if (!replica->has_slot()) return true;  // All of its records are whole.
+      slots.insert(replica->slot());
+    }
+  }
+  return slots.size() >= data_count;
+}
+
 // Returns the group's history in `record`, which may be null, followed by the commits after it.
 GroupState extend_history(const wire::ContainerDirective* record, GroupId group,
                           const wire::ContainerDirective& newest, const PendingDigests& pending) {
@@ -103,11 +117,12 @@ void rebuild_histories(const wire::ContainerDirective& newest, const ContainerIn
                        std::vector<std::string>& undecided) {
   std::vector<GroupState> groups;
   Digest total;
-  for (const GroupId group : sources.get_ids()) {
+  for (const GroupId group : decode_layout(newest.info().layout()).get_group_ids()) {
+    if (sources[group].empty()) continue;
     groups.push_back(rebuild_group(newest, inventory, group, sources[group]));
     total += decode_digest(groups.back().history.total());
   }
-  if (total != decode_digest(newest.total())) {
+  if (total != decode_digest(newest.total()) && !groups.empty()) {
     undecided.push_back(fmt::format(
         "container {}: the digests of {} batches do not add up to the recorded sum of {}; epochs "
         "above {} stay unavailable until a server with the missing batches returns",
@@ -120,20 +135,27 @@ void rebuild_histories(const wire::ContainerDirective& newest, const ContainerIn
   }
 }
 
-// Maps each to whether its batches add up to the sum that its ranks reported.
+// Maps each to whether its decodable batches add up to the sum that its ranks reported.
 std::map<EpochNumber, bool> list_undecided_epochs(const wire::ContainerDirective& newest,
                                                   const ContainerInventory& inventory) {
   std::map<EpochNumber, Digest> sums;
+  std::set<EpochNumber> undecodable_epochs;
   for (const auto& [group, replicas] : inventory.replicas) {
     for (const auto& [epoch, digest] : find_pending_digests(inventory, group)) {
       if (epoch <= newest.highest_committed_epoch()) continue;
       if (!contains_epoch(newest.aborted_epochs(), epoch)) sums[epoch] += decode_digest(digest);
+      if (digest.batch_count() != 0 &&
+          !has_enough_slots(inventory, group, epoch, decode_digest(digest),
+                            newest.info().layout().data_count())) {
+        undecodable_epochs.insert(epoch);
+      }
     }
   }
   std::map<EpochNumber, bool> epochs;
   for (const auto& [epoch, sum] : sums) {
     const wire::Digest* expected = find_or_null(inventory.sealed_digests, epoch);
-    epochs[epoch] = expected && decode_digest(*expected) == sum;
+    epochs[epoch] =
+        expected && decode_digest(*expected) == sum && !undecodable_epochs.contains(epoch);
   }
   return epochs;
 }

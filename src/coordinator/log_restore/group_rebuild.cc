@@ -7,6 +7,7 @@
 
 #include "common/error.h"
 #include "common/lookup.h"
+#include "coordinator/placement/server_loads.h"
 #include "coordinator/state/container.h"
 #include "protocol/failure_domains.h"
 
@@ -73,29 +74,69 @@ class GroupRebuilder {
   Result<GroupSources> rebuild_groups() {
     RETURN_IF_ERROR(collect_listings());
     GroupSources sources(groups_.size());
+    size_t unlisted_count = 0;
     for (const GroupId group : groups_.get_ids()) {
-      if (groups_[group].listings.empty()) continue;
+      wire::GroupEntry& entry = *map_.add_groups();
+      if (groups_[group].listings.empty()) {
+        unlisted_count += may_have_commits(group);
+        continue;
+      }
       RETURN_IF_ERROR(choose_source(group));
-      const wire::GroupEntry& entry = *map_.add_groups() = *groups_[group].source.entry;
+      entry = *groups_[group].source.entry;
       for (const Listing& listing : groups_[group].listings) {
         if (find_member(entry, listing.get_server()))
           sources[group].push_back(listing.get_server());
       }
     }
-    if (const auto count = std::ranges::count(sources, std::vector<ServerId>()); count != 0) {
+    if (unlisted_count != 0) {
       return make_error(
           ErrorCode::kUnavailable,
           "{} groups have no member among the {} servers that have a record: start the "
           "other servers",
-          count, inventories_.size());
+          unlisted_count, inventories_.size());
     }
+    if (!has_valid_layouts(map_)) {
+      return make_error(ErrorCode::kCorruption, "the record of server {} has malformed layouts",
+                        newest_.server());
+    }
+    for (const GroupLayout& layout : list_layouts(map_))
+      RETURN_IF_ERROR(place_unlisted_groups(layout));
     list_absent_servers();
-    for (const GroupId group : groups_.get_ids()) RETURN_IF_ERROR(check_missing_members(group));
+    for (const GroupId group : groups_.get_ids()) {
+      if (!sources[group].empty()) RETURN_IF_ERROR(check_missing_members(group));
+    }
     report_needed_servers();
     return sources;
   }
 
  private:
+  bool may_have_commits(GroupId group) const {
+    const auto& layouts = map_.added_layouts();
+    return layouts.empty() || group.value < layouts[0].first_group() ||
+           std::ranges::any_of(
+               newest_.containers(),
+               [&](const wire::ContainerDirective& record) {
+                 return record.highest_committed_epoch() != 0 &&
+                        decode_layout(record.info().layout()).contains_group(group);
+               });
+  }
+
+  // The log can be lost before the members of a new layout's groups have recorded them.
+  Status place_unlisted_groups(const GroupLayout& layout) {
+    const auto is_unlisted = [this](GroupId group) { return groups_[group].listings.empty(); };
+    if (std::ranges::none_of(layout.get_group_ids(), is_unlisted)) return {};
+    const auto entries =
+        place_groups(map_, IdVector<ServerId, double>(map_.servers_size(), 1), layout);
+    RETURN_IF_ERROR(entries);
+    for (const GroupId group : layout.get_group_ids()) {
+      if (!is_unlisted(group)) continue;
+      wire::GroupEntry& entry = *map_.mutable_groups(static_cast<int>(group.value));
+      entry = (*entries)[group.value - layout.first_group];
+      for (wire::Member& member : *entry.mutable_members()) member.set_assignment(map_.version());
+    }
+    return {};
+  }
+
   Status collect_listings() {
     const auto is_unknown = [&](const wire::Member& member) {
       return std::cmp_greater_equal(member.server(), map_.servers_size());

@@ -153,16 +153,27 @@ Status rebuild_containers(const Inventories& inventories, const GroupSources& so
     }
     for (const wire::Inventory::Replica& replica : inventory->replicas()) {
       ContainerInventory& container = containers[replica.container()];
-      // Any other server is about to drop the replica.
-      if (replica.group() < sources.size() &&
+      if (replica.group() >= sources.size()) continue;
+      const wire::Member* member =
           find_member(log.snapshot.map().groups(static_cast<int>(replica.group())),
-                      ServerId(inventory->server()))) {
+                      ServerId(inventory->server()));
+      // Any other server is about to drop the replica.
+      if (member && (!replica.has_slot() || replica.slot() == member->slot())) {
         container.replicas[GroupId(replica.group())][ServerId(inventory->server())] = &replica;
       }
     }
   }
   const wire::Inventory& newest = *inventories.front();
   for (wire::ContainerDirective record : newest.containers()) {
+    if (!record.info().has_layout()) {  // Servers of release 0.8.0 recorded none.
+      *record.mutable_info()->mutable_layout() =
+          encode_layout(get_first_layout(log.snapshot.map()));
+    }
+    if (!covers_layout(log.snapshot.map(), decode_layout(record.info().layout()))) {
+      return make_error(ErrorCode::kCorruption,
+                        "the record of server {} has container {} in groups that its map lacks",
+                        newest.server(), quote_text(record.info().name()));
+    }
     for (const EpochNumber epoch : commits[record.info().name()]) {
       RETURN_IF_ERROR(add_confirmed_commit(epoch, containers.at(record.container()), record));
     }
@@ -225,6 +236,7 @@ Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
   wire::ClusterMap& map = *snapshot.mutable_map();
   map.set_version(newest.map_version() + kSkippedIdCount);
   map.set_placement(newest.placement());
+  *map.mutable_added_layouts() = newest.added_layouts();
   RETURN_IF_ERROR(rebuild_servers(*sorted, configured_servers, map));
   // The same witnesses must record the rebuilt log, or they would accept backups of the lost one.
   *map.mutable_witnesses() = newest.witnesses();

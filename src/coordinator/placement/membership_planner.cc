@@ -17,6 +17,10 @@ using Members = std::vector<const wire::Member*>;
 
 bool is_departing(const wire::Member& member) { return member.departure_version() != 0; }
 
+bool has_slot(const Members& members, uint32_t slot) {
+  return std::ranges::count(members, slot, &wire::Member::slot) != 0;
+}
+
 class Planner {
  public:
   Planner(const LeaderContext& context, const ServerMonitor& monitor)
@@ -28,32 +32,54 @@ class Planner {
       }
     }
     can_unblock_commits_ = oldest_open_version_ != kNoOpenEpoch &&
-                           (!monitor.is_majority_down() || has_live_member_in_every_group());
+                           (!monitor.is_majority_down() || has_live_copy_of_every_group());
   }
 
   MembershipPlan make_plan(bool may_rebalance) {
     plan_.changes.set_map_version(membership_.get_map().version());
-    std::vector<GroupId> settled_groups;
-    std::vector<std::pair<GroupId, Members>> unsettled_groups;
-    for (const GroupId group : membership_.get_group_ids()) {
-      if (is_settled(group)) {
-        settled_groups.push_back(group);
-      } else {
-        unsettled_groups.emplace_back(group, choose_kept_members(group));
+    std::vector<LayoutGroups> layouts;
+    for (const GroupLayout& layout : membership_.get_layouts()) {
+      LayoutGroups& groups = layouts.emplace_back(layout);
+      for (const GroupId group : layout.get_group_ids()) {
+        if (is_settled(group)) {
+          groups.settled.push_back(group);
+        } else {
+          groups.unsettled.emplace_back(group, choose_kept_members(group));
+          urgent_learner_count_ += has_urgent_learner(group);
+        }
       }
+      may_rebalance &= !has_missing_server_ && groups.unsettled.empty();
     }
-    may_rebalance &= !has_missing_server_ && unsettled_groups.empty();
-    if (unsettled_groups.empty() && !may_rebalance) return std::move(plan_);
+    for (const LayoutGroups& groups : layouts) {
+      if (may_rebalance || !groups.unsettled.empty()) plan_layout(groups, may_rebalance);
+    }
+    return std::move(plan_);
+  }
 
+ private:
+  struct LayoutGroups {
+    GroupLayout layout;
+    std::vector<GroupId> settled;
+    std::vector<std::pair<GroupId, Members>> unsettled;  // With their kept members.
+  };
+  struct Server {
+    bool is_up = false;
+    bool is_down = false;     // For long enough that a commit should not wait for its return.
+    bool is_lost = false;     // For rebuild_delay.
+    bool is_leaving = false;  // Lost, draining or removed.
+  };
+
+  // Each layout is balanced by itself, since a checkpoint loads the replicas of only one.
+  void plan_layout(const LayoutGroups& groups, bool may_rebalance) {
+    forecast_limits_.clear();
+    retained_limits_.clear();
     ServerLoads loads(membership_.get_map(), membership_.list_weights());
-    for (const GroupId group : settled_groups) {
-      for (const auto& member : membership_.get_group(group).members()) {
-        loads.add_replicas(ServerId(member.server()), 1);
-      }
+    for (const GroupId group : groups.settled) {
+      for (const auto& replica : membership_.get_replicas(group))
+        loads.add_replicas(replica.server, 1);
     }
-    for (const auto& [group, kept] : unsettled_groups) {
+    for (const auto& [group, kept] : groups.unsettled) {
       for (const wire::Member* member : kept) loads.add_replicas(ServerId(member->server()), 1);
-      urgent_learner_count_ += has_urgent_learner(group);
     }
     for (const ServerId server : servers_.get_ids()) {
       if (servers_[server].is_up && !servers_[server].is_leaving &&
@@ -61,24 +87,13 @@ class Planner {
         loads.add_candidate(server);
       }
     }
-    if (unsettled_groups.empty() && loads.is_balanced()) return std::move(plan_);
-
-    for (const auto& [group, kept] : unsettled_groups) {
+    for (const auto& [group, kept] : groups.unsettled) {
       promote_learners(group);
       const bool has_cancelled_departure = update_departures(group, kept);
       if (!add_learner(group, kept, loads) && !has_cancelled_departure) remove_member(group, kept);
     }
-    if (may_rebalance) rebalance_groups(settled_groups, loads);
-    return std::move(plan_);
+    if (may_rebalance && !loads.is_balanced()) rebalance_groups(groups.settled, loads);
   }
-
- private:
-  struct Server {
-    bool is_up = false;
-    bool is_down = false;     // For long enough that a commit should not wait for its return.
-    bool is_lost = false;     // For rebuild_delay.
-    bool is_leaving = false;  // Lost, draining or removed.
-  };
 
   void classify_servers() {
     const Settings& settings = context_.settings;
@@ -98,25 +113,47 @@ class Planner {
     }
   }
 
-  bool has_live_member_in_every_group() const {
-    return std::ranges::all_of(membership_.get_map().groups(), [this](const auto& group) {
-      return std::ranges::any_of(group.members(), [this](const wire::Member& member) {
+  bool has_live_copy_of_every_group() const {
+    return std::ranges::all_of(membership_.get_group_ids(), [this](GroupId group) {
+      return membership_.count_copies(group, [this](const wire::Member& member) {
         return servers_[ServerId(member.server())].is_up;
-      });
+      }) != 0;
+    });
+  }
+
+  int get_member_count(GroupId group) const {
+    return membership_.get_layout(group).get_member_count();
+  }
+
+  bool is_full(GroupId group) const {
+    return membership_.get_group(group).members_size() >=
+           membership_.get_layout(group).get_max_member_count();
+  }
+
+  uint32_t get_domain(const wire::Member& member) const {
+    return membership_.get_domain(ServerId(member.server()));
+  }
+
+  int count_copies(GroupId group, const Members& members) const {
+    return membership_.count_copies(group, [&](const wire::Member& member) {
+      return std::ranges::count(members, &member) != 0;
     });
   }
 
   // These take time in proportion to the cluster's size, and a server that is merely down needs
   // neither.
-  const ServerLoads::Limits& get_forecast_limits() {
-    return get_limits(forecast_limits_, &SpaceMonitor::Forecast::required_bytes);
+  const ServerLoads::Limits& get_forecast_limits(GroupId group) {
+    return get_limits(group, forecast_limits_, &SpaceMonitor::Demand::required_bytes);
   }
-  const ServerLoads::Limits& get_retained_limits() {
-    return get_limits(retained_limits_, &SpaceMonitor::Forecast::retained_bytes);
+  const ServerLoads::Limits& get_retained_limits(GroupId group) {
+    return get_limits(group, retained_limits_, &SpaceMonitor::Demand::retained_bytes);
   }
-  const ServerLoads::Limits& get_limits(ServerLoads::Limits& limits,
-                                        double SpaceMonitor::Forecast::* demand) const {
-    if (limits.empty()) limits = monitor_.get_space().list_max_group_counts(demand);
+  const ServerLoads::Limits& get_limits(GroupId group, ServerLoads::Limits& limits,
+                                        double SpaceMonitor::Demand::* demand) const {
+    if (limits.empty()) {
+      limits = monitor_.get_space().list_max_group_counts(demand, membership_.get_layout(group),
+                                                          plan_.changes);
+    }
     return limits;
   }
 
@@ -137,30 +174,30 @@ class Planner {
   bool is_abandoned(GroupId group, const wire::Member& member) const {
     if (!is_stuck(member) || is_caught_up(group, member)) return false;
     const auto& members = membership_.get_group(group).members();
-    return !member.has_replaced_server() || members.size() != kReplicaCount + 1 ||
+    return !member.has_replaced_server() || members.size() != get_member_count(group) + 1 ||
            std::ranges::any_of(members, [this](const wire::Member& other) {
              return servers_[ServerId(other.server())].is_leaving;
            });
   }
 
-  int count_live_domains(GroupId group) const {
-    return membership_.count_domains(group, [this](const auto& member) { return is_live(member); });
+  int count_live_copies(GroupId group) const {
+    return membership_.count_copies(group, [this](const auto& member) { return is_live(member); });
   }
 
-  // Whether one of the group's only two live failure domains has just a learner.
+  // Whether the group has only two live copies, and would have fewer without its learners.
   bool has_urgent_learner(GroupId group) const {
     const auto is_live_and_promoted = [this](const wire::Member& member) {
       return is_live(member) && !member.is_learner();
     };
-    return count_live_domains(group) == kMinCopyCount &&
-           membership_.count_domains(group, is_live_and_promoted) < kMinCopyCount;
+    return count_live_copies(group) == kMinCopyCount &&
+           membership_.count_copies(group, is_live_and_promoted) < kMinCopyCount;
   }
 
   bool is_settled(GroupId group) const {
     const auto& members = membership_.get_group(group).members();
     // A server may have moved into another member's failure domain.
-    return members.size() == kReplicaCount &&
-           membership_.count_domains(group, ~MemberMask()) == kReplicaCount &&
+    return members.size() == get_member_count(group) &&
+           membership_.count_copies(group, ~MemberMask()) == kReplicaCount &&
            std::ranges::none_of(members, [this](const wire::Member& member) {
              const Server& server = servers_[ServerId(member.server())];
              return member.is_learner() || is_departing(member) || server.is_down ||
@@ -168,9 +205,10 @@ class Planner {
            });
   }
 
-  // The members that the group should end with: up to three, in distinct failure domains. Complete
-  // ones go first, and then older ones, so a learner is undone if the members it covered return.
-  // With `may_keep_leaving`, live members that are leaving fill the remaining domains.
+  // The members that the group should end with, in distinct failure domains, and with distinct
+  // slots of a code. Complete ones go first, and then older ones, so a learner is undone if the
+  // members it covered return. With `may_keep_leaving`, live members that are leaving fill the
+  // remaining domains.
   Members choose_kept_members(GroupId group, bool may_keep_leaving = false) const {
     const auto& members = membership_.get_group(group).members();
     const auto is_being_replaced = [&](ServerId server) {
@@ -190,13 +228,16 @@ class Planner {
                            !is_caught_up(group, member), !server.is_up, member.assignment(), index);
     }
     std::ranges::sort(ranking);
+    const GroupLayout& layout = membership_.get_layout(group);
     Members kept;
     for (const auto& rank : ranking) {
       const wire::Member& member = members[std::get<int>(rank)];
-      if (kept.size() < kReplicaCount && std::ranges::none_of(kept, [&](const wire::Member* other) {
-            return membership_.get_domain(ServerId(other->server())) ==
-                   membership_.get_domain(ServerId(member.server()));
-          })) {
+      const auto is_in_conflict = [&](const wire::Member* other) {
+        return get_domain(*other) == get_domain(member) ||
+               (layout.is_coded() && other->slot() == member.slot());
+      };
+      if (std::ssize(kept) < layout.get_member_count() &&
+          std::ranges::none_of(kept, is_in_conflict)) {
         kept.push_back(&member);
       }
     }
@@ -225,7 +266,7 @@ class Planner {
   // rebuild, which then ends one map change sooner.
   bool update_departures(GroupId group, const Members& kept) {
     const auto& members = membership_.get_group(group).members();
-    const bool has_quorum = membership_.count_domains(group, [this](const wire::Member& member) {
+    const bool has_quorum = membership_.count_copies(group, [this](const wire::Member& member) {
       return !is_departing(member) && is_live(member);
     }) >= kMinCopyCount;
     bool has_cancelled = false;
@@ -252,30 +293,51 @@ class Planner {
     return monitor_.get_map_version(server) >= membership_.get_process(server).removal_version();
   }
 
+  Members list_live_members(GroupId group) const {
+    Members members;
+    for (const wire::Member& member : membership_.get_group(group).members()) {
+      if (is_live(member)) members.push_back(&member);
+    }
+    return members;
+  }
+
+  // Returns a slot that `holders` lack. That of a member in the same failure domain goes first,
+  // since a domain keeps only one slot, and then one that the group will lack in the end.
+  uint32_t choose_slot(GroupId group, ServerId server, const Members& holders,
+                       const Members& kept) const {
+    const GroupLayout& layout = membership_.get_layout(group);
+    if (!layout.is_coded()) return 0;
+    const auto get_rank = [&](int slot) {
+      const auto is_in_domain = [&](const Membership::Replica& replica) {
+        return std::cmp_equal(replica.slot, slot) &&
+               replica.domain == membership_.get_domain(server);
+      };
+      return std::tuple(has_slot(holders, slot),
+                        std::ranges::none_of(membership_.get_replicas(group), is_in_domain),
+                        has_slot(kept, slot));
+    };
+    return std::ranges::min(std::views::iota(0, layout.get_member_count()), {}, get_rank);
+  }
+
   bool add_learner(GroupId group, const Members& kept, ServerLoads& loads) {
     const wire::GroupEntry& entry = membership_.get_group(group);
-    if (entry.members_size() >= kMaxMemberCount) return false;
-    std::vector<ServerId> peers;
-    for (const wire::Member& member : entry.members()) {
-      if (is_live(member)) peers.push_back(ServerId(member.server()));
-    }
-    const int live_count = count_live_domains(group);
+    if (is_full(group)) return false;
+    const int live_count = count_live_copies(group);
     const bool blocks_commit = live_count == 1 && can_unblock_commits_;
     if (blocks_commit && urgent_learner_count_ >= kUrgentLearnersPerServer * servers_.size()) {
       return false;
     }
-    if (!blocks_commit) {
-      if (kept.size() == kReplicaCount) return false;
-      peers.clear();
-      for (const wire::Member* member : kept) peers.push_back(ServerId(member->server()));
-    }
+    if (!blocks_commit && std::ssize(kept) == get_member_count(group)) return false;
+    const Members holders = blocks_commit ? list_live_members(group) : kept;
+    std::vector<ServerId> peers;
+    for (const wire::Member* member : holders) peers.push_back(ServerId(member->server()));
     const auto choose_server = [&](const ServerLoads::Limits& limits) {
       return loads.choose_server(entry, peers, limits);
     };
     // A missing copy of committed data outranks a checkpoint that is only forecast. A group with
-    // one live failure domain stops all checkpoints, so it takes any space.
-    auto server = choose_server(get_forecast_limits());
-    if (!server && live_count < kReplicaCount) server = choose_server(get_retained_limits());
+    // one live copy stops all checkpoints, so it takes any space.
+    auto server = choose_server(get_forecast_limits(group));
+    if (!server && live_count < kReplicaCount) server = choose_server(get_retained_limits(group));
     if (!server && live_count == 1) server = choose_server({});
     if (!server || !can_join_group(*server)) return false;
     context_.increment_metric(blocks_commit ? "urgent_learners_total" : "rebuild_learners_total");
@@ -284,18 +346,35 @@ class Planner {
     auto& addition = *plan_.changes.add_additions();
     addition.set_group(group.value);
     addition.set_server(server->value);
+    addition.set_slot(choose_slot(group, *server, holders, kept));
     return true;
   }
 
-  // The surplus member may hold one of the two acknowledged copies of an undecided epoch's batch.
-  // So it first departs, and is removed once the epochs that opened before that are decided.
-  void remove_member(GroupId group, Members kept) {
+  // A replica never changes its slot. So if a group lacks a slot, and no server outside it can
+  // take that, a second holder of another slot has to leave before it can rejoin.
+  const wire::Member* find_reusable_member(GroupId group, const Members& kept) const {
+    if (!membership_.get_layout(group).is_coded() || std::ssize(kept) == get_member_count(group)) {
+      return nullptr;
+    }
+    for (const wire::Member& member : membership_.get_group(group).members()) {
+      const Server& server = servers_[ServerId(member.server())];
+      const auto holder = std::ranges::find(kept, member.slot(), &wire::Member::slot);
+      if (server.is_up && !server.is_leaving && holder != kept.end() && *holder != &member &&
+          is_caught_up(group, **holder)) {
+        return &member;
+      }
+    }
+    return nullptr;
+  }
+
+  // Returns a member that is not in `kept`, and the number of copies that its removal must leave.
+  std::pair<const wire::Member*, int> choose_surplus_member(GroupId group,
+                                                            const Members& kept) const {
+    if (const wire::Member* member = find_reusable_member(group, kept)) {
+      return {member, kMinCopyCount};
+    }
     const auto& members = membership_.get_group(group).members();
-    if (members.size() <= kReplicaCount) return;
-    // A full group has to make room for a learner. So leaving members serve as witnesses, and two
-    // suffice for a dead member or if the group has no third domain.
-    const bool is_full = members.size() >= kMaxMemberCount;
-    if (is_full) kept = choose_kept_members(group, /*may_keep_leaving=*/true);
+    if (members.size() <= get_member_count(group)) return {};
     const auto get_priority = [this](const wire::Member& member) {
       return std::tuple(!servers_[ServerId(member.server())].is_up, is_departing(member),
                         is_stuck(member));
@@ -305,25 +384,40 @@ class Planner {
       if (std::ranges::find(kept, &member) != kept.end()) continue;
       if (!surplus || get_priority(member) > get_priority(*surplus)) surplus = &member;
     }
-    const bool needs_fewer_witnesses =
-        is_full && (servers_[ServerId(surplus->server())].is_down || kept.size() < kReplicaCount);
-    const int required_count = needs_fewer_witnesses ? kMinCopyCount : kReplicaCount;
-    if (oldest_open_version_ < surplus->departure_version()) return;
+    // A full group has to make room for a learner. So two copies suffice for a dead member, or if
+    // the group has too few domains for a third.
+    const bool needs_fewer_copies =
+        is_full(group) && (servers_[ServerId(surplus->server())].is_down ||
+                           std::ssize(kept) < get_member_count(group));
+    return {surplus, needs_fewer_copies ? kMinCopyCount : kReplicaCount};
+  }
+
+  // The surplus member may hold one of the two acknowledged copies of an undecided epoch's batch.
+  // So it first departs, and is removed once the epochs that opened before that are decided.
+  void remove_member(GroupId group, Members kept) {
+    // In a full group, leaving members serve as witnesses too.
+    if (is_full(group)) kept = choose_kept_members(group, /*may_keep_leaving=*/true);
+    const auto [surplus, required_count] = choose_surplus_member(group, kept);
+    if (!surplus || oldest_open_version_ < surplus->departure_version()) return;
 
     std::erase_if(kept, [&](const wire::Member* member) { return !is_caught_up(group, *member); });
-    if (std::ssize(kept) < required_count) return;
+    if (count_copies(group, kept) < required_count) return;
     if (!is_departing(*surplus)) {
       if (!is_removed_and_down(ServerId(surplus->server()))) add_departure(group, *surplus, false);
       return;
     }
     if (witnessed_container_count_ >= kMaxWitnessedContainerCount) return;
-    witnessed_container_count_ += context_.state.get_containers().size();
+    witnessed_container_count_ +=
+        context_.state.get_containers().size() * get_member_count(group) / kReplicaCount;
     stored::ChangeMembers::Removal removal;
+    Members witnesses;
     for (const wire::Member* member : kept) {
       stored::Witness witness = monitor_.make_witness(group, *member);
-      if (context_.state.is_complete(group, witness)) *removal.add_witnesses() = std::move(witness);
+      if (!context_.state.is_complete(group, witness)) continue;
+      *removal.add_witnesses() = std::move(witness);
+      witnesses.push_back(member);
     }
-    if (removal.witnesses_size() < required_count) {
+    if (count_copies(group, witnesses) < required_count) {
       plan_.has_delayed_removal = true;
       return;
     }
@@ -355,13 +449,14 @@ class Planner {
 
   void rebalance_groups(const std::vector<GroupId>& groups, ServerLoads& loads) {
     for (const ServerLoads::Move& move :
-         loads.plan_moves(list_movable_replicas(groups), get_forecast_limits())) {
+         loads.plan_moves(list_movable_replicas(groups), get_forecast_limits(groups.front()))) {
       if (!can_join_group(move.target)) continue;
       context_.increment_metric("rebalance_learners_total");
       auto& addition = *plan_.changes.add_additions();
       addition.set_group(move.group.value);
       addition.set_server(move.target.value);
       addition.set_replaced_server(move.source.value);
+      addition.set_slot(find_member(membership_.get_group(move.group), move.source)->slot());
     }
   }
 
@@ -371,12 +466,13 @@ class Planner {
   const ServerMonitor& monitor_;
   const Membership& membership_;
   IdVector<ServerId, Server> servers_;
+  // These two are for the layout that is being planned.
   ServerLoads::Limits forecast_limits_;  // Group counts that leave room for the next checkpoint.
   ServerLoads::Limits retained_limits_;  // Group counts at which the retained epochs fit.
   bool has_missing_server_ = false;
   size_t urgent_learner_count_ = 0;
   size_t witnessed_container_count_ = 0;
-  bool can_unblock_commits_ = false;             // By a learner in each group with one live domain.
+  bool can_unblock_commits_ = false;             // By a learner in each group with one live copy.
   uint64_t oldest_open_version_ = kNoOpenEpoch;  // The lowest map version at which one opened.
   MembershipPlan plan_;
 };

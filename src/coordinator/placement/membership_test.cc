@@ -302,11 +302,11 @@ TEST_F(MembershipTest, GroupThatIsFullOfDrainingMembersMakesRoomForALearner) {
   start_cluster(12, 1);
   EXPECT_EQ(commit_epoch(1), 3);
   const Batches batches = write_epoch(2);  // Delays every removal.
-  for (int index = 0; index < kMaxMemberCount; ++index) {
+  for (int index = 0; index < layout_.get_max_member_count(); ++index) {
     set_server_state(get_map().groups(0).members(index).server(), "DRAINING");
     simulation_.run_for(1s);
   }
-  EXPECT_EQ(get_map().groups(0).members_size(), kMaxMemberCount);
+  EXPECT_EQ(get_map().groups(0).members_size(), layout_.get_max_member_count());
   EXPECT_GE(finish_and_wait(2, batches).min_copy_count(), 3);
   expect_three_domains_with_epoch(2);
 }

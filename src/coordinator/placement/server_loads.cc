@@ -155,6 +155,36 @@ void balance_map(const IdVector<ServerId, double>& weights, wire::ClusterMap& ma
   }
 }
 
+Result<std::vector<wire::GroupEntry>> place_groups(const wire::ClusterMap& map,
+                                                   const IdVector<ServerId, double>& weights,
+                                                   const GroupLayout& layout) {
+  wire::ClusterMap placed;
+  *placed.mutable_servers() = map.servers();
+  ServerLoads loads(placed, weights);
+  add_active_candidates(placed, loads);
+  for (uint32_t index = 0; index < layout.group_count; ++index) {
+    wire::GroupEntry& group = *placed.add_groups();
+    std::vector<ServerId> peers;
+    while (group.members_size() < layout.get_member_count()) {
+      const auto server = loads.choose_server(group, peers);
+      if (!server) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "the servers span {} failure domains, and {} are required", peers.size(),
+                          layout.get_member_count());
+      }
+      const uint32_t slot = layout.get_slot(group.members_size());
+      wire::Member& member = *group.add_members();
+      member.set_server(server->value);
+      member.set_slot(slot);
+      peers.push_back(*server);
+      loads.add_replicas(*server, 1);
+    }
+  }
+  balance_map(weights, placed);
+  return std::vector(std::make_move_iterator(placed.mutable_groups()->begin()),
+                     std::make_move_iterator(placed.mutable_groups()->end()));
+}
+
 Result<wire::ClusterMap> make_initial_map(const ClusterDefinition& cluster) {
   if (cluster.group_count == 0) return Status(ErrorCode::kInvalidArgument, "group_count is 0");
   wire::ClusterMap map;
@@ -167,26 +197,13 @@ Result<wire::ClusterMap> make_initial_map(const ClusterDefinition& cluster) {
     if (location.is_removed) server.set_state(wire::ServerEntry::REMOVED);
   }
   const IdVector<ServerId, double> weights(map.servers_size(), 1);
-  ServerLoads loads(map, weights);
-  add_active_candidates(map, loads);
-  for (uint32_t id = 0; id < cluster.group_count; ++id) {
-    wire::GroupEntry& group = *map.add_groups();
-    std::vector<ServerId> peers;
-    while (peers.size() < kReplicaCount) {
-      const auto server = loads.choose_server(group, peers);
-      if (!server) {
-        return make_error(ErrorCode::kInvalidArgument,
-                          "the servers span {} failure domains, and {} are required", peers.size(),
-                          kReplicaCount);
-      }
-      wire::Member& member = *group.add_members();
-      member.set_server(server->value);
-      member.set_assignment(map.version());
-      peers.push_back(*server);
-      loads.add_replicas(*server, 1);
-    }
+  Result<std::vector<wire::GroupEntry>> groups =
+      place_groups(map, weights, {0, cluster.group_count});
+  RETURN_IF_ERROR(groups);
+  for (wire::GroupEntry& group : *groups) {
+    for (wire::Member& member : *group.mutable_members()) member.set_assignment(map.version());
+    *map.add_groups() = std::move(group);
   }
-  balance_map(weights, map);
   return map;
 }
 

@@ -10,6 +10,7 @@
 #include "common/id_vector.h"
 #include "epochstore/status.h"
 #include "protocol/failure_domains.h"
+#include "protocol/group_layout.h"
 #include "protocol/schema/common.pb.h"
 #include "protocol/settings.h"
 
@@ -72,12 +73,18 @@ class ServerLoads {
   std::set<Key> first_candidates_;  // Of each domain.
 };
 
-// Makes all moves that plan_moves() would in successive plans, directly in `map`.
+// Makes all moves that plan_moves() would in successive plans, directly in `map`, which has one
+// layout.
 void balance_map(const IdVector<ServerId, double>& weights, wire::ClusterMap& map);
 
-// The map of a new cluster: three failure domains in each group, and even loads as far as the
-// domains' sizes allow. The drives' sizes are not known yet, so the leader moves the empty replicas
-// once the servers have registered.
+// Returns the groups of `layout` on the active servers of `map`, with `assignment` 0. A group's
+// members are in distinct failure domains, and the loads are as even as the domains' sizes allow.
+Result<std::vector<wire::GroupEntry>> place_groups(const wire::ClusterMap& map,
+                                                   const IdVector<ServerId, double>& weights,
+                                                   const GroupLayout& layout);
+
+// The map of a new cluster. The drives' sizes are not known yet, so the leader moves the empty
+// replicas once the servers have registered.
 Result<wire::ClusterMap> make_initial_map(const ClusterDefinition& cluster);
 
 }  // namespace epochstore::coordinator

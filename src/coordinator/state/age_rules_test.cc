@@ -132,7 +132,7 @@ TEST_F(AgeRulesTest, EqualsAModelOfTheWholeHistory) {
 
 TEST_F(AgeRulesTest, InvalidRulesAreRefused) {
   const auto validate_rules = [](const std::vector<std::pair<uint64_t, uint64_t>>& rules) {
-    return validate_settings(make_settings(1, rules)).to_string();
+    return validate_settings(make_settings(1, rules), /*data_count=*/1).to_string();
   };
   EXPECT_THAT(validate_rules({{0, 10}}), HasSubstr("interval is 0 ms"));
   EXPECT_THAT(validate_rules({{kDayMs, kHourMs}}), HasSubstr("duration 3600000 ms"));

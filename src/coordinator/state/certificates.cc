@@ -9,7 +9,7 @@
 namespace epochstore::coordinator {
 namespace {
 
-bool is_well_formed(const stored::CommitEpoch& command, const Membership& membership) {
+bool is_well_formed(const stored::CommitEpoch& command, const GroupLayout& layout) {
   const auto& groups = command.digests().groups();
   const auto& copy_counts = command.copy_counts();
   return has_parallel_lists(command.digests()) && copy_counts.size() == groups.size() &&
@@ -17,7 +17,8 @@ bool is_well_formed(const stored::CommitEpoch& command, const Membership& member
              command.copy_servers_size() &&
          command.reporters_size() == command.reporter_incarnations_size() &&
          std::ranges::adjacent_find(groups, std::greater_equal()) == groups.end() &&
-         (groups.empty() || *groups.rbegin() < membership.get_group_count());
+         (groups.empty() || (layout.contains_group(GroupId(groups[0])) &&
+                             layout.contains_group(GroupId(*groups.rbegin()))));
 }
 
 ServerMask select_current_reporters(const stored::CommitEpoch& command,
@@ -35,8 +36,8 @@ ServerMask select_current_reporters(const stored::CommitEpoch& command,
 }  // namespace
 
 Result<CommitCopies> check_certificates(const stored::CommitEpoch& command, const Digest& expected,
-                                        const Membership& membership) {
-  if (!is_well_formed(command, membership)) {
+                                        const Membership& membership, const GroupLayout& layout) {
+  if (!is_well_formed(command, layout)) {
     return make_error(ErrorCode::kInvalidArgument, "the certificates of epoch {} are malformed",
                       command.epoch());
   }
@@ -54,7 +55,7 @@ Result<CommitCopies> check_certificates(const stored::CommitEpoch& command, cons
              std::ranges::find(servers, replica.server.value) != servers.end();
     };
     const std::span<const Membership::Replica> replicas = membership.get_replicas(group);
-    const uint32_t copy_count = collect_domains(replicas, is_copy).get_count();
+    const uint32_t copy_count = count_copies(layout.data_count, replicas, is_copy);
     if (copy_count < kMinCopyCount) {
       return make_error(ErrorCode::kUnavailable, "group {} has {} current copies, and needs {}",
                         group, copy_count, kMinCopyCount);

@@ -23,8 +23,9 @@ struct CommitCopies {
   std::vector<MissingCopy> missing_copies;  // Ascending.
 };
 
-// Fails unless the certificates are current, and their digests add up to `expected`.
+// Fails unless the certificates are current and for groups of `layout`, and their digests add up to
+// `expected`.
 Result<CommitCopies> check_certificates(const stored::CommitEpoch& command, const Digest& expected,
-                                        const Membership& membership);
+                                        const Membership& membership, const GroupLayout& layout);
 
 }  // namespace epochstore::coordinator

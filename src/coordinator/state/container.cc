@@ -50,8 +50,10 @@ bool exhausts_numbers(EpochNumber epoch, EpochNumber next_epoch) {
 
 }  // namespace
 
-Container::Container(uint64_t id, std::string name, uint64_t original_id) {
+Container::Container(uint64_t id, std::string name, const GroupLayout& layout,
+                     uint64_t original_id) {
   info_.set_id(id);
+  *info_.mutable_layout() = encode_layout(layout);
   info_.set_original_id(original_id);
   info_.set_name(std::move(name));
   info_.set_next_epoch(1);
@@ -132,7 +134,7 @@ Status Container::adopt_control_state(const Container& original) {
 }
 
 Status Container::update_settings(const wire::ContainerSettings& settings, ApplyContext& context) {
-  RETURN_IF_ERROR(validate_settings(settings));
+  RETURN_IF_ERROR(validate_settings(settings, get_layout().data_count));
   wire::ContainerSettings updated = get_settings();
   if (settings.has_retain_by_age()) updated.clear_retain_by_age();
   updated.MergeFrom(settings);  // Copies the fields that are not 0.
@@ -401,7 +403,8 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
     return abort_for_dependency(command.epoch(), dependency, context);
   }
   RETURN_IF_ERROR(abort_on_conflict(epoch, context));
-  Result<CommitCopies> copies = check_certificates(command, epoch.get_digest(), context.membership);
+  Result<CommitCopies> copies =
+      check_certificates(command, epoch.get_digest(), context.membership, get_layout());
   RETURN_IF_ERROR(copies);
 
   total_digest_ += epoch.get_digest();

@@ -74,7 +74,7 @@ struct ApplyContext {
 // aborts its epoch.
 class Container {
  public:
-  Container(uint64_t id, std::string name, uint64_t original_id = 0);
+  Container(uint64_t id, std::string name, const GroupLayout& layout, uint64_t original_id = 0);
   explicit Container(const stored::Container& saved);
   // Without the histories; see GroupHistories::list_encoded_fields().
   stored::Container save_state() const;
@@ -143,6 +143,7 @@ class Container {
 
   uint64_t get_id() const { return info_.id(); }
   const std::string& get_name() const { return info_.name(); }
+  GroupLayout get_layout() const { return decode_layout(info_.layout()); }
   const wire::ContainerSettings& get_settings() const { return info_.settings(); }
   EpochNumber get_committed_epoch() const { return info_.highest_committed_epoch(); }
   const std::map<EpochNumber, OpenEpoch>& get_open_epochs() const { return open_epochs_; }

@@ -64,18 +64,19 @@ Status Membership::check_server_id(ServerId server) const {
                     server, get_server_count());
 }
 
-int Membership::count_domains(GroupId group, MemberMask selected_members) const {
+int Membership::count_copies(GroupId group, MemberMask selected_members) const {
   size_t index = 0;
-  return count_domains(group, [&](const wire::Member&) { return selected_members.test(index++); });
+  return epochstore::count_copies(get_layout(group).data_count, get_replicas(group),
+                                  [&](const Replica&) { return selected_members.test(index++); });
 }
 
-int Membership::count_domains(GroupId group,
-                              absl::FunctionRef<bool(const wire::Member&)> is_selected) const {
-  DomainSet domains;
-  for (const wire::Member& member : get_group(group).members()) {
-    if (is_selected(member)) domains.add_domain(domains_[ServerId(member.server())]);
+int Membership::count_copies(GroupId group,
+                             absl::FunctionRef<bool(const wire::Member&)> is_selected) const {
+  MemberMask mask;
+  for (size_t index = 0; const wire::Member& member : get_group(group).members()) {
+    mask[index++] = is_selected(member);
   }
-  return domains.get_count();
+  return count_copies(group, mask);
 }
 
 bool Membership::is_retired(ServerId server) const {
@@ -254,12 +255,14 @@ Status Membership::set_server_entry(ServerId server, wire::ServerEntry entry) {
     const wire::ServerEntry& other = id == server ? entry : get_server(id);
     if (other.state() == wire::ServerEntry::ACTIVE) domains.insert(other.failure_domain());
   }
-  if (domains.size() < kReplicaCount) {
+  const GroupLayout widest = std::ranges::max(layouts_, {}, &GroupLayout::data_count);
+  if (std::ssize(domains) < widest.get_member_count()) {
     return make_error(ErrorCode::kConflict,
                       "without server {} in failure_domain {}, {} failure domains would remain, "
-                      "and {} are required",
+                      "and {} are required{}",
                       server, quote_text(get_server(server).failure_domain()), domains.size(),
-                      kReplicaCount);
+                      widest.get_member_count(),
+                      widest.is_coded() ? " for the code " + format_code(widest.data_count) : "");
   }
   *map_.mutable_servers(server.value) = std::move(entry);
   publish_map();
@@ -283,6 +286,66 @@ bool Membership::is_current_replica(GroupId group, ServerId server, uint64_t inc
   if (group.value >= get_group_count()) return false;
   const wire::Member* member = find_member(get_group(group), server);
   return member && member->assignment() == assignment && is_current_process(server, incarnation);
+}
+
+Status Membership::check_new_layout(uint32_t data_count, uint32_t group_count) const {
+  if (map_.version() == 0) return {ErrorCode::kUnavailable, "the cluster is not yet formatted"};
+  if (data_count == 0 || data_count > kMaxDataCount || group_count == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the layout has code {} and {} groups; expected a code from {} to {}, and at "
+                      "least 1 group",
+                      format_code(data_count), group_count, format_code(1),
+                      format_code(kMaxDataCount));
+  }
+  if (layouts_.size() >= kMaxLayoutCount || group_count > kMaxGroupCount - get_group_count()) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "a layout of {} groups cannot be added to {} layouts with {} groups: the "
+                      "limits are {} layouts and {} groups",
+                      group_count, layouts_.size(), get_group_count(), kMaxLayoutCount,
+                      kMaxGroupCount);
+  }
+  std::set<uint32_t> domains;
+  for (const ServerId server : get_server_ids()) {
+    if (get_server(server).state() == wire::ServerEntry::ACTIVE) domains.insert(domains_[server]);
+  }
+  const int member_count = GroupLayout(0, group_count, data_count).get_member_count();
+  if (std::ssize(domains) >= member_count) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the code {} needs {} failure domains, and the active servers are in {}",
+                    format_code(data_count), member_count, domains.size());
+}
+
+Status Membership::add_layout(const stored::AddLayout& command) {
+  const GroupLayout layout(get_group_count(), command.layout().group_count(),
+                           command.layout().data_count());
+  const std::optional<GroupLayout> newest = find_newest_layout(map_, layout.data_count);
+  if (newest && newest->group_count == layout.group_count) return {};
+  RETURN_IF_ERROR(check_new_layout(layout.data_count, layout.group_count));
+  const size_t member_count = layout.get_member_count();
+  const std::span<const uint32_t> servers(command.servers().data(), command.servers().size());
+  if (servers.size() != layout.group_count * member_count) {
+    return make_error(ErrorCode::kInvalidArgument, "{} members do not fill {} groups",
+                      servers.size(), layout.group_count);
+  }
+  for (size_t index = 0; index < servers.size(); ++index) {
+    const ServerId server(servers[index]);
+    RETURN_IF_ERROR(check_server_id(server));
+    if (get_server(server).state() != wire::ServerEntry::ACTIVE ||
+        std::ranges::count(servers.first(index).last(index % member_count), server.value) != 0) {
+      return make_error(ErrorCode::kConflict, "server {} cannot join a group of the layout",
+                        server);
+    }
+  }
+  *map_.add_added_layouts() = encode_layout(layout);
+  for (size_t index = 0; index < servers.size(); ++index) {
+    if (index % member_count == 0) map_.add_groups();
+    wire::Member& member = *map_.mutable_groups()->rbegin()->add_members();
+    member.set_server(servers[index]);
+    member.set_assignment(map_.version() + 1);
+    member.set_slot(layout.get_slot(static_cast<int>(index % member_count)));
+  }
+  publish_map();
+  return {};
 }
 
 Status Membership::change_members(const stored::ChangeMembers& command,
@@ -318,14 +381,23 @@ bool Membership::add_learner(const stored::ChangeMembers::Addition& addition) {
     return false;
   }
   wire::GroupEntry& group = *map_.mutable_groups(addition.group());
-  if (find_member(group, ServerId(addition.server())) || group.members_size() >= kMaxMemberCount) {
+  const GroupLayout& layout = get_layout(GroupId(addition.group()));
+  if (find_member(group, ServerId(addition.server())) ||
+      group.members_size() >= layout.get_max_member_count() ||
+      addition.slot() > layout.get_slot(layout.get_member_count() - 1)) {
     return false;
   }
   wire::Member& member = *group.add_members();
   member.set_server(addition.server());
   member.set_assignment(map_.version() + 1);
   member.set_is_learner(true);
+  member.set_slot(addition.slot());
   if (addition.has_replaced_server()) member.set_replaced_server(addition.replaced_server());
+  auto& members = *group.mutable_members();
+  const auto last = members.end() - 1;
+  std::rotate(
+      std::ranges::upper_bound(members.begin(), last, member.slot(), {}, &wire::Member::slot), last,
+      members.end());
   return true;
 }
 
@@ -352,16 +424,18 @@ bool Membership::set_departure(const stored::ChangeMembers::Departure& departure
 
 bool Membership::remove_member(const stored::ChangeMembers::Removal& removal,
                                CompletenessPredicate is_complete) {
-  DomainSet complete_domains;
+  const GroupId group(removal.group());
+  if (group.value >= get_group_count()) return false;
+  CopySet complete_copies(get_layout(group).data_count);
   for (const stored::Witness& witness : removal.witnesses()) {
+    const ServerId server(witness.server());
     if (witness.server() != removal.server() &&
-        is_current_replica(GroupId(removal.group()), ServerId(witness.server()),
-                           witness.incarnation(), witness.assignment()) &&
-        is_complete(GroupId(removal.group()), witness)) {
-      complete_domains.add_domain(get_domain(ServerId(witness.server())));
+        is_current_replica(group, server, witness.incarnation(), witness.assignment()) &&
+        is_complete(group, witness)) {
+      complete_copies.add_member(find_member(get_group(group), server)->slot(), get_domain(server));
     }
   }
-  if (complete_domains.get_count() < kMinCopyCount) return false;
+  if (complete_copies.count_copies() < kMinCopyCount) return false;
   auto& members = *map_.mutable_groups(removal.group())->mutable_members();
   const auto removed = std::ranges::find(members, removal.server(), &wire::Member::server);
   if (removed == members.end()) return false;
@@ -381,6 +455,7 @@ void Membership::publish_map() {
 void Membership::index_groups() {
   processes_.resize(get_server_count());
   domains_ = number_domains(map_);
+  layouts_ = list_layouts(map_);
   groups_.assign(get_server_count(), {});
   replicas_.clear();
   replica_offsets_ = {0};
@@ -388,7 +463,8 @@ void Membership::index_groups() {
     for (const wire::Member& member : get_group(group).members()) {
       const ServerId server(member.server());
       groups_[server].push_back(group);
-      replicas_.push_back({server, domains_[server], member.assignment(), member.is_learner()});
+      replicas_.push_back(
+          {server, domains_[server], member.assignment(), member.slot(), member.is_learner()});
     }
     replica_offsets_.push_back(static_cast<uint32_t>(replicas_.size()));
   }

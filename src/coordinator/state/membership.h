@@ -11,12 +11,16 @@
 #include "common/id_vector.h"
 #include "coordinator/state/stored.pb.h"
 #include "epochstore/status.h"
+#include "protocol/coding/erasure_code.h"
+#include "protocol/copy_set.h"
 #include "protocol/failure_domains.h"
+#include "protocol/group_layout.h"
 #include "protocol/quorum.h"
 
 namespace epochstore::coordinator {
 
-inline constexpr int kMaxMemberCount = 8;  // Of one group, learners included.
+// Of one group of the widest code, learners included.
+inline constexpr int kMaxMemberCount = kMaxFragmentCount + kMaxSurplusMemberCount;
 inline constexpr int kMaxServerCount = 1 << 16;
 
 // Bit i stands for a group's member i.
@@ -47,6 +51,7 @@ class Membership {
     ServerId server;
     uint32_t domain = 0;
     uint64_t assignment = 0;
+    uint32_t slot = 0;
     bool is_learner = false;
   };
 
@@ -61,11 +66,15 @@ class Membership {
   Status set_placement(wire::Placement placement);
   // `witnesses` must add next_servers to the current set, or be the current next_servers.
   Status change_witnesses(const wire::WitnessSet& witnesses, std::set<ServerId>& changed_servers);
+  // Adds nothing if the newest layout with the same code has as many groups.
+  Status add_layout(const stored::AddLayout& command);
   // Applies the parts of `command` that are valid, and returns an error if any is not. Adds the
   // servers that joined or left a group to `changed_servers`.
   Status change_members(const stored::ChangeMembers& command, CompletenessPredicate is_complete,
                         std::set<ServerId>& changed_servers);
 
+  // Whether add_layout() would accept a layout of this size, whatever its members.
+  Status check_new_layout(uint32_t data_count, uint32_t group_count) const;
   bool is_current_process(ServerId server, uint64_t incarnation) const;
   // Whether a report with these values comes from a current member's current process.
   bool is_current_replica(GroupId group, ServerId server, uint64_t incarnation,
@@ -92,9 +101,16 @@ class Membership {
   void select_members(std::span<const GroupId> groups, ServerMask& servers) const;
   const stored::ServerProcess& get_process(ServerId server) const { return processes_[server]; }
   uint32_t get_domain(ServerId server) const { return domains_[server]; }
-  // These count the failure domains of the group's members that are selected.
-  int count_domains(GroupId group, MemberMask selected_members) const;
-  int count_domains(GroupId group, absl::FunctionRef<bool(const wire::Member&)> is_selected) const;
+  // Ascending by group.
+  const std::vector<GroupLayout>& get_layouts() const { return layouts_; }
+  size_t get_layout_index(GroupId group) const {
+    return std::ranges::upper_bound(layouts_, group.value, {}, &GroupLayout::get_end_group) -
+           layouts_.begin();
+  }
+  const GroupLayout& get_layout(GroupId group) const { return layouts_[get_layout_index(group)]; }
+  // These count the copies that the selected members of the group make; see CopySet.
+  int count_copies(GroupId group, MemberMask selected_members) const;
+  int count_copies(GroupId group, absl::FunctionRef<bool(const wire::Member&)> is_selected) const;
   // Ascending.
   const std::vector<GroupId>& get_groups_of(ServerId server) const { return groups_[server]; }
   // Positive numbers, in proportion to which the servers should have replicas.
@@ -106,7 +122,7 @@ class Membership {
   Status check_server_id(ServerId server) const;
   // Ignores removed servers.
   std::optional<ServerId> find_server_by_address(std::string_view address) const;
-  // Refuses an entry with which fewer than three failure domains would be active.
+  // Refuses an entry with which fewer failure domains would be active than a group has members.
   Status set_server_entry(ServerId server, wire::ServerEntry entry);
   Status update_location(const wire::RegisterServerRequest& request);
   void update_weight(ServerId server, uint64_t drive_bytes);
@@ -124,6 +140,7 @@ class Membership {
   IdVector<ServerId, stored::ServerProcess> processes_;
   IdVector<ServerId, std::vector<GroupId>> groups_;
   ServerDomains domains_;
+  std::vector<GroupLayout> layouts_;
   std::vector<Replica> replicas_;          // Ascending by group.
   std::vector<uint32_t> replica_offsets_;  // Of each group in `replicas_`, and of its end.
 };

@@ -87,6 +87,7 @@ std::optional<RequestTraits> get_request_traits(const wire::Message& request) {
                             request.issue_credential().token());
     case Message::kCreateContainer:
       return describe_write(kCluster, {}, request.create_container().token());
+    case Message::kAddLayout:
     case Message::kAddServer:
     case Message::kSetServerState:
     case Message::kSetPlacement:

@@ -5,8 +5,10 @@
 #include "common/error.h"
 #include "common/hash.h"
 #include "common/lookup.h"
+#include "coordinator/state/container_layout.h"
 #include "coordinator/state/log_space.h"
 #include "coordinator/state/request_traits.h"
+#include "coordinator/state/validation.h"
 #include "protocol/data/catalog.h"
 #include "protocol/encoded_field.h"
 
@@ -145,7 +147,8 @@ std::vector<Reply> StateMachine::apply_entry(const stored::LogEntry& entry, Chan
   }
   const bool has_map_change = membership_.get_map().version() != previous_map_version;
   const bool assigns_roles = std::ranges::any_of(entry.commands(), [](const auto& command) {
-    return command.has_format() || command.has_change_members() || command.has_change_witnesses();
+    return command.has_format() || command.has_add_layout() || command.has_change_members() ||
+           command.has_change_witnesses();
   });
   if (!changes.containers.empty() || !changes.trimmed_containers.empty() ||
       !changes.revoked_credentials.empty() || get_revision().log_id() == 0 ||
@@ -189,6 +192,8 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
       return {};
     case stored::Command::kChangeWitnesses:
       return membership_.change_witnesses(command.change_witnesses(), context.changes.servers);
+    case stored::Command::kAddLayout:
+      return membership_.add_layout(command.add_layout());
     case stored::Command::kHoldEpochs:
       lineage_.add_hold(command.hold_epochs());
       if (command.hold_epochs().awaited_servers().empty()) return {};
@@ -391,6 +396,9 @@ Reply StateMachine::apply_cluster_request(const Message& request, ApplyContext& 
       reply.mutable_add_server_response()->set_server(server->value);
       return reply;
     }
+    case Message::kAddLayout:
+      return make_reply(confirm_layout(membership_.get_map(), request.add_layout()),
+                        &Message::mutable_group_layout);
     case Message::kEndCalls:
       return make_reply(Status());
     case Message::kSetServerState:
@@ -468,8 +476,7 @@ Reply StateMachine::apply_container_request(const Message& request, ApplyContext
   }
 }
 
-Result<wire::ContainerInfo> StateMachine::create_container(
-    const wire::CreateContainerRequest& request, ApplyContext& context) {
+Status StateMachine::check_creation(const wire::CreateContainerRequest& request) const {
   RETURN_IF_ERROR(validate_name("container name", request.name()));
   if (container_ids_.contains(request.name())) {
     return make_error(ErrorCode::kAlreadyExists, "container {} already exists",
@@ -480,7 +487,18 @@ Result<wire::ContainerInfo> StateMachine::create_container(
                       kMaxContainerCount);
   }
   if (request.original_id() != 0) RETURN_IF_ERROR(get_container(request.original_id()));
-  Container container(next_container_, request.name(), request.original_id());
+  return validate_settings(request.settings(), request.data_count());
+}
+
+Result<wire::ContainerInfo> StateMachine::create_container(
+    const wire::CreateContainerRequest& request, ApplyContext& context) {
+  RETURN_IF_ERROR(check_creation(request));
+  const Result<GroupLayout> layout =
+      request.original_id() != 0
+          ? containers_.at(request.original_id()).get_layout()
+          : choose_container_layout(membership_.get_map(), containers_, request);
+  RETURN_IF_ERROR(layout);
+  Container container(next_container_, request.name(), *layout, request.original_id());
   RETURN_IF_ERROR(container.update_settings(request.settings(), context));
   container_ids_.emplace(request.name(), next_container_);
   return containers_.emplace(next_container_++, std::move(container))

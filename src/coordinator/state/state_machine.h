@@ -53,6 +53,8 @@ class StateMachine {
   const stored::Timers& get_timers() const { return timers_; }
   const std::map<uint64_t, Container>& get_containers() const { return containers_; }
   Result<const Container*> get_container(uint64_t id) const;
+  // Checks all of the request but its layout.
+  Status check_creation(const wire::CreateContainerRequest& request) const;
   Result<const Container*> get_container_by_name(const std::string& name) const;
   // Null if the epoch is not undecided.
   const OpenEpoch* find_open_epoch(EpochId id) const;

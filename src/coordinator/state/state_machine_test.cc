@@ -122,6 +122,76 @@ class StateMachineTest : public ::testing::Test {
   StateMachine state_;
 };
 
+// Container 1 has the code 2+2, with slots 0 to 3 on servers 0 to 3. Server 4 is a second holder of
+// slot 0, and server 5 one of slot 3 in the failure domain of server 1.
+class CodedStateMachineTest : public StateMachineTest {
+ protected:
+  CodedStateMachineTest() {
+    state_ = {};
+    stored::Command format;
+    *format.mutable_format() = *make_initial_map(make_cluster(6, 1));
+    format.mutable_format()->mutable_servers(5)->set_failure_domain("domain-1");
+    EXPECT_THAT(apply_command(format), is_ok());
+    for (uint32_t server = 0; server < 6; ++server)
+      EXPECT_THAT(register_server(server, 1), is_ok());
+    EXPECT_THAT(apply_command(make_layout("[0, 1, 2, 3]", 1)), is_ok());
+    EXPECT_THAT(apply_command(make_change("additions <group: 1 server: 4 slot: 0> "
+                                          "additions <group: 1 server: 5 slot: 3>")),
+                is_ok());
+    expect_success(parse_text("create_container <name: 'ocean' data_count: 2>"));
+  }
+
+  static stored::Command make_layout(std::string_view servers, uint32_t group_count) {
+    return parse_text<stored::Command>(
+        "add_layout <layout <group_count: {} data_count: 2> servers: {}>", group_count, servers);
+  }
+
+  stored::Command make_coded_commit(const std::vector<uint32_t>& servers, uint32_t group = 1) {
+    stored::Command command = make_commit(1, servers);
+    stored::CommitEpoch& commit = *command.mutable_commit_epoch();
+    commit.MergeFrom(parse_text<stored::CommitEpoch>(
+        "map_version: 3 reporters: [4, 5] reporter_incarnations: [1, 1]"));
+    commit.mutable_digests()->set_groups(0, group);
+    return command;
+  }
+
+  stored::Command make_coded_removal(uint32_t server, const std::vector<uint32_t>& witnesses) {
+    stored::Command command = make_removal(server, witnesses, /*durable_through=*/0);
+    stored::ChangeMembers::Removal& removal =
+        *command.mutable_change_members()->mutable_removals(0);
+    removal.set_group(1);
+    for (stored::Witness& witness : *removal.mutable_witnesses()) {
+      witness.set_assignment(witness.server() < 4 ? 2 : 3);
+    }
+    return command;
+  }
+};
+
+TEST_F(CodedStateMachineTest, CommitNeedsThreeSlotsThatSurviveTheLossOfADomain) {
+  seal_epoch(1);
+  expect_refusal(make_coded_commit({0, 1}), kUnavailable);
+  expect_refusal(make_coded_commit({0, 1, 4}), kUnavailable);  // Two slots.
+  expect_refusal(make_coded_commit({0, 1, 5}), kUnavailable);  // Two domains.
+  expect_refusal(make_coded_commit({0, 1, 2, 3, 4, 5}, /*group=*/0), kInvalidArgument);
+  EXPECT_THAT(apply_command(make_coded_commit({2, 4, 5})), is_ok());
+  publish_epoch(1);
+  EXPECT_EQ(get_container().describe_epoch(1).min_copy_count(), 2);
+}
+
+TEST_F(CodedStateMachineTest, RemovalNeedsWitnessesThatMakeTwoCopies) {
+  expect_refusal(make_coded_removal(2, {0, 1, 4}), kConflict);
+  expect_refusal(make_coded_removal(2, {0, 1, 5}), kConflict);
+  EXPECT_THAT(apply_command(make_coded_removal(2, {0, 1, 3})), is_ok());
+}
+
+TEST_F(CodedStateMachineTest, MalformedLayoutsAndSlotsAreRefused) {
+  expect_refusal(make_layout("[0, 1, 2, 3]", 2), kInvalidArgument);
+  expect_refusal(make_layout("[0, 1, 2, 3, 0, 1, 2, 6]", 2), kNotFound);
+  expect_refusal(make_layout("[0, 1, 2, 3, 0, 1, 2, 0]", 2), kConflict);
+  EXPECT_THAT(apply_command(make_coded_removal(4, {0, 1, 2})), is_ok());
+  expect_refusal(make_change("additions <group: 1 server: 4 slot: 4>"), kConflict);
+}
+
 TEST_F(StateMachineTest, RefusesContradictoryJoins) {
   expect_success(make_join(5, 0, 2));
   expect_success(make_join(5, 0, 2));  // A retry.

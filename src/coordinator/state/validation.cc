@@ -8,6 +8,7 @@
 #include "epochstore/limits.h"
 #include "epochstore/retention.h"
 #include "protocol/data/catalog.h"
+#include "protocol/group_layout.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -42,7 +43,13 @@ Status validate_age_rules(const wire::AgeRules& rules) {
 
 }  // namespace
 
-Status validate_settings(const wire::ContainerSettings& settings) {
+Status validate_settings(const wire::ContainerSettings& settings, uint32_t data_count) {
+  if (settings.is_replication_deferred() && data_count > 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "replication cannot be deferred in a container with the code {}: only one "
+                      "with three full copies supports that",
+                      format_code(data_count));
+  }
   RETURN_IF_ERROR(check_limit("retain_count", settings.retain_count(), kMaxRetainCount));
   RETURN_IF_ERROR(check_limit("quota_bytes", settings.quota_bytes(), kMaxQuotaBytes));
   RETURN_IF_ERROR(validate_age_rules(settings.retain_by_age()));

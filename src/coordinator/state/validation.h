@@ -7,7 +7,8 @@
 // Checks of request fields that need no state.
 namespace epochstore::coordinator {
 
-Status validate_settings(const wire::ContainerSettings& settings);
+// `data_count` is that of the container's layout.
+Status validate_settings(const wire::ContainerSettings& settings, uint32_t data_count);
 Status validate_join(const wire::JoinEpochRequest& request);
 Status validate_takeover(const wire::TakeOverRequest& request);
 Status validate_renewal(const wire::RenewPinRequest& request);

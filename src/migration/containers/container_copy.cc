@@ -18,7 +18,7 @@ Task<Result<std::unique_ptr<EpochView>>> commit_copy(client::Context& context,
   const EpochOptions options{.run_id = "upgrade", .independent = true};
   const auto rank = co_await container.open_epoch(epoch, options);
   CO_RETURN_IF_ERROR(rank);
-  CO_RETURN_IF_ERROR(co_await copy_epoch(source, base, **rank, context.monitor.get_group_count()));
+  CO_RETURN_IF_ERROR(co_await copy_epoch(source, base, **rank, container.get_layout()));
   CO_RETURN_IF_ERROR(co_await (*rank)->commit());
   auto view = std::make_unique<EpochView>(context, copy, epoch);
   CO_RETURN_IF_ERROR(co_await view->load_catalog());

@@ -72,8 +72,8 @@ bool can_keep_data(ObjectDefinition previous, const ObjectDefinition& next) {
 class EpochCopier {
  public:
   EpochCopier(const EpochView& source, const EpochView* base, client::RankWriter& rank,
-              uint32_t group_count)
-      : source_(source), base_(base), rank_(rank), group_count_(group_count) {}
+              const GroupLayout& layout)
+      : source_(source), base_(base), rank_(rank), layout_(layout) {}
 
   Task<Status> copy_contents() {
     const Catalog& catalog = source_.get_catalog();
@@ -117,16 +117,16 @@ class EpochCopier {
   Task<Status> end_lost_names() {
     if (base_->get_catalog().incomplete_groups.empty()) co_return Status();
     const ObjectId object = client::get_replacement_object_id();
-    co_return co_await add_record(get_group(object, client::kReplacementKey, group_count_),
+    co_return co_await add_record(get_group(object, client::kReplacementKey, layout_),
                                   RecordKind::kPut, object, client::kReplacementKey,
                                   client::encode_replacement(rank_.get_epoch()));
   }
 
   Task<Status> erase_object(std::string name, const ObjectDefinition& definition) {
     const ObjectId id = get_object_id(name);
-    CO_RETURN_IF_ERROR(co_await add_tombstones(
-        RecordKind::kEraseObject, id, list_data_groups(id, definition.array, group_count_)));
-    const GroupId group = get_catalog_group(name, group_count_);
+    CO_RETURN_IF_ERROR(co_await add_tombstones(RecordKind::kEraseObject, id,
+                                               list_data_groups(id, definition.array, layout_)));
+    const GroupId group = get_catalog_group(name, layout_);
     CO_RETURN_IF_ERROR(
         co_await add_record(group, RecordKind::kEraseObject, get_attribute_object_id(name)));
     wire::CatalogValue value;
@@ -139,7 +139,7 @@ class EpochCopier {
   Task<Status> copy_object(std::string name, const ObjectDefinition& definition) {
     const EpochView* const base = kept_names_.contains(name) ? base_ : nullptr;
     CO_RETURN_IF_ERROR(co_await copy_attributes(name, base));
-    const GroupId group = get_catalog_group(name, group_count_);
+    const GroupId group = get_catalog_group(name, layout_);
     if (definition.is_lost) {
       co_return co_await add_record(group, RecordKind::kLostValue, kCatalogObject, name);
     }
@@ -172,7 +172,7 @@ class EpochCopier {
                           .key = piece.key,
                           .region = piece.region};
       CO_RETURN_IF_ERROR(
-          co_await rank_.add_record(get_group(array.id, piece.key, group_count_), marker));
+          co_await rank_.add_record(get_group(array.id, piece.key, layout_), marker));
     }
     co_return co_await next.block.write_to(rank_, array);
   }
@@ -193,7 +193,7 @@ class EpochCopier {
   Task<Status> write_keys(client::WritableObject& object, std::optional<GroupId> only_group,
                           const KeyRange& next, const KeyRange& previous) {
     const auto add_key_record = [&](RecordKind kind, std::string_view key, std::string_view value) {
-      const GroupId group = only_group.value_or(get_group(object.id, key, group_count_));
+      const GroupId group = only_group.value_or(get_group(object.id, key, layout_));
       return add_record(group, kind, object.id, key, value);
     };
     for (const auto& [key, value] : previous.values) {
@@ -215,7 +215,7 @@ class EpochCopier {
                                const KeyRange& previous, bool& is_reset) {
     if (!is_reset) {
       const Result<bool> has_reset = co_await reset_unknown_keys(
-          object.id, list_data_groups(object.id, std::nullopt, group_count_), next, previous);
+          object.id, list_data_groups(object.id, std::nullopt, layout_), next, previous);
       CO_RETURN_IF_ERROR(has_reset);
       is_reset = *has_reset;
     }
@@ -238,7 +238,7 @@ class EpochCopier {
     if (base != nullptr) previous = co_await base->read_attributes(name);
     CO_RETURN_IF_ERROR(previous);
     client::WritableObject object{.id = get_attribute_object_id(name)};
-    const GroupId group = get_catalog_group(name, group_count_);
+    const GroupId group = get_catalog_group(name, layout_);
     const auto is_reset =
         co_await reset_unknown_keys(object.id, std::vector{group}, *next, *previous);
     CO_RETURN_IF_ERROR(is_reset);
@@ -249,7 +249,7 @@ class EpochCopier {
   const EpochView& source_;
   const EpochView* const base_;
   client::RankWriter& rank_;
-  const uint32_t group_count_;
+  const GroupLayout layout_;
   std::set<std::string> kept_names_;  // Their records of `base_` remain.
 };
 
@@ -284,8 +284,8 @@ Task<Status> verify_object(const EpochView& source, const EpochView& copy, std::
 }  // namespace
 
 Task<Status> copy_epoch(const EpochView& source, const EpochView* base, client::RankWriter& rank,
-                        uint32_t group_count) {
-  EpochCopier copier(source, base, rank, group_count);
+                        const GroupLayout& layout) {
+  EpochCopier copier(source, base, rank, layout);
   co_return co_await copier.copy_contents();
 }
 

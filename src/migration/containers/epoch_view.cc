@@ -42,20 +42,23 @@ EpochView::EpochView(client::Context& context, const wire::ContainerInfo& contai
     : context_(context),
       container_(container),
       epoch_(epoch),
-      group_count_(context.monitor.get_group_count()),
+      layout_(decode_layout(container.layout())),
       snapshot_(context,
-                std::make_shared<client::ContainerState>(ContainerId(container.id()),
-                                                         container.name(), /*rebuild_id=*/0),
+                std::make_shared<client::ContainerState>(
+                    ContainerId(container.id()), container.name(), /*rebuild_id=*/0, layout_),
                 /*pin=*/0) {
   snapshot_.set_epoch(epoch);
 }
 
 client::ReadTarget EpochView::make_target(const ObjectId& object) const {
-  return {.container = ContainerId(container_.id()), .epoch = epoch_, .object = object};
+  return {.container = ContainerId(container_.id()),
+          .layout = layout_,
+          .epoch = epoch_,
+          .object = object};
 }
 
 GroupId EpochView::get_attribute_group(std::string_view name) const {
-  return get_catalog_group(name, group_count_);
+  return get_catalog_group(name, layout_);
 }
 
 Task<Result<bool>> EpochView::has_unknown_keys(ObjectId object, std::vector<GroupId> groups,
@@ -85,7 +88,7 @@ Task<Result<KeyRange>> EpochView::list_range(ObjectId object, std::vector<GroupI
     Result<bool> is_lost = false;
     if (target.may_omit_lost_keys &&
         value.empty()) {  // Such a listing shows a lost value as empty.
-      const GroupId group = groups.size() == 1 ? groups[0] : get_group(object, key, group_count_);
+      const GroupId group = groups.size() == 1 ? groups[0] : get_group(object, key, layout_);
       is_lost = is_data_lost(
           co_await client::check_value(context_, context_.dispatcher, target, group, key));
       CO_RETURN_IF_ERROR(is_lost);
@@ -114,7 +117,7 @@ Task<Status> EpochView::load_catalog() {
   if (replacement_epoch.is_ok())
     min_lost_name_epoch_ = std::max<EpochNumber>(*replacement_epoch, 1);
 
-  const auto entries = co_await list_all_ranges(kCatalogObject, client::list_all_groups(context_));
+  const auto entries = co_await list_all_ranges(kCatalogObject, layout_.list_groups());
   CO_RETURN_IF_ERROR(entries);
   for (const auto& [name, value] : entries->values) {
     ObjectDefinition& definition = catalog_.objects[name] = {.is_lost = !value};
@@ -129,7 +132,7 @@ Task<Status> EpochView::load_catalog() {
 }
 
 Task<Status> EpochView::find_incomplete_groups() {
-  const std::vector<GroupId> groups = client::list_all_groups(context_);
+  const std::vector<GroupId> groups = layout_.list_groups();
   const auto has_loss = co_await has_unknown_keys(kCatalogObject, groups, min_lost_name_epoch_);
   if (!has_loss.is_ok() || !*has_loss) co_return has_loss.status();
   for (const GroupId group : groups) {
@@ -167,7 +170,7 @@ Task<Status> EpochView::check_for_released_epoch() {
   const Result<KeyRange> attributes = co_await read_attributes("");
   if (!attributes.is_ok() || !attributes->values.empty()) co_return attributes.status();
   may_be_released_ = true;
-  const std::vector<GroupId> groups = client::list_all_groups(context_);
+  const std::vector<GroupId> groups = layout_.list_groups();
   catalog_.incomplete_groups.insert(groups.begin(), groups.end());
   warnings_.emplace_back(
       "it has no data, so it counts as lost: either it was empty, or it was released and the "
@@ -189,7 +192,7 @@ Task<Result<KeyRange>> EpochView::read_attributes(std::string name) const {
       co_await has_unknown_keys(id, groups, std::max(min_epoch, first_epoch));
   CO_RETURN_IF_ERROR(is_incomplete);
   records->has_unknown_keys = *is_incomplete || may_be_released_;
-  if (shared_ids_.contains(id)) remove_keys(id, groups.front(), group_count_, *records);
+  if (shared_ids_.contains(id)) remove_keys(id, groups.front(), layout_, *records);
   if (!has_legacy_ids(container_) || has_legacy_attributes()) co_return records;
 
   KeyRange attributes = resolve_migrated_attributes(*std::move(records));
@@ -204,7 +207,7 @@ Task<Result<KeyRange>> EpochView::read_attributes(std::string name) const {
 Task<Result<KeyRange>> EpochView::read_keys(std::string name, std::string start_key) const {
   if (mixed_names_.contains(name)) co_return KeyRange{.has_unknown_keys = true};
   const ObjectId id = get_data_id(container_, name);
-  std::vector<GroupId> groups = client::list_all_groups(context_);
+  std::vector<GroupId> groups = layout_.list_groups();
   const Result<bool> is_incomplete = co_await has_unknown_keys(id, groups, /*min_epoch=*/1);
   CO_RETURN_IF_ERROR(is_incomplete);
   // A merged listing does not tell a record's group, so a shared group is listed separately.
@@ -217,7 +220,7 @@ Task<Result<KeyRange>> EpochView::read_keys(std::string name, std::string start_
 
   Result<KeyRange> records = co_await list_range(id, std::vector{shared->second}, start_key);
   CO_RETURN_IF_ERROR(records);
-  remove_attributes(id, shared->second, group_count_, *records);
+  remove_attributes(id, shared->second, layout_, *records);
   range->truncate_at(records->next_key);
   records->truncate_at(range->next_key);
   range->values.merge(records->values);
@@ -242,8 +245,7 @@ Task<Status> EpochView::read_block(std::string name, const ArraySpec& spec,
   for (client::ChunkPiece piece; (*splitter)->get_next_piece(piece);) {
     bool is_requested = false;
     const auto source = [&](client::ReadItem& item) {
-      item = {get_group(array.id, piece.key, group_count_), piece.key, piece.region,
-              piece.byte_count};
+      item = {get_group(array.id, piece.key, layout_), piece.key, piece.region, piece.byte_count};
       return !std::exchange(is_requested, true);
     };
     const auto sink = [](uint64_t /*number*/, const client::ItemData& /*data*/) {

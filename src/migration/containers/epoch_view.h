@@ -76,7 +76,7 @@ class EpochView {
   client::Context& context_;
   const wire::ContainerInfo& container_;
   const EpochNumber epoch_;
-  const uint32_t group_count_;
+  const GroupLayout layout_;
   client::SnapshotReader snapshot_;
   Catalog catalog_;
   EpochNumber min_lost_name_epoch_ = 1;  // See client/read/lost_names.h.

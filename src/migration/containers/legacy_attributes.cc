@@ -33,17 +33,18 @@ bool has_attribute_header(const std::string& value) {
 
 }  // namespace
 
-void remove_attributes(const ObjectId& id, GroupId group, uint32_t group_count, KeyRange& records) {
+void remove_attributes(const ObjectId& id, GroupId group, const GroupLayout& layout,
+                       KeyRange& records) {
   std::erase_if(records.values, [&](const auto& record) {
     const auto& [key, value] = record;
-    return get_group(id, key, group_count) != group || (value && has_attribute_header(*value));
+    return get_group(id, key, layout) != group || (value && has_attribute_header(*value));
   });
 }
 
-void remove_keys(const ObjectId& id, GroupId group, uint32_t group_count, KeyRange& records) {
+void remove_keys(const ObjectId& id, GroupId group, const GroupLayout& layout, KeyRange& records) {
   std::erase_if(records.values, [&](const auto& record) {
     const auto& [key, value] = record;
-    return get_group(id, key, group_count) == group && value &&
+    return get_group(id, key, layout) == group && value &&
            (value->empty() || !decode_canonical_attribute(*value));
   });
 }

@@ -65,7 +65,7 @@ TEST(SlotRotation, SpreadsTheKeysOfOneGroupEvenly) {
   std::array<int, 10> counts{};
   for (int number = 0; number < 100'000; ++number) {
     const std::string key = std::to_string(number);
-    if (get_group(object, key, 10) != GroupId(3)) continue;
+    if (get_group(object, key, {0, 10}) != GroupId(3)) continue;
     const SlotRotation rotation(object, key, 8);
     ++counts[rotation.get_slot(0)];
     ASSERT_EQ(rotation.get_fragment_index(rotation.get_slot(number % 10)), number % 10U);

@@ -5,7 +5,7 @@
 namespace epochstore {
 
 std::vector<GroupId> list_data_groups(const ObjectId& object, const std::optional<ArraySpec>& array,
-                                      uint32_t group_count) {
+                                      const GroupLayout& layout) {
   // With this many chunks per group, few groups are empty.
   constexpr double kMaxChunksPerGroup = 4;
   Shape grid_shape;
@@ -16,14 +16,11 @@ std::vector<GroupId> list_data_groups(const ObjectId& object, const std::optiona
     if (grid_shape.back() == 0) return {};
     chunk_count *= static_cast<double>(grid_shape.back());
   }
+  if (!array || chunk_count > kMaxChunksPerGroup * layout.group_count) return layout.list_groups();
   std::vector<GroupId> groups;
-  if (!array || chunk_count > kMaxChunksPerGroup * group_count) {
-    for (uint32_t group = 0; group < group_count; ++group) groups.emplace_back(group);
-    return groups;
-  }
   Shape coordinates(grid_shape.size());
   for (auto remaining = static_cast<uint64_t>(chunk_count); remaining != 0; --remaining) {
-    groups.push_back(get_group(object, encode_chunk_key(coordinates), group_count));
+    groups.push_back(get_group(object, encode_chunk_key(coordinates), layout));
     for (size_t dimension = 0; dimension < coordinates.size(); ++dimension) {
       if (++coordinates[dimension] < grid_shape[dimension]) break;
       coordinates[dimension] = 0;

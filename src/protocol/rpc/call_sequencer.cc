@@ -30,6 +30,7 @@ bool needs_log_position(const wire::Message& request) {
     case Message::kAbortEpoch:
       return !request.abort_epoch().has_rank();
     case Message::kAcquirePin:
+    case Message::kAddLayout:
     case Message::kAddServer:
     case Message::kCreateContainer:
     case Message::kCreateNamedSnapshot:

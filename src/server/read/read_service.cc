@@ -11,6 +11,7 @@
 #include "epochstore/limits.h"
 #include "protocol/coding/erasure_code.h"
 #include "protocol/data/key_page.h"
+#include "protocol/group_layout.h"
 #include "server/read/region_reader.h"
 
 namespace epochstore::server {
@@ -501,12 +502,13 @@ Task<Result<ReadService::ReadScope>> ReadService::admit_request(InboundConnectio
                                                                 ReadCost cost) {
   CO_RETURN_IF_ERROR(
       context_.cluster.check_container_access(connection.principal, ContainerId(view.container())));
-  const auto group_count = static_cast<uint32_t>(context_.cluster.get_map().groups_size());
+  // The map has the container's layout once the server knows the container.
+  CO_RETURN_IF_ERROR(co_await wait_for_commit(view));
+  const uint32_t group_count = count_groups(context_.cluster.get_map());
   if (!keys.empty() && std::ranges::max(keys).group >= group_count) {
     co_return make_error(ErrorCode::kInvalidArgument, "group {} is not below group_count {}",
                          std::ranges::max(keys).group, group_count);
   }
-  CO_RETURN_IF_ERROR(co_await wait_for_commit(view));
 
   Result<ReadMemory::Reservation> reservation = co_await memory_.reserve_response(connection, cost);
   CO_RETURN_IF_ERROR(reservation);

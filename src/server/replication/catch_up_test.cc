@@ -124,6 +124,7 @@ TEST_F(CatchUpTest, ManySmallTransfersRunConcurrently) {
     coordinator.state.mutable_map()->add_groups();
     get_container().add_groups()->set_group(group);
   }
+  get_container().mutable_info()->mutable_layout()->set_group_count(kManyGroupCount);
   set_members(kMembers);
   crash_server(2);
   for (uint32_t group = 0; group < kManyGroupCount; ++group) {

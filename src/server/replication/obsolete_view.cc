@@ -1,9 +1,10 @@
 #include "server/replication/obsolete_view.h"
 
 #include <algorithm>
-#include <set>
 
-#include "protocol/quorum.h"
+#include "protocol/copy_set.h"
+#include "protocol/failure_domains.h"
+#include "protocol/group_layout.h"
 
 namespace epochstore::server {
 namespace {
@@ -38,7 +39,7 @@ std::optional<ObsoleteView> find_obsolete_view(const ServerContext& context, Rep
   return ObsoleteView{next == retained.begin() ? 0 : *std::prev(next), missed_epoch};
 }
 
-// Returns the size of the replica on the peers, if those in kMinCopyCount failure domains have
+// Returns the size of the replica on the peers, if those that make kMinCopyCount copies have
 // durably installed `epoch`.
 Task<std::optional<uint64_t>> measure_replacement(ServerContext& context, PeerClient& peers,
                                                   ReplicaId replica, EpochNumber epoch) {
@@ -46,24 +47,25 @@ Task<std::optional<uint64_t>> measure_replacement(ServerContext& context, PeerCl
   request.mutable_count_batches()->set_container(replica.container.value);
   request.mutable_count_batches()->set_group(replica.group.value);
   const wire::ClusterMap& map = context.cluster.get_map();
-  std::vector<std::pair<std::string, Completion<Response>>> calls;
+  const ServerDomains domains = number_domains(map);
+  CopySet copies(get_layout(map, replica.group).data_count);
+  std::vector<std::pair<wire::Member, Completion<Response>>> calls;
   for (const wire::Member& member : map.groups(static_cast<int>(replica.group.value)).members()) {
     const ServerId server(member.server());
     if (server == context.id || context.cluster.is_suspected(server)) continue;
-    calls.emplace_back(map.servers(static_cast<int>(server.value)).failure_domain(),
+    calls.emplace_back(member,
                        peers.call_peer(server, request, PeerClient::FailurePolicy::kFailFast));
   }
-  std::set<std::string> domains;
   uint64_t byte_count = UINT64_MAX;
-  for (auto& [domain, call] : calls) {
+  for (auto& [member, call] : calls) {
     const Response response = co_await call;
     if (!response.is_ok()) continue;
     const wire::CountBatchesResponse& counts = response->message.count_batches_response();
     if (counts.durable_through() < epoch) continue;
-    domains.insert(domain);
+    copies.add_member(member.slot(), domains[ServerId(member.server())]);
     byte_count = std::min(byte_count, counts.replica_bytes());
   }
-  co_return std::ssize(domains) >= kMinCopyCount ? std::optional(byte_count) : std::nullopt;
+  co_return copies.count_copies() >= kMinCopyCount ? std::optional(byte_count) : std::nullopt;
 }
 
 }  // namespace

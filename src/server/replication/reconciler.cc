@@ -24,7 +24,7 @@ void Reconciler::reconcile_container(ContainerId id) {
 
   const bool is_over_limit = has_excess_batches(id, *container, pending);
 
-  for (const auto& [group, assignment] : context_.cluster.get_assignments()) {
+  for (const auto& [group, assignment] : context_.cluster.get_assignments(*container)) {
     const ReplicaId replica{id, group};
     catch_up_.update_backlog(replica, is_over_limit);
     // Installing an epoch above the range of a running transfer would invalidate the transfer.
@@ -227,10 +227,11 @@ void Reconciler::add_replicas(ContainerId id, const storage::ContainerUsage& usa
   const ContainerState& container = *context_.cluster.find_container(id);
   std::vector<std::pair<GroupId, storage::ReplicaState>> replicas;
   for (const auto& [group, assignment] : context_.cluster.get_assignments()) {
+    report.set_last_assignment(std::max(report.last_assignment(), assignment));
+    if (!container.layout.contains_group(group)) continue;
     storage::ReplicaState state = context_.store.get_replica_state({id, group});
     if (state.is_damaged) state.durable_through = 0;
     replicas.emplace_back(group, state);
-    report.set_last_assignment(std::max(report.last_assignment(), assignment));
     report.set_durable_through(std::max(report.durable_through(), state.durable_through));
   }
   wire::ReplicaSizes sizes;

@@ -1,0 +1,89 @@
+"""Containers with an erasure code, on a subset of the groups, or in an added layout."""
+
+import json
+
+import numpy as np
+import pytest
+from harness import EXECUTABLE, run_command, start_cluster
+
+import epochstore
+
+VALUES = np.random.default_rng(1).integers(0, 256, (1024, 4096), dtype=np.uint8)
+
+
+@pytest.fixture
+def cluster_client(output_directory, monkeypatch):
+    with start_cluster(output_directory / "cluster", server_count=6) as config_path:
+        monkeypatch.setenv("EPOCHSTORE_CONFIG", str(config_path))
+        monkeypatch.setenv("EPOCHSTORE_TEST_CODED", "1")
+        yield epochstore.connect(config_path)
+
+
+def run_json_command(*arguments):
+    return json.loads(run_command(EXECUTABLE, *arguments, "--json"))
+
+
+def commit_values(container, values=VALUES):
+    with container.open_epoch(container.get_next_epoch(), independent=True) as epoch:
+        array = epoch.require_array("field", values.shape, dtype="uint8", chunk_shape=(64, 4096))
+        array[...] = values
+        array.attrs["units"] = "K"
+        epoch.require_key_value("state")["step"] = b"7"
+
+
+def check_values(container, values=VALUES):
+    with container.acquire_snapshot() as snapshot:
+        assert [entry.name for entry in snapshot.list_objects()] == ["field", "state"]
+        assert np.array_equal(snapshot.open_array("field")[...], values)
+        assert snapshot.open_array("field").attrs["units"] == "K"
+        assert dict(snapshot.open_key_value("state")) == {"step": b"7"}
+
+
+def test_running_client_and_its_agent_use_an_added_layout(cluster_client):
+    before = cluster_client.create_container("before")
+    commit_values(before)
+    layout = run_json_command("cluster", "add-layout", "--group-count", 40)
+    assert layout == {"code": "1+2", "first_group": 16, "group_count": 40}
+    after = cluster_client.create_container("after")
+    small = cluster_client.create_container("small", group_count=2)
+    for container, group_count in ((before, 16), (after, 40), (small, 2)):
+        commit_values(container)
+        check_values(container)
+        assert run_json_command("container", "show", container.name)["group_count"] == group_count
+        report = run_json_command("verify", container.name)
+        assert report["verified_replica_count"] == 3 * group_count
+    layouts = run_json_command("cluster", "status")["layouts"]
+    assert [layout["container_count"] for layout in layouts] == [1, 2]
+
+
+def test_clone_and_rollback_convert_between_layouts(cluster_client):
+    source = cluster_client.create_container("source")
+    commit_values(source)
+    run_command(EXECUTABLE, "container", "create", "coded", "--code", "4+2")
+    coded = cluster_client.open_container("coded")
+    small = cluster_client.create_container("small", code="2+2", group_count=3)
+    for origin, target in ((source, coded), (coded, small), (small, source)):
+        run_json_command("container", "rollback", origin.name, "--target", target.name, "--force")
+        check_values(target)
+    commit_values(coded, VALUES[::-1])
+    check_values(coded, VALUES[::-1])
+    run_json_command("container", "rollback", "coded", "--epoch", 1, "--force")
+    check_values(coded)
+
+
+def test_unsuitable_options_are_refused_with_the_cause(cluster_client, monkeypatch):
+    for options, message in (
+        ({"code": "8+2"}, r"8\+2 needs 10 failure domains, and the active servers are in 6"),
+        ({"code": "4+3"}, r'code is "4\+3"; expected one of 1\+2 to 12\+2'),
+        ({"code": "4+2", "replication": "deferred"}, "replication cannot be deferred"),
+        ({"group_count": 0}, "group_count is 0"),
+        ({"group_count": 17}, "has 16 groups"),
+    ):
+        with pytest.raises(epochstore.InvalidArgumentError, match=message):
+            cluster_client.create_container("refused", **options)
+    monkeypatch.delenv("EPOCHSTORE_TEST_CODED")
+    for command in (("container", "create", "refused"), ("cluster", "add-layout")):
+        output = run_command(EXECUTABLE, *command, "--code", "4+2", should_succeed=False)
+        assert "not released" in output
+    assert len(run_json_command("cluster", "status")["layouts"]) == 1
+    assert cluster_client.list_containers() == []
