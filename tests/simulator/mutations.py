@@ -201,7 +201,7 @@ MUTATIONS: dict[str, list[Edit]] = {
         ),
         Edit(
             "src/coordinator/placement/membership_planner.cc",
-            "if (std::ssize(kept) < required_count) return;",
+            "if (count_copies(group, kept) < required_count) return;",
             "",
         ),
     ],
