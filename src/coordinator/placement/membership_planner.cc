@@ -398,7 +398,8 @@ class Planner {
     // In a full group, leaving members serve as witnesses too.
     if (is_full(group)) kept = choose_kept_members(group, /*may_keep_leaving=*/true);
     const auto [surplus, required_count] = choose_surplus_member(group, kept);
-    if (!surplus || oldest_open_version_ < surplus->departure_version()) return;
+    if (!surplus) return;
+    if (oldest_open_version_ < surplus->departure_version()) return;
 
     std::erase_if(kept, [&](const wire::Member* member) { return !is_caught_up(group, *member); });
     if (count_copies(group, kept) < required_count) return;
