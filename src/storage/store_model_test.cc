@@ -491,7 +491,7 @@ TEST(StoreModelTest, MatchesModelWithoutFaults) {
   run_scenarios({}, {"storage_compactions_total", "storage_merged_chunks_total",
                      "storage_trimmed_records_total", "storage_punched_segments_total",
                      "storage_tombstone_drops_total", "storage_compressed_reads_total",
-                     "storage_recompressed_records_total"});
+                     "storage_matching_reads_total", "storage_recompressed_records_total"});
 }
 
 TEST(StoreModelTest, MatchesModelAcrossCrashes) {

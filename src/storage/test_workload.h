@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "common/coding.h"
 #include "protocol/compression/region_decoder.h"
 #include "simulated_runtime/compressible_bytes.h"
@@ -43,6 +45,7 @@ class Workload {
       record.key = get_chunk_key(random_.generate_below(kChunkCount));
       if (recent_runs_.empty() || random_.generate_bool(0.7)) recent_runs_ = generate_runs();
       record.region = encode_region(recent_runs_);
+      chunk_regions_[{record.object, record.key}].insert(record.region);
       if (!is_tombstone) record.payload = generate_bytes(random_, count_bytes(recent_runs_));
     } else {
       record.kind = is_tombstone
@@ -80,6 +83,7 @@ class Workload {
         byte_count += chunk.size() - std::ranges::count(chunk, std::optional<char>());
         RETURN_IF_ERROR(check_chunk(view, object, key, chunk, {{0, chunk_bytes_}}));
         RETURN_IF_ERROR(check_chunk(view, object, key, chunk, generate_runs()));
+        RETURN_IF_ERROR(check_matching_records(view, object, key, chunk));
       }
     }
     const Result<ViewSummary> summary = simulation_.run_task(view.compute_summary());
@@ -182,6 +186,28 @@ class Workload {
     return {};
   }
 
+  // Tries the shortcut with every region that the chunk has ever had, visible or not.
+  Status check_matching_records(View& view, const ObjectId& object, const std::string& key,
+                                const std::vector<std::optional<char>>& chunk) {
+    BufferPool pool(0);
+    for (const std::string& region : chunk_regions_[{object, key}]) {
+      const Result<RegionData> data =
+          simulation_.run_task(view.read_matching_record(object, key, region, {}));
+      RETURN_IF_ERROR(data);
+      if (data->is_empty()) continue;
+      std::vector<std::optional<char>> expected;
+      const RunList runs = *decode_region(region);
+      for (const auto& [offset, length] : runs) {
+        expected.insert(expected.end(), &chunk[offset], &chunk[offset] + length);
+      }
+      const Result<Buffer> bytes =
+          decode_region_data({region, expected.size(), {}, {&*data, 1}}, pool);
+      EXPECT_TRUE(std::ranges::equal(bytes->view(), expected))
+          << "a matching record of object " << object.high << " is not visible";
+    }
+    return {};
+  }
+
   Status check_value(View& view, const ObjectId& object, size_t index,
                      const std::map<std::string, std::string>& expected) {
     const auto value = simulation_.run_task(view.get_value(object, get_value_key(index)));
@@ -236,6 +262,7 @@ class Workload {
   const double tombstone_probability_;
   const double array_probability_;
   RunList recent_runs_;
+  std::map<std::pair<ObjectId, std::string>, std::set<std::string>> chunk_regions_;
   std::map<std::pair<const GroupModel*, EpochNumber>, Digest> summaries_;
 };
 

@@ -8,6 +8,11 @@
 namespace epochstore::client {
 namespace {
 
+constexpr uint32_t kCacheLineBytes = 64;
+// The processor does not foresee the rows of a box, so each store would wait for memory. Loading
+// them into the second-level cache this far ahead halves the cost of the copy.
+constexpr uint32_t kPrefetchBytes = 4096;
+
 // The const side is the source.
 void copy_bytes(const char* memory, char* data, size_t length) {
   std::memcpy(data, memory, length);
@@ -63,45 +68,67 @@ void scatter_piece(const ChunkPiece& piece, const char* data, void* memory) {
 }
 
 PieceWriter::PieceWriter(const ChunkPiece& piece, void* memory)
-    : row_bytes_(piece.blocks.front().length),
-      loops_(piece.loops),
-      memory_(static_cast<char*>(memory)),
-      row_offset_(piece.blocks.front().memory_offset) {
+    : memory_(static_cast<char*>(memory)),
+      row_bytes_(piece.blocks.front().length),
+      loops_(piece.loops) {
   if (loops_.empty()) loops_.push_back({.count = 1});
-  indexes_.resize(loops_.size());
+  write_cursor_.indexes.resize(loops_.size());
+  write_cursor_.row_offset = piece.blocks.front().memory_offset;
+  prefetch_cursor_ = write_cursor_;
+  if (row_bytes_ >= kCacheLineBytes) prefetch_bytes(std::min(kPrefetchBytes, piece.byte_count));
 }
 
 void PieceWriter::append_bytes(std::string_view bytes) {
   while (!bytes.empty()) {
-    char* const row = memory_ + row_offset_;
-    if (written_row_bytes_ == 0 && bytes.size() >= 2 * size_t{row_bytes_}) {
+    if (row_bytes_ < kCacheLineBytes && write_cursor_.column == 0 && bytes.size() >= row_bytes_) {
       ChunkPiece::Loop loop = loops_.back();
-      loop.count = std::min<size_t>(loop.count - indexes_.back(), bytes.size() / row_bytes_);
-      copy_box({&loop, 1}, row_bytes_, row, bytes.data());
+      loop.count =
+          std::min<size_t>(loop.count - write_cursor_.indexes.back(), bytes.size() / row_bytes_);
+      copy_box({&loop, 1}, row_bytes_, memory_ + write_cursor_.row_offset, bytes.data());
       bytes.remove_prefix(size_t{loop.count} * row_bytes_);
-      advance_rows(loop.count);
+      advance_rows(write_cursor_, loop.count);
       continue;
     }
-    const size_t length = std::min<size_t>(bytes.size(), row_bytes_ - written_row_bytes_);
-    copy_bytes(row + written_row_bytes_, bytes.data(), length);
-    bytes.remove_prefix(length);
-    written_row_bytes_ += length;
-    if (written_row_bytes_ != row_bytes_) continue;
-    written_row_bytes_ = 0;
-    advance_rows(1);
+    const std::span<char> output =
+        advance_bytes(write_cursor_, std::min<size_t>(bytes.size(), kPrefetchBytes / 4));
+    if (row_bytes_ >= kCacheLineBytes) prefetch_bytes(output.size());
+    copy_bytes(output.data(), bytes.data(), output.size());
+    bytes.remove_prefix(output.size());
   }
 }
 
+void PieceWriter::prefetch_bytes(size_t byte_count) {
+  while (byte_count != 0) {
+    const std::span<char> bytes = advance_bytes(prefetch_cursor_, byte_count);
+    for (size_t offset = 0; offset < bytes.size(); offset += kCacheLineBytes) {
+      __builtin_prefetch(&bytes[offset], /*rw=*/0, /*locality=*/2);
+    }
+    __builtin_prefetch(&bytes.back(), /*rw=*/0, /*locality=*/2);
+    byte_count -= bytes.size();
+  }
+}
+
+std::span<char> PieceWriter::advance_bytes(Cursor& cursor, size_t max_bytes) const {
+  const std::span bytes(memory_ + cursor.row_offset + cursor.column,
+                        std::min<size_t>(max_bytes, row_bytes_ - cursor.column));
+  cursor.column += bytes.size();
+  if (cursor.column == row_bytes_) {
+    cursor.column = 0;
+    advance_rows(cursor, 1);
+  }
+  return bytes;
+}
+
 // `row_count` does not pass the end of the innermost loop.
-void PieceWriter::advance_rows(uint32_t row_count) {
+void PieceWriter::advance_rows(Cursor& cursor, uint32_t row_count) const {
   for (size_t depth = loops_.size(); depth-- > 0; row_count = 1) {
     const ChunkPiece::Loop& loop = loops_[depth];
-    if (indexes_[depth] + row_count < loop.count) {
-      indexes_[depth] += row_count;
-      row_offset_ += row_count * loop.memory_stride;
+    if (cursor.indexes[depth] + row_count < loop.count) {
+      cursor.indexes[depth] += row_count;
+      cursor.row_offset += row_count * loop.memory_stride;
       return;
     }
-    row_offset_ -= std::exchange(indexes_[depth], 0) * loop.memory_stride;
+    cursor.row_offset -= std::exchange(cursor.indexes[depth], 0) * loop.memory_stride;
   }
 }
 

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -53,14 +54,23 @@ class PieceWriter {
   void append_bytes(std::string_view bytes);
 
  private:
-  void advance_rows(uint32_t row_count);
+  // A position in the caller's memory. A row is one repetition of the piece's block.
+  struct Cursor {
+    absl::InlinedVector<uint32_t, 4> indexes;  // By loop.
+    int64_t row_offset = 0;                    // From `memory_`.
+    uint32_t column = 0;                       // In bytes.
+  };
 
-  const uint32_t row_bytes_;                        // A row is one repetition of the piece's block.
-  absl::InlinedVector<ChunkPiece::Loop, 4> loops_;  // At least one.
-  absl::InlinedVector<uint32_t, 4> indexes_;        // By loop.
+  // Returns the next `max_bytes`, or the rest of the row if that is less.
+  std::span<char> advance_bytes(Cursor& cursor, size_t max_bytes) const;
+  void advance_rows(Cursor& cursor, uint32_t row_count) const;
+  void prefetch_bytes(size_t byte_count);
+
   char* const memory_;
-  int64_t row_offset_;  // From `memory_`.
-  uint32_t written_row_bytes_ = 0;
+  const uint32_t row_bytes_;
+  absl::InlinedVector<ChunkPiece::Loop, 4> loops_;  // At least one.
+  Cursor write_cursor_;
+  Cursor prefetch_cursor_;  // It is ahead, and restarts at the end.
 };
 
 }  // namespace epochstore::client

@@ -325,7 +325,9 @@ EPOCHSTORE_INLINE void decode_kept_words(const BlockView<Word> block, Word* word
   for (size_t lane = 0; lane < Vectors::kLaneCount; ++lane) {
     std::memcpy(last_words + lane, block.last_bytes.data() + lane * lane_bytes, lane_bytes);
   }
-  Vectors::unpack_vectors(streams.data(), block.widths, words);
+  // The payload's next block follows this one, and is otherwise in no cache when it is copied.
+  Vectors::unpack_vectors(streams.data(), block.widths, words,
+                          reinterpret_cast<uintptr_t>(block.last_bytes.data()));
   // Differences at different lags commute, so their order is irrelevant.
   for (const uint32_t lag : block.predictor.lags) {
     if (lag != 0) Vectors::add_neighbours(words, block.kept_count, lag);

@@ -114,12 +114,17 @@ struct WordVector {
   }
 
   // The inverse of pack_vectors(). `streams` is readable for two vectors after its last full one.
+  // Meanwhile it prefetches as many bytes from `prefetch_address`, which need not be valid.
   EPOCHSTORE_INLINE static void unpack_vectors(const Word* streams, std::string_view widths,
-                                               Word* words) {
+                                               Word* words, uintptr_t prefetch_address) {
     size_t bit_count = 0;
     for (const char width_byte : widths) {
       const unsigned width = static_cast<uint8_t>(width_byte);
       const Word* const source = streams + bit_count / kWordBits * kLaneCount;
+      // NOLINTNEXTLINE(performance-no-int-to-ptr): a pointer must not leave its buffer.
+      __builtin_prefetch(
+          reinterpret_cast<const void*>(prefetch_address + bit_count / kWordBits * kVectorBytes),
+          /*rw=*/0, /*locality=*/2);
       const auto shift = static_cast<Word>(bit_count % kWordBits);
       const auto mask = static_cast<Word>((uint64_t{width < 64} << width % 64) - 1);
       const Vector vector =

@@ -90,14 +90,35 @@ std::optional<std::vector<Stride>> find_box_strides(const RunList& runs) {
   return strides;
 }
 
-std::optional<uint32_t> decode_box_slice(std::string_view encoded, Run range, size_t max_run_count,
-                                         RunList& runs) {
+struct Box {
   Run first_run;
   absl::InlinedVector<Stride, 4> strides;  // Innermost first.
-  const Result<RegionBounds> bounds = parse_region(
-      encoded, [&](Run run) { first_run = run; },
-      [&](Stride stride) { strides.push_back(stride); });
-  if (!bounds.is_ok()) return std::nullopt;
+
+  // Returns a run that covers the offsets of all bytes modulo `period`. It can wrap around.
+  Run project_onto_period(uint32_t period) const {
+    Run run{first_run.offset % period, first_run.length};
+    for (const Stride& stride : strides) {
+      if (stride.step % period != 0) run.length += (stride.count - 1) * stride.step;
+    }
+    return run;
+  }
+};
+
+std::optional<Box> decode_box(std::string_view encoded) {
+  Box box;
+  const auto set_first_run = [&](Run run) { box.first_run = run; };
+  const auto add_stride = [&](Stride stride) { box.strides.push_back(stride); };
+  if (!is_box_region(encoded) || !parse_region(encoded, set_first_run, add_stride).is_ok()) {
+    return std::nullopt;
+  }
+  return box;
+}
+
+std::optional<uint32_t> decode_box_slice(std::string_view encoded, Run range, size_t max_run_count,
+                                         RunList& runs) {
+  const std::optional<Box> box = decode_box(encoded);
+  if (!box) return std::nullopt;
+  const auto& [first_run, strides] = *box;
   const auto get_offset = [&](uint32_t index) {
     uint32_t offset = first_run.offset;
     for (const Stride& stride : strides) {
@@ -287,6 +308,21 @@ size_t estimate_run_count(std::string_view encoded) {
   std::ignore =
       parse_region(encoded, [](Run) {}, [&](Stride stride) { run_count *= stride.count; });
   return run_count;
+}
+
+bool are_disjoint_boxes(std::string_view left, std::string_view right) {
+  const std::optional<Box> left_box = decode_box(left);
+  const std::optional<Box> right_box = decode_box(right);
+  if (!left_box || !right_box) return false;
+  const auto are_disjoint_modulo = [&](uint32_t period) {
+    const Run left_run = left_box->project_onto_period(period);
+    const Run right_run = right_box->project_onto_period(period);
+    const uint32_t distance = (right_run.offset + period - left_run.offset) % period;
+    return distance >= left_run.length && period - distance >= right_run.length;
+  };
+  return are_disjoint_modulo(kMaxChunkBytes) ||
+         std::ranges::any_of(left_box->strides, are_disjoint_modulo, &Stride::step) ||
+         std::ranges::any_of(right_box->strides, are_disjoint_modulo, &Stride::step);
 }
 
 std::optional<uint32_t> decode_region_slice(std::string_view encoded, Run range,

@@ -13,6 +13,9 @@ inline constexpr size_t kMaxSliceRunCount = size_t{1} << 15;
 // Returns an upper bound, in constant time for a list and in O(dimensions) for a box.
 size_t estimate_run_count(std::string_view encoded);
 
+// A sufficient test, in O(dimensions squared). It recognizes boxes that one dimension separates.
+bool are_disjoint_boxes(std::string_view left, std::string_view right);
+
 // The boundary before a run of an encoded list. A list can only be decoded forwards.
 struct ListPosition {
   uint32_t encoded_offset = 1;  // The first byte is the tag.

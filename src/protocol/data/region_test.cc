@@ -5,9 +5,11 @@
 
 #include <algorithm>
 #include <array>
+#include <random>
 #include <set>
 
 #include "protocol/data/record.h"
+#include "protocol/data/region_slice.h"
 
 namespace epochstore {
 namespace {
@@ -75,6 +77,34 @@ RC_GTEST_PROP(Region, DecodingAgreesWithBoundsOnArbitraryBytes, ()) {
 TEST(Region, RecognizesBoxInRunList) {
   const std::string box = encode_box_region({16, 720}, {{{50, 65536}, {30, 1024}}});
   EXPECT_EQ(encode_region(*decode_region(box)), box);
+}
+
+TEST(Region, DisjointnessTestIsSoundAndRecognizesTiles) {
+  std::mt19937 generator(1);
+  const auto generate_box = [&] {
+    epochstore::Run first_run{0, 1};
+    std::vector<Stride> strides;
+    for (const uint32_t step : {64, 8, 1}) {
+      const uint32_t start = generator() % 8;
+      first_run.offset += start * step;
+      strides.push_back({static_cast<uint32_t>(1 + generator() % (8 - start)), step});
+    }
+    return encode_box_region(first_run, strides);
+  };
+  for (int round = 0; round < 100'000; ++round) {
+    const std::string left = generate_box();
+    const std::string right = generate_box();
+    if (!are_disjoint_boxes(left, right)) continue;
+    ASSERT_EQ(intersect_runs(*decode_region(left), *decode_region(right)), RunList()) << round;
+  }
+  const auto make_tile = [](uint32_t level, uint32_t row, uint32_t column) {
+    return encode_box_region({level * 256 + row * 32 + column * 4, 4}, {{{4, 64}, {4, 8}}});
+  };
+  for (uint32_t index = 0; index < 8; ++index) {
+    EXPECT_EQ(
+        are_disjoint_boxes(make_tile(1, 1, 0), make_tile(index / 4, index / 2 % 2, index % 2)),
+        index != 6);
+  }
 }
 
 TEST(Region, RefusesRegionBeyondChunkLimit) {

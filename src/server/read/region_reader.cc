@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kRunMemoryBytes = 96;
 // A disk read covers the checksummed pieces at both ends of a run.
 constexpr size_t kMaxRunPaddingBytes = size_t{32} << 10;
+// Fewer runs cost less than the second lookup of a chunk without a matching record.
+constexpr size_t kMinShortcutRunCount = 64;
 
 Status make_size_error(const RegionQuery& query) {
   return make_error(ErrorCode::kInvalidArgument, "the region's cells do not have byte_count {}",
@@ -58,6 +60,14 @@ ReadCost estimate_region_cost(std::string_view region, const RegionBounds& bound
 }
 
 Task<Result<RegionData>> read_region(Runtime& runtime, storage::View& view, RegionQuery query) {
+  if (estimate_run_count(query.region) >= kMinShortcutRunCount ||
+      (!query.options.cells.selects_all() &&
+       query.byte_count / query.options.cells.grid.cell_bytes >= kMinShortcutRunCount)) {
+    Result<RegionData> record = co_await view.read_matching_record(
+        query.object, std::string(query.key), query.region, query.options);
+    CO_RETURN_IF_ERROR(record);
+    if (record->get_decoded_bytes() == query.byte_count) co_return record;
+  }
   RunList runs;
   if (query.omits_lost_bytes || estimate_run_count(query.region) > kMaxSliceRunCount ||
       !decode_region(query.region, runs)) {

@@ -35,7 +35,7 @@ struct KeyPage : Page<KeyValuePair> {
 };
 
 struct RegionOptions {
-  CellFilter cells;  // The runs have passed it. A fragment with the same cells can stay as stored.
+  CellFilter cells;  // What the read selects. A fragment with the same cells can stay as stored.
   bool should_verify_blocks = true;  // Of the records that stay as stored.
 };
 
@@ -68,6 +68,12 @@ class View {
   virtual Task<Result<RegionData>> read_region_data(ObjectId object, std::string key, RunList runs,
                                                     std::string fill_value,
                                                     RegionOptions options = {}) = 0;
+  // A shortcut that expands no run. If exactly one record supplies the encoded `region`, and has
+  // the same region, returns it as stored, or its fragment with `options.cells`. Otherwise, and in
+  // some of those cases too, the result is empty.
+  virtual Task<Result<RegionData>> read_matching_record(ObjectId object, std::string key,
+                                                        std::string_view region,
+                                                        RegionOptions options) = 0;
   // Like read_chunk(), but lost bytes count as unwritten.
   virtual Task<Result<Buffer>> read_remaining_bytes(ObjectId object, std::string key, RunList runs,
                                                     std::string fill_value) = 0;

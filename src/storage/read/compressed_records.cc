@@ -3,6 +3,7 @@
 #include "common/error.h"
 #include "common/radix_sort.h"
 #include "protocol/coding/descriptor.h"
+#include "protocol/data/region_slice.h"
 
 namespace epochstore::storage {
 namespace {
@@ -13,6 +14,15 @@ constexpr size_t kMinDataBytesPerDescriptionByte = 16;
 constexpr size_t kMaxRunCount = size_t{1} << 20;
 // A smaller plain record is cheaper to copy than to send from its own disk buffer.
 constexpr size_t kMinPlainBytes = size_t{16} << 10;
+
+bool pays_for_header(const Entry& entry) {
+  const size_t decoded_bytes = entry.get_decoded_payload_bytes();
+  const size_t description_bytes = entry.region.size() + entry.block_table.size() +
+                                   entry.checksums.size() + kDescriptionOverheadBytes;
+  return (entry.payload_bytes + description_bytes < decoded_bytes ||
+          decoded_bytes >= kMinPlainBytes) &&
+         description_bytes * kMinDataBytesPerDescriptionByte <= decoded_bytes;
+}
 
 StoredRecord make_stored_record(const Entry& entry, std::string_view region, Buffer payload) {
   return StoredRecord::create(region, entry.block_table, entry.checksums, std::move(payload));
@@ -25,24 +35,31 @@ RegionData make_value_data(const Entry& put, Buffer payload) {
   return {.records = {make_stored_record(put, {}, std::move(payload))}};
 }
 
-// For a fragment, the caller also compares the sizes.
-bool CompressedRecords::is_whole_payload(const VisiblePart& part) const {
-  if (!part.entry->is_coded()) return part.is_whole();
-  if (part.is_clipped || part.entry->fragment_index != options_.cells.index) return false;
-  const std::optional<Descriptor> descriptor = Descriptor::decode(part.entry->descriptor);
+bool CompressedRecords::has_selected_fragment(const Entry& entry) const {
+  if (entry.fragment_index != options_.cells.index) return false;
+  const std::optional<Descriptor> descriptor = Descriptor::decode(entry.descriptor);
   return descriptor && descriptor->grid == options_.cells.grid;
+}
+
+bool CompressedRecords::try_add_matching_record(std::span<const Entry> versions,
+                                                std::string_view region) {
+  const auto entry = std::ranges::find_if(versions, [&](const Entry& version) {
+    return version.kind != RecordKind::kWrite || !are_disjoint_boxes(version.region, region);
+  });
+  if (entry == versions.end() || entry->kind != RecordKind::kWrite || entry->region != region ||
+      !pays_for_header(*entry) ||
+      !(entry->is_coded() ? has_selected_fragment(*entry) : options_.cells.selects_all())) {
+    return false;
+  }
+  entries_.push_back(*entry);
+  return true;
 }
 
 bool CompressedRecords::try_add_part(const VisiblePart& part) {
   const Entry& entry = *part.entry;
-  const size_t decoded_bytes = entry.get_decoded_payload_bytes();
-  const size_t description_bytes = entry.region.size() + entry.block_table.size() +
-                                   entry.checksums.size() + kDescriptionOverheadBytes;
-  if ((entry.payload_bytes + description_bytes >= decoded_bytes &&
-       decoded_bytes < kMinPlainBytes) ||
-      description_bytes * kMinDataBytesPerDescriptionByte > decoded_bytes ||
-      !is_whole_payload(part) || count_bytes(part.runs) != decoded_bytes ||
-      runs_.size() >= kMaxRunCount) {
+  if (!pays_for_header(entry) ||
+      !(entry.is_coded() ? !part.is_clipped && has_selected_fragment(entry) : part.is_whole()) ||
+      count_bytes(part.runs) != entry.get_decoded_payload_bytes() || runs_.size() >= kMaxRunCount) {
     return false;
   }
   entries_.push_back(entry);

@@ -17,6 +17,8 @@ class CompressedRecords {
 
   // Takes `part` if it is a whole record or fragment that is large enough to pay for its header.
   bool try_add_part(const VisiblePart& part);
+  // Takes the newest of `versions` that can overlap `region`, if it is a write of exactly that.
+  bool try_add_matching_record(std::span<const Entry> versions, std::string_view region);
   // For index blocks that the entries point into, and that the caller does not keep.
   void keep_index_blocks(BufferList blocks) { index_blocks_ = std::move(blocks); }
   void clear() { *this = CompressedRecords(options_); }
@@ -29,7 +31,7 @@ class CompressedRecords {
                                             const RunList& runs, std::string_view data);
 
  private:
-  bool is_whole_payload(const VisiblePart& part) const;
+  bool has_selected_fragment(const Entry& entry) const;
 
   RegionOptions options_;
   std::vector<Entry> entries_;

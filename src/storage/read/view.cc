@@ -95,6 +95,11 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     return source_.watch_for_damage(
         read_runs(object, std::move(key), std::move(runs), std::move(fill_value), options));
   }
+  Task<Result<RegionData>> read_matching_record(ObjectId object, std::string key,
+                                                std::string_view region,
+                                                RegionOptions options) override {
+    return source_.watch_for_damage(read_record(object, std::move(key), region, options));
+  }
   Task<Result<std::vector<ValueResult>>> get_values(ObjectId object,
                                                     std::span<const std::string_view> keys,
                                                     size_t max_bytes) override {
@@ -361,6 +366,19 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     }
     if (!*is_written) co_return RegionData();
     co_return RegionData{output};
+  }
+
+  Task<Result<RegionData>> read_record(ObjectId object, std::string key, std::string_view region,
+                                       RegionOptions options) {
+    const Result<SharedRangeTombstones> tombstones = co_await find_object_range_tombstones(object);
+    CO_RETURN_IF_ERROR(tombstones);
+    if (!(*tombstones)->is_empty()) co_return RegionData();
+    KeyVersions versions = make_versions(object, key);
+    CO_RETURN_IF_ERROR(co_await add_chunk_versions(newest_scope_, versions));
+    CompressedRecords records(options);
+    if (!records.try_add_matching_record(versions.entries, region)) co_return RegionData();
+    runtime_.get_metrics().increment("storage_matching_reads_total");
+    co_return co_await records.read_region_data(source_.reader, runtime_.get_buffer_pool(), {}, {});
   }
 
   // Returns each key's visible put, which points into `blocks`, or nothing.
