@@ -111,8 +111,11 @@ Status SnapshotReader::check_held() const {
 }
 
 ReadTarget SnapshotReader::make_target(const ObjectId& object) const {
-  return {
-      .container = container_->id, .layout = container_->layout, .epoch = epoch_, .object = object};
+  return {.container = container_->id,
+          .layout = container_->layout,
+          .epoch = epoch_,
+          .object = object,
+          .grid = {.data_count = container_->layout.data_count}};
 }
 
 template <typename Read>
@@ -290,6 +293,7 @@ Task<Result<bool>> SnapshotReader::read_pieces(ReadTarget target, const Readable
     return store_piece(pieces.extract(number).mapped(), data.parts, destination.data, pool);
   };
   target.fill_value = spec.fill_value;
+  target.grid = make_chunk_grid(spec, target.layout.data_count);
   target.omits_lost_bytes = array.omits_lost_bytes;
   // Such a read shares no record with a neighbour's, and every rank may be making it.
   const auto* slab = std::get_if<Hyperslab>(&selection);
