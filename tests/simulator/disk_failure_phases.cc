@@ -18,14 +18,14 @@ Task<> write_undisturbed_epochs(const TestEnvironment& environment, WriterWorklo
   co_await job.write_epochs(2, options);
 }
 
-bool can_replace_server(const wire::ClusterStatus& status, int server) {
+bool can_replace_server(const wire::ClusterStatus& status, const GroupLayout& layout, int server) {
   std::set<std::string> domains;
   for (int index = 0; index < status.servers_size(); ++index) {
     const wire::ServerEntry& entry = status.servers(index).entry();
     if (index != server && entry.state() == wire::ServerEntry::ACTIVE)
       domains.insert(entry.failure_domain());
   }
-  return domains.size() >= 3;
+  return std::cmp_greater_equal(domains.size(), layout.get_member_count());
 }
 
 void flip_bit_in_copies(SimulatedDisk& disk, const DiskImage& image, const std::string& value) {
@@ -52,7 +52,8 @@ Task<Status> write_with_failed_disk(TestEnvironment& environment, ClusterNode& s
   while (true) {
     const auto status = co_await environment.administrator.get_cluster_status();
     CO_RETURN_IF_ERROR(status);
-    const bool must_move = is_rebuild_due && can_replace_server(*status, index);
+    const bool must_move =
+        is_rebuild_due && can_replace_server(*status, environment.scenario.layout, index);
     const bool has_moved =
         status->servers(index).group_count() == 0 && status->degraded_group_count() == 0;
     if (!status->servers(index).is_up() && (has_moved || !must_move)) {
@@ -66,11 +67,33 @@ Task<Status> write_with_failed_disk(TestEnvironment& environment, ClusterNode& s
   co_return Status();
 }
 
+Task<Status> erase_two_domains(TestEnvironment& environment, const ClusterNode* corrupted_server) {
+  const auto status = co_await environment.administrator.get_cluster_status();
+  CO_RETURN_IF_ERROR(status);
+  const auto get_domain = [&](const ClusterNode* server) {
+    return status->servers(static_cast<int>(server->get_index())).entry().failure_domain();
+  };
+  const SimulatedCluster::NodeList servers = environment.cluster.list_servers();
+  std::set<std::string> domains;
+  if (corrupted_server != nullptr) domains.insert(get_domain(corrupted_server));
+  while (domains.size() < 2) domains.insert(get_domain(environment.random.pick_element(servers)));
+  for (ClusterNode* server : servers) server->crash(CrashKind::kPowerLoss);
+  for (ClusterNode* server : servers) {
+    if (domains.contains(get_domain(server))) {
+      server->get_node().log(LogLevel::kInfo, "gets an empty disk");
+      server->get_node().get_disk().restore_image({});
+    }
+    server->start();
+  }
+  environment.count_event("erasures_of_two_domains");
+  co_return Status();
+}
+
 Task<Status> write_after_disjoint_corruption(TestEnvironment& environment, WriterWorkload& job) {
   const SimulatedCluster::NodeList servers = environment.cluster.list_servers();
-  const uint32_t group_count = environment.scenario.cluster.group_count;
+  const GroupLayout& layout = environment.scenario.layout;
   OperationList operations{{.kind = Operation::Kind::kDeclare, .object = "corrupted"}};
-  while (operations.size() <= 3 * servers.size() * group_count) {
+  while (operations.size() <= 3 * servers.size() * layout.group_count) {
     Operation put{.kind = Operation::Kind::kPut,
                   .object = "corrupted",
                   .key = std::to_string(operations.size())};
@@ -87,8 +110,9 @@ Task<Status> write_after_disjoint_corruption(TestEnvironment& environment, Write
     for (size_t index = 1 + server; index < operations.size(); index += servers.size()) {
       flip_bit_in_copies(disk, image, operations[index].data);
     }
-    for (uint32_t group = 0; group < group_count; ++group)
-      replicas.push_back({servers[server], group});
+    for (const GroupId group : layout.get_group_ids()) {
+      replicas.push_back({servers[server], group.value});
+    }
   }
   // These reads fail, and make each server notice its damage.
   const ContainerId container = environment.containers.front().id;

@@ -13,4 +13,8 @@ Task<Status> write_with_failed_disk(TestEnvironment& environment, ClusterNode& s
 // Every server gets flipped bits, each in other values. Epochs must commit after their detection.
 Task<Status> write_after_disjoint_corruption(TestEnvironment& environment, WriterWorkload& job);
 
+// All servers lose power, and those of two failure domains their disks. `corrupted_server` is null,
+// or may hold undetected damage, and is then one of those.
+Task<Status> erase_two_domains(TestEnvironment& environment, const ClusterNode* corrupted_server);
+
 }  // namespace epochstore::simulation

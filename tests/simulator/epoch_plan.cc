@@ -25,12 +25,14 @@ std::string generate_bytes(Random& random, size_t size) {
   return bytes;
 }
 
-Shape generate_shape(Random& random, size_t dimension_count) {
+Shape generate_shape(Random& random, const WorkloadOptions& options, size_t dimension_count) {
   const uint64_t max_length = dimension_count == 1 ? 40 : dimension_count == 2 ? 9 : 5;
   Shape shape(dimension_count);
   for (uint64_t& length : shape) {
     length = random.generate_bool(0.02) ? 0 : random.generate_between(1, max_length);
   }
+  // A chunk's cells are its rows only if it has many.
+  if (options.has_large_arrays && !shape.empty() && random.generate_bool(0.3)) shape.front() *= 4;
   return shape;
 }
 
@@ -38,11 +40,13 @@ ObjectSpec generate_object_spec(Random& random, const WorkloadOptions& options) 
   if (random.generate_bool(0.4)) return std::nullopt;
   ArraySpec spec;
   spec.element_bytes =
-      std::min(random.pick_value({1U, 8U, 8U, 24U, 700U}), options.max_value_bytes);
+      options.has_large_arrays
+          ? random.pick_value({8U, 104U, 104U, 700U, 2500U})
+          : std::min(random.pick_value({1U, 8U, 8U, 24U, 700U}), options.max_value_bytes);
   spec.data_type = spec.element_bytes == 1   ? DataType::kUint8
                    : spec.element_bytes == 8 ? DataType::kInt64
                                              : DataType::kBytes;
-  spec.shape = generate_shape(random, random.pick_value({0, 1, 1, 1, 2, 2, 2, 3, 3}));
+  spec.shape = generate_shape(random, options, random.pick_value({0, 1, 1, 1, 2, 2, 2, 3, 3}));
   for (const uint64_t length : spec.shape) {
     spec.chunk_shape.push_back(random.generate_between(length / 4 + 1, length + 1));
   }
@@ -144,7 +148,7 @@ class PlanGenerator {
   ObjectSpec resize_array(ArraySpec spec) {
     for (const uint32_t rank : ranks_) declare_and_update(rank, spec);
     do {
-      spec.shape = generate_shape(random_, spec.shape.size());
+      spec.shape = generate_shape(random_, options_, spec.shape.size());
       for (const uint32_t rank : ranks_) {
         add_operation(rank, {.kind = Kind::kResize, .spec = spec});
         add_updates(rank, spec);

@@ -237,8 +237,8 @@ Task<> FaultInjector::delay_catch_up(ClusterNode& server) {
 Task<> FaultInjector::probe_servers(EpochId id, SimulatedCluster::NodeList servers) {
   std::vector<ReplicaProber::Replica> replicas;
   for (const ClusterNode* server : servers) {
-    for (uint32_t group = 0; group < environment_.scenario.cluster.group_count; ++group) {
-      replicas.push_back({server, group});
+    for (const GroupId group : environment_.scenario.layout.get_group_ids()) {
+      replicas.push_back({server, group.value});
     }
   }
   std::ignore = co_await environment_.prober.probe_replicas(id, std::move(replicas));

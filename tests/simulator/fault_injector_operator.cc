@@ -4,13 +4,15 @@
 namespace epochstore::simulation {
 namespace {
 
-constexpr uint32_t kMaxServerCount = 10;
+constexpr uint32_t kMaxServerCount = 10;  // With three copies.
 
 }  // namespace
 
 Task<> FaultInjector::add_server() {
   const uint32_t index = cluster_.get_next_server_index();
-  if (index >= kMaxServerCount || std::exchange(is_changing_membership_, true)) co_return;
+  if (index >= kMaxServerCount + environment_.scenario.layout.data_count - 1 ||
+      std::exchange(is_changing_membership_, true))
+    co_return;
   ClusterNode& server = cluster_.add_server();
   wire::Message request;
   request.mutable_add_server()->set_address(server.get_address());

@@ -17,14 +17,14 @@ Task<Status> compare_replicas(TestEnvironment& environment, EpochId id) {
   CO_RETURN_IF_ERROR(response);
   const wire::ClusterMap& map = response->message.cluster_map();
   std::vector<ReplicaProber::Replica> replicas;
-  for (int group = 0; group < map.groups_size(); ++group) {
+  const GroupLayout& layout = environment.scenario.layout;
+  for (const GroupId group : layout.get_group_ids()) {
     std::set<std::string> failure_domains;
-    for (const wire::Member& member : map.groups(group).members()) {
-      replicas.push_back(
-          {&environment.cluster.get_server(member.server()), static_cast<uint32_t>(group)});
+    for (const wire::Member& member : map.groups(static_cast<int>(group.value)).members()) {
+      replicas.push_back({&environment.cluster.get_server(member.server()), group.value});
       failure_domains.insert(map.servers(static_cast<int>(member.server())).failure_domain());
     }
-    if (failure_domains.size() < 3) {
+    if (std::cmp_less(failure_domains.size(), layout.get_member_count())) {
       co_return make_error(ErrorCode::kUnavailable, "group {} is in {} failure domains", group,
                            failure_domains.size());
     }

@@ -74,9 +74,9 @@ Task<Status> leak_pins(TestEnvironment& environment, const ContainerClient& cont
 }  // namespace
 
 Task<Status> run_full_disk_workload(TestEnvironment& environment) {
+  const ContainerOptions& options = environment.scenario.workload.container;
   const auto container = co_await environment.writers.front()->get_core().create_container(
-      "full",
-      {.retain_count = 1, .replication = environment.scenario.workload.container.replication});
+      "full", {.retain_count = 1, .replication = options.replication, .code = options.code});
   CO_RETURN_IF_ERROR(container);
   co_await set_free_bytes(environment, kFreeBytes);
   CO_RETURN_IF_ERROR(co_await leak_pins(environment, *container));

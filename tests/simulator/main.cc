@@ -94,6 +94,7 @@ void define_options(CLI::App& application, Options& options) {
       ->transform(CLI::CheckedTransformer(log_levels));
   const std::map<std::string, Profile> profiles = {{"general", Profile::kGeneral},
                                                    {"membership", Profile::kMembership},
+                                                   {"coded", Profile::kCoded},
                                                    {"sparse", Profile::kSparse}};
   application.add_option("--profile", options.profile, "The mix of workloads and faults")
       ->transform(CLI::CheckedTransformer(profiles));
@@ -120,6 +121,7 @@ void define_options(CLI::App& application, Options& options) {
 int main(int argc, char** argv) {
   namespace simulation = epochstore::simulation;
   CLI::App application("Runs EpochStore's client, server and coordinator under simulated faults");
+  ::setenv("EPOCHSTORE_TEST_CODED", "1", /*overwrite=*/1);
   simulation::Options options;
   simulation::define_options(application, options);
   CLI11_PARSE(application, argc, argv);

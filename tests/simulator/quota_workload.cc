@@ -76,9 +76,12 @@ Task<Status> check_object_is_absent(const ContainerClient& container, int index)
 
 Task<Status> run_quota_workload(TestEnvironment& environment) {
   client::ClientCore& core = environment.writers.front()->get_core();
-  const auto replication = environment.scenario.workload.container.replication;
-  const auto container = co_await core.create_container(
-      "limited", {.retain_count = 1, .replication = replication, .quota_bytes = kQuotaBytes});
+  const ContainerOptions& options = environment.scenario.workload.container;
+  const auto container =
+      co_await core.create_container("limited", {.retain_count = 1,
+                                                 .replication = options.replication,
+                                                 .quota_bytes = kQuotaBytes,
+                                                 .code = options.code});
   CO_RETURN_IF_ERROR(container);
   const auto other_container = co_await core.create_container("unlimited");
   CO_RETURN_IF_ERROR(other_container);

@@ -210,7 +210,7 @@ Task<> ReaderWorkload::send_late_batches() {
     const ObjectId object = get_object_id(environment_.scenario.workload.object_names.front());
     BatchBuilder builder;
     builder.add_record({.kind = RecordKind::kPut, .object = object, .key = key, .payload = "late"});
-    const GroupId group = get_group(object, key, {0, environment_.scenario.cluster.group_count});
+    const GroupId group = get_group(object, key, environment_.scenario.layout);
     const Batch batch = builder.finish({container, epoch, group, {99, random_.generate(), 0}});
     wire::Message request;
     request.mutable_write();

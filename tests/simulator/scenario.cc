@@ -28,6 +28,15 @@ Settings generate_settings(Random& random) {
   return settings;
 }
 
+std::vector<ServerLocation> make_servers(uint64_t server_count, uint64_t domain_count) {
+  std::vector<ServerLocation> servers;
+  for (uint32_t index = 0; index < server_count; ++index) {
+    servers.push_back(
+        {fmt::format("server-{}:1", index), fmt::format("domain-{}", index % domain_count)});
+  }
+  return servers;
+}
+
 ClusterDefinition generate_cluster(Random& random) {
   ClusterDefinition cluster;
   const uint32_t coordinator_count = random.pick_value({1, 1, 3, 3, 3, 5});
@@ -37,10 +46,7 @@ ClusterDefinition generate_cluster(Random& random) {
   const uint32_t server_count = random.pick_value({3, 4, 4, 5, 6, 7});
   const uint64_t domain_count =
       random.generate_bool() ? server_count : random.generate_between(3, server_count);
-  for (uint32_t index = 0; index < server_count; ++index) {
-    cluster.initial_servers.push_back(
-        {fmt::format("server-{}:1", index), fmt::format("domain-{}", index % domain_count)});
-  }
+  cluster.initial_servers = make_servers(server_count, domain_count);
   cluster.group_count = random.pick_value({1, 2, 4, 7, 12});
   cluster.settings = generate_settings(random);
   return cluster;
@@ -145,15 +151,29 @@ void apply_membership_profile(Random& random, Scenario& scenario) {
 
 void apply_sparse_profile(Random& random, Scenario& scenario) {
   ClusterDefinition& cluster = scenario.cluster;
-  cluster.initial_servers.clear();
   const uint32_t server_count = random.pick_value({16, 24});
-  const uint32_t domain_count = random.pick_value({3, 4, 16});
-  for (uint32_t index = 0; index < server_count; ++index) {
-    cluster.initial_servers.push_back(
-        {fmt::format("server-{}:1", index), fmt::format("domain-{}", index % domain_count)});
-  }
+  cluster.initial_servers = make_servers(server_count, random.pick_value({3, 4, 16}));
   cluster.group_count = random.pick_value({12, 40});
   scenario.workload.max_writer_count = std::min<uint32_t>(scenario.workload.max_writer_count, 3);
+}
+
+void apply_coded_profile(Random& random, Scenario& scenario) {
+  const bool moves_groups = random.generate_bool(0.2);
+  if (moves_groups) apply_membership_profile(random, scenario);
+  ClusterDefinition& cluster = scenario.cluster;
+  const uint32_t group_count = std::exchange(cluster.group_count, 1);
+  scenario.layout = {cluster.group_count, group_count, random.pick_value({2U, 2U, 4U, 4U, 8U})};
+  const auto member_count = static_cast<uint32_t>(scenario.layout.get_member_count());
+  const uint64_t server_count = member_count + random.generate_between(moves_groups ? 1 : 0, 3);
+  const uint64_t domain_count =
+      random.generate_bool() ? server_count : random.generate_between(member_count, server_count);
+  cluster.initial_servers = make_servers(server_count, domain_count);
+  WorkloadOptions& workload = scenario.workload;
+  workload.container.code = format_code(scenario.layout.data_count);
+  // The workloads with thousands of keys or many objects keep their small records.
+  if (workload.key_count > 40 || workload.object_names.size() > 4) return;
+  workload.max_value_bytes = random.pick_value({3000, 50'000});
+  workload.has_large_arrays = true;
 }
 
 }  // namespace
@@ -166,7 +186,12 @@ Scenario generate_scenario(Random& random, Profile profile) {
                     .faults = generate_faults(random)};
   if (profile == Profile::kMembership) apply_membership_profile(random, scenario);
   if (profile == Profile::kSparse) apply_sparse_profile(random, scenario);
-  if (random.generate_bool(0.4)) scenario.workload.container.replication = Replication::kDeferred;
+  scenario.layout.group_count = scenario.cluster.group_count;
+  if (profile == Profile::kCoded) {
+    apply_coded_profile(random, scenario);
+  } else if (random.generate_bool(0.4)) {
+    scenario.workload.container.replication = Replication::kDeferred;
+  }
   scenario.has_mixed_drives = random.generate_bool(0.25);
   return scenario;
 }
@@ -174,14 +199,14 @@ Scenario generate_scenario(Random& random, Profile profile) {
 std::string describe_scenario(const Scenario& scenario) {
   const Settings& settings = scenario.cluster.settings;
   std::string text = fmt::format(
-      "coordinator_count={} server_count={} group_count={} container_count={} retain_count={} "
-      "has_age_rules={} is_replication_deferred={} "
+      "coordinator_count={} server_count={} code={} group_count={} container_count={} "
+      "retain_count={} has_age_rules={} is_replication_deferred={} "
       "suspect_timeout={}ms lag_timeout={}ms rebuild_delay={}ms log_snapshot_entry_count={} "
       "server_memory_bytes={} segment_bytes={} write_buffer_bytes={} stall_probability={} "
       "reset_probability={} duplication_probability={} corruption_probability={} faults:",
       scenario.cluster.coordinator_addresses.size(), scenario.cluster.initial_servers.size(),
-      scenario.cluster.group_count, scenario.workload.container_count,
-      scenario.workload.container.retain_count.value_or(0),
+      format_code(scenario.layout.data_count), scenario.layout.group_count,
+      scenario.workload.container_count, scenario.workload.container.retain_count.value_or(0),
       scenario.workload.container.retain_by_age.has_value(),
       scenario.workload.container.replication.has_value(), settings.suspect_timeout.count(),
       settings.lag_timeout.count(), settings.rebuild_delay.count(),

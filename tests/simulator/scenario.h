@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "epochstore/types.h"
+#include "protocol/group_layout.h"
 #include "protocol/settings.h"
 #include "simulated_runtime/simulation.h"
 
@@ -56,6 +57,7 @@ struct WorkloadOptions {
   uint32_t max_writer_count = 1;
   uint32_t max_operation_count = 1;  // Per rank and object.
   uint32_t max_value_bytes = 1;
+  bool has_large_arrays = false;  // Most writes are then large enough to be coded.
   uint32_t writer_process_count = 1;
   uint32_t reader_process_count = 1;
   double agent_probability = 0;  // That such a process is on the host with the agent.
@@ -87,6 +89,8 @@ struct Scenario {
   DiskOptions disk;
   WorkloadOptions workload;
   FaultOptions faults;
+  // Of the workload's containers. A coded one follows the cluster's first layout.
+  GroupLayout layout{0, 1};
   bool has_mixed_drives = false;  // Each start of a server has a random drive size.
 
   // The servers have less memory than a config must give them, so nearly every read needs the disk.
@@ -98,6 +102,7 @@ struct Scenario {
 enum class Profile : uint8_t {
   kGeneral,
   kMembership,  // Groups move all the time, under overlapping epochs and single server failures.
+  kCoded,       // One of the above, with the code 2+2, 4+2 or 8+2 and enough servers.
   kSparse,      // More servers than witnesses, so that a commit involves only some of them.
 };
 

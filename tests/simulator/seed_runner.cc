@@ -85,7 +85,7 @@ class SeedRun {
       environment_.history.report_violation("{} reads are at epochs without an outcome",
                                             read_count);
     }
-    certificates_.check_commits(environment_.history);
+    certificates_.check_commits(environment_.scenario.layout, environment_.history);
     name_digests_.check_digests(environment_.history);
     return environment_.history.get_violation();
   }
@@ -164,6 +164,12 @@ class SeedRun {
   void run_disk_failure_phases() {
     Random& random = environment_.random;
     if (environment_.history.get_violation()) return;
+    if (environment_.scenario.layout.is_coded() && random.generate_bool(0.3)) {
+      run_phase("erasing two domains",
+                erase_two_domains(environment_, faults_.get_corrupted_server()));
+      run_retained_epoch_phase();
+      run_phase("waiting for health", wait_for_health());
+    }
     if (random.generate_bool(0.1)) {
       const SimulatedCluster::NodeList servers = environment_.cluster.list_servers();
       ClusterNode* server = faults_.get_corrupted_server();
@@ -199,6 +205,14 @@ class SeedRun {
     const WorkloadOptions& options = environment_.scenario.workload;
     add_clients(environment_.writers, "writer", options.writer_process_count);
     add_clients(environment_.readers, "reader", options.reader_process_count);
+    if (const GroupLayout& layout = environment_.scenario.layout; layout.is_coded()) {
+      // The leader refuses a layout before it has formatted the cluster.
+      co_await environment_.administrator.wait_until_ready(environment_.cluster.get_server(0));
+      wire::Message request;
+      request.mutable_add_layout()->set_data_count(layout.data_count);
+      request.mutable_add_layout()->set_group_count(layout.group_count);
+      CO_RETURN_IF_ERROR(co_await environment_.administrator.call_leader(std::move(request)));
+    }
     for (uint32_t index = 0; index < options.container_count; ++index) {
       const std::string name = fmt::format("container-{}", index);
       const auto container = co_await environment_.writers.front()->get_core().create_container(
