@@ -149,7 +149,13 @@ int main(int argument_count, char** arguments) {
   epochstore_container* container = NULL;
   CHECK(epochstore_open_container(client, arguments[1], &container) == EPOCHSTORE_NOT_FOUND);
   CHECK(epochstore_open_container(NULL, arguments[1], &container) == EPOCHSTORE_INVALID_ARGUMENT);
-  const epochstore_container_options options = {.retain_count = 1};
+  epochstore_container_options options = {.code = "8+3"};
+  CHECK(epochstore_create_container(client, arguments[1], &options, &container) ==
+        EPOCHSTORE_INVALID_ARGUMENT);
+  options = (epochstore_container_options){.group_count = 17};  // The cluster has 16.
+  CHECK(epochstore_create_container(client, arguments[1], &options, &container) ==
+        EPOCHSTORE_INVALID_ARGUMENT);
+  options = (epochstore_container_options){.retain_count = 1, .code = "1+2", .group_count = 16};
   CHECK_OK(epochstore_create_container(client, arguments[1], &options, &container));
   epochstore_close_client(client);
 

@@ -183,6 +183,10 @@ contains
     call container%delete_named_snapshot('first')
     block
       type(epochstore_container) :: other
+      call client%create_container('other-' // container_name, other, status=status, code='8+3')
+      call check_error(epochstore_invalid_argument, 'code is "8+3"')
+      call client%create_container('other-' // container_name, other, status=status, group_count=17)
+      call check_error(epochstore_invalid_argument, 'group_count is 17')
       call client%create_container('other-' // container_name, other, replication='deferred')
       call other%create_named_snapshot('kept')
       call other%close()

@@ -101,16 +101,20 @@ void add_node_problems(const ClusterHealth& health, const NodeHealth& node, Prob
 }
 
 void add_group_problems(const wire::ClusterStatus& status, Problems& problems) {
+  const bool has_code = std::ranges::any_of(
+      status.layouts(), [](const auto& entry) { return entry.layout().data_count() > 1; });
   if (const uint32_t count = status.unavailable_group_count(); count != 0) {
-    problems.push_back(make_problem(
-        "groups_unavailable", fmt::format("{} groups have no complete replica up", count),
-        "bring back the servers and disks that are missing, and erase none of them"));
+    problems.push_back(
+        make_problem("groups_unavailable",
+                     fmt::format("{} groups have no complete replica up{}", count,
+                                 has_code ? ", or fewer than k of a code k+2" : ""),
+                     "bring back the servers and disks that are missing, and erase none of them"));
   }
   if (const uint32_t count = status.degraded_group_count(); count != 0) {
     problems.push_back(make_problem(
         "groups_degraded",
-        fmt::format("{} of {} groups have fewer than three complete replicas up", count,
-                    status.group_count()),
+        fmt::format("{} of {} groups have fewer than three complete replicas up{}", count,
+                    status.group_count(), has_code ? ", or not all slots of a code" : ""),
         "wait: replicas catch up, and those of a lost server are rebuilt after rebuild_delay_ms"));
   }
 }

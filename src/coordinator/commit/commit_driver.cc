@@ -29,7 +29,9 @@ CommitDriver::CommitDriver(LeaderContext& context, const LogVerifier& verifier,
 size_t CommitDriver::get_slot_count() const {
   uint32_t group_count = 1;
   for (const GroupLayout& layout : context_.get_membership().get_layouts()) {
-    group_count = std::max(group_count, layout.group_count);
+    // A group costs in proportion to its members.
+    group_count =
+        std::max(group_count, layout.group_count * layout.get_member_count() / kReplicaCount);
   }
   return std::max<size_t>(2, context_.timeouts.max_sealing_group_count / group_count);
 }

@@ -6,6 +6,13 @@
 #include "coordinator/placement/server_loads.h"
 
 namespace epochstore::coordinator {
+namespace {
+
+// Of a layout's default size. No layout is ever removed, so a mistyped size must not burden every
+// server for good. This also bounds the leader's step that places the groups.
+constexpr uint32_t kMaxSizeFactor = 4;
+
+}  // namespace
 
 uint32_t LayoutProposer::compute_default_group_count(uint32_t data_count) const {
   return get_default_group_count(
@@ -39,6 +46,12 @@ Status LayoutProposer::propose_layout(uint32_t data_count, uint32_t group_count)
   if (proposed_layouts_.contains(key)) return {};
   const Membership& membership = context_.get_membership();
   RETURN_IF_ERROR(membership.check_new_layout(data_count, group_count));
+  if (const uint32_t limit = kMaxSizeFactor * compute_default_group_count(data_count);
+      group_count > limit) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "group_count is {}, and the limit for code {} on the active servers is {}",
+                      group_count, format_code(data_count), limit);
+  }
   const GroupLayout layout(membership.get_group_count(), group_count, data_count);
   const auto groups = place_groups(membership.get_map(), membership.list_weights(), layout);
   RETURN_IF_ERROR(groups);

@@ -91,6 +91,8 @@ TEST_F(LayoutTest, RefusedCreationLeavesNoLayout) {
   }
   EXPECT_THAT(call_leader(parse_text("add_layout <data_count: 1 group_count: 4294967295>")),
               has_code(ErrorCode::kLimitExceeded));
+  EXPECT_EQ(create_container("large", "data_count: 4 group_count: 513").status().message(),
+            "group_count is 513, and the limit for code 4+2 on the active servers is 512");
   EXPECT_THAT(call_leader(parse_text("add_layout <>")), has_code(ErrorCode::kInvalidArgument));
   EXPECT_EQ(get_map().added_layouts_size(), 0);
 }
@@ -205,14 +207,14 @@ TEST_F(LayoutTest, DrainedMemberStaysUntilItsSlotIsCopied) {
 TEST_F(LayoutTest, RebuildWaitsForSpaceByTheReplicaSizeOfItsLayout) {
   start_cluster(4, 40);
   EXPECT_EQ(commit_epoch(1), 3);
-  expect_success(parse_text("add_layout <data_count: 1 group_count: 4000>"));
+  expect_success(parse_text("add_layout <data_count: 1 group_count: 1000>"));
   // A server's 30 replicas retain 33,000 bytes, and 10 further ones would need 11,000.
   for (const auto& server : servers_) server->capacity_bytes = 39'000;
   simulation_.run_for(2s);
   servers_[0]->stop_process();
   simulation_.run_for(cluster_.settings.rebuild_delay + 30s);
   EXPECT_THAT(count_replicas(layout_), ElementsAre(15, 35, 35, 35));
-  EXPECT_THAT(count_replicas({40, 4000}), ElementsAre(0, 4000, 4000, 4000));
+  EXPECT_THAT(count_replicas({40, 1000}), ElementsAre(0, 1000, 1000, 1000));
 }
 
 }  // namespace
