@@ -81,6 +81,7 @@ entry, or a part of it.
 | [segment-locator](design/segment-locator.md) | finding a key among thousands of segments | |
 | [small-records](design/small-records.md) | packing small batches | |
 | [aggregation](design/aggregation.md) | freeing old versions: deletion, holes and compaction | |
+| [coded-storage](design/coded-storage.md) | fragments in segments, the stored slot, and expansion | |
 | [erasing-records](design/erasing-records.md) | range tombstones and punches at scale | |
 | [object-ids](design/object-ids.md) | colliding ids, and their migration | |
 | [container-rewrite](design/container-rewrite.md) | `epochstore upgrade`, which ends those ids | |

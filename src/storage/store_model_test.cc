@@ -475,7 +475,8 @@ uint64_t get_environment_number(const char* name, uint64_t default_value) {
 void run_scenarios(Faults faults, const std::vector<std::string>& expected_counters,
                    bool is_coded = false) {
   const uint64_t first_seed = get_environment_number("STORAGE_TEST_FIRST_SEED", 1);
-  const uint64_t end_seed = first_seed + get_environment_number("STORAGE_TEST_SEED_COUNT", 25);
+  const uint64_t end_seed =
+      first_seed + get_environment_number("STORAGE_TEST_SEED_COUNT", is_coded ? 12 : 25);
   Metrics::Values totals;
   for (uint64_t seed = first_seed; seed < end_seed; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));

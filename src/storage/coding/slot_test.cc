@@ -42,7 +42,10 @@ TEST_F(SlotTest, RestartIgnoresBatchesOfThePreviousSlot) {
   ASSERT_TRUE(store->append_batch(batches[0][0]).is_ok());
   ASSERT_TRUE(store->append_batch(make_epoch(generate_records(), GroupId(1))[0][0]).is_ok());
   ASSERT_TRUE(simulation_.run_task(store->flush_all()).is_ok());
-  // The manifest must not lag behind the flush.
+  // The next manifest write follows a delay, and thus the segment's.
+  store.get_disk().get_options().write_failure_probability = 1;
+  ASSERT_FALSE(simulation_.run_task(store->force_manifest_write()).is_ok());
+  store.get_disk().get_options() = {};
   store->drop_replica(kReplica);
   ASSERT_TRUE(store->append_batch(batches[3][0]).is_ok());
   ASSERT_TRUE(flush_epoch(store).is_ok());
