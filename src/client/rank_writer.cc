@@ -57,19 +57,48 @@ std::string encode_large_box(const ArraySpec& spec, const Selection& selection,
   return encode_punched_box(slab->start, stop, spec.chunk_shape, spec.element_bytes);
 }
 
-size_t get_field_bytes(const ChunkPiece& piece, bool has_payload) {
-  return piece.key.size() + piece.region.size() + (has_payload ? piece.byte_count : 0);
+Record make_chunk_record(const ObjectId& array, const ChunkPiece& piece, bool has_payload) {
+  return {.kind = has_payload ? RecordKind::kWrite : RecordKind::kPunch,
+          .object = array,
+          .key = piece.key,
+          .region = piece.region};
+}
+
+PayloadOptions make_chunk_options(const ArraySpec& spec, const ChunkPiece& piece, bool has_payload,
+                                  const CellGrid& grid) {
+  return has_payload ? PayloadOptions{piece.byte_count, choose_layout(spec, piece), grid}
+                     : PayloadOptions();
+}
+
+PayloadOptions make_value_options(std::string_view value, uint32_t data_count) {
+  return {value.size(), choose_layout(value),
+          data_count == 1 ? CellGrid() : make_value_grid(value.size(), data_count)};
+}
+
+// Returns what a host budget must have room for, or 0 without one.
+size_t count_budget_bytes(const WriteBuffer& buffer, const Record& record,
+                          const PayloadOptions& options) {
+  return buffer.has_host_budget() ? RankBuffer::count_max_field_bytes(record, options) : 0;
+}
+
+size_t count_budget_bytes(const WriteBuffer& buffer, std::string_view key, std::string_view value,
+                          uint32_t data_count) {
+  if (!buffer.has_host_budget()) return 0;
+  return count_budget_bytes(buffer, {.kind = RecordKind::kPut, .key = key},
+                            make_value_options(value, data_count));
 }
 
 // Refuses a selection with a record that exceeds the host budget, before any is written.
 Status validate_pieces(const WriteBuffer& buffer, const ArraySpec& spec, const Selection& selection,
-                       const std::optional<MemoryLayout>& layout) {
+                       const std::optional<MemoryLayout>& layout, const CellGrid& grid) {
   if (!buffer.has_host_budget()) return {};
   const auto splitter = split_selection(spec, selection, layout);
   RETURN_IF_ERROR(splitter);
   size_t max_bytes = 0;
   for (ChunkPiece piece; (*splitter)->get_next_piece(piece);) {
-    max_bytes = std::max(max_bytes, get_field_bytes(piece, layout.has_value()));
+    max_bytes = std::max(
+        max_bytes, count_budget_bytes(buffer, make_chunk_record({}, piece, layout.has_value()),
+                                      make_chunk_options(spec, piece, layout.has_value(), grid)));
   }
   return buffer.validate_record(max_bytes);
 }
@@ -192,8 +221,11 @@ Task<Status> RankWriter::update_chunks(WritableObject& array, const Selection& s
   if (!is_writable()) co_return co_await get_closed_error();
   CO_RETURN_IF_ERROR(check_object(array));
   const auto layout = source != nullptr ? std::optional(MemoryLayout(*source)) : std::nullopt;
+  const CellGrid grid = layout_.data_count == 1
+                            ? CellGrid()
+                            : make_chunk_grid(array.array.value(), layout_.data_count);
   CO_RETURN_IF_ERROR(
-      validate_pieces(context_.write_buffer, array.array.value(), selection, layout));
+      validate_pieces(context_.write_buffer, array.array.value(), selection, layout, grid));
   const auto splitter = split_selection(array.array.value(), selection, layout);
   CO_RETURN_IF_ERROR(splitter);
 
@@ -213,22 +245,19 @@ Task<Status> RankWriter::update_chunks(WritableObject& array, const Selection& s
     co_return Status();
   }
   for (ChunkPiece piece; (*splitter)->get_next_piece(piece);) {
-    context_.write_buffer.announce_record(get_field_bytes(piece, source != nullptr));
+    const Record record = make_chunk_record(array.id, piece, source != nullptr);
+    const PayloadOptions options = make_chunk_options(*array.array, piece, source != nullptr, grid);
+    context_.write_buffer.announce_record(
+        count_budget_bytes(context_.write_buffer, record, options));
     if (is_out_of_space()) CO_RETURN_IF_ERROR(co_await wait_for_space());
     const GroupId group = get_group(array.id, piece.key, layout_);
-    Record record{
-        .kind = RecordKind::kPunch, .object = array.id, .key = piece.key, .region = piece.region};
     if (source == nullptr) {
       buffer_->add_record(group, record);
       continue;
     }
-    record.kind = RecordKind::kWrite;
     session_->adds_data.store(true, std::memory_order_relaxed);
     session_->logical_bytes += piece.byte_count;
-    buffer_->add_record(
-        group, record, piece.byte_count,
-        [&](char* payload) { gather_piece(piece, source->data, payload); },
-        choose_layout(array.array.value(), piece));
+    buffer_->add_record(group, record, options, PieceSource(piece, source->data));
     start_conflict_check_if_due();
   }
   guard.dismiss();
@@ -253,8 +282,8 @@ void RankWriter::add_key_record(WritableObject& object, RecordKind kind, std::st
   if (kind == RecordKind::kPut) session_->adds_data.store(true, std::memory_order_relaxed);
   session_->logical_bytes += key.size() + value.size();
   buffer_->add_record(get_group(object.id, key, layout_),
-                      {.kind = kind, .object = object.id, .key = key, .payload = value},
-                      choose_layout(value));
+                      {.kind = kind, .object = object.id, .key = key},
+                      make_value_options(value, layout_.data_count), MemorySource{value});
   start_conflict_check_if_due();
 }
 
@@ -263,8 +292,10 @@ Task<Status> RankWriter::put(WritableObject& object, std::string_view key,
   if (!is_writable()) co_return co_await get_closed_error();
   CO_RETURN_IF_ERROR(check_object(object));
   CO_RETURN_IF_ERROR(validate_pair(key, value));
-  CO_RETURN_IF_ERROR(context_.write_buffer.validate_record(key.size() + value.size()));
-  context_.write_buffer.announce_record(key.size() + value.size());
+  const size_t budget_bytes =
+      count_budget_bytes(context_.write_buffer, key, value, layout_.data_count);
+  CO_RETURN_IF_ERROR(context_.write_buffer.validate_record(budget_bytes));
+  context_.write_buffer.announce_record(budget_bytes);
   PartialUpdateGuard guard(*this);
   if (is_out_of_space()) CO_RETURN_IF_ERROR(co_await wait_for_space());
   add_key_record(object, RecordKind::kPut, key, value);
@@ -279,11 +310,13 @@ Task<Status> RankWriter::put_many(WritableObject& object, std::span<const KeyVal
   CO_RETURN_IF_ERROR(check_object(object));
   for (const KeyValuePair& pair : pairs) {
     CO_RETURN_IF_ERROR(validate_pair(pair.key, pair.value));
-    CO_RETURN_IF_ERROR(context_.write_buffer.validate_record(pair.key.size() + pair.value.size()));
+    CO_RETURN_IF_ERROR(context_.write_buffer.validate_record(
+        count_budget_bytes(context_.write_buffer, pair.key, pair.value, layout_.data_count)));
   }
   PartialUpdateGuard guard(*this);
   for (const KeyValuePair& pair : pairs) {
-    context_.write_buffer.announce_record(pair.key.size() + pair.value.size());
+    context_.write_buffer.announce_record(
+        count_budget_bytes(context_.write_buffer, pair.key, pair.value, layout_.data_count));
     if (is_out_of_space()) CO_RETURN_IF_ERROR(co_await wait_for_space());
     add_key_record(object, RecordKind::kPut, pair.key, pair.value);
   }

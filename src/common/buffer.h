@@ -32,6 +32,11 @@ class Buffer {
   Buffer slice(size_t offset, size_t size) const;
   // Extends this buffer over `next` if that follows it in the same allocation.
   bool try_extend(const Buffer& next);
+  // Returns null unless the allocation has a deleter of this type.
+  template <typename Deleter>
+  Deleter* find_deleter() const {
+    return std::get_deleter<Deleter>(data_);
+  }
 
  private:
   std::shared_ptr<char> data_;

@@ -174,6 +174,13 @@ class BufferPool::Arena {
   size_t resident_end_ = 0;  // The pages below it need no prefault.
 };
 
+struct BufferPool::ExtentDeleter {
+  std::shared_ptr<Arena> arena;
+  size_t extent_bytes = 0;
+
+  void operator()(char* extent) const { arena->free_extent(extent, extent_bytes); }
+};
+
 BufferPool::BufferPool(size_t capacity_bytes) : arena_(std::make_shared<Arena>(capacity_bytes)) {}
 
 BufferPool::BufferPool(Buffer shared_memory)
@@ -200,10 +207,18 @@ Buffer BufferPool::take_page_to_prefault() {
 }
 
 Buffer BufferPool::wrap_extent(char* address, size_t extent_bytes, size_t size) {
-  const auto free_extent = [arena = arena_, extent_bytes](char* extent) {
-    arena->free_extent(extent, extent_bytes);
-  };
-  return {std::shared_ptr<char>(address, free_extent), size};
+  return {std::shared_ptr<char>(address, ExtentDeleter{arena_, extent_bytes}), size};
+}
+
+Buffer BufferPool::try_shrink(const Buffer& buffer, size_t size) {
+  auto* const deleter = buffer.find_deleter<ExtentDeleter>();
+  if (deleter == nullptr) return {};
+  const size_t kept_bytes = round_up(std::max<size_t>(size, 1), kDiskBlockBytes);
+  if (kept_bytes < deleter->extent_bytes) {
+    deleter->arena->free_extent(buffer.data() + kept_bytes, deleter->extent_bytes - kept_bytes);
+    deleter->extent_bytes = kept_bytes;
+  }
+  return buffer.slice(0, size);
 }
 
 void BufferPool::release_idle_memory() { arena_->release_idle_memory(); }

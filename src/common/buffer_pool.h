@@ -21,6 +21,10 @@ class BufferPool {
   // The same contracts as the functions of Buffer.
   Buffer allocate(size_t size);
   Buffer allocate_aligned(size_t size);
+  // Returns the first `size` bytes of `buffer`, and gives the rest back to its pool. `buffer` is a
+  // whole result of allocate(), whose other bytes nothing uses any more. Returns an empty buffer,
+  // and changes nothing, if it came from the heap.
+  static Buffer try_shrink(const Buffer& buffer, size_t size);
   // The memory that allocate() takes for `size` bytes, padding included.
   static size_t get_padded_bytes(size_t size);
 
@@ -38,6 +42,7 @@ class BufferPool {
 
  private:
   class Arena;
+  struct ExtentDeleter;
 
   Buffer wrap_extent(char* address, size_t extent_bytes, size_t size);
 

@@ -94,6 +94,18 @@ TEST(BufferPoolTest, ReleasesOnlyMemoryThatWasIdleForAWholeInterval) {
   EXPECT_FALSE(is_resident(page));
 }
 
+TEST(BufferPoolTest, ShrinkingFreesTheBlocksAfterTheKeptBytes) {
+  BufferPool pool(size_t{4} << 20);
+  Buffer buffer = BufferPool::try_shrink(pool.allocate(10 * kDiskBlockBytes), kDiskBlockBytes + 1);
+  EXPECT_EQ(buffer.size(), kDiskBlockBytes + 1);
+  EXPECT_EQ(pool.get_allocated_bytes(), 2 * kDiskBlockBytes);
+  const Buffer next = pool.allocate(3 * kDiskBlockBytes);
+  EXPECT_EQ(next.data(), buffer.data() + 2 * kDiskBlockBytes);
+  buffer = {};
+  EXPECT_EQ(pool.get_allocated_bytes(), 3 * kDiskBlockBytes);
+  EXPECT_TRUE(BufferPool::try_shrink(Buffer::allocate(100), 50).empty());
+}
+
 TEST(BufferPoolTest, BufferOutlivesThePoolOnAnotherThread) {
   Buffer buffer = BufferPool(kCapacityBytes).allocate(kCapacityBytes / 4);
   std::thread([buffer = std::move(buffer)] {

@@ -5,6 +5,8 @@
 #include <span>
 #include <utility>
 
+#include "common/prefetch.h"
+
 namespace epochstore::client {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr uint32_t kCacheLineBytes = 64;
 // The processor does not foresee the rows of a box, so each store would wait for memory. Loading
 // them into the second-level cache this far ahead halves the cost of the copy.
 constexpr uint32_t kPrefetchBytes = 4096;
+constexpr size_t kPrefetchDistanceBytes = 2048;
 
 // The const side is the source.
 void copy_bytes(const char* memory, char* data, size_t length) {
@@ -57,10 +60,50 @@ void copy_piece(const ChunkPiece& piece, Memory* memory, Data* data) {
   }
 }
 
+// Copies `range` of the data of a box. `memory` is its first block, which has `length` bytes.
+char* gather_box_range(std::span<const ChunkPiece::Loop> loops, uint32_t length, const char* memory,
+                       Run range, char* output) {
+  if (loops.empty()) return std::copy_n(memory + range.offset, range.length, output);
+  const int64_t stride = loops.front().memory_stride;
+  uint32_t item_bytes = length;  // Of one iteration of the outermost loop.
+  for (const ChunkPiece::Loop& loop : loops.subspan(1)) item_bytes *= loop.count;
+  const auto gather_partial_item = [&](uint32_t offset, uint32_t byte_count) {
+    output = gather_box_range(loops.subspan(1), length, memory, {offset, byte_count}, output);
+    memory += stride;
+    range.length -= byte_count;
+  };
+  memory += range.offset / item_bytes * stride;
+  if (const uint32_t offset = range.offset % item_bytes; offset != 0) {
+    gather_partial_item(offset, std::min(range.length, item_bytes - offset));
+  }
+  if (range.length >= item_bytes) {
+    absl::InlinedVector<ChunkPiece::Loop, 4> whole_items(loops.begin(), loops.end());
+    whole_items.front().count = range.length / item_bytes;
+    output = copy_box(std::span<const ChunkPiece::Loop>(whole_items), length, memory, output);
+    memory += whole_items.front().count * stride;
+    range.length %= item_bytes;
+  }
+  if (range.length != 0) gather_partial_item(0, range.length);
+  return output;
+}
+
 }  // namespace
 
-void gather_piece(const ChunkPiece& piece, const void* memory, char* data) {
-  copy_piece(piece, static_cast<const char*>(memory), data);
+void PieceSource::operator()(std::span<const Run> ranges, char* output) const {
+  if (ranges.front().length == piece_.byte_count) return copy_piece(piece_, memory_, output);
+  if (piece_.blocks.size() != 1 && data_.empty()) {
+    data_ = Buffer::allocate(piece_.byte_count);
+    copy_piece(piece_, memory_, data_.data());
+  }
+  const ChunkPiece::Block& block = piece_.blocks.front();
+  const char* const source = data_.empty() ? memory_ + block.memory_offset : data_.data();
+  for (const Run& range : ranges) {
+    // A short copy waits for each cache line that it writes, and the output is rarely cached.
+    if (range.length < kPrefetchDistanceBytes) {
+      prefetch_bytes({output + kPrefetchDistanceBytes, range.length});
+    }
+    output = gather_box_range(piece_.loops, block.length, source, range, output);
+  }
 }
 
 void scatter_piece(const ChunkPiece& piece, const char* data, void* memory) {

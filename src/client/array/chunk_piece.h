@@ -7,6 +7,9 @@
 #include <string>
 #include <string_view>
 
+#include "common/buffer.h"
+#include "protocol/data/region.h"
+
 namespace epochstore::client {
 
 // The intersection of a selection with one chunk, and where its bytes are in the caller's memory.
@@ -41,7 +44,6 @@ class SelectionSplitter {
 };
 
 // `memory` is the first selected element, and `data` has `piece.byte_count` bytes.
-void gather_piece(const ChunkPiece& piece, const void* memory, char* data);
 void scatter_piece(const ChunkPiece& piece, const char* data, void* memory);
 
 // Like scatter_piece(), for data that arrives in consecutive parts.
@@ -71,6 +73,22 @@ class PieceWriter {
   absl::InlinedVector<ChunkPiece::Loop, 4> loops_;  // At least one.
   Cursor write_cursor_;
   Cursor prefetch_cursor_;  // It is ahead, and restarts at the end.
+};
+
+// The reverse of scatter_piece(), for any parts of the data.
+class PieceSource {
+ public:
+  PieceSource(const ChunkPiece& piece, const void* memory)
+      : piece_(piece), memory_(static_cast<const char*>(memory)) {}
+
+  // Copies `ranges` of the data to consecutive bytes of `output`.
+  void operator()(std::span<const Run> ranges, char* output) const;
+
+ private:
+  const ChunkPiece& piece_;
+  const char* const memory_;
+  // Caches the data of a piece with several blocks, which are not in the order of the data.
+  mutable Buffer data_;
 };
 
 }  // namespace epochstore::client

@@ -127,7 +127,12 @@ void check_round_trip(const ArraySpec& spec, const Selection& selection, const S
     const RunList runs = *decode_region(piece.region);
     RC_ASSERT(count_bytes(runs) == piece.byte_count);
     std::vector<uint32_t> data(piece.byte_count / kElementBytes);
-    gather_piece(piece, source_view.data, reinterpret_cast<char*>(data.data()));
+    // The parts end anywhere, also within an element.
+    const PieceSource piece_source(piece, source_view.data);
+    for (Run part; part.get_end() < piece.byte_count;) {
+      part = {part.get_end(), *rc::gen::inRange(1U, piece.byte_count - part.get_end() + 1)};
+      piece_source({&part, 1}, reinterpret_cast<char*>(data.data()) + part.offset);
+    }
     auto element = data.begin();
     for (const Run& run : runs) {
       for (uint32_t offset = run.offset; offset < run.get_end(); offset += kElementBytes) {

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "common/radix_sort.h"
+#include "protocol/coding/batch_bundle.h"
 
 namespace epochstore::client {
 namespace {
@@ -30,67 +31,120 @@ Record RankBuffer::StagedRecord::get_record() const {
           .block_table = {key + key_bytes + region_bytes, block_table_bytes}};
 }
 
+Record RankBuffer::StagedRecord::get_slot_record(uint32_t slot) const {
+  Record record = get_record();
+  record.descriptor = record.block_table;
+  const Descriptor descriptor = Descriptor::decode(record.descriptor).value();
+  const uint32_t index =
+      SlotRotation(object, record.key, descriptor.grid.data_count).get_fragment_index(slot);
+  ByteReader fragments(record.payload);
+  for (const FragmentInfo& info : std::span(descriptor.fragments).first(index)) {
+    fragments.read_bytes(info.stored_bytes);
+  }
+  const Fragment fragment =
+      descriptor
+          .split_fragment(index, fragments.read_bytes(descriptor.fragments[index].stored_bytes))
+          .value();
+  record.fragment_index = static_cast<uint8_t>(index);
+  record.block_table = fragment.block_table;
+  record.payload = fragment.payload;
+  return record;
+}
+
 RankBuffer::~RankBuffer() { release_staged(); }
 
-void RankBuffer::add_record(GroupId group, Record record, std::optional<ElementLayout> layout) {
-  if (const auto compressed = try_compress(record.payload, layout)) {
-    return add_compressed(group, record, *compressed);
-  }
-  add_record(group, record, record.payload.size(),
-             [&](char* payload) { write_bytes(payload, record.payload); });
+size_t RankBuffer::count_max_field_bytes(const Record& record, const PayloadOptions& options) {
+  const size_t field_bytes = record.key.size() + record.region.size() + options.byte_count;
+  if (field_bytes < kLargeRecordBytes && !options.should_code()) return field_bytes;
+  return RecordEncoder(record, options).get_max_bytes(/*has_batch_space=*/true) -
+         BatchBuilder::get_max_bytes(1, 0);
 }
 
-std::optional<CompressedPayload> RankBuffer::try_compress(
-    std::string_view payload, const std::optional<ElementLayout>& layout) const {
-  if (!layout) return std::nullopt;
-  return compress_payload(payload, *layout, buffer_.runtime_.get_buffer_pool());
+void RankBuffer::add_record(GroupId group, const Record& record) {
+  add_record(group, record, {record.payload.size()}, MemorySource{record.payload});
 }
 
-void RankBuffer::add_compressed(GroupId group, Record record, const CompressedPayload& compressed) {
-  record.payload = compressed.payload.view();
-  record.block_table = compressed.block_table;
-  add_record(group, record);
-}
-
-void RankBuffer::add_record(GroupId group, Record record, size_t payload_bytes,
-                            absl::FunctionRef<void(char*)> fill_payload,
-                            std::optional<ElementLayout> layout) {
-  const size_t field_bytes = BatchBuilder::get_field_bytes(record, payload_bytes);
-  const bool is_large = field_bytes >= kLargeRecordBytes || record.block_table.size() > UINT8_MAX;
-  if (!is_large && layout && payload_bytes >= kMinCompressedBytes) {
-    std::array<char, kLargeRecordBytes> payload;
-    fill_payload(payload.data());
-    record.payload = {payload.data(), payload_bytes};
-    return add_record(group, record, layout);
-  }
-
+void RankBuffer::add_record(GroupId group, Record record, const PayloadOptions& options,
+                            PayloadSource source) {
   // Reading first keeps the cache line shared between writer threads.
   if (std::atomic<bool>& flag = session_->epoch->has_progress; !flag) flag = true;
   // Only the rank's own task adds records, so the sequence needs no lock.
-  record.order.sequence = record_count_;
-  if (is_large) {
-    // An incompressible payload is then already in its batch.
-    Buffer allocation = buffer_.allocate_batches(BatchBuilder::get_max_bytes(1, field_bytes));
-    BatchBuilder builder(allocation);
-    char* const payload = builder.add_record_with_space(record, payload_bytes);
-    fill_payload(payload);
-    if (const auto compressed = try_compress({payload, payload_bytes}, layout)) {
-      // The compressed batch then reuses these pages, and a host budget needs room for only one.
-      builder = {};
-      allocation = {};
-      return add_compressed(group, record, *compressed);
-    }
-    ++record_count_;
-    const std::scoped_lock lock(mutex_);
-    OutgoingBatch batch = finish_batch(group, builder);
-    buffer_.submit_batches(session_, {&batch, 1}, std::move(allocation));
-    return;
+  record.order.sequence = record_count_++;
+  const size_t other_bytes = record.key.size() + record.region.size();
+  const bool is_small = other_bytes + options.byte_count < kLargeRecordBytes;
+  if (is_small && !options.should_compress() && !options.should_code()) {
+    const Run range{0, static_cast<uint32_t>(options.byte_count)};
+    return stage_record({group, static_cast<uint32_t>(other_bytes + range.length)}, record,
+                        range.length, [&](char* payload) { source({&range, 1}, payload); });
   }
 
-  ++record_count_;
+  RecordEncoder encoder(record, options);
+  if (is_small) {
+    // Each parity fragment can be as large as the payload.
+    std::array<char, (2 + kParityCount) * kLargeRecordBytes> storage;
+    encoder.encode_payload(source, storage.data(), /*has_batch_space=*/false);
+    return stage_encoded(group, encoder);
+  }
+  Buffer storage = buffer_.allocate_batches(encoder.get_max_bytes(/*has_batch_space=*/true));
+  const size_t used_bytes =
+      encoder.encode_payload(source, storage.data(), /*has_batch_space=*/true);
+  if (other_bytes + encoder.count_stored_bytes() < kLargeRecordBytes &&
+      (encoder.is_coded() || encoder.get_record(0).block_table.size() <= UINT8_MAX)) {
+    return stage_encoded(group, encoder);
+  }
+  submit_encoded(group, encoder, std::move(storage), used_bytes);
+}
+
+void RankBuffer::submit_encoded(GroupId group, const RecordEncoder& encoder, Buffer storage,
+                                size_t used_bytes) {
+  // Shrinking by more than half would leave holes in the pool that no later record can use.
+  Buffer memory = used_bytes == storage.size() ? storage : Buffer();
+  if (memory.empty() && used_bytes >= storage.size() / 2) {
+    memory = BufferPool::try_shrink(storage, used_bytes);
+  }
+  const bool needs_copy = memory.empty();
+  if (needs_copy) memory = buffer_.allocate_batches(used_bytes);
+
+  const std::scoped_lock lock(mutex_);
+  const Batch built = encoder.build_batch(take_batch_header(group), storage.slice(0, used_bytes));
+  digest_.add_hash(built.hash);
+  if (needs_copy) std::copy_n(storage.data(), used_bytes, memory.data());
+  OutgoingBatch batch{
+      session_->epoch, group,
+      memory.slice(static_cast<size_t>(built.bytes.data() - storage.data()), built.bytes.size())};
+  buffer_.submit_batches(session_, {&batch, 1}, std::move(memory));
+}
+
+void RankBuffer::stage_encoded(GroupId group, const RecordEncoder& encoder) {
+  Record staged = encoder.get_record(0);
+  if (encoder.is_coded()) staged.block_table = staged.descriptor;
+  const auto get_fragment = [&](uint32_t index) {
+    const Record part = encoder.get_record(index);
+    return Fragment{encoder.is_coded() ? part.block_table : "", part.payload};
+  };
+  size_t field_bytes = 0;
+  size_t payload_bytes = 0;
+  for (uint32_t index = 0; index < encoder.get_part_count(); ++index) {
+    const Fragment fragment = get_fragment(index);
+    field_bytes +=
+        BatchBuilder::get_field_bytes(encoder.get_record(index), fragment.payload.size());
+    payload_bytes += fragment.block_table.size() + fragment.payload.size();
+  }
+  stage_record({group, static_cast<uint32_t>(field_bytes), encoder.get_part_count()}, staged,
+               payload_bytes, [&](char* output) {
+                 for (uint32_t index = 0; index < encoder.get_part_count(); ++index) {
+                   const Fragment fragment = get_fragment(index);
+                   output =
+                       write_bytes(write_bytes(output, fragment.block_table), fragment.payload);
+                 }
+               });
+}
+
+void RankBuffer::stage_record(StagedEntry entry, const Record& record, size_t payload_bytes,
+                              absl::FunctionRef<void(char*)> fill_payload) {
   std::unique_lock lock(mutex_);
   const size_t previous_bytes = staged_bytes_;
-  fill_payload(stage_record(group, record, payload_bytes));
+  fill_payload(append_staged(entry, record, payload_bytes));
   if (staged_bytes_ == previous_bytes) return;
   buffer_.staged_bytes_ += staged_bytes_ - previous_bytes;
   if (ticket_ == 0) ticket_ = buffer_.add_rank(weak_from_this());
@@ -99,8 +153,9 @@ void RankBuffer::add_record(GroupId group, Record record, size_t payload_bytes,
   buffer_.limit_staged_bytes();
 }
 
-char* RankBuffer::stage_record(GroupId group, const Record& record, size_t payload_bytes) {
-  const size_t field_bytes = BatchBuilder::get_field_bytes(record, payload_bytes);
+char* RankBuffer::append_staged(StagedEntry entry, const Record& record, size_t payload_bytes) {
+  const size_t field_bytes =
+      record.key.size() + record.region.size() + record.block_table.size() + payload_bytes;
   const size_t size = round_up(sizeof(StagedRecord) + field_bytes, alignof(StagedRecord));
   if (blocks_.empty() || last_block_used_bytes_ + size > blocks_.back().size()) {
     const size_t block_bytes = std::clamp(staged_bytes_, kMinBlockBytes, kMaxBlockBytes);
@@ -109,17 +164,16 @@ char* RankBuffer::stage_record(GroupId group, const Record& record, size_t paylo
   }
   char* const address = blocks_.back().data() + last_block_used_bytes_;
   last_block_used_bytes_ += size;
-  const auto* const staged =
-      new (address) StagedRecord{record.object,
-                                 record.order.sequence,
-                                 static_cast<uint16_t>(record.key.size()),
-                                 static_cast<uint16_t>(record.region.size()),
-                                 static_cast<uint16_t>(payload_bytes),
-                                 static_cast<uint8_t>(record.block_table.size()),
-                                 record.kind};
+  entry.record = new (address) StagedRecord{record.object,
+                                            record.order.sequence,
+                                            static_cast<uint16_t>(record.key.size()),
+                                            static_cast<uint16_t>(record.region.size()),
+                                            static_cast<uint16_t>(payload_bytes),
+                                            static_cast<uint8_t>(record.block_table.size()),
+                                            record.kind};
 
   const size_t previous_capacity = entries_.capacity();
-  entries_.push_back({group, static_cast<uint32_t>(field_bytes), staged});
+  entries_.push_back(entry);
   staged_bytes_ += (entries_.capacity() - previous_capacity) * sizeof(StagedEntry);
   char* const region = write_bytes(address + sizeof(StagedRecord), record.key);
   return write_bytes(write_bytes(region, record.region), record.block_table);
@@ -133,10 +187,10 @@ Digest RankBuffer::flush() {
 
 void RankBuffer::flush_staged() noexcept {
   try {
-    sort_by_integer_key(entries_, [](const StagedEntry& entry) { return entry.group.value; });
+    sort_by_integer_key(entries_, [](const StagedEntry& entry) { return entry.get_batch_class(); });
   } catch (const std::bad_alloc&) {
     std::ranges::sort(entries_, {}, [](const StagedEntry& entry) {
-      return std::pair(entry.group, entry.record->sequence);
+      return std::pair(entry.get_batch_class(), entry.record->sequence);
     });
   }
   for (Entries entries = entries_; !entries.empty();) {
@@ -156,13 +210,16 @@ size_t RankBuffer::submit_staged(Entries entries) {
   while (entry_count < entries.size() && allocated_bytes < kAllocationBytes) {
     const size_t first = entry_count;
     size_t field_bytes = 0;
-    while (entry_count < entries.size() && entries[entry_count].group == entries[first].group &&
+    while (entry_count < entries.size() &&
+           entries[entry_count].get_batch_class() == entries[first].get_batch_class() &&
            field_bytes < kAllocationBytes) {
       field_bytes += entries[entry_count++].field_bytes;
     }
     const size_t record_count = entry_count - first;
+    const uint32_t part_count = entries[first].part_count;
     plan.push_back({entries.subspan(first, record_count),
-                    BatchBuilder::get_max_bytes(record_count, field_bytes)});
+                    (part_count != 1 ? get_bundle_header_bytes(part_count) : 0) +
+                        part_count * BatchBuilder::get_max_bytes(record_count, 0) + field_bytes});
     allocated_bytes += plan.back().max_bytes;
   }
 
@@ -170,27 +227,46 @@ size_t RankBuffer::submit_staged(Entries entries) {
   std::vector<OutgoingBatch> batches;
   batches.reserve(plan.size());
   for (size_t offset = 0; const PlannedBatch& planned : plan) {
-    BatchBuilder builder(allocation.slice(offset, planned.max_bytes));
+    batches.push_back(
+        build_staged_batch(planned.entries, allocation.slice(offset, planned.max_bytes)));
     offset += planned.max_bytes;
-    for (const StagedEntry& entry : planned.entries) builder.add_record(entry.record->get_record());
-    batches.push_back(finish_batch(planned.entries.front().group, builder));
   }
   buffer_.submit_batches(session_, batches, allocation);
   return entry_count;
 }
 
-uint32_t RankBuffer::take_batch_sequence(GroupId group) {
-  std::vector<uint32_t>& counts = batch_counts_[group.value / kGroupsPerPage];
-  counts.resize(kGroupsPerPage);
-  return counts[group.value % kGroupsPerPage]++;
+OutgoingBatch RankBuffer::build_staged_batch(Entries entries, const Buffer& storage) {
+  const BatchHeader header = take_batch_header(entries.front().group);
+  const uint32_t part_count = entries.front().part_count;
+  if (part_count == 1) {
+    BatchBuilder builder(storage);
+    for (const StagedEntry& entry : entries) builder.add_record(entry.record->get_record());
+    Batch batch = builder.finish(header);
+    digest_.add_hash(batch.hash);
+    return {session_->epoch, header.group, std::move(batch.bytes)};
+  }
+  write_bundle_header(storage, part_count);
+  size_t size = get_bundle_header_bytes(part_count);
+  for (uint32_t slot = 0; slot < part_count; ++slot) {
+    BatchBuilder builder(storage.slice(size, storage.size() - size));
+    for (const StagedEntry& entry : entries)
+      builder.add_record(entry.record->get_slot_record(slot));
+    const Batch batch = builder.finish(header);
+    if (slot == 0) digest_.add_hash(batch.hash);
+    set_bundle_slot(storage, slot, batch.encoding);
+    size = static_cast<size_t>(batch.bytes.data() - storage.data()) + batch.bytes.size();
+  }
+  return {session_->epoch, header.group, storage.slice(0, size)};
 }
 
-OutgoingBatch RankBuffer::finish_batch(GroupId group, BatchBuilder& builder) {
+BatchHeader RankBuffer::take_batch_header(GroupId group) {
+  std::vector<uint32_t>& counts = batch_counts_[group.value / kGroupsPerPage];
+  counts.resize(kGroupsPerPage);
   const EpochSession& epoch = *session_->epoch;
-  const BatchKey key{session_->rank, session_->id, take_batch_sequence(group)};
-  Batch batch = builder.finish({epoch.container->id, epoch.epoch, group, key});
-  digest_.add_hash(batch.hash);
-  return {session_->epoch, group, std::move(batch.bytes)};
+  return {epoch.container->id,
+          epoch.epoch,
+          group,
+          {session_->rank, session_->id, counts[group.value % kGroupsPerPage]++}};
 }
 
 void RankBuffer::release_staged() {

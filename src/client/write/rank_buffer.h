@@ -1,16 +1,13 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <map>
 #include <memory>
 #include <mutex>
 #include <span>
 #include <vector>
 
+#include "client/write/record_encoder.h"
 #include "client/write/write_buffer.h"
-#include "protocol/compression/payload_codec.h"
-#include "protocol/data/batch.h"
 
 namespace epochstore::client {
 
@@ -25,18 +22,21 @@ class RankBuffer : public std::enable_shared_from_this<RankBuffer> {
   RankBuffer& operator=(const RankBuffer&) = delete;
   ~RankBuffer();
 
-  // Appends `record` with the rank's next sequence number. With a `layout`, its payload is
-  // compressed, so the write buffer holds only the result.
-  void add_record(GroupId group, Record record, std::optional<ElementLayout> layout = {});
-  // As above, but `fill_payload` writes the payload in place.
-  void add_record(GroupId group, Record record, size_t payload_bytes,
-                  absl::FunctionRef<void(char*)> fill_payload,
-                  std::optional<ElementLayout> layout = {});
+  // Returns the `field_bytes` of WriteBuffer::validate_record() for such a record: with all its
+  // fragments, and as if it did not compress.
+  static size_t count_max_field_bytes(const Record& record, const PayloadOptions& options);
+
+  // Appends `record` with the rank's next sequence number, and with its payload as it is.
+  void add_record(GroupId group, const Record& record);
+  // As above, but `source` supplies the payload. The write buffer holds only its encoded form.
+  void add_record(GroupId group, Record record, const PayloadOptions& options,
+                  PayloadSource source);
   // Submits the staged records, and returns the digest of all batches so far.
   Digest flush();
 
  private:
-  // In a staging block, followed by the record's key, region, block table and payload.
+  // In a staging block, followed by the record's key, region, block table and payload. A coded
+  // record has its descriptor in place of the table, and all its fragments in place of the payload.
   struct StagedRecord {
     ObjectId object;
     uint64_t sequence;
@@ -47,26 +47,34 @@ class RankBuffer : public std::enable_shared_from_this<RankBuffer> {
     RecordKind kind;
 
     Record get_record() const;
+    Record get_slot_record(uint32_t slot) const;
   };
   struct StagedEntry {
     GroupId group;
-    uint32_t field_bytes = 0;
+    uint32_t field_bytes : 24 = 0;  // In the batches of all slots.
+    uint32_t part_count : 8 = 1;    // As in RecordEncoder.
     const StagedRecord* record = nullptr;
+
+    // Coded and whole records go into separate batches, so that the latter are held only once.
+    uint32_t get_batch_class() const { return group.value * 2 + (part_count != 1 ? 1 : 0); }
   };
   using Entries = std::span<const StagedEntry>;
 
-  // Returns nothing unless there is a `layout` and the payload shrinks.
-  std::optional<CompressedPayload> try_compress(std::string_view payload,
-                                                const std::optional<ElementLayout>& layout) const;
-  void add_compressed(GroupId group, Record record, const CompressedPayload& compressed);
+  void submit_encoded(GroupId group, const RecordEncoder& encoder, Buffer storage,
+                      size_t used_bytes);
+  void stage_encoded(GroupId group, const RecordEncoder& encoder);
+  // `fill_payload` writes `payload_bytes`. stage_record() sets `entry.record`.
+  void stage_record(StagedEntry entry, const Record& record, size_t payload_bytes,
+                    absl::FunctionRef<void(char*)> fill_payload);
   // Returns the address of the payload.
-  char* stage_record(GroupId group, const Record& record, size_t payload_bytes);
+  char* append_staged(StagedEntry entry, const Record& record, size_t payload_bytes);
   // A partial flush cannot be resumed, and may run for another rank's call.
   void flush_staged() noexcept;
-  // Encodes and submits a prefix of `entries`, which are sorted by group; returns its length.
+  // Encodes and submits a prefix of `entries`, which are sorted by class; returns its length.
   size_t submit_staged(Entries entries);
-  uint32_t take_batch_sequence(GroupId group);
-  OutgoingBatch finish_batch(GroupId group, BatchBuilder& builder);
+  // Returns a batch or a bundle of `entries`, which have one class.
+  OutgoingBatch build_staged_batch(Entries entries, const Buffer& storage);
+  BatchHeader take_batch_header(GroupId group);
   void release_staged();
 
   WriteBuffer& buffer_;

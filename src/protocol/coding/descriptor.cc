@@ -59,7 +59,7 @@ std::optional<Descriptor> Descriptor::decode(std::string_view encoded) {
 }
 
 std::string Descriptor::encode() const {
-  std::array<char, size_t{3} * kMaxVarintBytes * kMaxFragmentCount> buffer;
+  std::array<char, get_max_encoded_bytes(kMaxDataCount)> buffer;
   char* output = write_fixed(buffer.data(), static_cast<uint8_t>(grid.data_count));
   output = write_varint(output, grid.cell_bytes);
   for (const FragmentInfo& info : get_data_fragments()) {

@@ -8,6 +8,7 @@
 
 #include "common/coding.h"
 #include "common/error.h"
+#include "common/prefetch.h"
 
 namespace epochstore {
 namespace {
@@ -126,6 +127,9 @@ bool encode_parity(std::span<const std::string_view> data,
       stripes[index] = get_stripe(data[index], offset, stripe_bytes);
     }
     const std::array outputs{parity[0] + offset, parity[1] + offset};
+    for (const char* const output : parity) {
+      prefetch_bytes(get_stripe({output, byte_count}, offset + kStripeBytes, kStripeBytes));
+    }
     transforms.encoder.apply(stripes.first(data_count), outputs, stripe_bytes);
     stripes[data_count] = {outputs[0], stripe_bytes};
     stripes[data_count + 1] = {outputs[1], stripe_bytes};

@@ -59,6 +59,13 @@ bool decodes_to(std::string_view encoded, std::string_view expected) {
 
 }  // namespace
 
+std::string BlockTable::encode_header(size_t decoded_bytes, const ElementLayout& layout) {
+  std::string header;
+  append_fixed(header, static_cast<uint32_t>(decoded_bytes));
+  header.push_back(static_cast<char>(layout.word_bytes | layout.component_count << 4));
+  return header;
+}
+
 bool BlockTable::has_valid_size() const {
   return encoded_.size() >= kHeaderBytes && get_decoded_bytes() != 0 &&
          get_decoded_bytes() <= std::max(kMaxValueBytes, kMaxChunkBytes) &&
@@ -106,12 +113,15 @@ bool verify_block_checksums(std::string_view checksums, std::string_view block_t
   return true;
 }
 
+size_t compress_block(std::string_view block, const ElementLayout& layout, char* output) {
+  const size_t size = encode_block(block, layout, output);
+  return size != 0 && decodes_to({output, size}, block) ? size : 0;
+}
+
 std::optional<CompressedPayload> compress_payload(std::string_view data,
                                                   const ElementLayout& layout, BufferPool& pool) {
   if (data.size() < kMinCompressedBytes) return std::nullopt;
-  CompressedPayload result;
-  append_fixed(result.block_table, static_cast<uint32_t>(data.size()));
-  result.block_table.push_back(static_cast<char>(layout.word_bytes | layout.component_count << 4));
+  CompressedPayload result{BlockTable::encode_header(data.size(), layout)};
   // Until a block shrinks, nothing is allocated or copied.
   BlockBuffer first_encoding;
   size_t size = 0;
@@ -120,8 +130,8 @@ std::optional<CompressedPayload> compress_payload(std::string_view data,
     const std::string_view block = data.substr(offset, kCompressionBlockBytes);
     const bool has_output = !result.payload.empty();
     char* const output = has_output ? result.payload.data() + size : first_encoding.data();
-    const std::string_view encoded(output, encode_block(block, layout, output));
-    if (encoded.empty() || !decodes_to(encoded, block)) {
+    const std::string_view encoded(output, compress_block(block, layout, output));
+    if (encoded.empty()) {
       if (has_output) write_bytes(output, block);
       size += block.size();
       continue;

@@ -31,6 +31,9 @@ class BlockTable {
     return kHeaderBytes + (decoded_bytes - 1) / kCompressionBlockBytes * sizeof(uint32_t);
   }
 
+  // Returns the start of a table, to which the caller appends the offsets.
+  static std::string encode_header(size_t decoded_bytes, const ElementLayout& layout);
+
   // Whether the table has one offset per block, which the methods below require.
   bool has_valid_size() const;
   // Whether, in addition, each block lies within the payload.
@@ -89,8 +92,12 @@ struct CompressedPayload {
 // Below this size, the headers take most of the gain.
 inline constexpr size_t kMinCompressedBytes = 256;
 
-// Returns nothing unless the result is smaller than `data`. No checksum covers `data`, so each
-// block is decoded and compared with it; one that differs is stored uncompressed.
+// Returns the size of the encoding, or 0 unless it is smaller than `block`. No checksum covers
+// `block`, so the encoding is decoded and compared with it; a difference also gives 0. `output` has
+// room for `block.size()` bytes.
+size_t compress_block(std::string_view block, const ElementLayout& layout, char* output);
+
+// Returns nothing unless the result is smaller than `data`.
 std::optional<CompressedPayload> compress_payload(std::string_view data,
                                                   const ElementLayout& layout, BufferPool& pool);
 

@@ -55,15 +55,19 @@ uint8_t encode_flags(const Record& record, bool has_checksums) {
   return (record.block_table.empty() ? 0 : kCompressedFlag) | (has_checksums ? kChecksumsFlag : 0);
 }
 
-// The size of BatchBuilder's encoding of the fields that follow the sequence delta.
-size_t count_field_bytes(const Record& record) {
-  const auto get_size = [](std::string_view field) {
-    return get_varint_size(field.size()) + field.size();
+// The size of BatchBuilder's encoding of `record`.
+size_t count_record_bytes(const Record& record, size_t checksum_bytes,
+                          const ObjectId& previous_object, uint64_t previous_sequence) {
+  const auto get_size = [](size_t field_bytes) {
+    return get_varint_size(field_bytes) + field_bytes;
   };
-  size_t size = get_size(record.key) + get_size(record.region) + get_size(record.payload);
-  if (record.is_coded()) size += get_size(record.descriptor) + sizeof record.fragment_index;
-  if (record.is_coded() || !record.block_table.empty()) size += get_size(record.block_table);
-  if (record.is_coded() || !record.checksums.empty()) size += get_size(record.checksums);
+  size_t size = 1 + (record.object != previous_object ? kHashBytes : 0) +
+                get_varint_size(record.order.sequence - previous_sequence) +
+                get_size(record.key.size()) + get_size(record.region.size()) +
+                get_size(record.payload.size());
+  if (record.is_coded()) size += get_size(record.descriptor.size()) + sizeof record.fragment_index;
+  if (record.is_coded() || !record.block_table.empty()) size += get_size(record.block_table.size());
+  if (record.is_coded() || checksum_bytes != 0) size += get_size(checksum_bytes);
   return size;
 }
 
@@ -127,9 +131,8 @@ bool validate_and_count_records(Batch& batch) {
     }
     has_checksums |= record.is_coded() || !record.checksums.empty();
     lacks_checksums |= is_large && record.checksums.empty();
-    canonical_size += 1 + (record.object != previous_object ? kHashBytes : 0) +
-                      get_varint_size(record.order.sequence - previous_sequence) +
-                      count_field_bytes(record);
+    canonical_size +=
+        count_record_bytes(record, record.checksums.size(), previous_object, previous_sequence);
     previous_object = record.object;
     previous_sequence = record.order.sequence;
   }
@@ -240,7 +243,24 @@ char* BatchBuilder::add_record_with_space(const Record& record, size_t payload_b
   write_pending_checksums();
   const size_t max_size = size_ + kMaxRecordOverheadBytes + get_field_bytes(record, payload_bytes);
   if (kMaxHeaderBytes + max_size > buffer_.size()) reserve(std::max(max_size, 2 * size_));
+  return encode_fields(record, payload_bytes);
+}
 
+Batch BatchBuilder::build_around_payload(const BatchHeader& header, const Record& record,
+                                         const Buffer& storage) {
+  const size_t record_bytes =
+      count_record_bytes(record, count_checksum_bytes(record, record.payload.size()), {}, 0);
+  const auto end_offset =
+      static_cast<size_t>(std::to_address(record.payload.end()) - storage.data());
+  EPOCHSTORE_CHECK(end_offset >= kMaxHeaderBytes + record_bytes);
+  BatchBuilder builder(
+      storage.slice(end_offset - record_bytes - kMaxHeaderBytes, kMaxHeaderBytes + record_bytes));
+  EPOCHSTORE_CHECK(builder.encode_fields(record, record.payload.size()) == record.payload.data());
+  return builder.finish(header);
+}
+
+// Returns the address of the payload.
+char* BatchBuilder::encode_fields(const Record& record, size_t payload_bytes) {
   char* const records = buffer_.data() + kMaxHeaderBytes;
   const bool is_new_object = record.object != previous_object_;
   const size_t checksum_bytes = omits_checksums_ ? 0 : count_checksum_bytes(record, payload_bytes);

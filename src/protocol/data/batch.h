@@ -155,7 +155,13 @@ class BatchBuilder {
   // Leaves the builder empty.
   Batch finish(const BatchHeader& header);
 
+  // Returns a batch of `record`, without a copy of its payload. That lies in `storage`, after at
+  // least get_max_bytes() for the record's other fields.
+  static Batch build_around_payload(const BatchHeader& header, const Record& record,
+                                    const Buffer& storage);
+
  private:
+  char* encode_fields(const Record& record, size_t payload_bytes);
   void write_pending_checksums();
 
   Buffer buffer_;  // Space for the largest header, then `size_` bytes of records.
