@@ -14,7 +14,6 @@ constexpr uint32_t kCacheLineBytes = 64;
 // The processor does not foresee the rows of a box, so each store would wait for memory. Loading
 // them into the second-level cache this far ahead halves the cost of the copy.
 constexpr uint32_t kPrefetchBytes = 4096;
-constexpr size_t kPrefetchDistanceBytes = 2048;
 
 // The const side is the source.
 void copy_bytes(const char* memory, char* data, size_t length) {
@@ -99,8 +98,8 @@ void PieceSource::operator()(std::span<const Run> ranges, char* output) const {
   const char* const source = data_.empty() ? memory_ + block.memory_offset : data_.data();
   for (const Run& range : ranges) {
     // A short copy waits for each cache line that it writes, and the output is rarely cached.
-    if (range.length < kPrefetchDistanceBytes) {
-      prefetch_bytes({output + kPrefetchDistanceBytes, range.length});
+    if (range.length < kPrefetchBytes) {
+      prefetch_bytes({output + kPrefetchBytes, range.length});
     }
     output = gather_box_range(piece_.loops, block.length, source, range, output);
   }

@@ -2,11 +2,14 @@
 
 #include <map>
 
+#include "runtime/network/network.h"
+
 namespace epochstore::client {
 
 void choose_relay(PendingBatch& pending, const BatchTarget& relay, Time now,
                   TargetPredicate is_impaired) {
-  if (pending.relay_time != Time::min() || is_impaired(relay)) return;
+  // A member cannot derive the other slots' batches from its own.
+  if (pending.is_bundle || pending.relay_time != Time::min() || is_impaired(relay)) return;
   for (BatchTarget& target : pending.targets) {
     if (target.delivery != Delivery::kQueued || is_impaired(target)) continue;
     target.delivery = Delivery::kRelayed;
@@ -34,17 +37,31 @@ bool choose_quorum_relay(PendingBatch& pending, Time now, TargetPredicate is_imp
   return true;
 }
 
-void add_relays(ServerId server, std::span<const PendingPointer> batches,
+void add_relays(ServerId server, std::vector<PendingPointer>& batches, BufferList& payload,
                 wire::WriteRequest& request) {
   std::map<ServerId, wire::Relay> relays;
-  for (uint32_t index = 0; index < batches.size(); ++index) {
+  const auto stored_count = static_cast<uint32_t>(batches.size());
+  size_t byte_count = get_total_size(payload);
+  for (uint32_t index = 0; index < stored_count; ++index) {
     if (batches[index]->relay != server) continue;
-    for (const BatchTarget& target : batches[index]->targets) {
-      if (target.delivery == Delivery::kRelayed) relays[target.server].add_batch_indexes(index);
+    const PendingPointer pending = batches[index];
+    for (const BatchTarget& target : pending->targets) {
+      if (target.delivery != Delivery::kRelayed) continue;
+      if (!pending->is_bundle) {
+        relays[target.server].add_batch_indexes(index);
+      } else if (Buffer encoding = pending->get_encoding(target);
+                 byte_count + encoding.size() <= kMaxFramePayloadBytes) {
+        byte_count += encoding.size();
+        relays[target.server].add_batch_indexes(static_cast<uint32_t>(batches.size()));
+        batches.push_back(pending);
+        payload.push_back(std::move(encoding));
+      }
     }
   }
+  request.set_forwarded_batch_count(static_cast<uint32_t>(batches.size()) - stored_count);
   for (auto& [peer, relay] : relays) {
     relay.set_server(peer.value);
+    std::ranges::sort(*relay.mutable_batch_indexes());
     *request.add_relays() = std::move(relay);
   }
 }

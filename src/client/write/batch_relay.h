@@ -25,8 +25,9 @@ void choose_relay(PendingBatch& pending, const BatchTarget& relay, Time now,
 bool choose_quorum_relay(PendingBatch& pending, Time now, TargetPredicate is_impaired,
                          TargetPredicate is_partitioned);
 
-// `batches` are those of one frame to `server`.
-void add_relays(ServerId server, std::span<const PendingPointer> batches,
+// `batches` and their encodings in `payload` are those of one frame to `server`. If it relays a
+// bundle, this appends an element to both for each other slot that it is to reach.
+void add_relays(ServerId server, std::vector<PendingPointer>& batches, BufferList& payload,
                 wire::WriteRequest& request);
 void record_relay_acknowledgements(std::span<const PendingPointer> batches,
                                    const wire::WriteResponse& response);

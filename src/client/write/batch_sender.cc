@@ -97,7 +97,11 @@ void BatchSender::assign_targets(const PendingPointer& pending) {
       return previous.server == target.server && previous.assignment == target.assignment;
     });
   };
-  pending->data_count = get_layout(monitor_.get_map(), pending->batch.group).data_count;
+  if (previous_targets.empty()) {
+    pending->data_count = get_layout(monitor_.get_map(), pending->batch.group).data_count;
+    pending->is_bundle = pending->data_count != 1 && is_bundle(pending->batch.bytes);
+  }
+  pending->targets.reserve(pending->data_count + kParityCount);
   for (const wire::Member& member : monitor_.get_members(pending->batch.group)) {
     const BatchTarget target{ServerId(member.server()), member.assignment()};
     const auto previous = find_previous(target);
@@ -232,7 +236,7 @@ bool BatchSender::has_queued_bytes(ServerId server, size_t byte_count) {
   }
   size_t queued_bytes = 0;
   return std::ranges::any_of(batches, [&](const PendingPointer& pending) {
-    queued_bytes += pending->batch.bytes.size();  // 0 once the batch is done.
+    queued_bytes += pending->estimate_encoding_bytes();
     return queued_bytes >= byte_count;
   });
 }
@@ -246,36 +250,33 @@ void BatchSender::send_write(ServerId server, size_t max_bytes) {
   std::vector<PendingPointer> batches;
   std::vector<PendingPointer> large_batches;
   BufferList payload;
+  BufferList large_payload;
   size_t byte_count = 0;
   for (; !queue.batches.empty(); queue.batches.pop_front()) {
     prefetch_ahead(queue.batches, 0);
     PendingPointer& pending = queue.batches.front();
     BatchTarget* const target = pending->find_target(server, Delivery::kQueued);
     if (target == nullptr) continue;
-    if (byte_count != 0 && byte_count + pending->batch.bytes.size() > max_bytes) break;
+    Buffer encoding = pending->get_encoding(*target);
+    if (byte_count != 0 && byte_count + encoding.size() > max_bytes) break;
     target->delivery = Delivery::kSent;
     if (should_relay) {
       choose_relay(*pending, *target, runtime_.get_time(),
                    [this](const BatchTarget& member) { return is_impaired(member); });
     }
-    byte_count += pending->batch.bytes.size();
-    if (pending->batch.bytes.size() > kSmallBatchBytes) {
-      large_batches.push_back(std::move(pending));
-      continue;
-    }
-    payload.push_back(pending->batch.bytes);
-    batches.push_back(std::move(pending));
+    byte_count += encoding.size();
+    const bool is_large = encoding.size() > kSmallBatchBytes;
+    (is_large ? large_payload : payload).push_back(std::move(encoding));
+    (is_large ? large_batches : batches).push_back(std::move(pending));
   }
   // A server writes a long run of large batches to disk without copying it.
-  for (PendingPointer& pending : large_batches) {
-    payload.push_back(pending->batch.bytes);
-    batches.push_back(std::move(pending));
-  }
+  std::ranges::move(large_payload, std::back_inserter(payload));
+  std::ranges::move(large_batches, std::back_inserter(batches));
 
-  ++frame_count_;
-  sent_byte_count_ += static_cast<double>(byte_count);
   wire::WriteRequest request;
-  add_relays(server, batches, request);
+  add_relays(server, batches, payload, request);
+  ++frame_count_;
+  sent_byte_count_ += static_cast<double>(get_total_size(payload));
   const auto contents = std::make_shared<std::vector<PendingPointer>>(std::move(batches));
   queue.window->send_write(
       std::move(request), std::move(payload),
@@ -382,9 +383,10 @@ void BatchSender::evaluate_batch(PendingBatch& pending) {
         std::ranges::count(pending.targets, delivery, &BatchTarget::delivery));
   };
   const size_t quorum_count = std::min<size_t>(kMinCopyCount, pending.targets.size());
+  const size_t min_member_count = quorum_count + pending.data_count - 1;
   const size_t acknowledged_count = count_targets(Delivery::kAcknowledged);
   const bool has_quorum =
-      has_current_map(pending) &&
+      acknowledged_count >= min_member_count && has_current_map(pending) &&
       static_cast<size_t>(pending.count_copies([](const BatchTarget& target) {
         return target.delivery == Delivery::kAcknowledged && !target.is_departing;
       })) >= quorum_count;
@@ -401,7 +403,7 @@ void BatchSender::evaluate_batch(PendingBatch& pending) {
       runtime_.get_metrics().increment("client_skipped_replicas_total");
       complete_batch(pending, {});
     }
-  } else if (pending.targets.size() - count_targets(Delivery::kRefused) < quorum_count) {
+  } else if (pending.targets.size() - count_targets(Delivery::kRefused) < min_member_count) {
     complete_batch(pending, *pending.last_error);
   }
 }
@@ -513,10 +515,11 @@ void BatchSender::check_deadlines(PendingBatch& pending, Time now) {
   }
 
   // The batch waits for a quorum. If too few members are usable, a new map may help.
-  const int usable_count = pending.count_copies([this](const BatchTarget& target) {
+  const auto is_usable = [this](const BatchTarget& target) {
     return !target.is_departing &&
            (target.delivery == Delivery::kAcknowledged || !is_unreachable(target));
-  });
+  };
+  const int usable_count = pending.count_copies(is_usable);
   if (static_cast<size_t>(usable_count) >= std::min<size_t>(kMinCopyCount, pending.targets.size()))
     return;
   if (std::ranges::count(pending.targets, Delivery::kRefused, &BatchTarget::delivery) >=
@@ -532,13 +535,17 @@ void BatchSender::check_deadlines(PendingBatch& pending, Time now) {
     queues_[target.server.value].retries.push_back(*pending.position);
   }
   if (now - pending.submit_time < options_.unreachable_timeout) return;
+  const bool is_coded = pending.data_count != 1;
   complete_batch(
       pending,
       make_error(ErrorCode::kTimeout,
-                 "only {} of the {} replicas of group {} answered in {} ms, counting one per "
-                 "failure domain{}",
-                 usable_count, pending.targets.size(), pending.batch.group,
+                 "only {} of the {} replicas of group {} answered in {} ms, {}{}",
+                 is_coded ? std::ranges::count_if(pending.targets, is_usable) : usable_count,
+                 pending.targets.size(), pending.batch.group,
                  options_.unreachable_timeout / std::chrono::milliseconds(1),
+                 is_coded ? fmt::format("and its code needs {} slots in distinct failure domains",
+                                        pending.data_count + 1)
+                          : "counting one per failure domain",
                  pending.last_error ? "; last error: " + pending.last_error->message() : ""));
 }
 

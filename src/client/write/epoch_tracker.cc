@@ -369,10 +369,10 @@ void EpochTracker::finish_rank(RankSession& rank, const Digest& digest, const Ra
 void EpochTracker::handle_batch_submitted(const OutgoingBatch& batch) {
   RankSession& rank = *batch.allocation->rank;
   ++rank.pending_batch_count;
-  rank.stored_bytes += batch.bytes.size();
+  rank.stored_bytes += batch.copy_bytes;
   if (rank.adds_data.load(std::memory_order_relaxed)) {
-    rank.added_bytes += batch.bytes.size();
-    rank.epoch->added_bytes += batch.bytes.size();
+    rank.added_bytes += batch.copy_bytes;
+    rank.epoch->added_bytes += batch.copy_bytes;
   }
   ++batch.epoch->pending_batch_count;
   rank.epoch->written_groups.add_group(batch.group);

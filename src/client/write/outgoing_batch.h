@@ -42,7 +42,8 @@ struct BatchAllocation {
 struct OutgoingBatch {
   std::shared_ptr<BatchEpoch> epoch;
   GroupId group;
-  Buffer bytes;
+  Buffer bytes;           // One batch for all members, or a bundle with one for each slot.
+  size_t copy_bytes = 0;  // See count_copy_bytes(). 0 in an agent.
   // Null in an agent. Batches that share one are passed to a transport together, side by side.
   std::shared_ptr<BatchAllocation> allocation;
   uint64_t id = 0;  // In an agent: the number that the batch's process gave it.

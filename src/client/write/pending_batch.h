@@ -8,6 +8,8 @@
 #include <optional>
 
 #include "client/write/outgoing_batch.h"
+#include "protocol/coding/batch_bundle.h"
+#include "protocol/coding/erasure_code.h"
 #include "protocol/copy_set.h"
 #include "runtime/runtime.h"
 
@@ -42,6 +44,7 @@ struct PendingBatch {
   Time submit_time;
   std::optional<Time> quorum_time;
   std::unique_ptr<Status> last_error;
+  bool is_bundle = false;
   bool is_done = false;
   PendingList::iterator position;
 
@@ -49,6 +52,16 @@ struct PendingBatch {
   template <typename Predicate>
   int count_copies(Predicate is_counted) const {
     return epochstore::count_copies(data_count, targets, is_counted);
+  }
+
+  // A malformed bundle is returned whole, and a server refuses it like any malformed batch.
+  Buffer get_encoding(const BatchTarget& target) const {
+    Buffer encoding = is_bundle ? get_bundle_slot(batch.bytes, target.slot) : Buffer();
+    return encoding.empty() ? batch.bytes : std::move(encoding);
+  }
+  // The mean size of its encodings; 0 once the batch is done.
+  size_t estimate_encoding_bytes() const {
+    return is_bundle ? batch.bytes.size() / (data_count + kParityCount) : batch.bytes.size();
   }
 
   BatchTarget* find_deferred_target() {

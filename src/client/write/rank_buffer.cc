@@ -111,7 +111,8 @@ void RankBuffer::submit_encoded(GroupId group, const RecordEncoder& encoder, Buf
   if (needs_copy) std::copy_n(storage.data(), used_bytes, memory.data());
   OutgoingBatch batch{
       session_->epoch, group,
-      memory.slice(static_cast<size_t>(built.bytes.data() - storage.data()), built.bytes.size())};
+      memory.slice(static_cast<size_t>(built.bytes.data() - storage.data()), built.bytes.size()),
+      count_copy_bytes(built)};
   buffer_.submit_batches(session_, {&batch, 1}, std::move(memory));
 }
 
@@ -243,20 +244,21 @@ OutgoingBatch RankBuffer::build_staged_batch(Entries entries, const Buffer& stor
     for (const StagedEntry& entry : entries) builder.add_record(entry.record->get_record());
     Batch batch = builder.finish(header);
     digest_.add_hash(batch.hash);
-    return {session_->epoch, header.group, std::move(batch.bytes)};
+    return {session_->epoch, header.group, std::move(batch.bytes), batch.encoding.size()};
   }
   write_bundle_header(storage, part_count);
   size_t size = get_bundle_header_bytes(part_count);
+  Batch batch;
   for (uint32_t slot = 0; slot < part_count; ++slot) {
     BatchBuilder builder(storage.slice(size, storage.size() - size));
     for (const StagedEntry& entry : entries)
       builder.add_record(entry.record->get_slot_record(slot));
-    const Batch batch = builder.finish(header);
-    if (slot == 0) digest_.add_hash(batch.hash);
+    batch = builder.finish(header);
     set_bundle_slot(storage, slot, batch.encoding);
     size = static_cast<size_t>(batch.bytes.data() - storage.data()) + batch.bytes.size();
   }
-  return {session_->epoch, header.group, storage.slice(0, size)};
+  digest_.add_hash(batch.hash);
+  return {session_->epoch, header.group, storage.slice(0, size), count_copy_bytes(batch)};
 }
 
 BatchHeader RankBuffer::take_batch_header(GroupId group) {

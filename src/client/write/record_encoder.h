@@ -61,7 +61,7 @@ class RecordEncoder {
   // The size of the data fragments, or of the whole payload, with their block tables.
   size_t count_stored_bytes() const;
   // Completes a batch of this record around the payload in `storage`. If the record is coded,
-  // `bytes` is a bundle, and only it and `hash` are meaningful.
+  // `bytes` is a bundle, and the other fields describe one of its batches.
   Batch build_batch(const BatchHeader& header, const Buffer& storage) const;
 
  private:

@@ -1,6 +1,6 @@
 #include "protocol/coding/batch_bundle.h"
 
-#include "protocol/data/batch.h"
+#include "protocol/coding/descriptor.h"
 
 namespace epochstore {
 
@@ -16,6 +16,17 @@ void set_bundle_slot(const Buffer& bundle, uint32_t slot, std::string_view encod
   char* const entry = bundle.data() + get_bundle_header_bytes(slot);
   write_fixed(write_fixed(entry, static_cast<uint32_t>(encoding.data() - bundle.data())),
               static_cast<uint32_t>(encoding.size()));
+}
+
+size_t count_copy_bytes(const BatchView& batch) {
+  size_t byte_count = batch.encoding.size();
+  for (RecordReader reader(batch); batch.is_coded() && reader.read_next();) {
+    const Record& record = reader.get_record();
+    if (!record.is_coded()) continue;
+    byte_count += Descriptor::decode(record.descriptor).value().count_stored_bytes() -
+                  record.block_table.size() - record.payload.size();
+  }
+  return byte_count;
 }
 
 bool is_bundle(const Buffer& bytes) {

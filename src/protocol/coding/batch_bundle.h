@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "common/buffer.h"
+#include "protocol/data/batch.h"
 
 // A bundle holds the encodings of one coded batch for all slots in one buffer, so that it passes
 // from a rank to its sender like any other batch. It never leaves the host.
@@ -16,6 +16,9 @@ size_t get_bundle_header_bytes(uint32_t slot_count);
 void write_bundle_header(const Buffer& bundle, uint32_t slot_count);
 // `encoding` lies within `bundle`.
 void set_bundle_slot(const Buffer& bundle, uint32_t slot, std::string_view encoding);
+
+// Returns the size that `batch` has with all data fragments in place of its own. Quotas count it.
+size_t count_copy_bytes(const BatchView& batch);
 
 bool is_bundle(const Buffer& bytes);
 // Returns an empty buffer if `bundle` has no valid entry for `slot`. An agent does not trust the

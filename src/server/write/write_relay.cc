@@ -18,6 +18,11 @@ std::vector<bool> find_refused_batches(const wire::WriteResponse& response, size
 }  // namespace
 
 Status WriteRelay::validate_relays(const wire::WriteRequest& request, size_t batch_count) {
+  if (request.forwarded_batch_count() > batch_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "forwarded_batch_count is {}, but the write has {} batches",
+                      request.forwarded_batch_count(), batch_count);
+  }
   const auto& relays = request.relays();
   if (std::ranges::adjacent_find(relays, std::greater_equal(), &wire::Relay::server) !=
       relays.end()) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/group_layout.h"
+
 namespace epochstore::server {
 
 Task<Result<Reply>> WriteService::handle_write(InboundConnection& connection, Envelope& frame) {
@@ -74,7 +76,8 @@ Result<std::vector<Batch>> WriteService::append_batches(const Principal& princip
   context_.increment_metric("client_write_bytes_total", payload.size());
 
   for (uint32_t index = 0; index < batches->size(); ++index) {
-    const Status status = append_batch(principal, (*batches)[index]);
+    const bool is_forwarded = batches->size() - index <= request.forwarded_batch_count();
+    const Status status = append_batch(principal, (*batches)[index], is_forwarded);
     if (status.is_ok()) continue;
     context_.increment_metric("refused_batches_total");
     auto& refusal = *response.add_refusals();
@@ -84,7 +87,27 @@ Result<std::vector<Batch>> WriteService::append_batches(const Principal& princip
   return batches;
 }
 
-Status WriteService::append_batch(const Principal& principal, const Batch& batch) {
+// All slots have the same digest, so the seal would not notice the fragments of another one. They
+// arrive if this server has rejoined the group in another slot, and either side's map is outdated.
+Status WriteService::check_slot(const Batch& batch) const {
+  if (!batch.is_coded()) return {};
+  const wire::ClusterMap& map = context_.cluster.get_map();
+  const GroupId group = batch.header.group;
+  if (const uint32_t data_count = get_layout(map, group).data_count;
+      batch.data_count != data_count) {
+    return make_error(ErrorCode::kInvalidArgument, "the batch has the code {}, but group {} has {}",
+                      format_code(batch.data_count), group, format_code(data_count));
+  }
+  const uint32_t slot = context_.cluster.find_slot(group).value();
+  if (batch.slot == slot) return {};
+  return make_error(
+      ErrorCode::kUnavailable,
+      "the batch is for slot {} of group {}, but server {} has slot {} at map version {}",
+      batch.slot, group, context_.id, slot, map.version());
+}
+
+Status WriteService::append_batch(const Principal& principal, const Batch& batch,
+                                  bool is_forwarded) {
   const BatchHeader& header = batch.header;
   const ClusterState& cluster = context_.cluster;
   RETURN_IF_ERROR(cluster.check_container_access(principal, header.container));
@@ -104,6 +127,8 @@ Status WriteService::append_batch(const Principal& principal, const Batch& batch
     return make_error(ErrorCode::kUnavailable, "server {} is not in group {} at map version {}",
                       context_.id, header.group, cluster.get_map().version());
   }
+  if (is_forwarded) return {};
+  RETURN_IF_ERROR(check_slot(batch));
   if (container != nullptr && container->seals.contains(header.epoch)) {
     if (context_.store.has_batch(header)) return {};
     return make_error(ErrorCode::kEpochClosed, "epoch {} is sealed", header.epoch);

@@ -33,7 +33,9 @@ class WriteService {
   Result<std::vector<Batch>> append_batches(const Principal& principal,
                                             const wire::WriteRequest& request,
                                             const Buffer& payload, wire::WriteResponse& response);
-  Status append_batch(const Principal& principal, const Batch& batch);
+  Status check_slot(const Batch& batch) const;
+  // A forwarded batch is only checked, because its receiver trusts this server.
+  Status append_batch(const Principal& principal, const Batch& batch, bool is_forwarded);
 
   ServerContext& context_;
   SpaceWait space_wait_;
