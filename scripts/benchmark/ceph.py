@@ -20,7 +20,7 @@ PLACEMENT_GROUP_COUNT = 256
 REPLICA_COUNT = 3
 TIMEOUT_SECONDS = 180
 # The counts of data and parity chunks, by name.
-ERASURE_CODES = {"2+1": (2, 1), "4+2": (4, 2)}
+ERASURE_CODES = {"2+1": (2, 1), "4+2": (4, 2), "8+2": (8, 2)}
 
 SETTINGS = {
     "ms_bind_msgr1": "false",

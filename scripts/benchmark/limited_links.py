@@ -55,7 +55,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     )
     add = parser.add_argument
     add("--system", choices=["epochstore", "ceph"], default="epochstore", help="the store")
-    add("--erasure-code", choices=ERASURE_CODES, help="of Ceph's pool; None: three copies")
+    add("--erasure-code", choices=ERASURE_CODES, help="of the container or pool; None: 3 copies")
     add("--servers", type=int, default=12, help=f"at least {COORDINATOR_COUNT}")
     add("--groups", type=int, help="replica groups; None: that of cluster init")
     add("--client-hosts", type=int, default=3, help="hosts that share the processes")
@@ -70,7 +70,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     add("--disk-mbit", type=float, default=0, help="each server's write rate; 0: unlimited")
     add("--queue", choices=QUEUE_BYTES, default="deep", help=f"bytes per link: {QUEUE_BYTES}")
     add("--slow-factors", type=float, nargs="*", default=[], help="of the first servers' rates")
-    add("--nominal-seconds", type=float, default=10, help="per epoch at --server-mbit")
+    add("--nominal-seconds", type=float, default=10, help="per epoch, with three copies")
     add("--set", action="append", default=[], help="a cluster setting as name=value")
     add("--bin-directory", type=Path, default=BINARY_DIRECTORY, help="of the executables")
     add("--log-directory", type=Path, help="keeps the nodes' logs and final metrics")
@@ -87,8 +87,8 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     if arguments.disk_mbit and arguments.system == "ceph":
         parser.error("--disk-mbit needs --system epochstore")
     code = arguments.erasure_code
-    if code and (arguments.system != "ceph" or arguments.servers < sum(ERASURE_CODES[code])):
-        parser.error("--erasure-code needs --system ceph, and a server for each chunk")
+    if code and arguments.servers < sum(ERASURE_CODES[code]):
+        parser.error(f"--erasure-code {code} needs {sum(ERASURE_CODES[code])} servers")
     return arguments, benchmark_options
 
 
@@ -275,9 +275,14 @@ def measure_checkpoints(arguments: argparse.Namespace, benchmark_options: list[s
                 host, f"sink-{index}", "epochstore-bench", "link-sink", listen_option
             )
         testbed.start_cluster(coordinators, servers)
+        if arguments.erasure_code:
+            options += [f"--code={arguments.erasure_code}"]
         report = testbed.run_benchmark(clients, options)
     if write_rate := report.get("write_bytes_per_second"):
-        report["nominal_link_share"] = write_rate / (sum(factors) * server_bytes_per_second)
+        data_count, parity_count = ERASURE_CODES.get(arguments.erasure_code, (1, COPY_COUNT - 1))
+        link_rate = write_rate * (data_count + parity_count) / data_count
+        total_mbit = sum(factors) * arguments.server_mbit
+        report["nominal_link_share"] = link_rate / (total_mbit * BYTES_PER_MEGABIT)
     return report
 
 
