@@ -96,6 +96,7 @@ class NodeProcess {
       CO_RETURN_IF_ERROR(coordinator);
       coordinator_ = *std::move(coordinator);
     }
+    release_freed_memory();  // Parsing the config of a large cluster takes megabytes.
     runtime_.log(LogLevel::kInfo, "listening on {} with pid {}", address, ::getpid());
     co_return Status();
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <map>
 #include <memory>
@@ -106,7 +107,8 @@ class ConnectionTable {
   std::optional<wire::Message> announcement_;
   ConnectionId next_id_ = 1;
   Time relay_recovery_time_ = Time::min();  // Follows the close of a link with clients.
-  std::map<ConnectionId, std::unique_ptr<Channel>> channels_;
+  // Its order depends only on the ids, so a simulation is still reproducible.
+  boost::unordered_flat_map<ConnectionId, std::unique_ptr<Channel>> channels_;
   std::map<ConnectionId, RelayLink> relay_links_;
   std::unordered_map<ConnectionId, RelayedConnection> relayed_connections_;  // Never iterated.
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/group_layout.h"
+
 namespace epochstore {
 namespace {
 
@@ -57,9 +59,8 @@ bool can_apply_map_delta(const wire::ClusterMapDelta& delta, const wire::Cluster
     if (server.id() > server_count) return false;
     server_count += server.id() == server_count;
   }
-  return std::ranges::all_of(delta.groups(), [&](const auto& group) {
-    return group.id() < static_cast<uint32_t>(map.groups_size());
-  });
+  return std::ranges::all_of(delta.groups(),
+                             [&](const auto& group) { return group.id() < count_groups(map); });
 }
 
 void apply_map_delta(const wire::ClusterMapDelta& delta, wire::ClusterMap& map) {

@@ -139,6 +139,9 @@ Timeouts::Timeouts(const Settings& settings) {
   max_sealing_group_count = factors.choose_factor(48'000, 1, 48);
   report_window_bytes = factors.choose_factor(4 << 20, 1, 4000);
 
+  postponed_directive_interval_per_server = scale(heartbeat / 40, 1, 1, 40);
+  container_report_interval_per_server = scale(heartbeat / 400, 1, 1, 200);
+
   check_order(*this, heartbeat, election);
 }
 

@@ -78,6 +78,9 @@ struct Timeouts {
   // These two bound the input that waits for the leader, so that no report waits long behind it.
   size_t max_sealing_group_count;  // The epochs that are sealed at once, times the group count.
   size_t report_window_bytes;      // Of the unanswered container reports of all servers.
+  // Multiplied by the server count, these two bound the rate of such messages in the whole cluster.
+  Duration postponed_directive_interval_per_server;
+  Duration container_report_interval_per_server;
 };
 
 }  // namespace epochstore

@@ -49,4 +49,6 @@ void retain_freed_memory(uint64_t retained_bytes) {
   mallopt(M_TRIM_THRESHOLD, static_cast<int>(std::min<uint64_t>(retained_bytes, INT_MAX)));
 }
 
+void release_freed_memory() { malloc_trim(0); }
+
 }  // namespace epochstore

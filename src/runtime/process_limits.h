@@ -25,5 +25,7 @@ void reserve_descriptor_table();
 // not fault in new pages (journal/design/event-loop.md). For executables: a library leaves the
 // allocator to its application.
 void retain_freed_memory(uint64_t retained_bytes);
+// Returns the memory that malloc keeps to the kernel.
+void release_freed_memory();
 
 }  // namespace epochstore

@@ -3,7 +3,10 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "common/id_vector.h"
+#include "common/lookup.h"
 #include "protocol/map_delta.h"
+#include "protocol/packed_map.h"
 
 namespace epochstore::server {
 namespace {
@@ -98,9 +101,8 @@ bool ClusterState::apply_container(const wire::ContainerDirective& directive) {
 std::vector<ContainerId> ClusterState::apply_directive(const wire::Directive& directive) {
   is_synchronized_ = true;
   log_index_ = directive.log_index();
-  if (directive.has_map_delta()) apply_map_delta(directive.map_delta(), map_);
-  if (directive.has_map()) map_ = directive.map();
-  if (has_map_change(directive)) update_assignments();
+  if (directive.has_map_delta()) apply_delta(directive.map_delta());
+  if (directive.has_map()) apply_map(directive.map());
   if (directive.is_complete()) {
     std::set<ContainerId> ids;
     for (const auto& container : directive.containers()) ids.emplace(container.container());
@@ -124,14 +126,38 @@ std::vector<ContainerId> ClusterState::apply_directive(const wire::Directive& di
   return changed_containers;
 }
 
-void ClusterState::update_assignments() {
+void ClusterState::apply_map(const wire::ClusterMap& map) {
+  const uint32_t group_count = count_groups(map);
   assignments_.clear();
-  for (int group = 0; group < map_.groups_size(); ++group) {
-    for (const wire::Member& member : map_.groups(group).members()) {
-      if (member.server() != self_.value) continue;
-      assignments_[GroupId(static_cast<uint32_t>(group))] = member.assignment();
-    }
+  for (const GroupId group : list_ids<GroupId>(group_count)) {
+    update_group(group, map.has_packed_groups() ? unpack_group(map, group.value)
+                                                : map.groups(static_cast<int>(group.value)));
   }
+  map_ = map;
+  map_.clear_groups();
+  map_.clear_packed_groups();
+  map_.mutable_packed_groups()->set_group_count(group_count);
+}
+
+void ClusterState::apply_delta(wire::ClusterMapDelta delta) {
+  for (const auto& group : delta.groups()) update_group(GroupId(group.id()), group.entry());
+  delta.clear_groups();
+  apply_map_delta(delta, map_);
+}
+
+void ClusterState::update_group(GroupId group, const wire::GroupEntry& entry) {
+  const auto member = std::ranges::find(entry.members(), self_.value, &wire::Member::server);
+  if (member != entry.members().end()) {
+    assignments_[group] = member->assignment();
+  } else {
+    assignments_.erase(group);
+  }
+  if (is_member(group) || groups_.contains(group)) groups_[group] = entry;
+}
+
+const wire::GroupEntry& ClusterState::get_group(GroupId group) const {
+  const wire::GroupEntry* entry = find_or_null(groups_, group);
+  return entry ? *entry : wire::GroupEntry::default_instance();
 }
 
 const ContainerState* ClusterState::find_container(ContainerId container) const {
@@ -141,14 +167,13 @@ const ContainerState* ClusterState::find_container(ContainerId container) const 
 
 std::optional<uint32_t> ClusterState::find_slot(GroupId group) const {
   if (!is_member(group)) return std::nullopt;
-  const auto& members = map_.groups(static_cast<int>(group.value)).members();
+  const auto& members = get_group(group).members();
   return std::ranges::find(members, self_.value, &wire::Member::server)->slot();
 }
 
 bool ClusterState::is_peer(GroupId group, ServerId server) const {
   return server != self_ && is_member(group) &&
-         std::ranges::count(map_.groups(static_cast<int>(group.value)).members(), server.value,
-                            &wire::Member::server) != 0;
+         std::ranges::count(get_group(group).members(), server.value, &wire::Member::server) != 0;
 }
 
 Status ClusterState::check_container_access(const Principal& principal,

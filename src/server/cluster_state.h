@@ -57,13 +57,17 @@ class ClusterState {
 
   // Whether this state has the groups that the leader has omitted.
   bool has_omitted_groups(const wire::Directive& directive) const;
-  // Requires has_omitted_groups(). Returns the containers whose state may have changed.
+  // Requires has_omitted_groups(), and a valid map or delta. Returns the containers whose state may
+  // have changed.
   std::vector<ContainerId> apply_directive(const wire::Directive& directive);
 
   // False until the first directive.
   bool is_synchronized() const { return is_synchronized_; }
   uint64_t get_log_index() const { return log_index_; }
+  // Without the groups' entries, which would take 20 MB with 3,200 servers.
   const wire::ClusterMap& get_map() const { return map_; }
+  // Has no members unless this process has been one of them.
+  const wire::GroupEntry& get_group(GroupId group) const;
   // This server's groups, each with its assignment.
   const std::map<GroupId, uint64_t>& get_assignments() const { return assignments_; }
   // Those in the container's layout.
@@ -94,7 +98,9 @@ class ClusterState {
   bool is_suspected(ServerId server) const { return suspected_.contains(server.value); }
 
  private:
-  void update_assignments();
+  void apply_map(const wire::ClusterMap& map);
+  void apply_delta(wire::ClusterMapDelta delta);
+  void update_group(GroupId group, const wire::GroupEntry& entry);
   // Returns false if the container is unchanged.
   bool apply_container(const wire::ContainerDirective& directive);
 
@@ -102,6 +108,8 @@ class ClusterState {
   bool is_synchronized_ = false;
   uint64_t log_index_ = 0;
   wire::ClusterMap map_;
+  // A group that the server has left remains, since a task can still be copying it.
+  std::map<GroupId, wire::GroupEntry> groups_;
   std::map<GroupId, uint64_t> assignments_;
   std::map<ContainerId, ContainerState> containers_;
   // Deletion drops data, so it is inferred from absence only in a complete directive.

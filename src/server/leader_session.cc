@@ -9,12 +9,8 @@
 namespace epochstore::server {
 namespace {
 
-// Returns false if the map is malformed.
-bool unpack_directive_map(wire::Directive& directive) {
-  if (!directive.map().has_packed_groups()) return true;
-  if (!is_valid_packed_map(directive.map())) return false;
-  *directive.mutable_map() = unpack_map(std::move(*directive.mutable_map()));
-  return true;
+bool has_malformed_map(const wire::Directive& directive) {
+  return directive.map().has_packed_groups() && !is_valid_packed_map(directive.map());
 }
 
 // The free space also changes through other users of the file system, so it waits for a heartbeat.
@@ -121,8 +117,7 @@ void LeaderSession::handle_registration(Response& response) {
 
   wire::Directive& directive = *response->message.mutable_directive();
   if (!assemble_directive(directive)) return;
-  if (!unpack_directive_map(directive) ||
-      directive.log_index() < context_.cluster.get_log_index()) {
+  if (has_malformed_map(directive) || directive.log_index() < context_.cluster.get_log_index()) {
     fail_registration(make_error(ErrorCode::kUnavailable,
                                  "the leader's log index is {}, below {}; restart this server if "
                                  "the coordinators were restored from a backup",
@@ -172,8 +167,7 @@ void LeaderSession::handle_message(Envelope& envelope) {
   if (!has_session || !envelope.message.has_directive()) return;
   wire::Directive& directive = *envelope.message.mutable_directive();
   if (!assemble_directive(directive) || phase_ != Phase::kRegistered) return;
-  if (!unpack_directive_map(directive) ||
-      directive.log_index() < context_.cluster.get_log_index() ||
+  if (has_malformed_map(directive) || directive.log_index() < context_.cluster.get_log_index() ||
       directive.incarnation() > incarnation_ ||
       (directive.has_map_delta() &&
        !can_apply_map_delta(directive.map_delta(), context_.cluster.get_map())) ||
@@ -210,22 +204,37 @@ size_t LeaderSession::get_window_bytes() const {
   return byte_count - std::min(byte_count, unanswered_bytes_);
 }
 
+// An installation, its flush and its analysis each change a container's report. In a large cluster,
+// they share one. The limit lets a replica's removal see its witnesses while commits pause.
+Duration LeaderSession::get_container_report_interval() const {
+  const Duration interval = context_.timeouts.container_report_interval_per_server *
+                            context_.cluster.get_map().servers_size();
+  const Duration tick_interval = context_.settings.heartbeat_interval;
+  return std::min<Duration>(interval, context_.settings.suspect_timeout / 2) / tick_interval *
+         tick_interval;
+}
+
 void LeaderSession::send_report(bool is_tick) {
   report_timer_.reset();
   if (phase_ != Phase::kRegistered) return;
   wire::Message message;
   wire::ServerReport& report = *message.mutable_server_report();
   const bool is_first = std::exchange(is_first_report_, false);
-  handlers_.fill_report(is_first, get_window_bytes(), report);
-  for (const auto& container : report.containers()) unanswered_bytes_ += container.ByteSizeLong();
   const Time now = context_.runtime.get_time();
+  if (is_first) container_report_time_ = now;
+  const bool may_add_containers = now >= container_report_time_;
+  handlers_.fill_report(is_first, may_add_containers ? get_window_bytes() : 0, report);
+  if (may_add_containers && !report.containers().empty()) {
+    container_report_time_ = now + get_container_report_interval();
+  }
+  for (const auto& container : report.containers()) unanswered_bytes_ += container.ByteSizeLong();
   const bool awaits_log = is_tick && context_.cluster.get_log_index() < context_.awaited_log_index;
   report.set_is_heartbeat(
       awaits_log || (is_tick && now - heartbeat_time_ >= context_.timeouts.idle_report_interval));
   report.set_requests_directive(std::exchange(needs_directive_, false) || awaits_log);
   const bool is_periodic =
       report.is_heartbeat() ||
-      (is_tick && now - periodic_report_time_ >= context_.timeouts.busy_report_interval &&
+      (is_tick && now - report_time_ >= context_.timeouts.busy_report_interval &&
        get_counters(report) != sent_counters_);
   const bool has_news = report.requests_directive() || !report.seals().empty() ||
                         !report.containers().empty() || report.recorded_revision() != 0 ||
@@ -236,16 +245,15 @@ void LeaderSession::send_report(bool is_tick) {
   sent_map_version_ = report.map_version();
   sent_disk_error_ = report.disk_error();
   sent_capacity_bytes_ = report.capacity_bytes();
-  if (is_periodic) {
-    periodic_report_time_ = now;
-    sent_counters_ = get_counters(report);
-  }
+  report_time_ = now;
+  sent_counters_ = get_counters(report);
   if (report.is_heartbeat()) heartbeat_time_ = now;
   if (get_window_bytes() == 0 && !std::exchange(is_awaiting_window_, true)) {
     context_.increment_metric("full_report_windows_total");
     leader_.call(std::move(message), [this](const Response& /*response*/) {
       unanswered_bytes_ = 0;
       is_awaiting_window_ = false;
+      container_report_time_ = context_.runtime.get_time();
       schedule_report();
     });
   } else if (report.is_heartbeat()) {

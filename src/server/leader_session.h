@@ -46,6 +46,7 @@ class LeaderSession {
   void handle_move();
   void abandon_stale_session();
   size_t get_window_bytes() const;
+  Duration get_container_report_interval() const;
   void send_report(bool is_tick);
 
   ServerContext& context_;
@@ -68,8 +69,9 @@ class LeaderSession {
   std::string sent_disk_error_;
   uint64_t sent_capacity_bytes_ = 0;
   Time heartbeat_time_;
-  // Of the last heartbeat, or report of changed counters.
-  Time periodic_report_time_;
+  Time report_time_;  // Of the last report.
+  Time
+      container_report_time_;  // Until then, a container's report only accompanies its seal report.
   std::array<uint64_t, 6> sent_counters_{};
   std::unique_ptr<Timer> report_timer_;
   LeaderSearch leader_;

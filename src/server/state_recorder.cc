@@ -169,7 +169,7 @@ void StateRecorder::record_map() {
   *record_.mutable_witnesses() = map.witnesses();
   *record_.mutable_added_layouts() = map.added_layouts();
   record_.set_server_count(static_cast<uint32_t>(map.servers_size()));
-  record_.set_group_count(static_cast<uint32_t>(map.groups_size()));
+  record_.set_group_count(count_groups(map));
   if (self_.value < record_.server_count()) {
     *record_.mutable_server() = map.servers(static_cast<int>(self_.value));
   }
@@ -177,7 +177,7 @@ void StateRecorder::record_map() {
   for (const auto& [group, assignment] : cluster_.get_assignments()) {
     wire::ClusterMapDelta::Group& entry = *record_.add_groups();
     entry.set_id(group.value);
-    *entry.mutable_entry() = map.groups(static_cast<int>(group.value));
+    *entry.mutable_entry() = cluster_.get_group(group);
   }
 }
 

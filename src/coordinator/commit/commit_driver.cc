@@ -133,7 +133,7 @@ void CommitDriver::select_epoch(uint64_t id) {
 void CommitDriver::load_reports(uint64_t container, Certification& certification) {
   Certifier& certifier = *certification.certifier;
   for (const auto& [server, report] : epochs_[{container, certifier.get_epoch()}].reports) {
-    if (sessions_.is_current(server)) certifier.set_report(server, report);
+    if (sessions_.is_current(ServerId(server))) certifier.set_report(ServerId(server), report);
   }
   certification.needs_reports = false;
 }
@@ -152,7 +152,7 @@ Certifier* CommitDriver::find_certifier(EpochId id) const {
 void CommitDriver::handle_report(ServerId server, wire::SealReport report) {
   const EpochId id{report.container(), report.epoch()};
   if (!context_.state.find_open_epoch(id)) return;
-  const auto& kept = epochs_[id].reports[server] =
+  const auto& kept = epochs_[id].reports[server.value] =
       std::make_shared<const wire::SealReport>(std::move(report));
   if (Certifier* certifier = find_current_certifier(id)) {
     certifier->set_report(server, kept);
@@ -161,7 +161,7 @@ void CommitDriver::handle_report(ServerId server, wire::SealReport report) {
 }
 
 void CommitDriver::handle_session_end(ServerId server) {
-  for (auto& [id, progress] : epochs_) progress.reports.erase(server);
+  for (auto& [id, progress] : epochs_) progress.reports.erase(server.value);
   for (auto& [container, certification] : certifications_) {
     if (!certification.needs_reports) certification.certifier->set_report(server, nullptr);
     schedule_evaluation(container);
@@ -280,7 +280,7 @@ bool CommitDriver::update_suspicions(uint64_t container, Certifier& certifier) {
   bool has_changed = false;
   for (const ServerId server : certifier.get_servers()) {
     if (!certifier.has_suspicion_changed(server)) continue;
-    certifier.set_report(server, sessions_.is_current(server) ? reports.at(server) : nullptr);
+    certifier.set_report(server, sessions_.is_current(server) ? reports.at(server.value) : nullptr);
     has_changed = true;
   }
   return has_changed;

@@ -6,15 +6,30 @@
 #include "common/lookup.h"
 
 namespace epochstore::coordinator {
+namespace {
 
+constexpr auto kDelayPerServer = std::chrono::milliseconds(1);
+
+}  // namespace
+
+void DigestPruner::note_progress(uint64_t container, ServerId server) {
+  progress_.try_emplace(container, context_.get_time()).first->second.servers.insert(server);
+}
+
+// Each command rewrites most pages of a large container's histories, so it waits for more servers
+// the more have reported.
 void DigestPruner::propose_drops() {
   if (proposed_group_count_ >= RoundRobin::kMaxCostPerStep) return;
-  round_robin_.visit_entries(servers_, [this](uint64_t id, Servers& pending_servers) {
-    const Servers servers = std::exchange(pending_servers, {});
+  const Duration now = context_.get_time();
+  round_robin_.visit_entries(progress_, [&](uint64_t id, Progress& progress) -> size_t {
+    const Duration delay = std::min<Duration>(kDelayPerServer * progress.servers.size(),
+                                              context_.timeouts.idle_report_interval);
+    if (now - progress.start_time < delay) return 0;
+    const Servers servers = std::exchange(progress.servers, {});
     const Container* container = find_or_null(context_.state.get_containers(), id);
     return container ? propose_drop(*container, servers) : 0;
   });
-  std::erase_if(servers_, [](const auto& entry) { return entry.second.empty(); });
+  std::erase_if(progress_, [](const auto& entry) { return entry.second.servers.empty(); });
 }
 
 // Ascending. A bit per group is faster than sorting, and small beside the map.

@@ -21,7 +21,7 @@ class DigestPruner {
   DigestPruner(LeaderContext& context, const ServerMonitor& monitor, ServerSessions& sessions)
       : context_(context), monitor_(monitor), sessions_(sessions) {}
 
-  void note_progress(uint64_t container, ServerId server) { servers_[container].insert(server); }
+  void note_progress(uint64_t container, ServerId server);
   void propose_drops();
 
  private:
@@ -29,6 +29,11 @@ class DigestPruner {
   // The groups of one command, each with the epoch of its first dropped digest.
   using FirstEpochs = std::vector<std::pair<GroupId, EpochNumber>>;
 
+  // Since the container's last proposal.
+  struct Progress {
+    Duration start_time{};
+    Servers servers;
+  };
   struct Drop {
     EpochNumber through_epoch = 0;  // 0 if no digest can be dropped.
     // The lowest among the members. Ignores learners, which no snapshot has counted as a copy.
@@ -45,8 +50,7 @@ class DigestPruner {
   LeaderContext& context_;
   const ServerMonitor& monitor_;
   ServerSessions& sessions_;
-  // By container, the servers with progress since the last proposal.
-  std::map<uint64_t, Servers> servers_;
+  std::map<uint64_t, Progress> progress_;  // By container.
   RoundRobin round_robin_;
   size_t proposed_group_count_ = 0;  // In the commands that have not applied.
 };

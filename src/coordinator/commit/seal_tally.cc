@@ -58,9 +58,27 @@ std::pair<SealTally::Group*, SealTally::Replica*> SealTally::find_replica(GroupI
   return {&groups_[group - groups_.data()], &*replica};
 }
 
+// A server's groups are scattered over megabytes, and waiting for each in turn took an eighth of
+// the leader's time.
+void SealTally::prefetch_groups(std::span<const uint32_t> groups) const {
+  if (groups_.empty()) return;
+  const size_t member_count = groups_.front().replicas.size();
+  for (const uint32_t group : groups) {
+    const size_t index = group - groups_.front().id.value;
+    if (index >= groups_.size()) continue;
+    __builtin_prefetch(&groups_[index]);
+    const size_t end_index = std::min((index + 1) * member_count, replicas_.size());
+    for (size_t replica = index * member_count; replica < end_index; ++replica) {
+      __builtin_prefetch(&replicas_[replica]);
+    }
+  }
+}
+
 void SealTally::add_report(ServerId server, SealReportPointer report, bool may_certify,
                            BehindPredicate is_behind) {
   reports_[server] = std::move(report);
+  const auto& groups = reports_[server]->plain_groups().digests().groups();
+  prefetch_groups({groups.data(), static_cast<size_t>(groups.size())});
   visit_seal_entries(*reports_[server], [&](const SealEntry& entry) {
     const auto [group, replica] = find_replica(entry.group, server);
     if (!replica || replica->assignment != entry.assignment) return;

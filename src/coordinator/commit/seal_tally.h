@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <optional>
 #include <set>
@@ -12,7 +12,8 @@
 namespace epochstore::coordinator {
 
 using SealReportPointer = std::shared_ptr<const wire::SealReport>;
-using SealReports = std::map<ServerId, SealReportPointer>;
+// No result depends on their order.
+using SealReports = boost::unordered_flat_map<uint32_t /*server*/, SealReportPointer>;
 
 // What the replicas of some groups reported for one sealed epoch under one cluster map. Running
 // totals keep the cost of a report proportional to its size.
@@ -97,6 +98,7 @@ class SealTally {
  private:
   // Returns nulls unless the server is a member of that group, and the tally covers it.
   std::pair<Group*, Replica*> find_replica(GroupId group, ServerId server);
+  void prefetch_groups(std::span<const uint32_t> groups) const;
   void replace_replica(Group& group, Replica& replica, const Replica& replacement);
   // Adds the group's share to the totals if `sign` is 1, and removes it if -1.
   void update_totals(const Group& group, int sign);

@@ -9,6 +9,7 @@ namespace {
 
 // A rebuild of the log needs those that a server's record lags behind the newest one.
 constexpr size_t kRecordedCommitRangeCount = 16;
+constexpr size_t kTypicalHistoryBytes = 64;
 
 wire::ContainerDirective make_shared_fields(const Container& container, bool is_witness) {
   const Retention& retention = container.get_retention();
@@ -79,12 +80,18 @@ std::string ContainerEncoder::encode_container(ServerId server, const Container&
   } else {
     groups_token = 0;
     const GroupHistories& histories = container.get_histories();
+    // Finding all of them first lets their cache misses overlap.
+    std::vector<std::string_view> values;
+    values.reserve(groups.size());
     for (const GroupId group : groups) {
       const GroupHistories::Entry* entry = histories.find_entry(group);
-      if (!entry) continue;
+      if (entry)
+        __builtin_prefetch(values.emplace_back(histories.get_encoded_history(*entry)).data());
+    }
+    encoded.reserve(encoded.size() + values.size() * kTypicalHistoryBytes);
+    for (const std::string_view value : values) {
       groups_token = token;
-      append_field(wire::ContainerDirective::kGroupsFieldNumber,
-                   histories.get_encoded_history(*entry), encoded);
+      append_field(wire::ContainerDirective::kGroupsFieldNumber, value, encoded);
     }
   }
   fields.set_groups_token(groups_token);

@@ -55,7 +55,7 @@ void LogVerifier::record_report(ServerId server) {
     command.set_end_refusal(server.value);
     context_.proposer.propose_command(std::move(command));
   }
-  if (confirming_servers_.insert(server).second && !is_confirmed_) update_confirmation();
+  if (confirming_servers_.insert(server.value).second && !is_confirmed_) update_confirmation();
   abort_obsolete_epochs();
 }
 
@@ -87,14 +87,14 @@ void LogVerifier::abort_obsolete_epochs() {
 }
 
 bool LogVerifier::is_awaited(ServerId server) const {
-  return !confirming_servers_.contains(server) &&
+  return !confirming_servers_.contains(server.value) &&
          context_.get_membership().get_server(server).state() != wire::ServerEntry::REMOVED;
 }
 
 void LogVerifier::update_confirmation() {
   const Membership& membership = context_.get_membership();
   if (!has_acceptance_quorum(membership.get_map(), [this](ServerId server) {
-        return confirming_servers_.contains(server);
+        return confirming_servers_.contains(server.value);
       })) {
     return;
   }
@@ -134,7 +134,7 @@ void LogVerifier::end_hold() {
 bool LogVerifier::has_quorum_in_every_group() const {
   const Membership& membership = context_.get_membership();
   const auto is_confirming = [this](const wire::Member& member) {
-    return confirming_servers_.contains(ServerId(member.server()));
+    return confirming_servers_.contains(member.server());
   };
   return std::ranges::all_of(membership.get_group_ids(), [&](GroupId group) {
     // Any two domains of a group include a member of each certificate, whatever the code.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 #include <set>
 
@@ -49,7 +50,7 @@ class LogVerifier {
   const LogContinuity& continuity_;
   bool is_confirmed_;
   bool has_aborted_obsolete_epochs_ = false;
-  std::set<ServerId> confirming_servers_;
+  boost::unordered_flat_set<uint32_t> confirming_servers_;  // Never iterated.
   std::map<ServerId, Duration> refusal_times_;
   std::set<ServerId> later_servers_;  // Those of `refusal_times_` with a later state of this log.
   Duration min_partial_time_{};       // Before it, only all servers together confirm the log.

@@ -45,12 +45,14 @@ void ServerMonitor::handle_tick() {
   overload_.handle_tick(servers_.size(), context_.get_time());
   context_.runtime.get_metrics().set_gauge("is_overloaded", is_overloaded());
   const std::vector<ServerId> previous_servers = std::exchange(suspected_servers_, {});
+  const Duration now = context_.get_time();
   size_t active_count = 0;
   size_t down_count = 0;
   for (const ServerId server : servers_.get_ids()) {
     const Membership& membership = context_.get_membership();
     if (membership.is_retired(server)) continue;
-    if (is_suspected(server)) {
+    const bool is_down = is_suspected(server, now);
+    if (is_down) {
       suspected_servers_.push_back(server);
       if (!std::ranges::binary_search(previous_servers, server)) record_suspicion(server);
     }
@@ -59,7 +61,7 @@ void ServerMonitor::handle_tick() {
       continue;
     }
     ++active_count;
-    down_count += is_suspected(server);
+    down_count += is_down;
   }
   if (down_count > std::max<size_t>(kMinCopyCount, active_count / 10)) {
     widespread_suspicion_end_time_ = context_.get_time() + context_.settings.lag_timeout;
@@ -78,6 +80,9 @@ void ServerMonitor::record_learner_waits(Duration elapsed) {
   const Membership& membership = context_.get_membership();
   IdVector<ServerId, uint8_t> has_waiting_learner(servers_.size());
   for (const GroupId group : membership.get_group_ids()) {
+    if (std::ranges::none_of(membership.get_replicas(group), &Membership::Replica::is_learner)) {
+      continue;
+    }
     const auto& members = membership.get_group(group).members();
     for (int index = 0; index < members.size(); ++index) {
       if (!members[index].is_learner()) continue;
@@ -174,10 +179,10 @@ void ServerMonitor::expect_report(ServerId server) {
   servers_[server].due_time = std::min(servers_[server].due_time, context_.get_time());
 }
 
-bool ServerMonitor::is_suspected(ServerId id) const {
+bool ServerMonitor::is_suspected(ServerId id, Duration now) const {
   const Server& server = servers_[id];
   if (server.disk_failure_time) return true;
-  const Duration delay = get_report_delay(id);
+  const Duration delay = std::max(now - server.due_time, Duration::zero());
   if (is_overloaded() && (server.session || !server.was_seen) &&
       delay < context_.settings.lag_timeout)
     return false;

@@ -45,7 +45,7 @@ class ServerMonitor {
   // Its connection closed, its disk has failed, or its report is late by
   // Timeouts::overdue_report; after a recent false alarm, by a multiple of that; and while
   // is_overloaded(), by lag_timeout.
-  bool is_suspected(ServerId server) const;
+  bool is_suspected(ServerId server) const { return is_suspected(server, context_.get_time()); }
   // In its current session.
   bool has_report(ServerId server) const {
     return servers_[server].session && servers_[server].session->has_report;
@@ -75,6 +75,7 @@ class ServerMonitor {
   Duration get_report_delay(ServerId server) const {
     return std::max(context_.get_time() - servers_[server].due_time, Duration::zero());
   }
+  Duration get_due_time(ServerId server) const { return servers_[server].due_time; }
   Duration get_progress_time(ServerId server) const { return servers_[server].progress_time; }
   // The server is up and has a learner with two complete sources, but for Timeouts::stuck_learner
   // it has copied nothing, or the transfers of one of its learners have failed.
@@ -144,6 +145,7 @@ class ServerMonitor {
     std::optional<EpochId> last_missed_commit;
   };
 
+  bool is_suspected(ServerId server, Duration now) const;
   // Zero if this leader has seen the server work, or an outage of most servers.
   Duration get_inherited_down_duration(ServerId server) const;
   void record_suspicion(ServerId server) const;

@@ -16,15 +16,16 @@ void ServerProber::handle_silence_report(ServerId server) {
 
 void ServerProber::handle_tick(const ServerMask& awaited_servers) {
   const Duration heartbeat_interval = context_.settings.heartbeat_interval;
+  const Duration now = context_.get_time();
   for (const ServerId server : monitor_.get_server_ids()) {
+    const bool is_late = now - monitor_.get_due_time(server) >= heartbeat_interval;
     // A report that this leader has yet to read is not late.
-    if (monitor_.get_report_delay(server) >= heartbeat_interval && monitor_.is_up(server) &&
-        sessions_.has_unread_report(server)) {
+    if (is_late && monitor_.is_up(server) && sessions_.has_unread_report(server)) {
       monitor_.reset_report_delay(server);
       continue;
     }
     if (monitor_.is_overloaded()) continue;  // The heartbeats suffice for its longer timeout.
-    if (monitor_.get_report_delay(server) >= heartbeat_interval) {
+    if (is_late) {
       // If a packet was lost, later ones make TCP resend it without a timeout.
       probe_server(server);
     } else if (awaited_servers[server]) {

@@ -30,20 +30,38 @@ void add_encoded_field(google::protobuf::Message& message, int field_number,
 
 }  // namespace
 
+ServerSessions::Session* ServerSessions::find_session(ServerId server) {
+  return sessions_.contains(server) && sessions_[server] ? &*sessions_[server] : nullptr;
+}
+
+const ServerSessions::Session* ServerSessions::find_session(ServerId server) const {
+  return sessions_.contains(server) && sessions_[server] ? &*sessions_[server] : nullptr;
+}
+
+std::vector<ServerId> ServerSessions::list_session_servers() const {
+  std::vector<ServerId> servers;
+  for (const ServerId server : sessions_.get_ids()) {
+    if (sessions_[server]) servers.push_back(server);
+  }
+  return servers;
+}
+
 void ServerSessions::open_session(ServerId server, ConnectionId connection) {
   const Membership& membership = context_.get_membership();
-  sessions_[server] = {connection, membership.get_process(server).incarnation(),
-                       membership.get_map().version()};
+  sessions_.resize(membership.get_server_count());
+  sessions_[server] = Session{connection, membership.get_process(server).incarnation()};
   servers_[connection] = server;
 }
 
 void ServerSessions::erase_session(ServerId server) {
-  if (const auto session = sessions_.extract(server)) servers_.erase(session.mapped().connection);
+  if (!find_session(server)) return;
+  servers_.erase(sessions_[server]->connection);
+  sessions_[server].reset();
 }
 
 void ServerSessions::close_all_connections() {
-  for (const auto& [connection, server] : servers_) {
-    context_.connections.close_connection(connection);
+  for (const ServerId server : list_session_servers()) {
+    context_.connections.close_connection(sessions_[server]->connection);
   }
 }
 
@@ -53,25 +71,25 @@ std::optional<ServerId> ServerSessions::find_server(ConnectionId connection) con
 }
 
 std::optional<ConnectionId> ServerSessions::find_connection(ServerId server) const {
-  const Session* session = find_or_null(sessions_, server);
+  const Session* session = find_session(server);
   return session ? std::optional(session->connection) : std::nullopt;
 }
 
 bool ServerSessions::is_current(ServerId server) const {
-  const Session* session = find_or_null(sessions_, server);
+  const Session* session = find_session(server);
   return session &&
          session->incarnation == context_.get_membership().get_process(server).incarnation();
 }
 
 bool ServerSessions::has_unread_report(ServerId server) const {
-  const Channel* channel = context_.connections.find_channel(sessions_.at(server).connection);
+  const Channel* channel = context_.connections.find_channel(sessions_[server].value().connection);
   return channel && channel->has_unread_input();
 }
 
 std::vector<std::string> ServerSessions::encode_complete_directive(
     const wire::RegisterServerRequest& request) {
   const ServerId server(request.server());
-  Session& session = sessions_.at(server);
+  Session& session = sessions_[server].value();
   session.map_version = request.map_version();
   session.change_count = change_count_;
   session.groups_tokens.clear();
@@ -138,7 +156,9 @@ void ServerSessions::publish_changes(const Changes& changes, bool has_map_change
     for (const uint64_t container : *ids) broadcast_change(container);
   }
   for (const uint64_t container : changes.snapshot_containers) {
-    for (auto& [server, session] : sessions_) session.snapshot_cursors[container].clear();
+    for (const ServerId server : list_session_servers()) {
+      sessions_[server]->snapshot_cursors[container].clear();
+    }
   }
   for (const ServerId server : changes.servers) {
     for (const auto& [id, container] : context_.state.get_containers()) {
@@ -146,7 +166,8 @@ void ServerSessions::publish_changes(const Changes& changes, bool has_map_change
     }
   }
   if (!has_map_changed && changes.revoked_credentials.empty()) return;
-  for (auto& [server, session] : sessions_) {
+  for (const ServerId server : list_session_servers()) {
+    Session& session = *sessions_[server];
     std::ranges::copy(changes.revoked_credentials, std::back_inserter(session.revoked_credentials));
     request_directive(server);
   }
@@ -158,7 +179,7 @@ void ServerSessions::record_change(uint64_t id) {
   const Container* container = find_or_null(context_.state.get_containers(), id);
   if (!container) {
     containers_.erase(id);
-    for (const auto& [server, session] : sessions_) publish_container(id, server);
+    for (const ServerId server : list_session_servers()) publish_container(id, server);
     return;
   }
   changes.change_number = ++change_count_;
@@ -173,7 +194,8 @@ void ServerSessions::record_change(uint64_t id) {
 void ServerSessions::broadcast_change(uint64_t container) {
   ContainerChanges* changes = find_or_null(containers_, container);
   if (!changes || std::exchange(changes->is_broadcast, true)) return;
-  for (const auto& [server, session] : sessions_) {
+  for (const ServerId server : list_session_servers()) {
+    const Session& session = *sessions_[server];
     if (session.change_count < changes->change_number) request_directive(server);
   }
 }
@@ -198,7 +220,7 @@ void ServerSessions::publish_container(uint64_t container, const ServerMask& ser
 }
 
 void ServerSessions::publish_container(uint64_t container, ServerId server) {
-  Session* session = find_or_null(sessions_, server);
+  Session* session = find_session(server);
   if (!session) return;
   session->changed_containers.insert(container);
   request_directive(server);
@@ -214,20 +236,23 @@ void ServerSessions::request_directives(const ServerMask& servers) {
 }
 
 void ServerSessions::request_postponed_directive(ServerId server) {
-  const Session& session = sessions_.at(server);
-  if (session.change_count != change_count_ ||
-      session.revision != context_.state.get_revision().number()) {
+  const Session& session = sessions_[server].value();
+  const bool is_behind = session.change_count != change_count_ ||
+                         session.revision != context_.state.get_revision().number();
+  const Duration interval = context_.timeouts.postponed_directive_interval_per_server *
+                            context_.get_membership().get_server_count();
+  if (is_behind && context_.get_time() - session.directive_time >= interval) {
     request_directive(server);
   }
 }
 
 void ServerSessions::request_report(ServerId server) {
-  sessions_.at(server).needs_report = true;
+  sessions_[server].value().needs_report = true;
   request_directive(server);
 }
 
 void ServerSessions::request_revision_record(ServerId server) {
-  sessions_.at(server).needs_revision_record = true;
+  sessions_[server].value().needs_revision_record = true;
   urgent_servers_.insert(server);
   request_directive(server);
 }
@@ -240,7 +265,8 @@ void ServerSessions::handle_tick() {
   const bool is_page_due = context_.get_time() >= next_page_time_;
   if (!has_suspicion_changed && !is_page_due) return;
   if (is_page_due) next_page_time_ = context_.get_time() + context_.settings.heartbeat_interval;
-  for (const auto& [server, session] : sessions_) {
+  for (const ServerId server : list_session_servers()) {
+    const Session& session = *sessions_[server];
     const bool has_backlog = session.is_deferred || !session.snapshot_cursors.empty();
     if (has_suspicion_changed || (is_page_due && has_backlog)) request_directive(server);
   }
@@ -271,7 +297,7 @@ void ServerSessions::send_directives() {
 }
 
 size_t ServerSessions::send_directive(ServerId server) {
-  Session* session = find_or_null(sessions_, server);
+  Session* session = find_session(server);
   ConnectionTable& connections = context_.connections;
   if (!session || !connections.is_open(session->connection)) return 0;
   if (session->needs_report) monitor_.expect_report(server);
@@ -307,6 +333,7 @@ std::vector<std::string> ServerSessions::encode_directive(ServerId server, Sessi
     }
   }
   session.map_version = context_.get_membership().get_map().version();
+  session.directive_time = context_.get_time();
   session.revision = directive.revision().number();
   for (const uint64_t id : std::exchange(session.revoked_credentials, {})) {
     directive.add_revoked_credentials(id);

@@ -17,7 +17,7 @@ namespace epochstore::coordinator {
 // only the ids of what changed, so a slow server costs bounded memory.
 //
 // Each directive has all changes since the previous one. A commit triggers one only for the
-// witnesses and the members of its groups. The others get it with their next heartbeat, when a
+// witnesses and the members of its groups. The others get it with a later heartbeat, when a
 // reader pins an epoch of that container, or when they ask (journal/design/commit-cost.md).
 class ServerSessions {
  public:
@@ -63,7 +63,8 @@ class ServerSessions {
     ConnectionId connection = 0;
     uint64_t incarnation = 0;
     uint64_t map_version = 0;
-    // These three are the values of the last directive.
+    // These four are the values of the last directive.
+    Duration directive_time{};
     uint64_t revision = 0;
     uint64_t change_count = 0;
     uint64_t suspicion_change_count = 0;
@@ -90,6 +91,9 @@ class ServerSessions {
     std::string bytes;
   };
 
+  Session* find_session(ServerId server);
+  const Session* find_session(ServerId server) const;
+  std::vector<ServerId> list_session_servers() const;
   void record_change(uint64_t container);
   void broadcast_change(uint64_t container);
   void publish_releases(const Container& container);
@@ -110,11 +114,11 @@ class ServerSessions {
   ServerMonitor& monitor_;
   SealSource add_seals_;
   ContainerEncoder encoder_{context_};
-  std::map<ServerId, Session> sessions_;
+  IdVector<ServerId, std::optional<Session>> sessions_;
   uint64_t change_count_ = 0;
   std::map<uint64_t, ContainerChanges> containers_;
   std::map<uint64_t, uint64_t> changed_containers_;  // By ContainerChanges::change_number.
-  std::map<ConnectionId, ServerId> servers_;
+  boost::unordered_flat_map<ConnectionId, ServerId> servers_;  // Never iterated.
   std::set<ServerId> pending_servers_;
   std::set<ServerId> urgent_servers_;  // Clients wait for their record, so they are served first.
   ServerId last_served_server_;

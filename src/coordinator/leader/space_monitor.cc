@@ -53,6 +53,7 @@ void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& repo
     const Container* state = find_or_null(context_.state.get_containers(), container.container());
     if (!state) continue;
     ContainerSpace& entry = space.containers[container.container()];
+    const bool had_bytes = entry.has_bytes();
     if (entry.replica_sizes != container.replica_sizes()) used_bytes_.erase(container.container());
     entry = {.layout_index = membership.get_layout_index(GroupId(state->get_layout().first_group)),
              .checkpoint_bytes = container.checkpoint_bytes(),
@@ -69,7 +70,7 @@ void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& repo
     for (const auto& epoch : container.retained_bytes()) {
       entry.retained_bytes.emplace_back(epoch.epoch(), epoch.byte_count());
     }
-    update_holders(container.container(), server, entry);
+    if (entry.has_bytes() != had_bytes) update_holders(container.container(), server, !had_bytes);
     if (const RetentionPlan* plan = find_or_null(plans_, container.container())) {
       update_demand(server, entry, *plan);
     }
@@ -84,23 +85,26 @@ bool SpaceMonitor::has_full_manifests() const {
   return domains.get_count() > kReplicaCount - kMinCopyCount;
 }
 
-void SpaceMonitor::update_holders(uint64_t container, ServerId server,
-                                  const ContainerSpace& space) {
-  const bool has_bytes = space.checkpoint_bytes != 0 || space.max_checkpoint_bytes != 0 ||
-                         std::ranges::any_of(space.retained_bytes,
-                                             [](const auto& entry) { return entry.second != 0; });
-  if (!has_bytes && !holders_.contains(container)) return;
+bool SpaceMonitor::ContainerSpace::has_bytes() const {
+  return checkpoint_bytes != 0 || max_checkpoint_bytes != 0 ||
+         std::ranges::any_of(retained_bytes, [](const auto& entry) { return entry.second != 0; });
+}
+
+void SpaceMonitor::update_holders(uint64_t container, ServerId server, bool is_holder) {
   std::vector<ServerId>& holders = holders_[container];
   const auto position = std::ranges::lower_bound(holders, server);
-  const bool was_holder = position != holders.end() && *position == server;
-  if (has_bytes && !was_holder) holders.insert(position, server);
-  if (!has_bytes && was_holder) holders.erase(position);
+  if (is_holder) {
+    holders.insert(position, server);
+  } else {
+    holders.erase(position);
+  }
 }
 
 void SpaceMonitor::handle_container_deletion(uint64_t container) {
   for (ServerSpace& space : spaces_) {
-    if (const auto node = space.containers.extract(container)) {
-      space.demands[node.mapped().layout_index].add_demand(node.mapped().demand, -1);
+    if (const ContainerSpace* entry = find_or_null(space.containers, container)) {
+      space.demands[entry->layout_index].add_demand(entry->demand, -1);
+      space.containers.erase(container);
     }
   }
   plans_.erase(container);

@@ -1,9 +1,9 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <map>
 #include <optional>
-#include <unordered_map>
 #include <vector>
 
 #include "coordinator/leader/leader_context.h"
@@ -75,11 +75,13 @@ class SpaceMonitor {
     std::vector<EpochNumber> uncharged_epochs;
     std::string replica_sizes;  // See wire::ContainerReport.
     mutable Demand demand;      // Under the container's entry in `plans_`.
+
+    bool has_bytes() const;
   };
   struct ServerSpace {
     uint64_t capacity_bytes = 0;
     uint64_t map_version = 0;
-    std::unordered_map<uint64_t, ContainerSpace> containers;  // Never iterated.
+    boost::unordered_flat_map<uint64_t, ContainerSpace> containers;  // Never iterated.
     mutable std::vector<Demand> demands;  // The sums over `containers`, by layout index.
   };
   // What a container's demand depends on, besides the reports.
@@ -94,7 +96,7 @@ class SpaceMonitor {
   };
 
   double sum_charged_bytes(uint64_t container) const;
-  void update_holders(uint64_t container, ServerId server, const ContainerSpace& space);
+  void update_holders(uint64_t container, ServerId server, bool is_holder);
   static double estimate_stored_bytes(const ContainerSpace& space,
                                       const std::vector<EpochNumber>& retained_epochs);
   double estimate_replica_bytes(double Demand::* demand, size_t layout_index) const;

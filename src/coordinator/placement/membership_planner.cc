@@ -194,14 +194,9 @@ class Planner {
   }
 
   bool is_settled(GroupId group) const {
-    const auto& members = membership_.get_group(group).members();
-    // A server may have moved into another member's failure domain.
-    return members.size() == get_member_count(group) &&
-           membership_.count_copies(group, ~MemberMask()) == kReplicaCount &&
-           std::ranges::none_of(members, [this](const wire::Member& member) {
-             const Server& server = servers_[ServerId(member.server())];
-             return member.is_learner() || is_departing(member) || server.is_down ||
-                    server.is_leaving;
+    return membership_.is_stable(group) &&
+           std::ranges::none_of(membership_.get_replicas(group), [this](const auto& replica) {
+             return servers_[replica.server].is_down || servers_[replica.server].is_leaving;
            });
   }
 

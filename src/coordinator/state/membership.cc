@@ -459,6 +459,7 @@ void Membership::index_groups() {
   groups_.assign(get_server_count(), {});
   replicas_.clear();
   replica_offsets_ = {0};
+  stable_groups_.clear();
   for (const GroupId group : get_group_ids()) {
     for (const wire::Member& member : get_group(group).members()) {
       const ServerId server(member.server());
@@ -467,6 +468,14 @@ void Membership::index_groups() {
           {server, domains_[server], member.assignment(), member.slot(), member.is_learner()});
     }
     replica_offsets_.push_back(static_cast<uint32_t>(replicas_.size()));
+    const auto& members = get_group(group).members();
+    const auto is_moving = [](const wire::Member& member) {
+      return member.is_learner() || member.departure_version() != 0;
+    };
+    // A server may have moved into another member's failure domain.
+    stable_groups_.push_back(members.size() == get_layout(group).get_member_count() &&
+                             count_copies(group, ~MemberMask()) == kReplicaCount &&
+                             std::ranges::none_of(members, is_moving));
   }
 }
 

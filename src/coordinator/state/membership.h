@@ -93,6 +93,9 @@ class Membership {
         replica_offsets_[group.value],
         replica_offsets_[group.value + 1] - replica_offsets_[group.value]);
   }
+  // Whether the group has its layout's member count, in distinct failure domains, and no member is
+  // joining or departing.
+  bool is_stable(GroupId group) const { return stable_groups_[group.value]; }
   // `server` is a member of `group`.
   uint64_t get_assignment(GroupId group, ServerId server) const {
     return std::ranges::find(get_replicas(group), server, &Replica::server)->assignment;
@@ -141,6 +144,7 @@ class Membership {
   IdVector<ServerId, std::vector<GroupId>> groups_;
   ServerDomains domains_;
   std::vector<GroupLayout> layouts_;
+  std::vector<bool> stable_groups_;
   std::vector<Replica> replicas_;          // Ascending by group.
   std::vector<uint32_t> replica_offsets_;  // Of each group in `replicas_`, and of its end.
 };

@@ -32,7 +32,7 @@ bool FragmentFetcher::is_responsive(ServerId server) const {
 
 bool FragmentFetcher::is_responsive(ReplicaId replica, uint32_t slot) const {
   if (!context_.cluster.is_member(replica.group)) return false;
-  const auto& group = context_.cluster.get_map().groups(static_cast<int>(replica.group.value));
+  const auto& group = context_.cluster.get_group(replica.group);
   return std::ranges::any_of(group.members(), [&](const wire::Member& member) {
     const ServerId server(member.server());
     return member.slot() == slot && server != context_.id && !member.is_learner() &&
@@ -43,8 +43,7 @@ bool FragmentFetcher::is_responsive(ReplicaId replica, uint32_t slot) const {
 Result<std::vector<ServerId>> FragmentFetcher::list_members(GroupId group, uint32_t slot) const {
   std::vector<ServerId> servers;
   if (context_.cluster.is_member(group)) {
-    for (const wire::Member& member :
-         context_.cluster.get_map().groups(static_cast<int>(group.value)).members()) {
+    for (const wire::Member& member : context_.cluster.get_group(group).members()) {
       const ServerId server(member.server());
       if (member.slot() != slot || server == context_.id) continue;
       servers.insert(

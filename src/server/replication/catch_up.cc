@@ -84,8 +84,7 @@ bool CatchUp::is_failing_learner(ReplicaId replica, const Job& job) const {
           context_.timeouts.stuck_learner) {
     return false;
   }
-  const auto& members =
-      context_.cluster.get_map().groups(static_cast<int>(replica.group.value)).members();
+  const auto& members = context_.cluster.get_group(replica.group).members();
   return std::ranges::any_of(members, [this](const wire::Member& member) {
     return ServerId(member.server()) == context_.id && member.is_learner();
   });
@@ -206,7 +205,7 @@ bool CatchUp::is_blocking_commit(ReplicaId replica) const {
 }
 
 size_t CatchUp::count_healthy_peers(GroupId group) const {
-  const auto& members = context_.cluster.get_map().groups(static_cast<int>(group.value)).members();
+  const auto& members = context_.cluster.get_group(group).members();
   return static_cast<size_t>(std::ranges::count_if(members, [&](const wire::Member& member) {
     const ServerId server(member.server());
     return server != context_.id && !member.is_learner() && !context_.cluster.is_suspected(server);
@@ -216,8 +215,7 @@ size_t CatchUp::count_healthy_peers(GroupId group) const {
 std::vector<ServerId> CatchUp::list_sources(GroupId group) {
   // The random component spreads a rebuild over the peers.
   std::vector<std::tuple<bool, bool, uint64_t, ServerId>> ranked_sources;
-  for (const auto& member :
-       context_.cluster.get_map().groups(static_cast<int>(group.value)).members()) {
+  for (const auto& member : context_.cluster.get_group(group).members()) {
     const ServerId server(member.server());
     if (server == context_.id) continue;
     ranked_sources.emplace_back(context_.cluster.is_suspected(server), member.is_learner(),

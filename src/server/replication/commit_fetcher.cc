@@ -41,8 +41,7 @@ Task<bool> CommitFetcher::find_sources(ReplicaId replica, std::vector<MissingEpo
   bool has_all_answers = true;
   std::vector<ServerId> peers;
   std::vector<Task<Result<std::vector<storage::BatchTotals>>>> probes;
-  for (const wire::Member& member :
-       context_.cluster.get_map().groups(static_cast<int>(replica.group.value)).members()) {
+  for (const wire::Member& member : context_.cluster.get_group(replica.group).members()) {
     const ServerId server(member.server());
     has_all_answers &= server == context_.id || !context_.cluster.is_suspected(server);
     if (server == context_.id || context_.cluster.is_suspected(server)) continue;

@@ -50,7 +50,7 @@ Task<std::optional<uint64_t>> measure_replacement(ServerContext& context, PeerCl
   const ServerDomains domains = number_domains(map);
   CopySet copies(get_layout(map, replica.group).data_count);
   std::vector<std::pair<wire::Member, Completion<Response>>> calls;
-  for (const wire::Member& member : map.groups(static_cast<int>(replica.group.value)).members()) {
+  for (const wire::Member& member : context.cluster.get_group(replica.group).members()) {
     const ServerId server(member.server());
     if (server == context.id || context.cluster.is_suspected(server)) continue;
     calls.emplace_back(member,

@@ -54,11 +54,10 @@ void Reconciler::retain_batches_for_peers(ReplicaId replica, const ContainerStat
   const wire::GroupHistory& history = container.get_history(replica.group);
   const bool should_hold =
       !history.digests().empty() &&
-      std::ranges::none_of(
-          context_.cluster.get_map().groups(static_cast<int>(replica.group.value)).members(),
-          [&](const wire::Member& member) {
-            return context_.cluster.is_suspected(ServerId(member.server()));
-          });
+      std::ranges::none_of(context_.cluster.get_group(replica.group).members(),
+                           [&](const wire::Member& member) {
+                             return context_.cluster.is_suspected(ServerId(member.server()));
+                           });
   context_.store.retain_batches(replica, history.digest_floor(),
                                 should_hold ? container.highest_committed_epoch - 1 : 0);
 }

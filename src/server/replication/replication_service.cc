@@ -179,14 +179,13 @@ Result<Reply> ReplicationService::handle_list_losses(const wire::ListLossesReque
       *list.add_reports() = missing.report;
     }
   }
-  for (uint32_t group = 0; group < static_cast<uint32_t>(context_.cluster.get_map().groups_size());
-       ++group) {
-    const ReplicaId replica{ContainerId(request.container()), GroupId(group)};
+  for (const auto& [group, assignment] : context_.cluster.get_assignments()) {
+    const ReplicaId replica{ContainerId(request.container()), group};
     if (!context_.cluster.is_assigned(replica) || context_.missing_data.contains(replica)) continue;
     const storage::ReplicaState state = context_.store.get_replica_state(replica);
     if (state.is_damaged) continue;
     wire::LossList::Replica& entry = *list.add_undamaged_replicas();
-    entry.set_group(group);
+    entry.set_group(group.value);
     entry.set_installed_through(state.installed_through);
   }
   return reply;

@@ -119,8 +119,7 @@ Task<> Salvager::open_streams(Attempt& attempt, const wire::Message& request) {
   const ClusterState& cluster = context_.cluster;
   std::erase_if(failed_sources_, [&](ServerId server) { return !cluster.is_suspected(server); });
   std::map<ServerId, std::optional<Completion<Response>>> calls;
-  for (const auto& member :
-       cluster.get_map().groups(static_cast<int>(attempt.replica.group.value)).members()) {
+  for (const auto& member : cluster.get_group(attempt.replica.group).members()) {
     const ServerId server(member.server());
     if (server == context_.id) continue;
     auto& call = calls[server];
