@@ -171,6 +171,10 @@ std::optional<uint32_t> ClusterState::find_slot(GroupId group) const {
   return std::ranges::find(members, self_.value, &wire::Member::server)->slot();
 }
 
+std::optional<uint32_t> ClusterState::find_coded_slot(GroupId group) const {
+  return is_member(group) && get_layout(map_, group).is_coded() ? find_slot(group) : std::nullopt;
+}
+
 bool ClusterState::is_peer(GroupId group, ServerId server) const {
   return server != self_ && is_member(group) &&
          std::ranges::count(get_group(group).members(), server.value, &wire::Member::server) != 0;

@@ -86,6 +86,8 @@ class ClusterState {
   bool is_member(GroupId group) const { return assignments_.contains(group); }
   // Empty unless is_member().
   std::optional<uint32_t> find_slot(GroupId group) const;
+  // The same, but also empty in a group of full copies.
+  std::optional<uint32_t> find_coded_slot(GroupId group) const;
   bool is_peer(GroupId group, ServerId server) const;
   // Whether this server must keep `replica`.
   bool is_assigned(ReplicaId replica) const {
@@ -96,6 +98,11 @@ class ClusterState {
   }
   void revoke_credential(uint64_t credential_id) { revoked_.insert(credential_id); }
   bool is_suspected(ServerId server) const { return suspected_.contains(server.value); }
+  // The data of such a server counts as lost.
+  bool is_removed_and_down(ServerId server) const {
+    return is_suspected(server) &&
+           map_.servers(static_cast<int>(server.value)).state() == wire::ServerEntry::REMOVED;
+  }
 
  private:
   void apply_map(const wire::ClusterMap& map);

@@ -215,6 +215,9 @@ void Sealer::start_repairs(const SealPointer& seal) {
       state.flushed_sources.clear();
       state.retry_times.clear();
     }
+    std::erase_if(state.silent_slots, [&](const auto& entry) {
+      return std::ranges::count(repair.sources(), entry.first.value) == 0;
+    });
     bool is_finished = true;
     bool has_usable_source = false;
     for (const uint32_t server : repair.sources()) {
@@ -252,6 +255,8 @@ Task<> Sealer::repair_group(SealPointer seal, GroupId group, ServerId source) {
       state.fetch_start_times.try_emplace(source, context_.runtime.get_time()).first->second;
   const BatchFetcher::Outcome outcome = co_await fetch_missing_batches(*seal, group, source);
   state.running_sources.erase(source);
+  state.silent_slots.erase(source);
+  if (outcome.silent_slots) state.silent_slots[source] = *outcome.silent_slots;
 
   const Time now = context_.runtime.get_time();
   if (outcome.source_status.is_ok()) {
@@ -391,6 +396,11 @@ Task<wire::SealReport::Group> Sealer::build_group_report(Seal& seal, GroupId gro
     *report.mutable_error() = encode_error(error);
   } else if (state.has_only_failed_sources) {
     *report.mutable_error() = encode_error({ErrorCode::kUnavailable, "no repair source answers"});
+  }
+  if (!state.silent_slots.empty()) {
+    const auto shortage = std::ranges::min_element(
+        state.silent_slots, {}, [](const auto& entry) { return entry.second.count(); });
+    report.set_silent_slots(shortage->second.to_ulong());
   }
   // A transfer becomes visible before it is durable. So does an installation, which a restart can
   // repeat only while the leader lists its digest.

@@ -54,6 +54,8 @@ class Sealer {
     std::set<ServerId> running_sources;
     std::map<ServerId, Time> fetch_start_times;  // Of the first fetch since the last success.
     std::set<ServerId> failed_sources;
+    // Of the ordered sources whose last fetch found too few fragments.
+    std::map<ServerId, storage::SlotSet> silent_slots;
     bool has_only_failed_sources = false;  // Among those of the order that are not yet flushed.
     std::map<ServerId, Time> retry_times;
     uint64_t finished_attempt = 0;

@@ -33,6 +33,7 @@ struct PlainRead {
   std::string key;
   RunList runs;  // One run if `is_value`.
   bool is_value = false;
+  bool skips_lagging_members = false;  // See FetchPolicy.
 };
 
 // How a view or an export uses the FragmentSource.
@@ -42,6 +43,11 @@ struct FetchPolicy {
   std::optional<uint32_t> avoided_slot;
   // A read that needs a peer fails with kNotFound. A member answers a PlainRead with this policy.
   bool is_local_only = false;
+  // A member that lacks commits counts as having no plain data, and not as silent. A salvage needs
+  // that to end after a loss, and gets such a member's plain data from the member's own stream.
+  bool skips_lagging_members = false;
+  // A read gets all data fragments of a record, and checks the parity against them.
+  bool verifies_parity = false;
 
   auto operator<=>(const FetchPolicy&) const = default;
 };
@@ -63,7 +69,7 @@ class FragmentSource {
   // Returns the decoded data of `read.runs`. The member answers as for a client's read, with
   // View::read_chunk() or View::read_value_range(), but with FetchPolicy::is_local_only. The result
   // is empty only if the member is complete through `read.epoch` and its view failed with kNotFound
-  // or kCorruption.
+  // or kCorruption, or as `read.skips_lagging_members` permits.
   virtual Task<Result<std::optional<Buffer>>> fetch_plain_data(ReplicaId replica, uint32_t slot,
                                                                PlainRead read,
                                                                TrafficClass traffic_class) = 0;

@@ -198,10 +198,9 @@ class SegmentStore final : public Store {
     return {installed_.count_batches(replica, epoch),
             estimate_group_bytes(list_segments(installed_.list_sources(replica, epoch)))};
   }
-  std::unique_ptr<BatchExport> open_batch_export(ContainerId container,
-                                                 TrafficClass traffic_class) override {
+  std::unique_ptr<BatchExport> open_batch_export(ContainerId container) override {
     return make_batch_export(context_, reader_, pending_, installed_, container,
-                             {&fragment_loader_, {traffic_class}});
+                             {&fragment_loader_, {TrafficClass::kUrgent}});
   }
   void retain_batches(ReplicaId replica, EpochNumber after_epoch,
                       EpochNumber held_through) override {
@@ -221,7 +220,7 @@ class SegmentStore final : public Store {
     PeerAccess peers{&fragment_loader_};
     std::optional<SlotConversion> conversion;
     if (target) {
-      peers.policy = {target->traffic_class, /*avoided_slot=*/target->slot};
+      peers.policy = {TrafficClass::kBackground, /*avoided_slot=*/target->slot};
       conversion = {target->slot, [this, replica](EpochNumber epoch) {
                       return aggregator_.find_view(replica, epoch);
                     }};
@@ -230,10 +229,11 @@ class SegmentStore final : public Store {
                        AccessPattern::kRepairScan, omittable_after_epoch, std::move(conversion));
   }
   std::unique_ptr<Export> open_salvage_export(ReplicaId replica, SalvageRequest request) override {
-    return make_salvage_export(
-        context_.runtime,
-        {table_, reader_, replica, {&fragment_loader_, {TrafficClass::kBackground}}}, pending_,
-        request);
+    const PeerAccess peers{
+        &fragment_loader_,
+        {.traffic_class = TrafficClass::kBackground, .skips_lagging_members = true}};
+    return make_salvage_export(context_.runtime, {table_, reader_, replica, peers}, pending_,
+                               request);
   }
   std::unique_ptr<Import> open_import(ReplicaId replica, TransferRange range,
                                       CommitDigests own_commits) override {

@@ -148,6 +148,11 @@ class TestStore {
     while (!source->is_finished()) {
       const Result<BufferList> part = simulation_.run_task(source->read_part(30'000));
       RETURN_IF_ERROR(part);
+      for (const FragmentShortage& shortage : source->take_shortages()) {
+        return make_error(
+            shortage.silent_slots.none() ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
+            "silent_slots={}", shortage.silent_slots.to_ulong());
+      }
       batch_count += part->size();
       for (const Buffer& encoding : *part) {
         const auto entry = encodings.emplace(decode_batch(encoding)->header.key, encoding).first;

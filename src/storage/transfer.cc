@@ -60,6 +60,10 @@ class ReplicaExport final : public Export {
 
   uint64_t get_estimated_bytes() const override { return estimate_group_bytes(segments_); }
 
+  void set_traffic_class(TrafficClass traffic_class) override {
+    source_.peers.policy.traffic_class = traffic_class;
+  }
+
   Task<Result<Buffer>> read_part(size_t max_bytes) override {
     return source_.watch_for_damage(read_records(max_bytes));
   }

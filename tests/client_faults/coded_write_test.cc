@@ -1,25 +1,14 @@
 // The write path of erasure-coded containers, with production nodes.
 #include <random>
 
-#include "tests/client_faults/client_fixture.h"
+#include "tests/client_faults/coded_fixture.h"
 
 namespace epochstore::client {
 namespace {
 
 using testing::HasSubstr;
 
-class CodedWriteTest : public ClientFaultsTest {
- protected:
-  void start_coded_cluster(uint32_t server_count, ContainerOptions options = {}) {
-    ::setenv("EPOCHSTORE_TEST_CODED", "1", /*replace=*/1);
-    start_cluster(server_count, /*unreachable_timeout=*/30s);
-    options.code = "4+2";
-    container_ = *run(core_->create_container("coded", options));
-    simulation_.run_for(1s);
-  }
-
-  double sum_metric(const std::string& name) { return simulation_.sum_metrics()[name]; }
-};
+using CodedWriteTest = CodedClusterTest;
 
 TEST_F(CodedWriteTest, SendsEachMemberOnlyItsFragments) {
   start_coded_cluster(8);

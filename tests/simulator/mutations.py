@@ -316,7 +316,7 @@ MUTATIONS: dict[str, list[Edit]] = {
     "retained_set_before_transfer": [
         Edit(
             "src/server/replication/catch_up.cc",
-            "context_.cluster.get_log_index() >= transfer.log_index()",
+            "context_.cluster.get_log_index() >= log_index",
             "true",
         )
     ],

@@ -273,11 +273,19 @@ std::optional<std::string> Certifier::describe_batch_loss() const {
       abandoned_servers.insert(server);
     }
   }
-  const std::optional<Digest> sum = tally_->sum_agreed_digests(abandoned_servers);
-  if (!sum || *sum == expected_) return std::nullopt;
-  std::string reason = fmt::format(
-      "the digests differ: the ranks wrote {} batches, and all replicas together hold {}",
-      expected_.batch_count, sum->batch_count);
+  std::string reason;
+  if (const auto group = tally_->find_group_with_lost_batch(abandoned_servers)) {
+    reason =
+        fmt::format("the digests differ: fewer than {} members of group {} hold one of its batches",
+                    tally_->get_group(*group).data_count, *group);
+  } else if (const auto sum = tally_->sum_agreed_digests(abandoned_servers);
+             sum && *sum != expected_) {
+    reason = fmt::format(
+        "the digests differ: the ranks wrote {} batches, and all replicas together hold {}",
+        expected_.batch_count, sum->batch_count);
+  } else {
+    return std::nullopt;
+  }
   if (abandoned_servers.empty()) return reason;
   std::vector<ServerId> servers(abandoned_servers.begin(), abandoned_servers.end());
   servers.resize(std::min(servers.size(), kMaxListedServerCount));

@@ -167,6 +167,32 @@ std::optional<Digest> SealTally::sum_agreed_digests(
   return sum;
 }
 
+std::optional<GroupId> SealTally::find_group_with_lost_batch(
+    const std::set<ServerId>& abandoned_servers) const {
+  const auto is_remaining = [&](const Replica& replica) {
+    return !abandoned_servers.contains(replica.server);
+  };
+  for (const GroupId id : differing_groups_) {
+    const Group& group = get_group(id);
+    uint32_t abandoned_slots = 0;
+    bool has_all_reports = true;
+    for (const Replica& replica : group.replicas) {
+      if (!is_remaining(replica)) abandoned_slots |= uint32_t{1} << replica.slot;
+      has_all_reports &= replica.has_report || !is_remaining(replica);
+    }
+    const auto has_found_loss = [&](const Replica& replica) {
+      return is_remaining(replica) && replica.digest != group.candidate && replica.details &&
+             replica.details->has_silent_slots() &&
+             (replica.details->silent_slots() & ~abandoned_slots) == 0;
+    };
+    if (has_all_reports && std::ranges::any_of(group.replicas, has_found_loss) &&
+        count_copies(group.data_count, group.replicas, is_remaining) > 0) {
+      return id;
+    }
+  }
+  return std::nullopt;
+}
+
 bool SealTally::is_base_replicated() const {
   return std::ranges::all_of(groups_, [](const Group& group) {
     return count_copies(group.data_count, group.replicas, &Replica::is_complete) >= kReplicaCount;

@@ -78,6 +78,10 @@ class SealTally {
   // The sum over the replicas of the servers that are not abandoned. Empty unless each group has
   // such a replica, and all of them have reported the same digest, so that no repair can change it.
   std::optional<Digest> sum_agreed_digests(const std::set<ServerId>& abandoned_servers) const;
+  // A coded group in which a repair has found too few fragments of a batch, and only abandoned
+  // servers have not answered. The other members fill enough slots to restore a batch.
+  std::optional<GroupId> find_group_with_lost_batch(
+      const std::set<ServerId>& abandoned_servers) const;
   // Whether the server could add a copy to a written group with fewer than kReplicaCount.
   bool is_awaited(ServerId server) const { return awaited_counts_[server] != 0; }
   // In all of its groups, since their repairs share streams; 0 until it has reported.

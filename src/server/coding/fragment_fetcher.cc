@@ -84,7 +84,7 @@ Task<Result<storage::FragmentList>> FragmentFetcher::fetch_fragments(
       remaining = remaining.subspan(count);
     }
     for (const Status& status : co_await wait_for_all(std::move(requests))) {
-      if (!status.is_ok()) error = status;
+      if (!status.is_ok() && !context_.cluster.is_removed_and_down(server)) error = status;
     }
     std::erase_if(queries, [](const Query& query) { return query.result->has_value(); });
     if (queries.empty()) co_return fragments;
@@ -142,13 +142,14 @@ Task<Result<std::optional<Buffer>>> FragmentFetcher::fetch_plain_data(ReplicaId 
   body.set_epoch(read.epoch);
   body.set_region(encode_region(read.runs));
   body.set_is_value(read.is_value);
+  body.set_skips_lagging_members(read.skips_lagging_members);
   const size_t byte_count = count_bytes(read.runs);
   Status error;
   for (const ServerId server : *servers) {
     const Response response =
         co_await call_member({replica, server, traffic_class}, request, byte_count);
     if (!response.is_ok()) {
-      error = response.status();
+      if (!context_.cluster.is_removed_and_down(server)) error = response.status();
       continue;
     }
     const wire::ReadFragmentsResponse& result = response->message.read_fragments_response();

@@ -97,6 +97,12 @@ bool FragmentService::has_retained_view(ReplicaId replica, EpochNumber epoch) co
 Task<Result<storage::FragmentList>> FragmentService::read_plain_data(
     ReplicaId replica, const wire::ReadFragmentsRequest::PlainRead& read) {
   if (!has_retained_view(replica, read.epoch())) {
+    const ContainerState* const container = context_.cluster.find_container(replica.container);
+    if (read.skips_lagging_members() && container != nullptr &&
+        read.epoch() <= container->highest_committed_epoch &&
+        !context_.is_replica_complete(*container, replica, read.epoch())) {
+      co_return storage::FragmentList(1);
+    }
     co_return make_error(ErrorCode::kUnavailable, "server {} has no view of epoch {} in group {}",
                          context_.id, read.epoch(), replica.group);
   }
@@ -110,7 +116,9 @@ Task<Result<storage::FragmentList>> FragmentService::read_plain_data(
                     ? view->read_value_range(object, read.key(), {bounds.begin, bounds.byte_count})
                     : read_region(context_.runtime, *view, query));
   const ErrorCode code = data.status().code();
+  // A lagging member's salvage stream can ask for a value that is now shorter.
   if (code == ErrorCode::kNotFound || code == ErrorCode::kCorruption ||
+      (code == ErrorCode::kInvalidArgument && read.skips_lagging_members()) ||
       code == ErrorCode::kDataLost || (data.is_ok() && data->is_empty())) {
     co_return storage::FragmentList(1);
   }

@@ -62,7 +62,7 @@ Task<> BatchFetcher::serve_queue(QueueKey key) {
     const Outcome outcome = co_await run_stream(key, requests);
     for (auto& [id, request] : requests) {
       remaining_bytes_ -= request.remaining_bytes;
-      request.on_outcome(outcome);
+      request.on_outcome(request.shortage.value_or(outcome));
     }
   }
   queues_.erase(key);
@@ -80,7 +80,7 @@ BatchFetcher::Requests BatchFetcher::take_requests(QueueKey key) {
 }
 
 Task<BatchFetcher::Outcome> BatchFetcher::run_stream(QueueKey key, Requests& requests) {
-  const auto [source, container] = key;
+  const ServerId source = key.first;
   const uint64_t stream_id = context_.runtime.generate_random();
   QueryCursor cursor{requests.begin()};
   const auto make_request = [&](uint64_t part_index, size_t max_bytes) {
@@ -94,7 +94,7 @@ Task<BatchFetcher::Outcome> BatchFetcher::run_stream(QueueKey key, Requests& req
   context_.increment_metric("batch_streams_total");
   PartStream stream(scheduler_,
                     {source, stream_id, policy_, /*is_urgent=*/[] { return true; }, make_request});
-  const Outcome outcome = co_await receive_parts(container, requests, stream);
+  const Outcome outcome = co_await receive_parts(key, requests, stream);
   if (!outcome.is_ok()) {
     std::ignore =
         scheduler_.get_peers().call_peer(source, make_transfer_cancellation(stream_id), policy_);
@@ -116,6 +116,8 @@ wire::BatchQuery BatchFetcher::build_query_page(ContainerId container, const Req
     encoded.set_group(selection.group.value);
     encoded.set_share_index(selection.share_index);
     encoded.set_share_count(selection.share_count);
+    if (const auto slot = context_.cluster.find_coded_slot(selection.group))
+      encoded.set_slot(*slot);
     for (const auto& [first_key, last_sequence] : page.ranges) {
       wire::BatchRange& range = *encoded.add_present_ranges();
       range.set_rank(first_key.rank);
@@ -131,8 +133,9 @@ wire::BatchQuery BatchFetcher::build_query_page(ContainerId container, const Req
   return query;
 }
 
-Task<BatchFetcher::Outcome> BatchFetcher::receive_parts(ContainerId container, Requests& requests,
+Task<BatchFetcher::Outcome> BatchFetcher::receive_parts(QueueKey key, Requests& requests,
                                                         PartStream& stream) {
+  const ContainerId container = key.second;
   const auto is_request_needed = [&](const Requests::value_type& entry) {
     return is_needed_({container, entry.first.second}, entry.first.first);
   };
@@ -146,11 +149,27 @@ Task<BatchFetcher::Outcome> BatchFetcher::receive_parts(ContainerId container, R
     if (!response->message.has_read_transfer_response()) {
       co_return {.source_status = {ErrorCode::kCorruption, "a response is not part of a stream"}};
     }
+    record_shortages(key.first, response->message.read_transfer_response(), requests);
     const Outcome outcome = append_part(container, requests, response->payload);
     context_.update_inbound_limits();
     if (!outcome.is_ok() || response->message.read_transfer_response().is_last()) co_return outcome;
   }
   co_return {.source_status = {ErrorCode::kEpochClosed, "the batches are no longer needed"}};
+}
+
+void BatchFetcher::record_shortages(ServerId source, const wire::ReadTransferResponse& response,
+                                    Requests& requests) {
+  for (const auto& shortage : response.shortages()) {
+    Request* const request =
+        find_or_null(requests, std::pair(shortage.epoch(), GroupId(shortage.group())));
+    if (request == nullptr) continue;
+    context_.increment_metric("fragment_shortages_total");
+    request->shortage = {
+        .source_status = make_error(ErrorCode::kUnavailable,
+                                    "server {} found too few fragments of a batch of epoch {}",
+                                    source, shortage.epoch()),
+        .silent_slots = shortage.silent_slots()};
+  }
 }
 
 BatchFetcher::Outcome BatchFetcher::append_part(ContainerId container, Requests& requests,
@@ -174,6 +193,12 @@ BatchFetcher::Outcome BatchFetcher::append_part(ContainerId container, Requests&
     request->remaining_bytes -= byte_count;
     remaining_bytes_ -= byte_count;
     if (!is_needed_({container, header.group}, header.epoch)) continue;
+    // All slots have the same digest, so no later check would notice such a batch.
+    if (batch.is_coded() && batch.slot != context_.cluster.find_slot(header.group)) {
+      return {.source_status =
+                  make_error(ErrorCode::kUnavailable, "server {} is not in slot {} of group {}",
+                             context_.id, batch.slot, header.group)};
+    }
     const Status status = context_.store.append_batch(batch);
     // The replica has installed the epoch, whose missing batches another stream has brought.
     if (!status.is_ok() && status.code() != ErrorCode::kEpochClosed)

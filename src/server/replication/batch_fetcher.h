@@ -16,6 +16,8 @@ class BatchFetcher {
   struct Outcome {
     Status source_status;  // The peer failed or sent invalid data, or no batch is needed any more.
     Status store_status;   // The batches could not be appended.
+    // Set if the peer found too few fragments of a batch. These slots did not answer it.
+    std::optional<storage::SlotSet> silent_slots;
 
     bool is_ok() const { return source_status.is_ok() && store_status.is_ok(); }
   };
@@ -33,7 +35,8 @@ class BatchFetcher {
   // Returns what `source` could send of each of `epochs`.
   Task<Result<std::vector<storage::BatchTotals>>> probe_source(ServerId source, ReplicaId replica,
                                                                std::vector<EpochNumber> epochs);
-  // The selections of concurrent calls for one source differ in their epoch or group.
+  // The selections of concurrent calls for one source differ in their epoch or group. Their `slot`
+  // is ignored, and replaced by this server's.
   Task<Outcome> fetch_batches(ServerId source, ContainerId container,
                               storage::BatchSelection selection, uint64_t estimated_bytes = 0);
   // What is left of the `estimated_bytes` of the calls in progress.
@@ -47,6 +50,7 @@ class BatchFetcher {
     storage::BatchSelection selection;
     uint64_t remaining_bytes = 0;
     Callback<Outcome> on_outcome;
+    std::optional<Outcome> shortage;  // Replaces the stream's outcome.
   };
   using Requests = std::map<std::pair<EpochNumber, GroupId>, Request>;
   using QueueKey = std::pair<ServerId, ContainerId>;
@@ -61,7 +65,9 @@ class BatchFetcher {
   Task<Outcome> run_stream(QueueKey key, Requests& requests);
   wire::BatchQuery build_query_page(ContainerId container, const Requests& requests,
                                     QueryCursor& cursor) const;
-  Task<Outcome> receive_parts(ContainerId container, Requests& requests, PartStream& stream);
+  Task<Outcome> receive_parts(QueueKey key, Requests& requests, PartStream& stream);
+  void record_shortages(ServerId source, const wire::ReadTransferResponse& response,
+                        Requests& requests);
   Outcome append_part(ContainerId container, Requests& requests, const Buffer& payload);
 
   ServerContext& context_;

@@ -4,6 +4,8 @@
 #include <tuple>
 
 #include "common/lookup.h"
+#include "protocol/copy_set.h"
+#include "protocol/group_layout.h"
 #include "server/replication/obsolete_view.h"
 #include "server/replication/transfer_requests.h"
 
@@ -136,7 +138,7 @@ void CatchUp::rank_jobs() {
   std::erase_if(finished_transfer_counts_, is_unassigned);
   std::erase_if(context_.missing_data, is_unassigned);
   const Time now = context_.runtime.get_time();
-  std::vector<std::tuple<bool, size_t, uint32_t, ReplicaId>> ranks;
+  std::vector<std::tuple<bool, int, uint32_t, ReplicaId>> ranks;
   for (auto& [replica, job] : jobs_) {
     job.is_urgent = is_urgent(replica);
     if (is_attempt_running(replica) || job.retry_time > now) continue;
@@ -148,7 +150,7 @@ void CatchUp::rank_jobs() {
     }
     // Each attempt would read the source up to its damage again.
     if (job.has_damaged_source && now < job.transfer_time && !is_salvage_due(replica)) continue;
-    ranks.emplace_back(!job.is_urgent, count_healthy_peers(replica.group), job.failure_count,
+    ranks.emplace_back(!job.is_urgent, count_peer_copies(replica.group), job.failure_count,
                        replica);
   }
   std::ranges::sort(ranks, std::greater());
@@ -193,33 +195,40 @@ bool CatchUp::is_urgent(ReplicaId replica) const {
          is_blocking_commit(replica);
 }
 
-// Two healthy peers normally certify without this replica, and then a transfer at full speed only
-// slows their flush. If they do not, for a reason that this server cannot see, the seal gets old.
+// Peers with two copies normally certify without this replica, and then a transfer at full speed
+// only slows their flush. If they do not, for a reason that this server cannot see, the seal gets
+// old.
 bool CatchUp::is_blocking_commit(ReplicaId replica) const {
   const ContainerState* container = context_.cluster.find_container(replica.container);
   if (container == nullptr || container->seals.empty()) return false;
-  if (count_healthy_peers(replica.group) < 2) return true;
+  if (count_peer_copies(replica.group) < kMinCopyCount) return true;
   const auto seal = lowest_seals_.find(replica.container);
   return seal != lowest_seals_.end() &&
          context_.runtime.get_time() - seal->second.time >= context_.settings.suspect_timeout;
 }
 
-size_t CatchUp::count_healthy_peers(GroupId group) const {
-  const auto& members = context_.cluster.get_group(group).members();
-  return static_cast<size_t>(std::ranges::count_if(members, [&](const wire::Member& member) {
+// This only ranks transfers, so each server counts as a failure domain.
+int CatchUp::count_peer_copies(GroupId group) const {
+  CopySet copies(get_layout(context_.cluster.get_map(), group).data_count);
+  for (const wire::Member& member : context_.cluster.get_group(group).members()) {
     const ServerId server(member.server());
-    return server != context_.id && !member.is_learner() && !context_.cluster.is_suspected(server);
-  }));
+    if (server == context_.id || member.is_learner() || context_.cluster.is_suspected(server))
+      continue;
+    copies.add_member(member.slot(), server.value);
+  }
+  return copies.count_copies();
 }
 
 std::vector<ServerId> CatchUp::list_sources(GroupId group) {
-  // The random component spreads a rebuild over the peers.
-  std::vector<std::tuple<bool, bool, uint64_t, ServerId>> ranked_sources;
+  // A source in another slot reads k fragments for each one that it sends. The random component
+  // spreads a rebuild over the peers.
+  const std::optional<uint32_t> slot = context_.cluster.find_slot(group);
+  std::vector<std::tuple<bool, bool, bool, uint64_t, ServerId>> ranked_sources;
   for (const auto& member : context_.cluster.get_group(group).members()) {
     const ServerId server(member.server());
     if (server == context_.id) continue;
     ranked_sources.emplace_back(context_.cluster.is_suspected(server), member.is_learner(),
-                                context_.runtime.generate_random(), server);
+                                member.slot() != slot, context_.runtime.generate_random(), server);
   }
   std::ranges::sort(ranked_sources);
   std::vector<ServerId> sources;
@@ -272,7 +281,7 @@ Task<Status> CatchUp::salvage_replica(ReplicaId replica) {
   // The copy has the views that this server knew to be retained, so it needs no newer directive.
   wire::OpenTransferResponse transfer;
   transfer.set_through_epoch(copy->through_epoch);
-  CO_RETURN_IF_ERROR(co_await install_transfer(replica, transfer, *copy->import));
+  CO_RETURN_IF_ERROR(co_await install_transfer(replica, transfer, /*log_index=*/0, *copy->import));
   context_.increment_metric("salvaged_replicas_total");
   context_.runtime.log(
       LogLevel::kWarning,
@@ -393,6 +402,8 @@ Task<Status> CatchUp::copy_replica(ReplicaId replica, ServerId source) {
   request.set_group(replica.group.value);
   request.set_after_epoch(after_epoch);
   request.set_min_through_epoch(min_through_epoch);
+  const std::optional<uint32_t> slot = context_.cluster.find_coded_slot(replica.group);
+  if (slot) request.set_slot(*slot);
   list_own_commits(replica, request);
   const EpochNumber own_after_epoch = request.own_after_epoch();
   const Response response =
@@ -426,29 +437,34 @@ Task<Status> CatchUp::copy_replica(ReplicaId replica, ServerId source) {
   const auto backlog =
       backlogs_.try_emplace(replica, context_, commit_fetcher_, replica, max_held_bytes).first;
   const Status status = co_await backlog->second.run_transfer(
-      complete_transfer(replica, source, transfer), transfer.through_epoch());
+      complete_transfer(replica, source, transfer, slot), transfer.through_epoch());
   backlogs_.erase(backlog);
   co_return status;
 }
 
 Task<Status> CatchUp::complete_transfer(ReplicaId replica, ServerId source,
-                                        const wire::OpenTransferResponse& transfer) {
-  const std::unique_ptr<storage::Import> target =
-      context_.store.open_import(replica,
-                                 {transfer.after_epoch(), transfer.through_epoch(),
-                                  transfer.tombstone_horizon(), transfer.omitted_after_epoch()},
-                                 jobs_.at(replica).own_commits);
-  const Status status = co_await receive_parts(replica, source, transfer.transfer_id(), *target);
-  if (!status.is_ok()) {
+                                        const wire::OpenTransferResponse& transfer,
+                                        std::optional<uint32_t> slot) {
+  // A later change of the slot drops the replica, which fails the import.
+  if (slot != context_.cluster.find_coded_slot(replica.group))
+    co_return make_removed_error(replica);
+  const std::unique_ptr<storage::Import> target = context_.store.open_import(
+      replica,
+      {transfer.after_epoch(), transfer.through_epoch(), transfer.tombstone_horizon(),
+       transfer.omitted_after_epoch(), slot},
+      jobs_.at(replica).own_commits);
+  const Result<uint64_t> log_index =
+      co_await receive_parts(replica, source, transfer.transfer_id(), *target);
+  if (!log_index.is_ok()) {
     std::ignore = peers_.call_peer(source, make_transfer_cancellation(transfer.transfer_id()),
                                    PeerClient::FailurePolicy::kFailFast);
-    co_return status;
+    co_return log_index.status();
   }
-  co_return co_await install_transfer(replica, transfer, *target);
+  co_return co_await install_transfer(replica, transfer, *log_index, *target);
 }
 
-Task<Status> CatchUp::receive_parts(ReplicaId replica, ServerId source, uint64_t transfer_id,
-                                    storage::Import& target) {
+Task<Result<uint64_t>> CatchUp::receive_parts(ReplicaId replica, ServerId source,
+                                              uint64_t transfer_id, storage::Import& target) {
   PartStream stream(scheduler_, {source, transfer_id, PeerClient::FailurePolicy::kTolerateStall,
                                  [this, replica] { return jobs_.at(replica).is_urgent; },
                                  [transfer_id](uint64_t part_index, size_t max_bytes) {
@@ -457,41 +473,38 @@ Task<Status> CatchUp::receive_parts(ReplicaId replica, ServerId source, uint64_t
                                  running_jobs_.at(replica).value_or(0)});
   while (context_.cluster.is_assigned(replica)) {
     Response response = co_await stream.read_part();
-    const Result<size_t> part_bytes = co_await add_part(replica, std::move(response), target);
-    CO_RETURN_IF_ERROR(part_bytes);
-    if (*part_bytes == 0) co_return Status();
+    CO_RETURN_IF_ERROR(response);
+    const wire::ReadTransferResponse& part = response->message.read_transfer_response();
+    if (part.is_last()) co_return part.log_index();
+    CO_RETURN_IF_ERROR(co_await add_part(replica, std::move(response->payload), target));
   }
   co_return make_removed_error(replica);
 }
 
-// Returns the size of the part, which is 0 if the transfer has ended.
-Task<Result<size_t>> CatchUp::add_part(ReplicaId replica, Response response,
-                                       storage::Import& target) {
-  CO_RETURN_IF_ERROR(response);
-  if (response->message.read_transfer_response().is_last()) co_return size_t{0};
-  const size_t part_bytes = response->payload.size();
+Task<Status> CatchUp::add_part(ReplicaId replica, Buffer part, storage::Import& target) {
+  const size_t part_bytes = part.size();
   if (part_bytes == 0) co_return Status(ErrorCode::kCorruption, "a transfer part is empty");
   jobs_.at(replica).has_received_part = true;
-  CO_RETURN_IF_ERROR(co_await target.add_part(std::move(response->payload)));
+  CO_RETURN_IF_ERROR(co_await target.add_part(std::move(part)));
 
   std::optional<uint64_t>& remaining_bytes = running_jobs_.at(replica);
   remaining_bytes = std::max<uint64_t>(remaining_bytes.value_or(0), part_bytes) - part_bytes;
   context_.fetched_bytes += part_bytes;
   ++context_.progress_counter;
   context_.increment_metric("transferred_bytes_total", part_bytes);
-  co_return part_bytes;
+  co_return Status();
 }
 
 Task<Status> CatchUp::install_transfer(ReplicaId replica,
                                        const wire::OpenTransferResponse& transfer,
-                                       storage::Import& target) {
+                                       uint64_t log_index, storage::Import& target) {
   // With an older retained set this server would serve views that the source has merged away.
-  context_.awaited_log_index = std::max(context_.awaited_log_index, transfer.log_index());
-  const auto is_current = [&] { return context_.cluster.get_log_index() >= transfer.log_index(); };
+  context_.awaited_log_index = std::max(context_.awaited_log_index, log_index);
+  const auto is_current = [&] { return context_.cluster.get_log_index() >= log_index; };
   if (!is_current()) context_.increment_metric("transfers_waiting_for_directive_total");
   if (!co_await context_.wait_until(is_current, context_.timeouts.peer_call)) {
     co_return make_error(ErrorCode::kUnavailable, "no directive with log_index {} arrived",
-                         transfer.log_index());
+                         log_index);
   }
   if (!context_.cluster.is_assigned(replica)) co_return make_removed_error(replica);
   for (Status status = co_await target.install(); !status.is_ok();) {

@@ -84,7 +84,7 @@ class CatchUp {
   bool is_urgent(ReplicaId replica) const;
   bool is_failing_learner(ReplicaId replica, const Job& job) const;
   bool is_blocking_commit(ReplicaId replica) const;
-  size_t count_healthy_peers(GroupId group) const;
+  int count_peer_copies(GroupId group) const;
   std::vector<ServerId> list_sources(GroupId group);
 
   void record_repair_error(ReplicaId replica, const Status& status);
@@ -99,12 +99,14 @@ class CatchUp {
   Task<Status> salvage_replica(ReplicaId replica);
   Task<Status> copy_replica(ReplicaId replica, ServerId source);
   Task<Status> complete_transfer(ReplicaId replica, ServerId source,
-                                 const wire::OpenTransferResponse& transfer);
-  Task<Status> receive_parts(ReplicaId replica, ServerId source, uint64_t transfer_id,
-                             storage::Import& target);
-  Task<Result<size_t>> add_part(ReplicaId replica, Response response, storage::Import& target);
+                                 const wire::OpenTransferResponse& transfer,
+                                 std::optional<uint32_t> slot);
+  // Returns the log index of the last part.
+  Task<Result<uint64_t>> receive_parts(ReplicaId replica, ServerId source, uint64_t transfer_id,
+                                       storage::Import& target);
+  Task<Status> add_part(ReplicaId replica, Buffer part, storage::Import& target);
   Task<Status> install_transfer(ReplicaId replica, const wire::OpenTransferResponse& transfer,
-                                storage::Import& target);
+                                uint64_t log_index, storage::Import& target);
 
   ServerContext& context_;
   FetchScheduler& scheduler_;

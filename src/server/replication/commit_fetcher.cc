@@ -39,28 +39,33 @@ Task<bool> CommitFetcher::find_sources(ReplicaId replica, std::vector<MissingEpo
   numbers.reserve(epochs.size());
   for (const MissingEpoch& missing : epochs) numbers.push_back(missing.epoch);
   bool has_all_answers = true;
-  std::vector<ServerId> peers;
+  const std::optional<uint32_t> slot = context_.cluster.find_slot(replica.group);
+  std::vector<std::pair<ServerId, uint32_t /*slot*/>> peers;
   std::vector<Task<Result<std::vector<storage::BatchTotals>>>> probes;
   for (const wire::Member& member : context_.cluster.get_group(replica.group).members()) {
     const ServerId server(member.server());
     has_all_answers &= server == context_.id || !context_.cluster.is_suspected(server);
     if (server == context_.id || context_.cluster.is_suspected(server)) continue;
-    peers.push_back(server);
+    peers.emplace_back(server, member.slot());
     probes.push_back(fetcher_.probe_source(server, replica, numbers));
   }
   const auto answers = co_await wait_for_all(std::move(probes));
   for (size_t peer_index = 0; peer_index < peers.size(); ++peer_index) {
     has_all_answers &= answers[peer_index].is_ok();
     if (!answers[peer_index].is_ok()) continue;
+    const auto [peer, peer_slot] = peers[peer_index];
     for (size_t index = 0; const storage::BatchTotals& totals : *answers[peer_index]) {
       MissingEpoch& missing = epochs[index++];
       if (totals.batch_count != missing.batch_count) {
-        if (totals.batch_count != 0) missing.partial_sources.push_back(peers[peer_index]);
+        if (totals.batch_count != 0) missing.partial_sources.push_back(peer);
         continue;
       }
-      missing.sources.push_back(peers[peer_index]);
+      (peer_slot == slot ? missing.sources : missing.decoding_sources).push_back(peer);
       missing.estimated_bytes = totals.estimated_bytes / totals.batch_count * missing.missing_count;
     }
+  }
+  for (MissingEpoch& missing : epochs) {
+    if (missing.sources.empty()) missing.sources.swap(missing.decoding_sources);
   }
   co_return has_all_answers;
 }
@@ -116,10 +121,11 @@ Task<Status> CommitFetcher::fetch_epoch(ReplicaId replica, MissingEpoch missing)
   if (source_error.is_ok()) {
     co_return co_await context_.store.flush_epoch(replica.container, missing.epoch);
   }
+  missing.estimated_bytes -= missing.estimated_bytes / share_count * working_sources.size();
+  if (working_sources.empty()) working_sources.swap(missing.decoding_sources);
   if (working_sources.empty()) co_return Status(ErrorCode::kUnavailable, source_error.message());
   // Another attempt would give a source that still answers probes the same share again.
   context_.increment_metric("commit_fetch_failovers_total");
-  missing.estimated_bytes -= missing.estimated_bytes / share_count * working_sources.size();
   missing.sources = std::move(working_sources);
   co_return co_await fetch_epoch(replica, std::move(missing));
 }

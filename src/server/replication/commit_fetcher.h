@@ -25,7 +25,9 @@ class CommitFetcher {
     EpochNumber epoch = 0;
     uint64_t batch_count = 0;  // Of the commit.
     uint64_t missing_count = 0;
-    std::vector<ServerId> sources;  // Those that have all batches.
+    // Those that have all batches. The first kind is in this server's slot, and decodes nothing.
+    std::vector<ServerId> sources;
+    std::vector<ServerId> decoding_sources;
     std::vector<ServerId> partial_sources;
     uint64_t estimated_bytes = 0;  // Of the missing batches.
   };

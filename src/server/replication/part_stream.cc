@@ -50,12 +50,13 @@ Task<> PartStream::request_parts() {
         std::min({context_.limits.part_bytes, window_bytes / kPipelineDepth, share_bytes,
                   std::max({LinkScheduler::kMaxUnscheduledBytes, options_.expected_bytes,
                             4 * received_bytes_})});
+    const bool is_urgent = options_.is_urgent();
     LinkScheduler::Permit permit = co_await link.acquire_permit(
-        flow_, options_.is_urgent() ? TrafficClass::kUrgent : TrafficClass::kBackground,
-        byte_count);
+        flow_, is_urgent ? TrafficClass::kUrgent : TrafficClass::kBackground, byte_count);
     Callback<Response> on_response = std::move(unsent_requests_.front());
     unsent_requests_.pop_front();
     wire::Message request = options_.make_request(next_part_index_++, byte_count);
+    request.mutable_read_transfer()->set_is_urgent(is_urgent);
     tasks_.spawn(receive_part(
         std::move(permit),
         scheduler_.peers_.call_peer(options_.source, std::move(request), options_.policy),

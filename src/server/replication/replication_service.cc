@@ -1,5 +1,6 @@
 #include "server/replication/replication_service.h"
 
+#include "protocol/group_layout.h"
 #include "server/replication/salvager.h"
 #include "server/replication/transfer_requests.h"
 
@@ -12,11 +13,28 @@ Status make_unknown_transfer_error(uint64_t transfer_id) {
   return make_error(ErrorCode::kUnavailable, "transfer {} is not open", transfer_id);
 }
 
-Status select_batches(const wire::BatchQuery::Selection& selection, storage::BatchExport& batches) {
+// Returns the `slot` of a request, which only those for a coded group have.
+template <typename Request>
+Result<std::optional<uint32_t>> decode_slot(const ClusterState& cluster, const Request& request) {
+  if (!request.has_slot()) return std::optional<uint32_t>();
+  const GroupId group(request.group());
+  if (group.value >= count_groups(cluster.get_map())) {
+    return make_error(ErrorCode::kUnavailable, "the source's map lacks group {}", group);
+  }
+  const int slot_count = get_layout(cluster.get_map(), group).get_member_count();
+  if (std::cmp_less(request.slot(), slot_count)) return std::optional(request.slot());
+  return make_error(ErrorCode::kInvalidArgument, "slot {} is not below the {} slots of group {}",
+                    request.slot(), slot_count, group);
+}
+
+Status select_batches(const ClusterState& cluster, const wire::BatchQuery::Selection& selection,
+                      storage::BatchExport& batches) {
   if (selection.share_index() >= selection.share_count()) {
     return make_error(ErrorCode::kInvalidArgument, "share_index {} is not below share_count {}",
                       selection.share_index(), selection.share_count());
   }
+  const Result<std::optional<uint32_t>> slot = decode_slot(cluster, selection);
+  RETURN_IF_ERROR(slot);
   std::vector<storage::BatchRange> ranges;
   for (const wire::BatchRange& range : selection.present_ranges()) {
     if (range.first_sequence() > range.last_sequence()) {
@@ -27,7 +45,7 @@ Status select_batches(const wire::BatchQuery::Selection& selection, storage::Bat
         {{range.rank(), range.session(), range.first_sequence()}, range.last_sequence()});
   }
   batches.select_batches({selection.epoch(), GroupId(selection.group()), selection.share_index(),
-                          selection.share_count()},
+                          selection.share_count(), *slot},
                          ranges);
   return {};
 }
@@ -77,9 +95,13 @@ Result<std::unique_ptr<storage::Export>> ReplicationService::open_export(
     return make_error(ErrorCode::kUnavailable, "server {} has not yet analyzed container {}",
                       context_.id, replica.container);
   }
+  const Result<std::optional<uint32_t>> slot = decode_slot(context_.cluster, request);
+  RETURN_IF_ERROR(slot);
+  std::optional<storage::ExportTarget> target;
+  if (*slot) target = {**slot};
   const bool can_omit = state.installed_through <= request.own_through_epoch();
   return context_.store.open_export(replica, request.after_epoch(),
-                                    can_omit ? request.own_after_epoch() : kMaxEpoch);
+                                    can_omit ? request.own_after_epoch() : kMaxEpoch, target);
 }
 
 Result<Reply> ReplicationService::handle_open_transfer(const InboundConnection& connection,
@@ -91,6 +113,7 @@ Result<Reply> ReplicationService::handle_open_transfer(const InboundConnection& 
   const uint64_t transfer_id = context_.runtime.generate_random();
   const Result<Stream*> stream = add_stream({connection.id, transfer_id});
   RETURN_IF_ERROR(stream);
+  (*stream)->is_coded = request.has_slot();
   const storage::Export& versions = *((*stream)->versions = *std::move(source));
 
   const storage::TransferRange range = versions.get_range();
@@ -100,7 +123,6 @@ Result<Reply> ReplicationService::handle_open_transfer(const InboundConnection& 
   response.set_after_epoch(range.after_epoch);
   response.set_through_epoch(range.through_epoch);
   response.set_tombstone_horizon(range.tombstone_horizon);
-  response.set_log_index(context_.cluster.get_log_index());
   response.set_estimated_bytes(versions.get_estimated_bytes());
   response.set_omitted_after_epoch(range.omitted_after_epoch);
   return reply;
@@ -137,37 +159,61 @@ Task<Result<Reply>> ReplicationService::handle_read_transfer(
                          request.part_index(), stream->next_part_index);
   }
   ++stream->next_part_index;
+  const Time start_time = context_.runtime.get_time();
   Result<Reply> reply = co_await read_part(*stream, request);
+  adapt_part_size(*stream, context_.runtime.get_time() - start_time);
   if (is_open() && (!reply.is_ok() || reply->message.read_transfer_response().is_last())) {
     streams_.erase(key);
   }
   co_return reply;
 }
 
+// A coded part waits for k times its size from other members, on a link and in memory that it
+// shares. Parts of a fixed size would all outlast their targets' deadlines once the source is busy.
+void ReplicationService::adapt_part_size(Stream& stream, Duration part_duration) const {
+  constexpr int kMaxShift = 6;
+  constexpr int kPartsPerDeadline = 48;
+  const bool is_late = part_duration > context_.timeouts.peer_call / kPartsPerDeadline;
+  stream.part_size_shift = std::clamp(stream.part_size_shift + (is_late ? 1 : -1), 0, kMaxShift);
+}
+
 Task<Result<Reply>> ReplicationService::read_part(Stream& stream,
                                                   const wire::ReadTransferRequest& request) {
-  const size_t max_bytes = std::min<size_t>(
-      request.max_bytes() != 0 ? request.max_bytes() : SIZE_MAX, context_.limits.part_bytes);
+  const auto get_max_bytes = [&] {
+    return std::min<size_t>(
+        request.max_bytes() != 0 ? request.max_bytes() : SIZE_MAX,
+        context_.limits.part_bytes >> (stream.is_coded ? stream.part_size_shift : 0));
+  };
   Reply reply;
   wire::ReadTransferResponse& response = *reply.message.mutable_read_transfer_response();
   if (stream.versions) {
-    Result<Buffer> part = co_await stream.versions->read_part(max_bytes);
+    stream.versions->set_traffic_class(request.is_urgent() ? TrafficClass::kUrgent
+                                                           : TrafficClass::kBackground);
+    Result<Buffer> part = co_await stream.versions->read_part(get_max_bytes());
     CO_RETURN_IF_ERROR(part);
     response.set_is_last(part->empty());
+    if (part->empty()) response.set_log_index(context_.cluster.get_log_index());
     if (!part->empty()) reply.payload.push_back(*std::move(part));
     co_return reply;
   }
   if (!stream.is_query_complete) {
     for (const auto& selection : request.batch_query().selections()) {
-      CO_RETURN_IF_ERROR(select_batches(selection, *stream.batches));
+      stream.is_coded |= selection.has_slot();
+      CO_RETURN_IF_ERROR(select_batches(context_.cluster, selection, *stream.batches));
     }
     if (request.batch_query().has_more_pages()) co_return reply;
     stream.is_query_complete = true;
   }
-  Result<BufferList> batches = co_await stream.batches->read_part(max_bytes);
+  Result<BufferList> batches = co_await stream.batches->read_part(get_max_bytes());
   CO_RETURN_IF_ERROR(batches);
   reply.payload = *std::move(batches);
   response.set_is_last(stream.batches->is_finished());
+  for (const auto& [epoch, group, silent_slots] : stream.batches->take_shortages()) {
+    wire::ReadTransferResponse::FragmentShortage& shortage = *response.add_shortages();
+    shortage.set_epoch(epoch);
+    shortage.set_group(group.value);
+    shortage.set_silent_slots(silent_slots.to_ulong());
+  }
   co_return reply;
 }
 

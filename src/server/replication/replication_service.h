@@ -37,6 +37,8 @@ class ReplicationService {
     std::unique_ptr<storage::Export> versions;
     std::unique_ptr<storage::BatchExport> batches;
     bool is_query_complete = false;
+    bool is_coded = false;
+    int part_size_shift = 4;  // A coded stream's parts have at most `part_bytes` >> this.
     uint64_t next_part_index = 0;
     Time last_request_time;
   };
@@ -44,6 +46,7 @@ class ReplicationService {
 
   Result<std::unique_ptr<storage::Export>> open_export(const wire::OpenTransferRequest& request);
   Result<Stream*> add_stream(StreamKey key);
+  void adapt_part_size(Stream& stream, Duration part_duration) const;
   Task<Result<Reply>> read_part(Stream& stream, const wire::ReadTransferRequest& request);
 
   ServerContext& context_;

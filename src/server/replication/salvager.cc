@@ -136,9 +136,7 @@ Task<> Salvager::open_streams(Attempt& attempt, const wire::Message& request) {
             {server, response->message.open_transfer_response().transfer_id()});
     }
     // A suspected server that answers may have a disk that has failed only for now.
-    const bool is_removed = cluster.get_map().servers(static_cast<int>(server.value)).state() ==
-                            wire::ServerEntry::REMOVED;
-    if (cluster.is_suspected(server) ? !is_removed : !is_open) {
+    if (cluster.is_suspected(server) ? !cluster.is_removed_and_down(server) : !is_open) {
       attempt.awaited_servers.push_back(server.value);
     }
   }

@@ -1,13 +1,17 @@
 #pragma once
 
+#include <bitset>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "common/task.h"
+#include "protocol/coding/erasure_code.h"
 #include "protocol/data/batch.h"
 
 namespace epochstore::storage {
+
+using SlotSet = std::bitset<kMaxFragmentCount>;
 
 // Consecutive batches of one rank and session.
 struct BatchRange {
@@ -43,6 +47,13 @@ struct BatchTotals {
   uint64_t estimated_bytes = 0;
 };
 
+// Too few fragments of a selected batch were found. It is lost if `silent_slots` is empty.
+struct FragmentShortage {
+  EpochNumber epoch = 0;
+  GroupId group;
+  SlotSet silent_slots;  // Those in which a member did not answer.
+};
+
 // The source of a batch stream: batches of one container, pending or installed, by ascending epoch
 // and in disk order. One call at a time, and none after an error.
 class BatchExport {
@@ -55,9 +66,10 @@ class BatchExport {
   virtual bool is_finished() const = 0;
   // Returns the encodings of the next batches, of about `max_bytes`. The work of a call is bounded,
   // so the result can be empty before the end. The first call makes the selected batches durable,
-  // and keeps their segments alive until they are read. It fails with kNotFound if all members
-  // have answered and have too few fragments of a batch, and with kUnavailable if one is silent.
+  // and keeps their segments alive until they are read.
   virtual Task<Result<BufferList>> read_part(size_t max_bytes) = 0;
+  // Returns the shortages since the last call. Each has ended its selection, but no other.
+  virtual std::vector<FragmentShortage> take_shortages() = 0;
 };
 
 }  // namespace epochstore::storage

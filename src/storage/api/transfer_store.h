@@ -27,7 +27,6 @@ struct TransferRange {
 // fragments through the FragmentSource, unless it has the same slot.
 struct ExportTarget {
   uint32_t slot = 0;
-  TrafficClass traffic_class = TrafficClass::kBackground;
 };
 
 struct SalvageRequest {
@@ -46,6 +45,8 @@ class Export {
 
   virtual TransferRange get_range() const = 0;
   virtual uint64_t get_estimated_bytes() const = 0;
+  // Of its later fetches of fragments; initially TrafficClass::kBackground.
+  virtual void set_traffic_class(TrafficClass traffic_class) = 0;
   // Returns the next self-checksummed part, of about `max_bytes`; an empty one at the end. One
   // call at a time.
   virtual Task<Result<Buffer>> read_part(size_t max_bytes) = 0;
@@ -76,8 +77,7 @@ class TransferStore {
   virtual bool prepare_export(ContainerId container) = 0;
   // The batches that an export would find: the pending ones, or all of an installed epoch.
   virtual BatchTotals measure_exportable_batches(ReplicaId replica, EpochNumber epoch) const = 0;
-  virtual std::unique_ptr<BatchExport> open_batch_export(
-      ContainerId container, TrafficClass traffic_class = TrafficClass::kUrgent) = 0;
+  virtual std::unique_ptr<BatchExport> open_batch_export(ContainerId container) = 0;
   // Installed epochs above `after_epoch` stay exportable until aggregation frees part of their
   // segments. Up to `held_through` that is postponed, within a space limit. Replaces the last call.
   virtual void retain_batches(ReplicaId replica, EpochNumber after_epoch,

@@ -136,6 +136,25 @@ TEST_F(ConversionTest, BatchStreamTellsLostBatchesFromSilentMembers) {
     EXPECT_EQ(encodings->at(batch.header.key).view(), batch.encoding);
 }
 
+TEST_F(ConversionTest, ShortageEndsOnlyItsOwnSelection) {
+  const auto stream = members_[0]->store->open_batch_export(kContainer);
+  for (const uint32_t member_count : {3, 4}) {
+    const GroupId group(member_count);
+    const auto batches = make_epoch({make_write(0, 0, generate_bytes(random_, 9000))}, group);
+    for (uint32_t slot = 0; slot < member_count; ++slot)
+      ASSERT_TRUE(members_[slot]->store->append_batch(batches[slot].front()).is_ok());
+    stream->select_batches({.epoch = 1, .group = group, .slot = 5}, {});
+  }
+  members_[4]->is_silent = true;
+  const Result<BufferList> part = simulation_.run_task(stream->read_part(1 << 20));
+  ASSERT_EQ(part->size(), 1);
+  EXPECT_EQ(decode_batch(part->front())->header.group, GroupId(4));
+  const std::vector<FragmentShortage> shortages = stream->take_shortages();
+  ASSERT_EQ(shortages.size(), 1);
+  EXPECT_EQ(shortages.front().group, GroupId(3));
+  EXPECT_EQ(shortages.front().silent_slots, SlotSet().set(4));
+}
+
 TEST_F(ConversionTest, PartsStayBoundedIfOnlyTheTargetsFragmentsAreLarge) {
   coding_.chunk_cell_bytes = 1 << 20;
   std::vector<OwnedRecord> records;
@@ -149,6 +168,22 @@ TEST_F(ConversionTest, PartsStayBoundedIfOnlyTheTargetsFragmentsAreLarge) {
   const auto transfer =
       source->open_export(kReplica, 0, kMaxEpoch, ExportTarget{get_owner(0).slot});
   EXPECT_LE(simulation_.run_task(transfer->read_part(120'000))->size(), 120'000);
+}
+
+TEST_F(ConversionTest, SalvageStreamOfALaggingMemberFindsNoDamage) {
+  commit_epoch({make_write(0, 0, generate_bytes(random_, 50'000))});
+  const auto batches = make_epoch({make_write(0, 0, generate_bytes(random_, 50'000))});
+  for (const auto& member : std::span(members_).subspan(1)) {
+    ASSERT_TRUE(member->store.commit_batches(kReplica, 2, batches[member->slot]).is_ok());
+    member->set_retained_epochs(2, {2});
+    member->store.wait_until_idle();
+  }
+  const TestStore& store = members_[0]->store;
+  const auto stream = store->open_salvage_export(kReplica, {.epochs = {2}, .digest_floor = 2});
+  while (!simulation_.run_task(stream->read_part(1 << 20))->empty()) {
+  }
+  EXPECT_GT(count_calls(), 0);
+  EXPECT_FALSE(store->get_replica_state(kReplica).is_damaged);
 }
 
 TEST_F(ConversionTest, SalvageRestoresAnEmptySegmentFromItsIndexCopy) {

@@ -47,11 +47,13 @@ Task<Status> EntryConverter::convert_entries(EntryList& list, AccessPattern patt
   }
   const Result<BufferList> payloads =
       co_await read_stored_payloads(source_.reader, coded_entries, pattern);
-  CO_RETURN_IF_ERROR(payloads);
+  // After damage, each conversion reads its own payload, and replaces a damaged one from the peers.
+  if (payloads.status().code() != ErrorCode::kCorruption) CO_RETURN_IF_ERROR(payloads);
   std::vector<Task<Result<bool>>> conversions;
   conversions.reserve(indexes.size());
   for (const size_t index : indexes) {
-    conversions.push_back(convert_entry(list, index, (*payloads)[conversions.size()], pattern));
+    const Buffer* const payload = payloads.is_ok() ? &(*payloads)[conversions.size()] : nullptr;
+    conversions.push_back(convert_entry(list, index, payload, pattern));
   }
   std::vector<bool> is_kept(list.entries.size(), true);
   for (size_t position = 0;
@@ -69,14 +71,19 @@ Task<Status> EntryConverter::convert_entries(EntryList& list, AccessPattern patt
   co_return Status();
 }
 
-Task<Result<bool>> EntryConverter::convert_entry(EntryList& list, size_t index, Buffer payload,
-                                                 AccessPattern pattern) {
+Task<Result<bool>> EntryConverter::convert_entry(EntryList& list, size_t index,
+                                                 const Buffer* payload, AccessPattern pattern) {
   Entry& entry = list.entries[index];
   const Result<Descriptor> descriptor = decode_descriptor(entry);
   CO_RETURN_IF_ERROR(descriptor);
   const uint32_t target_index = get_target_index(list.sort_keys[index], *descriptor);
-  const Result<Buffer> fragment = co_await convert_fragment(
-      source_.peers, list.sort_keys[index], entry, *descriptor, payload, target_index);
+  Result<Buffer> fragment = Buffer();
+  {
+    // It releases its memory before keep_live_bytes() starts another load.
+    RecordLoad load(source_.peers, list.sort_keys[index], entry, *descriptor, pattern);
+    if (payload != nullptr) load.set_local_payload(*payload);
+    fragment = co_await load.load_fragment(target_index);
+  }
   if (fragment.status().code() == ErrorCode::kCorruption) co_return fragment.status();
   if (!fragment.is_ok()) co_return co_await keep_live_bytes(list, index, pattern);
   entry = make_fragment_entry(entry, *descriptor, target_index,

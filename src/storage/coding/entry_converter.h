@@ -37,8 +37,8 @@ class EntryConverter {
 
  private:
   uint32_t get_target_index(std::string_view sort_key, const Descriptor& descriptor) const;
-  // Both return false if the entry is to be omitted.
-  Task<Result<bool>> convert_entry(EntryList& list, size_t index, Buffer payload,
+  // Both return false if the entry is to be omitted. `payload` is null if it has not been read.
+  Task<Result<bool>> convert_entry(EntryList& list, size_t index, const Buffer* payload,
                                    AccessPattern pattern);
   Task<Result<bool>> keep_live_bytes(EntryList& list, size_t index, AccessPattern pattern);
   Task<Result<RunList>> find_visible_runs(std::string sort_key, const Entry& entry,

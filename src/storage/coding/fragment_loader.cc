@@ -99,6 +99,14 @@ void RecordLoad::record_failure(uint32_t index, Status status) {
   if (first_failure_.is_ok()) first_failure_ = std::move(status);
 }
 
+SlotSet RecordLoad::list_silent_slots() const {
+  SlotSet slots;
+  for (uint32_t index = 0; index < descriptor_.get_fragment_count(); ++index) {
+    slots[rotation_.get_slot(index)] = failed_[index];
+  }
+  return slots;
+}
+
 Task<> RecordLoad::reserve_memory() {
   const size_t parity_bytes = descriptor_.fragments[descriptor_.grid.data_count].stored_bytes;
   permit_.emplace(
@@ -132,10 +140,7 @@ FragmentSet RecordLoad::choose_requests(FragmentSet needed, FragmentSet candidat
 Task<> RecordLoad::read_local_fragment() {
   const Result<BufferList> payloads =
       co_await read_stored_payloads(loader_.reader_, {&entry_, 1}, pattern_);
-  if (payloads.is_ok()) {
-    co_return add_fragment(entry_.fragment_index,
-                           join_fragment(entry_.block_table, payloads->front()));
-  }
+  if (payloads.is_ok()) co_return set_local_payload(payloads->front());
   absent_.set(entry_.fragment_index);
   loader_.table_.check_segment_for_damage(replica_, *entry_.segment, payloads.status());
 }
@@ -193,7 +198,22 @@ Status RecordLoad::decode_fragments(FragmentSet needed) {
   return {};
 }
 
+// Each member compares its own fragment with the descriptor, so the checksums stand for the parity.
+Status RecordLoad::verify_parity() const {
+  std::vector<IndexedFragment> sources;
+  sources.reserve(descriptor_.grid.data_count);
+  for (uint32_t index = 0; index < descriptor_.grid.data_count; ++index) {
+    sources.push_back({index, fragments_[index].view()});
+  }
+  for (uint32_t index = sources.size(); index < descriptor_.get_fragment_count(); ++index) {
+    RETURN_IF_ERROR(
+        descriptor_.decode_fragment(index, sources, loader_.context_.runtime.get_buffer_pool()));
+  }
+  return {};
+}
+
 Task<Buffer> RecordLoad::fetch_plain_data(PlainRead read, bool asks_slow_members) {
+  read.skips_lagging_members = policy_.skips_lagging_members;
   const FragmentSet members = list_candidates(asks_slow_members).reset(entry_.fragment_index);
   // A member that lacks its fragment has probably expanded the record.
   for (const FragmentSet indexes : {members & absent_, members & ~absent_}) {
@@ -242,6 +262,7 @@ Task<Result<Buffer>> RecordLoad::load_visible_data(FragmentSet needed,
   if (policy_.is_local_only) {
     co_return make_error(ErrorCode::kNotFound, "the data is in another member's fragment");
   }
+  if (policy_.verifies_parity) needed |= (uint64_t{1} << descriptor_.grid.data_count) - 1;
   if (take_cached_fragments(needed)) co_return Buffer();
   co_await reserve_memory();
   // The loads that had the memory can have fetched the same fragments.
@@ -255,6 +276,7 @@ Task<Result<Buffer>> RecordLoad::load_visible_data(FragmentSet needed,
     const Result<bool> is_loaded = co_await gather_fragments(needed, asks_slow_members);
     CO_RETURN_IF_ERROR(is_loaded);
     if (*is_loaded) {
+      if (policy_.verifies_parity) CO_RETURN_IF_ERROR(verify_parity());
       for (uint32_t index = 0; index < needed.size() && !is_scan(pattern_); ++index) {
         if (needed[index])
           loader_.reader_.cache_copy(get_cache_key(index), fragments_[index].view());
@@ -265,14 +287,6 @@ Task<Result<Buffer>> RecordLoad::load_visible_data(FragmentSet needed,
     if (!data.empty()) co_return data;
   }
   co_return make_failure(ErrorCode::kCorruption);
-}
-
-Task<Result<Buffer>> convert_fragment(PeerAccess peers, std::string_view sort_key,
-                                      const Entry& entry, const Descriptor& descriptor,
-                                      Buffer payload, uint32_t index) {
-  RecordLoad load(peers, sort_key, entry, descriptor, AccessPattern::kRepairScan);
-  load.set_local_fragment(join_fragment(entry.block_table, payload));
-  co_return co_await load.load_fragment(index);
 }
 
 }  // namespace epochstore::storage

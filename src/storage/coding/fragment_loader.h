@@ -4,6 +4,7 @@
 #include <bitset>
 
 #include "protocol/coding/descriptor.h"
+#include "storage/api/batch_export.h"
 #include "storage/coding/fragment_request_queue.h"
 #include "storage/manifest/replica_table.h"
 #include "storage/segment/segment_reader.h"
@@ -62,7 +63,9 @@ class RecordLoad {
              const Descriptor& descriptor, AccessPattern pattern);
 
   // Saves the disk read of the entry's own fragment.
-  void set_local_fragment(Buffer bytes) { add_fragment(entry_.fragment_index, std::move(bytes)); }
+  void set_local_payload(const Buffer& payload) {
+    add_fragment(entry_.fragment_index, join_fragment(entry_.block_table, payload));
+  }
 
   // Fails with kNotFound if all members answered and have too few fragments, and with kUnavailable
   // if one did not answer.
@@ -73,6 +76,8 @@ class RecordLoad {
   Task<Result<Buffer>> load_visible_data(FragmentSet needed,
                                          absl::FunctionRef<PlainRead()> make_read);
   const Buffer& get_fragment(uint32_t index) const { return fragments_[index]; }
+  // Those in which a member did not answer.
+  SlotSet list_silent_slots() const;
 
  private:
   FragmentRequestQueue::Destination get_destination(uint32_t index) const;
@@ -89,6 +94,7 @@ class RecordLoad {
   // Returns whether it has the `needed` fragments.
   Task<Result<bool>> gather_fragments(FragmentSet needed, bool asks_slow_members);
   Status decode_fragments(FragmentSet needed);
+  Status verify_parity() const;
   // Returns an empty buffer if no member has the data.
   Task<Buffer> fetch_plain_data(PlainRead read, bool asks_slow_members);
   Status make_failure(ErrorCode code_if_all_answered) const;
@@ -108,11 +114,5 @@ class RecordLoad {
   FragmentSet failed_;  // Their members did not answer.
   Status first_failure_;
 };
-
-// Returns fragment `index` of the record of `entry`, whose own `payload` the caller has read. Fails
-// like RecordLoad::load_fragment().
-Task<Result<Buffer>> convert_fragment(PeerAccess peers, std::string_view sort_key,
-                                      const Entry& entry, const Descriptor& descriptor,
-                                      Buffer payload, uint32_t index);
 
 }  // namespace epochstore::storage

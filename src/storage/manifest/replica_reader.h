@@ -29,7 +29,7 @@ struct ReplicaReader {
   SegmentReader& reader;
   const ReplicaId id;
   const Replica replica;
-  const PeerAccess peers;
+  PeerAccess peers;
 };
 
 }  // namespace epochstore::storage

@@ -57,6 +57,10 @@ class SalvageExport final : public Export {
     return estimate_group_bytes(gap_finder_.get_segments());
   }
 
+  void set_traffic_class(TrafficClass traffic_class) override {
+    source_.peers.policy.traffic_class = traffic_class;
+  }
+
   Task<Result<Buffer>> read_part(size_t max_bytes) override {
     // A part ends early after this long, so that slow reads of a damaged disk time out no request.
     constexpr auto kMaxPartDuration = std::chrono::milliseconds(20);
@@ -79,6 +83,14 @@ class SalvageExport final : public Export {
 
   CodedScope make_coded_scope(EpochRange epochs) const {
     return {source_.peers, versions_.sort_key, epochs.last, /*replaces_damaged_fragment=*/true};
+  }
+
+  // A lagging replica still shows coded records that its peers have freed, which is no damage.
+  template <typename T>
+  Task<T> watch_data_read(Task<T> read, EpochRange epochs) {
+    const ReplicaState& state = source_.replica.state;
+    if (state.slot && state.installed_through < epochs.last) return read;
+    return source_.watch_for_damage(std::move(read));
   }
 
   // Returns whether a read has succeeded. Data is not unreadable because a member is silent, so
@@ -292,9 +304,10 @@ class SalvageExport final : public Export {
   Task<> add_value_parts(PayloadRange range, EpochRange epochs) {
     const uint32_t size = range.end - range.begin;
     const std::string region = encode_region({{range.begin, size}});
-    const Result<Buffer> data = co_await source_.watch_for_damage(
+    const Result<Buffer> data = co_await watch_data_read(
         read_value_bytes(source_.reader, make_coded_scope(epochs), *range.entry,
-                         {range.begin, size}, AccessPattern::kScan));
+                         {range.begin, size}, AccessPattern::kScan),
+        epochs);
     if (check_read(data.status())) {
       co_return add_record({.kind = RecordKind::kWrite,
                             .order = range.entry->order,
@@ -334,8 +347,10 @@ class SalvageExport final : public Export {
   Task<bool> add_write(std::span<const VisiblePart> parts, EpochRange epochs) {
     const RunList runs = unite_part_runs(parts);
     const Buffer data = Buffer::allocate(count_bytes(runs));
-    const Status status = co_await source_.watch_for_damage(read_parts(
-        source_.reader, make_coded_scope(epochs), parts, runs, data.data(), AccessPattern::kScan));
+    const Status status =
+        co_await watch_data_read(read_parts(source_.reader, make_coded_scope(epochs), parts, runs,
+                                            data.data(), AccessPattern::kScan),
+                                 epochs);
     if (!check_read(status)) co_return false;
     std::optional<ElementLayout> layout;
     for (const VisiblePart& part : parts) {

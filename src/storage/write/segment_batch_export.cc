@@ -39,10 +39,13 @@ class SegmentBatchExport final : public BatchExport {
     co_return co_await take_encodings(max_bytes);
   }
 
+  std::vector<FragmentShortage> take_shortages() override { return std::exchange(shortages_, {}); }
+
  private:
   struct Filter {
     BatchSelection selection;
     BatchRangeSet excluded_keys;
+    bool has_shortage = false;
   };
   struct UnreadSegment {
     std::shared_ptr<Segment> segment;
@@ -52,7 +55,12 @@ class SegmentBatchExport final : public BatchExport {
   struct UnsentBatch {
     std::shared_ptr<Segment> segment;
     Batch batch;
+    SlotSet silent_slots;  // Of its failed conversion.
   };
+
+  Filter& get_filter(const Batch& batch) {
+    return filters_.at({batch.header.epoch, batch.header.group});
+  }
 
   Task<Status> read_next_batches(size_t max_bytes) {
     for (size_t memory_bytes = 0, segment_count = 0;
@@ -81,20 +89,28 @@ class SegmentBatchExport final : public BatchExport {
     std::vector<Task<Result<Buffer>>> conversions;
     for (size_t byte_count = 0;
          conversions.size() < unsent_batches_.size() && byte_count < max_bytes;) {
-      const auto& [segment, batch] = unsent_batches_[conversions.size()];
-      const uint32_t slot =
-          filters_.at({batch.header.epoch, batch.header.group}).selection.slot.value_or(batch.slot);
+      auto& [segment, batch, silent_slots] = unsent_batches_[conversions.size()];
+      const uint32_t slot = get_filter(batch).selection.slot.value_or(batch.slot);
       byte_count += estimate_converted_bytes(batch, slot);
       // The target lacks these batches.
       const PeerAccess peers{peers_.loader, {peers_.policy.traffic_class, /*avoided_slot=*/slot}};
-      conversions.push_back(convert_batch(peers, *segment, batch, slot));
+      conversions.push_back(convert_batch(peers, *segment, batch, slot, silent_slots));
     }
     BufferList encodings;
     for (const Result<Buffer>& encoding : co_await wait_for_all(std::move(conversions))) {
-      CO_RETURN_IF_ERROR(encoding);
-      encodings.push_back(*encoding);
+      if (encoding.status().code() == ErrorCode::kCorruption) co_return encoding.status();
+      const UnsentBatch& unsent = unsent_batches_.front();
+      if (encoding.is_ok()) {
+        encodings.push_back(*encoding);
+      } else if (!std::exchange(get_filter(unsent.batch).has_shortage, true)) {
+        const BatchHeader& header = unsent.batch.header;
+        shortages_.push_back({header.epoch, header.group, unsent.silent_slots});
+      }
       unsent_batches_.pop_front();
     }
+    std::erase_if(unsent_batches_, [this](const UnsentBatch& unsent) {
+      return get_filter(unsent.batch).has_shortage;
+    });
     co_return encodings;
   }
 
@@ -139,7 +155,7 @@ class SegmentBatchExport final : public BatchExport {
     size_t& index = unread.next_batch_index;
     for (; index < section->batches.size() && memory_bytes < max_bytes; ++index) {
       const StoredBatch& batch = section->batches[index];
-      if (!filter.selection.is_in_share(batch.key) ||
+      if (filter.has_shortage || !filter.selection.is_in_share(batch.key) ||
           filter.excluded_keys.contains_key(batch.key)) {
         continue;
       }
@@ -180,6 +196,7 @@ class SegmentBatchExport final : public BatchExport {
   bool has_started_ = false;
   std::map<std::pair<EpochNumber, uint64_t /*segment id*/>, UnreadSegment> unread_segments_;
   std::deque<UnsentBatch> unsent_batches_;
+  std::vector<FragmentShortage> shortages_;
 };
 
 }  // namespace
