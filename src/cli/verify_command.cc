@@ -13,7 +13,9 @@ namespace {
 constexpr size_t kMaxListedProblemCount = 100;
 constexpr auto kPollInterval = std::chrono::milliseconds(100);
 
-// Has every full member of each group read and checksum its view, and compares the digests.
+// Has every full member of each group read and checksum its view, and compares the digests. A
+// member of a coded group reads only its own fragments, and one of them then decodes the group's
+// records.
 class Verifier {
  public:
   Verifier(Session& session, wire::ReadView view, const GroupLayout& layout)
@@ -113,8 +115,49 @@ class Verifier {
         return is_unverified(entry) && !is_full_member(entry.first);
       });
     }
+    decode_records(responses);
     compare_responses(responses);
     return {};
+  }
+
+  cluster::NodeCall make_call(const Replica& replica, bool is_local_only) const {
+    cluster::NodeCall call{map_.servers(static_cast<int>(replica.server)).address()};
+    wire::VerifyRequest& request = *call.request.mutable_verify();
+    *request.mutable_view() = view_;
+    request.set_group(static_cast<uint32_t>(replica.group));
+    request.set_is_local_only(is_local_only);
+    return call;
+  }
+
+  // Replaces each digest of descriptors by that of their data, which one of the members with that
+  // digest decodes. A group has several such digests if only some members have expanded a record.
+  void decode_records(Responses& responses) {
+    std::map<std::pair<int /*group*/, std::string>, std::vector<Replica>> replicas_by_digest;
+    for (const auto& [replica, result] : responses) {
+      if (!result.is_ok() || !result->verify_response().has_descriptors()) continue;
+      const std::string digest = result->verify_response().view_digest().SerializeAsString();
+      replicas_by_digest[{replica.group, digest}].push_back(replica);
+    }
+    std::vector<cluster::NodeCall> calls;
+    calls.reserve(replicas_by_digest.size());
+    for (const auto& [key, replicas] : replicas_by_digest) {
+      calls.push_back(make_call(replicas[key.first % replicas.size()], /*is_local_only=*/false));
+    }
+    const auto results = (*session_.get_admin_client())->call_nodes(std::move(calls), std::nullopt);
+    for (size_t index = 0; const auto& [key, replicas] : replicas_by_digest) {
+      const Result<wire::Message>& result = results[index++];
+      for (const Replica& replica : replicas) {
+        Result<wire::Message>& response = responses.at(replica);
+        if (result.is_ok()) {
+          *response->mutable_verify_response()->mutable_view_digest() =
+              result->verify_response().view_digest();
+          continue;
+        }
+        const bool is_corrupt = result.status().code() == ErrorCode::kCorruption;
+        response = make_error(is_corrupt ? ErrorCode::kCorruption : ErrorCode::kUnavailable,
+                              "the group was not decoded: {}", result.status().message());
+      }
+    }
   }
 
   // Returns whether `responses` lacked a member.
@@ -122,10 +165,7 @@ class Verifier {
     const size_t previous_count = responses.size();
     std::vector<Replica> replicas;
     std::vector<cluster::NodeCall> calls;
-    wire::Message request;
-    *request.mutable_verify()->mutable_view() = view_;
     for (int group = first_group; group < end_group; ++group) {
-      request.mutable_verify()->set_group(static_cast<uint32_t>(group));
       for (const wire::Member& member : map_.groups(group).members()) {
         const Replica replica{group, member.server()};
         if (member.is_learner() || responses.contains(replica)) continue;
@@ -135,7 +175,7 @@ class Verifier {
           continue;
         }
         replicas.push_back(replica);
-        calls.push_back({map_.servers(static_cast<int>(member.server())).address(), request});
+        calls.push_back(make_call(replica, /*is_local_only=*/true));
       }
     }
     auto results = (*session_.get_admin_client())->call_nodes(std::move(calls), std::nullopt);

@@ -18,6 +18,7 @@ struct TestCoding {
   uint32_t chunk_cell_bytes = 256;
   size_t min_coded_bytes = 1024;        // Smaller payloads go whole to every slot.
   std::optional<ElementLayout> layout;  // Compresses the data fragments.
+  bool corrupts_parity = false;         // Before its checksum is computed, as a faulty rank would.
 };
 
 struct TestFragments {
@@ -54,6 +55,7 @@ inline TestFragments encode_test_fragments(const Record& record, const TestCodin
   const std::array parity{result.bytes[data_count].assign(parity_bytes, 0).data(),
                           result.bytes[data_count + 1].assign(parity_bytes, 0).data()};
   EPOCHSTORE_CHECK(encode_parity(data, parity, parity_bytes));
+  if (coding.corrupts_parity) *parity.back() ^= 1;
   for (uint32_t index = 0; index < result.bytes.size(); ++index) {
     FragmentInfo& info = result.descriptor.fragments[index];
     info.stored_bytes = static_cast<uint32_t>(result.bytes[index].size());

@@ -476,7 +476,10 @@ Task<Result<Reply>> ReadService::handle_list(InboundConnection& connection,
 
 Task<Result<Reply>> ReadService::handle_verify(InboundConnection& connection,
                                                const wire::VerifyRequest& request) {
-  const ViewKey view_key{request.group()};
+  const ViewKey view_key{request.group(),
+                         {.traffic_class = TrafficClass::kBackground,
+                          .is_local_only = request.is_local_only(),
+                          .verifies_parity = !request.is_local_only()}};
   const Result<ReadScope> scope = co_await admit_request(
       connection, request.view(), std::vector{view_key}, {context_.limits.read_bytes / 8});
   CO_RETURN_IF_ERROR(scope);
@@ -490,6 +493,7 @@ Task<Result<Reply>> ReadService::handle_verify(InboundConnection& connection,
   Reply reply;
   wire::VerifyResponse& response = *reply.message.mutable_verify_response();
   response.set_has_lost_key_range(summary->has_lost_keys);
+  response.set_has_descriptors(summary->has_descriptors);
   *response.mutable_view_digest() = encode_digest(summary->digest);
   response.set_byte_count(summary->byte_count);
   response.set_lost_extent_count(summary->lost_extent_count);
@@ -555,8 +559,7 @@ Status ReadService::open_views(const wire::ReadView& view, const std::vector<Vie
     if (scope.views.contains(key)) continue;
     const ReplicaId replica{id, GroupId(key.group)};
     if (context_.is_replica_complete(*container, replica, epoch)) {
-      scope.views.emplace(
-          key, context_.store.open_view(replica, epoch, {.avoided_slot = key.avoided_slot}));
+      scope.views.emplace(key, context_.store.open_view(replica, epoch, key.policy));
       continue;
     }
     context_.increment_metric("reads_of_incomplete_replicas_total");

@@ -27,7 +27,7 @@ class ReadService {
   using ViewResult = Result<std::shared_ptr<storage::View>>;
   struct ViewKey {
     uint32_t group = 0;
-    std::optional<uint32_t> avoided_slot;
+    storage::FetchPolicy policy;
 
     auto operator<=>(const ViewKey&) const = default;
   };
@@ -40,8 +40,9 @@ class ReadService {
   };
 
   static ViewKey get_view_key(const wire::ReadRequest::Item& item) {
-    return {item.group(),
-            item.has_avoided_slot() ? std::optional(item.avoided_slot()) : std::nullopt};
+    ViewKey key{item.group()};
+    if (item.has_avoided_slot()) key.policy.avoided_slot = item.avoided_slot();
+    return key;
   }
   Task<Result<ReadScope>> admit_request(InboundConnection& connection, const wire::ReadView& view,
                                         std::vector<ViewKey> keys, ReadCost cost);

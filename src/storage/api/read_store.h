@@ -46,6 +46,7 @@ struct ViewSummary {
   uint64_t lost_extent_count = 0;
   // Any object has a kLostKeys record. Only a client can tell whether a read needs that data.
   bool has_lost_keys = false;
+  bool has_descriptors = false;  // See View::compute_summary().
 };
 
 // One replica's data at one epoch. It keeps its segments alive, so aggregation, imports and drops
@@ -94,7 +95,9 @@ class View {
   virtual Task<Result<KeyPage>> list_keys(ListQuery query) = 0;
   // Whether the group has lost a key range, which can have held data of unknown objects.
   virtual Task<Result<bool>> has_lost_key_range() = 0;
-  // Reads everything visible. Replicas with equal views return equal summaries.
+  // Reads everything visible. Replicas with equal views return equal summaries. With
+  // FetchPolicy::is_local_only, it reads only the own fragment of a coded record, and digests the
+  // descriptor. Summaries then also differ if only one replica has expanded a record.
   // Fails with kUnavailable at the next key once `is_cancelled` returns true.
   virtual Task<Result<ViewSummary>> compute_summary(std::function<bool()> is_cancelled = {}) = 0;
 };

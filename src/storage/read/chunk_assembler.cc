@@ -67,7 +67,8 @@ void ChunkAssembler::add_coded_runs(const Entry& entry, const RunList& runs) {
   cursor_->visit_cells(runs, [&](uint32_t index, uint32_t fragment_offset, const Run& run) {
     fits_fragments &= fragment_offset + run.length <= descriptor->fragments[index].decoded_bytes;
     const uint32_t output_offset = get_output_offset(run.offset);
-    if (index == entry.fragment_index && !scope_.replaces_damaged_fragment) {
+    if (index == entry.fragment_index && !scope_.replaces_damaged_fragment &&
+        !scope_.peers.policy.verifies_parity) {
       return copier_.add_copy(entry, fragment_offset, output_offset, run.length);
     }
     if (remote_parts_.empty() || remote_parts_.back().entry != &entry ||

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "protocol/compression/region_decoder.h"
 #include "protocol/data/catalog.h"
@@ -604,6 +605,18 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
 
   // Values are read many at a time, since one disk round trip per key would be slow.
   Task<Status> add_values(std::vector<KeyVersions>& values, ViewSummary& summary) {
+    if (source_.peers.policy.is_local_only) {
+      const auto is_coded = [](const KeyVersions& value) {
+        return value.entries.front().is_coded();
+      };
+      DescriptorSummarizer descriptors(source_, summary);
+      for (const KeyVersions& value : values | std::views::filter(is_coded)) {
+        const Entry& put = value.entries.front();
+        descriptors.add_runs(value.sort_key, put, {{0, put.get_decoded_bytes()}});
+      }
+      CO_RETURN_IF_ERROR(co_await descriptors.verify_fragments());
+      std::erase_if(values, is_coded);
+    }
     std::vector<Entry> puts;
     puts.reserve(values.size());
     for (const KeyVersions& value : values) puts.push_back(value.entries.front());
@@ -653,9 +666,9 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
         values.push_back({versions.sort_key, {*entry}, versions.blocks});
         value_bytes += get_read_cost(*entry) + entry->get_decoded_bytes() - entry->payload_bytes;
       }
-      CO_RETURN_IF_ERROR(co_await add_chunk_to_summary(source_.reader, source_.peers, slicer,
-                                                       context_.large_summaries, cursor, versions,
-                                                       object_versions, epoch_, summary));
+      CO_RETURN_IF_ERROR(co_await add_chunk_to_summary(source_, slicer, context_.large_summaries,
+                                                       cursor, versions, object_versions, epoch_,
+                                                       summary));
       if (value_bytes < kScanReadBytes) continue;
       CO_RETURN_IF_ERROR(co_await add_values(values, summary));
       value_bytes = 0;
