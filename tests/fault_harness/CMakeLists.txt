@@ -22,6 +22,12 @@ epochstore_add_test(fault_harness_five_coordinators COST 15
                     COMMAND ${run_faults} --seed 1 --coordinators 5 --episodes 1)
 epochstore_add_test(fault_harness_deferred_replication COST 80
                     COMMAND ${run_faults} --seed 2 --replication deferred --episodes 12)
+epochstore_add_test(fault_harness_code_2_2 COST 80
+                    COMMAND ${run_faults} --seed 4 --code 2+2 --episodes 12)
+epochstore_add_test(fault_harness_code_4_2 COST 80
+                    COMMAND ${run_faults} --seed 5 --code 4+2 --hosts 7 --episodes 12)
+epochstore_add_test(fault_harness_code_8_2 COST 80 COMMAND ${run_faults} --seed 6 --code 8+2
+                    --hosts 11 --servers-per-host 1 --episodes 12 --agent on)
 # The variable makes this run encrypted also without root, where all hosts have loopback addresses.
 epochstore_add_test(fault_harness_encryption COST 80 ENVIRONMENT EPOCHSTORE_ENCRYPT_LOOPBACK=1
                     COMMAND ${run_faults} --seed 3 --episodes 9 --key-rotation-interval 3 --agent on)

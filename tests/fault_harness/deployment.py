@@ -219,6 +219,7 @@ class Deployment:
             "max-value-bytes": options.max_value_bytes,
             "writer-timeout-ms": options.writer_timeout_ms,
             "replication": options.replication,
+            "code": options.code,
             "fields": options.fields,
             "pause-ms": options.pause_ms,
         }

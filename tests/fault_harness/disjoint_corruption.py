@@ -1,4 +1,4 @@
-"""Damages every replica of a group, each in another extent."""
+"""Damages one value as far as a repair can undo."""
 
 import os
 import random
@@ -26,14 +26,16 @@ def flip_bit(directory: Path, container_id: int, marker: bytes) -> bool:
 
 def create_archive(deployment: Deployment) -> int:
     """Returns the id of a new container, whose contents the history checker does not model."""
-    deployment.query_cluster("container", "create", ARCHIVE_CONTAINER)
+    deployment.query_cluster(
+        "container", "create", ARCHIVE_CONTAINER, "--code", deployment.options.code
+    )
     return int(deployment.query_cluster("container", "show", ARCHIVE_CONTAINER)["id"])
 
 
 def corrupt_every_replica(
     deployment: Deployment, container_id: int, generator: random.Random
 ) -> Callable[[], None]:
-    """Stores a value, and damages another piece of it on each replica.
+    """Stores a value, and damages another piece of it on each replica, or two of its fragments.
 
     Returns the check that the replicas are repaired, and that their container commits again.
     """
@@ -50,17 +52,19 @@ def corrupt_every_replica(
     (deployment.directory / "input").write_bytes(value)
     run_command("put", ARCHIVE_CONTAINER, "table", "key", "--input", "input")
     deployment.wait_until_healthy()
+    is_coded = deployment.options.code != "1+2"
+    offsets = [0, len(value) - 64] if is_coded else [0, PIECE_BYTES, 2 * PIECE_BYTES]
     damaged_servers: set[int] = set()
     # A rebalance can move a copy to a server that the first pass has already searched.
     for server in deployment.list_processes("server") * 2:
         assert server.data_directory
         if server.index in damaged_servers:
             continue
-        offset = len(damaged_servers) % 3 * PIECE_BYTES
-        if flip_bit(server.data_directory, container_id, value[offset : offset + 64]):
-            damaged_servers.add(server.index)
-    if len(damaged_servers) < 3:
-        raise HarnessError(f"the value is on {len(damaged_servers)} servers; expected 3")
+        for offset in offsets if is_coded else [offsets[len(damaged_servers) % 3]]:
+            if flip_bit(server.data_directory, container_id, value[offset : offset + 64]):
+                damaged_servers.add(server.index)
+    if len(damaged_servers) < len(offsets):
+        raise HarnessError(f"damaged {len(damaged_servers)} servers; expected {len(offsets)}")
 
     def check_repair() -> None:
         run_command("verify", ARCHIVE_CONTAINER)

@@ -383,6 +383,25 @@ class FaultInjector:
             missing.start()
         self.wait_for_recovery()
 
+    def erase_two_domains(self) -> None:
+        """Needs a stopped job, since a commit under load can lack its third copy."""
+        deployment = self.deployment
+        deployment.wait_until_healthy()
+        hosts = self.random.sample(range(deployment.options.hosts), 2)
+        servers = [node for node in deployment.list_processes("server") if node.host in hosts]
+        fault = Fault("empty_disk", "two_hosts")
+        self.record_fault(fault, f"{hosts=}")
+        for server in servers:
+            server.send_signal(signal.SIGKILL)
+        for server in servers:
+            server.kill()
+            self.change_disk(server, fault)
+        deployment.run_client("audit")
+        for server in servers:
+            server.start()
+        deployment.wait_until_replicas_agree()
+        deployment.wait_until_healthy()
+
     def cut_links(self, fault: Fault) -> Callable[[], None]:
         hosts = range(self.deployment.driver_host)
         node_host_count = self.deployment.node_host_count

@@ -16,6 +16,7 @@ struct Arguments {
   std::string container_name = "faults";
   uint32_t writer_timeout_ms = 3000;
   std::string replication = "immediate";
+  std::string code = "1+2";
   WorkloadOptions options;
 };
 
@@ -25,8 +26,9 @@ Status create_container(const Client& client, const Arguments& arguments, Histor
       arguments.container_name,
       {.writer_timeout = timeout,
        .stall_timeout = 2 * timeout,
-       .replication = arguments.replication == "deferred" ? Replication::kDeferred
-                                                          : Replication::kImmediate}));
+       .replication =
+           arguments.replication == "deferred" ? Replication::kDeferred : Replication::kImmediate,
+       .code = arguments.code}));
   Json row_counts{{kArrayName, arguments.options.get_row_count()},
                   {kTilesName, arguments.options.get_row_count()},
                   {kBulkName, kBulkRowCount},
@@ -84,6 +86,7 @@ int run_main(int argument_count, char** argument_values) {
   parser.add_option("--writer-timeout-ms", arguments.writer_timeout_ms, "For setup");
   parser.add_option("--replication", arguments.replication, "For setup")
       ->check(CLI::IsMember({"immediate", "deferred"}));
+  parser.add_option("--code", arguments.code, "For setup");
   CLI11_PARSE(parser, argument_count, argument_values);
   if (arguments.role == "writer" && (options.index >= options.writer_process_count ||
                                      options.writer_process_count > options.rank_count)) {

@@ -66,6 +66,7 @@ def parse_options() -> argparse.Namespace:
         default="immediate",
         help="of the container",
     )
+    parser.add_argument("--code", default="1+2", help="of the container; K+2 needs K+2 hosts")
     options = parser.parse_args()
     options.bin_directory = options.bin_directory.resolve()
     settings = DEFAULT_SETTINGS | dict(setting.split("=", 1) for setting in options.set)
@@ -110,10 +111,11 @@ def run_job(deployment: Deployment, injector: FaultInjector) -> None:
             client.send_signal(signal.SIGTERM)
         for client in clients:
             client.wait_for_success(options.timeout_seconds)
-    log_message("auditing, with all hosts and then without one")
+    log_message("auditing, with all hosts, without two, and without one after their rebuild")
     deployment.run_client("audit")
     deployment.wait_until_replicas_agree()
     deployment.check_processes()
+    injector.erase_two_domains()
     for node in injector.choose_processes("host"):
         node.kill()
     deployment.run_client("audit")
@@ -123,6 +125,7 @@ def run_job(deployment: Deployment, injector: FaultInjector) -> None:
 
 def main() -> int:
     options = parse_options()
+    os.environ["EPOCHSTORE_TEST_CODED"] = "1"
     uses_namespaces = not options.no_partitions and can_create_namespaces()
     if not uses_namespaces:
         print("Skipping partitions and membership changes: only root can create their namespaces.")

@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kMaxAwaitedRebuildDelay = 10s;
 constexpr size_t kValueBytes = 64;  // Too large to be stored in the index.
+constexpr size_t kCodedValueBytes = 2048;
 
 Task<> write_undisturbed_epochs(const TestEnvironment& environment, WriterWorkload& job) {
   WorkloadOptions options = environment.scenario.workload;
@@ -92,12 +93,17 @@ Task<Status> erase_two_domains(TestEnvironment& environment, const ClusterNode* 
 Task<Status> write_after_disjoint_corruption(TestEnvironment& environment, WriterWorkload& job) {
   const SimulatedCluster::NodeList servers = environment.cluster.list_servers();
   const GroupLayout& layout = environment.scenario.layout;
+  // Coded values lose their first and last fragment, and the others one copy.
+  const double coded_probability =
+      layout.is_coded() ? environment.random.pick_value({0.5, 1.0}) : 0;
   OperationList operations{{.kind = Operation::Kind::kDeclare, .object = "corrupted"}};
   while (operations.size() <= 3 * servers.size() * layout.group_count) {
     Operation put{.kind = Operation::Kind::kPut,
                   .object = "corrupted",
                   .key = std::to_string(operations.size())};
-    while (put.data.size() < kValueBytes) append_fixed(put.data, environment.random.generate());
+    const bool is_coded = layout.is_coded() && environment.random.generate_bool(coded_probability);
+    const size_t value_bytes = is_coded ? kCodedValueBytes : kValueBytes;
+    while (put.data.size() < value_bytes) append_fixed(put.data, environment.random.generate());
     operations.push_back(std::move(put));
   }
   co_await job.write_epoch(operations);
@@ -107,8 +113,14 @@ Task<Status> write_after_disjoint_corruption(TestEnvironment& environment, Write
   for (size_t server = 0; server < servers.size(); ++server) {
     SimulatedDisk& disk = servers[server]->get_node().get_disk();
     const DiskImage image = disk.capture_image();
-    for (size_t index = 1 + server; index < operations.size(); index += servers.size()) {
-      flip_bit_in_copies(disk, image, operations[index].data);
+    for (size_t index = 1; index < operations.size(); ++index) {
+      const std::string& value = operations[index].data;
+      if (value.size() == kCodedValueBytes) {
+        flip_bit_in_copies(disk, image, value.substr(0, kValueBytes));
+        flip_bit_in_copies(disk, image, value.substr(value.size() - kValueBytes));
+      } else if ((index - 1) % servers.size() == server) {
+        flip_bit_in_copies(disk, image, value);
+      }
     }
     for (const GroupId group : layout.get_group_ids()) {
       replicas.push_back({servers[server], group.value});

@@ -1,0 +1,253 @@
+"""Coded containers on real processes, while servers lose, damage and move their fragments."""
+
+import contextlib
+import itertools
+import json
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+from copy_support import run_cli
+from harness import EXECUTABLE, run_command, start_process, wait_until
+
+import epochstore
+
+SHAPE = (256, 4096)
+CHUNK_ROW_COUNT = 64
+EXIT_CODE_DAMAGE = 6
+
+
+def read_report(*arguments):
+    """Returns the JSON result of a command, whatever its exit code is."""
+    command = [EXECUTABLE, *arguments, "--json"]
+    return json.loads(subprocess.run(command, capture_output=True, check=False).stdout or "{}")
+
+
+class CodedCluster:
+    """Each server is a failure domain. `states` has the expected contents of each epoch."""
+
+    def __init__(self, directory, code, spare_count, group_count):
+        self.directory = directory
+        self.server_count = int(code.split("+")[0]) + 2 + spare_count
+        options = ["--servers", self.server_count, "--coordinators", 1, "--group-count", 1]
+        self.start_nodes(*options, "--set", "lag_timeout_ms=2000")
+        run_cli("cluster", "add-layout", "--code", code, "--group-count", group_count)
+        self.container = epochstore.connect().create_container("ocean", code=code)
+        self.random = np.random.default_rng(1)
+        self.states = {}
+
+    def start_nodes(self, *options):
+        run_command(EXECUTABLE, "cluster", "up", "--directory", self.directory, *options)
+
+    def stop_nodes(self):
+        run_command(EXECUTABLE, "cluster", "down", "--directory", self.directory)
+
+    def get_data_directory(self, server):
+        return self.directory / f"data/server-{server}"
+
+    def kill_servers(self, servers):
+        nodes = {node["name"]: node for node in read_report("cluster", "status")["nodes"]}
+        pids = [nodes[f"server-{server}"]["pid"] for server in servers]
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        # The descriptors of a process are closed once it is a zombie.
+        wait_until(lambda: not any(Path(f"/proc/{pid}/fd/0").exists() for pid in pids))
+
+    def erase_servers(self, servers):
+        self.kill_servers(servers)
+        for server in servers:
+            shutil.rmtree(self.get_data_directory(server))
+
+    def damage_bytes(self, marker):
+        """Flips a bit of `marker` in the segments of a stopped cluster. Returns their servers."""
+        servers = set()
+        for server in range(self.server_count):
+            for path in self.get_data_directory(server).glob("*.segment"):
+                if marker in (contents := path.read_bytes()):
+                    path.write_bytes(contents.replace(marker, bytes([marker[0] ^ 1]) + marker[1:]))
+                    servers.add(server)
+        return servers
+
+    def commit_box(self, box=np.s_[:, :]):
+        values, table = (
+            self.states[max(self.states)] if self.states else (np.zeros(SHAPE, "u1"), {})
+        )
+        values = values.copy()
+        values[box] = self.random.integers(0, 256, values[box].shape, dtype="u1")
+        number = self.container.get_next_epoch()
+        updates = {f"large/{number}": self.random.bytes(100_000), "step": b"%d" % number}
+        with self.container.open_epoch(number, independent=True) as epoch:
+            chunk_shape = (CHUNK_ROW_COUNT, SHAPE[1])
+            epoch.require_array("field", SHAPE, "u1", chunk_shape=chunk_shape)[box] = values[box]
+            for key, value in updates.items():
+                epoch.require_key_value("table")[key] = value
+        self.states[number] = values, table | updates
+        return values
+
+    def check_snapshot(self, snapshot):
+        values, table = self.states[snapshot.epoch]
+        assert np.array_equal(snapshot.open_array("field")[...], values)
+        assert dict(snapshot.open_key_value("table")) == table
+
+    def check_newest_epoch(self):
+        with self.container.acquire_snapshot() as snapshot:
+            assert snapshot.epoch == max(self.states)
+            self.check_snapshot(snapshot)
+
+    def wait_until_intact(self):
+        def is_verified():
+            return (
+                subprocess.run([EXECUTABLE, "verify", "ocean"], capture_output=True).returncode == 0
+            )
+
+        wait_until(lambda: is_verified() and read_report("cluster", "status").get("healthy"))
+
+    def sum_counter(self, name):
+        lines = run_command(EXECUTABLE, "metrics").splitlines()
+        return sum(
+            float(line.split()[-1]) for line in lines if line.startswith(f"epochstore_{name}")
+        )
+
+    def accept_loss(self):
+        def has_loss():
+            problems = read_report("cluster", "status")["problem_details"]
+            return any(problem["kind"] == "data_lost" for problem in problems)
+
+        wait_until(has_loss)
+        objects = run_cli("loss", "show", "ocean")["objects"]
+        run_cli("loss", "accept", "ocean")
+        return objects
+
+
+@pytest.fixture
+def start_coded_cluster(output_directory, monkeypatch):
+    directory = output_directory / "cluster"
+    monkeypatch.setenv("EPOCHSTORE_CONFIG", str(directory / "cluster.toml"))
+    monkeypatch.setenv("EPOCHSTORE_TEST_CODED", "1")
+    yield lambda code, spare_count=0, group_count=4: CodedCluster(
+        directory, code, spare_count, group_count
+    )
+    epochstore._lifetime._close_handles()
+    run_command(EXECUTABLE, "cluster", "down", "--directory", directory)
+
+
+@pytest.mark.parametrize("code", ["2+2", "4+2", "8+2"])
+def test_any_two_domains_can_be_erased_after_a_healthy_commit(start_coded_cluster, code):
+    """Each rebuild uses the fragments that the earlier ones have reconstructed."""
+    cluster = start_coded_cluster(code)
+    cluster.commit_box()
+    held_snapshot = cluster.container.acquire_snapshot()
+    for servers in itertools.combinations(range(cluster.server_count), 2):
+        cluster.commit_box(np.s_[servers[0] * 10 : -servers[1] * 10, servers[1] :])
+        cluster.wait_until_intact()
+        cluster.erase_servers(servers)
+        cluster.check_newest_epoch()
+        cluster.check_snapshot(held_snapshot)
+        cluster.start_nodes()
+        cluster.wait_until_intact()
+    assert cluster.sum_counter("detected_losses_total") == 0
+
+
+def test_server_with_an_old_disk_gets_its_own_fragments(start_coded_cluster):
+    cluster = start_coded_cluster("4+2")
+    cluster.commit_box()
+    cluster.wait_until_intact()
+    cluster.kill_servers([0])
+    old_directory = shutil.copytree(cluster.get_data_directory(0), cluster.directory / "old")
+    cluster.commit_box(np.s_[10:200])
+    for counter in "commit_fetches_total", "incremental_transfers_total":
+        cluster.start_nodes()
+        cluster.wait_until_intact()
+        assert cluster.sum_counter(counter) > 0
+        cluster.kill_servers([1, 2])
+        cluster.check_newest_epoch()
+        cluster.erase_servers([0])
+        shutil.copytree(old_directory, cluster.get_data_directory(0))
+
+
+def test_drain_copies_fragments_without_decoding(start_coded_cluster):
+    cluster = start_coded_cluster("4+2", spare_count=1, group_count=7)
+    cluster.commit_box()
+    wait_until(lambda: read_report("cluster", "status")["healthy"])
+    run_cli("node", "drain", 0)
+    assert cluster.sum_counter("transferred_bytes_total") > 0
+    assert cluster.sum_counter("fetched_fragment_bytes_total") == 0
+    cluster.erase_servers([0, 1, 2])
+    cluster.check_newest_epoch()
+
+
+def test_two_damaged_fragments_of_each_record_are_repaired_without_a_salvage(start_coded_cluster):
+    cluster = start_coded_cluster("4+2", group_count=1)
+    values = cluster.commit_box()
+    cluster.wait_until_intact()
+    cluster.stop_nodes()
+    damaged_servers = set()
+    for index, chunk in enumerate(values.reshape(-1, CHUNK_ROW_COUNT, SHAPE[1])):
+        for row in chunk[index : index + 2]:
+            damaged_servers |= cluster.damage_bytes(row[:32].tobytes())
+    assert len(damaged_servers) > 3
+    cluster.start_nodes()
+    assert read_report("verify", "ocean")["corrupt_replica_count"] > 0
+    cluster.check_newest_epoch()
+    cluster.wait_until_intact()
+    assert cluster.sum_counter("salvaged_replicas_total") == 0
+    cluster.erase_servers(sorted(damaged_servers)[:2])
+    cluster.check_newest_epoch()
+
+
+def test_three_damaged_fragments_lose_only_their_record(start_coded_cluster):
+    cluster = start_coded_cluster("4+2", group_count=1)
+    cluster.commit_box()
+    values = cluster.commit_box()
+    cluster.wait_until_intact()
+    cluster.stop_nodes()
+    for row in values[:3]:
+        assert len(cluster.damage_bytes(row[:32].tobytes())) == 1
+    cluster.start_nodes()
+    run_cli("verify", "ocean", exit_code=EXIT_CODE_DAMAGE)
+    [loss] = cluster.accept_loss()
+    assert (loss["object"], loss["first_epoch"]) == ("field", 2)
+    assert loss["chunk_bytes"] == CHUNK_ROW_COUNT * SHAPE[1]
+    with cluster.container.acquire_snapshot() as snapshot:
+        field = snapshot.open_array("field")
+        assert np.array_equal(field[CHUNK_ROW_COUNT:], values[CHUNK_ROW_COUNT:])
+        for row_index in range(3):
+            with pytest.raises(epochstore.DataLostError):
+                field[row_index]
+    with cluster.container.acquire_snapshot(1) as snapshot:
+        cluster.check_snapshot(snapshot)
+    wait_until(lambda: read_report("cluster", "status")["healthy"])
+    cluster.commit_box(np.s_[:CHUNK_ROW_COUNT])
+    cluster.wait_until_intact()
+    cluster.check_newest_epoch()
+
+
+def test_silent_members_are_no_loss_but_three_empty_ones_are(start_coded_cluster):
+    cluster = start_coded_cluster("4+2", group_count=1)
+    cluster.commit_box()
+    cluster.wait_until_intact()
+    cluster.kill_servers([2])
+    cluster.erase_servers([0, 1])
+    with contextlib.ExitStack() as stack:
+        # `cluster up` would wait for a healthy cluster.
+        for server in 0, 1:
+            stack.enter_context(start_process(EXECUTABLE, "server", "--id", server))
+        wait_until(lambda: cluster.sum_counter("failed_transfers_total") > 100)
+        assert run_cli("loss", "show", "ocean")["objects"] == []
+        assert cluster.sum_counter("storage_damaged_replicas_total") == 0
+
+        shutil.rmtree(cluster.get_data_directory(2))
+        stack.enter_context(start_process(EXECUTABLE, "server", "--id", 2))
+        assert {loss["object"] for loss in cluster.accept_loss()} == {"field", "table"}
+        with cluster.container.acquire_snapshot() as snapshot:
+            assert snapshot.open_key_value("table")["step"] == b"1"
+            with pytest.raises(epochstore.DataLostError):
+                snapshot.open_array("field")[...]
+        wait_until(lambda: read_report("cluster", "status")["healthy"])
+        values = cluster.commit_box()
+        with cluster.container.acquire_snapshot() as snapshot:
+            assert np.array_equal(snapshot.open_array("field")[...], values)
