@@ -54,6 +54,10 @@ void fill_with_pattern(const Buffer& output, std::string_view pattern);
 
 constexpr size_t round_down(size_t value, size_t multiple) { return value / multiple * multiple; }
 
+constexpr uint64_t subtract_saturating(uint64_t left, uint64_t right) {
+  return left > right ? left - right : 0;
+}
+
 constexpr size_t round_up(size_t value, size_t multiple) {
   return (value + multiple - 1) / multiple * multiple;
 }

@@ -49,7 +49,9 @@ struct Server {
 
 class Scenario {
  public:
-  Scenario(uint64_t seed, Faults faults, uint32_t data_count) : simulation_(seed), faults_(faults) {
+  Scenario(uint64_t seed, Faults faults, uint32_t data_count, size_t extra_retain_count)
+      : simulation_(seed), faults_(faults) {
+    retain_count_ += extra_retain_count;
     if (data_count != 1) {
       coding_ = {data_count, random_.pick_value<uint32_t>({24, 96, 960}),
                  random_.pick_value<size_t>({1, 200, 1024})};
@@ -454,7 +456,7 @@ class Scenario {
   simulation::Random& random_ = simulation_.get_random();
   Faults faults_;
   Workload workload_{simulation_};
-  const size_t retain_count_ = random_.generate_between(1, 3);
+  size_t retain_count_ = random_.generate_between(1, 3);
   std::optional<TestCoding> coding_;
   TestMember::Group members_;
   std::vector<std::unique_ptr<Server>> servers_;
@@ -473,7 +475,7 @@ uint64_t get_environment_number(const char* name, uint64_t default_value) {
 }
 
 void run_scenarios(Faults faults, const std::vector<std::string>& expected_counters,
-                   bool is_coded = false) {
+                   bool is_coded = false, size_t extra_retain_count = 0) {
   const uint64_t first_seed = get_environment_number("STORAGE_TEST_FIRST_SEED", 1);
   const uint64_t end_seed =
       first_seed + get_environment_number("STORAGE_TEST_SEED_COUNT", is_coded ? 12 : 25);
@@ -481,7 +483,8 @@ void run_scenarios(Faults faults, const std::vector<std::string>& expected_count
   for (uint64_t seed = first_seed; seed < end_seed; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     const uint32_t data_count = is_coded ? std::array{2U, 4U, 2U, 8U}[seed % 4] : 1;
-    for (const auto& [name, value] : Scenario(seed, faults, data_count).run_steps(250))
+    for (const auto& [name, value] :
+         Scenario(seed, faults, data_count, extra_retain_count).run_steps(250))
       totals[name] += value;
     if (::testing::Test::HasFailure()) return;
   }
@@ -493,6 +496,12 @@ TEST(StoreModelTest, MatchesModelWithoutFaults) {
                      "storage_trimmed_records_total", "storage_punched_segments_total",
                      "storage_tombstone_drops_total", "storage_compressed_reads_total",
                      "storage_matching_reads_total", "storage_recompressed_records_total"});
+}
+
+TEST(StoreModelTest, MatchesModelWithLongHistory) {
+  for (const bool is_coded : {false, true}) {
+    run_scenarios({}, {"storage_partial_analyses_total"}, is_coded, /*extra_retain_count=*/12);
+  }
 }
 
 TEST(StoreModelTest, MatchesModelAcrossCrashes) {

@@ -332,7 +332,7 @@ MUTATIONS: dict[str, list[Edit]] = {
     ],
     "merge_across_a_pin": [
         Edit(
-            "src/storage/aggregation/aggregator.cc",
+            "src/storage/aggregation/aggregation_schedule.cc",
             "views.push_back(last_view);",
             "if (views.size() > 5) views.erase(views.begin()); views.push_back(last_view);",
         )
@@ -549,8 +549,8 @@ MUTATIONS: dict[str, list[Edit]] = {
     "cursor_stops_at_range_end": [
         Edit(
             "src/storage/read/version_cursor.cc",
-            "if (!is_in_range(directory.get_block(block_index).last_key)) {",
-            "if (false) {",
+            " && is_in_range(next.last_key);",
+            ";",
         )
     ],
     "region_slices": [

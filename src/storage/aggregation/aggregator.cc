@@ -70,6 +70,7 @@ void Aggregator::schedule_step(ContainerId container, ContainerState& state) {
 void Aggregator::release_container(ContainerId container) {
   const auto position = containers_.find(container);
   if (position == containers_.end()) return;
+  position->second.dead_bytes.reset();
   position->second.was_released = list_replicas(container).empty();
   position->second.has_dropped_replica = position->second.counts_dropped_replica = true;
   std::erase_if(position->second.group_bytes, [&](const auto& entry) {
@@ -107,13 +108,18 @@ uint64_t Aggregator::estimate_live_bytes(ContainerId container) const {
   const auto position = containers_.find(container);
   if (position == containers_.end()) return table_.get_segment_bytes(container).stored_bytes;
   const ContainerState& state = position->second;
-  uint64_t byte_count = 0;
-  for (const auto& [id, installed] : table_.get_segments(container)) {
-    const auto live = state.live_spaces.find(id);
-    byte_count += live != state.live_spaces.end() ? live->second.rewritten_bytes
-                                                  : installed.segment->get_stored_bytes();
+  const SegmentBytes bytes = table_.get_segment_bytes(container);
+  if (!state.dead_bytes || state.dead_bytes->revision != bytes.revision) {
+    int64_t byte_count = 0;
+    for (const auto& [id, installed] : table_.get_segments(container)) {
+      const LiveSpace* const live = find_or_null(state.live_spaces, id);
+      if (live == nullptr) continue;
+      byte_count +=
+          static_cast<int64_t>(installed.segment->get_stored_bytes() - live->rewritten_bytes);
+    }
+    state.dead_bytes = {bytes.revision, byte_count};
   }
-  return byte_count;
+  return bytes.unpadded_bytes - state.dead_bytes->byte_count;
 }
 
 void Aggregator::add_group_bytes(ReplicaId id, const GroupBytes& bytes) {
@@ -152,12 +158,7 @@ std::map<GroupId, uint64_t> Aggregator::divide_among_groups(
 
 std::vector<EpochNumber> Aggregator::list_views(const ContainerState& state,
                                                 const Replica& replica) {
-  const EpochNumber last_view =
-      std::min(state.highest_committed_epoch, replica.state.installed_through);
-  std::vector<EpochNumber> views(state.retained_epochs.begin(),
-                                 std::ranges::lower_bound(state.retained_epochs, last_view));
-  views.push_back(last_view);
-  return views;
+  return state.list_views(std::min(state.highest_committed_epoch, replica.state.installed_through));
 }
 
 EpochNumber Aggregator::find_view(ReplicaId id, EpochNumber epoch) const {
@@ -249,9 +250,11 @@ Task<> Aggregator::resume_waiting_containers() {
 Task<bool> Aggregator::run_step(ContainerId container, ContainerState& state) {
   state.is_next_step_optional = false;
   std::vector<SegmentUsage> usages = list_usages(container, state);
-  const bool should_analyze = is_analysis_due(context_, state, usages);
+  const AnalysisKind analysis = choose_analysis(context_, state, usages);
+  const bool should_analyze = analysis != AnalysisKind::kNone;
   if (should_analyze) {
-    co_await analyze_container(container, state);
+    co_await (analysis == AnalysisKind::kFull ? analyze_container(container, state)
+                                              : analyze_changes(container, state));
     usages = list_usages(container, state);
   }
   const bool has_compacted = co_await run_compaction(container, state, usages);
@@ -338,9 +341,9 @@ bool Aggregator::apply_removal(const Removal& removal, SegmentList replacements)
   return true;
 }
 
-Task<std::set<uint64_t>> Aggregator::count_damaged_replica(ReplicaId id,
-                                                           LiveSpaceCounter& counter) {
-  std::set<uint64_t> segment_ids;
+Task<std::vector<uint64_t>> Aggregator::count_damaged_replica(ReplicaId id,
+                                                              LiveSpaceCounter& counter) {
+  std::vector<uint64_t> segment_ids;
   if (!can_rewrite_damaged_replicas(id.container)) co_return segment_ids;
   const SegmentList segments = table_.get_replica(id).segments;
   for (const auto& segment : segments) {
@@ -348,23 +351,100 @@ Task<std::set<uint64_t>> Aggregator::count_damaged_replica(ReplicaId id,
     const SegmentList input{segment};
     LivenessScan scan(reader_, slicer_, input, id.group, {});
     if ((co_await scan_replica(id, scan, &counter, nullptr)).is_ok()) {
-      segment_ids.insert(segment->info.id());
+      segment_ids.push_back(segment->info.id());
     }
   }
   co_return segment_ids;
+}
+
+std::vector<SegmentUsage> Aggregator::update_live_spaces(ContainerId container,
+                                                         ContainerState& state,
+                                                         const LiveSpaceCounter& counter,
+                                                         ScannedSegments scanned_ids,
+                                                         const ChangedIntervals* intervals) {
+  const auto is_judged = [&](const Segment& segment) {
+    return intervals == nullptr || intervals->contains(segment);
+  };
+  // The counts miss the groups that were not scanned, and those that may still install the segment.
+  std::set<uint64_t> incomplete_ids;
+  for (const ReplicaId id : list_replicas(container)) {
+    std::vector<uint64_t>& ids = scanned_ids[id];
+    if (!std::ranges::is_sorted(ids)) std::ranges::sort(ids);
+    for (const auto& segment : table_.get_replica(id).segments) {
+      if (is_judged(*segment) &&
+          (segment->has_pending_groups() || !std::ranges::binary_search(ids, segment->info.id()))) {
+        incomplete_ids.insert(segment->info.id());
+      }
+    }
+  }
+  LiveSpaceMap spaces;
+  for (const SegmentUsage& usage : list_usages(container, state)) {
+    const uint64_t segment_id = usage.segment->info.id();
+    if (!is_judged(*usage.segment)) {
+      spaces.insert(state.live_spaces.extract(segment_id));
+    } else if (!incomplete_ids.contains(segment_id)) {
+      spaces[segment_id] = counter.get_live_space(*usage.segment);
+    }
+  }
+  state.live_spaces = std::move(spaces);
+  state.dead_bytes.reset();
+  return list_usages(container, state);
+}
+
+Task<> Aggregator::analyze_changes(ContainerId container, ContainerState& state) {
+  // The intervals must not change during the scans, and further views only keep more versions.
+  const ContainerState retention{state.highest_committed_epoch, state.retained_epochs};
+  const ChangedIntervals intervals = state.find_changed_intervals();
+  state.analyzed_views = state.list_views(state.highest_committed_epoch);
+  LiveSpaceCounter counter;
+  ScannedSegments scanned_ids;
+  std::vector<Removal> removals;
+  for (const ReplicaId id : list_replicas(container)) {
+    Replica replica = table_.get_replica(id);
+    if (replica.state.is_damaged) continue;
+    std::erase_if(replica.segments,
+                  [&](const auto& segment) { return !intervals.overlaps(*segment); });
+    LivenessScan scan(reader_, slicer_, replica.segments, id.group, list_views(retention, replica),
+                      &region_cache_);
+    if (!state.expansion_timer) scan.allow_expansion();
+    if (!(co_await scan_replica(id, scan, &counter, nullptr)).is_ok()) continue;
+    Removal removal{id, replica.generation};
+    for (const auto& segment : replica.segments) {
+      // A tombstone that seems obsolete may hide data in the segments that were not scanned.
+      const uint64_t segment_id = segment->info.id();
+      if (!intervals.contains(*segment) || scan.get_tombstone_epochs().contains(segment_id))
+        continue;
+      scanned_ids[id].push_back(segment_id);
+      if (!counter.has_live_versions(*segment, id.group)) removal.segment_ids.insert(segment_id);
+    }
+    if (!removal.segment_ids.empty()) removals.push_back(std::move(removal));
+  }
+  for (const Removal& removal : removals) {
+    if (apply_removal(removal, {})) context_.count_event("storage_dead_segment_removals_total");
+  }
+  for (const SegmentUsage& usage :
+       update_live_spaces(container, state, counter, std::move(scanned_ids), &intervals)) {
+    if (intervals.overlaps(*usage.segment) && !intervals.contains(*usage.segment)) {
+      state.unresolved_bytes += usage.segment->get_stored_bytes();
+    }
+  }
+  state.partial_analysis_time = context_.runtime.get_time();
+  context_.count_event("storage_partial_analyses_total");
 }
 
 Task<> Aggregator::analyze_container(ContainerId container, ContainerState& state) {
   state.needs_analysis = state.has_dropped_replica = state.has_released_epoch = false;
   state.is_analysis_requested = false;
   state.analyzed_epoch = state.highest_committed_epoch;
+  state.analyzed_views = state.list_views(state.analyzed_epoch);
+  state.unresolved_bytes = 0;
   LiveSpaceCounter counter;
   bool has_tombstones = false;
   std::map<EpochNumber, uint64_t> retained_bytes;
   std::map<EpochNumber, double> held_index_bytes;
   decltype(state.group_held_bytes) group_held_bytes;
   uint64_t last_view_bytes = 0;
-  std::map<ReplicaId, std::set<uint64_t>> scanned_ids;
+  ScannedSegments scanned_ids;
   std::map<GroupId, GroupBytes> group_byte_changes;  // A replica can install epochs meanwhile.
   std::vector<Removal> removals;
   for (const ReplicaId id : list_replicas(container)) {
@@ -382,7 +462,7 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
 
     Removal removal{id, replica.generation, {}, scan.get_tombstone_epochs()};
     for (const auto& segment : replica.segments) {
-      scanned_ids[id].insert(segment->info.id());
+      scanned_ids[id].push_back(segment->info.id());
       if (!counter.has_live_versions(*segment, id.group))
         removal.segment_ids.insert(segment->info.id());
     }
@@ -411,23 +491,8 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
     context_.count_event("storage_dead_segment_removals_total");
     state.needs_analysis |= has_tombstones;
   }
-  // The counts miss the groups that were not scanned, and those that may still install the segment.
-  std::set<uint64_t> incomplete_ids;
-  for (const ReplicaId id : list_replicas(container)) {
-    const std::set<uint64_t>& ids = scanned_ids[id];
-    for (const auto& segment : table_.get_replica(id).segments) {
-      if (segment->has_pending_groups() || !ids.contains(segment->info.id())) {
-        incomplete_ids.insert(segment->info.id());
-      }
-    }
-  }
-  const std::vector<SegmentUsage> usages = list_usages(container, state);
-  state.live_spaces.clear();
-  for (const SegmentUsage& usage : usages) {
-    const uint64_t segment_id = usage.segment->info.id();
-    if (incomplete_ids.contains(segment_id)) continue;
-    state.live_spaces[segment_id] = counter.get_live_space(*usage.segment);
-  }
+  const std::vector<SegmentUsage> usages =
+      update_live_spaces(container, state, counter, std::move(scanned_ids), nullptr);
   for (const auto& [group, change] : group_byte_changes) {
     if (!state.group_bytes.contains(group)) continue;  // It was dropped after its scan.
     state.group_bytes[group].add_bytes(change);
@@ -469,6 +534,7 @@ Task<Status> Aggregator::compact_segments(ContainerId container, ContainerState&
   CO_RETURN_IF_ERROR(removals);
   transfer_live_space(state.live_spaces, input_ids, compactor.get_sink().get_segments(),
                       should_scan_all);
+  state.dead_bytes.reset();
   for (const uint64_t segment_id : input_ids) table_.keep_payloads_until_recorded(segment_id);
   for (const Removal& removal : *removals) {
     apply_removal(removal, std::move(compactor.get_sink().get_segments()[removal.id.group]));
@@ -488,6 +554,7 @@ Task<bool> Aggregator::run_extent_move(ContainerId container, ContainerState& st
     co_return true;
   }
   context_.count_event("storage_extent_moves_total");
+  state.dead_bytes.reset();
   state.live_spaces.erase(segment_id);  // Its hole map lacks the new holes.
   state.needs_analysis = state.is_analysis_requested = true;
   // The next step needs the space of these holes, which follow a manifest write.

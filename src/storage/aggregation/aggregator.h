@@ -53,6 +53,8 @@ class Aggregator {
     std::map<uint64_t, EpochNumber> tombstone_epochs;
   };
 
+  using ScannedSegments = std::map<ReplicaId, std::vector<uint64_t /*segment id*/>>;
+
   void schedule_step(ContainerId container, ContainerState& state);
   Task<> run_steps();
   Task<> resume_waiting_containers();
@@ -61,8 +63,14 @@ class Aggregator {
   Task<bool> run_compaction(ContainerId container, ContainerState& state,
                             std::span<const SegmentUsage> usages);
   Task<> analyze_container(ContainerId container, ContainerState& state);
+  Task<> analyze_changes(ContainerId container, ContainerState& state);
+  // Stores the counts of the segments within `intervals`, or of all. Returns the new usages.
+  std::vector<SegmentUsage> update_live_spaces(ContainerId container, ContainerState& state,
+                                               const LiveSpaceCounter& counter,
+                                               ScannedSegments scanned_ids,
+                                               const ChangedIntervals* intervals);
   // Counts all versions of a damaged replica as live. Returns the ids of the readable segments.
-  Task<std::set<uint64_t>> count_damaged_replica(ReplicaId id, LiveSpaceCounter& counter);
+  Task<std::vector<uint64_t>> count_damaged_replica(ReplicaId id, LiveSpaceCounter& counter);
   Task<Status> compact_segments(ContainerId container, ContainerState& state,
                                 std::set<uint64_t> input_ids, bool should_scan_all);
   // Returns whether it did any work.

@@ -10,7 +10,6 @@
 namespace epochstore::storage {
 namespace {
 
-constexpr size_t kBlockBytes = size_t{16} << 10;
 // Every so many entries, one has its whole key, which allows a binary search.
 constexpr size_t kRestartInterval = 32;
 // Besides the entry itself; it leaves room for a batch table. Pages that stay unused cost nothing.
@@ -70,7 +69,7 @@ class IndexEncoder::BlockEncoder {
     output = write_entry(output, entry, may_omit_fields ? &context_ : nullptr);
     context_.add_entry(entry);
     block_bytes_ = static_cast<size_t>(output - block_.data());
-    if (block_bytes_ >= kBlockBytes) finish_block();
+    if (block_bytes_ >= kIndexBlockBytes) finish_block();
   }
 
   std::string finish(uint64_t index_offset, disk::SegmentInfo& info) {
@@ -171,6 +170,11 @@ void IndexBuilder::add_record(GroupId group, const Record& record, uint64_t payl
   entry_bytes_ += static_cast<size_t>(end - data);
   saved_bytes_ += blocks.get_decoded_bytes() - entry.payload_bytes;
   has_object_range_tombstones_ |= erases_object(record.kind);
+  if (updates_chunk(record.kind) || record.kind == RecordKind::kEraseKey) {
+    const uint64_t row = get_chunk_row(record.key);
+    first_chunk_row_ = std::min(first_chunk_row_, row);
+    end_chunk_row_ = std::max(end_chunk_row_, row + 1);
+  }
   min_epoch_ = std::min(min_epoch_, record.order.epoch);
   max_epoch_ = std::max(max_epoch_, record.order.epoch);
 }
@@ -283,6 +287,8 @@ std::string IndexEncoder::finish(uint64_t index_offset, disk::SegmentInfo& info)
   info.set_has_object_range_tombstones(builder_.has_object_range_tombstones_);
   info.set_min_epoch(builder_.min_epoch_);
   info.set_max_epoch(builder_.max_epoch_);
+  info.set_first_chunk_row(std::min(builder_.first_chunk_row_, builder_.end_chunk_row_));
+  info.set_end_chunk_row(builder_.end_chunk_row_);
   info.set_entry_count(builder_.slots_.size());
   info.set_entry_memory_bytes(builder_.get_memory_bytes());
   info.set_saved_bytes(builder_.saved_bytes_);

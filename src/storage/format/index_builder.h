@@ -78,6 +78,8 @@ class IndexBuilder {
   uint64_t saved_bytes_ = 0;
   uint64_t peer_bytes_ = 0;
   bool has_object_range_tombstones_ = false;
+  uint64_t first_chunk_row_ = UINT64_MAX;
+  uint64_t end_chunk_row_ = 1;  // 0 would mean that the rows are unknown.
   EpochNumber min_epoch_ = ~EpochNumber{0};
   EpochNumber max_epoch_ = 0;
 };

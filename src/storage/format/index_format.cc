@@ -89,29 +89,48 @@ bool may_contain_key(std::string_view filter, uint64_t key_hash) {
   return has_bits(0, kFirstProbeCount) && has_bits(kFirstProbeCount, kFilterProbeCount);
 }
 
+RestartTable::RestartTable(std::string_view block) : block_(block) {
+  const size_t count = block.size() < kFieldBytes ? 0 : get_field(block.size() - kFieldBytes);
+  if (count >= block.size() / kFieldBytes) return;
+  count_ = count;
+  entries_ = block.substr(0, block.size() - (count + 1) * kFieldBytes);
+}
+
+size_t RestartTable::get_field(size_t offset) const {
+  return ByteReader(block_.substr(offset)).read_fixed<uint32_t>();
+}
+
+std::string_view RestartTable::get_entries(size_t index) const {
+  const size_t offset =
+      index < count_ ? get_field(entries_.size() + index * kFieldBytes) : SIZE_MAX;
+  return entries_.substr(std::min(offset, entries_.size()));
+}
+
+std::string_view RestartTable::get_key(size_t index) const {
+  ByteReader reader(get_entries(index));
+  reader.read_varint();
+  return reader.read_length_prefixed();
+}
+
+size_t RestartTable::find_start(std::string_view start_key) const {
+  const auto indexes = std::views::iota(size_t{1}, std::max<size_t>(count_, 1));
+  const auto is_below_start = [&](size_t index) { return get_key(index) < start_key; };
+  return std::ranges::partition_point(indexes, is_below_start) - indexes.begin();
+}
+
+Buffer RestartTable::copy_part(size_t first_index, size_t end_index) const {
+  const std::string_view rest = get_entries(first_index);
+  std::string part(rest.substr(0, rest.size() - get_entries(end_index).size()));
+  append_fixed<uint32_t>(part, 0);
+  append_fixed<uint32_t>(part, count_ == 0 ? 0 : 1);  // The part of a malformed block is malformed.
+  return Buffer::copy_from(part);
+}
+
 BlockDecoder::BlockDecoder(std::string_view block, std::string_view start_key, bool is_index_copy)
     : is_index_copy_(is_index_copy) {
-  constexpr size_t kFieldBytes = sizeof(uint32_t);
-  const auto get_field = [&](size_t offset) {
-    return ByteReader(block.substr(offset)).read_fixed<uint32_t>();
-  };
-  const size_t count = block.size() < kFieldBytes ? 0 : get_field(block.size() - kFieldBytes);
-  if (count == 0 || count >= block.size() / kFieldBytes) {
-    reader_.set_failed();
-    return;
-  }
-  const std::string_view entries = block.substr(0, block.size() - (count + 1) * kFieldBytes);
-  const auto get_restart = [&](size_t index) {
-    const size_t offset = get_field(entries.size() + index * kFieldBytes);
-    return ByteReader(entries.substr(std::min(offset, entries.size())));
-  };
-  const auto is_below_start = [&](size_t index) {
-    ByteReader reader = get_restart(index);
-    reader.read_varint();
-    return reader.read_length_prefixed() < start_key;
-  };
-  const auto indexes = std::views::iota(size_t{1}, count);
-  reader_ = get_restart(std::ranges::partition_point(indexes, is_below_start) - indexes.begin());
+  const RestartTable restarts(block);
+  reader_ = ByteReader(restarts.get_entries(restarts.find_start(start_key)));
+  if (restarts.get_count() == 0) reader_.set_failed();
 }
 
 bool BlockDecoder::read_next() {

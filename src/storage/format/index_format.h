@@ -27,6 +27,7 @@ inline constexpr size_t kPieceBytes = kCompressionBlockBytes;
 inline bool is_inline_size(uint64_t payload_bytes) { return payload_bytes <= 32; }
 
 // A sort key is the big-endian group, the big-endian object id, and the record's key.
+inline constexpr size_t kIndexBlockBytes = size_t{16} << 10;  // A block ends at or above this size.
 inline constexpr size_t kGroupPrefixBytes = 4;
 inline constexpr size_t kObjectPrefixBytes = kGroupPrefixBytes + 16;
 std::string make_group_prefix(GroupId group);
@@ -147,6 +148,15 @@ inline bool updates_key(RecordKind kind) {
          kind == RecordKind::kLostValue;
 }
 
+// A chunk's first coordinate, along which most arrays grow. Any key has one.
+inline uint64_t get_chunk_row(std::string_view key) {
+  return std::min(ByteReader(key).read_varint(), UINT64_MAX - 1);
+}
+// False if the segment has no record that affects a chunk of `row`, apart from range tombstones.
+inline bool may_contain_chunk_row(const disk::SegmentInfo& info, uint64_t row) {
+  return info.end_chunk_row() == 0 || (row >= info.first_chunk_row() && row < info.end_chunk_row());
+}
+
 // The space that a version is taken to occupy, for pacing writes.
 inline uint64_t get_entry_cost(std::string_view sort_key, uint64_t payload_bytes) {
   return sort_key.size() - kObjectPrefixBytes + 16 + payload_bytes;
@@ -155,6 +165,30 @@ inline uint64_t get_entry_cost(std::string_view sort_key, uint64_t payload_bytes
 std::string make_filter(std::span<const uint64_t> key_hashes);
 void prefetch_filter(std::string_view filter, uint64_t key_hash);
 bool may_contain_key(std::string_view filter, uint64_t key_hash);
+
+// The entries of an index block at which decoding can start.
+class RestartTable {
+ public:
+  explicit RestartTable(std::string_view block);
+
+  size_t get_count() const { return count_; }  // 0 if the block is malformed.
+  // The encoding from a restart entry to the end of the block; empty for get_count().
+  std::string_view get_entries(size_t index) const;
+  std::string_view get_key(size_t index) const;
+  // Returns the last restart entry whose key is below `start_key`, or the first.
+  size_t find_start(std::string_view start_key) const;
+  // Returns a block with the entries from the first restart entry up to the second.
+  Buffer copy_part(size_t first_index, size_t end_index) const;
+
+ private:
+  static constexpr size_t kFieldBytes = sizeof(uint32_t);
+
+  size_t get_field(size_t offset) const;
+
+  std::string_view block_;
+  std::string_view entries_;
+  size_t count_ = 0;
+};
 
 class BlockDecoder {
  public:

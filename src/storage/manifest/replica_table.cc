@@ -105,6 +105,7 @@ void ReplicaTable::update_byte_counts(InstalledSegment& installed) {
   const Segment& segment = *installed.segment;
   SegmentBytes bytes;
   if (installed.replica_count != 0) {
+    bytes.unpadded_bytes = segment.get_stored_bytes();
     bytes.stored_bytes = round_up(segment.get_stored_bytes(), kDiskBlockBytes);
     bytes.logical_bytes = bytes.stored_bytes + estimate_saved_bytes(segment);
   }
@@ -112,6 +113,8 @@ void ReplicaTable::update_byte_counts(InstalledSegment& installed) {
   SegmentBytes& sum = segment_bytes_[ContainerId(segment.info.container())];
   sum.stored_bytes += bytes.stored_bytes - previous.stored_bytes;
   sum.logical_bytes += bytes.logical_bytes - previous.logical_bytes;
+  sum.unpadded_bytes += bytes.unpadded_bytes - previous.unpadded_bytes;
+  if (previous.stored_bytes != 0) sum.revision = next_generation_++;
 }
 
 void ReplicaTable::remove_reference(const Segment& segment) {

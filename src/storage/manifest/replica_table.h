@@ -21,6 +21,8 @@ struct Replica {
 struct SegmentBytes {
   uint64_t stored_bytes = 0;
   uint64_t logical_bytes = 0;  // The same without compression.
+  uint64_t unpadded_bytes = 0;
+  uint64_t revision = 0;  // Of a sum: changes when a segment is removed or gets holes.
 };
 
 struct InstalledSegment {

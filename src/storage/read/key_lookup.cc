@@ -13,6 +13,8 @@ namespace {
 constexpr int kMaxSkippedEntryCount = 16;
 // Bounds the memory of a lookup, since most blocks of a much repeated key add no version.
 constexpr size_t kMaxLoadedBlockCount = 128;
+// The same for directories, which stay allocated while they are searched.
+constexpr size_t kMaxSearchedSegmentCount = 128;
 
 struct SegmentIndex {
   const Segment* segment = nullptr;
@@ -150,17 +152,9 @@ class Lookup {
   size_t entry_count_ = 0;
 };
 
-}  // namespace
-
-Task<Status> find_versions(SegmentReader& reader, const SegmentList& segments, EpochRange epochs,
-                           std::span<KeyVersions* const> keys, BufferList& blocks,
-                           size_t max_count) {
-  // Newest first, so that the versions are mostly sorted already.
-  absl::InlinedVector<SegmentIndex, 4> indexes;
-  for (auto segment = segments.rbegin(); segment != segments.rend(); ++segment) {
-    if (!epochs.overlaps(**segment)) continue;
-    indexes.push_back({segment->get(), reader.find_cached_directory(**segment)});
-  }
+Task<Status> search_segments(SegmentReader& reader, std::span<SegmentIndex> indexes,
+                             EpochRange epochs, std::span<KeyVersions* const> keys,
+                             BufferList& blocks, size_t max_count) {
   std::vector<Task<Status>> loads;
   for (SegmentIndex& index : indexes) {
     if (!index.directory) loads.push_back(load_directory(reader, index));
@@ -168,7 +162,7 @@ Task<Status> find_versions(SegmentReader& reader, const SegmentList& segments, E
   if (!loads.empty()) CO_RETURN_IF_ERROR(co_await wait_for_success(std::exchange(loads, {})));
 
   Lookup lookup(epochs, keys, max_count);
-  lookup.select_blocks({indexes.data(), indexes.size()});
+  lookup.select_blocks(indexes);
   for (std::span remaining_visits = lookup.get_visits(); !remaining_visits.empty();) {
     const std::span visits =
         remaining_visits.first(std::min(remaining_visits.size(), kMaxLoadedBlockCount));
@@ -182,6 +176,26 @@ Task<Status> find_versions(SegmentReader& reader, const SegmentList& segments, E
     }
     if (!loads.empty()) CO_RETURN_IF_ERROR(co_await wait_for_success(std::exchange(loads, {})));
     CO_RETURN_IF_ERROR(lookup.decode_blocks(visits, blocks));
+    if (std::ranges::all_of(keys, &KeyVersions::is_incomplete)) break;
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> find_versions(SegmentReader& reader, const SegmentList& segments, EpochRange epochs,
+                           std::span<KeyVersions* const> keys, BufferList& blocks,
+                           size_t max_count) {
+  // Newest first, so that the versions are mostly sorted already.
+  auto segment = segments.rbegin();
+  while (segment != segments.rend()) {
+    absl::InlinedVector<SegmentIndex, 4> indexes;
+    for (; segment != segments.rend() && indexes.size() < kMaxSearchedSegmentCount; ++segment) {
+      if (!epochs.overlaps(**segment)) continue;
+      indexes.push_back({segment->get(), reader.find_cached_directory(**segment)});
+    }
+    CO_RETURN_IF_ERROR(co_await search_segments(reader, {indexes.data(), indexes.size()}, epochs,
+                                                keys, blocks, max_count));
     if (std::ranges::all_of(keys, &KeyVersions::is_incomplete)) break;
   }
   for (KeyVersions* const key : keys) sort_versions(key->entries);

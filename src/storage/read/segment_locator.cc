@@ -179,7 +179,7 @@ void SegmentLocator::clear_table() {
 void SegmentLocator::update_memory_usage() {
   const uint64_t byte_count =
       row_count_ * kRowMemoryBytes + buckets_.size() * sizeof(std::vector<Row>);
-  reader_.reserve_cache_bytes(byte_count);
+  reservation_.set_size(byte_count);
   context_.runtime.get_metrics().set_gauge("storage_locator_memory_bytes",
                                            static_cast<double>(byte_count));
 }
@@ -192,32 +192,42 @@ SegmentSelector::SegmentSelector(SegmentLocator& locator, const SegmentList& seg
   }
 }
 
-SegmentList SegmentSelector::select_by_keys(std::span<const uint64_t> key_hashes) {
-  return select_segments(key_hashes, key_hashes.size());
+SegmentList SegmentSelector::select_by_keys(std::span<const uint64_t> key_hashes,
+                                            std::optional<uint64_t> chunk_row) {
+  return select_segments(key_hashes, key_hashes.size(), chunk_row);
 }
 
 SegmentList SegmentSelector::select_by_key_value_object(std::string_view object_prefix) {
   const uint64_t key_hash = compute_hash64(object_prefix);
-  return select_segments({&key_hash, 1}, kListingProbeCost);
+  return select_segments({&key_hash, 1}, kListingProbeCost, std::nullopt);
 }
 
-void SegmentSelector::update_coverage(uint64_t probe_cost) {
+std::vector<uint32_t> SegmentSelector::update_coverage(uint64_t probe_cost,
+                                                       std::optional<uint64_t> chunk_row) {
   if (std::exchange(generation_, locator_.get_generation()) != locator_.get_generation()) {
     for (const auto& [id, index] : covered_indexes_) uncovered_indexes_.push_back(index);
     covered_indexes_.clear();
   }
-  if (uncovered_indexes_.size() + covered_indexes_.size() <= kMaxProbedSegmentCount) return;
+  const bool uses_locator =
+      uncovered_indexes_.size() + covered_indexes_.size() > kMaxProbedSegmentCount;
+  std::vector<uint32_t> probed_indexes;
   std::erase_if(uncovered_indexes_, [&](uint32_t index) {
-    if (!locator_.check_coverage(segments_[index], probe_cost)) return false;
-    covered_indexes_.emplace(static_cast<uint32_t>(segments_[index]->info.id()), index);
+    const std::shared_ptr<Segment>& segment = segments_[index];
+    if (chunk_row && !may_contain_chunk_row(segment->info, *chunk_row)) return false;
+    if (!uses_locator || !locator_.check_coverage(segment, probe_cost)) {
+      probed_indexes.push_back(index);
+      return false;
+    }
+    covered_indexes_.emplace(static_cast<uint32_t>(segment->info.id()), index);
     return true;
   });
+  return probed_indexes;
 }
 
 SegmentList SegmentSelector::select_segments(std::span<const uint64_t> key_hashes,
-                                             uint64_t probe_cost) {
-  update_coverage(probe_cost);
-  std::vector<uint32_t> indexes = uncovered_indexes_;
+                                             uint64_t probe_cost,
+                                             std::optional<uint64_t> chunk_row) {
+  std::vector<uint32_t> indexes = update_coverage(probe_cost, chunk_row);
   if (!covered_indexes_.empty()) {
     std::vector<uint32_t> segment_ids;
     for (const uint64_t key_hash : key_hashes) locator_.find_segments(key_hash, segment_ids);

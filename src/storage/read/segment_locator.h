@@ -54,6 +54,7 @@ class SegmentLocator {
 
   StoreContext& context_;
   SegmentReader& reader_;
+  SegmentCache::Reservation reservation_ = reader_.make_reservation();
   const uint64_t max_row_count_;
   double& probe_count_;
   boost::unordered_flat_map<uint64_t, SegmentState> segments_;
@@ -75,12 +76,16 @@ class SegmentSelector {
                   absl::FunctionRef<bool(const Segment&)> is_member);
 
   // Both return the members that may hold what is named, in their original order.
-  SegmentList select_by_keys(std::span<const uint64_t> key_hashes);
+  // With `chunk_row`, the keys are chunks of that row.
+  SegmentList select_by_keys(std::span<const uint64_t> key_hashes,
+                             std::optional<uint64_t> chunk_row = std::nullopt);
   SegmentList select_by_key_value_object(std::string_view object_prefix);
 
  private:
-  SegmentList select_segments(std::span<const uint64_t> key_hashes, uint64_t probe_cost);
-  void update_coverage(uint64_t probe_cost);
+  SegmentList select_segments(std::span<const uint64_t> key_hashes, uint64_t probe_cost,
+                              std::optional<uint64_t> chunk_row);
+  // Returns those of `uncovered_indexes_` that the caller must probe.
+  std::vector<uint32_t> update_coverage(uint64_t probe_cost, std::optional<uint64_t> chunk_row);
 
   SegmentLocator& locator_;
   const SegmentList& segments_;

@@ -13,6 +13,9 @@ constexpr ReplicaId kReplica{kContainer, GroupId(0)};
 constexpr ObjectId kArray{3, 3};
 constexpr uint32_t kChunkBytes = 9000;
 
+// All chunks are in one row, so that only the locator can exclude segments.
+std::string make_key(uint64_t index) { return encode_chunk_key(Shape{0, index}); }
+
 // Each rank's batch fills a segment, with one chunk. Rank 0 also puts a key.
 class SegmentedStore {
  public:
@@ -29,7 +32,7 @@ class SegmentedStore {
     std::vector<Batch> batches;
     for (uint32_t rank = 0; rank < chunk_count; ++rank) {
       chunk_epochs[rank] = epoch;
-      std::vector<OwnedRecord> records{{RecordKind::kWrite, kArray, std::to_string(rank),
+      std::vector<OwnedRecord> records{{RecordKind::kWrite, kArray, make_key(rank),
                                         encode_region({{0, kChunkBytes}}),
                                         make_chunk(epoch, rank)}};
       if (rank == 0) {
@@ -47,8 +50,8 @@ class SegmentedStore {
     for (int count = 0; count < read_count; ++count) {
       const uint64_t index = random_.generate_below(chunk_epochs_[epoch].size());
       const std::shared_ptr<View> view = store->open_view(kReplica, epoch);
-      const Result<Buffer> data = simulation.run_task(
-          view->read_chunk(kArray, std::to_string(index), {{0, kChunkBytes}}, "."));
+      const Result<Buffer> data =
+          simulation.run_task(view->read_chunk(kArray, make_key(index), {{0, kChunkBytes}}, "."));
       EXPECT_TRUE(data.is_ok() && data->view() == make_chunk(chunk_epochs_[epoch][index], index))
           << "epoch " << epoch << ", chunk " << index;
       simulation.run_for(10ms);
@@ -118,7 +121,9 @@ TEST(SegmentLocatorTest, ReleasedEpochsFreeTheirRowsAndSegments) {
   std::shared_ptr<View> view = fixture.store->open_view(kReplica, 1);
   fixture.store->set_retained_epochs(kContainer, 3, {2, 3});
   fixture.simulation.run_for(1min);
-  EXPECT_EQ(fixture.simulation.run_task(view->read_chunk(kArray, "7", {{9, 1}}, "."))->view(), "1");
+  EXPECT_EQ(
+      fixture.simulation.run_task(view->read_chunk(kArray, make_key(7), {{9, 1}}, "."))->view(),
+      "1");
   view.reset();
   fixture.simulation.run_for(1min);
   EXPECT_EQ(fixture.get_locator_bytes(), one_epoch_bytes);

@@ -9,6 +9,11 @@ namespace {
 
 constexpr size_t kTotalReadAheadBytes = size_t{4} << 20;
 constexpr size_t kMaxReadAheadBytes = size_t{512} << 10;
+constexpr size_t kMaxConcurrentOpenCount = 256;
+// With its key and its nodes in the merger.
+constexpr size_t kSourceOverheadBytes = 640;
+// The smallest read-ahead, and the directory of a typical segment.
+constexpr size_t kWholeSourceBytes = 2 * kIndexBlockBytes + (size_t{8} << 10);
 
 // Appends `block` to the first `block_count` of `blocks`, unless it is their last. Successive keys
 // mostly have the same blocks, whose reference counts then stay unchanged.
@@ -39,15 +44,27 @@ VersionCursor::VersionCursor(SegmentReader& reader, const SegmentList& segments,
     Source source{segment.get(), reader.find_cached_directory(*segment)};
     if (!source.directory || select_first_block(source)) sources_.push_back(std::move(source));
   }
+  if (sources_.empty()) return;
+  sources_.shrink_to_fit();
+  const uint64_t share_bytes =
+      subtract_saturating(reader.get_reservable_bytes() / sources_.size(), kSourceOverheadBytes);
+  if (share_bytes < kWholeSourceBytes) {
+    part_bytes_ = share_bytes;
+    for (Source& source : sources_) source.directory = nullptr;
+  }
+  reservation_.set_size(sources_.size() *
+                        (kSourceOverheadBytes + part_bytes_.value_or(kWholeSourceBytes)));
 }
 
 bool VersionCursor::select_first_block(Source& source) const {
   source.next_block_index = source.directory->find_block(range_.start_key);
-  return source.next_block_index != source.directory->get_block_count();
+  source.has_next_block = source.next_block_index != source.directory->get_block_count();
+  return source.has_next_block;
 }
 
 // A range within one block is left to the cache, since the scans of other groups share that block.
 Task<Status> VersionCursor::read_ahead(Source& source) {
+  if (!source.has_next_block) co_return Status();
   const IndexDirectory& directory = *source.directory;
   const size_t max_bytes = std::min(kMaxReadAheadBytes, kTotalReadAheadBytes / sources_.size());
   size_t byte_count = get_total_size(source.prefetched_blocks);
@@ -77,24 +94,54 @@ Task<Status> VersionCursor::read_all_ahead() {
   return wait_for_success(std::move(tasks));
 }
 
+Task<Status> VersionCursor::load_directory(Source& source) {
+  auto directory = co_await reader_.load_directory(*source.segment);
+  CO_RETURN_IF_ERROR(directory);
+  source.directory = *std::move(directory);
+  co_return Status();
+}
+
+Task<Status> VersionCursor::load_next_part(Source& source) {
+  const Result<Buffer> block = co_await reader_.load_block(*source.segment, source.block_location);
+  CO_RETURN_IF_ERROR(block);
+  const RestartTable restarts(block->view());
+  const size_t first_index =
+      std::max<size_t>(source.next_restart_index, restarts.find_start(range_.start_key));
+  const size_t remaining_bytes = restarts.get_entries(first_index).size();
+  size_t end_index = first_index + 1;
+  const auto has_more = [&] {
+    return end_index < restarts.get_count() && is_in_range(restarts.get_key(end_index));
+  };
+  while (has_more() &&
+         remaining_bytes - restarts.get_entries(end_index + 1).size() <= part_bytes_) {
+    ++end_index;
+  }
+  source.next_restart_index = has_more() ? static_cast<uint32_t>(end_index) : 0;
+  source.block = restarts.copy_part(first_index, end_index);
+  source.decoder = BlockDecoder(source.block.view(), {}, source.segment->is_index_copy());
+  co_return Status();
+}
+
 Task<Status> VersionCursor::load_next_block(Source& source) {
-  if (is_scan(range_.pattern) && source.prefetched_blocks.empty()) {
+  if (!source.directory) CO_RETURN_IF_ERROR(co_await load_directory(source));
+  if (!part_bytes_ && is_scan(range_.pattern) && source.prefetched_blocks.empty()) {
     // The sources are opened concurrently, each by a task of its own.
     CO_RETURN_IF_ERROR(co_await (merger_.is_empty() ? read_ahead(source) : read_all_ahead()));
   }
-  const IndexDirectory& directory = *source.directory;
   const int block_index = source.next_block_index++;
+  const IndexDirectory::Block& next = source.directory->get_block(block_index);
   // The later blocks have no key in the range, so damage in them must not fail this cursor.
-  if (!is_in_range(directory.get_block(block_index).last_key)) {
-    source.next_block_index = directory.get_block_count();
-  }
+  source.has_next_block =
+      source.next_block_index != source.directory->get_block_count() && is_in_range(next.last_key);
+  source.block_location = {.offset = next.offset, .checksum = next.checksum, .size = next.size};
+  if (part_bytes_) source.directory = nullptr;
   if (range_.skipped_blocks != nullptr &&
       range_.skipped_blocks->contains({source.segment->info.id(), block_index})) {
     co_return Status();
   }
+  if (part_bytes_) co_return co_await load_next_part(source);
   if (source.prefetched_blocks.empty()) {
-    Result<Buffer> block =
-        co_await reader_.load_block(*source.segment, directory.get_block(block_index));
+    Result<Buffer> block = co_await reader_.load_block(*source.segment, source.block_location);
     CO_RETURN_IF_ERROR(block);
     source.block = *std::move(block);
   } else {
@@ -116,29 +163,50 @@ Task<Result<bool>> VersionCursor::advance_source(Source& source) {
       co_return make_error(ErrorCode::kCorruption, "{} has a malformed index block",
                            source.segment->get_name());
     }
-    if (source.next_block_index == source.directory->get_block_count()) co_return false;
-    CO_RETURN_IF_ERROR(co_await load_next_block(source));
+    if (source.next_restart_index != 0) {
+      CO_RETURN_IF_ERROR(co_await load_next_part(source));
+    } else if (source.has_next_block) {
+      CO_RETURN_IF_ERROR(co_await load_next_block(source));
+    } else {
+      co_return false;
+    }
   }
 }
 
 Task<Status> VersionCursor::open_source(Source& source) {
   if (!source.directory) {
-    auto directory = co_await reader_.load_directory(*source.segment);
-    CO_RETURN_IF_ERROR(directory);
-    source.directory = *std::move(directory);
-    if (!select_first_block(source)) co_return Status();
+    CO_RETURN_IF_ERROR(co_await load_directory(source));
+    select_first_block(source);
   }
   const Result<bool> has_entry = co_await advance_source(source);
   CO_RETURN_IF_ERROR(has_entry);
-  if (*has_entry) merged_sources_.push_back(&source);
+  if (*has_entry) {
+    merged_sources_.push_back(&source);
+  } else {
+    source = {};
+  }
+  co_return Status();
+}
+
+Task<Status> VersionCursor::open_remaining_sources(size_t& next_index) {
+  while (next_index < sources_.size()) {
+    CO_RETURN_IF_ERROR(co_await open_source(sources_[next_index++]));
+  }
   co_return Status();
 }
 
 Task<Status> VersionCursor::open_sources() {
+  size_t next_index = 0;
   std::vector<Task<Status>> tasks;
-  tasks.reserve(sources_.size());
-  for (Source& source : sources_) tasks.push_back(open_source(source));
+  while (tasks.size() < std::min(sources_.size(), kMaxConcurrentOpenCount)) {
+    tasks.push_back(open_remaining_sources(next_index));
+  }
   CO_RETURN_IF_ERROR(co_await wait_for_success(std::move(tasks)));
+  uint64_t byte_count = sources_.size() * kSourceOverheadBytes;
+  for (const Source* source : merged_sources_) {
+    byte_count += part_bytes_ ? source->block.size() : kWholeSourceBytes;
+  }
+  reservation_.set_size(byte_count);
   std::vector<const BlockDecoder*> decoders;
   decoders.reserve(merged_sources_.size());
   for (const Source* source : merged_sources_) decoders.push_back(&source->decoder);

@@ -80,7 +80,9 @@ inline KeyRange make_group_scan(GroupId group, AccessPattern pattern) {
   return {make_group_prefix(group), make_group_prefix(group), pattern};
 }
 
-// Merges the indexes of several segments in sort key order, holding few blocks of each.
+// Merges the indexes of several segments in sort key order, holding few blocks of each. If the
+// memory budget has no room for a block of each, it holds *parts* of blocks and no directories, and
+// loads a block once for each part.
 class VersionCursor {
  public:
   // Skips versions outside `epochs`. The caller keeps `segments` alive.
@@ -96,6 +98,9 @@ class VersionCursor {
     const Segment* segment = nullptr;
     std::shared_ptr<const IndexDirectory> directory;
     int next_block_index = 0;
+    bool has_next_block = true;
+    uint32_t next_restart_index = 0;  // Nonzero while the block has further parts in the range.
+    IndexDirectory::Block block_location;  // Without its key and filter.
     Buffer block;
     BufferList prefetched_blocks;  // In reverse order.
     BlockDecoder decoder;
@@ -105,8 +110,12 @@ class VersionCursor {
   bool select_first_block(Source& source) const;
   Task<Status> read_ahead(Source& source);
   Task<Status> read_all_ahead();
+  Task<Status> load_directory(Source& source);
   Task<Status> load_next_block(Source& source);
+  Task<Status> load_next_part(Source& source);
   Task<Status> open_source(Source& source);
+  // Opens the sources from `next_index` on, which concurrent calls share.
+  Task<Status> open_remaining_sources(size_t& next_index);
   Task<Status> open_sources();
   // Moves to the next entry in the range. Returns false if there is none.
   Task<Result<bool>> advance_source(Source& source);
@@ -116,6 +125,8 @@ class VersionCursor {
   const KeyRange range_;
   const EpochRange epochs_;
   std::vector<Source> sources_;
+  std::optional<size_t> part_bytes_;  // Empty if it holds whole blocks.
+  SegmentCache::Reservation reservation_ = reader_.make_reservation();
   bool is_open_ = false;
   bool is_within_key_ = false;
   std::vector<Source*> merged_sources_;  // Those with entries in the range, by decoder index.

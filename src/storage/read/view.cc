@@ -171,8 +171,13 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
 
   // Many chunks are read at once. One with more versions waits for its turn in read_windows().
   Task<Status> add_chunk_versions(SearchScope& scope, KeyVersions& versions) {
-    CO_RETURN_IF_ERROR(
-        co_await add_versions(scope, versions, source_.reader.get_max_version_count() / 4));
+    const uint64_t key_hash = compute_hash64(versions.sort_key);
+    const SegmentList segments =
+        scope.segments.select_by_keys({&key_hash, 1}, get_chunk_row(versions.get_key()));
+    KeyVersions* const key = &versions;
+    CO_RETURN_IF_ERROR(co_await find_versions(source_.reader, segments, scope.epochs, {&key, 1},
+                                              versions.blocks,
+                                              source_.reader.get_max_version_count() / 4));
     if (versions.is_incomplete) versions = {.sort_key = versions.sort_key, .is_incomplete = true};
     co_return Status();
   }

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "common/error.h"
-
 namespace epochstore::storage {
 
 const CacheValue* SegmentCache::find_value(const CacheKey& key) {
@@ -25,10 +23,12 @@ void SegmentCache::insert_value(const CacheKey& key, CacheValue value, size_t me
   evict_excess();
 }
 
-void SegmentCache::reserve_bytes(uint64_t byte_count) {
-  EPOCHSTORE_CHECK(byte_count <= max_capacity_bytes_);
-  capacity_bytes_ = max_capacity_bytes_ - byte_count;
-  evict_excess();
+void SegmentCache::Reservation::set_size(uint64_t byte_count) {
+  if (byte_count == byte_count_) return;
+  cache_.reserved_bytes_ += byte_count - std::exchange(byte_count_, byte_count);
+  cache_.capacity_bytes_ = cache_.max_capacity_bytes_ -
+                           std::min(cache_.reserved_bytes_, cache_.max_capacity_bytes_ / 8 * 7);
+  cache_.evict_excess();
 }
 
 void SegmentCache::evict_excess() {

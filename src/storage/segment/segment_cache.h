@@ -56,8 +56,23 @@ class SegmentCache {
   // use each byte once, whereas repeated reads pass that sum and keep the value.
   void count_used_bytes(const CacheKey& key, uint64_t byte_count);
   void erase_segment(uint64_t segment_id);
-  // Lends `byte_count` of the capacity to another user, in place of the previous amount.
-  void reserve_bytes(uint64_t byte_count);
+  uint64_t get_reserved_bytes() const { return reserved_bytes_; }
+
+  // Memory outside the cache that lowers its capacity, down to an eighth. The cache outlives it.
+  class Reservation {
+   public:
+    explicit Reservation(SegmentCache& cache) : cache_(cache) {}
+    Reservation(Reservation&& other) noexcept
+        : cache_(other.cache_), byte_count_(std::exchange(other.byte_count_, 0)) {}
+    Reservation& operator=(Reservation&&) = delete;
+    ~Reservation() { set_size(0); }
+
+    void set_size(uint64_t byte_count);
+
+   private:
+    SegmentCache& cache_;
+    uint64_t byte_count_ = 0;
+  };
 
  private:
   using SegmentHook = boost::intrusive::list_member_hook<
@@ -91,6 +106,7 @@ class SegmentCache {
 
   const uint64_t max_capacity_bytes_;
   uint64_t capacity_bytes_ = max_capacity_bytes_;
+  uint64_t reserved_bytes_ = 0;
   double& memory_gauge_;
   Queue directories_;
   Queue index_blocks_;

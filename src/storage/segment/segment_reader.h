@@ -62,8 +62,11 @@ class SegmentReader {
   size_t get_max_version_count() const {
     return std::max<size_t>(context_.options.memory_bytes / 512, 1024);
   }
-  // See SegmentCache::reserve_bytes().
-  void reserve_cache_bytes(uint64_t byte_count) { cache_.reserve_bytes(byte_count); }
+  SegmentCache::Reservation make_reservation() { return SegmentCache::Reservation(cache_); }
+  // What the reservations leave of their share of the budget.
+  uint64_t get_reservable_bytes() const {
+    return subtract_saturating(context_.options.memory_bytes / 2, cache_.get_reserved_bytes());
+  }
   void forget_segment(uint64_t segment_id) { cache_.erase_segment(segment_id); }
 
  private:

@@ -67,10 +67,6 @@ class SpaceAccount {
   }
 
  private:
-  static uint64_t subtract_saturating(uint64_t left, uint64_t right) {
-    return left - std::min(left, right);
-  }
-
   Disk& disk_;
   const StoreOptions& options_;
   uint64_t used_bytes_ = 0;
