@@ -255,6 +255,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [After two losses, a relaunch loaded step 1 instead of step 19](losses/lost-attributes-skip-checkpoints.md) |
 | fixed | [After `loss accept`, lost data read as zeros or as absent](losses/lost-data-reads-as-absent.md) |
 | fixed | [A restart discarded intact epochs after `loss accept` of recovered data](losses/recovered-loss-keeps-snapshot.md) |
+| fixed | [A run that started before a restart choice ended it](losses/restart-choice-ended-by-earlier-run.md) |
 | fixed | [After `loss discard`, a restart loaded a checkpoint without the lost objects](losses/restart-loads-epoch-of-discard.md) |
 | fixed | [The salvage of a finely written chunk blocked its servers](losses/salvage-of-strided-chunk-blocks-servers.md) |
 | fixed | [The pause after a failed salvage also delayed transfers](losses/salvage-pause-delays-transfer.md) |
@@ -376,5 +377,6 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [In a container from 0.2.0, the loss of a container attribute did not end](upgrades/lost-attributes-of-0-2-0.md) |
 | fixed | [Intact attributes read as lost after their migration](upgrades/migration-loses-intact-attributes.md) |
 | fixed | [Credential files of 0.2.0 with a removed setting no longer loaded](upgrades/old-credential-files-refused.md) |
+| fixed | [One large sparse array made a container of 0.2.0 unreadable](upgrades/sparse-array-blocks-upgrade.md) |
 | fixed | [An upgrade kept undecided epochs](upgrades/upgrade-keeps-undecided-epochs.md) |
 | fixed | [`verify` succeeded on data whose loss an earlier release had accepted](upgrades/verify-misses-loss-of-earlier-release.md) |

@@ -1,6 +1,7 @@
 #include <cmath>
 
 #include "cli/age_rule_text.h"
+#include "cli/archive/launch.h"
 #include "cli/command.h"
 #include "cli/data_access.h"
 #include "cli/layout_options.h"
@@ -160,13 +161,25 @@ Status update_container(Session& session, const wire::UpdateContainerRequest& up
   *request.mutable_update_container() = update;
   const auto response = session.call_leader(std::move(request));
   RETURN_IF_ERROR(response);
-  const wire::ContainerInfo& container = response->container_info();
-  print_record(describe_container(container), session.use_json());
-  if (update.restart_choice().has_epoch() && !container.open_epochs().empty()) {
-    client::print_warning(fmt::format(
-        "epoch {} is open, and any commit ends the choice; stop its job, and choose again",
-        container.open_epochs(0)));
-  }
+  print_record(describe_container(response->container_info()), session.use_json());
+  return {};
+}
+
+// Any commit ends the choice, so no run that started before it may commit after it.
+Status update_restart_choice(Session& session, wire::UpdateContainerRequest update,
+                             const ContainerArguments& arguments) {
+  const Result<Container> container = open_container(session, arguments.name);
+  RETURN_IF_ERROR(container);
+  RETURN_IF_ERROR(
+      run_as_owner(session, *container, "restart-from", arguments.force, [&](uint64_t generation) {
+        wire::Message request;
+        update.set_expected_generation(generation);
+        *request.mutable_update_container() = update;
+        return session.call_leader(std::move(request)).status();
+      }));
+  const auto info = session.get_container(arguments.name);
+  RETURN_IF_ERROR(info);
+  print_record(describe_container(*info), session.use_json());
   return {};
 }
 
@@ -181,8 +194,9 @@ Status run_set(Session& session, const ContainerArguments& arguments) {
   wire::UpdateContainerRequest update;
   update.set_container(container->id());
   *update.mutable_settings() = *settings;
-  if (arguments.restart_epoch) update.mutable_restart_choice();
-  if (arguments.restart_epoch.value_or(0) == 0) return update_container(session, update);
+  if (!arguments.restart_epoch) return update_container(session, update);
+  update.mutable_restart_choice();
+  if (*arguments.restart_epoch == 0) return update_restart_choice(session, update, arguments);
 
   update.mutable_restart_choice()->set_epoch(*arguments.restart_epoch);
   update.mutable_restart_choice()->set_omits_lost(arguments.omit_lost);
@@ -196,7 +210,7 @@ Status run_set(Session& session, const ContainerArguments& arguments) {
     for (const std::string& omission : *omissions) {
       client::print_warning("the restart will omit " + omission);
     }
-    return update_container(session, update);
+    return update_restart_choice(session, update, arguments);
   });
 }
 
@@ -236,6 +250,8 @@ void add_restart_options(const CommandTable::Command<ContainerArguments>& comman
   parser
       .add_flag("--skip-data-check", arguments.skip_data_check,
                 "Do not read the epoch's data; the job's copy then finds any lost elements")
+      ->needs(restart_from);
+  parser.add_flag("--force", arguments.force, "Fence a job that is still running")
       ->needs(restart_from);
 }
 

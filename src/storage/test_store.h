@@ -97,6 +97,7 @@ class TestStore {
     fragment_source_ = source;
     if (store_) store_->set_fragment_source(source);
   }
+  bool is_open() const { return store_ != nullptr; }  // False during a restart.
   double get_metric(std::string_view name) const { return node_.get_metrics().get_series(name); }
 
   void crash_node(simulation::CrashKind kind = simulation::CrashKind::kPowerLoss) {

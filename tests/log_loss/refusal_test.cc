@@ -4,6 +4,7 @@
 #include "client/array/object_metadata.h"
 #include "coordinator/test_messages.h"
 #include "log_loss/test_cluster.h"
+#include "migration/containers/epoch_copy.h"
 #include "migration/containers/epoch_view.h"
 #include "migration/containers/object_ids.h"
 #include "protocol/data/placement.h"
@@ -147,6 +148,31 @@ TEST_F(LegacyBackupTest, KnownIssueEpochWithAnUnchangedObjectCountsAsLost) {
   upgrade_on_backup(/*deletes_snapshot=*/true);
   const std::string names = list_objects(old_epoch_);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(names, "grid;lost"), "\"grid;\"");
+}
+
+TEST_F(LegacyBackupTest, UpgradeVisitsOnlyStoredBlocks) {
+  const auto client = make_client();
+  const auto container = *simulation.run_task(client->open_container("ocean"));
+  const ArraySpec spec{.data_type = DataType::kUint8,
+                       .shape = {uint64_t{1} << 50},
+                       .chunk_shape = {1024},
+                       .element_bytes = 1,
+                       .fill_value = "."};
+  for (const EpochNumber epoch : {4, 5}) {
+    const auto writer = *simulation.run_task(container.open_epoch(epoch, {.run_id = "run"}));
+    auto array = *simulation.run_task(writer->require_array("sparse", spec));
+    const Selection element = Hyperslab{{epoch << 40}, {1}};
+    ASSERT_TRUE(simulation.run_task(writer->write(*array, element, {"x", 1})).is_ok());
+    ASSERT_TRUE(simulation.run_task(writer->commit()).is_ok());
+  }
+  simulation.run_for(5s);
+  const wire::ContainerInfo info = rebuild_log()->snapshot.containers(0).info();
+  migration::EpochView view(client->get_context(), info, 5);
+  ASSERT_TRUE(simulation.run_task(view.load_catalog()).is_ok());
+  std::set<uint64_t> indexes;
+  ASSERT_TRUE(*simulation.run_task(view.find_stored_blocks("sparse", spec, {1 << 20}, indexes)));
+  EXPECT_EQ(indexes, (std::set<uint64_t>{4 << 20, 5 << 20}));
+  EXPECT_EQ(simulation.run_task(migration::verify_epoch(view, view)).to_string(), "ok");
 }
 
 TEST_F(RefusalTest, OneIntactLogRestoresTwoEmptyCoordinators) {

@@ -117,6 +117,8 @@ def accept_loss(epoch):
 def choose_restart(epoch, *options, should_succeed=True):
     """Returns both output streams of `container set --restart-from`."""
     command = [EXECUTABLE, "container", "set", "ocean", "--restart-from", str(epoch), *options]
+    if should_succeed:
+        command.append("--force")  # The test process has written earlier epochs, and is alive.
     result = subprocess.run(command, capture_output=True, text=True)
     assert (result.returncode == 0) == should_succeed, result.stderr
     return result.stdout + result.stderr

@@ -157,12 +157,12 @@ def test_restart_files_come_from_the_chosen_epoch(ocean, output_directory):
     assert (restore_names("newest"), get_job_script_epoch()) == (["step4"], 4)
 
 
-def test_waiting_increment_ends_the_choice(ocean, output_directory):
+def test_choice_is_refused_while_an_increment_is_open(ocean, output_directory):
     write_checkpoints([1, 2])
     lose_blocks(output_directory, {2: 2})
     with ocean.open_epoch(3) as epoch:
         epoch.attrs["step"] = 3
-        assert "epoch 3 is open" in choose_restart(1)
+        assert "epoch 3 open" in choose_restart(1, should_succeed=False)
     assert get_restart_choice() is None
     assert_restart_stops()
     choose_restart(1)
@@ -381,3 +381,14 @@ def test_commands_give_a_verdict(ocean, output_directory):
     wait_until(lambda: "epoch 1 is the last one before the loss" in run_command(*show))
     assert "--restart-from" in run_command(EXECUTABLE, "loss", "accept", "ocean")
     assert "no server reports a new loss" in run_command(*show)
+
+
+def test_job_that_started_before_the_choice_cannot_end_it(ocean):
+    write_checkpoints([1, 2])
+    job = open_container().start_checkpointer()
+    assert "is running" in choose_restart(1, should_succeed=False)
+    assert get_restart_choice() is None
+    choose_restart(1)
+    with pytest.raises(epochstore.FencedError), job, job.open_checkpoint() as epoch:
+        write_block(epoch, 3)
+    assert load_restart_step() == 1

@@ -277,6 +277,20 @@ Result<std::string> issue_launch_token(Session& session, const Container& contai
       .format_text(container, *info);
 }
 
+Status run_as_owner(Session& session, const Container& container, const std::string& command,
+                    bool force, const std::function<Status(uint64_t owner_generation)>& action) {
+  const RunName name{.command = command, .nonce = session.generate_token()};
+  const auto info = session.get_container(container.get_name());
+  RETURN_IF_ERROR(info);
+  const auto takeover = take_over(container, *info, name, force);
+  RETURN_IF_ERROR(takeover);
+  const Status status = action(takeover->owner_generation);
+  const CleanupScope cleanup;
+  const Status release_status =
+      container.release_ownership(name.format_run_id(), takeover->owner_generation);
+  return status.is_ok() ? release_status : status;
+}
+
 Result<Launch> join_launch(Session& session, const Container& container, const JoinOptions& options,
                            const client::WorkShare& share) {
   return LaunchJoiner(session, container, options, share).join_launch();

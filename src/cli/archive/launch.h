@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -21,6 +22,11 @@ struct LaunchOptions {
 // It leaves no owner, so an unused token delays no writer.
 Result<std::string> issue_launch_token(Session& session, const Container& container,
                                        const LaunchOptions& options);
+
+// Calls `action` with the generation of a takeover, which fences all earlier runs and tokens.
+// Without `force`, it fails while one of them is alive.
+Status run_as_owner(Session& session, const Container& container, const std::string& command,
+                    bool force, const std::function<Status(uint64_t owner_generation)>& action);
 
 struct JoinOptions {
   std::string command;

@@ -204,6 +204,7 @@ class KeyLister {
     body.set_may_omit_lost_keys(target_.may_omit_lost_keys);
     body.set_min_lost_name_epoch(target_.min_lost_name_epoch);
     body.set_lists_stored_objects(target_.lists_stored_objects);
+    body.set_lists_stored_chunks(target_.lists_stored_chunks);
 
     const Response response = co_await call_server(*source.server, std::move(request),
                                                    source.failed_servers.empty() && !has_retried_);

@@ -23,10 +23,11 @@ struct ReadTarget {
   ObjectId object;
   std::string fill_value;
   ReplicaPolicy policy = ReplicaPolicy::kAffinity;
-  // See wire::ListRequest for these three.
+  // See wire::ListRequest for these four.
   bool may_omit_lost_keys = false;
   EpochNumber min_lost_name_epoch = 0;
   bool lists_stored_objects = false;
+  bool lists_stored_chunks = false;
   bool has_unchecked_names = false;
   bool omits_lost_bytes = false;
   // That of an array's chunks. For values, only `data_count` matters.

@@ -114,6 +114,12 @@ Status Container::adopt_control_state(const Container& original) {
     return make_error(ErrorCode::kConflict, "container {} has an open or unpublished epoch",
                       quote_text(container->get_name()));
   }
+  if (!retention_.get_pins().empty() || !retention_.get_named_snapshots().empty()) {
+    return make_error(
+        ErrorCode::kConflict,
+        "the copy {} has pins or named snapshots, which its replacement of the original would end",
+        quote_text(get_name()));
+  }
   const auto is_copied = [this](EpochNumber epoch) {
     return epoch == 0 || retention_.is_retained(epoch);
   };

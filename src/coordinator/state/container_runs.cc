@@ -96,6 +96,10 @@ void Container::replace_restart_choice(std::optional<wire::RestartChoice> choice
 Status Container::update_container(const wire::UpdateContainerRequest& request,
                                    ApplyContext& context) {
   const wire::RestartChoice& choice = request.restart_choice();
+  if (request.has_expected_generation() &&
+      request.expected_generation() != runs_.get_generation()) {
+    return {ErrorCode::kConflict, "a launch has taken the container over meanwhile"};
+  }
   if (choice.has_epoch()) RETURN_IF_ERROR(check_epoch_is_retained(choice.epoch()));
   // The new settings may release the chosen epoch.
   if (choice.has_epoch()) retention_.add_reference(choice.epoch());

@@ -87,6 +87,13 @@ TEST_F(ReplaceOriginalTest, CopyTakesOverTheControlState) {
   EXPECT_EQ(authorize_query(kCopy), ErrorCode::kPermissionDenied);
 }
 
+TEST_F(ReplaceOriginalTest, RefusesAPinnedCopy) {
+  commit_epoch(kCopy, 1);
+  commit_epoch(kCopy, 2);
+  expect_success(parse_text("acquire_pin <container: 2 pin: 9 holder <client_id: 7>>"));
+  EXPECT_EQ(replace_original(), ErrorCode::kConflict);
+}
+
 TEST_F(ReplaceOriginalTest, RefusesACopyWithoutTheNewestEpoch) {
   commit_epoch(kCopy, 1);
   EXPECT_EQ(replace_original(), ErrorCode::kConflict);

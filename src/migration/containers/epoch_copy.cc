@@ -37,15 +37,25 @@ Task<Status> visit_key_ranges(const EpochView& source, const EpochView* other, s
 Task<Status> visit_changed_blocks(const EpochView& source, const EpochView* other, std::string name,
                                   const ArraySpec& spec, PairVisitor<BlockContents> visit) {
   const Shape block_shape = client::choose_block_shape(spec);
-  const double block_count = client::count_blocks(spec.shape, block_shape);
-  if (block_count > client::kMaxCopyTaskCount) {
+  std::set<uint64_t> stored_indexes;
+  Result<bool> is_listed =
+      co_await source.find_stored_blocks(name, spec, block_shape, stored_indexes);
+  if (is_listed.is_ok() && *is_listed && other != nullptr) {
+    is_listed = co_await other->find_stored_blocks(name, spec, block_shape, stored_indexes);
+  }
+  CO_RETURN_IF_ERROR(is_listed);
+  const double block_count = *is_listed ? static_cast<double>(stored_indexes.size())
+                                        : client::count_blocks(spec.shape, block_shape);
+  if (!*is_listed && block_count > client::kMaxCopyTaskCount) {
     co_return make_error(ErrorCode::kLimitExceeded,
-                         "it has {:.0f} blocks, unwritten ones included; the limit is {}",
+                         "a loss may affect each of its {:.0f} blocks; the limit is {}",
                          block_count, client::kMaxCopyTaskCount);
   }
   BlockContents contents;
   BlockContents other_contents;
-  for (uint64_t index = 0; index < static_cast<uint64_t>(block_count); ++index) {
+  auto stored_index = stored_indexes.begin();
+  for (uint64_t count = 0; count < static_cast<uint64_t>(block_count); ++count) {
+    const uint64_t index = *is_listed ? *stored_index++ : count;
     contents.block.select_block(spec, block_shape, index);
     CO_RETURN_IF_ERROR(co_await source.read_block(name, spec, contents));
     if (other != nullptr) {

@@ -7,6 +7,7 @@
 #include "client/read/lost_names.h"
 #include "client/read/readable_keys.h"
 #include "client/session/sessions.h"
+#include "common/coding.h"
 #include "migration/containers/legacy_attributes.h"
 #include "migration/containers/object_ids.h"
 #include "protocol/data/catalog.h"
@@ -22,6 +23,21 @@ Result<bool> is_data_lost(const Status& status) {
   if (status.code() == ErrorCode::kDataLost) return true;
   RETURN_IF_ERROR(status);
   return false;
+}
+
+// Empty for a chunk outside the array, or one of an earlier array with the same id.
+std::optional<uint64_t> find_block_index(const ArraySpec& spec, const Shape& block_shape,
+                                         std::string_view chunk_key) {
+  ByteReader reader(chunk_key);
+  uint64_t index = 0;
+  for (size_t dimension = 0; dimension < spec.shape.size(); ++dimension) {
+    const uint64_t coordinate = reader.read_varint();
+    const uint64_t length = spec.shape[dimension];
+    if (length == 0 || coordinate > (length - 1) / spec.chunk_shape[dimension]) return std::nullopt;
+    index = index * ((length - 1) / block_shape[dimension] + 1) +
+            coordinate * spec.chunk_shape[dimension] / block_shape[dimension];
+  }
+  return reader.has_failed() || !reader.is_at_end() ? std::nullopt : std::optional(index);
 }
 
 }  // namespace
@@ -225,6 +241,28 @@ Task<Result<KeyRange>> EpochView::read_keys(std::string name, std::string start_
   records->truncate_at(range->next_key);
   range->values.merge(records->values);
   co_return range;
+}
+
+Task<Result<bool>> EpochView::find_stored_blocks(std::string name, const ArraySpec& spec,
+                                                 const Shape& block_shape,
+                                                 std::set<uint64_t>& indexes) const {
+  if (mixed_names_.contains(name)) co_return false;
+  client::ReadTarget target = make_target(get_data_id(container_, name));
+  target.lists_stored_chunks = true;
+  target.min_lost_name_epoch = 1;
+  const std::vector<GroupId> groups = layout_.list_groups();
+  for (std::optional<std::string> start_key = ""; start_key;) {
+    const ListOptions options{.start_key = *start_key, .limit = kKeysPerRange};
+    auto page =
+        co_await context_.dispatcher.call(client::list_key_page(context_, target, groups, options));
+    if (page.status().code() == ErrorCode::kDataLost) co_return false;
+    CO_RETURN_IF_ERROR(page);
+    for (const KeyValuePair& entry : page->entries) {
+      if (const auto index = find_block_index(spec, block_shape, entry.key)) indexes.insert(*index);
+    }
+    start_key = std::move(page->next_start_key);
+  }
+  co_return true;
 }
 
 Task<Status> EpochView::read_block(std::string name, const ArraySpec& spec,

@@ -54,6 +54,11 @@ class EpochView {
   // The empty name is the container's.
   Task<Result<KeyRange>> read_attributes(std::string name) const;
   Task<Result<KeyRange>> read_keys(std::string name, std::string start_key) const;
+  // Adds the row-major indexes of all blocks that may have written or lost elements. Returns false
+  // if a loss may affect any block.
+  Task<Result<bool>> find_stored_blocks(std::string name, const ArraySpec& spec,
+                                        const Shape& block_shape,
+                                        std::set<uint64_t>& indexes) const;
   // Fills `contents`, in which a block is selected. `spec` may have a larger shape than the array.
   Task<Status> read_block(std::string name, const ArraySpec& spec, BlockContents& contents) const;
 

@@ -450,7 +450,8 @@ Task<Result<Reply>> ReadService::handle_list(InboundConnection& connection,
       .max_value_bytes = may_omit_values ? group_bytes / kMinGroupPageEntryCount : kMaxValueBytes,
       .may_omit_lost_keys = request.may_omit_lost_keys(),
       .min_lost_name_epoch = request.min_lost_name_epoch(),
-      .lists_stored_objects = request.lists_stored_objects()};
+      .lists_stored_objects = request.lists_stored_objects(),
+      .lists_stored_chunks = request.lists_stored_chunks()};
   std::vector<Task<Result<storage::KeyPage>>> listings;
   for (const auto& [key, view] : scope->views) {
     CO_RETURN_IF_ERROR(view);

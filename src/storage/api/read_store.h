@@ -26,8 +26,9 @@ struct ListQuery {
   // Larger values are omitted. With any such limit, so are the coded ones.
   size_t max_value_bytes = kMaxValueBytes;
   bool may_omit_lost_keys = false;      // Instead of failing with kDataLost; a lost value is empty.
-  EpochNumber min_lost_name_epoch = 0;  // See wire::ListRequest for these two.
+  EpochNumber min_lost_name_epoch = 0;  // See wire::ListRequest for these three.
   bool lists_stored_objects = false;
+  bool lists_stored_chunks = false;
 };
 
 struct KeyPage : Page<KeyValuePair> {

@@ -79,7 +79,7 @@ class TestMember final : public FragmentSource {
         store.get_runtime().start_timer(kTimeout, [callback = completion.make_callback()] {
           callback(Status(ErrorCode::kUnavailable, "the member is silent"));
         });
-    if (!peer.is_silent)
+    if (!peer.is_silent && peer.store.is_open())
       peer.store.get_tasks().spawn(std::move(answer), completion.make_callback());
     Result<T> result = co_await completion;
     co_await store.get_runtime().sleep_for(std::chrono::microseconds(100));

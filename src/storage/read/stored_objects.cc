@@ -50,4 +50,32 @@ Task<Result<KeyPage>> list_stored_objects(SegmentReader& reader, WorkSlicer slic
   }
 }
 
+Task<Result<KeyPage>> list_stored_chunks(SegmentReader& reader, WorkSlicer slicer,
+                                         const SegmentList& segments, GroupId group,
+                                         EpochNumber epoch, ListQuery query) {
+  VersionCursor cursor(
+      reader, segments,
+      {make_sort_key(group, query.object, query.prefix),
+       make_sort_key(group, query.object, std::max(query.prefix, query.start_key))},
+      {0, epoch});
+  KeyPage page;
+  KeyVersions versions;
+  while (true) {
+    const Result<bool> has_key = co_await cursor.read_next(versions, kMaxScannedEntryCount);
+    CO_RETURN_IF_ERROR(has_key);
+    if (!*has_key) co_return page;
+    if (slicer.add_cost(versions.entries.size() * WorkSlicer::kEntryCost))
+      co_await slicer.start_next_slice();
+    if (std::ranges::none_of(versions.entries, updates_chunk, &Entry::kind) ||
+        (!page.entries.empty() && page.entries.back().key == versions.get_key())) {
+      continue;
+    }
+    if (page.entries.size() >= std::max(query.limit, 1U)) {
+      page.next_start_key = versions.get_key();
+      co_return page;
+    }
+    page.entries.push_back({std::string(versions.get_key())});
+  }
+}
+
 }  // namespace epochstore::storage

@@ -9,5 +9,9 @@ namespace epochstore::storage {
 Task<Result<KeyPage>> list_stored_objects(SegmentReader& reader, WorkSlicer slicer,
                                           const SegmentList& segments, GroupId group,
                                           EpochNumber epoch, ListQuery query);
+// The same for `lists_stored_chunks`.
+Task<Result<KeyPage>> list_stored_chunks(SegmentReader& reader, WorkSlicer slicer,
+                                         const SegmentList& segments, GroupId group,
+                                         EpochNumber epoch, ListQuery query);
 
 }  // namespace epochstore::storage

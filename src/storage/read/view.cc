@@ -553,6 +553,10 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       co_return make_loss_error("part of the listing");
     }
     const GroupId group = source_.id.group;
+    if (query.lists_stored_chunks) {
+      co_return co_await list_stored_chunks(source_.reader, make_slicer(), source_.replica.segments,
+                                            group, epoch_, std::move(query));
+    }
     const SegmentList segments =
         listing_scope_.segments.select_by_key_value_object(make_sort_key(group, query.object));
     VersionCursor cursor(
