@@ -8,6 +8,7 @@
 #include "cli/data_access.h"
 #include "cli/loss_survey.h"
 #include "client/api/library_thread.h"
+#include "client/container_replacer.h"
 #include "client/copy/copy_plan.h"
 #include "client/copy/work_share.h"
 
@@ -223,7 +224,8 @@ Result<CommitResult> commit_discard(Session& session, const Container& container
                 .yields_to_active_run = true});
   RETURN_IF_ERROR(epoch);
   const Epoch::State& rank = epoch->get_state();
-  const Status status = rank.client->run(rank.object->discard_lost_names());
+  const Status status =
+      rank.client->run(client::ContainerReplacer(*rank.object).discard_lost_names());
   const CleanupScope cleanup;
   return client::finish_thread_ranks({&*epoch, 1}, status.is_ok() ? check_interrupt() : status);
 }

@@ -1,4 +1,4 @@
-// The lifecycle and the data records of a rank. Its catalog is in rank_writer_catalog.cc.
+// The lifecycle and the data records of a rank. Its objects are in rank_writer_objects.cc.
 #include "client/rank_writer.h"
 
 #include <absl/cleanup/cleanup.h>
@@ -128,6 +128,7 @@ RankWriter::RankWriter(Context& context, std::shared_ptr<RankSession> session)
       session_(std::move(session)),
       buffer_(std::make_shared<RankBuffer>(context.write_buffer, session_)),
       layout_(session_->epoch->container->layout),
+      catalog_(context, *session_),
       writes_(session_->writer_count) {
   context.write_buffer.claim_budget_share();
 }
@@ -230,7 +231,7 @@ Task<Status> RankWriter::update_chunks(WritableObject& array, const Selection& s
   CO_RETURN_IF_ERROR(splitter);
 
   PartialUpdateGuard guard(*this);
-  declare_object(array);
+  catalog_.declare_object(array);
   array.has_records = true;
   writes_.add_elements(array.name);
   if (const std::string box =
@@ -371,8 +372,8 @@ void RankWriter::finish() {
   if (session_->epoch->should_record_name_digest.exchange(false)) {
     record_name_digest_after_commit(context_, session_);
   }
-  declare_and_finish(context_,
-                     {session_, buffer_, list_declarations(), std::exchange(writes_, {})});
+  declare_and_finish(context_, {session_, buffer_, catalog_.list_declarations(writes_),
+                                std::exchange(writes_, {})});
 }
 
 Task<Result<CommitResult>> RankWriter::observe_outcome() {

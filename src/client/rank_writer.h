@@ -1,16 +1,14 @@
 #pragma once
 
 #include <atomic>
-#include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <span>
 #include <string>
 #include <string_view>
 
+#include "client/rank_catalog.h"
 #include "client/session/container_identity.h"
-#include "client/write/declarations.h"
 #include "client/write/rank_writes.h"
 #include "common/identifiers.h"
 #include "common/task.h"
@@ -25,41 +23,12 @@ struct Context;
 struct RankSession;
 class RankBuffer;
 
-// An object as one rank sees it. Deletion ends it; a re-created object is a new one.
-struct WritableObject {
-  std::string name;
-  ObjectId id;
-  std::optional<ArraySpec> array;  // Empty for a key-value object.
-  EpochNumber absent_at = 0;       // See wire::CatalogValue.
-  bool is_deleted = false;
-  bool has_records = false;
-  bool is_declared = false;  // The rank has required or updated it, and not only opened it.
-  // The write epoch that the rank declares. Empty for the rank's own epoch.
-  std::optional<EpochNumber> write_epoch;
-
-  // For an object that this epoch only carries over from `source_epoch`, where its write epoch is
-  // `source_write_epoch`. This epoch takes the place of the source, so an object that was current
-  // there is current here, and an outdated one stays outdated.
-  void inherit_write_epoch(EpochNumber source_write_epoch, EpochNumber source_epoch) {
-    if (source_write_epoch != source_epoch) write_epoch = source_write_epoch;
-  }
-};
-
-// What an epoch must delete or replace so that nothing of earlier epochs remains.
-struct ContainerContents {
-  std::vector<ObjectInfo> objects;             // Ascending by name.
-  std::vector<std::string> lost_object_names;  // Of further objects, whose definitions are lost.
-  std::vector<std::string> attribute_names;    // Of the container, also if their values are lost.
-  std::map<std::string, EpochNumber> write_epochs;  // Of `objects`, by name.
-  bool has_commit = false;
-};
-
 // One rank in one epoch; see Epoch, ArrayWriter and KeyValueWriter. It runs one task at a time.
 // Destroying it before finish(), or cancelling a task that has written part of its records, aborts
 // the epoch.
 class RankWriter {
  public:
-  using Object = std::shared_ptr<WritableObject>;
+  using Object = RankCatalog::Object;
 
   RankWriter(Context& context, std::shared_ptr<RankSession> session);
   RankWriter(const RankWriter&) = delete;
@@ -69,22 +38,13 @@ class RankWriter {
   EpochNumber get_epoch() const;
   ContainerIdentity get_container_identity() const;
 
+  // A key-value object if `requested` is empty.
+  Task<Result<Object>> require_object(std::string_view name, std::optional<ArraySpec> requested);
   Task<Result<Object>> require_array(std::string_view name, const ArraySpec& spec);
   Task<Result<Object>> require_key_value(std::string_view name);
   Task<Result<Object>> open_array(std::string_view name);
   Task<Status> delete_object(std::string_view name);
   Task<Result<std::vector<ObjectInfo>>> list_objects();
-  // Fails with kConflict if a lower epoch is undecided, which a listing would miss.
-  Task<Status> check_no_lower_open_epoch();
-  // Returns the contents of the highest committed epoch. Lost data is no error.
-  Task<Result<ContainerContents>> list_committed_contents();
-  // Declares that this epoch deletes or replaces all of those `contents`; see read/lost_names.h.
-  // After a loss, it erases the records of all other object ids, so no other epoch may commit
-  // first.
-  Task<Status> record_replacement(const ContainerContents& contents);
-  // Deletes the objects and container attributes whose names, definitions or values are lost, and
-  // keeps the others. The epoch's base_epoch must be the highest committed epoch.
-  Task<Status> discard_lost_names();
   Task<Status> set_attribute(std::string_view object_name, std::string_view name,
                              const Attribute& value);
   Task<Status> delete_attribute(std::string_view object_name, std::string_view name);
@@ -121,23 +81,9 @@ class RankWriter {
 
   // For EpochTracker::wait_for_decision(), which leaves the outcome unobserved.
   const std::shared_ptr<RankSession>& get_session() const { return session_; }
+  Context& get_context() const { return context_; }
 
  private:
-  // What this rank knows of a name, and will declare when it finishes.
-  struct CatalogEntry {
-    Object object;                  // Null if the object does not exist.
-    std::optional<ArraySpec> base;  // See CatalogValue.
-    EpochNumber absent_at = 0;
-    bool replaces_any_base = false;
-    bool expects_no_object = false;
-    bool was_deleted = false;
-    bool is_required = false;  // Only then may the declaration create the object.
-    bool is_created = false;   // The rank required it and found none.
-  };
-  struct Absence {  // See ObjectState.
-    EpochNumber absent_at = 0;
-    bool may_have_remains = false;
-  };
   // Aborts the epoch unless it is dismissed, so that part of a call never commits.
   class PartialUpdateGuard {
    public:
@@ -169,19 +115,10 @@ class RankWriter {
   // Returns the object as this rank sees it, or null. Declares nothing. Unless `needs_spec`, an
   // object may count as absent if is_discarding_updates().
   Task<Result<Object>> find_object(std::string_view name, bool needs_spec = false);
-  Absence get_absence(std::string_view name) const;
-  Task<Result<Object>> require_object(std::string_view name, std::optional<ArraySpec> requested);
   Task<Status> redefine_lost_object(const Object& object);
   // Erases what a loss has left under `name`, which does not exist and is about to be created.
   Task<Status> erase_remaining_records(std::string_view name);
-  // Makes later lookups of this rank return `object`.
-  CatalogEntry& add_catalog_entry(const Object& object);
-  void declare_object(WritableObject& object);
-  std::vector<Declaration> list_declarations();
   Task<Status> add_tombstones(const WritableObject& object, Record tombstone);
-  Task<Status> erase_unnamed_records(const ContainerContents& contents);
-  // Writes the container's readable attributes again, and deletes the lost ones.
-  Task<Status> rewrite_container_attributes();
   Task<Status> update_attribute(std::string_view object_name, Record record);
   Task<Status> update_chunks(WritableObject& array, const Selection& selection,
                              const MemoryView* source);
@@ -192,8 +129,7 @@ class RankWriter {
   std::shared_ptr<RankSession> session_;
   std::shared_ptr<RankBuffer> buffer_;
   const GroupLayout layout_;
-  std::map<std::string, CatalogEntry, std::less<>> catalog_;
-  std::map<std::string, Absence, std::less<>> absences_;  // Of the names that lookups did not find.
+  RankCatalog catalog_;
   RankWrites writes_;
   uint64_t next_conflict_check_bytes_ = uint64_t{1} << 20;
   bool has_lookup_timed_out_ = false;

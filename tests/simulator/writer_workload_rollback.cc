@@ -58,7 +58,7 @@ Task<Status> WriterWorkload::copy_share(ClientProcess& process, client::RankWrit
   const auto plan = co_await client::plan_copy(**snapshot);
   --session.server_wait_count;
   CO_RETURN_IF_ERROR(plan);
-  const auto previous = co_await writer.list_committed_contents();
+  const auto previous = co_await client::ContainerReplacer(writer).list_committed_contents();
   CO_RETURN_IF_ERROR(previous);
   const client::SnapshotSource source(**snapshot);
   client::RankCopier copier(writer, *plan, source, *previous);

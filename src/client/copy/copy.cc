@@ -104,7 +104,7 @@ Task<Status> RankCopier::prepare_container() {
     if (plan_.attributes.contains(name)) continue;
     CO_RETURN_IF_ERROR(co_await rank_.delete_attribute("", name));
   }
-  CO_RETURN_IF_ERROR(co_await rank_.record_replacement(previous_));
+  CO_RETURN_IF_ERROR(co_await ContainerReplacer(rank_).record_replacement(previous_));
   std::vector<std::string> names = previous_.lost_object_names;
   for (const ObjectInfo& object : previous_.objects) names.push_back(object.name);
   for (const std::string& name : names) {
@@ -174,9 +174,10 @@ Status replace_contents(std::span<Epoch> ranks, const CopyPlan& plan, const Copy
   EPOCHSTORE_CHECK(ranks.size() == share.thread_count);
   const Epoch::State& first_rank = ranks.front().get_state();
   const Client::State& client = *first_rank.client;
+  ContainerReplacer replacer(*first_rank.object);
   // Another run is admitted if this one was silent between its takeover and its join.
-  if (share.rank == 0) RETURN_IF_ERROR(client.run(first_rank.object->check_no_lower_open_epoch()));
-  const auto previous = client.run(first_rank.object->list_committed_contents());
+  if (share.rank == 0) RETURN_IF_ERROR(client.run(replacer.check_no_lower_open_epoch()));
+  const auto previous = client.run(replacer.list_committed_contents());
   RETURN_IF_ERROR(previous);
   std::vector<RankCopier> copiers;
   for (const Epoch& rank : ranks) {

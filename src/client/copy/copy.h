@@ -3,6 +3,7 @@
 #include <functional>
 #include <span>
 
+#include "client/container_replacer.h"
 #include "client/copy/block.h"
 #include "client/copy/copy_plan.h"
 #include "client/copy/work_share.h"

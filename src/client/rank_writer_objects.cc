@@ -1,99 +1,17 @@
-// How a rank finds, declares, resizes and deletes objects.
-#include <absl/cleanup/cleanup.h>
+// How a rank requires, resizes and deletes objects, and updates their attributes.
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "client/array/object_metadata.h"
 #include "client/context.h"
 #include "client/rank_writer.h"
-#include "client/read/key_lister.h"
-#include "client/read/lost_names.h"
 #include "client/write/rank_buffer.h"
-#include "common/coding.h"
 #include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"
 
 namespace epochstore::client {
 namespace {
-
-std::string make_record_identity(RecordKind kind, std::initializer_list<std::string_view> fields) {
-  std::string identity(1, static_cast<char>(kind));
-  for (const std::string_view field : fields) append_length_prefixed(identity, field);
-  return identity;
-}
-
-// Returns the object's state before this epoch, assuming that the rank's dependencies commit.
-// Unless `needs_servers`, an unknown object counts as absent unless the first page of the catalog
-// has it, and arrives within its short timeout.
-Task<Result<ObjectState>> look_up_object(Context& context, RankSession& rank, std::string_view name,
-                                         bool needs_servers) {
-  EpochSession& session = *rank.epoch;
-  const EpochNumber min_epoch = session.container->observed_epoch;
-  const auto dependencies = rank.dependencies.list_epochs();
-  for (const auto& dependency : std::views::reverse(dependencies)) {
-    if (dependency->epoch <= min_epoch) break;
-    if (auto declared = dependency->catalog.find_declared(name)) co_return *std::move(declared);
-  }
-  CatalogCache& cache = session.container->catalog;
-  if (auto cached = cache.find_object(name, min_epoch)) co_return *std::move(cached);
-  if (auto cached = session.catalog_at_abort.find_object(name, min_epoch))
-    co_return *std::move(cached);
-
-  ++session.server_wait_count;
-  const absl::Cleanup end_lookup = [&] { --session.server_wait_count; };
-  const CatalogVersion version{session.container->id, session.container->layout, min_epoch,
-                               session.epoch};
-  if (!needs_servers) {
-    const auto listing = co_await context.dispatcher.call(context.catalogs.get_listing(version));
-    CO_RETURN_IF_ERROR(listing);
-    co_return find_listed_object(*listing, name).value_or(ObjectState());
-  }
-  co_return co_await session.catalog_reader.find_object(context, context.dispatcher, cache, version,
-                                                        name, rank.writer_count);
-}
-
-// Whether the catalog still has `name`, with or without its definition.
-Task<Result<bool>> is_name_known(Context& context, EpochSession& session, std::string name) {
-  ++session.server_wait_count;
-  const absl::Cleanup end_lookup = [&] { --session.server_wait_count; };
-  const ReadTarget catalog{.container = session.container->id,
-                           .layout = session.container->layout,
-                           .epoch = session.container->observed_epoch,
-                           .is_lower_bound = true,
-                           .object = kCatalogObject,
-                           .may_omit_lost_keys = true};
-  const std::vector groups{get_catalog_group(name, session.container->layout)};
-  const ListOptions options{.prefix = name, .limit = 1};
-  const auto page =
-      co_await context.dispatcher.call(list_key_page(context, catalog, groups, options));
-  CO_RETURN_IF_ERROR(page);
-  co_return !page->entries.empty() && page->entries.front().key == name;
-}
-
-// A salvage marks every id that its group may have records of, since the catalog entries are in
-// other groups. Fails with kDataLost if the absent `name` has such a marker. Runs on the loop.
-Task<Status> check_for_loss_markers(Context& context, EpochSession& session, std::string name) {
-  ++session.server_wait_count;
-  const absl::Cleanup end_lookup = [&] { --session.server_wait_count; };
-  ReadTarget target{.container = session.container->id,
-                    .layout = session.container->layout,
-                    .epoch = session.container->observed_epoch,
-                    .is_lower_bound = true,
-                    .object = get_object_id(name)};
-  if (!session.groups_with_lost_keys) {
-    auto listed_groups = co_await list_groups_with_lost_keys(context, target);
-    CO_RETURN_IF_ERROR(listed_groups);
-    session.groups_with_lost_keys = *std::move(listed_groups);
-  }
-  const std::vector<GroupId> groups = session.groups_with_lost_keys.value();
-  CO_RETURN_IF_ERROR(co_await check_for_lost_keys(context, target, groups));
-  const std::vector attribute_groups{get_catalog_group(name, session.container->layout)};
-  if (!std::ranges::includes(groups, attribute_groups)) co_return Status();
-  target.object = get_attribute_object_id(name);
-  co_return co_await check_for_lost_keys(context, target, attribute_groups);
-}
 
 RankWriter::Object make_object(std::string_view name, std::optional<ArraySpec> array,
                                EpochNumber absent_at = 0) {
@@ -120,9 +38,7 @@ Status make_missing_object_error(std::string_view name, EpochNumber epoch) {
 Task<Result<RankWriter::Object>> RankWriter::find_object(std::string_view name, bool needs_spec) {
   if (!is_writable()) co_return co_await get_closed_error();
   CO_RETURN_IF_ERROR(validate_name("object name", name));
-  if (const auto entry = catalog_.find(name); entry != catalog_.end()) {
-    co_return entry->second.object;
-  }
+  if (const RankCatalog::Entry* entry = catalog_.find_entry(name)) co_return entry->object;
   CO_RETURN_IF_ERROR(check_memory_reserve());
   // An outdated specification would make a request conflict, so only open_array() uses one.
   const auto find_last_known = [&]() -> Object {
@@ -133,7 +49,7 @@ Task<Result<RankWriter::Object>> RankWriter::find_object(std::string_view name, 
   if (Object object = find_last_known()) co_return object;
   const EpochNumber min_epoch = session_->epoch->container->observed_epoch;
   Result<ObjectState> state =
-      co_await look_up_object(context_, *session_, name, needs_spec || !is_discarding_updates());
+      co_await catalog_.look_up_object(name, needs_spec || !is_discarding_updates());
   if (!is_writable()) co_return co_await get_closed_error();
   if (state.status().code() == ErrorCode::kTimeout) {
     CO_RETURN_IF_ERROR(co_await discard_updates_on_timeout(state.status()));
@@ -154,32 +70,13 @@ Task<Result<RankWriter::Object>> RankWriter::find_object(std::string_view name, 
   if (state->exists) {
     co_return make_object(name, std::move(state->array), state->absent_at);
   }
-  absences_[std::string(name)] = {std::max(min_epoch, state->absent_at), state->may_have_remains};
+  catalog_.record_absence(name, {std::max(min_epoch, state->absent_at), state->may_have_remains});
   co_return Object();
-}
-
-RankWriter::Absence RankWriter::get_absence(std::string_view name) const {
-  const auto absence = absences_.find(name);
-  return absence != absences_.end() ? absence->second : Absence();
-}
-
-RankWriter::CatalogEntry& RankWriter::add_catalog_entry(const Object& object) {
-  const auto [position, is_new] = catalog_.try_emplace(object->name);
-  CatalogEntry& entry = position->second;
-  if (is_new) entry = {.base = object->array, .absent_at = object->absent_at};
-  if (!entry.object) entry.object = object;
-  session_->epoch->has_progress.store(true, std::memory_order_relaxed);
-  return entry;
-}
-
-void RankWriter::declare_object(WritableObject& object) {
-  if (std::exchange(object.is_declared, true)) return;
-  session_->epoch->catalog.add_user(object.name, object.array, object.absent_at);
 }
 
 // The earlier data may have had any data type and chunk grid, so all of it counts as lost.
 Task<Status> RankWriter::redefine_lost_object(const Object& object) {
-  const Result<bool> is_known = co_await is_name_known(context_, *session_->epoch, object->name);
+  const Result<bool> is_known = co_await catalog_.is_name_known(object->name);
   if (!is_writable()) co_return co_await get_closed_error();
   if (!is_known.is_ok()) co_return co_await discard_updates_on_timeout(is_known.status());
   PartialUpdateGuard guard(*this);
@@ -191,7 +88,7 @@ Task<Status> RankWriter::redefine_lost_object(const Object& object) {
         get_catalog_group(object->name, layout_),
         {.kind = RecordKind::kLostKeys, .object = get_attribute_object_id(object->name)});
   }
-  CatalogEntry& entry = add_catalog_entry(object);
+  RankCatalog::Entry& entry = catalog_.add_entry(object);
   entry.replaces_any_base = true;
   entry.expects_no_object = true;
   guard.dismiss();
@@ -202,16 +99,16 @@ Task<Status> RankWriter::redefine_lost_object(const Object& object) {
 // only if a loss requires them, and that epoch then makes this one abort.
 Task<Status> RankWriter::erase_remaining_records(std::string_view name) {
   if (is_discarding_updates()) co_return Status();
-  if (!get_absence(name).may_have_remains) {
+  if (!catalog_.get_absence(name).may_have_remains) {
     if (!session_->epoch->container->has_accepted_loss) co_return Status();
-    const Status status = co_await context_.dispatcher.call(
-        check_for_loss_markers(context_, *session_->epoch, std::string(name)));
+    const Status status =
+        co_await context_.dispatcher.call(catalog_.check_for_loss_markers(std::string(name)));
     if (!is_writable()) co_return co_await get_closed_error();
     if (status.code() != ErrorCode::kDataLost)
       co_return co_await discard_updates_on_timeout(status);
   }
   CO_RETURN_IF_ERROR(co_await delete_object(name));
-  catalog_.find(name)->second.expects_no_object = true;
+  catalog_.find_entry(name)->expects_no_object = true;
   co_return Status();
 }
 
@@ -236,14 +133,14 @@ Task<Result<RankWriter::Object>> RankWriter::require_object(std::string_view nam
     CO_RETURN_IF_ERROR(co_await redefine_lost_object(*object));
   } else {
     CO_RETURN_IF_ERROR(object);
-    if (!catalog_.contains(name)) CO_RETURN_IF_ERROR(co_await erase_remaining_records(name));
-    *object = make_object(name, std::move(completed), get_absence(name).absent_at);
+    if (!catalog_.find_entry(name)) CO_RETURN_IF_ERROR(co_await erase_remaining_records(name));
+    *object = make_object(name, std::move(completed), catalog_.get_absence(name).absent_at);
   }
-  CatalogEntry& entry = add_catalog_entry(*object);
+  RankCatalog::Entry& entry = catalog_.add_entry(*object);
   entry.is_required = true;
   entry.is_created |= !exists;
   if (!exists) session_->adds_data.store(true, std::memory_order_relaxed);
-  declare_object(**object);
+  catalog_.declare_object(**object);
   co_return object;
 }
 
@@ -264,8 +161,15 @@ Task<Result<RankWriter::Object>> RankWriter::open_array(std::string_view name) {
     co_return make_error(ErrorCode::kConflict, "object {} is a key-value object, not an array",
                          quote_text(name));
   }
-  add_catalog_entry(*object);
+  catalog_.add_entry(*object);
   co_return object;
+}
+
+Task<Result<std::vector<ObjectInfo>>> RankWriter::list_objects() {
+  if (!is_writable()) co_return co_await get_closed_error();
+  auto objects = co_await catalog_.list_objects();
+  if (!is_writable()) co_return co_await get_closed_error();
+  co_return objects;
 }
 
 Task<Status> RankWriter::add_tombstones(const WritableObject& object, Record tombstone) {
@@ -290,7 +194,7 @@ Task<Status> RankWriter::clear(WritableObject& array) {
   PartialUpdateGuard guard(*this);
   CO_RETURN_IF_ERROR(
       co_await add_tombstones(array, {.kind = RecordKind::kEraseObject, .object = array.id}));
-  declare_object(array);
+  catalog_.declare_object(array);
   writes_.add_elements(array.name);
   guard.dismiss();
   co_return Status();
@@ -316,7 +220,7 @@ Task<Status> RankWriter::resize(WritableObject& array, const Shape& shape) {
         array, {.kind = RecordKind::kTruncate, .object = array.id, .region = truncation}));
     guard.dismiss();
   }
-  declare_object(array);
+  catalog_.declare_object(array);
   if (resized.shape != spec.shape) writes_.add_elements(array.name);
   spec.shape = std::move(resized.shape);
   session_->epoch->catalog.update_spec(array.name, array.array);
@@ -327,11 +231,11 @@ Task<Status> RankWriter::delete_object(std::string_view name) {
   Result<Object> found = co_await find_object(name);
   if (found.status().code() == ErrorCode::kDataLost) found = Object();
   CO_RETURN_IF_ERROR(found);
-  if (!*found && catalog_.contains(name)) co_return Status();
+  if (!*found && catalog_.find_entry(name)) co_return Status();
   // An earlier epoch that is still undecided can create the object, with any chunk grid. The
   // tombstones of a key-value object go to every group.
   const Object object =
-      *found ? *found : make_object(name, std::nullopt, get_absence(name).absent_at);
+      *found ? *found : make_object(name, std::nullopt, catalog_.get_absence(name).absent_at);
 
   PartialUpdateGuard guard(*this);
   CO_RETURN_IF_ERROR(
@@ -339,46 +243,10 @@ Task<Status> RankWriter::delete_object(std::string_view name) {
   const GroupId group = get_catalog_group(name, layout_);
   const ObjectId attributes = get_attribute_object_id(name);
   buffer_->add_record(group, {.kind = RecordKind::kEraseObject, .object = attributes});
-  const CatalogEntry first_entry{
-      .base = object->array, .absent_at = object->absent_at, .replaces_any_base = !*found};
-  const auto position = catalog_.try_emplace(object->name, first_entry).first;
   writes_.add_deletion(name);
-  position->second.object = nullptr;
-  position->second.was_deleted = true;
-  object->is_deleted = true;
-  session_->epoch->catalog.record_deletion(name, /*was_user=*/object->is_declared);
+  catalog_.record_deletion(*object, /*was_found=*/*found != nullptr);
   guard.dismiss();
   co_return Status();
-}
-
-// The check at seal and the visible entry depend only on the set of the ranks' last declarations.
-// A rank therefore declares when it finishes, and not at all if another rank has sent the same.
-std::vector<Declaration> RankWriter::list_declarations() {
-  EpochCatalog& shared_catalog = session_->epoch->catalog;
-  std::vector<Declaration> declarations;
-  for (const auto& [name, entry] : catalog_) {
-    const auto add_declaration = [&](RecordKind kind, const wire::CatalogValue& value) {
-      std::string payload = value.SerializeAsString();
-      if (!shared_catalog.claim_record(make_record_identity(kind, {name, payload}))) return;
-      if (kind == RecordKind::kPut) shared_catalog.record_final_spec(name, entry.object->array);
-      declarations.push_back({kind, name, std::move(payload)});
-    };
-    wire::CatalogValue value;
-    *value.mutable_base() = encode_object_spec(entry.base);
-    value.set_absent_at(entry.absent_at);
-    value.set_replaces_any_base(entry.replaces_any_base);
-    value.set_expects_no_object(entry.expects_no_object);
-    if (entry.was_deleted) add_declaration(RecordKind::kEraseKey, value);
-    if (!entry.object || !entry.object->is_declared) continue;
-    if (entry.is_created) writes_.add_creation(name, get_epoch());
-    value.set_expects_object(!entry.is_required);
-    value.set_is_creation(entry.is_created);
-    value.set_write_epoch(entry.object->write_epoch.value_or(get_epoch()));
-    *value.mutable_spec() = encode_object_spec(entry.object->array);
-    if (entry.object->array == entry.base) value.clear_base();
-    add_declaration(RecordKind::kPut, value);
-  }
-  return declarations;
 }
 
 Task<Status> RankWriter::update_attribute(std::string_view object_name, Record record) {
@@ -391,8 +259,8 @@ Task<Status> RankWriter::update_attribute(std::string_view object_name, Record r
     CO_RETURN_IF_ERROR(object);
     if (!*object && is_discarding_updates()) co_return Status();
     if (!*object) co_return make_missing_object_error(object_name, get_epoch());
-    add_catalog_entry(*object);
-    declare_object(**object);
+    catalog_.add_entry(*object);
+    catalog_.declare_object(**object);
   }
   context_.write_buffer.announce_record(field_bytes);
   PartialUpdateGuard guard(*this);

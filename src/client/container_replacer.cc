@@ -1,14 +1,15 @@
-// How a rank lists the objects that exist before its epoch, or if that commits.
+#include "client/container_replacer.h"
+
 #include <absl/cleanup/cleanup.h>
+
+#include <set>
 
 #include "client/array/object_metadata.h"
 #include "client/context.h"
-#include "client/rank_writer.h"
 #include "client/read/key_lister.h"
 #include "client/read/lost_names.h"
 #include "client/read/readable_keys.h"
 #include "client/session/active_run.h"
-#include "client/write/rank_buffer.h"
 #include "common/error.h"
 #include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"
@@ -35,26 +36,6 @@ Task<Result<std::vector<KeyValuePair>>> list_committed_keys(Context& context, Ep
   co_return co_await context.dispatcher.call(list_all_keys(context, target, std::move(groups)));
 }
 
-Task<Result<ObjectStates>> list_committed_objects(Context& context, EpochSession& session,
-                                                  EpochNumber min_epoch) {
-  ObjectStates states;
-  if (min_epoch == 0) co_return states;
-  ++session.server_wait_count;
-  const absl::Cleanup end_listing = [&] { --session.server_wait_count; };
-  const ReadTarget view{.container = session.container->id,
-                        .layout = session.container->layout,
-                        .epoch = min_epoch,
-                        .is_lower_bound = true};
-  const auto entries = co_await list_complete_catalog(context, context.dispatcher, view);
-  CO_RETURN_IF_ERROR(entries);
-  for (const auto& [name, value] : *entries) {
-    auto spec = decode_catalog_entry(name, value);
-    CO_RETURN_IF_ERROR(spec);
-    states[name] = {true, *std::move(spec)};
-  }
-  co_return states;
-}
-
 // Fails with kDataLost if any epoch has lost names, even before a replacement. Runs on the loop.
 Task<Status> check_for_lost_names(Context& context, const ContainerState& container) {
   ReadTarget target{.container = container.id,
@@ -73,58 +54,41 @@ Task<Status> check_for_lost_names(Context& context, const ContainerState& contai
 
 }  // namespace
 
-Task<Result<std::vector<ObjectInfo>>> RankWriter::list_objects() {
-  if (!is_writable()) co_return co_await get_closed_error();
-  const EpochNumber min_epoch = session_->epoch->container->observed_epoch;
-  auto states = co_await list_committed_objects(context_, *session_->epoch, min_epoch);
-  if (!is_writable()) co_return co_await get_closed_error();
-  CO_RETURN_IF_ERROR(states);
+ContainerReplacer::ContainerReplacer(RankWriter& rank)
+    : rank_(rank),
+      context_(rank.get_context()),
+      session_(*rank.get_session()->epoch),
+      layout_(session_.container->layout) {}
 
-  for (const auto& dependency : session_->dependencies.list_epochs()) {
-    if (dependency->epoch <= min_epoch) continue;
-    for (const auto& [name, state] : dependency->catalog.list_declared()) (*states)[name] = state;
-  }
-  for (const auto& [name, entry] : catalog_) {
-    (*states)[name] = entry.object ? ObjectState{true, entry.object->array} : ObjectState();
-  }
-  std::vector<ObjectInfo> objects;
-  for (auto& [name, state] : *states) {
-    if (state.exists) objects.push_back({name, std::move(state.array)});
-  }
-  co_return objects;
-}
-
-Task<Status> RankWriter::check_no_lower_open_epoch() {
-  EpochSession& session = *session_->epoch;
-  ++session.server_wait_count;
-  const absl::Cleanup end_wait = [&] { --session.server_wait_count; };
+Task<Status> ContainerReplacer::check_no_lower_open_epoch() {
+  ++session_.server_wait_count;
+  const absl::Cleanup end_wait = [&] { --session_.server_wait_count; };
   const Response response = co_await context_.dispatcher.call(
-      fetch_container_info(context_.monitor, session.container->id));
+      fetch_container_info(context_.monitor, session_.container->id));
   CO_RETURN_IF_ERROR(response);
   const wire::ContainerInfo& info = response->message.container_info();
   const EpochNumber committed_epoch =
-      session.container->observe_epoch(info.highest_committed_epoch());
+      session_.container->observe_epoch(info.highest_committed_epoch());
   for (const EpochNumber epoch : info.open_epochs()) {
-    if (epoch <= committed_epoch || epoch >= get_epoch()) continue;
+    if (epoch <= committed_epoch || epoch >= session_.epoch) continue;
     co_return make_error(ErrorCode::kConflict,
                          "epoch {} cannot replace the container's contents, since epoch {} was "
                          "opened after the takeover and is undecided",
-                         get_epoch(), epoch);
+                         session_.epoch, epoch);
   }
   co_return Status();
 }
 
-Task<Result<ContainerContents>> RankWriter::list_committed_contents() {
-  EpochSession& session = *session_->epoch;
+Task<Result<ContainerContents>> ContainerReplacer::list_committed_contents() {
   // A cached definition may have been lost since, which no commit announces.
-  session.container->catalog.clear_entries();
-  const EpochNumber min_epoch = session.container->observed_epoch;
-  const auto entries = co_await list_committed_keys(context_, session, min_epoch, kCatalogObject,
+  session_.container->catalog.clear_entries();
+  const EpochNumber min_epoch = session_.container->observed_epoch;
+  const auto entries = co_await list_committed_keys(context_, session_, min_epoch, kCatalogObject,
                                                     layout_.list_groups());
   CO_RETURN_IF_ERROR(entries);
   const std::vector attribute_groups{get_catalog_group("", layout_)};
   const auto attributes = co_await list_committed_keys(
-      context_, session, min_epoch, get_attribute_object_id(""), attribute_groups);
+      context_, session_, min_epoch, get_attribute_object_id(""), attribute_groups);
   CO_RETURN_IF_ERROR(attributes);
   ContainerContents contents{.has_commit = min_epoch != 0};
   for (const KeyValuePair& attribute : *attributes)
@@ -141,17 +105,18 @@ Task<Result<ContainerContents>> RankWriter::list_committed_contents() {
   co_return contents;
 }
 
-Task<Status> RankWriter::record_replacement(const ContainerContents& contents) {
-  const ContainerState& container = *session_->epoch->container;
+Task<Status> ContainerReplacer::record_replacement(const ContainerContents& contents) {
+  const ContainerState& container = *session_.container;
   if (container.observed_epoch == 0) co_return Status();
   const Status status =
       co_await context_.dispatcher.call(check_for_lost_names(context_, container));
   if (status.code() == ErrorCode::kDataLost) {
     const ObjectId object = get_replacement_object_id();
-    const std::string value = encode_replacement(get_epoch());
-    session_->epoch->should_record_name_digest = true;
-    buffer_->add_record(get_group(object, kReplacementKey, layout_),
-                        make_maintenance_put(object, kReplacementKey, value));
+    const std::string value = encode_replacement(session_.epoch);
+    session_.should_record_name_digest = true;
+    CO_RETURN_IF_ERROR(
+        co_await rank_.add_record(get_group(object, kReplacementKey, layout_),
+                                  make_maintenance_put(object, kReplacementKey, value)));
   } else if (!status.is_ok() || !container.has_accepted_loss) {
     co_return status;
   }
@@ -159,19 +124,18 @@ Task<Status> RankWriter::record_replacement(const ContainerContents& contents) {
 }
 
 // A loss leaves the data of lost names in the intact groups, and loss markers under deleted names.
-Task<Status> RankWriter::erase_unnamed_records(const ContainerContents& contents) {
-  EpochSession& session = *session_->epoch;
-  ++session.server_wait_count;
-  const absl::Cleanup end_listing = [&] { --session.server_wait_count; };
+Task<Status> ContainerReplacer::erase_unnamed_records(const ContainerContents& contents) {
+  ++session_.server_wait_count;
+  const absl::Cleanup end_listing = [&] { --session_.server_wait_count; };
   std::set kept_ids{kGroupLossObject, get_replacement_object_id()};
   const auto keep_name = [&](std::string_view name) {
     kept_ids.insert({get_object_id(name), get_attribute_object_id(name)});
   };
   std::ranges::for_each(contents.objects, keep_name, &ObjectInfo::name);
   std::ranges::for_each(contents.lost_object_names, keep_name);
-  const ReadTarget target{.container = session.container->id,
-                          .layout = session.container->layout,
-                          .epoch = session.container->observed_epoch,
+  const ReadTarget target{.container = session_.container->id,
+                          .layout = session_.container->layout,
+                          .epoch = session_.container->observed_epoch,
                           .is_lower_bound = true,
                           .lists_stored_objects = true};
   for (std::optional<std::string> start_key = ""; start_key;) {
@@ -188,7 +152,7 @@ Task<Status> RankWriter::erase_unnamed_records(const ContainerContents& contents
       }
       if (is_permanent_object(object->id) || kept_ids.contains(object->id)) continue;
       const Record tombstone{.kind = RecordKind::kEraseObject, .object = object->id};
-      CO_RETURN_IF_ERROR(co_await add_record(object->group, tombstone));
+      CO_RETURN_IF_ERROR(co_await rank_.add_record(object->group, tombstone));
     }
     start_key = std::move(page->next_start_key);
   }
@@ -197,32 +161,31 @@ Task<Status> RankWriter::erase_unnamed_records(const ContainerContents& contents
 
 // The replacement also ends a loss of an earlier epoch that is found later. So that such a loss
 // hides no name, this epoch has a record of each name that it keeps.
-Task<Status> RankWriter::discard_lost_names() {
-  const EpochNumber source_epoch = session_->epoch->container->observed_epoch;
+Task<Status> ContainerReplacer::discard_lost_names() {
+  const EpochNumber source_epoch = session_.container->observed_epoch;
   const Result<ContainerContents> contents = co_await list_committed_contents();
   CO_RETURN_IF_ERROR(contents);
   CO_RETURN_IF_ERROR(co_await record_replacement(*contents));
   for (const ObjectInfo& object : contents->objects) {
-    const Result<Object> kept = co_await require_object(object.name, object.array);
+    const auto kept = co_await rank_.require_object(object.name, object.array);
     CO_RETURN_IF_ERROR(kept);
     (*kept)->inherit_write_epoch(contents->write_epochs.at(object.name), source_epoch);
   }
   for (const std::string& name : contents->lost_object_names) {
-    CO_RETURN_IF_ERROR(co_await delete_object(name));
+    CO_RETURN_IF_ERROR(co_await rank_.delete_object(name));
   }
   co_return co_await rewrite_container_attributes();
 }
 
-Task<Status> RankWriter::rewrite_container_attributes() {
-  EpochSession& session = *session_->epoch;
+Task<Status> ContainerReplacer::rewrite_container_attributes() {
   const ObjectId object = get_attribute_object_id("");
-  const ReadTarget target{.container = session.container->id,
-                          .layout = session.container->layout,
-                          .epoch = session.container->observed_epoch,
+  const ReadTarget target{.container = session_.container->id,
+                          .layout = session_.container->layout,
+                          .epoch = session_.container->observed_epoch,
                           .is_lower_bound = true,
                           .object = object};
   const GroupId group = get_catalog_group("", layout_);
-  const auto records = co_await list_committed_keys(context_, session, target.epoch, target.object,
+  const auto records = co_await list_committed_keys(context_, session_, target.epoch, target.object,
                                                     std::vector{group});
   CO_RETURN_IF_ERROR(records);
   for (const KeyValuePair& listed : *records) {
@@ -231,7 +194,7 @@ Task<Status> RankWriter::rewrite_container_attributes() {
         co_await check_value(context_, context_.dispatcher, target, group, listed.key);
     if (status.code() != ErrorCode::kDataLost) CO_RETURN_IF_ERROR(status);
     const Record deletion{.kind = RecordKind::kDeleteKey, .object = object, .key = listed.key};
-    CO_RETURN_IF_ERROR(co_await add_record(
+    CO_RETURN_IF_ERROR(co_await rank_.add_record(
         group, status.is_ok() ? make_maintenance_put(object, listed.key, listed.value) : deletion));
   }
   co_return Status();
