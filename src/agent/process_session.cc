@@ -237,7 +237,8 @@ Task<Response> ProcessSession::list_catalog(const wire::AgentMessage::ListCatalo
     co_return Status(ErrorCode::kInvalidArgument, "the cluster map lacks the container's layout");
   }
   const client::CatalogListing listing = co_await context_.catalogs.wait_for_listing(
-      {ContainerId(request.container()), layout, request.epoch(), request.open_epoch()});
+      {ContainerId(request.container()), layout, request.epoch(), request.open_epoch(),
+       request.start_name()});
   if (!listing) co_return Status(ErrorCode::kUnavailable, "the catalog could not be listed");
   wire::CatalogPage page;
   for (const auto& [name, value] : listing->entries) {

@@ -76,6 +76,25 @@ TEST_F(CatalogTest, NewProcessListsTheCatalogOnce) {
   EXPECT_EQ(get_counter("client_catalog_listings_total"), 20);
 }
 
+TEST_F(CatalogTest, LargeCatalogIsListedInPages) {
+  constexpr uint64_t kObjectCount = 20'000;
+  const auto make_name = [](uint64_t index) { return std::to_string(2 * index); };
+  const auto writer = *run(start_job(1).front().open_epoch(1, {"run"}));
+  for (uint64_t index = 0; index < kObjectCount; ++index) {
+    ASSERT_TRUE(run(writer->require_array(make_name(index), make_spec(index + 1))).is_ok());
+  }
+  ASSERT_TRUE(run(writer->commit()).is_ok());
+
+  const auto snapshot = *run(container_->acquire_snapshot({}));
+  for (uint64_t index = 0; index < kObjectCount; ++index) {
+    ASSERT_EQ(run(snapshot->open_array(make_name(index)))->array.value().shape, Shape{index + 1});
+    ASSERT_EQ(run(snapshot->open_array(std::to_string(2 * index + 1))).status().code(),
+              ErrorCode::kNotFound);
+  }
+  EXPECT_EQ(get_counter("client_catalog_listings_total"), 3);
+  EXPECT_LT(count_catalog_reads(), 150);
+}
+
 TEST_F(CatalogTest, CacheSurvivesOtherClientsCommitsThatChangeNoObject) {
   const std::array jobs{start_job(1), start_job(1)};
   ASSERT_TRUE(declare_fields(jobs[1], 1).is_ok());

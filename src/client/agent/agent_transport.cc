@@ -134,6 +134,7 @@ Task<CatalogListing> AgentTransport::list_catalog(CatalogVersion version) {
   *call.mutable_list_catalog()->mutable_layout() = encode_layout(version.layout);
   call.mutable_list_catalog()->set_epoch(version.epoch);
   call.mutable_list_catalog()->set_open_epoch(version.open_epoch);
+  call.mutable_list_catalog()->set_start_name(version.start_name);
   const AgentConnection::CallResult result = co_await call_agent(std::move(call));
   wire::CatalogPage encoded;
   if (!result || !result->is_ok() ||

@@ -15,6 +15,8 @@ namespace {
 // looks them up. All ranks of a large job would send those lookups to the same three servers.
 constexpr size_t kMaxLookupCount = 3;
 constexpr uint32_t kMaxLookupRankCount = 16;
+// A further page costs about as much as this many lookups.
+constexpr size_t kLookupCountPerPage = 64;
 constexpr uint32_t kMaxListedObjectCount = 8192;
 constexpr size_t kMaxRecentRequestCount = 8;
 
@@ -27,7 +29,8 @@ ReadTarget make_catalog_target(const CatalogVersion& version) {
 
 Task<CatalogListing> read_catalog_listing(ClusterContext& context, CatalogVersion version) {
   context.runtime.get_metrics().increment("client_catalog_listings_total");
-  const ListOptions options{.limit = kMaxListedObjectCount, .include_values = true};
+  const ListOptions options{
+      .start_key = version.start_name, .limit = kMaxListedObjectCount, .include_values = true};
   ReadTarget target = make_catalog_target(version);
   target.min_lost_name_epoch = 1;
   auto page = co_await list_key_page(context, target, target.layout.list_groups(), options);
@@ -102,21 +105,34 @@ Task<Result<ObjectState>> CatalogReader::find_object(ClusterContext& context,
   std::unique_lock lock(mutex_);
   if (std::exchange(version_, version) != version) {
     lookup_count_ = 0;
-    listing_ = nullptr;
+    pages_ = {};
   }
-  CatalogListing listing = listing_;
-  const bool should_list = ++lookup_count_ > kMaxLookupCount || rank_count > kMaxLookupRankCount;
+  if (auto state = pages_.find_object(name)) co_return *std::move(state);
+  const size_t page_count = pages_.get_page_count();
+  ++lookup_count_;
+  const bool should_list = page_count == 0
+                               ? lookup_count_ > kMaxLookupCount || rank_count > kMaxLookupRankCount
+                               : lookup_count_ > kLookupCountPerPage;
+  const std::optional<std::string> start_name =
+      should_list ? pages_.find_next_start() : std::nullopt;
   lock.unlock();
 
-  if (!listing && should_list) {
-    auto result = co_await dispatcher.call(context.catalogs.get_listing(version));
-    CO_RETURN_IF_ERROR(result);
-    listing = *std::move(result);
-    if (listing) cache.add_listing(version.epoch, listing);
-    const std::scoped_lock listing_lock(mutex_);
-    if (version_ == version) listing_ = listing;
+  if (start_name) {
+    CatalogVersion page_version = version;
+    page_version.start_name = *start_name;
+    const auto page = co_await dispatcher.call(context.catalogs.get_listing(page_version));
+    CO_RETURN_IF_ERROR(page);
+    const std::scoped_lock page_lock(mutex_);
+    // Another thread may have added this page, or have moved to another version.
+    if (*page && version_ == version && pages_.get_page_count() == page_count) {
+      lookup_count_ = 0;
+      pages_.append_page(*page);
+      cache.add_listing(version.epoch, pages_);
+    }
+    if (name >= *start_name) {
+      if (auto state = find_listed_object(*page, name)) co_return *std::move(state);
+    }
   }
-  if (auto state = find_listed_object(listing, name)) co_return *std::move(state);
 
   Result<ObjectState> state = co_await read_object_state(context, dispatcher, version, name);
   if (state.is_ok()) cache.add_object(name, version.epoch, *state);

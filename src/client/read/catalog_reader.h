@@ -14,7 +14,7 @@ namespace epochstore::client {
 
 struct ClusterContext;
 
-// Asks the servers for the first page of a catalog. Returns null if that fails. Runs on the loop.
+// Asks the servers for one page of a catalog. Returns null if that fails. Runs on the loop.
 Task<CatalogListing> read_catalog_listing(ClusterContext& context, CatalogVersion version);
 
 // Asks the servers for one name, whatever is cached. Runs on the caller's side.
@@ -44,7 +44,8 @@ class CatalogLister {
 };
 
 // Looks objects up on the servers, for one snapshot or one epoch. After a few lookups it lists the
-// catalog instead, so that opening hundreds of arrays takes a few round trips. Thread-safe.
+// next page of the catalog instead, so that opening thousands of arrays takes a few round trips.
+// Thread-safe.
 class CatalogReader {
  public:
   // `rank_count` ranks are expected to make the same lookup. What it reads is added to `cache`.
@@ -55,8 +56,8 @@ class CatalogReader {
  private:
   std::mutex mutex_;
   std::optional<CatalogVersion> version_;  // Of the next two fields.
-  size_t lookup_count_ = 0;
-  CatalogListing listing_;
+  size_t lookup_count_ = 0;                // Since the last page.
+  CatalogPages pages_;
 };
 
 }  // namespace epochstore::client

@@ -38,6 +38,21 @@ std::optional<ObjectState> find_listed_object(const CatalogListing& listing,
   return state.is_ok() ? std::optional(*std::move(state)) : std::nullopt;
 }
 
+std::optional<std::string> CatalogPages::find_next_start() const {
+  if (pages_.empty()) return "";
+  const std::optional<std::string>& start = pages_.back()->next_start_key;
+  return start == "" ? std::nullopt : start;
+}
+
+std::optional<ObjectState> CatalogPages::find_object(std::string_view name) const {
+  if (pages_.empty()) return std::nullopt;
+  const auto ends_before_name = [&](const CatalogListing& page) {
+    return page->next_start_key <= name;
+  };
+  return find_listed_object(
+      *std::partition_point(pages_.begin(), pages_.end() - 1, ends_before_name), name);
+}
+
 std::optional<ObjectState> CatalogCache::find_object(std::string_view name,
                                                      EpochNumber min_epoch) const {
   return search_contents(current_, name, min_epoch);
@@ -45,7 +60,7 @@ std::optional<ObjectState> CatalogCache::find_object(std::string_view name,
 
 std::optional<ObjectState> CatalogCache::find_last_known(std::string_view name) const {
   const std::scoped_lock lock(mutex_);
-  std::optional<ObjectState> listed = find_listed_object(current_.listing, name);
+  std::optional<ObjectState> listed = current_.listing.find_object(name);
   const auto entry = current_.entries.find(name);
   if (entry == current_.entries.end() || (listed && entry->second.epoch < current_.listing_epoch)) {
     return listed;
@@ -62,18 +77,22 @@ std::optional<ObjectState> CatalogCache::search_contents(const Contents& content
   const auto entry = contents.entries.find(name);
   if (entry != contents.entries.end() && entry->second.epoch >= min_epoch)
     return entry->second.state;
-  return contents.listing_epoch >= min_epoch ? find_listed_object(contents.listing, name)
-                                             : std::nullopt;
+  return contents.listing_epoch >= min_epoch ? contents.listing.find_object(name) : std::nullopt;
 }
 
 void CatalogCache::add_object(std::string_view name, EpochNumber epoch, ObjectState state) {
   const std::scoped_lock lock(mutex_);
-  if (current_.entries.size() == kMaxEntryCount) current_.entries.clear();
+  if (auto& entries = current_.entries;
+      entries.size() == kMaxEntryCount && !entries.contains(name)) {
+    // Evictions cycle through the names, so that every unused entry eventually leaves.
+    const auto next = entries.upper_bound(last_evicted_name_);
+    last_evicted_name_ = entries.extract(next != entries.end() ? next : entries.begin()).key();
+  }
   Entry& entry = current_.entries[std::string(name)];
   if (epoch >= entry.epoch) entry = {epoch, std::move(state)};
 }
 
-void CatalogCache::add_listing(EpochNumber epoch, CatalogListing listing) {
+void CatalogCache::add_listing(EpochNumber epoch, CatalogPages listing) {
   const std::scoped_lock lock(mutex_);
   if (epoch < current_.listing_epoch) return;
   current_.listing_epoch = epoch;

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/identifiers.h"
 #include "epochstore/status.h"
@@ -37,16 +38,32 @@ struct CatalogVersion {
   // 0 for a snapshot. Otherwise the open epoch that needs the catalog, for which `epoch` is a lower
   // bound. Open epochs share no listing, since a stale one can be the cause of an abort.
   EpochNumber open_epoch = 0;
+  std::string start_name{};  // For a listing: the lower bound of its names.
 
   bool operator==(const CatalogVersion&) const = default;
 };
 
-// The first page of a container's catalog, with encoded values. It has every name below its
+// A page of a container's catalog, with encoded values. It has every name from its start up to its
 // next_start_key, which is the empty name if a loss may hide some.
 using CatalogListing = std::shared_ptr<const Page<KeyValuePair>>;
 
-// Returns nothing if `listing` is null, may omit `name`, or has a malformed entry for it.
+// Returns nothing if `listing` is null, may omit `name`, or has a malformed entry for it. `name`
+// must not precede the page's start.
 std::optional<ObjectState> find_listed_object(const CatalogListing& listing, std::string_view name);
+
+// Consecutive pages of one CatalogVersion, from the first one on.
+class CatalogPages {
+ public:
+  size_t get_page_count() const { return pages_.size(); }
+  // Returns the start of the next page, or nothing if there is none or a loss prevents its use.
+  std::optional<std::string> find_next_start() const;
+  void append_page(CatalogListing page) { pages_.push_back(std::move(page)); }
+  // See find_listed_object().
+  std::optional<ObjectState> find_object(std::string_view name) const;
+
+ private:
+  std::vector<CatalogListing> pages_;
+};
 
 // What one client knows of a container's committed catalog. Each entry has an epoch, and is the
 // object's state at that epoch or a later one. Thread-safe.
@@ -58,7 +75,7 @@ class CatalogCache {
   std::optional<ObjectState> find_last_known(std::string_view name) const;
 
   void add_object(std::string_view name, EpochNumber epoch, ObjectState state);
-  void add_listing(EpochNumber epoch, CatalogListing listing);
+  void add_listing(EpochNumber epoch, CatalogPages listing);
   // The catalog is the same at all epochs from `first_epoch` to `last_epoch`.
   void set_unchanged_range(EpochNumber first_epoch, EpochNumber last_epoch);
   // Ends the unchanged range below `first_epoch`. A loss can invalidate what a leader has reported.
@@ -76,7 +93,7 @@ class CatalogCache {
 
   struct Contents {
     std::map<std::string, Entry, std::less<>> entries;
-    CatalogListing listing;
+    CatalogPages listing;
     EpochNumber listing_epoch = 0;
   };
 
@@ -86,6 +103,7 @@ class CatalogCache {
   mutable std::mutex mutex_;
   Contents current_;
   Contents cleared_;
+  std::string last_evicted_name_;
   EpochNumber first_unchanged_epoch_ = 0;
   EpochNumber last_unchanged_epoch_ = 0;
 };
