@@ -204,10 +204,14 @@ class KeyValueWriter:
         self.name = name
         self._epoch = epoch
         self._handle = handle
+        self._put = handle.put
         self.attrs = AttributeWriter(epoch, name)
 
     def __setitem__(self, key: str, value: "ReadableBuffer") -> None:
-        self._epoch._apply_update(self._handle.put, *self._encode_pair(key, value))
+        if type(key) is str and type(value) is bytes and key.isascii():  # Saves two calls.
+            self._epoch._apply_update(self._put, key.encode(), value)
+        else:
+            self._epoch._apply_update(self._put, *self._encode_pair(key, value))
 
     def __delitem__(self, key: str) -> None:
         self.delete_keys((key,))
@@ -229,7 +233,7 @@ class KeyValueWriter:
         with lock:
             self._epoch._apply_updates(
                 f"update() of object {self.name!r}",
-                self._handle.put,
+                self._put,
                 itertools.starmap(self._encode_pair, items),
             )
 
@@ -268,6 +272,7 @@ class Epoch:
         self._is_finished = False
         # The running operations: a lock that each holds until it ends, and its thread.
         self._operations: dict[threading.Lock, int] = {}
+        self._is_updating = False  # The holder of `_lock` is in _apply_update().
         self._abort_reason: str | None = None  # Set if an operation was applied in part.
         register_handle(self)
 
@@ -377,10 +382,11 @@ class Epoch:
         while True:
             with self._lock:
                 operations = self._operations.copy()
-                if not operations:
+                is_nested = self._is_updating or threading.get_ident() in operations.values()
+                if not operations and not is_nested:
                     self._finish_updates()
                     return commit()
-            if threading.get_ident() in operations.values():
+            if is_nested:
                 raise InvalidArgumentError(
                     f"epoch {self.number} cannot commit during one of its updates, such as from a "
                     "signal handler"
@@ -452,8 +458,22 @@ class Epoch:
         return results
 
     def _apply_update(self, update: Callable[..., _Result], *arguments: Any) -> _Result:
+        """Like _apply_updates() for one call, during which `_lock` delays a commit."""
+        results: list[_Result] = []
         with self._lock:
-            return self._apply_updates("an update", update, (arguments,))[0]
+            was_updating = self._is_updating
+            try:
+                self._is_updating = True
+                results += itertools.starmap(update, (arguments,))
+                return results[0]
+            except BaseException as error:
+                # No call precedes the assignment, since a second signal could interrupt it.
+                if results and not self._is_finished:
+                    self._abort_reason = f"an update failed with {error.__class__.__name__}"
+                    self._abort_quietly(self._abort_reason)
+                raise
+            finally:
+                self._is_updating = was_updating
 
     def _finish_block(self) -> None:
         self.commit()
@@ -480,3 +500,4 @@ class Epoch:
         # Another thread of the parent may have held the lock.
         self._lock = threading.RLock()
         self._operations = {}
+        self._is_updating = False
