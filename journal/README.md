@@ -114,6 +114,7 @@ entry, or a part of it.
 | [catalog](design/catalog.md) | avoiding a lookup and a declaration per field and process | |
 | [automatic-chunk-shape](design/automatic-chunk-shape.md) | the default chunk shape and `group_count` | |
 | [unseen-failures](design/unseen-failures.md) | outcomes that a program never observed | |
+| [catalog-pages](design/catalog-pages.md) | lookups in a catalog of more than 8,192 objects | |
 | [bindings](design/bindings.md) | C, Fortran and Python over one shared library | |
 | [python-commit-futures](design/python-commit-futures.md) | one thread for all asynchronous commits | |
 | [exact-conversions](design/exact-conversions.md) | exact values in NumPy, xarray and NetCDF | |

@@ -45,6 +45,9 @@ small Python write, which never leaves the process. Parsing integers and slices 
 reversed and dropped axes to strides there instead of through `reshape` and `flip`, removed about
 40% of the gap. Index arrays stay in Python, where NumPy does the work.
 
+A single update once registered an operation with a lock of its own, although the epoch's lock already delays a commit. Without that, a `put` takes 2.4 µs
+of CPU time instead of 4.3 in 0.8.0, on a loaded machine. About 1.0 µs is the native call; the rest is the lock, and the Python code that aborts the epoch after a signal.
+
 An index array becomes an index list, unless each of its indexes selects at least 4,096 elements;
 then it becomes one hyperslab per index. That threshold is reasoned, not tuned.
 
