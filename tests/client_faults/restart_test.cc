@@ -192,5 +192,37 @@ TEST_F(RestartTest, ANewAgentReadsWhatAKilledOneHasNotDelivered) {
   EXPECT_EQ(simulation_.sum_metrics()["client_agent_failures_total"], kProcessCount);
 }
 
+struct CodedRestart {
+  std::string code;
+  double min_degraded_share = 0;  // A chunk's missing fragment costs k on the links.
+};
+
+class CodedRestartTest : public RestartTest, public testing::WithParamInterface<CodedRestart> {
+ protected:
+  CodedRestartTest() { container_options_.code = GetParam().code; }
+};
+
+TEST_P(CodedRestartTest, FillsTheLinksWithFewRequests) {
+  EXPECT_GT(run_restart(kServerCount), 0.8);
+  Metrics::Values metrics = simulation_.sum_metrics();
+  EXPECT_LT(metrics["client_read_requests_total"], kProcessCount * kFieldCount * 5 / 4);
+  EXPECT_LT(metrics["client_read_bytes_total"] + metrics["fetched_fragment_bytes_total"],
+            1.1 * kFieldCount * kFieldBytes);
+}
+
+TEST_P(CodedRestartTest, OneServerIsDown) {
+  server_nodes_[0]->crash(simulation::CrashKind::kPowerLoss);
+  EXPECT_GT(run_restart(kServerCount - 1), GetParam().min_degraded_share);
+}
+
+// Each degraded item can also wait for such a server, which then has to be avoided too.
+TEST_P(CodedRestartTest, AServerThatOnlyAnswersPingsStallsNoOther) {
+  server_nodes_[0]->get_disk().get_options().failure = simulation::DiskFailure::kHung;
+  EXPECT_GT(run_restart(kServerCount - 1), 0.25);
+}
+
+INSTANTIATE_TEST_SUITE_P(Codes, CodedRestartTest,
+                         testing::Values(CodedRestart{"4+2", 0.55}, CodedRestart{"8+2", 0.42}));
+
 }  // namespace
 }  // namespace epochstore::client

@@ -55,6 +55,9 @@ struct ReadScheduler::Item {
   const ReadItem& get_request() const { return call->request.items[index]; }
   uint64_t get_process_id() const { return call->request.process_id; }
   size_t get_cost() const { return get_request().get_cost(); }
+  size_t get_window_cost(Route route) const {
+    return get_cost() * (route.is_degraded ? get_request().cells.grid.data_count : 1);
+  }
   bool is_pending() const { return call->is_pending(index); }
   bool is_lookup() const { return get_target().object == kCatalogObject; }
   // A process that opens its objects does not wait behind the reads of those that already have.
@@ -66,8 +69,7 @@ struct ReadScheduler::Item {
   bool has_tried(ServerId server) const { return std::ranges::count(tried_servers, server) != 0; }
 };
 
-struct ReadScheduler::Request {
-  ServerId server;
+struct ReadScheduler::Request : Route {
   Items items;  // They have one view.
   RequestKind kind = RequestKind::kOrdinary;
   Time send_time;
@@ -116,11 +118,26 @@ void ReadScheduler::dispatch_items() {
   for (const bool should_steal : {false, true}) {
     for (const ServerId server : servers) {
       servers_[server.value].is_changed = false;
-      for (Items items; !(items = take_items(server, should_steal)).empty();) {
-        send_request(server, std::move(items), RequestKind::kOrdinary);
+      for (const Route route : {Route{server, false}, Route{server, true}}) {
+        if (route.is_degraded && (should_steal || !servers_[server.value].degraded_queue)) continue;
+        for (Items items; !(items = take_items(route, should_steal)).empty();) {
+          send_request(route, std::move(items), RequestKind::kOrdinary);
+        }
       }
     }
   }
+}
+
+ReadScheduler::Route ReadScheduler::get_route(ServerId server, const Item& item) const {
+  return {server, item.cell_slots && !selector_.has_slot(item.get_request().group, server,
+                                                         item.cell_slots->owner)};
+}
+
+ReadScheduler::Queue& ReadScheduler::get_queue(Route route) {
+  ServerState& state = servers_[route.server.value];
+  if (!route.is_degraded) return state.queue;
+  if (!state.degraded_queue) state.degraded_queue = std::make_unique<Queue>();
+  return *state.degraded_queue;
 }
 
 void ReadScheduler::queue_item(const ItemPointer& item, Time now) {
@@ -129,14 +146,14 @@ void ReadScheduler::queue_item(const ItemPointer& item, Time now) {
   item->queue_server = choose_replica(
       *item, item->policy, [this](ServerId server) { return is_bypassed(server); }, now);
   if (!item->queue_server) return handle_exhausted_item(item);
-  ServerState& state = servers_[item->queue_server->value];
+  Queue& queue = get_queue(get_route(*item->queue_server, *item));
   if (item->is_urgent()) {
-    state.own_items.push_front(item->get_process_id(), item);
+    queue.own_items.push_front(item->get_process_id(), item);
   } else {
-    state.own_items.push_back(item->get_process_id(), item);
+    queue.own_items.push_back(item->get_process_id(), item);
   }
   item->queue_time = now;
-  state.queued_bytes += item->get_cost();
+  servers_[item->queue_server->value].queued_bytes += item->get_cost();
   selector_.add_outstanding_bytes(*item->queue_server, item->get_cost());
   mark_changed(*item->queue_server);
   if (item->cell_slots) return;
@@ -155,11 +172,14 @@ void ReadScheduler::dequeue_item(Item& item) {
 }
 
 void ReadScheduler::reassign_queue(ServerId server) {
-  for (auto& queue = servers_[server.value].own_items; !queue.empty(); queue.pop_front()) {
-    ItemPointer& item = queue.front();
-    if (item->queue_server != server) continue;
-    dequeue_item(*item);
-    unassigned_items_.push_back(std::move(item));
+  ServerState& state = servers_[server.value];
+  for (Queue* const queue : {&state.queue, state.degraded_queue.get()}) {
+    for (; queue != nullptr && !queue->own_items.empty(); queue->own_items.pop_front()) {
+      ItemPointer& item = queue->own_items.front();
+      if (item->queue_server != server) continue;
+      dequeue_item(*item);
+      unassigned_items_.push_back(std::move(item));
+    }
   }
 }
 
@@ -176,17 +196,19 @@ std::optional<ServerId> ReadScheduler::choose_replica(const Item& item, ReplicaP
   return selector_.choose_server(query, is_avoided, can_share_request);
 }
 
-ReadScheduler::Items ReadScheduler::take_items(ServerId server, bool should_steal) {
+ReadScheduler::Items ReadScheduler::take_items(Route route, bool should_steal) {
+  const ServerId server = route.server;
   ServerState& state = servers_[server.value];
-  auto& queue = should_steal ? state.stealable_items : state.own_items;
+  ReadWindow& window = get_queue(route).window;
+  auto& queue = should_steal ? state.stealable_items : get_queue(route).own_items;
   if (queue.empty()) return {};
   const Time now = runtime_.get_time();
   // Other clients may have begun to use the server.
-  if (state.window.is_empty() && now - state.response_time > settings_.suspect_timeout) {
-    state.window.reset_size();
+  if (window.is_empty() && now - state.response_time > settings_.suspect_timeout) {
+    window.reset_size();
   }
   // A bypassed server has the items that no other can serve, whose timeouts must start.
-  const bool can_send = is_bypassed(server) ? !should_steal : state.window.is_open();
+  const bool can_send = is_bypassed(server) ? !should_steal : window.is_open();
   Items items;
   for (size_t byte_count = 0; !queue.empty(); queue.pop_front()) {
     Item& item = *queue.front();
@@ -200,10 +222,10 @@ ReadScheduler::Items ReadScheduler::take_items(ServerId server, bool should_stea
       start_steal_timer(server, item.queue_time + latency_.get_hedge_delay() - now);
       break;
     }
-    byte_count += item.get_cost();
-    if (items.empty() ? !can_send && (should_steal || !item.is_urgent())
-                      : byte_count > state.window.get_request_bytes() ||
-                            !item.can_share_request(*items.front())) {
+    byte_count += item.get_window_cost(route);
+    if (items.empty()
+            ? !can_send && (should_steal || !item.is_urgent())
+            : byte_count > window.get_request_bytes() || !item.can_share_request(*items.front())) {
       break;
     }
     dequeue_item(item);
@@ -226,8 +248,9 @@ void ReadScheduler::start_steal_timer(ServerId server, Duration delay) {
   });
 }
 
-void ReadScheduler::send_request(ServerId server, Items items, RequestKind kind) {
-  auto request = std::make_unique<Request>(server, std::move(items), kind, runtime_.get_time());
+void ReadScheduler::send_request(Route route, Items items, RequestKind kind) {
+  const ServerId server = route.server;
+  auto request = std::make_unique<Request>(route, std::move(items), kind, runtime_.get_time());
   wire::Message message;
   wire::ReadRequest& body = *message.mutable_read();
   *body.mutable_view() = request->items.front()->get_target().encode_view();
@@ -246,19 +269,18 @@ void ReadScheduler::send_request(ServerId server, Items items, RequestKind kind)
       last_target = &target;
     }
     wire::ReadRequest::Item& entry = append_read_item(body, object_index, item->get_request());
-    if (item->cell_slots &&
-        !selector_.has_slot(item->get_request().group, server, item->cell_slots->owner)) {
+    if (route.is_degraded && item->cell_slots) {
       entry.set_avoided_slot(item->cell_slots->owner);
       runtime_.get_metrics().increment("client_read_degraded_items_total");
     }
     item->tried_servers.push_back(server);
     item->requests.push_back(request.get());
     if (!item->first_send_time) item->first_send_time = request->send_time;
-    byte_count += item->get_cost();
+    byte_count += item->get_window_cost(route);
   }
-  request->ticket = servers_[server.value].window.add_request(byte_count);
+  request->ticket = get_queue(route).window.add_request(byte_count);
   selector_.add_outstanding_bytes(server, byte_count);
-  start_request_timer(*request, get_hedge_delay(*request));
+  start_request_timer(*request, get_hedge_delay(*request->items.front()));
   runtime_.get_metrics().increment("client_read_requests_total");
   links_.get_link(server).call(std::move(message), {}, wire::Message::kReadResponse,
                                [this, request = std::move(request)](const Response& response) {
@@ -278,14 +300,16 @@ void ReadScheduler::start_request_timer(Request& request, Duration delay) {
         state.answered_send_time >= request.send_time + settings_.lag_timeout) {
       return abandon_request(request);
     }
-    if (now - request.send_time >= get_hedge_delay(request)) hedge_items(request);
+    if (!request.is_degraded &&
+        now - request.send_time >= get_hedge_delay(*request.items.front())) {
+      hedge_items(request);
+    }
     start_request_timer(request, 2 * delay);
   });
 }
 
-Duration ReadScheduler::get_hedge_delay(const Request& request) const {
-  return latency_.get_hedge_delay() *
-         (request.items.front()->cell_slots ? kCellHedgeDelayFactor : 1);
+Duration ReadScheduler::get_hedge_delay(const Item& item) const {
+  return latency_.get_hedge_delay() * (item.cell_slots ? kCellHedgeDelayFactor : 1);
 }
 
 // A hedge needs room in the window, and the server declines it unless it is idle. Hedges therefore
@@ -294,21 +318,21 @@ void ReadScheduler::hedge_items(const Request& request) {
   const Time now = runtime_.get_time();
   const bool is_lookup = request.items.front()->is_lookup();
   if (!is_lookup && next_probe_time_ > now) return;
-  const auto is_busy = [&](ServerId server) {
-    return is_bypassed(server) || (!is_lookup && !servers_[server.value].window.is_open());
-  };
-  std::map<ServerId, Items> hedges;
+  std::map<Route, Items> hedges;
   for (const ItemPointer& item : request.items) {
     // If a hedge is late itself, its own request hedges again.
     if (!item->is_pending() || item->queue_server || item->requests.back() != &request) continue;
+    const auto is_busy = [&](ServerId server) {
+      return is_bypassed(server) ||
+             (!is_lookup && !get_queue(get_route(server, *item)).window.is_open());
+    };
     // At random, so that one busy replica does not decline every attempt.
     const auto server = choose_replica(*item, ReplicaPolicy::kSpread, is_busy, now);
-    if (server && !is_busy(*server)) hedges[*server].push_back(item);
+    if (server && !is_busy(*server)) hedges[get_route(*server, *item)].push_back(item);
   }
-  for (auto& [server, items] : hedges) {
+  for (auto& [route, items] : hedges) {
     runtime_.get_metrics().increment("client_read_hedges_total");
-    send_request(server, std::move(items),
-                 is_lookup ? RequestKind::kOrdinary : RequestKind::kHedge);
+    send_request(route, std::move(items), is_lookup ? RequestKind::kOrdinary : RequestKind::kHedge);
     if (next_probe_time_ && !is_lookup) return delay_next_probe();
   }
 }
@@ -325,7 +349,7 @@ void ReadScheduler::abandon_request(Request& request) {
   runtime_.get_metrics().increment("client_read_abandoned_requests_total");
   request.timer.reset();
   release_window(request);
-  if (!is_bypassed(request.server)) {
+  if (!is_bypassed(request.server) && !request.is_degraded) {
     selector_.record_late_request(request.server, request.send_time, runtime_.get_time());
   }
   unassigned_items_.insert(unassigned_items_.end(), request.items.begin(), request.items.end());
@@ -334,7 +358,7 @@ void ReadScheduler::abandon_request(Request& request) {
 
 void ReadScheduler::release_window(Request& request) {
   if (const auto ticket = std::exchange(request.ticket, std::nullopt)) {
-    servers_[request.server.value].window.remove_request(*ticket);
+    get_queue(request).window.remove_request(*ticket);
     selector_.remove_outstanding_bytes(request.server, ticket->byte_count);
   }
   mark_changed(request.server);
@@ -379,12 +403,15 @@ void ReadScheduler::handle_response(Request& request, const Response& response) 
 void ReadScheduler::record_latency(const Request& request) {
   ServerState& state = servers_[request.server.value];
   const Duration latency = state.response_time - request.send_time;
-  state.answered_send_time = std::max(state.answered_send_time, request.send_time);
-  if (latency < latency_.get_hedge_delay())
-    selector_.record_timely_response(request.server, request.send_time);
-  latency_.add_sample(latency);
+  if (!request.is_degraded) {
+    state.answered_send_time = std::max(state.answered_send_time, request.send_time);
+    if (latency < latency_.get_hedge_delay())
+      selector_.record_timely_response(request.server, request.send_time);
+    latency_.add_sample(latency);
+  }
   if (request.ticket) {
-    state.window.record_latency(*request.ticket, latency, latency_.get_target_latency());
+    get_queue(request).window.record_latency(*request.ticket, latency,
+                                             latency_.get_target_latency());
   }
 }
 
@@ -417,7 +444,7 @@ size_t ReadScheduler::accept_results(const Request& request, const Envelope& res
     }
   }
   if (!corrupt_items.empty() && request.kind != RequestKind::kVerification) {
-    send_request(request.server, std::move(corrupt_items), RequestKind::kVerification);
+    send_request(request, std::move(corrupt_items), RequestKind::kVerification);
   }
   return served_count;
 }
@@ -430,7 +457,7 @@ void ReadScheduler::cancel_duplicates(const Request& winner) {
       if (item->is_pending() || loser->read_id == 0 || !visited_ids.insert(loser->read_id).second) {
         continue;
       }
-      if (loser->send_time < winner.send_time) {
+      if (loser->send_time < winner.send_time && !loser->is_degraded) {
         selector_.record_late_request(loser->server, loser->send_time, runtime_.get_time());
         // No other server steals cells, so the penalty must move those that wait.
         if (item->cell_slots) reassign_queue(loser->server);

@@ -25,8 +25,10 @@ namespace epochstore::client {
 // each gets work at its own pace. The items of a late request are hedged: sent again to a replica
 // that is idle. The request that loses is cancelled.
 //
-// The preferred replica of an item with a CellFilter is the owner of those cells. Any other member
-// must fetch k fragments to answer it, so such an item is not stolen, and is hedged later.
+// The preferred replica of an item with a CellFilter is the owner of those cells. At any other
+// member the item is *degraded*: it costs k fragments, and waits for that member's peers. Degraded
+// items therefore have a queue and a window of their own, and their delay is no evidence against
+// their server. Cells are not stolen, and are hedged later. See journal/design/coded-reads.md.
 class ReadScheduler {
  public:
   ReadScheduler(Runtime& runtime, const Settings& settings, ClusterMonitor& monitor,
@@ -52,14 +54,26 @@ class ReadScheduler {
     // them, and repairs its replica if they are damaged.
     kVerification,
   };
-  struct ServerState {
-    // Both keep the entries of items that have left them, until those reach the front.
+  struct Queue {
+    // It keeps the entries of items that have left it, until those reach the front.
     RoundRobinQueue<ItemPointer> own_items;
-    RoundRobinQueue<ItemPointer> stealable_items;  // In one queue, so the oldest is first.
-    size_t queued_bytes = 0;                       // Of `own_items`.
     ReadWindow window;
+  };
+  // Names a Queue.
+  struct Route {
+    ServerId server;
+    bool is_degraded = false;
+
+    auto operator<=>(const Route&) const = default;
+  };
+  struct ServerState {
+    Queue queue;
+    std::unique_ptr<Queue> degraded_queue;         // Null until it is needed.
+    RoundRobinQueue<ItemPointer> stealable_items;  // Like `own_items`, but the oldest is first.
+    size_t queued_bytes = 0;                       // Of the `own_items` of both.
     Time response_time;
-    Time answered_send_time;  // The latest `send_time` of a request that it has answered.
+    // The latest `send_time` of a request that it has answered, and that was not degraded.
+    Time answered_send_time;
     std::unique_ptr<Timer> steal_timer;
     bool is_changed = false;
   };
@@ -69,6 +83,8 @@ class ReadScheduler {
   void schedule_dispatch();
   void dispatch_items();
   void mark_changed(ServerId server);
+  Route get_route(ServerId server, const Item& item) const;
+  Queue& get_queue(Route route);
   void queue_item(const ItemPointer& item, Time now);
   void dequeue_item(Item& item);
   void reassign_queue(ServerId server);
@@ -76,12 +92,12 @@ class ReadScheduler {
                                          ReplicaSelector::Predicate is_avoided, Time now);
   bool is_bypassed(ServerId server) { return links_.get_link(server).is_bypassed(); }
   // Returns the items of the next request, or none.
-  Items take_items(ServerId server, bool should_steal);
+  Items take_items(Route route, bool should_steal);
   void start_steal_timer(ServerId server, Duration delay);
 
-  void send_request(ServerId server, Items items, RequestKind kind);
+  void send_request(Route route, Items items, RequestKind kind);
   void start_request_timer(Request& request, Duration delay);
-  Duration get_hedge_delay(const Request& request) const;
+  Duration get_hedge_delay(const Item& item) const;
   void hedge_items(const Request& request);
   void delay_next_probe();
   void abandon_request(Request& request);

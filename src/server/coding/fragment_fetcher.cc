@@ -1,5 +1,7 @@
 #include "server/coding/fragment_fetcher.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "common/hash.h"
 #include "common/lookup.h"
 
@@ -10,6 +12,9 @@ namespace {
 constexpr size_t kMaxRequestFragmentCount = 256;
 // Smaller responses would cost more CPU per byte.
 constexpr size_t kMinResponseBytes = size_t{64} << 10;
+// A peer with a call that takes this many times the average is asked last.
+constexpr int kLatenessFactor = 3;
+constexpr int kLatencySampleCount = 16;  // What the average roughly spans.
 
 Status make_malformed_error(ServerId server) {
   return make_error(ErrorCode::kUnavailable, "the fragments from server {} are corrupt", server);
@@ -26,8 +31,13 @@ FragmentFetcher::~FragmentFetcher() { context_.store.set_fragment_source(nullptr
 
 bool FragmentFetcher::is_responsive(ServerId server) const {
   const Peer* const peer = find_or_null(peers_, server);
-  return !context_.cluster.is_suspected(server) &&
-         (peer == nullptr || context_.runtime.get_time() >= peer->avoidance_end_time);
+  if (context_.cluster.is_suspected(server)) return false;
+  if (peer == nullptr) return true;
+  const Time now = context_.runtime.get_time();
+  const Duration max_latency =
+      std::max(context_.timeouts.max_hedge_delay, kLatenessFactor * average_latency_);
+  return now >= peer->avoidance_end_time &&
+         (peer->call_times.empty() || now - *peer->call_times.begin() < max_latency);
 }
 
 bool FragmentFetcher::is_responsive(ReplicaId replica, uint32_t slot) const {
@@ -176,14 +186,21 @@ Task<Response> FragmentFetcher::call_member(Route route, wire::Message request, 
   if (byte_count > LinkScheduler::kMaxUnscheduledBytes) {
     permit.emplace(co_await link.acquire_permit(peer.flow, route.traffic_class, byte_count));
   }
+  const Time start_time = context_.runtime.get_time();
+  const absl::Cleanup end_call = [&peer, call = peer.call_times.insert(start_time)] {
+    peer.call_times.erase(call);
+  };
+  // On full links, a live peer can be silent for longer than suspect_timeout.
   Response response = co_await peer_client_.call_peer(route.server, std::move(request),
-                                                      PeerClient::FailurePolicy::kFailFast);
+                                                      PeerClient::FailurePolicy::kTolerateStall);
   if (!response.is_ok()) {
     peer.avoidance_end_time = context_.runtime.get_time() + context_.settings.suspect_timeout;
     context_.increment_metric("failed_fragment_fetches_total");
     co_return make_error(ErrorCode::kUnavailable, "server {} supplied no fragment of group {}: {}",
                          route.server, route.replica.group, response.status().message());
   }
+  average_latency_ +=
+      (context_.runtime.get_time() - start_time - average_latency_) / kLatencySampleCount;
   if (permit) permit->record_delivery(response->payload.size());
   link.record_retransmissions(response->message.retransmitted_bytes());
   context_.increment_metric("fetched_fragment_bytes_total", response->payload.size());

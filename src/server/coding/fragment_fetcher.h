@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 
 #include "server/peer_client.h"
@@ -39,6 +40,7 @@ class FragmentFetcher final : public storage::FragmentSource {
   struct Peer {
     LinkScheduler::Flow flow{.has_large_transfers = true};
     Time avoidance_end_time = Time::min();  // Follows a failed call.
+    std::multiset<Time> call_times;         // Of the unanswered calls.
   };
 
   bool is_responsive(ServerId server) const;
@@ -51,6 +53,7 @@ class FragmentFetcher final : public storage::FragmentSource {
   ServerContext& context_;
   PeerClient& peer_client_;
   std::map<ServerId, Peer> peers_;
+  Duration average_latency_{};  // Of the recent calls to all peers.
 };
 
 }  // namespace epochstore::server

@@ -41,7 +41,7 @@ Task<Result<Reply>> FragmentService::handle_read(InboundConnection& connection,
   Result<ReadMemory::Reservation> reservation =
       co_await memory_.reserve_response(connection, *cost);
   CO_RETURN_IF_ERROR(reservation);
-  const auto work_permit = co_await memory_.reserve_work(*reservation, cost->work_bytes);
+  auto work_permit = co_await memory_.reserve_work(*reservation, cost->work_bytes);
 
   const ReplicaId replica{ContainerId(request.container()), GroupId(request.group())};
   // An outdated map must not make the peer conclude that the data is gone.
@@ -53,6 +53,7 @@ Task<Result<Reply>> FragmentService::handle_read(InboundConnection& connection,
   Result<storage::FragmentList> results =
       co_await (request.has_plain_read() ? read_plain_data(replica, request.plain_read())
                                          : read_fragments(replica, request));
+  work_permit.reset();
   CO_RETURN_IF_ERROR(results);
   Reply reply;
   wire::ReadFragmentsResponse& response = *reply.message.mutable_read_fragments_response();
@@ -63,6 +64,8 @@ Task<Result<Reply>> FragmentService::handle_read(InboundConnection& connection,
     reply.payload.push_back(*std::move(result));
   }
   context_.increment_metric("served_fragment_bytes_total", get_total_size(reply.payload));
+  co_await replies_.wait_for_turn(connection, get_total_size(reply.payload), /*read_id=*/0,
+                                  static_cast<TrafficClass>(request.traffic_class()));
   memory_.hold_until_sent(connection, *std::move(reservation), reply);
   co_return reply;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "server/read/read_memory.h"
+#include "server/read/reply_scheduler.h"
 
 namespace epochstore::server {
 
@@ -28,6 +29,7 @@ class FragmentService {
 
   ServerContext& context_;
   ReadMemory memory_;
+  ReplyScheduler replies_{context_};
 };
 
 }  // namespace epochstore::server

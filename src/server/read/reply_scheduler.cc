@@ -3,10 +3,10 @@
 namespace epochstore::server {
 
 Task<> ReplyScheduler::wait_for_turn(InboundConnection& connection, size_t byte_count,
-                                     uint64_t read_id) {
+                                     uint64_t read_id, TrafficClass traffic_class) {
   if (byte_count <= LinkScheduler::kMaxUnscheduledBytes || link_.try_bypass(byte_count)) co_return;
   LinkScheduler::Permit permit =
-      co_await link_.acquire_permit(connection.reply_flow, TrafficClass::kClient, byte_count);
+      co_await link_.acquire_permit(connection.reply_flow, traffic_class, byte_count);
   if (connection.is_read_cancelled(read_id)) co_return;
   tasks_.spawn(confirm_delivery(connection.shared_from_this(), std::move(permit), byte_count));
 }

@@ -14,7 +14,8 @@ class ReplyScheduler {
 
   // The caller sends its reply of `byte_count` in the loop step in which this returns, unless the
   // read with `read_id` is cancelled by then.
-  Task<> wait_for_turn(InboundConnection& connection, size_t byte_count, uint64_t read_id = 0);
+  Task<> wait_for_turn(InboundConnection& connection, size_t byte_count, uint64_t read_id = 0,
+                       TrafficClass traffic_class = TrafficClass::kClient);
   // Of the replies that wait for their turn.
   size_t get_queued_bytes() const { return link_.get_queued_bytes(); }
 

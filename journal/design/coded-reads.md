@@ -1,0 +1,53 @@
+# Reads of coded containers
+
+A coded record is spread over k servers, so a read could cost k requests, an extra round trip, or k times the bytes. The goals were a restart
+within 1.1 times that of three copies, or 1.4 (4+2) and 1.8 times (8+2) with one of 12 servers down, and a read p99 within 1.5 and 2 times.
+[The manual](../../docs/internals/erasure-coding.md#reads) describes the result.
+
+## One path
+
+The client divides a region by cells, and three-way replication is the case of one data fragment. Two choices were made without building the other:
+
+- **The caller's thread joins all k results before it decodes.** It then writes the caller's array in order, from k streams of one block each.
+  Decoding each result by itself would touch every cache line at a row's ends twice, and expand the region's runs k times.
+- **A large value of unknown size takes two round trips,** the first for its size. A member that fetched the cells would need two as well, and every byte would cross two links.
+
+## A server is down
+
+These are runs of `CodedRestartTest`: 12 servers at 1 MB/s, and 32 processes on 4 hosts, which read 77 MB in another decomposition.
+Three copies take 6.8 s, and 7.2 s with a server down. The least that the members must fetch is 19 MB with 4+2, and 45 MB with 8+2.
+
+| Each on top of the one before | 4+2: s; fetched MB | 8+2 |
+|---|---|---|
+| first version | 15.9; 39 | 31.1; 150 |
+| fragments wait for the outbound link's scheduler, like replies to clients | 12.4; 22 | 21.6; 92 |
+| a silent peer gets `lag_timeout`; degraded items count k times, are not hedged, and earn their server no penalty | 11.2; 19 | 13.5; 45 |
+| degraded items have their own queue and window | 10.6; 22 | 12.7; 45 |
+
+**The first version fed on itself.** Unscheduled fragments filled the links, so live peers seemed silent. A member that waited for fragments seemed slow,
+so its own cells went to others, which fetched more. Over seven seeds, the final version takes 10.1 to 11.9 s with 4+2, and 12.5 to 13.1 s with 8+2, or once 15.9 s.
+The medians are 1.5 and 1.75 times three copies, so 4+2 misses its goal. With four hosts, a server's link is idle whenever each host's one request waits for something else.
+
+What failed:
+
+- **Separate requests for degraded items, within one window.** They took 13.9 and 17.7 s, because a waiting degraded request closed the window for the server's own cells.
+- **Leaving the fragments out of the inbound scheduler.** It changed nothing.
+- **Letting an idle parity member steal.** It gained nothing reliably with slow servers, and cost a healthy 4+2 restart 8%.
+- **Leaving an owner after one lost hedge,** as with three copies. At the start of a restart all servers are late: healthy 4+2 restarts took 6.8 to 12.8 s,
+  depending on the seed. Cells now leave only at the highest penalty, and take 6.8 to 7.5 s. With 8+2 they take 6.7 s. That costs time if a disk hangs.
+
+## What is still missed
+
+| Case, simulated as above | Three copies | 4+2 | 8+2 |
+|---|---|---|---|
+| a server's disk hangs, but it answers pings; seven seeds | 7.9 s | 16 to 20 s | 13 to 22 s |
+| two servers have CPU for a half and a fifth of their links; before the last change | 8.1 s | 20 s | 25 s |
+
+In both cases, the members that decode also fetch from the slow server. Asking a peer last while a call to it is late took the second row from 23 and 36 s.
+A fetch that is already waiting is not hedged, and each client and each member must find the slow server by itself.
+
+## A rule that the model corrected
+
+A member asks its peers for plain data at its replica's last installed epoch, which need not be retained. Serving any epoch that the peer has also installed last
+seemed safe, since aggregation preserves that view. Spin found otherwise: a transfer can omit a record that was dead by its end, so the
+target's last view lacks it. The peer therefore answers only from a view that equals a retained one (`WITHOUT_RETAINED_PLAIN_VIEW` in `spec/coded_aggregation.pml`).
