@@ -146,7 +146,8 @@ Task<Status> wait_until_ready(Runtime& runtime, const Config& config) {
 }
 
 Result<uint64_t> run_sender(const Config& config, const SenderOptions& options) {
-  const auto runtime = SystemRuntime::create({config.credentials, "sender"});
+  const auto runtime = SystemRuntime::create(
+      {.credentials = config.credentials, .log_name = "sender", .max_transfer_thread_count = 0});
   RETURN_IF_ERROR(runtime);
   return run_task(**runtime, write_on_all_connections(**runtime, config, options));
 }

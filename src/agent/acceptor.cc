@@ -19,15 +19,17 @@ constexpr size_t kAssumedServerCount = 1200;
 }  // namespace
 
 Result<std::unique_ptr<SystemRuntime>> create_agent_runtime(const AcceptorOptions& options,
-                                                            uint64_t max_socket_count) {
+                                                            uint64_t max_socket_count,
+                                                            size_t transfer_thread_count) {
   return SystemRuntime::create({.credentials = options.credentials,
                                 .log_name = "epochstore-agent",
                                 .is_library = true,
                                 .max_socket_count = max_socket_count,
-                                .credential_loader = options.credential_loader});
+                                .credential_loader = options.credential_loader,
+                                .max_transfer_thread_count = transfer_thread_count});
 }
 
-// Each thread has its own server connections, so the server count limits the thread count.
+// Each thread can have its own server connections, so the server count limits the thread count.
 Acceptor::Acceptor(SystemRuntime& runtime, ScopedDescriptor listener, AcceptorOptions options)
     : runtime_(runtime),
       listener_(std::move(listener)),
@@ -50,11 +52,13 @@ Acceptor::Acceptor(SystemRuntime& runtime, ScopedDescriptor listener, AcceptorOp
 Acceptor::~Acceptor() {
   if (thread_count_ != 0) runtime_.get_event_loop().remove_handler(listener_.get());
   listener_ = ScopedDescriptor();
+  for (const auto& worker : workers_) worker->stop_thread();
 }
 
 void Acceptor::start_accepting(size_t server_count) {
   if (thread_count_ != 0) return;
   thread_count_ = options_.limits.limit_thread_count(options_.max_thread_count, server_count);
+  group_.emplace(WorkerGroup::choose_sender_count(server_count, thread_count_));
   runtime_.get_event_loop().set_handler(listener_.get(), EPOLLIN, *this);
   start_idle_timer();
 }
@@ -87,17 +91,25 @@ Result<WorkerThread*> Acceptor::choose_worker() {
   // Only the last worker can lack its thread.
   if (workers_.empty() ||
       (workers_.size() < thread_count_ && workers_.back()->ensure_thread().is_ok())) {
-    auto runtime = create_agent_runtime(options_, limits.get_max_socket_count(thread_count_));
+    auto runtime = create_agent_runtime(options_, limits.get_max_socket_count(thread_count_),
+                                        count_transfer_threads(workers_.size()));
     RETURN_IF_ERROR(runtime);
     workers_.push_back(std::make_unique<WorkerThread>(*std::move(runtime), options_.worker, relay_,
                                                       runtime_, limits.get_response_pool_bytes(),
-                                                      budget_table_));
+                                                      budget_table_, *group_));
   }
   const Status status = workers_.back()->ensure_thread();
   const auto running_workers =
       std::span(workers_).first(workers_.size() - (status.is_ok() ? 0 : 1));
   if (running_workers.empty()) return status;
   return std::ranges::min_element(running_workers, {}, &WorkerThread::get_process_count)->get();
+}
+
+// The senders get twice their share of the threads, since their processes may write unequally.
+size_t Acceptor::count_transfer_threads(size_t worker_index) const {
+  const uint32_t sender_count = group_->get_sender_count();
+  if (worker_index >= sender_count || thread_count_ == 1) return 0;
+  return std::min(thread_count_, 2 * thread_count_ / sender_count);
 }
 
 uint32_t Acceptor::count_processes() const {

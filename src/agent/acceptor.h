@@ -18,7 +18,8 @@ struct AcceptorOptions {
 };
 
 Result<std::unique_ptr<SystemRuntime>> create_agent_runtime(const AcceptorOptions& options,
-                                                            uint64_t max_socket_count);
+                                                            uint64_t max_socket_count,
+                                                            size_t transfer_thread_count);
 
 // The agent's main thread, which runs the CoordinatorRelay. It gives each process that connects to
 // the worker with the fewest, and stops `runtime` once no process is left.
@@ -33,6 +34,7 @@ class Acceptor final : private EventHandler {
   void start_accepting(size_t server_count);
   void handle_events(uint32_t epoll_events) override;
   Result<WorkerThread*> choose_worker();
+  size_t count_transfer_threads(size_t worker_index) const;
   uint32_t count_processes() const;
   void start_idle_timer();
 
@@ -42,6 +44,7 @@ class Acceptor final : private EventHandler {
   uint32_t thread_count_ = 0;  // 0 until the agent accepts processes.
   BudgetTableHolder budget_table_;
   CoordinatorRelay relay_;
+  std::optional<WorkerGroup> group_;  // Set with `thread_count_`.
   std::vector<std::unique_ptr<WorkerThread>> workers_;
   std::unique_ptr<Timer> accept_timer_;
   std::unique_ptr<Timer> idle_timer_;

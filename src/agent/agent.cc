@@ -71,7 +71,7 @@ Status serve_processes(AcceptorOptions options) {
   reserve_descriptor_table();
   retain_freed_memory(kRetainedHeapBytes);
   options.worker.pid = static_cast<uint32_t>(::getpid());
-  const auto runtime = create_agent_runtime(options, UINT64_MAX);
+  const auto runtime = create_agent_runtime(options, UINT64_MAX, /*transfer_thread_count=*/0);
   RETURN_IF_ERROR(runtime);
   const Acceptor acceptor(**runtime, ScopedDescriptor(client::kAgentListenerDescriptor),
                           std::move(options));

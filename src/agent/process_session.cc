@@ -119,7 +119,6 @@ Status ProcessSession::accept_batches(const wire::AgentMessage::Batches& batches
     epoch->process_id = id_;
     epoch->min_map_version = batches.min_map_version();
     if (batches.has_deferral()) epoch->deferral = batches.deferral();
-    context_.monitor.observe_map_version(batches.min_map_version());
   }
   epoch->pending_batch_count += slices->size();
   for (size_t index = 0; const uint32_t group : batches.groups()) {
@@ -193,7 +192,7 @@ Task<> ProcessSession::serve_call(wire::AgentMessage::Call call) {
   } else if (call.has_list_catalog()) {
     response = co_await list_catalog(call.list_catalog());
   } else {
-    response = get_metrics();
+    response = co_await collect_metrics();
   }
   send_call_result(call.id(), std::move(response));
 }
@@ -250,14 +249,14 @@ Task<Response> ProcessSession::list_catalog(const wire::AgentMessage::ListCatalo
   co_return Envelope{.payload = Buffer::copy_from(page.SerializeAsString())};
 }
 
-Envelope ProcessSession::get_metrics() const {
+Task<Response> ProcessSession::collect_metrics() const {
   Envelope response;
-  for (const auto& [name, value] : runtime_.get_metrics().get_values()) {
+  for (const auto& [name, value] : co_await shared_.collect_metrics()) {
     wire::NodeStatus::Metric& metric = *response.message.mutable_node_status()->add_metrics();
     metric.set_name(name);
     metric.set_value(value);
   }
-  return response;
+  co_return response;
 }
 
 }  // namespace epochstore::agent

@@ -17,6 +17,7 @@ struct SessionContext {
   std::string token;
   uint32_t pid = 0;
   Callback<client::OutgoingBatch> on_batch;
+  std::function<Task<Metrics::Values>()> collect_metrics;  // Of the whole agent.
 };
 
 // The agent's side of one process's AgentConnection. Its end drops the process's unsent batches and
@@ -44,7 +45,7 @@ class ProcessSession {
   Task<> serve_call(wire::AgentMessage::Call call);
   Task<Response> call_server(wire::AgentMessage::Call& call);
   Task<Response> list_catalog(const wire::AgentMessage::ListCatalog& request);
-  Envelope get_metrics() const;
+  Task<Response> collect_metrics() const;
 
   SessionContext& shared_;
   Runtime& runtime_;

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "agent/batch_router.h"
 #include "agent/process_session.h"
 
 namespace epochstore::agent {
@@ -18,14 +19,15 @@ struct WorkerOptions {
 // It joins no epoch and holds no pin. Used on the loop only.
 class Worker {
  public:
-  // `on_process_end` runs once for each add_process().
+  // `on_process_end` runs once for each add_process(). `post` reaches the loop of `runtime`.
   Worker(Runtime& runtime, const WorkerOptions& options, std::unique_ptr<RelayClient> relay,
-         Callback<> on_process_end);
+         WorkerGroup& group, Poster post, Callback<> on_process_end);
 
+  // Precedes add_process(), on any thread.
+  void join_group() { router_.join_group(); }
   void add_process(std::unique_ptr<client::LocalChannel> channel);
 
  private:
-  void queue_batch(client::OutgoingBatch batch);
   void handle_batch_done(const client::OutgoingBatch& batch, const Status& status);
   void handle_tick();
 
@@ -33,12 +35,10 @@ class Worker {
   Callback<> on_process_end_;
   RelayClient& relay_;  // `context_` owns it.
   client::ClusterContext context_;
+  BatchRouter router_;
   SessionContext session_context_;
   std::map<uint64_t, std::unique_ptr<ProcessSession>> sessions_;
   uint64_t next_session_id_ = 1;
-  std::vector<client::OutgoingBatch> queued_batches_;
-  size_t pending_batch_count_ = 0;
-  std::unique_ptr<Timer> send_timer_;
   std::unique_ptr<Timer> tick_timer_;
 };
 

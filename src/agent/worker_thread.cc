@@ -6,7 +6,8 @@ namespace epochstore::agent {
 
 WorkerThread::WorkerThread(std::unique_ptr<SystemRuntime> runtime, const WorkerOptions& options,
                            CoordinatorRelay& relay, SystemRuntime& relay_runtime,
-                           size_t response_pool_bytes, BudgetTableHolder& budget_table)
+                           size_t response_pool_bytes, BudgetTableHolder& budget_table,
+                           WorkerGroup& group)
     : response_pool_bytes_(response_pool_bytes),
       budget_table_(budget_table),
       runtime_(std::move(runtime)),
@@ -14,11 +15,19 @@ WorkerThread::WorkerThread(std::unique_ptr<SystemRuntime> runtime, const WorkerO
               std::make_unique<RelayClient>(relay,
                                             std::bind_front(&SystemRuntime::post, &relay_runtime),
                                             std::bind_front(&SystemRuntime::post, runtime_.get())),
+              group, std::bind_front(&SystemRuntime::post, runtime_.get()),
               [this] { --process_count_; }) {}
 
 Status WorkerThread::ensure_thread() {
-  if (thread_.is_started()) return {};
-  return thread_.start([this] { EPOCHSTORE_CHECK(runtime_->run().is_ok()); });
+  if (thread_->is_started()) return {};
+  RETURN_IF_ERROR(thread_->start([this] { EPOCHSTORE_CHECK(runtime_->run().is_ok()); }));
+  worker_.join_group();
+  return {};
+}
+
+void WorkerThread::stop_thread() {
+  runtime_->stop();
+  thread_.reset();
 }
 
 void WorkerThread::add_process(ScopedDescriptor socket, pid_t pid) {

@@ -2,7 +2,7 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
+#include <optional>
 
 #include "agent/worker.h"
 #include "common/file.h"
@@ -15,14 +15,14 @@ namespace epochstore::agent {
 class BudgetTableHolder {
  public:
   int exchange_descriptor(ScopedDescriptor offered) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!descriptor_.is_open()) descriptor_ = std::move(offered);
     return descriptor_.get();
   }
 
  private:
-  std::mutex mutex_;
-  ScopedDescriptor descriptor_;
+  Mutex mutex_;
+  ScopedDescriptor descriptor_ ABSL_GUARDED_BY(mutex_);
 };
 
 // Runs a Worker on a thread of its own, and turns accepted sockets into its channels.
@@ -30,11 +30,13 @@ class WorkerThread {
  public:
   WorkerThread(std::unique_ptr<SystemRuntime> runtime, const WorkerOptions& options,
                CoordinatorRelay& relay, SystemRuntime& relay_runtime, size_t response_pool_bytes,
-               BudgetTableHolder& budget_table);
-  ~WorkerThread() { runtime_->stop(); }
+               BudgetTableHolder& budget_table, WorkerGroup& group);
 
   // Starts the thread unless it runs. It must succeed before add_process().
   Status ensure_thread();
+
+  // Waits for the thread. Every worker of a group stops before the first is destroyed.
+  void stop_thread();
 
   // These two are thread-safe.
   void add_process(ScopedDescriptor socket, pid_t pid);
@@ -48,7 +50,7 @@ class WorkerThread {
   std::atomic<uint32_t> process_count_ = 0;
   std::unique_ptr<SystemRuntime> runtime_;
   Worker worker_;
-  Thread thread_;
+  std::optional<Thread> thread_{std::in_place};
 };
 
 }  // namespace epochstore::agent

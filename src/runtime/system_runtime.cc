@@ -22,6 +22,8 @@ namespace epochstore {
 namespace {
 
 constexpr size_t kBufferPoolBytes = size_t{256} << 20;
+// A thread receives 1.5 GB/s with encryption.
+constexpr size_t kNodeTransferThreadCount = 4;
 constexpr auto kMemoryReleaseInterval = std::chrono::seconds(10);
 
 // A signal handler can reach the loop only through a global. The descriptor is never closed.
@@ -56,13 +58,24 @@ std::mt19937_64 make_random_generator() {
   return std::mt19937_64(seed);
 }
 
+TransferThreads::Options get_transfer_thread_options(const SystemRuntimeOptions& options) {
+  TransferThreads::Options threads{options.max_transfer_thread_count.value_or(
+      options.is_library ? 0 : kNodeTransferThreadCount)};
+  // A sanitized build is too slow to reach the rate, and should check the threads in every test.
+#ifdef EPOCHSTORE_HAS_SANITIZERS
+  threads.min_bytes_per_second = 0;
+#endif
+  if (options.always_uses_transfer_threads) threads.min_bytes_per_second = 0;
+  return threads;
+}
+
 class EpollRuntime final : public SystemRuntime, EventHandler {
  public:
   EpollRuntime(SystemRuntimeOptions options, std::unique_ptr<EventLoop> loop)
       : options_(std::move(options)),
         loop_(std::move(loop)),
         network_(*loop_, key_ring_, metrics_, buffer_pool_, options_.is_library,
-                 options_.max_socket_count) {
+                 options_.max_socket_count, get_transfer_thread_options(options_)) {
     metrics_.set_collector([this](Metrics::Values& values) {
       collect_process_metrics(values);
       using Seconds = std::chrono::duration<double>;
@@ -73,6 +86,7 @@ class EpollRuntime final : public SystemRuntime, EventHandler {
     release_idle_memory();
   }
   ~EpollRuntime() override {
+    network_.stop_threads();
     loop_->drop_callbacks();
     if (has_queued_log_lines_) LogWriter::get_standard_error_writer().flush_lines();
   }

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "runtime/disk/disk.h"
@@ -21,6 +22,9 @@ struct SystemRuntimeOptions {
   uint64_t max_socket_count = UINT64_MAX;  // For runtimes that share a descriptor limit.
   // Called when a peer has none of the secrets in `credentials`, as after a key rotation.
   CredentialLoader credential_loader;
+  // See TransferThreads. The default is none for a library, and enough for one drive otherwise.
+  std::optional<size_t> max_transfer_thread_count;
+  bool always_uses_transfer_threads = false;  // For tests: at any rate.
 };
 
 // The Runtime over real sockets and clocks.

@@ -2,14 +2,14 @@
 
 #include <condition_variable>
 #include <deque>
-#include <mutex>
 
+#include "common/mutex.h"
 #include "runtime/thread.h"
 
 namespace epochstore {
 
-// Runs blocking system calls off the event loop. Threads start on demand, since a machine may host
-// a thousand nodes. Destruction finishes the queued jobs. Thread-safe.
+// Runs blocking system calls and long copies off the event loop. Threads start on demand, since a
+// machine may host a thousand nodes. Destruction finishes the queued jobs. Thread-safe.
 class ThreadPool {
  public:
   explicit ThreadPool(size_t max_thread_count) : max_thread_count_(max_thread_count) {}
@@ -19,15 +19,19 @@ class ThreadPool {
   void submit_job(Callback<> job);
 
  private:
+  // Returns false, and leaves `job`, if there is no thread.
+  bool try_queue_job(Callback<>& job);
+  // Returns an empty job once the pool has stopped.
+  Callback<> wait_for_job();
   void run_jobs();
 
   const size_t max_thread_count_;
-  std::mutex mutex_;  // Guards the members below.
-  std::condition_variable has_work_;
-  std::deque<Callback<>> jobs_;
-  size_t idle_thread_count_ = 0;
-  bool is_stopping_ = false;
-  std::deque<Thread> threads_;
+  Mutex mutex_;
+  std::condition_variable_any has_work_;
+  std::deque<Callback<>> jobs_ ABSL_GUARDED_BY(mutex_);
+  size_t idle_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
+  std::deque<Thread> threads_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace epochstore

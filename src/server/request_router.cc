@@ -32,6 +32,7 @@ void RequestRouter::handle_tick() {
 void RequestRouter::accept_connection(std::unique_ptr<Connection> transport) {
   const uint64_t id = next_connection_id_++;
   auto connection = std::make_shared<InboundConnection>(context_, id, transport->get_principal());
+  transport->set_payload_decoder(WriteService::decode_payload);
   Channel::Handlers handlers;
   handlers.on_message = [this, id](Envelope request) {
     // The only one-way message reports a writer's retransmissions.

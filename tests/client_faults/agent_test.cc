@@ -107,6 +107,25 @@ TEST_F(AgentSessionTest, AHostSharesItsConnectionItsFinishesAndTheDecision) {
   EXPECT_EQ(sum_counter("client_direct_sessions_total"), 0);
 }
 
+TEST_F(AgentSessionTest, TheWorkersShareOneWriteConnectionPerServer) {
+  start_processes(4);
+  join_epoch(1);
+  // The first message of a connection names its target.
+  std::map<size_t, int> connection_counts;
+  simulation_.get_network().set_frame_observer(
+      [&](const simulation::Host&, const simulation::Host& target, std::string_view header) {
+        wire::Message message;
+        message.ParseFromString(std::string(header));
+        if (message.has_write_credit() && message.has_target_index())
+          ++connection_counts[target.index];
+      });
+  for (const auto& process : processes_) ASSERT_EQ(write_array(*process->writer).to_string(), "ok");
+  EXPECT_EQ(commit_epoch().to_string(), "ok");
+  simulation_.get_network().set_frame_observer(nullptr);
+  EXPECT_THAT(connection_counts,
+              testing::AllOf(testing::SizeIs(3), testing::Each(testing::Pair(testing::_, 1))));
+}
+
 TEST_F(AgentSessionTest, AMergedHeartbeatRenewsTheLeaseOfEachProcess) {
   start_processes(200);
   join_epoch(1, 5s);

@@ -13,12 +13,15 @@ struct AgentHost::Agent {
     };
     while (workers.size() < worker_count) {
       workers.push_back(std::make_unique<agent::Worker>(
-          node, options, std::make_unique<agent::RelayClient>(relay, post, post), [] {}));
+          node, options, std::make_unique<agent::RelayClient>(relay, post, post), group, post,
+          [] {}));
+      workers.back()->join_group();
     }
   }
 
   client::DirectDispatcher dispatcher;
   agent::CoordinatorRelay relay;
+  agent::WorkerGroup group{/*sender_count=*/1};  // As in a large cluster.
   std::vector<std::unique_ptr<agent::Worker>> workers;
   size_t accepted_count = 0;
 };

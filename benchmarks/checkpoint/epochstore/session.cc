@@ -212,7 +212,7 @@ class StoreSession final : public Session {
     if (!metrics.is_ok()) return;
     for (const std::string prefix : {"", "agent_"}) {
       ReadCounters& counters = *result.add_read_counters();
-      counters.set_scheduler_id(static_cast<uint64_t>((*metrics)[prefix + "worker_id"]));
+      counters.set_scheduler_id(static_cast<uint64_t>((*metrics)[prefix + "instance_id"]));
       for (const auto& [field, metric] : kReadCounterMetrics) {
         (*counters.mutable_values())[field] = (*metrics)[prefix + metric];
       }

@@ -26,7 +26,7 @@ class ServerTransport {
   virtual Task<CatalogListing> list_catalog(CatalogVersion version) = 0;
   // Whether calls should go to another replica; see ServerLink::is_bypassed().
   virtual bool is_bypassed(ServerId server) = 0;
-  // Returns this client's metrics, and those of the agent's thread that serves it.
+  // Returns this client's metrics, and those of its agent.
   virtual Task<Metrics::Values> collect_metrics() = 0;
 };
 

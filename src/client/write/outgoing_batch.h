@@ -46,7 +46,8 @@ struct OutgoingBatch {
   size_t copy_bytes = 0;  // See count_copy_bytes(). 0 in an agent.
   // Null in an agent. Batches that share one are passed to a transport together, side by side.
   std::shared_ptr<BatchAllocation> allocation;
-  uint64_t id = 0;  // In an agent: the number that the batch's process gave it.
+  uint64_t id = 0;            // In an agent: the number that the batch's process gave it.
+  uint32_t worker_index = 0;  // In an agent: the worker that serves that process.
 };
 
 // Runs once per batch: with success, with the reason why it is undeliverable, or with kEpochAborted

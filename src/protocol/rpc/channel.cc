@@ -94,7 +94,8 @@ struct Channel::State : std::enable_shared_from_this<State> {
     const auto self = shared_from_this();
     silence = {};
     caller_contact_time = std::max(caller_contact_time, runtime.get_time());
-    Envelope envelope{.payload = std::move(payload)};
+    Envelope envelope{.payload = std::move(payload),
+                      .decoded_payload = connection->take_decoded_payload()};
     wire::Message& message = envelope.message;
     if (const Status status = parse_message(header, message); !status.is_ok()) {
       close(status);

@@ -16,6 +16,7 @@ namespace epochstore {
 struct Envelope {
   wire::Message message;
   Buffer payload;
+  std::any decoded_payload;  // See Connection::take_decoded_payload().
 };
 
 // A response with an `error` body arrives as that error.

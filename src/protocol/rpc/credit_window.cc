@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace epochstore {
+namespace {
+
+// The sender's window can shrink for lack of CPU, which small frames would make worse.
+constexpr size_t kMinOwnPieceBytes = kWriteFrameBytes / 4;
+
+}  // namespace
 
 void CreditWindow::send_write(wire::WriteRequest request, BufferList payload,
                               Callback<Response> on_response, std::function<bool()> is_obsolete) {
@@ -21,14 +27,23 @@ size_t CreditWindow::get_frame_bytes() const {
   return std::min(get_piece_bytes(), kWriteFrameBytes);
 }
 
+// A sender that mostly waits for credit has a small window, although its link is fast.
 size_t CreditWindow::get_piece_bytes() const {
-  // The sender's window can shrink for lack of CPU, which small frames would make worse.
-  return std::min(grant_bytes_,
-                  std::max(options_.outbound_link.get_transfer_bytes(), kWriteFrameBytes / 4));
+  return std::min(grant_bytes_, std::max({options_.outbound_link.get_transfer_bytes(),
+                                          proven_transfer_bytes_, kMinOwnPieceBytes}));
+}
+
+// On a fast link, a frame is smaller than the grants that the server names, so more frames are
+// needed to fill its window. Grants that wait for the own link would only delay other senders.
+bool CreditWindow::can_request_credit() const {
+  if (unsent_frame_count_ < LinkScheduler::kTransfersPerWindow) return true;
+  const size_t window_bytes = LinkScheduler::kTransfersPerWindow * grant_bytes_;
+  return unsent_frame_count_ < std::min(window_bytes / kWriteFrameBytes, kMaxUnsentFrameCount) &&
+         options_.outbound_link.get_queued_bytes() == 0;
 }
 
 void CreditWindow::request_credit() {
-  while (!writes_.empty() && unsent_frame_count_ < LinkScheduler::kTransfersPerWindow) {
+  while (!writes_.empty() && can_request_credit()) {
     const WritePointer write = writes_.front();
     const size_t offset = write->requested_bytes;
     const size_t remaining_bytes = write->byte_count - offset;
@@ -76,7 +91,7 @@ Task<> CreditWindow::send_credited_frame(WritePointer write, size_t offset, size
   end_wait_for_credit();
 
   Response response = co_await call;
-  if (permit && response.is_ok()) permit->record_delivery(byte_count);
+  if (permit && response.is_ok()) record_delivery(*permit, byte_count);
   record_response(response);
   if (is_last || !response.is_ok()) write->finish(std::move(response));
 }
@@ -100,7 +115,19 @@ Task<> CreditWindow::confirm_delivery(LinkScheduler::Permit permit, size_t byte_
   wire::Message request;
   request.mutable_write_credit();
   const Response response = co_await options_.call(std::move(request), {});
-  if (response.is_ok()) permit.record_delivery(byte_count);
+  if (response.is_ok()) record_delivery(permit, byte_count);
+}
+
+void CreditWindow::record_delivery(LinkScheduler::Permit& permit, size_t byte_count) {
+  const Time start_time = permit.get_start_time();
+  permit.record_delivery(byte_count);
+  // A smaller frame can pass a slow link's rate limiter in one burst.
+  if (byte_count < kMinOwnPieceBytes) return;
+  constexpr Duration kTransferDuration =
+      kOutboundOptions.queue_delay / LinkScheduler::kTransfersPerWindow;
+  const Duration latency = std::max(runtime_.get_time() - start_time, Duration(1));
+  proven_transfer_bytes_ = byte_count * static_cast<size_t>(kTransferDuration.count()) /
+                           static_cast<size_t>(latency.count());
 }
 
 Completion<Response> CreditWindow::start_frame(Write& write, size_t offset, size_t byte_count,

@@ -18,6 +18,9 @@ class CreditWindow {
       .initial_bytes = kWriteFrameBytes,
       .max_bytes = size_t{1} << 32};
 
+  // The most frames that wait for a grant at once.
+  static constexpr size_t kMaxUnsentFrameCount = 4 * LinkScheduler::kTransfersPerWindow;
+
   struct Options {
     // Calls the server. A successful response has the body that answers the request.
     std::function<Completion<Response>(wire::Message, BufferList)> call;
@@ -40,9 +43,7 @@ class CreditWindow {
   // The payload size of a full frame.
   size_t get_frame_bytes() const;
   // Whether a write would request its credit at once.
-  bool has_capacity() const {
-    return writes_.empty() && unsent_frame_count_ < LinkScheduler::kTransfersPerWindow;
-  }
+  bool has_capacity() const { return writes_.empty() && can_request_credit(); }
   bool has_unsent_frames() const { return unsent_frame_count_ != 0; }
   bool has_unacknowledged_frames() const { return unacknowledged_frame_count_ != 0; }
   // The time of the last acknowledgement, or of the first frame after it.
@@ -64,12 +65,14 @@ class CreditWindow {
   using WritePointer = std::shared_ptr<Write>;
 
   size_t get_piece_bytes() const;
+  bool can_request_credit() const;
   void request_credit();
   Task<> send_uncredited_write(WritePointer write);
   Task<> send_credited_frame(WritePointer write, size_t offset, size_t byte_count);
   void return_grant(uint64_t grant_id);
   void end_wait_for_credit();
   Task<> confirm_delivery(LinkScheduler::Permit permit, size_t byte_count);
+  void record_delivery(LinkScheduler::Permit& permit, size_t byte_count);
   Completion<Response> start_frame(Write& write, size_t offset, size_t byte_count,
                                    uint64_t grant_id);
   void record_response(const Response& response);
@@ -84,6 +87,8 @@ class CreditWindow {
   // The next two are as the server last named them.
   size_t max_uncredited_bytes_ = 0;
   size_t grant_bytes_ = LinkScheduler::kMinTransferBytes;
+  // A transfer that the own link carries in time, judging by the latency of the last large frame.
+  size_t proven_transfer_bytes_ = 0;
   Time progress_time_;
   TaskScope tasks_;
 };

@@ -36,7 +36,7 @@ class CreditWindowTest : public testing::Test {
       EXPECT_LE(std::ranges::count_if(
                     calls_,
                     [](const Call& call) { return call.request.write_credit().byte_count() != 0; }),
-                LinkScheduler::kTransfersPerWindow);
+                max_request_count_);
       Call call = std::move(calls_.front());
       calls_.pop_front();
       call.respond(make_response(call));
@@ -51,6 +51,8 @@ class CreditWindowTest : public testing::Test {
   std::vector<Status> statuses_;
   std::string received_bytes_;
   std::map<uint64_t, size_t> grants_;  // Sizes by id.
+  size_t grant_bytes_ = kGrantBytes;
+  size_t max_request_count_ = LinkScheduler::kTransfersPerWindow;
   size_t uncredited_frame_count_ = 0;
   std::optional<size_t> failing_offset_;  // The piece at it gets an error.
 
@@ -65,11 +67,11 @@ class CreditWindowTest : public testing::Test {
     Envelope response;
     if (call.request.has_write_credit()) {
       const wire::WriteCreditRequest& request = call.request.write_credit();
-      EXPECT_LE(request.byte_count(), 2 * kGrantBytes);
+      EXPECT_LE(request.byte_count(), 2 * grant_bytes_);
       grants_.erase(request.returned_grant_id());
       if (request.byte_count() != 0) grants_[++grant_count_] = request.byte_count();
       response.message.mutable_write_credit_response()->set_grant_id(grant_count_);
-      response.message.mutable_write_credit_response()->set_next_byte_count(kGrantBytes);
+      response.message.mutable_write_credit_response()->set_next_byte_count(grant_bytes_);
       return response;
     }
     const wire::WriteRequest& request = call.request.write();
@@ -100,6 +102,22 @@ TEST_F(CreditWindowTest, WritesOfAnySizeArriveInOrderWithinTheirGrants) {
   EXPECT_EQ(std::ranges::count_if(statuses_, &Status::is_ok), 100);
   EXPECT_EQ(uncredited_frame_count_, 0);
   EXPECT_TRUE(grants_.empty());
+}
+
+TEST_F(CreditWindowTest, RarelyUsedFastLinkCarriesWholeFramesAndFillsTheServersWindow) {
+  grant_bytes_ = 4 * kWriteFrameBytes;
+  max_request_count_ = CreditWindow::kMaxUnsentFrameCount;
+  for (int index = 0; index < 3; ++index) {
+    send_write(kWriteFrameBytes / 4);
+    answer_calls();
+    simulation_.run_for(10s);
+  }
+  for (int index = 0; index < 20; ++index) send_write(kWriteFrameBytes);
+  EXPECT_EQ(calls_.size(), 16);
+  for (const Call& call : calls_)
+    EXPECT_EQ(call.request.write_credit().byte_count(), kWriteFrameBytes);
+  answer_calls();
+  EXPECT_EQ(std::ranges::count_if(statuses_, &Status::is_ok), 23);
 }
 
 TEST_F(CreditWindowTest, SmallWritesNeedNoCreditWithinTheServersAllowance) {

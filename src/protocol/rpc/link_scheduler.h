@@ -64,6 +64,7 @@ class LinkScheduler {
       if (scheduler_ != nullptr) scheduler_->end_transfer(transfer_);
     }
 
+    Time get_start_time() const { return transfer_->start_time; }
     // Ends the permit. Returns the latency.
     Duration record_delivery(size_t byte_count);
 

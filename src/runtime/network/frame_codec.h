@@ -38,6 +38,7 @@ class FrameDecoder {
   // The part of the current payload that has not arrived, for receiving without a copy. Report
   // the bytes stored there with add_payload_bytes(), then call decode_frame().
   std::span<char> get_missing_payload() const;
+  size_t get_payload_bytes() const { return payload_.size(); }
   void add_payload_bytes(size_t byte_count) { payload_offset_ += byte_count; }
 
  private:

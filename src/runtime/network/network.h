@@ -1,5 +1,6 @@
 #pragma once
 
+#include <any>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -35,6 +36,9 @@ struct ConnectionHandlers {
   Callback<Status> on_close;
 };
 
+// Parses and verifies a payload. Thread-safe.
+using PayloadDecoder = std::any (*)(const Buffer& payload);
+
 // An authenticated, ordered stream of frames. Destroying it closes it and stops its callbacks,
 // which a callback itself may do; frames not yet sent may be lost.
 class Connection {
@@ -55,6 +59,11 @@ class Connection {
   virtual void set_bulk(bool /*is_bulk*/) {}
   // Whether bytes have arrived that the event loop has not yet read. It costs a system call.
   virtual bool has_unread_input() const { return false; }
+  // A thread other than the loop's that receives a payload also runs `decoder` on it, while it is
+  // in that thread's CPU cache.
+  virtual void set_payload_decoder(PayloadDecoder /*decoder*/) {}
+  // For `on_frame`: the decoder's result, or nothing if it has not run for this frame.
+  virtual std::any take_decoded_payload() { return {}; }
   // Meaningful on accepted connections.
   virtual const Principal& get_principal() const = 0;
 };
@@ -75,6 +84,9 @@ class Network {
   // `on_accept` receives only connections that have completed the handshake.
   virtual Result<std::unique_ptr<Listener>> listen(
       const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) = 0;
+  // Whether packets wait for one of this host's own links now. A queue outside its kernel, as in a
+  // hypervisor or a switch, is not seen. It costs a few system calls.
+  virtual bool has_egress_backlog() { return false; }
 };
 
 }  // namespace epochstore

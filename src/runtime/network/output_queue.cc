@@ -12,14 +12,22 @@ namespace {
 // Per system call; see journal/design/encryption.md.
 constexpr size_t kMaxEncryptedBytes = size_t{256} << 10;
 
-// Removes up to `max_bytes` from the front of `buffer`.
-Buffer take_prefix(Buffer& buffer, size_t max_bytes) {
-  if (buffer.size() <= max_bytes) return std::exchange(buffer, {});
-  return std::exchange(buffer, buffer.slice(max_bytes, buffer.size() - max_bytes))
-      .slice(0, max_bytes);
+}  // namespace
+
+Buffer OutputQueue::take_prefix(Part& part, size_t max_bytes) {
+  Buffer& buffer = part.bytes;
+  if (buffer.size() > max_bytes) {
+    return std::exchange(buffer, buffer.slice(max_bytes, buffer.size() - max_bytes))
+        .slice(0, max_bytes);
+  }
+  if (part.kind == Kind::kPayload) sent_payloads_.push_back(buffer);
+  return std::exchange(buffer, {});
 }
 
-}  // namespace
+void OutputQueue::append_queue(OutputQueue other) {
+  std::ranges::move(other.parts_, std::back_inserter(parts_));
+  byte_count_ += other.byte_count_;
+}
 
 void OutputQueue::add_frame(std::string_view header, BufferList payload) {
   const size_t payload_bytes = get_total_size(payload);
@@ -65,7 +73,7 @@ Status OutputQueue::encrypt_parts(size_t index, Protection protection, TlsSessio
   size_t next = index;
   const auto take_bytes = [&](size_t byte_count) {
     while (parts_[next].bytes.empty()) ++next;
-    return take_prefix(parts_[next].bytes, byte_count);
+    return take_prefix(parts_[next], byte_count);
   };
   for (size_t offset = 0; offset < plaintext_bytes; offset += kRecordBytes) {
     const size_t record_bytes = std::min(kRecordBytes, plaintext_bytes - offset);
@@ -95,9 +103,9 @@ Status OutputQueue::encrypt_parts(size_t index, Protection protection, TlsSessio
 void OutputQueue::drop_sent_bytes(size_t byte_count) {
   byte_count_ -= byte_count;
   while (first_index_ < parts_.size()) {
-    Buffer& buffer = parts_[first_index_].bytes;
-    byte_count -= take_prefix(buffer, byte_count).size();
-    if (!buffer.empty()) break;
+    Part& part = parts_[first_index_];
+    byte_count -= take_prefix(part, byte_count).size();
+    if (!part.bytes.empty()) break;
     ++first_index_;
   }
   if (2 * first_index_ >= parts_.size()) {

@@ -24,6 +24,10 @@ class OutputQueue {
   Result<std::span<iovec>> prepare_bytes(Protection protection, TlsSession* tls,
                                          std::span<iovec> vectors, size_t max_bytes);
   void drop_sent_bytes(size_t byte_count);
+  // Payloads stay allocated until this call, since their deleters may have to run on the loop.
+  void release_sent_payloads() { sent_payloads_ = BufferList(); }
+  // Moves all of `other`, of which nothing is encrypted or sent, to the end of this queue.
+  void append_queue(OutputQueue other);
 
  private:
   enum class Kind : uint8_t { kHead, kPayload, kCiphertext };
@@ -37,6 +41,8 @@ class OutputQueue {
     }
   };
 
+  // Removes up to `max_bytes` from the front of `part`.
+  Buffer take_prefix(Part& part, size_t max_bytes);
   // Replaces the plaintext from `parts_[index]` on with ciphertext. It ends at a size limit, or
   // before the next part that needs no encryption.
   Status encrypt_parts(size_t index, Protection protection, TlsSession& tls);
@@ -44,6 +50,7 @@ class OutputQueue {
   std::vector<Part> parts_;  // Some may be empty.
   size_t first_index_ = 0;   // The parts before it have been sent.
   size_t byte_count_ = 0;
+  BufferList sent_payloads_;
 };
 
 }  // namespace epochstore

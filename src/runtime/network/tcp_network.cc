@@ -5,6 +5,7 @@
 #include <cerrno>
 
 #include "common/error.h"
+#include "runtime/network/egress_queues.h"
 #include "runtime/process_limits.h"
 
 namespace epochstore {
@@ -77,8 +78,9 @@ class TcpNetwork::TcpListener final : public Listener, EventHandler {
 };
 
 TcpNetwork::TcpNetwork(EventLoop& loop, KeyRing& key_ring, Metrics& metrics,
-                       BufferPool& buffer_pool, bool is_library, uint64_t max_socket_count)
-    : context_{loop, key_ring, metrics, buffer_pool} {
+                       BufferPool& buffer_pool, bool is_library, uint64_t max_socket_count,
+                       TransferThreads::Options thread_options)
+    : context_{loop, key_ring, metrics, buffer_pool, {loop, thread_options}} {
   context_.can_evict_initiators = is_library;
   context_.encrypts_loopback = is_loopback_encrypted();
   max_socket_count_ = static_cast<double>(max_socket_count);
@@ -87,6 +89,8 @@ TcpNetwork::TcpNetwork(EventLoop& loop, KeyRing& key_ring, Metrics& metrics,
   max_socket_count_ = static_cast<double>(
       std::min(max_socket_count, limit - std::min(limit / 2, kMaxReservedDescriptorCount)));
 }
+
+bool TcpNetwork::has_egress_backlog() { return count_egress_queue_bytes() != 0; }
 
 bool TcpNetwork::evict_idle_connection() {
   if (context_.evictable_sockets.empty()) return false;

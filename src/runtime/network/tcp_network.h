@@ -13,11 +13,14 @@ class TcpNetwork final : public Network {
   // A library leaves the limit unchanged, since its application may use select(). At the limit it
   // closes its own least recently active connection, as it does at `max_socket_count`.
   TcpNetwork(EventLoop& loop, KeyRing& key_ring, Metrics& metrics, BufferPool& buffer_pool,
-             bool is_library, uint64_t max_socket_count);
+             bool is_library, uint64_t max_socket_count, TransferThreads::Options thread_options);
 
   std::unique_ptr<Connection> connect(const std::string& address) override;
   Result<std::unique_ptr<Listener>> listen(
       const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) override;
+  bool has_egress_backlog() override;
+  // Precedes EventLoop::drop_callbacks(), since the threads post callbacks.
+  void stop_threads() { context_.threads.stop(); }
   Resolver& get_resolver() { return resolver_; }
 
  private:

@@ -8,6 +8,7 @@
 
 #include <list>
 #include <random>
+#include <thread>
 
 #include "common/file.h"
 #include "runtime/network/frame_codec.h"
@@ -56,9 +57,15 @@ class TcpNetworkTest : public ::testing::Test {
     return fmt::format("{}:{}", host, ntohs(socket_address_.sin_port));
   }
 
+  std::unique_ptr<SystemRuntime> create_runtime() const {
+    return *SystemRuntime::create({.credentials = credentials_,
+                                   .max_transfer_thread_count = has_threads_ ? 3 : 0,
+                                   .always_uses_transfer_threads = true});
+  }
+
   void start_echo_server() {
     listener_.reset();
-    server_ = *SystemRuntime::create({credentials_});
+    server_ = create_runtime();
     listener_ = *server_->get_network().listen(get_address(), [this](auto connection) {
       accepted_.emplace_back(std::move(connection), /*should_echo=*/true);
     });
@@ -119,19 +126,25 @@ class TcpNetworkTest : public ::testing::Test {
   Credentials credentials_ = generate_cluster_credentials();
   const ScopedDescriptor reservation_{socket(AF_INET, SOCK_STREAM, 0)};
   sockaddr_in socket_address_{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  std::unique_ptr<SystemRuntime> client_ = *SystemRuntime::create({credentials_});
+  bool has_threads_ = false;
+  std::unique_ptr<SystemRuntime> client_ = create_runtime();
   std::unique_ptr<SystemRuntime> server_;
   std::unique_ptr<Listener> listener_;
   std::list<Endpoint> accepted_;
   std::list<Endpoint> connected_;
 };
 
-class ProtectionTest : public TcpNetworkTest, public ::testing::WithParamInterface<Protection> {
+// The second parameter is whether large transfers run on threads.
+class ProtectionTest : public TcpNetworkTest,
+                       public ::testing::WithParamInterface<std::tuple<Protection, bool>> {
  protected:
+  static Protection get_protection() { return std::get<Protection>(GetParam()); }
+
   void SetUp() override {
-    setenv(kVariable, GetParam() == Protection::kNone ? "0" : "1", /*overwrite=*/1);
-    credentials_.is_network_trusted = GetParam() == Protection::kHeaders;
-    client_ = *SystemRuntime::create({credentials_});
+    setenv(kVariable, get_protection() == Protection::kNone ? "0" : "1", /*overwrite=*/1);
+    credentials_.is_network_trusted = get_protection() == Protection::kHeaders;
+    has_threads_ = std::get<bool>(GetParam());
+    client_ = create_runtime();
     TcpNetworkTest::SetUp();
   }
   void TearDown() override { unsetenv(kVariable); }
@@ -139,9 +152,93 @@ class ProtectionTest : public TcpNetworkTest, public ::testing::WithParamInterfa
   static constexpr const char* kVariable = "EPOCHSTORE_ENCRYPT_LOOPBACK";
 };
 
+const auto kProtections =
+    ::testing::Values(Protection::kNone, Protection::kHeaders, Protection::kAll);
 INSTANTIATE_TEST_SUITE_P(Levels, ProtectionTest,
-                         ::testing::Values(Protection::kNone, Protection::kHeaders,
-                                           Protection::kAll));
+                         ::testing::Combine(kProtections, ::testing::Bool()));
+
+class TransferThreadTest : public ProtectionTest {
+ protected:
+  const Buffer payload_ = Buffer::copy_from(generate_bytes(size_t{1} << 20, 1));
+};
+
+INSTANTIATE_TEST_SUITE_P(Levels, TransferThreadTest,
+                         ::testing::Combine(kProtections, ::testing::Values(true)));
+
+TEST_P(TransferThreadTest, DecodesPayloadsOnAThreadAndReleasesThemOnTheLoop) {
+  Endpoint& client = connect_client(get_address());
+  ASSERT_TRUE(exchange_frame(client));
+  Connection& accepted = *accepted_.back().connection;
+  accepted.set_payload_decoder([](const Buffer& payload) -> std::any {
+    return std::pair(std::this_thread::get_id(), payload.data());
+  });
+  size_t frame_count = 0;
+  accepted.set_handlers({.on_frame = [&](std::string_view /*header*/, const Buffer& payload) {
+    const auto [thread, data] =
+        std::any_cast<std::pair<std::thread::id, char*>>(accepted.take_decoded_payload());
+    EXPECT_NE(thread, std::this_thread::get_id());
+    EXPECT_TRUE(data == payload.data() && payload.view() == payload_.view());
+    ++frame_count;
+  }});
+  size_t release_count = 0;
+  const auto release_payload = [&, loop_thread = std::this_thread::get_id()](char* /*data*/) {
+    EXPECT_EQ(std::this_thread::get_id(), loop_thread);
+    ++release_count;
+  };
+  for (int index = 0; index < 30; ++index) {
+    client.connection->send_frame("header",
+                                  {Buffer({payload_.data(), release_payload}, payload_.size())});
+  }
+  ASSERT_TRUE(run_both_until([&] { return frame_count == 30 && release_count == 30; }));
+  EXPECT_GT(client_->get_metrics().get_series("network_threaded_bytes_total"),
+            29 * payload_.size());
+}
+
+TEST_P(TransferThreadTest, EitherEndCanCloseDuringATransfer) {
+  for (size_t round = 0; round < 60; ++round) {
+    Endpoint& client = connect_client(get_address());
+    ASSERT_TRUE(exchange_frame(client));
+    Endpoint& server = accepted_.back();
+    for (int index = 0; index < 40; ++index) client.connection->send_frame("header", {payload_});
+    ASSERT_TRUE(run_both_until([&] { return server.frames.size() > round / 6; }));
+    auto [closed, other] = round % 2 == 0 ? std::tie(client, server) : std::tie(server, client);
+    closed.connection.reset();
+    const size_t closed_frame_count = closed.frames.size();
+    EXPECT_EQ(wait_for_close(other).code(), ErrorCode::kUnavailable);
+    EXPECT_EQ(closed.frames.size(), closed_frame_count);
+    for (const Frame& frame : other.frames) {
+      EXPECT_TRUE(frame.payload.empty() || frame.payload.view() == payload_.view());
+    }
+    connected_.clear();
+    accepted_.clear();
+  }
+}
+
+TEST_P(TransferThreadTest, SendsTheLastFrameOfAConnectionThatClosesDuringATransfer) {
+  Endpoint& client = connect_client(get_address());
+  ASSERT_TRUE(exchange_frame(client));
+  Endpoint& server = accepted_.back();
+  server.connection->send_frame("large", {payload_.slice(0, size_t{64} << 10)});
+  ASSERT_TRUE(run_until({server_.get()}, [&] { return server.connection->has_unread_input(); }));
+  server.connection->send_frame("last", {});
+  server.connection.reset();
+  std::ignore = wait_for_close(client);
+  EXPECT_EQ(client.frames.back().header, "last");
+}
+
+TEST_F(TcpNetworkTest, AnInvalidFrameOnAThreadClosesOnlyItsConnection) {
+  has_threads_ = true;
+  start_echo_server();
+  const std::string payload(size_t{100} << 10, 'x');
+  const Endpoint& server =
+      send_raw_stream(std::string(encode_frame_head("header", payload.size()).view()) + payload +
+                      std::string(kFramePrefixBytes, '\xff'));
+  EXPECT_FALSE(wait_for_close(server).is_ok());
+  EXPECT_EQ(server.frames.size(), 1);
+  EXPECT_GT(server_->get_metrics().get_series("network_threaded_bytes_total"), 0);
+  EXPECT_EQ(server_->get_metrics().get_series("network_invalid_frames_total"), 1);
+  EXPECT_TRUE(exchange_frame(connect_client(get_address())));
+}
 
 TEST_P(ProtectionTest, DeliversRandomFramesInOrder) {
   Endpoint& client = connect_client(get_address());
@@ -168,7 +265,7 @@ TEST_P(ProtectionTest, DeliversRandomFramesInOrder) {
   }
   EXPECT_EQ(client.connection->get_queued_bytes(), 0);
   EXPECT_EQ(client_->get_metrics().get_series("network_encrypted_handshakes_total"),
-            GetParam() == Protection::kNone ? 0 : 1);
+            get_protection() == Protection::kNone ? 0 : 1);
 }
 
 TEST_P(ProtectionTest, RetiringAKeyClosesOnlyItsConnections) {

@@ -18,16 +18,14 @@ namespace epochstore {
 namespace {
 
 constexpr auto kHandshakeTimeout = std::chrono::seconds(20);
+constexpr size_t kHandshakeReadBytes = 4096;
 // A ping waits behind the peer's own large frames, so their receiver shows that it is alive.
 constexpr auto kLivenessInterval = std::chrono::milliseconds(50);
-constexpr size_t kMaxBytesPerIteration = size_t{4} << 20;  // Per socket, for fairness.
 // While at least kMinLowWaterBytes of a payload are missing, the socket is reported readable only
 // once they have arrived, or kMaxLowWaterBytes of them. That saves a wake-up per packet, and the
 // payload is still in the CPU cache when it is hashed.
 constexpr size_t kMinLowWaterBytes = size_t{16} << 10;
 constexpr size_t kMaxLowWaterBytes = size_t{1} << 20;
-constexpr size_t kMaxVectorCount = 1024;
-constexpr size_t kCiphertextBufferBytes = size_t{256} << 10;
 
 void set_socket_options(int descriptor) {
   const auto set_option = [descriptor](int level, int name, int value) {
@@ -40,14 +38,15 @@ void set_socket_options(int descriptor) {
   set_option(IPPROTO_TCP, TCP_KEEPCNT, 4);
 }
 
+size_t count_readable_bytes(const ScopedDescriptor& descriptor) {
+  int byte_count = 0;
+  return ioctl(descriptor.get(), FIONREAD, &byte_count) == 0 ? static_cast<size_t>(byte_count) : 0;
+}
+
 bool has_loopback_peer(int descriptor) {
   SocketAddress peer{.size = sizeof peer.storage};
   return getpeername(descriptor, reinterpret_cast<sockaddr*>(&peer.storage), &peer.size) == 0 &&
          peer.is_loopback();
-}
-
-Status make_socket_error(int error_number) {
-  return {ErrorCode::kUnavailable, std::generic_category().message(error_number)};
 }
 
 }  // namespace
@@ -56,8 +55,7 @@ class TcpSocket::Handle final : public Connection {
  public:
   explicit Handle(std::shared_ptr<TcpSocket> socket) : socket_(std::move(socket)) {}
   ~Handle() override {
-    // Lets a last response, such as the reason for closing, reach the peer if it fits.
-    socket_->flush_output();
+    socket_->send_last_output();
     socket_->close();
   }
 
@@ -67,7 +65,9 @@ class TcpSocket::Handle final : public Connection {
   void send_frame(std::string header, BufferList payload) override {
     socket_->send_frame(header, std::move(payload));
   }
-  size_t get_queued_bytes() const override { return socket_->output_.get_byte_count(); }
+  size_t get_queued_bytes() const override {
+    return socket_->output_.get_byte_count() + socket_->thread_output_bytes_;
+  }
   uint64_t get_received_bytes() const override { return socket_->received_bytes_; }
   uint64_t get_retransmitted_bytes() const override {
     // Older headers end before tcpi_dsack_dups, which Linux 4.19 added and older ones leave at 0.
@@ -86,9 +86,10 @@ class TcpSocket::Handle final : public Connection {
   }
   void set_bulk(bool is_bulk) override { socket_->has_bulk_input_ = is_bulk; }
   bool has_unread_input() const override {
-    int byte_count = 0;
-    return ioctl(socket_->descriptor_.get(), FIONREAD, &byte_count) == 0 && byte_count > 0;
+    return socket_->thread_turn_ != nullptr || count_readable_bytes(socket_->descriptor_) != 0;
   }
+  void set_payload_decoder(PayloadDecoder decoder) override { socket_->decode_payload_ = decoder; }
+  std::any take_decoded_payload() override { return std::exchange(socket_->decoded_payload_, {}); }
   const Principal& get_principal() const override { return socket_->principal_; }
 
  private:
@@ -118,9 +119,7 @@ void TcpSocket::attach(ScopedDescriptor descriptor, Callback<int> on_connect) {
     start_handshake();
   }
   // The initiator sends its first message once the socket is writable.
-  is_waiting_to_write_ = role_ == Handshake::Role::kInitiator;
-  context_.loop.set_handler(descriptor_.get(), is_waiting_to_write_ ? EPOLLIN | EPOLLOUT : EPOLLIN,
-                            *this);
+  set_events(role_ == Handshake::Role::kInitiator ? EPOLLIN | EPOLLOUT : EPOLLIN);
 }
 
 void TcpSocket::close() {
@@ -159,6 +158,9 @@ void TcpSocket::start_handshake() {
 void TcpSocket::close_descriptor() {
   if (!descriptor_.is_open()) return;
   context_.loop.remove_handler(descriptor_.get());
+  epoll_events_ = 0;
+  // The number must not be reused while a thread still calls the kernel with it.
+  if (thread_turn_ != nullptr) thread_turn_->closed_descriptor = std::move(descriptor_);
   descriptor_ = ScopedDescriptor();
   --context_.socket_count;
 }
@@ -182,55 +184,163 @@ void TcpSocket::handle_events(uint32_t epoll_events) {
   const auto self = shared_from_this();
   // The events are level-triggered, so they are reported again.
   if (on_connect_) return finish_connecting();
-  if ((epoll_events & (EPOLLIN | EPOLLERR | EPOLLHUP)) != 0) receive_available_bytes();
-  if ((epoll_events & EPOLLOUT) == 0 || is_closed_) return;
-  if (handshake_) {
-    std::string_view no_input;
-    set_write_interest(false);
-    advance_handshake(no_input);
-  } else {
-    flush_output();
+  if (thread_turn_ != nullptr) return;
+  if ((epoll_events & (EPOLLIN | EPOLLERR | EPOLLHUP)) != 0) {
+    if (activity_position_) {
+      context_.evictable_sockets.splice(context_.evictable_sockets.end(),
+                                        context_.evictable_sockets, *activity_position_);
+    }
+    if (handshake_) return receive_handshake();
+    if (should_receive_on_thread()) return start_thread_turn();
+    receive_available_bytes();
   }
+  if ((epoll_events & EPOLLOUT) == 0 || is_closed_) return;
+  if (!handshake_) return flush_output();
+  set_events(EPOLLIN);
+  advance_handshake({});
+}
+
+void TcpSocket::receive_handshake() {
+  std::array<char, kHandshakeReadBytes> buffer;
+  ++context_.system_calls;
+  const ssize_t result = read(descriptor_.get(), buffer.data(), buffer.size());
+  if (result == 0) fail({ErrorCode::kUnavailable, "closed by the peer"});
+  if (result < 0 && errno != EAGAIN && errno != EINTR) fail(make_socket_error(errno));
+  if (result <= 0) return;
+  received_bytes_ += static_cast<size_t>(result);
+  context_.received_bytes += static_cast<double>(result);
+  advance_handshake({buffer.data(), static_cast<size_t>(result)});
+}
+
+void TcpSocket::advance_handshake(std::string_view input) {
+  Status status = handshake_->receive_bytes(input);
+  // A new socket's buffer always has room for the handshake's few bytes.
+  const std::string output = handshake_->take_output();
+  if (!output.empty() && send(descriptor_.get(), output.data(), output.size(), MSG_NOSIGNAL) !=
+                             static_cast<ssize_t>(output.size())) {
+    if (status.is_ok()) status = make_socket_error(errno);
+  }
+  if (!status.is_ok()) {
+    context_.metrics.increment("network_failed_handshakes_total");
+    fail(status);
+  }
+  if (is_closed_ || !handshake_->is_complete()) return;
+  principal_ = handshake_->get_principal();
+  secret_use_ = context_.key_ring.add_use({handshake_->get_secret(), [this] {
+                                             fail({ErrorCode::kUnavailable, "its key was retired"});
+                                           }});
+  const Protection protection = handshake_->get_protection();
+  std::unique_ptr<TlsSession> tls;
+  if (protection != Protection::kNone) {
+    tls = handshake_->take_session();
+    context_.metrics.increment("network_encrypted_handshakes_total");
+  }
+  handshake_.reset();
+  stream_ = std::make_unique<FrameStream>(descriptor_.get(), context_.buffer_pool, protection,
+                                          std::move(tls));
+  if (context_.can_evict_initiators && !activity_position_) {
+    activity_position_ = context_.evictable_sockets.insert(context_.evictable_sockets.end(), this);
+  }
+  timer_.reset();
+  if (on_handshake_) std::exchange(on_handshake_, nullptr)(true);
+  if (is_closed_) return;
+  stream_->process_input(input);
+  handle_progress();
+  wait_for_input();
+  flush_output();
+}
+
+bool TcpSocket::should_receive_on_thread() {
+  const bool has_large_payload = stream_->get_payload_bytes() >= TransferThreads::kMinTransferBytes;
+  if (!(has_large_payload || has_bulk_input_) || !context_.threads.are_needed()) return false;
+  if (has_large_payload) return true;
+  ++context_.system_calls;
+  return count_readable_bytes(descriptor_) >= TransferThreads::kMinTransferBytes;
 }
 
 void TcpSocket::receive_available_bytes() {
-  if (activity_position_) {
-    context_.evictable_sockets.splice(context_.evictable_sockets.end(), context_.evictable_sockets,
-                                      *activity_position_);
+  const uint64_t end_bytes = received_bytes_ + FrameStream::kMaxTurnBytes;
+  const std::span buffer(context_.receive_buffer.data(), context_.receive_buffer.size());
+  for (bool has_more = true; has_more && !is_closed_ && received_bytes_ < end_bytes;) {
+    has_more = stream_->receive_bytes(buffer, /*decode_payload=*/nullptr);
+    handle_progress();
+    has_more = has_more && !context_.threads.are_needed();
   }
-  for (size_t total_bytes = 0; total_bytes < kMaxBytesPerIteration && !is_closed_;) {
-    const bool is_encrypted = tls_ && protection_ == Protection::kAll;
-    const Buffer& buffer = is_encrypted ? context_.ciphertext_buffer : context_.receive_buffer;
-    const std::span<char> payload =
-        is_encrypted ? std::span<char>() : decoder_.get_missing_payload();
-    std::array<iovec, 2> vectors{
-        {{payload.data(), payload.size()}, {buffer.data(), buffer.size()}}};
-    ++context_.system_calls;
-    const ssize_t result = readv(descriptor_.get(), vectors.data(), vectors.size());
-    if (result <= 0) {
-      if (result == 0) fail({ErrorCode::kUnavailable, "closed by the peer"});
-      if (result < 0 && errno != EAGAIN && errno != EINTR) fail(make_socket_error(errno));
-      break;
-    }
-    const auto byte_count = static_cast<size_t>(result);
-    total_bytes += byte_count;
-    received_bytes_ += byte_count;
-    context_.received_bytes += static_cast<double>(byte_count);
-    const size_t payload_bytes = std::min(byte_count, payload.size());
-    decoder_.add_payload_bytes(payload_bytes);
-    process_input(buffer.view().substr(0, byte_count - payload_bytes));
-    if (byte_count < payload.size() + buffer.size()) break;
+  wait_for_input();
+}
+
+void TcpSocket::ThreadTurn::transfer_bytes() {
+  // First, since the peer may be waiting for a response or for credit.
+  stream->send_bytes(output);
+  std::array<char, FrameStream::kReceiveBufferBytes> buffer;
+  const FrameStream::Progress& progress = stream->get_progress();
+  while (progress.status.is_ok() && progress.received_bytes < FrameStream::kMaxTurnBytes &&
+         stream->receive_bytes(buffer, decode_payload)) {
   }
+}
+
+void TcpSocket::start_thread_turn() {
+  flush_timer_.reset();
+  // Errors cannot be masked, but are then reported only once.
+  set_events(EPOLLONESHOT);
+  thread_output_bytes_ = output_.get_byte_count();
+  auto turn = std::make_unique<ThreadTurn>(
+      ThreadTurn{std::move(stream_), std::exchange(output_, {}), decode_payload_});
+  thread_turn_ = turn.get();
+  context_.threads.run_job(
+      [turn = thread_turn_] { turn->transfer_bytes(); },
+      [self = shared_from_this(), turn = std::move(turn)] { self->finish_thread_turn(*turn); });
+}
+
+void TcpSocket::finish_thread_turn(ThreadTurn& turn) {
+  thread_turn_ = nullptr;
+  thread_output_bytes_ = 0;
+  if (is_closed_) {
+    if (last_output_.get_byte_count() == 0) return;
+    turn.output.append_queue(std::exchange(last_output_, {}));
+    return turn.stream->send_bytes(turn.output);
+  }
+  stream_ = std::move(turn.stream);
+  const FrameStream::Progress& progress = stream_->get_progress();
+  context_.threaded_bytes += static_cast<double>(progress.received_bytes + progress.sent_bytes);
+  const bool is_socket_full =
+      turn.output.get_byte_count() != 0 && progress.sent_bytes < FrameStream::kMaxTurnBytes;
+  turn.output.append_queue(std::move(output_));
+  output_ = std::move(turn.output);
+  set_events(is_socket_full ? EPOLLIN | EPOLLOUT : EPOLLIN);
+  handle_progress();
+  wait_for_input();
+  if (!is_socket_full) flush_output();
+}
+
+void TcpSocket::handle_progress() {
+  FrameStream::Progress progress = stream_->take_progress();
+  output_.release_sent_payloads();
+  const Time now = std::chrono::steady_clock::now();
+  context_.threads.record_bytes(now, progress.received_bytes + progress.sent_bytes);
+  if (progress.sent_bytes != 0) last_send_time_ = now;
+  received_bytes_ += progress.received_bytes;
+  context_.received_bytes += static_cast<double>(progress.received_bytes);
+  context_.sent_bytes += static_cast<double>(progress.sent_bytes);
+  context_.system_calls += static_cast<double>(progress.system_call_count);
+  for (FrameStream::ReceivedFrame& frame : progress.frames) {
+    if (is_closed_) return;
+    ++context_.received_frames;
+    has_bulk_input_ |= !frame.payload.empty();
+    decoded_payload_ = std::move(frame.decoded_payload);
+    handlers_.on_frame(frame.header, std::move(frame.payload));
+    decoded_payload_.reset();
+  }
+  if (progress.has_invalid_frame) context_.metrics.increment("network_invalid_frames_total");
+  if (!progress.status.is_ok()) fail(progress.status);
+}
+
+void TcpSocket::wait_for_input() {
   if (is_closed_) return;
-  const size_t missing_bytes = decoder_.get_missing_payload().size();
-  // An incomplete TLS record holds bytes that have already left the socket.
-  const size_t unread_bytes =
-      protection_ == Protection::kAll
-          ? missing_bytes - std::min(missing_bytes, TlsSession::kMaxRecordBytes)
-          : missing_bytes;
+  const size_t unread_bytes = stream_->get_unread_payload_bytes();
   set_low_water_mark(unread_bytes < kMinLowWaterBytes ? 1
                                                       : std::min(unread_bytes, kMaxLowWaterBytes));
-  if ((missing_bytes != 0 || has_incomplete_record_) && output_.get_byte_count() == 0 &&
+  if (stream_->is_receiving_frame() && output_.get_byte_count() == 0 &&
       std::chrono::steady_clock::now() - last_send_time_ > kLivenessInterval) {
     send_frame({}, {});
   }
@@ -250,87 +360,6 @@ void TcpSocket::set_low_water_mark(size_t byte_count) {
   }
 }
 
-void TcpSocket::process_input(std::string_view input) {
-  if (handshake_) advance_handshake(input);
-  if (!is_authenticated_) return;
-  if (!tls_) return decode_frames(input);
-  decode_frames({});  // The system call may have completed a payload.
-  std::array<char, TlsSession::kMaxRecordBytes> record;
-  has_incomplete_record_ = false;
-  while (!is_closed_) {
-    const std::span<char> payload = decoder_.get_missing_payload();
-    if (!payload.empty() && protection_ == Protection::kHeaders) {
-      if (input.empty()) return;
-      const std::string_view part = input.substr(0, payload.size());
-      input.remove_prefix(part.size());
-      decode_frames(part);
-      continue;
-    }
-    const bool has_input = !input.empty();
-    const Result<size_t> size = tls_->decrypt_record(input, payload.empty() ? record : payload);
-    if (!size.is_ok()) {
-      context_.metrics.increment("network_invalid_frames_total");
-      return fail(size.status());
-    }
-    if (*size == 0) {
-      has_incomplete_record_ = has_input;
-      return;
-    }
-    if (!payload.empty()) decoder_.add_payload_bytes(*size);
-    decode_frames({record.data(), payload.empty() ? *size : 0});
-  }
-}
-
-void TcpSocket::decode_frames(std::string_view plaintext) {
-  while (!is_closed_) {
-    Result<std::optional<Frame>> frame = decoder_.decode_frame(plaintext);
-    if (!frame.is_ok()) {
-      context_.metrics.increment("network_invalid_frames_total");
-      fail(frame.status());
-    }
-    if (!frame.is_ok() || !*frame) return;
-    if ((*frame)->header.empty()) continue;
-    ++context_.received_frames;
-    has_bulk_input_ |= !(*frame)->payload.empty();
-    handlers_.on_frame((*frame)->header, std::move((*frame)->payload));
-  }
-}
-
-void TcpSocket::advance_handshake(std::string_view& input) {
-  Status status = handshake_->receive_bytes(input);
-  // A new socket's buffer always has room for the handshake's few bytes.
-  const std::string output = handshake_->take_output();
-  if (!output.empty() && send(descriptor_.get(), output.data(), output.size(), MSG_NOSIGNAL) !=
-                             static_cast<ssize_t>(output.size())) {
-    if (status.is_ok()) status = make_socket_error(errno);
-  }
-  if (!status.is_ok()) {
-    context_.metrics.increment("network_failed_handshakes_total");
-    fail(status);
-  }
-  if (is_closed_ || !handshake_->is_complete()) return;
-  principal_ = handshake_->get_principal();
-  secret_use_ = context_.key_ring.add_use({handshake_->get_secret(), [this] {
-                                             fail({ErrorCode::kUnavailable, "its key was retired"});
-                                           }});
-  protection_ = handshake_->get_protection();
-  if (protection_ != Protection::kNone) {
-    tls_ = handshake_->take_session();
-    context_.metrics.increment("network_encrypted_handshakes_total");
-  }
-  if (protection_ == Protection::kAll && context_.ciphertext_buffer.empty()) {
-    context_.ciphertext_buffer = Buffer::allocate(kCiphertextBufferBytes);
-  }
-  handshake_.reset();
-  is_authenticated_ = true;
-  if (context_.can_evict_initiators && !activity_position_) {
-    activity_position_ = context_.evictable_sockets.insert(context_.evictable_sockets.end(), this);
-  }
-  timer_.reset();
-  flush_output();
-  if (on_handshake_ && !is_closed_) std::exchange(on_handshake_, nullptr)(true);
-}
-
 void TcpSocket::send_frame(std::string_view header, BufferList payload) {
   if (is_closed_) return;
   const size_t payload_bytes = get_total_size(payload);
@@ -341,41 +370,34 @@ void TcpSocket::send_frame(std::string_view header, BufferList payload) {
   }
   output_.add_frame(header, std::move(payload));
   ++context_.sent_frames;
-  if (flush_timer_ || is_waiting_to_write_) return;
+  if (flush_timer_ || !stream_ || (epoll_events_ & EPOLLOUT) != 0) return;
   flush_timer_ = context_.loop.start_timer({}, [this] { flush_output(); });
 }
 
 void TcpSocket::flush_output() {
   flush_timer_.reset();
-  if (!is_authenticated_ || is_closed_) return;
-  for (size_t total_bytes = 0;
-       output_.get_byte_count() != 0 && total_bytes < kMaxBytesPerIteration;) {
-    std::array<iovec, kMaxVectorCount> storage;
-    const Result<std::span<iovec>> vectors =
-        output_.prepare_bytes(protection_, tls_.get(), storage, kMaxBytesPerIteration);
-    if (!vectors.is_ok()) return fail(vectors.status());
-    size_t offered_bytes = 0;
-    for (const iovec& vector : *vectors) offered_bytes += vector.iov_len;
-    const msghdr message{.msg_iov = vectors->data(), .msg_iovlen = vectors->size()};
-    ++context_.system_calls;
-    const ssize_t result = sendmsg(descriptor_.get(), &message, MSG_NOSIGNAL);
-    if (result < 0) {
-      if (errno == EAGAIN || errno == EINTR) break;
-      fail(make_socket_error(errno));
-      return;
-    }
-    context_.sent_bytes += static_cast<double>(result);
-    output_.drop_sent_bytes(static_cast<size_t>(result));
-    total_bytes += static_cast<size_t>(result);
-    if (static_cast<size_t>(result) < offered_bytes) break;
+  if (!stream_ || is_closed_) return;
+  if (output_.get_byte_count() >= TransferThreads::kMinTransferBytes &&
+      context_.threads.are_needed()) {
+    return start_thread_turn();
   }
-  last_send_time_ = std::chrono::steady_clock::now();
-  set_write_interest(output_.get_byte_count() != 0);
+  stream_->send_bytes(output_);
+  handle_progress();
+  if (!is_closed_) set_events(output_.get_byte_count() != 0 ? EPOLLIN | EPOLLOUT : EPOLLIN);
 }
 
-void TcpSocket::set_write_interest(bool is_interested) {
-  if (std::exchange(is_waiting_to_write_, is_interested) == is_interested) return;
-  context_.loop.set_handler(descriptor_.get(), is_interested ? EPOLLIN | EPOLLOUT : EPOLLIN, *this);
+// Lets a last response, such as the reason for closing, reach the peer if it fits.
+void TcpSocket::send_last_output() {
+  if (is_closed_) return;
+  if (thread_turn_ != nullptr) last_output_ = std::move(output_);
+  if (!stream_) return;
+  stream_->send_bytes(output_);
+  context_.sent_bytes += static_cast<double>(stream_->take_progress().sent_bytes);
+}
+
+void TcpSocket::set_events(uint32_t epoll_events) {
+  if (std::exchange(epoll_events_, epoll_events) == epoll_events) return;
+  context_.loop.set_handler(descriptor_.get(), epoll_events, *this);
 }
 
 }  // namespace epochstore

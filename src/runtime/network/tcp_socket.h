@@ -7,10 +7,10 @@
 #include <optional>
 
 #include "runtime/event_loop.h"
-#include "runtime/network/frame_codec.h"
+#include "runtime/network/frame_stream.h"
 #include "runtime/network/handshake.h"
 #include "runtime/network/key_ring.h"
-#include "runtime/network/output_queue.h"
+#include "runtime/network/transfer_threads.h"
 
 namespace epochstore {
 
@@ -22,15 +22,16 @@ struct SocketContext {
   KeyRing& key_ring;
   Metrics& metrics;
   BufferPool& buffer_pool;
+  TransferThreads threads;
   double& sent_bytes = metrics.get_series("network_sent_bytes_total");
   double& received_bytes = metrics.get_series("network_received_bytes_total");
   double& sent_frames = metrics.get_series("network_sent_frames_total");
   double& received_frames = metrics.get_series("network_received_frames_total");
   double& system_calls = metrics.get_series("network_system_calls_total");
   double& socket_count = metrics.get_series("network_connections");
-  Buffer receive_buffer = Buffer::allocate(size_t{32} << 10);
-  // Allocated for the first encrypted connection. It fits in the CPU cache.
-  Buffer ciphertext_buffer;
+  double& threaded_bytes = metrics.get_series("network_threaded_bytes_total");
+  // Only encrypted connections touch more than its first pages.
+  Buffer receive_buffer = Buffer::allocate(FrameStream::kReceiveBufferBytes);
   bool encrypts_loopback = false;
   bool can_evict_initiators = false;
   std::list<TcpSocket*> evictable_sockets;  // Least recently active first.
@@ -57,6 +58,15 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
 
  private:
   class Handle;
+  // One turn of the stream on one of the TransferThreads.
+  struct ThreadTurn {
+    std::unique_ptr<FrameStream> stream;
+    OutputQueue output;
+    PayloadDecoder decode_payload = nullptr;
+    ScopedDescriptor closed_descriptor{-1};  // Set on the loop, if the socket is closed meanwhile.
+
+    void transfer_bytes();
+  };
 
   void handle_events(uint32_t epoll_events) override;
   // An initiator is never bulk, because its channel takes a late read for the peer's silence.
@@ -64,27 +74,32 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
   void finish_connecting();
   void close_descriptor();
   void start_handshake();
+  void receive_handshake();
+  void advance_handshake(std::string_view input);
+  bool should_receive_on_thread();
   void receive_available_bytes();
+  void start_thread_turn();
+  void finish_thread_turn(ThreadTurn& turn);
+  // Counts what the stream has done, delivers its frames, and fails the socket after an error.
+  void handle_progress();
+  void wait_for_input();
   void set_low_water_mark(size_t byte_count);
-  void process_input(std::string_view input);
-  // Delivers the frames that `plaintext` completes.
-  void decode_frames(std::string_view plaintext);
-  void advance_handshake(std::string_view& input);
   void send_frame(std::string_view header, BufferList payload);
   void flush_output();
-  void set_write_interest(bool is_interested);
+  void send_last_output();
+  void set_events(uint32_t epoll_events);
 
   SocketContext& context_;
   const Handshake::Role role_;
   const std::string peer_name_;
   ScopedDescriptor descriptor_;
+  uint32_t epoll_events_ = 0;
   bool is_closed_ = false;
   std::optional<std::list<TcpSocket*>::iterator> activity_position_;
 
-  std::unique_ptr<Handshake> handshake_;  // From the connection until is_authenticated_.
-  bool is_authenticated_ = false;
-  Protection protection_ = Protection::kAll;
-  std::unique_ptr<TlsSession> tls_;  // Null for Protection::kNone.
+  std::unique_ptr<Handshake> handshake_;  // From the connection until the first `stream_`.
+  std::unique_ptr<FrameStream> stream_;   // Null also while `thread_turn_` has it.
+  ThreadTurn* thread_turn_ = nullptr;
   Principal principal_;
   std::optional<KeyRing::UsePosition> secret_use_;
   Callback<int> on_connect_;
@@ -92,16 +107,17 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
   ConnectionHandlers handlers_;
   std::unique_ptr<Timer> timer_;  // The handshake's timeout, then the report of a failure.
 
-  FrameDecoder decoder_{context_.buffer_pool};
-  bool has_incomplete_record_ = false;
+  PayloadDecoder decode_payload_ = nullptr;
+  std::any decoded_payload_;  // Of the frame that is being delivered.
   uint64_t received_bytes_ = 0;
   bool has_bulk_input_ = false;
   Time last_send_time_;
   int low_water_bytes_ = 1;  // SO_RCVLOWAT.
   std::unique_ptr<Timer> low_water_timer_;
 
-  OutputQueue output_;
-  bool is_waiting_to_write_ = false;
+  OutputQueue output_;  // During a `thread_turn_`, only the frames that are newer than it.
+  size_t thread_output_bytes_ = 0;  // What that turn started with.
+  OutputQueue last_output_;         // Of a socket that was closed during that turn.
   std::unique_ptr<Timer> flush_timer_;
 };
 

@@ -35,6 +35,7 @@ void PieceMemory::release_memory(const Reservation& reservation) {
 // Each budget serves its waiters in order.
 void PieceMemory::admit_waiters() {
   admission_timer_.reset();
+  now_ = context_.runtime.get_time();
   const double min_seconds_per_byte = find_min_seconds_per_byte();
   std::array<bool, 2> is_full{};
   bool has_stalled_sender = false;
@@ -54,11 +55,10 @@ void PieceMemory::admit_waiters() {
     if (is_budget_full && !needs_probe) continue;
     ReservationPointer reservation(nullptr, {this});
     if (!is_budget_full) {
-      reservation.reset(
-          &reservations_.emplace_back(Reservation{.sender = waiter->sender,
-                                                  .byte_count = waiter->byte_count,
-                                                  .start_time = context_.runtime.get_time(),
-                                                  .is_slow = is_slow_write}));
+      reservation.reset(&reservations_.emplace_back(Reservation{.sender = waiter->sender,
+                                                                .byte_count = waiter->byte_count,
+                                                                .start_time = now_,
+                                                                .is_slow = is_slow_write}));
     }
     answers.emplace_back(std::move(waiter->on_reservation), std::move(reservation));
     waiters_.erase(waiter);
@@ -67,10 +67,9 @@ void PieceMemory::admit_waiters() {
 }
 
 double PieceMemory::find_min_seconds_per_byte() const {
-  const Time now = context_.runtime.get_time();
   double minimum = std::numeric_limits<double>::max();
   const auto add_sender = [&](const SenderRate& sender) {
-    if (sender.is_measured()) minimum = std::min(minimum, sender.get_seconds_per_byte(now));
+    if (sender.is_measured()) minimum = std::min(minimum, sender.get_seconds_per_byte(now_));
   };
   for (const Waiter& waiter : waiters_) add_sender(waiter.sender);
   for (const Reservation& reservation : reservations_) {
@@ -83,7 +82,7 @@ bool PieceMemory::is_slow(const SenderRate& sender, size_t byte_count,
                           double min_seconds_per_byte) const {
   if (is_stalled(sender)) return true;
   if (!sender.is_measured()) return false;
-  const double seconds_per_byte = sender.get_seconds_per_byte(context_.runtime.get_time());
+  const double seconds_per_byte = sender.get_seconds_per_byte(now_);
   const std::chrono::duration<double> write_duration(seconds_per_byte *
                                                      static_cast<double>(byte_count));
   return write_duration >= context_.settings.suspect_timeout &&
@@ -91,7 +90,7 @@ bool PieceMemory::is_slow(const SenderRate& sender, size_t byte_count,
 }
 
 bool PieceMemory::is_stalled(const SenderRate& sender) const {
-  return sender.get_idle_duration(context_.runtime.get_time()) >= context_.settings.suspect_timeout;
+  return sender.get_idle_duration(now_) >= context_.settings.suspect_timeout;
 }
 
 bool PieceMemory::has_room(bool is_slow, size_t byte_count) const {
@@ -106,18 +105,17 @@ bool PieceMemory::has_room(bool is_slow, size_t byte_count) const {
 }
 
 bool PieceMemory::reclaim_memory(bool for_slow_write, double min_seconds_per_byte) {
-  const Time now = context_.runtime.get_time();
   bool has_stalled_sender = false;
   for (Reservation& reservation : reservations_) {
     if (reservation.is_revoked || reservation.is_slow != for_slow_write) continue;
     const SenderRate& sender = reservation.sender;
     // The first frames of a connection are small, and understate its rate.
     const bool is_rate_certain =
-        std::max(now - reservation.start_time, sender.get_wait_duration(now)) >=
+        std::max(now_ - reservation.start_time, sender.get_wait_duration(now_)) >=
         context_.settings.suspect_timeout;
     const bool should_revoke =
         for_slow_write
-            ? sender.get_idle_duration(now) >= context_.settings.lag_timeout
+            ? sender.get_idle_duration(now_) >= context_.settings.lag_timeout
             : is_rate_certain && is_slow(sender, reservation.byte_count, min_seconds_per_byte);
     if (!should_revoke) continue;
     context_.increment_metric("write_reclaimed_reservations_total");

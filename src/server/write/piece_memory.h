@@ -55,6 +55,7 @@ class PieceMemory {
   bool reclaim_memory(bool for_slow_write, double min_seconds_per_byte);
 
   ServerContext& context_;
+  Time now_;  // Of the running admit_waiters(), which visits thousands of waiters.
   std::list<Waiter> waiters_;
   std::list<Reservation> reservations_;
   std::unique_ptr<Timer> admission_timer_;

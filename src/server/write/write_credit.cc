@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/rpc/credit_window.h"
+
 namespace epochstore::server {
 namespace {
 
@@ -52,7 +54,7 @@ Task<Result<wire::WriteCreditResponse>> WriteCredit::grant_credit(
   if (sender->is_closed) co_return make_closed_error();
 
   // Only a sender that abandoned its grants has more.
-  if (sender->grants.size() > 2 * LinkScheduler::kTransfersPerWindow) sender->grants.pop_front();
+  if (sender->grants.size() > 2 * CreditWindow::kMaxUnsentFrameCount) sender->grants.pop_front();
   sender->grants.push_back({next_grant_id_, std::move(permit), std::move(reservation)});
   sender->update_rate(context_.runtime.get_time());
   wire::WriteCreditResponse response;

@@ -17,7 +17,7 @@ Task<Result<Reply>> WriteService::handle_write(InboundConnection& connection, En
   Reply reply;
   wire::WriteResponse& response = *reply.message.mutable_write_response();
   if (*payload) {
-    const auto batches = append_batches(connection.principal, request, **payload, response);
+    const auto batches = append_batches(connection.principal, frame, **payload, response);
     context_.update_inbound_limits();
     CO_RETURN_IF_ERROR(batches);
     if (!request.relays().empty()) co_await relay_.relay_batches(request, *batches, response);
@@ -61,11 +61,14 @@ wire::InboundLoad WriteService::describe_load(uint64_t peer_bytes) const {
   return load;
 }
 
-Result<std::vector<Batch>> WriteService::append_batches(const Principal& principal,
-                                                        const wire::WriteRequest& request,
+Result<std::vector<Batch>> WriteService::append_batches(const Principal& principal, Envelope& frame,
                                                         const Buffer& payload,
                                                         wire::WriteResponse& response) {
-  Result<std::vector<Batch>> batches = decode_batches(payload);
+  const wire::WriteRequest& request = frame.message.write();
+  // The thread that received a piece has not seen the whole payload.
+  const bool is_decoded = frame.decoded_payload.has_value() && request.write_bytes() == 0;
+  auto batches = std::any_cast<Result<std::vector<Batch>>>(
+      is_decoded ? std::move(frame.decoded_payload) : decode_payload(payload));
   if (!batches.is_ok()) {
     context_.increment_metric("corrupt_writes_total");
     return batches.status();

@@ -15,6 +15,8 @@ class WriteService {
   WriteService(ServerContext& context, PeerClient& peers)
       : context_(context), relay_(context, peers), credit_(context) {}
 
+  // The PayloadDecoder of the connections that it serves.
+  static std::any decode_payload(const Buffer& payload) { return decode_batches(payload); }
   Task<Result<Reply>> handle_write(InboundConnection& connection, Envelope& frame);
   Task<Result<Reply>> handle_credit(InboundConnection& connection,
                                     const wire::WriteCreditRequest& request);
@@ -30,8 +32,7 @@ class WriteService {
   wire::InboundLoad describe_load(uint64_t peer_bytes) const;
 
  private:
-  Result<std::vector<Batch>> append_batches(const Principal& principal,
-                                            const wire::WriteRequest& request,
+  Result<std::vector<Batch>> append_batches(const Principal& principal, Envelope& frame,
                                             const Buffer& payload, wire::WriteResponse& response);
   Status check_slot(const Batch& batch) const;
   // A forwarded batch is only checked, because its receiver trusts this server.
