@@ -65,6 +65,8 @@ entry, or a part of it.
 | [checkpoint-tail](measurements/checkpoint-tail.md) | why a few of 400 servers finished late | |
 | [slow-servers](design/slow-servers.md) | the leader decides which server writers skip | |
 | [relayed-writes](design/relayed-writes.md) | three copies from the client, or one that a server relays | the choice by a setting alone, by [link-scheduler](design/link-scheduler.md) |
+| [own-link-limit](design/own-link-limit.md) | how a host finds out that it should send one copy | |
+| [network-threads](design/network-threads.md) | threads for large transfers, and one write connection per server | |
 | [event-loop](design/event-loop.md) | the event loop, sockets and disk I/O | |
 | [data-path](design/data-path.md) | the server's CPU cost per written byte | recycled files, by [spare-space](design/spare-space.md) |
 | [compression](design/compression.md) | the numeric codec against Blosc | |

@@ -135,6 +135,37 @@ TEST_F(FlowControlTest, OverflowOfAHostsOwnQueueDoesNotSlowTheOtherHosts) {
   EXPECT_GT(run_checkpoint().link_share, 0.8);
 }
 
+// The host's link carries 57% of what the servers take. Their windows keep its queue so short that
+// its latencies look like those of full servers.
+TEST_F(FlowControlTest, HostWithAShortQueueSendsOneCopyFromTheFirstEpochOn) {
+  start_cluster({.server_count = 12,
+                 .writer_count = 1,
+                 .writer_host_count = 1,
+                 .server_mbit = 200,
+                 .writer_host_mbit = 1360,
+                 .writer_copy_count = 1,
+                 .epoch_bytes = 400'000'000,
+                 .chunk_bytes = 64'000});
+  for (int index = 0; index < 2; ++index) {
+    const CheckpointResult result = run_checkpoint();
+    EXPECT_GT(result.link_share, 0.9);
+    EXPECT_EQ(result.min_copy_count, 3);
+    simulation_.run_for(1min);
+  }
+}
+
+TEST_F(FlowControlTest, HostWithSpareCapacitySendsThreeCopies) {
+  start_cluster({.server_count = 12,
+                 .writer_count = 1,
+                 .writer_host_count = 1,
+                 .server_mbit = 200,
+                 .writer_host_mbit = 5000,
+                 .epoch_bytes = 400'000'000,
+                 .chunk_bytes = 64'000});
+  EXPECT_GT(run_checkpoint().link_share, 0.9);
+  EXPECT_EQ(sum_metric("relayed_bytes_total"), 0);
+}
+
 TEST_F(FlowControlTest, JitterMakesNoHostRelay) {
   start_cluster({.writer_count = 100,
                  .writer_host_count = 100,

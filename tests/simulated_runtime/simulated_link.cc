@@ -21,7 +21,8 @@ Duration LinkQueue::get_transfer_duration(uint64_t byte_count) const {
 
 Duration LinkQueue::add_packet(Duration now, uint64_t byte_count) {
   total_bytes_ += byte_count;
-  busy_until_ = std::max(busy_until_, now) + get_transfer_duration(byte_count);
+  last_start_time_ = std::max(busy_until_, now);
+  busy_until_ = last_start_time_ + get_transfer_duration(byte_count);
   return busy_until_;
 }
 

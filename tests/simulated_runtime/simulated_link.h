@@ -25,6 +25,8 @@ class LinkQueue {
   bool is_full(Duration now) const {
     return busy_until_ - now >= get_transfer_duration(options_.queue_bytes);
   }
+  // Whether a packet waits behind the one that is being sent.
+  bool has_backlog(Duration now) const { return last_start_time_ > now; }
   // Returns the time at which the packet has left the queue.
   Duration add_packet(Duration now, uint64_t byte_count);
   uint64_t get_total_bytes() const { return total_bytes_; }
@@ -34,6 +36,7 @@ class LinkQueue {
   Duration get_transfer_duration(uint64_t byte_count) const;
 
   LinkOptions options_;
+  Duration last_start_time_{};
   Duration busy_until_{};
   uint64_t total_bytes_ = 0;
 };

@@ -66,6 +66,9 @@ class SimulatedNode final : public Runtime, private Network {
   std::unique_ptr<Connection> connect(const std::string& address) override;
   Result<std::unique_ptr<Listener>> listen(
       const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) override;
+  bool has_egress_backlog() override {
+    return host_.link && host_.link->outbound.has_backlog(queue_.get_elapsed());
+  }
 
   EventQueue& queue_;
   SimulatedNetwork& network_;

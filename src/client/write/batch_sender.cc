@@ -243,10 +243,7 @@ bool BatchSender::has_queued_bytes(ServerId server, size_t byte_count) {
 
 void BatchSender::send_write(ServerId server, size_t max_bytes) {
   ServerQueue& queue = queues_[server.value];
-  // A queue towards all servers that is longer than their own means that this host is the limit.
-  const bool should_relay =
-      settings_.should_relay_writes ||
-      outbound_link_.get_queue_delay() > LinkScheduler::kNodeQueueDelay * 5 / 4;
+  const bool should_relay = settings_.should_relay_writes || relay_policy_.should_relay();
   std::vector<PendingPointer> batches;
   std::vector<PendingPointer> large_batches;
   BufferList payload;

@@ -7,6 +7,7 @@
 #include "client/session/cluster_monitor.h"
 #include "client/session/server_link.h"
 #include "client/write/pending_batch.h"
+#include "client/write/relay_policy.h"
 #include "protocol/failure_domains.h"
 #include "protocol/rpc/credit_window.h"
 #include "protocol/timeouts.h"
@@ -87,6 +88,7 @@ class BatchSender {
   PendingList pending_;  // In order of submission.
   PendingList::iterator scan_position_ = pending_.end();
   LinkScheduler outbound_link_;
+  RelayPolicy relay_policy_{runtime_, outbound_link_};
   ServerPool links_;
   std::vector<ServerQueue> queues_;  // Indexed by server id.
   ServerDomains domains_;
