@@ -9,13 +9,6 @@
 
 namespace epochstore {
 
-uint32_t CellGrid::count_bytes_below(uint32_t offset, uint32_t fragment_index) const {
-  const uint32_t cell_index = offset / cell_bytes;
-  const uint32_t last_index = cell_index % data_count;
-  return (cell_index / data_count + (fragment_index < last_index ? 1 : 0)) * cell_bytes +
-         (fragment_index == last_index ? offset % cell_bytes : 0);
-}
-
 RunList CellGrid::filter_runs(const RunList& runs, uint32_t fragment_index) const {
   const uint32_t period_bytes = cell_bytes * data_count;
   RunList result;

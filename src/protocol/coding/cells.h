@@ -20,8 +20,6 @@ struct CellGrid {
   uint32_t cell_bytes = 1;
 
   uint32_t get_fragment_index(uint32_t offset) const { return offset / cell_bytes % data_count; }
-  // Returns how many bytes below `offset` lie in the cells of `fragment_index`.
-  uint32_t count_bytes_below(uint32_t offset, uint32_t fragment_index) const;
   // Returns the parts of `runs` that lie in the cells of `fragment_index`.
   RunList filter_runs(const RunList& runs, uint32_t fragment_index) const;
 

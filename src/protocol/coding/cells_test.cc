@@ -13,13 +13,8 @@ RC_GTEST_PROP(CellGrid, MatchesTheRuleForEachByte, ()) {
   const auto is_selected = *rc::gen::container<std::vector<int>>(rc::gen::inRange(0, 8));
   RunList runs;
   std::vector<RunList> expected(grid.data_count);
-  std::vector<uint32_t> counts(grid.data_count);
   for (uint32_t offset = 0; offset < is_selected.size(); ++offset) {
-    for (uint32_t index = 0; index < grid.data_count; ++index) {
-      RC_ASSERT(grid.count_bytes_below(offset, index) == counts[index]);
-    }
     const uint32_t index = offset / grid.cell_bytes % grid.data_count;
-    ++counts[index];
     if (is_selected[offset] == 0) continue;
     append_run(runs, offset, 1);
     append_run(expected[index], offset, 1);
