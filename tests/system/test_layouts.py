@@ -1,10 +1,11 @@
 """Containers with an erasure code, on a subset of the groups, or in an added layout."""
 
 import json
+import shutil
 
 import numpy as np
 import pytest
-from harness import EXECUTABLE, run_command, start_cluster
+from harness import EXECUTABLE, run_command, start_cluster, wait_until
 
 import epochstore
 
@@ -69,6 +70,45 @@ def test_clone_and_rollback_convert_between_layouts(cluster_client):
     check_values(coded, VALUES[::-1])
     run_json_command("container", "rollback", "coded", "--epoch", 1, "--force")
     check_values(coded)
+
+
+def test_show_reports_the_cost_of_redundancy_and_a_quota_counts_one_copy(cluster_client):
+    def wait_for_ratio(name, minimum, maximum):
+        def has_ratio():
+            ratio = run_json_command("container", "show", name)["stored_per_used_byte"]
+            return ratio is not None and minimum <= ratio <= maximum
+
+        wait_until(has_ratio)
+
+    coded = cluster_client.create_container("coded", code="4+2", quota_bytes=9_000_000)
+    commit_values(coded)
+    commit_values(cluster_client.create_container("plain"))
+    with cluster_client.create_container("keys", code="4+2", group_count=1).open_epoch(1) as epoch:
+        entries = epoch.require_key_value("entries")
+        for index, row in enumerate(VALUES):
+            entries[str(index)] = row[:500].tobytes()
+    wait_for_ratio("coded", 1.5, 1.55)
+    wait_for_ratio("plain", 3, 3.1)
+    wait_for_ratio("keys", 6, 6.6)
+    assert coded.get_quota().used_bytes == pytest.approx(VALUES.nbytes, rel=0.02)
+    commit_values(coded)
+    with pytest.raises(epochstore.EpochAbortedError, match="quota_exceeded"):
+        commit_values(coded)
+
+
+def test_coded_commit_survives_two_erased_servers_and_the_loss_of_the_log(
+    cluster_client, output_directory
+):
+    directory = output_directory / "cluster"
+    commit_values(cluster_client.create_container("coded", code="4+2"))
+    run_command(EXECUTABLE, "cluster", "down", "--directory", directory)
+    for name in ("coordinator-0", "server-1", "server-4"):
+        shutil.rmtree(directory / "data" / name)
+        run_command(EXECUTABLE, "node", "format", name, "--directory", directory)
+    run_command(EXECUTABLE, "cluster", "up", "--directory", directory, "--no-wait")
+    wait_until(lambda: all(node["pid"] for node in run_json_command("cluster", "status")["nodes"]))
+    run_command(EXECUTABLE, "cluster", "rebuild-log", "--force")
+    check_values(epochstore.connect().open_container("coded"))
 
 
 def test_unsuitable_options_are_refused_with_the_cause(cluster_client, monkeypatch):

@@ -203,6 +203,36 @@ TEST_F(LayoutTest, DrainedMemberStaysUntilItsSlotIsCopied) {
   EXPECT_EQ(count_replicas(layout_)[0], 0);
 }
 
+class LayoutFaultTest : public LayoutTest, public ::testing::WithParamInterface<uint64_t> {};
+
+// Outages leave learners in any slot and domain. Few spare servers make each choice matter.
+TEST_P(LayoutFaultTest, GroupsRegainAllSlotsAfterRandomOutages) {
+  simulation::Random random(GetParam());
+  const auto domain_count = static_cast<uint32_t>(6 + random.generate() % 2);
+  const auto server_count = static_cast<uint32_t>(domain_count + 1 + random.generate() % 4);
+  start_coded_cluster(server_count, domain_count);
+  EpochNumber epoch = 1;
+  ASSERT_EQ(commit_epoch(epoch), 3);
+  for (int round = 0; round < 4; ++round) {
+    expect_success(make_join(++epoch));
+    std::set<TestServer*> stopped_servers;
+    while (stopped_servers.size() < 2) stopped_servers.insert(random.pick_element(servers_).get());
+    for (const auto& server : servers_) {
+      if (stopped_servers.contains(server.get())) server->stop_process();
+    }
+    simulation_.run_for(random.generate_duration(1s, 6s));
+    for (const auto& server : servers_) {
+      if (stopped_servers.contains(server.get())) server->start_process();
+    }
+    ASSERT_GE(commit_epoch(epoch), 2);
+  }
+  servers_[0]->stop_process();  // Its failure domain has a second server.
+  simulation_.run_for(cluster_.settings.rebuild_delay);
+  expect_all_slots_with_epoch(epoch);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LayoutFaultTest, ::testing::Range<uint64_t>(0, 12));
+
 // An empty layout does not make the replicas of a full one look smaller.
 TEST_F(LayoutTest, RebuildWaitsForSpaceByTheReplicaSizeOfItsLayout) {
   start_cluster(4, 40);
