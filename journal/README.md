@@ -47,6 +47,7 @@ entry, or a part of it.
 | [failure-detection](design/failure-detection.md) | false suspicion under load | the detection between servers and the leader, by [server-reports](design/server-reports.md) |
 | [server-reports](design/server-reports.md) | reports on change, probes and leader announcements | |
 | [membership](design/membership.md) | planning rebuilds, drains and rebalances | |
+| [layouts](design/layouts.md) | ranges of groups for erasure codes, grown clusters and small containers; slots in placement | |
 | [drive-sizes](design/drive-sizes.md) | placing replicas by the size of the drives | |
 | [member-removal](design/member-removal.md) | removing a member while epochs are open | |
 

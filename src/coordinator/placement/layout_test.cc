@@ -166,6 +166,24 @@ TEST_F(LayoutTest, UrgentLearnersTakeAMissingSlot) {
   expect_all_slots_with_epoch(2);
 }
 
+// With any other slot, the learner's copy would be useless once the other member returns.
+TEST_F(LayoutTest, LearnerTakesTheSlotOfTheMemberInItsDomain) {
+  start_coded_cluster(/*server_count=*/12, /*domain_count=*/6);
+  for (const uint32_t server : {0, 1}) servers_[server]->stop_process();
+  EXPECT_EQ(commit_epoch(1), 2);
+  const wire::ClusterMap map = get_map();
+  int added_count = 0;
+  for (const GroupId group : layout_.get_group_ids()) {
+    std::set<std::pair<uint32_t /*slot*/, uint32_t /*domain*/>> positions;
+    for (const wire::Member& member : map.groups(group.value).members()) {
+      positions.emplace(member.slot(), member.server() % 6);
+    }
+    EXPECT_EQ(positions.size(), 6) << group.value;
+    added_count += map.groups(group.value).members_size() - 6;
+  }
+  EXPECT_GT(added_count, 10);
+}
+
 TEST_F(LayoutTest, SecondHolderOfASlotRejoinsInTheLostOne) {
   start_coded_cluster(/*server_count=*/7);
   for (const uint32_t server : {0, 1}) servers_[server]->stop_process();
