@@ -157,11 +157,11 @@ class Ensemble {
     report["commit_seconds"] = summarize_values(commit_seconds);
     report["election_count"] = std::lround(end->election_count - start->election_count);
     if (end->election_count != start->election_count) return {};
-    report["leader_cpu_seconds_per_group"] =
-        (end->cpu_seconds - start->cpu_seconds) /
-        static_cast<double>(commit_seconds.size() *
-                            std::reduce(group_counts_.begin(), group_counts_.end() - 1) /
-                            options_.job_count);
+    const double mean_group_count =
+        std::reduce(group_counts_.begin(), group_counts_.end() - 1, 0.0) / options_.job_count;
+    report["leader_cpu_seconds_per_group"] = (end->cpu_seconds - start->cpu_seconds) /
+                                             static_cast<double>(commit_seconds.size()) /
+                                             mean_group_count;
     return {};
   }
 
@@ -203,7 +203,7 @@ class Ensemble {
 
   const EnsembleOptions& options_;
   LocalCluster& cluster_;
-  std::vector<uint64_t> group_counts_;  // Parallel to `containers_`.
+  std::vector<uint32_t> group_counts_;  // Parallel to `containers_`.
   std::vector<Client> clients_;
   std::vector<Container> containers_;  // By job.
   double step_seconds_ = 0;            // The longest of a leader so far.
