@@ -315,10 +315,10 @@ class Scenario {
   }
 
   bool can_supply_transfer(const Server& source, uint32_t group) const {
-    std::set<EpochNumber> views = source.member.list_views(get_id(group));
-    return std::ranges::all_of(views, [&](EpochNumber view) {
-      return std::ranges::count(list_retained_epochs(), view) != 0 &&
-             has_enough_members(source, group, view);
+    return std::ranges::all_of(history_ | std::views::keys, [&](EpochNumber epoch) {
+      return !source.member.has_view(get_id(group), epoch) ||
+             (std::ranges::count(list_retained_epochs(), epoch) != 0 &&
+              has_enough_members(source, group, epoch));
     });
   }
 
@@ -330,6 +330,7 @@ class Scenario {
       std::ignore = replay_history(target, group);
       return;
     }
+    if (coding_) source.member.repeat_retained_epochs();
     const bool is_full = state.is_damaged || random_.generate_bool(0.1);
     const auto [own_after_epoch, own_commits] = flush_newest_epochs(target, group);
     const auto output = source.store->open_export(

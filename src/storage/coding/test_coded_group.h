@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "protocol/coding/test_batches.h"
 #include "protocol/compression/region_decoder.h"
 #include "storage/test_store.h"
@@ -30,14 +28,15 @@ class TestMember final : public FragmentSource {
     store->set_retained_epochs(kContainer, committed_epoch, std::move(epochs));
   }
 
-  // Those that its aggregation preserves. It leaves the epochs after the last of them alone.
-  std::set<EpochNumber> list_views(ReplicaId replica) const {
-    const EpochNumber installed_through = store->get_replica_state(replica).installed_through;
-    std::set<EpochNumber> views{std::min(installed_through, known_committed_epoch_),
-                                installed_through};
-    views.insert(known_retained_epochs_.begin(),
-                 std::ranges::lower_bound(known_retained_epochs_, installed_through));
-    return views;
+  // As a server does at its first directive after a restart.
+  void repeat_retained_epochs() {
+    store->set_retained_epochs(kContainer, known_committed_epoch_, known_retained_epochs_);
+  }
+
+  // Whether its aggregation preserves the view at the committed `epoch`.
+  bool has_view(ReplicaId replica, EpochNumber epoch) const {
+    return can_serve(replica, epoch) ||
+           epoch == store->get_replica_state(replica).installed_through;
   }
 
   bool can_serve(ReplicaId replica, EpochNumber epoch) const {
