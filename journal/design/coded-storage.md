@@ -48,7 +48,8 @@ A transfer reads a snapshot, while the other members go on freeing and expanding
 - **Wrong, and briefly built:** the snapshot plus the segments of later epochs. Aggregation drops a tombstone together with what it hid, so a deleted record looked live.
   No member could supply it, and the source marked itself damaged.
 - **Chosen:** the current replica, in which a compacted write with a higher order key counts as the record's own bytes if its segment's
-  `min_source_epoch` allows that.
+  `min_source_epoch` allows that. Those bytes are read from that write. At first they were requested from the other members, which can hold a later record only as
+  fragments; that too ended as false damage. One of about 800 seeds of `store_model_test` found it, through its rule that any k members must suffice.
 
 ## Costs
 

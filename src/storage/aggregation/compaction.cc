@@ -205,10 +205,10 @@ Task<> Compactor::flag_damaged_replicas(std::span<Output> outputs) {
 // fragment.
 Task<> Compactor::expand_output(Output& output, BufferList& buffers) {
   auto& [entry, live_region] = output.versions.front();
-  RunList runs = *decode_region(std::exchange(live_region, {}));
+  const VisiblePart part{.entry = &entry, .runs = *decode_region(std::exchange(live_region, {}))};
   if (!expansion_status_.is_ok()) co_return;
   const Result<Entry> expanded = co_await expand_entry(
-      reader_, {peers_, output.sort_key, output.view}, entry, std::move(runs), pattern_, buffers);
+      reader_, {peers_, output.sort_key, output.view}, entry, {&part, 1}, pattern_, buffers);
   if (expanded.is_ok()) {
     context_.count_event("storage_expanded_records_total");
     entry = *expanded;

@@ -107,6 +107,34 @@ TEST_F(ConversionTest, TransferKeepsBytesThatTheSourceHasMergedIntoALaterEpoch) 
   EXPECT_TRUE(has_chunk(*members_[0], chunk));
 }
 
+// The source cannot tell the expanded record of epoch 2 from merged bytes of epoch 1, and the other
+// members have it only as fragments.
+TEST_F(ConversionTest, TransferReadsTheBytesThatOnlyTheSourceHasExpanded) {
+  const auto generate_write = [&](uint64_t chunk_index, size_t size) {
+    return make_write(chunk_index, 0, generate_bytes(random_, size));
+  };
+  commit_epoch({generate_write(0, 400'000), generate_write(1, 400'000)});
+  TestMember& source = *members_[1];
+  const std::unique_ptr<Export> output =
+      source.store->open_export(kReplica, 0, kMaxEpoch, ExportTarget{0});
+  for (const std::vector<OwnedRecord>& records :
+       {std::vector{generate_write(0, 400'000)},
+        {generate_write(0, 390'000), generate_write(1, 390'000)}}) {
+    const std::vector<std::vector<Batch>> batches = make_epoch(records);
+    ++epoch_;
+    for (const auto& member : members_) {
+      ASSERT_TRUE(member->store.commit_batches(kReplica, epoch_, batches[member->slot]).is_ok());
+    }
+  }
+  source.set_retained_epochs(3, {3});
+  for (const auto& member : members_) {
+    if (member.get() != &source) member->set_retained_epochs(3, {2, 3});
+  }
+  measure_used_bytes();
+  EXPECT_EQ(simulation_.run_task(output->read_part(1 << 20)).status().to_string(), "ok");
+  EXPECT_EQ(sum_metric("storage_expanded_transfer_records_total"), 1);
+}
+
 TEST_F(ConversionTest, TransferNeverOmitsALiveRecord) {
   commit_epoch({make_write(0, 0, generate_bytes(random_, 50'000))});
   members_[2]->is_silent = members_[3]->is_silent = true;

@@ -92,58 +92,57 @@ Task<Result<bool>> EntryConverter::convert_entry(EntryList& list, size_t index,
   co_return true;
 }
 
+// Searches the replica as it is now, since the view can be later than the export. The result can
+// include bytes that a later write hides, but never lacks one that the view shows.
 Task<Result<bool>> EntryConverter::keep_live_bytes(EntryList& list, size_t index,
                                                    AccessPattern pattern) {
   Entry& entry = list.entries[index];
+  const std::string& sort_key = list.sort_keys[index];
   const EpochNumber view = find_view_(entry.order.epoch);
-  const Result<RunList> runs = co_await find_visible_runs(list.sort_keys[index], entry, view);
-  CO_RETURN_IF_ERROR(runs);
-  runtime_.get_metrics().increment(runs->empty() ? "storage_omitted_coded_records_total"
+  const Replica current = source_.table.get_replica(source_.id);
+  if (current.generation != source_.replica.generation) {
+    co_return make_error(ErrorCode::kConflict, "group {} was replaced during its transfer",
+                         source_.id.group);
+  }
+  KeyVersions object_key{sort_key.substr(0, kObjectPrefixBytes)};
+  KeyVersions versions{sort_key};
+  for (KeyVersions* const key : {&object_key, &versions}) {
+    CO_RETURN_IF_ERROR(co_await find_versions(source_.reader, current.segments,
+                                              {entry.order.epoch, view}, {&key, 1}, key->blocks));
+  }
+  const std::vector<VisiblePart> parts =
+      co_await find_live_parts(entry, versions, ObjectRangeTombstones(std::move(object_key)), view);
+  runtime_.get_metrics().increment(parts.empty() ? "storage_omitted_coded_records_total"
                                                  : "storage_expanded_transfer_records_total");
-  if (runs->empty()) co_return false;
-  const Result<Entry> expanded =
-      co_await expand_entry(source_.reader, {source_.peers, list.sort_keys[index], view}, entry,
-                            *runs, pattern, list.buffers);
+  if (parts.empty()) co_return false;
+  const Result<Entry> expanded = co_await expand_entry(
+      source_.reader, {source_.peers, sort_key, view}, entry, parts, pattern, list.buffers);
   CO_RETURN_IF_ERROR(expanded);
   entry = *expanded;
   add_checksums(entry, list.buffers);
   co_return true;
 }
 
-// Searches the replica as it is now, since `view` can be later than the export. The result can
-// include bytes that a later write hides, but never lacks one that `view` shows.
-Task<Result<RunList>> EntryConverter::find_visible_runs(std::string sort_key, const Entry& entry,
-                                                        EpochNumber view) {
-  const Replica& current = source_.table.get_replica(source_.id);
-  if (current.generation != source_.replica.generation) {
-    co_return make_error(ErrorCode::kConflict, "group {} was replaced during its transfer",
-                         source_.id.group);
-  }
-  const SegmentList segments = current.segments;
-  KeyVersions object_key{sort_key.substr(0, kObjectPrefixBytes)};
-  KeyVersions versions{sort_key};
-  for (KeyVersions* const key : {&object_key, &versions}) {
-    CO_RETURN_IF_ERROR(co_await find_versions(source_.reader, segments, {entry.order.epoch, view},
-                                              {&key, 1}, key->blocks));
-  }
-  const ObjectRangeTombstones object_versions(std::move(object_key));
-  RunList runs;
-  if (entry.kind == RecordKind::kPut) {
+Task<std::vector<VisiblePart>> EntryConverter::find_live_parts(
+    const Entry& record, const KeyVersions& versions, ObjectRangeTombstones object_versions,
+    EpochNumber view) {
+  std::vector<VisiblePart> parts;
+  if (record.kind == RecordKind::kPut) {
     const Entry* const visible = find_visible_update(versions, object_versions, view);
-    if (visible != nullptr && visible->order == entry.order)
-      runs = {{0, entry.get_decoded_bytes()}};
-    co_return runs;
+    const RunList runs{{0, record.get_decoded_bytes()}};
+    if (visible != nullptr && visible->order == record.order)
+      parts.push_back({visible, runs, runs});
+    co_return parts;
   }
-  const Result<RunList> written_runs = decode_region(entry.region);
-  CO_RETURN_IF_ERROR(written_runs);
-  ChunkOverlay overlay(sort_key, object_versions, view, *written_runs);
+  RunList written_runs;
+  if (!decode_region(record.region, written_runs)) co_return parts;
+  ChunkOverlay overlay(versions.sort_key, object_versions, view, written_runs);
   overlay.add_versions(versions.entries);
   while (const VisiblePart* const part = overlay.run_step()) {
-    if (may_have_bytes_of(*part->entry, entry))
-      runs.insert(runs.end(), part->runs.begin(), part->runs.end());
+    if (!part->runs.empty() && may_have_bytes_of(*part->entry, record)) parts.push_back(*part);
     if (slicer_.add_cost(overlay.get_step_cost())) co_await slicer_.start_next_slice();
   }
-  co_return unite_runs(std::move(runs));
+  co_return parts;
 }
 
 }  // namespace epochstore::storage

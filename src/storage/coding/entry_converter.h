@@ -4,6 +4,7 @@
 
 #include "runtime/work_slicer.h"
 #include "storage/manifest/replica_reader.h"
+#include "storage/read/chunk_overlay.h"
 
 namespace epochstore::storage {
 
@@ -41,8 +42,10 @@ class EntryConverter {
   Task<Result<bool>> convert_entry(EntryList& list, size_t index, const Buffer* payload,
                                    AccessPattern pattern);
   Task<Result<bool>> keep_live_bytes(EntryList& list, size_t index, AccessPattern pattern);
-  Task<Result<RunList>> find_visible_runs(std::string sort_key, const Entry& entry,
-                                          EpochNumber view);
+  // The parts point into `versions`.
+  Task<std::vector<VisiblePart>> find_live_parts(const Entry& record, const KeyVersions& versions,
+                                                 ObjectRangeTombstones object_versions,
+                                                 EpochNumber view);
 
   Runtime& runtime_;
   ReplicaReader& source_;

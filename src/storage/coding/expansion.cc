@@ -10,12 +10,14 @@ uint64_t estimate_expanded_bytes(const Entry& entry, uint64_t decoded_bytes) {
   return (decoded_bytes * copy_bytes + entry.coded_data_bytes - 1) / entry.coded_data_bytes;
 }
 
-Task<Result<Entry>> expand_entry(SegmentReader& reader, CodedScope scope, Entry entry, RunList runs,
-                                 AccessPattern pattern, BufferList& buffers) {
+Task<Result<Entry>> expand_entry(SegmentReader& reader, CodedScope scope, Entry entry,
+                                 std::span<const VisiblePart> parts, AccessPattern pattern,
+                                 BufferList& buffers) {
+  const RunList runs = unite_part_runs(parts);
   Buffer payload = Buffer::allocate(count_bytes(runs));
   ChunkAssembler assembler;
   assembler.begin_region(runs, scope);
-  assembler.add_coded_runs(entry, runs);
+  for (const VisiblePart& part : parts) assembler.add_part(part);
   CO_RETURN_IF_ERROR(co_await assembler.read_data(reader, payload.data(), pattern));
 
   Entry expanded{.kind = entry.kind, .order = entry.order, .segment = entry.segment};

@@ -32,6 +32,7 @@ uint32_t ChunkAssembler::get_output_offset(uint32_t chunk_offset) {
 
 void ChunkAssembler::add_part(const VisiblePart& part) {
   if (part.entry->kind != RecordKind::kWrite && part.entry->kind != RecordKind::kPut) return;
+  if (part.entry->is_coded() && !part.runs.empty()) return add_coded_runs(*part.entry, part.runs);
   const uint64_t payload_end = part.payload_offset + count_bytes(part.entry_runs);
   const uint64_t payload_bytes = part.entry->get_decoded_bytes();
   if (part.is_clipped ? payload_end > payload_bytes : payload_end != payload_bytes) {
@@ -40,7 +41,6 @@ void ChunkAssembler::add_part(const VisiblePart& part) {
                    part.entry->segment->get_name());
     return;
   }
-  if (part.entry->is_coded() && !part.runs.empty()) return add_coded_runs(*part.entry, part.runs);
   auto entry_run = part.entry_runs.begin();
   uint32_t entry_run_start = part.payload_offset;
   for (const Run& run : part.runs) {

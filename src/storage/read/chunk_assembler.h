@@ -19,10 +19,8 @@ class ChunkAssembler {
   // Without a `scope`, no part may be coded.
   void begin_region(const RunList& output_runs, const CodedScope& scope = {});
   // The visible runs of `part` lie within the last region, and its entry outlives the assembler.
-  // A punch has no effect. A value counts as a chunk.
+  // A punch has no effect. A value counts as a chunk. A coded part needs no `entry_runs`.
   void add_part(const VisiblePart& part);
-  // The same for non-empty `runs` of a coded record.
-  void add_coded_runs(const Entry& entry, const RunList& runs);
   // Whether no write was added, not even an invalid one.
   bool is_empty() const { return written_bytes_ == 0 && status_.is_ok(); }
   uint64_t get_output_bytes() const { return output_bytes_; }
@@ -37,6 +35,7 @@ class ChunkAssembler {
 
  private:
   uint32_t get_output_offset(uint32_t chunk_offset);
+  void add_coded_runs(const Entry& entry, const RunList& runs);
 
   std::span<const Run> output_runs_;
   uint32_t output_bytes_ = 0;

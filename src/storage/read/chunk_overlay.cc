@@ -260,6 +260,14 @@ RunList unite_runs(std::vector<Run> pieces) {
   return runs;
 }
 
+RunList unite_part_runs(std::span<const VisiblePart> parts) {
+  std::vector<Run> pieces;
+  for (const VisiblePart& part : parts) {
+    pieces.insert(pieces.end(), part.runs.begin(), part.runs.end());
+  }
+  return unite_runs(std::move(pieces));
+}
+
 uint32_t choose_row_bytes(std::string_view written_region, const RunList& runs) {
   RunList first_runs;
   std::ignore = decode_region_slice(written_region, {0, kMaxChunkBytes}, 2, first_runs);

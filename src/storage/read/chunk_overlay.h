@@ -115,6 +115,7 @@ Task<bool> has_lost_bytes(std::string_view sort_key, const ObjectRangeTombstones
 RunList get_enclosing_runs(std::span<const Entry> versions);
 // `pieces` are disjoint, and in any order.
 RunList unite_runs(std::vector<Run> pieces);
+RunList unite_part_runs(std::span<const VisiblePart> parts);
 // The layout with which to compress the `runs` that are assembled from `compressed_write` and other
 // records. Servers know neither an array's element type nor whether its compression is off.
 ElementLayout choose_layout(const Entry& compressed_write, const RunList& runs);

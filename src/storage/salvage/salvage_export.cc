@@ -13,14 +13,6 @@ namespace {
 
 constexpr size_t kStepsPerYield = 1024;
 
-RunList unite_part_runs(std::span<const VisiblePart> parts) {
-  std::vector<Run> pieces;
-  for (const VisiblePart& part : parts) {
-    pieces.insert(pieces.end(), part.runs.begin(), part.runs.end());
-  }
-  return unite_runs(std::move(pieces));
-}
-
 // Splits `part` at the boundaries of its payload's checksummed pieces.
 std::vector<VisiblePart> split_into_pieces(const VisiblePart& part) {
   std::map<size_t, RunList> runs_by_piece;
