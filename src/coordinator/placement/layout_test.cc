@@ -195,6 +195,23 @@ TEST_F(LayoutTest, SecondHolderOfASlotRejoinsInTheLostOne) {
   EXPECT_EQ(count_replicas(layout_)[1], 0);
 }
 
+TEST_F(LayoutTest, DrainingMemberWitnessesTheRemovalOfASecondHolder) {
+  start_coded_cluster(/*server_count=*/7);
+  for (const uint32_t server : {0, 1}) servers_[server]->stop_process();
+  EXPECT_EQ(commit_epoch(1), 2);
+  expect_success(parse_text("set_server_state <server: 2 state: DRAINING>"));
+  servers_[0]->start_process();
+  simulation_.run_for(cluster_.settings.rebuild_delay + 10s);
+  const wire::ClusterMap map = get_map();
+  for (const GroupId group : layout_.get_group_ids()) {
+    std::set<uint32_t> slots;
+    for (const wire::Member& member : map.groups(group.value).members()) {
+      if (member.server() != 1 && member.server() != 2) slots.insert(member.slot());
+    }
+    EXPECT_EQ(slots.size(), 5) << map.groups(group.value).ShortDebugString();
+  }
+}
+
 TEST_F(LayoutTest, LostDomainIsRebuiltAndEachLayoutIsRebalanced) {
   start_coded_cluster(/*server_count=*/16, /*domain_count=*/8);
   EXPECT_EQ(commit_epoch(1), 3);

@@ -297,11 +297,13 @@ class Planner {
   }
 
   // Returns a slot that `holders` lack. That of a member in the same failure domain goes first,
-  // since a domain keeps only one slot, and then one that the group will lack in the end.
+  // since a domain keeps only one slot, then one that the group will lack in the end, and then one
+  // that it lacks now.
   uint32_t choose_slot(GroupId group, ServerId server, const Members& holders,
                        const Members& kept) const {
     const GroupLayout& layout = membership_.get_layout(group);
     if (!layout.is_coded()) return 0;
+    const Members live_members = list_live_members(group);
     const auto get_rank = [&](int slot) {
       const auto is_in_domain = [&](const Membership::Replica& replica) {
         return std::cmp_equal(replica.slot, slot) &&
@@ -309,7 +311,7 @@ class Planner {
       };
       return std::tuple(has_slot(holders, slot),
                         std::ranges::none_of(membership_.get_replicas(group), is_in_domain),
-                        has_slot(kept, slot));
+                        has_slot(kept, slot), has_slot(live_members, slot));
     };
     return std::ranges::min(std::views::iota(0, layout.get_member_count()), {}, get_rank);
   }
@@ -390,8 +392,9 @@ class Planner {
   // The surplus member may hold one of the two acknowledged copies of an undecided epoch's batch.
   // So it first departs, and is removed once the epochs that opened before that are decided.
   void remove_member(GroupId group, Members kept) {
-    // In a full group, leaving members serve as witnesses too.
-    if (is_full(group)) kept = choose_kept_members(group, /*may_keep_leaving=*/true);
+    // Leaving members serve as witnesses too if no replacement can join before this removal.
+    if (is_full(group) || find_reusable_member(group, kept))
+      kept = choose_kept_members(group, /*may_keep_leaving=*/true);
     const auto [surplus, required_count] = choose_surplus_member(group, kept);
     if (!surplus) return;
     if (oldest_open_version_ < surplus->departure_version()) return;
