@@ -88,6 +88,22 @@ TEST_F(SealerTest, SilentSourceDelaysNoOtherAndLeavesTheAttemptUnfinished) {
   EXPECT_EQ(get_report(2, 1).finished_repair_attempt(), 1);
 }
 
+// The first fetch occupies the stream, and the later two wait for the next one.
+TEST_F(SealerTest, RepairSurvivesOrdersThatAreWithdrawnAndRepeated) {
+  write_to_servers({1}, make_put(1, "key", "value"));
+  get_node(1).get_disk().get_options().failure = simulation::DiskFailure::kHung;
+  for (uint64_t attempt = 1; attempt <= 3; ++attempt) {
+    get_container().clear_seals();
+    publish_state();
+    simulation.run_for(50ms);
+    seal_epoch(1);
+    order_repair(0, {1}, attempt);
+    simulation.run_for(50ms);
+  }
+  get_node(1).get_disk().get_options().failure = simulation::DiskFailure::kNone;
+  EXPECT_TRUE(wait_for_certificate(0, 1));
+}
+
 TEST_F(SealerTest, FailedFlushIsNotReportedAsDurableAndIsRepaired) {
   write_to_servers(kMembers, make_put(1, "key", "value"));
   get_node(2).get_disk().get_options().sync_failure_probability = 1;

@@ -42,13 +42,11 @@ Task<BatchFetcher::Outcome> BatchFetcher::fetch_batches(ServerId source, Contain
                                                         uint64_t estimated_bytes) {
   Completion<Outcome> completion;
   const auto [queue, is_new_queue] = queues_.try_emplace({source, container});
-  const bool is_new_request =
-      queue->second
-          .try_emplace({selection.epoch, selection.group},
-                       Request{selection, estimated_bytes, completion.make_callback()})
-          .second;
-  EPOCHSTORE_CHECK(is_new_request);
-  remaining_bytes_ += estimated_bytes;
+  // A seal order that was withdrawn and repeated can find the request of its predecessor.
+  const auto [request, is_new_request] = queue->second.try_emplace(
+      {selection.epoch, selection.group}, Request{selection, estimated_bytes});
+  request->second.callbacks.emplace_back(completion.make_callback());
+  if (is_new_request) remaining_bytes_ += estimated_bytes;
   if (is_new_queue) tasks_.spawn(serve_queue(queue->first));
   co_return co_await completion;
 }
@@ -62,7 +60,7 @@ Task<> BatchFetcher::serve_queue(QueueKey key) {
     const Outcome outcome = co_await run_stream(key, requests);
     for (auto& [id, request] : requests) {
       remaining_bytes_ -= request.remaining_bytes;
-      request.on_outcome(request.shortage.value_or(outcome));
+      for (auto& callback : request.callbacks) callback(request.shortage.value_or(outcome));
     }
   }
   queues_.erase(key);

@@ -35,8 +35,8 @@ class BatchFetcher {
   // Returns what `source` could send of each of `epochs`.
   Task<Result<std::vector<storage::BatchTotals>>> probe_source(ServerId source, ReplicaId replica,
                                                                std::vector<EpochNumber> epochs);
-  // The selections of concurrent calls for one source differ in their epoch or group. Their `slot`
-  // is ignored, and replaced by this server's.
+  // Concurrent calls for the same source, epoch and group select the same share. The `slot` is
+  // ignored, and replaced by this server's.
   Task<Outcome> fetch_batches(ServerId source, ContainerId container,
                               storage::BatchSelection selection, uint64_t estimated_bytes = 0);
   // What is left of the `estimated_bytes` of the calls in progress.
@@ -49,7 +49,7 @@ class BatchFetcher {
   struct Request {
     storage::BatchSelection selection;
     uint64_t remaining_bytes = 0;
-    Callback<Outcome> on_outcome;
+    std::vector<Callback<Outcome>> callbacks;
     std::optional<Outcome> shortage;  // Replaces the stream's outcome.
   };
   using Requests = std::map<std::pair<EpochNumber, GroupId>, Request>;
