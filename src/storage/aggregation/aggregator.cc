@@ -503,6 +503,7 @@ Task<> Aggregator::analyze_container(ContainerId container, ContainerState& stat
   for (const SegmentUsage& usage : usages) {
     const uint64_t size = usage.segment->get_size();
     index_bytes += size - std::min(size, usage.segment->get_end_offset());  // Padding.
+    index_bytes += usage.segment->get_index_copy().get_size();
   }
   state.index_bytes.clear();
   for (const auto& [epoch, bytes] : held_index_bytes) {

@@ -135,6 +135,18 @@ TEST_F(IndexCopierTest, CopiesAreASmallShareOfTheSegments) {
   }
 }
 
+TEST_F(IndexCopierTest, CopiesCountTowardTheRetainedBytes) {
+  commit_values(200'000, 16);
+  store_.wait_until_idle();
+  store_->set_retained_epochs(kContainer, 1, {1});
+  store_->request_analysis(kContainer);
+  store_.wait_until_idle();
+  const uint64_t file_bytes = count_file_bytes(list_segments()) + count_file_bytes(list_copies());
+  EXPECT_NEAR(store_->get_retained_bytes(kContainer).at(1) +
+                  store_->get_container_usage(kContainer).index_bytes.at(1),
+              file_bytes, file_bytes / 10);
+}
+
 // Storage versions 3 to 6 have no index copies.
 TEST_F(IndexCopierTest, RestartWritesMissingCopiesAndDeletesOrphans) {
   for (const size_t value_bytes : {16, 100}) commit_values(5000, value_bytes);
