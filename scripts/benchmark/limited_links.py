@@ -12,6 +12,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import tomllib
 from contextlib import ExitStack
@@ -70,6 +71,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     add("--disk-mbit", type=float, default=0, help="each server's write rate; 0: unlimited")
     add("--queue", choices=QUEUE_BYTES, default="deep", help=f"bytes per link: {QUEUE_BYTES}")
     add("--slow-factors", type=float, nargs="*", default=[], help="of the first servers' rates")
+    add("--kill-after-epoch", type=int, help="kills a server in the checkpoint after this one")
     add("--nominal-seconds", type=float, default=10, help="per epoch, with three copies")
     add("--set", action="append", default=[], help="a cluster setting as name=value")
     add("--bin-directory", type=Path, default=BINARY_DIRECTORY, help="of the executables")
@@ -84,8 +86,8 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
         parser.error("--server-mbit, --client-hosts and --slow-factors must be positive")
     if min(arguments.reorder_percent, arguments.round_trip_ms, arguments.disk_mbit) < 0:
         parser.error("--reorder-percent, --round-trip-ms and --disk-mbit must not be negative")
-    if arguments.disk_mbit and arguments.system == "ceph":
-        parser.error("--disk-mbit needs --system epochstore")
+    if (arguments.disk_mbit or arguments.kill_after_epoch) and arguments.system == "ceph":
+        parser.error("--disk-mbit and --kill-after-epoch need --system epochstore")
     code = arguments.erasure_code
     if code and arguments.servers < sum(ERASURE_CODES[code]):
         parser.error(f"--erasure-code {code} needs {sum(ERASURE_CODES[code])} servers")
@@ -109,6 +111,7 @@ class Testbed:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.arguments = arguments
         self.directory: Path = arguments.private_directory
+        self.services: dict[str, subprocess.Popen[bytes]] = {}
         self.config_path = self.directory / "cluster.toml"
         self.log_directory: Path = arguments.log_directory or self.directory
         self.host_count = 0
@@ -178,8 +181,20 @@ class Testbed:
         return subprocess.run(command, capture_output=True, text=True)
 
     def start_service(self, host: Host, name: str, executable: str, *words: object) -> None:
+        command = self.make_command(host, executable, *words)
         with (self.log_directory / f"{name}.log").open("w") as log:
-            subprocess.Popen(self.make_command(host, executable, *words), stdout=log, stderr=log)
+            self.services[name] = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def kill_server_after_epoch(self, host: Host, epoch: int) -> None:
+        """Runs on its own thread. With --set rebuild_delay_ms, a rebuild follows."""
+        words = "container", "list", "--json", f"--config={self.config_path}"
+        while not any(
+            container["committed_epoch"] >= epoch
+            for container in json.loads(self.run_cli(host, *words).stdout or "[]")
+        ):
+            time.sleep(0.2)
+        time.sleep(self.arguments.nominal_seconds / 8)
+        self.services["server-0"].kill()
 
     def start_cluster(self, coordinators: list[Host], servers: list[Host]) -> None:
         host_file = self.directory / "hosts"
@@ -277,6 +292,9 @@ def measure_checkpoints(arguments: argparse.Namespace, benchmark_options: list[s
         testbed.start_cluster(coordinators, servers)
         if arguments.erasure_code:
             options += [f"--code={arguments.erasure_code}"]
+        if epoch := arguments.kill_after_epoch:
+            target = testbed.kill_server_after_epoch
+            threading.Thread(target=target, args=(clients[0], epoch), daemon=True).start()
         report = testbed.run_benchmark(clients, options)
     if write_rate := report.get("write_bytes_per_second"):
         data_count, parity_count = ERASURE_CODES.get(arguments.erasure_code, (1, COPY_COUNT - 1))
