@@ -14,11 +14,14 @@ if(EPOCHSTORE_SANITIZERS)
   set(simulator_arguments --seed-count 200 --max-cpu-seconds 1200)
   set(membership_arguments --seed-count 50 --max-cpu-seconds 1200)
   set(sparse_arguments --seed-count 20 --max-cpu-seconds 1200)
+  set(coded_arguments --seed-count 40 --max-cpu-seconds 1200)
 else()
   set(simulator_arguments --seed-count 2000
       --required-counters ${CMAKE_CURRENT_SOURCE_DIR}/required_counters.txt)
   set(membership_arguments --seed-count 500)
   set(sparse_arguments --seed-count 300)
+  set(coded_arguments --seed-count 600
+      --required-counters ${CMAKE_CURRENT_SOURCE_DIR}/required_coded_counters.txt)
 endif()
 epochstore_add_test(simulator DETERMINISTIC COST 100
                     COMMAND epochstore-simulator ${simulator_arguments})
@@ -26,7 +29,9 @@ epochstore_add_test(simulator_membership DETERMINISTIC COST 100
   COMMAND epochstore-simulator --profile membership ${membership_arguments})
 epochstore_add_test(simulator_sparse DETERMINISTIC COST 100
   COMMAND epochstore-simulator --profile sparse ${sparse_arguments})
-set_tests_properties(simulator simulator_membership simulator_sparse
+epochstore_add_test(simulator_coded DETERMINISTIC COST 100
+  COMMAND epochstore-simulator --profile coded ${coded_arguments})
+set_tests_properties(simulator simulator_membership simulator_sparse simulator_coded
                      PROPERTIES PROCESSORS ${processor_count})
 
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
