@@ -85,6 +85,7 @@ entry, or a part of it.
 | [small-records](design/small-records.md) | packing small batches | |
 | [aggregation](design/aggregation.md) | freeing old versions: deletion, holes and compaction | |
 | [coded-storage](design/coded-storage.md) | fragments in segments, the stored slot, and expansion | |
+| [coded-repair](design/coded-repair.md) | lost batches, damage, verification and the cost of a rebuild in coded groups | |
 | [erasing-records](design/erasing-records.md) | range tombstones and punches at scale | |
 | [object-ids](design/object-ids.md) | colliding ids, and their migration | |
 | [container-rewrite](design/container-rewrite.md) | `epochstore upgrade`, which ends those ids | |

@@ -347,6 +347,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [Deleted snapshots did not free the coordinators' reserve](space/deleted-snapshots-keep-the-reserve.md) |
 | fixed | [Deleted values kept their space for minutes beside many keys](space/deleted-values-stay-for-minutes.md) |
 | fixed | [Creating an existing container or snapshot failed with `no_space`](space/existing-name-gets-no-space.md) |
+| fixed | [Pins could fill the disks, because the forecast omitted the index copies](space/forecast-omits-index-copies.md) |
 | fixed | [The status was healthy while drives without inodes aborted every checkpoint](space/healthy-status-without-inodes.md) |
 | fixed | [A launch could pause coordinators on full drives](space/launch-pauses-full-coordinators.md) |
 | fixed | [Each quota check scanned all groups, and two suspected stalls](space/quota-checks-scan-all-groups.md) |

@@ -251,3 +251,48 @@ def test_silent_members_are_no_loss_but_three_empty_ones_are(start_coded_cluster
         values = cluster.commit_box()
         with cluster.container.acquire_snapshot() as snapshot:
             assert np.array_equal(snapshot.open_array("field")[...], values)
+
+
+def test_two_erasures_after_a_commit_without_one_slot_spare_the_earlier_epoch(start_coded_cluster):
+    cluster = start_coded_cluster("4+2", group_count=2)
+    cluster.commit_box()
+    cluster.wait_until_intact()
+    cluster.kill_servers([0])
+    values = cluster.commit_box(np.s_[:CHUNK_ROW_COUNT])
+    cluster.erase_servers([1, 2])
+    with contextlib.ExitStack() as stack:
+        for server in range(3):
+            stack.enter_context(start_process(EXECUTABLE, "server", "--id", server))
+        assert {loss["first_epoch"] for loss in cluster.accept_loss()} == {2}
+        wait_until(lambda: read_report("cluster", "status")["healthy"])
+        with cluster.container.acquire_snapshot(1) as snapshot:
+            cluster.check_snapshot(snapshot)
+        with cluster.container.acquire_snapshot() as snapshot:
+            field = snapshot.open_array("field")
+            assert np.array_equal(field[CHUNK_ROW_COUNT:], values[CHUNK_ROW_COUNT:])
+            with pytest.raises(epochstore.DataLostError):
+                field[:CHUNK_ROW_COUNT]
+        run_cli("container", "rollback", "ocean", "--epoch", 1, "--force")
+        cluster.states[cluster.container.get_committed_epoch()] = cluster.states[1]
+        cluster.wait_until_intact()
+        cluster.check_newest_epoch()
+
+
+def test_loss_of_three_removed_servers_can_be_accepted(start_coded_cluster):
+    cluster = start_coded_cluster("2+2", spare_count=3, group_count=1)
+    cluster.commit_box()
+    cluster.wait_until_intact()
+    servers = [
+        server
+        for server in range(cluster.server_count)
+        if any(cluster.get_data_directory(server).glob("*.segment"))
+    ][-3:]
+    cluster.erase_servers(servers)
+    for server in servers:
+        # The removal ends only once the group is rebuilt.
+        read_report("node", "remove", str(server), "--timeout-seconds", "2")
+    assert {loss["object"] for loss in cluster.accept_loss()} == {"field", "table"}
+    wait_until(lambda: read_report("cluster", "status")["healthy"])
+    values = cluster.commit_box()
+    with cluster.container.acquire_snapshot() as snapshot:
+        assert np.array_equal(snapshot.open_array("field")[...], values)
