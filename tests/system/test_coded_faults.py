@@ -169,6 +169,20 @@ def test_server_with_an_old_disk_gets_its_own_fragments(start_coded_cluster):
         shutil.copytree(old_directory, cluster.get_data_directory(0))
 
 
+def test_every_member_expands_a_mostly_overwritten_record(start_coded_cluster):
+    """After the third member, too few fragments remain, and the others need its plain data."""
+    cluster = start_coded_cluster("4+2")
+    cluster.commit_box()
+    cluster.commit_box(np.s_[:, 100:])
+    cluster.commit_box(np.s_[0, -1:])  # Releases the first epoch.
+    expected_count = cluster.server_count * SHAPE[0] // CHUNK_ROW_COUNT
+    wait_until(lambda: cluster.sum_counter("storage_expanded_records_total") == expected_count)
+    cluster.erase_servers([0, 1])
+    cluster.check_newest_epoch()
+    cluster.start_nodes()
+    cluster.wait_until_intact()
+
+
 def test_drain_copies_fragments_without_decoding(start_coded_cluster):
     cluster = start_coded_cluster("4+2", spare_count=1, group_count=7)
     cluster.commit_box()
