@@ -104,6 +104,7 @@ entry, or a part of it.
 | [read-path](design/read-path.md) | caches, shared reads and replica choice | the hedge budget, by [restart-reads](design/restart-reads.md) |
 | [read-memory](design/read-memory.md) | bounding a server's memory for reads | |
 | [restart-reads](design/restart-reads.md) | an even load and compressed replies in a restart | |
+| [restart-copies](design/restart-copies.md) | stored blocks from the disk to the caller, with one hash | |
 | [coded-reads](design/coded-reads.md) | cell reads, and degraded reads that slow no other server | |
 | [mount](design/mount.md) | a virtual NetCDF-4 file on FUSE | |
 | [customer-shape](measurements/customer-shape.md) | two runs of 20,000 processes on 400 servers, and what they left | |

@@ -51,3 +51,18 @@ A fetch that is already waiting is not hedged, and each client and each member m
 A member asks its peers for plain data at its replica's last installed epoch, which need not be retained. Serving any epoch that the peer has also installed last
 seemed safe, since aggregation preserves that view. Spin found otherwise: a transfer can omit a record that was dead by its end, so the
 target's last view lacks it. The peer therefore answers only from a view that equals a retained one (`WITHOUT_RETAINED_PLAIN_VIEW` in `spec/coded_aggregation.pml`).
+
+## Real processes
+
+One run each, on a 32-core VM with a load of 100 to 300. The first three rows are `limited_links.py --server-mbit 100 --nominal-seconds 6 --writers 120 --writer-processes 120 --fields 20 --readers 20`,
+whose restart has another decomposition. The last is `epochstore-bench checkpoint --servers 12 --writers 24 --writer-processes 24 --epochs 1 --epoch-bytes 1000000000 --readers 0` on tmpfs.
+
+| | Three copies | 4+2 | 8+2 |
+|---|---|---|---|
+| restart, s | 2.18 | 2.35 | 2.43 |
+| read p99 during checkpoints, ms, of 539, 267 and 220 reads | 104 | 128 | 162 |
+| servers' CPU in that restart, s/GB | 6.0 | 10.2 | 13.2 |
+| unlimited links, and one server down: restart, s; servers' CPU, s/GB | 0.62; 3.8 | 1.41; 12.3 | 1.93; 19.8 |
+
+**With small records, the servers' CPU is the cost of coding.** Each of k owners looks up the chunk, expands its records' runs and reads a few kilobytes from its disk. The profile of the last
+cell is flat: `malloc` 16%, index decoding 6%, regions 6%. Its 348,000 messages are mostly fetches, which share a request only within one group.

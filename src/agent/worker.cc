@@ -20,7 +20,7 @@ Worker::Worker(Runtime& runtime, const WorkerOptions& options, std::unique_ptr<R
   handle_tick();
 }
 
-void Worker::add_process(std::unique_ptr<client::LocalChannel> channel) {
+uint64_t Worker::add_process(std::unique_ptr<client::LocalChannel> channel) {
   runtime_.get_metrics().set_gauge("workers", 1);
   if (router_.get_index() == 0 && next_session_id_ == 1) {
     // Tells which processes see the same metrics. A double holds 53 bits.
@@ -33,6 +33,7 @@ void Worker::add_process(std::unique_ptr<client::LocalChannel> channel) {
                                                      sessions_.erase(id);
                                                      on_process_end_();
                                                    });
+  return id;
 }
 
 void Worker::handle_batch_done(const client::OutgoingBatch& batch, const Status& status) {

@@ -25,7 +25,8 @@ class Worker {
 
   // Precedes add_process(), on any thread.
   void join_group() { router_.join_group(); }
-  void add_process(std::unique_ptr<client::LocalChannel> channel);
+  // Returns the id with which the requests of its reads are tagged.
+  uint64_t add_process(std::unique_ptr<client::LocalChannel> channel);
 
  private:
   void handle_batch_done(const client::OutgoingBatch& batch, const Status& status);

@@ -43,7 +43,8 @@ void WorkerThread::open_channel(ScopedDescriptor socket, pid_t pid) {
     accepted.set_attachment(budget_table_.exchange_descriptor(std::move(table)));
     return Status();
   });
-  worker_.add_process(std::move(channel));
+  client::SocketChannel& accepted = *channel;
+  reply_memory_.add_process(worker_.add_process(std::move(channel)), accepted);
 }
 
 }  // namespace epochstore::agent

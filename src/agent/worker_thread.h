@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "agent/reply_memory.h"
 #include "agent/worker.h"
 #include "common/file.h"
 #include "runtime/system_runtime.h"
@@ -49,6 +50,7 @@ class WorkerThread {
   BudgetTableHolder& budget_table_;
   std::atomic<uint32_t> process_count_ = 0;
   std::unique_ptr<SystemRuntime> runtime_;
+  ReplyMemory reply_memory_{*runtime_};
   Worker worker_;
   std::optional<Thread> thread_{std::in_place};
 };

@@ -101,6 +101,9 @@ class EpollRuntime final : public SystemRuntime, EventHandler {
     return loop_->start_timer(delay, std::move(callback));
   }
   Network& get_network() override { return network_; }
+  void set_payload_allocator(PayloadAllocator allocator) override {
+    network_.set_payload_allocator(std::move(allocator));
+  }
   Metrics& get_metrics() override { return metrics_; }
   BufferPool& get_buffer_pool() override { return buffer_pool_; }
 

@@ -7,6 +7,7 @@
 
 #include "runtime/disk/disk.h"
 #include "runtime/network/credentials.h"
+#include "runtime/network/frame_codec.h"
 #include "runtime/runtime.h"
 
 namespace epochstore {
@@ -44,6 +45,8 @@ class SystemRuntime : public Runtime {
   // Looks up the host of `address`, so that a later connection need not wait for a name server.
   // `on_result` runs at once if the host is known.
   virtual void resolve_address(const std::string& address, Callback<Status> on_result) = 0;
+  // Precedes the first connection.
+  virtual void set_payload_allocator(PayloadAllocator allocator) = 0;
   // Takes the secrets of `credentials`, and closes the connections that others authenticated.
   virtual void set_secrets(const Credentials& credentials) = 0;
   // Runs `callback` on the loop at each SIGTERM or SIGINT.

@@ -130,6 +130,16 @@ def test_agent_inherits_no_descriptor_and_exits_after_its_last_process(container
         wait_until(lambda: has_exited(pid))
 
 
+def test_large_replies_arrive_in_shared_memory(agent_client, container):
+    with container.open_epoch(1) as epoch:
+        epoch.require_array("a", VALUES.shape, VALUES.dtype, chunk_shape=(MEBIBYTE,))[:] = VALUES
+    snapshot = agent_client.open_container(container.name).acquire_snapshot()
+    assert np.array_equal(snapshot.open_array("a")[:], VALUES)
+    metrics = agent_client.get_metrics()
+    assert metrics["agent_network_received_bytes_total"] >= VALUES.nbytes
+    assert metrics.get("agent_shared_memory_copied_bytes_total", 0) < MEBIBYTE
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
 def test_failed_agent_affects_no_pin_read_or_epoch(agent_client, container, signal_number):
     container = agent_client.open_container(container.name)

@@ -56,7 +56,10 @@ SocketChannel::SocketChannel(SystemRuntime& runtime, ScopedDescriptor socket,
   subscribe_events();
 }
 
-SocketChannel::~SocketChannel() { close({}); }
+SocketChannel::~SocketChannel() {
+  if (on_pool_) on_pool_(nullptr);
+  close({});
+}
 
 std::unique_ptr<SocketChannel> SocketChannel::accept_process(SystemRuntime& runtime,
                                                              ScopedDescriptor socket, pid_t pid,
@@ -107,6 +110,8 @@ void SocketChannel::send_message(wire::AgentMessage message, BufferList buffers)
     if (!pool_->find_offset(buffer) && buffer.size() >= kMinSharedBytes) {
       if (Buffer copy = pool_->allocate(buffer.size()); pool_->find_offset(copy)) {
         write_bytes(copy.data(), buffer.view());
+        runtime_.get_metrics().increment("shared_memory_copied_bytes_total",
+                                         static_cast<double>(copy.size()));
         buffer = std::move(copy);
       }
     }
@@ -229,6 +234,7 @@ Status SocketChannel::accept_descriptors(std::vector<ScopedDescriptor> descripto
     auto pool = SharedPool::create(runtime_, *agent_pool_bytes_);
     RETURN_IF_ERROR(pool);
     pool_ = *std::move(pool);
+    if (on_pool_) on_pool_(pool_.get());
   }
   return descriptors.size() > 1 && on_attachment_ ? on_attachment_(std::move(descriptors[1]))
                                                   : Status();

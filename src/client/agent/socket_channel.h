@@ -40,6 +40,9 @@ class SocketChannel final : public LocalChannel, private EventHandler {
   // `handler` runs before the first message is handled, if that has an attachment. An error closes
   // the channel.
   void set_attachment_handler(AttachmentHandler handler) { on_attachment_ = std::move(handler); }
+  // At the agent's end, `handler` receives the pool once that exists. It receives null before the
+  // destructor frees the buffers that the process may still be reading.
+  void set_pool_handler(Callback<SharedPool*> handler) { on_pool_ = std::move(handler); }
 
   void set_handlers(Handlers handlers) override { handlers_ = std::move(handlers); }
   void send_message(wire::AgentMessage message, BufferList buffers) override;
@@ -66,6 +69,7 @@ class SocketChannel final : public LocalChannel, private EventHandler {
   SystemRuntime& runtime_;
   ScopedDescriptor socket_;
   Handlers handlers_;
+  Callback<SharedPool*> on_pool_;
   std::optional<size_t> agent_pool_bytes_;  // Set at the agent's end.
   ScopedDescriptor pidfd_;
   ExitHandler exit_handler_{*this};

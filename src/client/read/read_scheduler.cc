@@ -10,12 +10,15 @@
 #include "common/error.h"
 #include "common/hash.h"
 #include "protocol/data/placement.h"
+#include "protocol/rpc/request_tag.h"
 
 namespace epochstore::client {
 namespace {
 
 // Up to this size, saving a request is worth more than an even load.
 constexpr size_t kSharedRequestBytes = size_t{64} << 10;
+// A larger request serves one process, since the agent copies the results of any further one.
+constexpr size_t kMaxMixedRequestBytes = size_t{512} << 10;
 // While servers defer requests, retries back off to this many heartbeat intervals.
 constexpr int kMaxRetryDelayFactor = 32;
 // A hedge for cells takes two round trips, and moves k whole fragments.
@@ -228,6 +231,10 @@ ReadScheduler::Items ReadScheduler::take_items(Route route, bool should_steal) {
             : byte_count > window.get_request_bytes() || !item.can_share_request(*items.front())) {
       break;
     }
+    if (byte_count > kMaxMixedRequestBytes && !items.empty() &&
+        item.get_process_id() != items.front()->get_process_id()) {
+      break;
+    }
     dequeue_item(item);
     items.push_back(std::move(queue.front()));
   }
@@ -255,6 +262,7 @@ void ReadScheduler::send_request(Route route, Items items, RequestKind kind) {
   wire::ReadRequest& body = *message.mutable_read();
   *body.mutable_view() = request->items.front()->get_target().encode_view();
   body.set_is_hedge(kind == RequestKind::kHedge);
+  message.set_request_id(encode_request_tag(request->items.front()->get_process_id()));
   body.set_should_verify_blocks(kind == RequestKind::kVerification);
   if (kind != RequestKind::kVerification) request->read_id = next_read_id_++;
   body.set_read_id(request->read_id);

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/error.h"
+#include "protocol/rpc/request_tag.h"
 #include "protocol/rpc/target_index.h"
 #include "runtime/active_clock.h"
 
@@ -210,7 +211,7 @@ Channel::~Channel() {
 void Channel::call(wire::Message request, BufferList payload, Callback<Response> on_response) {
   State& state = *state_;
   if (state.calls.empty()) state.silence = {};
-  request.set_request_id(state.next_request_id++);
+  request.set_request_id(extract_encoded_tag(request.request_id()) + state.next_request_id++);
   if (get_total_size(payload) >= kMinReportingBytes) {
     on_response = [&state, on_response = std::move(on_response)](Response response) mutable {
       state.report_retransmissions();

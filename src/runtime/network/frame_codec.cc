@@ -62,7 +62,8 @@ Result<std::optional<Frame>> FrameDecoder::decode_frame(std::string_view& input)
                         header_bytes_);
     }
     try {
-      if (payload_bytes_ != 0) payload_ = payload_pool_.allocate(payload_bytes_);
+      if (allocator_ != nullptr && *allocator_) payload_ = (*allocator_)(bytes_, payload_bytes_);
+      if (payload_.size() != payload_bytes_) payload_ = payload_pool_.allocate(payload_bytes_);
     } catch (const std::bad_alloc&) {
       return make_allocation_error();
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -26,10 +27,16 @@ struct Frame {
   Buffer payload;
 };
 
+// Returns the buffer for the payload that follows a frame's verified header, or an empty one to
+// leave that to the decoder. Thread-safe.
+using PayloadAllocator = std::function<Buffer(std::string_view header, size_t payload_bytes)>;
+
 // Holds no memory between frames.
 class FrameDecoder {
  public:
-  explicit FrameDecoder(BufferPool& payload_pool) : payload_pool_(payload_pool) {}
+  // `allocator` is null or outlives the decoder.
+  explicit FrameDecoder(BufferPool& payload_pool, const PayloadAllocator* allocator = nullptr)
+      : payload_pool_(payload_pool), allocator_(allocator) {}
 
   // Consumes `input` up to the end of the next frame, and returns that frame once it is complete.
   // Fails for an oversized or corrupt frame, and if its payload cannot be allocated.
@@ -46,6 +53,7 @@ class FrameDecoder {
 
   enum class Part : uint8_t { kPrefix, kHeader, kPayload };
   BufferPool& payload_pool_;
+  const PayloadAllocator* allocator_;
   Part part_ = Part::kPrefix;
   std::string bytes_;  // The prefix or the header, as far as it has arrived.
   uint32_t header_bytes_ = 0;

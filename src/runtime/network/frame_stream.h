@@ -34,12 +34,12 @@ class FrameStream {
   };
 
   // `tls` is null for Protection::kNone.
-  FrameStream(int descriptor, BufferPool& payload_pool, Protection protection,
+  FrameStream(int descriptor, FrameDecoder decoder, Protection protection,
               std::unique_ptr<TlsSession> tls)
       : descriptor_(descriptor),
         protection_(protection),
         tls_(std::move(tls)),
-        decoder_(payload_pool) {}
+        decoder_(std::move(decoder)) {}
 
   // Makes one system call, and returns whether the socket may hold more. `decode_payload` may be
   // null.

@@ -15,6 +15,9 @@ class TcpNetwork final : public Network {
   TcpNetwork(EventLoop& loop, KeyRing& key_ring, Metrics& metrics, BufferPool& buffer_pool,
              bool is_library, uint64_t max_socket_count, TransferThreads::Options thread_options);
 
+  void set_payload_allocator(PayloadAllocator allocator) {
+    context_.payload_allocator = std::move(allocator);
+  }
   std::unique_ptr<Connection> connect(const std::string& address) override;
   Result<std::unique_ptr<Listener>> listen(
       const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) override;

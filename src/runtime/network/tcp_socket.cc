@@ -236,8 +236,9 @@ void TcpSocket::advance_handshake(std::string_view input) {
     context_.metrics.increment("network_encrypted_handshakes_total");
   }
   handshake_.reset();
-  stream_ = std::make_unique<FrameStream>(descriptor_.get(), context_.buffer_pool, protection,
-                                          std::move(tls));
+  stream_ = std::make_unique<FrameStream>(
+      descriptor_.get(), FrameDecoder(context_.buffer_pool, &context_.payload_allocator),
+      protection, std::move(tls));
   if (context_.can_evict_initiators && !activity_position_) {
     activity_position_ = context_.evictable_sockets.insert(context_.evictable_sockets.end(), this);
   }

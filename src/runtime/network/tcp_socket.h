@@ -32,6 +32,7 @@ struct SocketContext {
   double& threaded_bytes = metrics.get_series("network_threaded_bytes_total");
   // Only encrypted connections touch more than its first pages.
   Buffer receive_buffer = Buffer::allocate(FrameStream::kReceiveBufferBytes);
+  PayloadAllocator payload_allocator;  // May be empty.
   bool encrypts_loopback = false;
   bool can_evict_initiators = false;
   std::list<TcpSocket*> evictable_sockets;  // Least recently active first.
