@@ -234,7 +234,7 @@ void LeaderSession::send_report(bool is_tick) {
   report.set_requests_directive(std::exchange(needs_directive_, false) || awaits_log);
   const bool is_periodic =
       report.is_heartbeat() ||
-      (is_tick && now - report_time_ >= context_.timeouts.busy_report_interval &&
+      (is_tick && now - periodic_report_time_ >= context_.timeouts.busy_report_interval &&
        get_counters(report) != sent_counters_);
   const bool has_news = report.requests_directive() || !report.seals().empty() ||
                         !report.containers().empty() || report.recorded_revision() != 0 ||
@@ -245,8 +245,10 @@ void LeaderSession::send_report(bool is_tick) {
   sent_map_version_ = report.map_version();
   sent_disk_error_ = report.disk_error();
   sent_capacity_bytes_ = report.capacity_bytes();
-  report_time_ = now;
-  sent_counters_ = get_counters(report);
+  if (is_periodic) {
+    periodic_report_time_ = now;
+    sent_counters_ = get_counters(report);
+  }
   if (report.is_heartbeat()) heartbeat_time_ = now;
   if (get_window_bytes() == 0 && !std::exchange(is_awaiting_window_, true)) {
     context_.increment_metric("full_report_windows_total");

@@ -69,7 +69,9 @@ class LeaderSession {
   std::string sent_disk_error_;
   uint64_t sent_capacity_bytes_ = 0;
   Time heartbeat_time_;
-  Time report_time_;  // Of the last report.
+  // Of the last heartbeat, or report of changed counters. The detection of slow servers needs them
+  // at regular intervals.
+  Time periodic_report_time_;
   Time
       container_report_time_;  // Until then, a container's report only accompanies its seal report.
   std::array<uint64_t, 6> sent_counters_{};
