@@ -1,6 +1,7 @@
 #include "protocol/rpc/leader_search.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "protocol/rpc/target_index.h"
 
@@ -18,45 +19,52 @@ LeaderSearch::LeaderSearch(Runtime& runtime, const ClusterDefinition& cluster, H
       handlers_(std::move(handlers)),
       coordinators_(runtime, cluster),
       target_(coordinators_.get_first()),
-      connection_(runtime, settings_, timeouts_.server_to_leader,
-                  {.connect = [this] { return coordinators_.connect_coordinator(target_); },
-                   .on_message = [this](Envelope envelope) { handle_message(std::move(envelope)); },
-                   .on_close = [this](const Status& reason) { handle_close(reason); },
-                   // An announcement may have been lost with a half-open connection.
-                   .on_silence =
-                       [this](PeerHealth health) {
-                         if (health != PeerHealth::kSilent) return;
-                         for (size_t index = 0; index < watches_.size(); ++index) {
-                           if (index == target_) continue;
-                           runtime_.get_metrics().increment("leader_probes_total");
-                           request_announcement(index);
-                         }
-                       },
-                   .target_index = kAnyCoordinatorTarget}),
-      watches_(coordinators_.get_count() > 1 ? coordinators_.get_count() : 0) {
-  for (size_t index = 0; index < watches_.size(); ++index) start_watch(index);
+      links_(coordinators_.get_count()) {
+  for (size_t index = 0; index < links_.size(); ++index) {
+    links_[index].connection = make_connection(index);
+    request_announcement(index);
+  }
+}
+
+std::unique_ptr<PeerConnection> LeaderSearch::make_connection(size_t index) {
+  // A move ends the backoff, so that delays only the attempts to watch a coordinator.
+  PeerTimeouts timeouts = timeouts_.server_to_leader;
+  timeouts.max_backoff = timeouts_.server_to_coordinator.max_backoff;
+  return std::make_unique<PeerConnection>(
+      runtime_, settings_, timeouts,
+      PeerConnection::Handlers{
+          .connect = [this, index] { return coordinators_.connect_coordinator(index); },
+          .on_message = std::bind_front(&LeaderSearch::handle_message, this, index),
+          .on_close = std::bind_front(&LeaderSearch::handle_close, this, index),
+          .on_retry = [this, index] { request_announcement(index); },
+          .on_silence = std::bind_front(&LeaderSearch::handle_silence, this, index),
+          .target_index = kAnyCoordinatorTarget});
 }
 
 void LeaderSearch::call(wire::Message request, Callback<Response> on_response) {
   if (move_timer_) return;
+  PeerConnection& connection = *links_[target_].connection;
+  if (!connection.is_connected()) request_announcement(target_);
+  is_target_used_ = true;
   request.set_requires_leader(!relayed_leader_);
-  connection_.call(std::move(request), {},
-                   [this, on_response = std::move(on_response)](Response response) mutable {
-                     if (response.status().code() == ErrorCode::kNotLeader) {
-                       follow_hint(response.status());
-                       return;
-                     }
-                     has_found_leader_ = true;
-                     target_failure_count_ = 0;
-                     coordinators_.forget_failures();
-                     on_response(std::move(response));
-                   });
+  connection.call(std::move(request), {},
+                  [this, on_response = std::move(on_response)](Response response) mutable {
+                    if (response.status().code() == ErrorCode::kNotLeader) {
+                      follow_hint(response.status());
+                      return;
+                    }
+                    has_found_leader_ = true;
+                    target_failure_count_ = 0;
+                    coordinators_.forget_failures();
+                    on_response(std::move(response));
+                  });
 }
 
 void LeaderSearch::send(wire::Message message) {
-  if (!connection_.is_connected()) return;
+  PeerConnection& connection = *links_[target_].connection;
+  if (!is_target_used_ || !connection.is_connected()) return;
   message.set_requires_leader(!relayed_leader_);
-  connection_.send(message);
+  connection.send(message);
 }
 
 void LeaderSearch::leave_stale_leader() {
@@ -64,12 +72,28 @@ void LeaderSearch::leave_stale_leader() {
   move_to(coordinators_.find_next(target_));
 }
 
-void LeaderSearch::handle_message(Envelope envelope) {
+void LeaderSearch::handle_message(size_t index, Envelope envelope) {
   coordinators_.update_addresses(envelope.message);
-  handlers_.on_message(std::move(envelope));
+  if (envelope.message.has_leader_announcement()) {
+    handle_announcement(index, envelope.message.leader_announcement());
+  } else if (carries_calls(index)) {
+    handlers_.on_message(std::move(envelope));
+  }
 }
 
-void LeaderSearch::handle_close(const Status& reason) {
+// An announcement may have been lost with a half-open connection.
+void LeaderSearch::handle_silence(size_t index, PeerHealth health) {
+  if (!carries_calls(index) || health != PeerHealth::kSilent) return;
+  for (size_t other = 0; other < links_.size(); ++other) {
+    if (other == target_) continue;
+    runtime_.get_metrics().increment("leader_probes_total");
+    request_announcement(other);
+  }
+}
+
+void LeaderSearch::handle_close(size_t index, const Status& reason) {
+  links_[index].term.reset();
+  if (!carries_calls(index)) return;
   const Status refusal = coordinators_.record_close(target_, reason);
   if (std::exchange(failed_target_, target_) != target_) target_failure_count_ = 0;
   target_failure_count_ += reason.code() == ErrorCode::kTimeout ? kUnreachableFailureCount : 1;
@@ -78,6 +102,8 @@ void LeaderSearch::handle_close(const Status& reason) {
 }
 
 void LeaderSearch::follow_hint(const Status& redirect) {
+  // A follower has no session, so its connection can stay.
+  if (!relayed_leader_ && !links_[target_].connection->has_calls()) is_target_used_ = false;
   if (is_target_announced_ && !relayed_leader_) {
     start_move(target_, {});
     return;
@@ -105,14 +131,18 @@ void LeaderSearch::follow_hint(const Status& redirect) {
 void LeaderSearch::move_to(size_t index) {
   const bool expects_announcement =
       has_found_leader_ &&
-      std::ranges::any_of(watches_, [](const Watch& watch) { return watch.term.has_value(); });
+      std::ranges::any_of(links_, [](const Link& link) { return link.term.has_value(); });
   start_move(index, expects_announcement
                         ? coordinators_.choose_attempt_delay(/*quick_attempt_count=*/0)
                         : coordinators_.choose_attempt_delay());
 }
 
 void LeaderSearch::start_move(size_t index, Duration delay) {
-  connection_.disconnect();
+  if (std::exchange(is_target_used_, false)) {
+    links_[target_].connection->disconnect();
+    links_[target_].term.reset();
+    request_announcement(target_);
+  }
   relayed_leader_.reset();
   is_target_announced_ = false;
   target_ = index;
@@ -122,26 +152,9 @@ void LeaderSearch::start_move(size_t index, Duration delay) {
   });
 }
 
-void LeaderSearch::start_watch(size_t index) {
-  watches_[index].connection = std::make_unique<PeerConnection>(
-      runtime_, settings_, timeouts_.server_to_coordinator,
-      PeerConnection::Handlers{
-          .connect = [this, index] { return coordinators_.connect_coordinator(index); },
-          .on_message =
-              [this, index](const Envelope& envelope) {
-                coordinators_.update_addresses(envelope.message);
-                if (envelope.message.has_leader_announcement())
-                  handle_announcement(index, envelope.message.leader_announcement());
-              },
-          .on_close = [this, index](const Status& /*reason*/) { watches_[index].term.reset(); },
-          .on_retry = [this, index] { request_announcement(index); },
-          .target_index = kAnyCoordinatorTarget});
-  request_announcement(index);
-}
-
 void LeaderSearch::request_announcement(size_t index) {
-  PeerConnection& connection = *watches_[index].connection;
-  if (connection.has_calls()) return;
+  PeerConnection& connection = *links_[index].connection;
+  if (links_.size() == 1 || connection.has_calls()) return;
   wire::Message request;
   request.mutable_watch_leader();
   connection.call(std::move(request), {}, [this, index](const Response& response) {
@@ -151,12 +164,11 @@ void LeaderSearch::request_announcement(size_t index) {
 
 void LeaderSearch::handle_announcement(size_t sender,
                                        const wire::LeaderAnnouncement& announcement) {
-  const uint64_t known_term =
-      std::ranges::max_element(watches_, {}, &Watch::term)->term.value_or(0);
-  watches_[sender].term = announcement.term();
+  const uint64_t known_term = std::ranges::max_element(links_, {}, &Link::term)->term.value_or(0);
+  links_[sender].term = announcement.term();
   const size_t leader = announcement.leader();
   // A coordinator that resumes after a pause still announces the leader of its old term.
-  if (announcement.term() < std::max<uint64_t>(known_term, 1) || leader >= watches_.size()) return;
+  if (announcement.term() < std::max<uint64_t>(known_term, 1) || leader >= links_.size()) return;
   // Followers announce a leader a moment before it serves requests and announces itself.
   if (announcement.term() == known_term && sender != leader) return;
   coordinators_.forget_failures();

@@ -7,8 +7,8 @@ namespace epochstore {
 // Keeps a storage server connected to the coordinator leader. The connection is direct, so that
 // the server's liveness depends on no follower; a follower relays it only if the leader is
 // unreachable. After kNotLeader or a closed connection the search follows the hint, or tries the
-// coordinators in turn. It also keeps an idle connection to every coordinator, on which they
-// announce each new leader, so a failover does not wait for the server to notice a silence.
+// coordinators in turn. It keeps one connection to every coordinator, on which they announce each
+// new leader. So a failover waits neither for the server to notice a silence, nor for a handshake.
 class LeaderSearch {
  public:
   // No handler may destroy the search.
@@ -23,24 +23,26 @@ class LeaderSearch {
 
   // `on_response` receives a leader's response. It is dropped if the search moves on first.
   void call(wire::Message request, Callback<Response> on_response);
-  // Dropped unless a call has opened the current connection.
+  // Dropped unless there has been a call since the last move.
   void send(wire::Message message);
   // Moves on from a leader whose state is older than the caller's.
   void leave_stale_leader();
 
  private:
-  struct Watch {
+  struct Link {
     std::unique_ptr<PeerConnection> connection;
     std::optional<uint64_t> term;  // Of the last announcement on this connection.
   };
 
-  void handle_message(Envelope envelope);
-  void handle_close(const Status& reason);
+  bool carries_calls(size_t index) const { return index == target_ && is_target_used_; }
+  void handle_message(size_t index, Envelope envelope);
+  void handle_close(size_t index, const Status& reason);
+  void handle_silence(size_t index, PeerHealth health);
   void follow_hint(const Status& redirect);
   void move_to(size_t index);
   void start_move(size_t index, Duration delay);
 
-  void start_watch(size_t index);
+  std::unique_ptr<PeerConnection> make_connection(size_t index);
   void request_announcement(size_t index);
   void handle_announcement(size_t sender, const wire::LeaderAnnouncement& announcement);
 
@@ -50,7 +52,7 @@ class LeaderSearch {
   Handlers handlers_;
   CoordinatorList coordinators_;
   size_t target_;
-  PeerConnection connection_;
+  bool is_target_used_ = false;           // Its connection may have a session, so a move closes it.
   std::unique_ptr<Timer> move_timer_;     // While it runs, the target is not in use yet.
   std::optional<size_t> relayed_leader_;  // The unreachable leader to which the target relays.
   bool has_found_leader_ = false;         // At any time.
@@ -59,7 +61,7 @@ class LeaderSearch {
   // The coordinator whose connection failed last, and how many times in a row.
   size_t failed_target_ = 0;
   uint32_t target_failure_count_ = 0;
-  std::vector<Watch> watches_;  // By coordinator; empty if there is only one.
+  std::vector<Link> links_;  // By coordinator.
 };
 
 }  // namespace epochstore

@@ -176,10 +176,21 @@ TEST_P(LeaderSearchTest, ReportsThatItsOwnKeyIsWrong) {
 TEST_P(LeaderSearchTest, IgnoresTheAnnouncementOfADeposedLeader) {
   elect_leader(next_leader_);
   ASSERT_TRUE(wait_for_registration(next_leader_, 20ms));
+  coordinators_[0].watchers.clear();
   simulation_.get_network().reset_connections(coordinators_[0].node->get_host());
   simulation_.run_for(5s);
-  EXPECT_EQ(coordinators_[0].watchers.size(), 2);
+  EXPECT_EQ(coordinators_[0].watchers.size(), 1);
   EXPECT_EQ(registration_count_, 1);
+}
+
+TEST_P(LeaderSearchTest, FailoverOpensNoConnection) {
+  const size_t connection_count = channels_.size();
+  coordinators_[0].node->crash(simulation::CrashKind::kProcess);
+  coordinators_[0].listener.reset();
+  simulation_.run_for(500ms);
+  elect_leader(next_leader_);
+  ASSERT_TRUE(wait_for_registration(next_leader_, 20ms));
+  EXPECT_EQ(channels_.size(), connection_count);
 }
 
 TEST_P(LeaderSearchTest, LetsAFollowerRelayOnlyAfterALongSilence) {
