@@ -65,15 +65,27 @@ class ServerCore {
   }
 
  private:
+  // A rebuild changes the map several times a second, mostly in groups of other servers.
+  bool has_relevant_map_change(const wire::Directive& directive) const {
+    const auto is_relevant = [this](const wire::ClusterMapDelta::Group& group) {
+      return context_.cluster.is_member(GroupId(group.id())) ||
+             std::ranges::count(group.entry().members(), context_.id.value,
+                                &wire::Member::server) != 0;
+    };
+    const wire::ClusterMapDelta& delta = directive.map_delta();
+    return directive.has_map() || !delta.servers().empty() ||
+           std::ranges::any_of(delta.groups(), is_relevant);
+  }
+
   void apply_directive(const wire::Directive& directive) {
+    const bool has_new_members = has_relevant_map_change(directive);
     const std::vector<ContainerId> changed_containers = context_.cluster.apply_directive(directive);
-    if (has_map_change(directive) || directive.is_complete() ||
-        !directive.deleted_containers().empty()) {
+    if (has_new_members || directive.is_complete() || !directive.deleted_containers().empty()) {
       reconciler_.drop_unassigned_replicas();
       std::erase_if(sent_reports_,
                     [&](const auto& entry) { return context_.cluster.is_deleted(entry.first); });
     }
-    if (has_map_change(directive)) {
+    if (has_new_members) {
       for (const auto& [id, container] : context_.cluster.get_containers()) {
         outdated_containers_.insert(id);
       }

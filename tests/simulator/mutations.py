@@ -546,6 +546,20 @@ MUTATIONS: dict[str, list[Edit]] = {
             "catalog.min_lost_name_epoch = epoch + 1000;",
         )
     ],
+    "report_exceptions": [
+        Edit(
+            "src/server/replication/reconciler.cc",
+            "if (!impairment && is_complete_through(",
+            "if (!impairment || is_complete_through(",
+        )
+    ],
+    "directives_at_pin": [
+        Edit(
+            "src/coordinator/state/container_pins.cc",
+            "context.changes.pinned_containers.insert(get_id());",
+            "",
+        )
+    ],
     "cursor_stops_at_range_end": [
         Edit(
             "src/storage/read/version_cursor.cc",

@@ -8,7 +8,7 @@
 namespace epochstore::coordinator {
 namespace {
 
-constexpr auto kDelayPerServer = std::chrono::milliseconds(1);
+constexpr auto kDelayPerDigest = std::chrono::microseconds(200);
 
 }  // namespace
 
@@ -16,18 +16,20 @@ void DigestPruner::note_progress(uint64_t container, ServerId server) {
   progress_.try_emplace(container, context_.get_time()).first->second.servers.insert(server);
 }
 
-// Each command rewrites most pages of a large container's histories, so it waits for more servers
-// the more have reported.
+// After a large commit, each command rewrites most pages of the histories, so the leader collects
+// the progress of many servers first.
 void DigestPruner::propose_drops() {
   if (proposed_group_count_ >= RoundRobin::kMaxCostPerStep) return;
   const Duration now = context_.get_time();
   round_robin_.visit_entries(progress_, [&](uint64_t id, Progress& progress) -> size_t {
-    const Duration delay = std::min<Duration>(kDelayPerServer * progress.servers.size(),
-                                              context_.timeouts.idle_report_interval);
+    const Container* container = find_or_null(context_.state.get_containers(), id);
+    const uint64_t digest_count =
+        container ? container->get_histories().count_digests_below(kMaxEpoch + 1) : 0;
+    const Duration delay =
+        std::min<Duration>(kDelayPerDigest * digest_count, context_.timeouts.idle_report_interval);
     if (now - progress.start_time < delay) return 0;
     const Servers servers = std::exchange(progress.servers, {});
-    const Container* container = find_or_null(context_.state.get_containers(), id);
-    return container ? propose_drop(*container, servers) : 0;
+    return digest_count != 0 ? propose_drop(*container, servers) : 0;
   });
   std::erase_if(progress_, [](const auto& entry) { return entry.second.servers.empty(); });
 }

@@ -174,11 +174,8 @@ void ReplicaTracker::update_backlog(const Container& container, ServerId id,
       groups.push_back(group);
     }
   };
-  if (report.last_assignment < server.last_assignment) {
-    backlog.groups.reset();
-    return;
-  }
-  if (report.durable_through >= container.get_committed_epoch()) {
+  const bool has_all_groups = report.last_assignment >= server.last_assignment;
+  if (has_all_groups && report.durable_through >= container.get_committed_epoch()) {
     for (const auto& exception : report.exceptions) {
       add_if_behind(exception.group, exception.durable_through);
     }
@@ -186,7 +183,12 @@ void ReplicaTracker::update_backlog(const Container& container, ServerId id,
              report.durable_through < backlog.last_epoch) {
     return;
   } else {
-    for (const GroupId group : state_.get_membership().get_groups_of(id)) {
+    const Membership& membership = state_.get_membership();
+    for (const GroupId group : membership.get_groups_of(id)) {
+      if (!has_all_groups && membership.get_assignment(group, id) > report.last_assignment) {
+        add_if_behind(group, 0);
+        continue;
+      }
       const Reports::Exception* exception = report.find_exception(group);
       add_if_behind(group, exception ? exception->durable_through : report.durable_through);
     }
