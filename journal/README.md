@@ -115,6 +115,7 @@ entry, or a part of it.
 |---|---|---|
 | [client-structure](design/client-structure.md) | one client core for application threads and the simulator | |
 | [client-write-path](design/client-write-path.md) | buffering and batching with bounded memory | |
+| [coded-writes](design/coded-writes.md) | batch version 2, the fused encoder, and the checkpoint time of erasure codes | |
 | [agent](design/agent.md) | one agent per client host, and the host budget | a coordinator connection per process, by [agent-sessions](design/agent-sessions.md) |
 | [agent-sessions](design/agent-sessions.md) | coordinator requests through the agent, and fencing a resumed one | |
 | [catalog](design/catalog.md) | avoiding a lookup and a declaration per field and process | |

@@ -4,6 +4,7 @@
 
 #include "client/write/batch_relay.h"
 #include "common/error.h"
+#include "common/hash.h"
 #include "common/prefetch.h"
 #include "protocol/data/batch.h"
 #include "protocol/deferral.h"
@@ -355,14 +356,40 @@ bool BatchSender::is_link_blocked(ServerId server) {
 }
 
 // Of two lagging members, all writers wait for the same one. Otherwise neither would hold the whole
-// group, and the commit would need a repair.
+// group, and the commit would need a repair. The choice differs between groups, so that lagging
+// servers share that load.
+bool BatchSender::is_preferred_to(const BatchTarget& member, const BatchTarget& lagging_member,
+                                  GroupId group) const {
+  const auto get_priority = [&](const BatchTarget& target) {
+    return compute_hash64({}, uint64_t{group.value} << 32 | target.server.value);
+  };
+  return !is_lagging(member) || get_priority(member) > get_priority(lagging_member);
+}
+
 bool BatchSender::can_skip(const PendingBatch& pending, const BatchTarget& target) {
   if (has_declined(target) || is_link_blocked(target.server)) return true;
   const auto is_preferred_copy = [&](const BatchTarget& other) {
     return other.delivery == Delivery::kAcknowledged &&
-           (other.server < target.server || !is_lagging(other));
+           is_preferred_to(other, target, pending.batch.group);
   };
   return is_lagging(target) && pending.count_copies(is_preferred_copy) >= kMinCopyCount;
+}
+
+// A batch that waits for one lagging member stays queued for the others, and would take their links
+// from the batches that wait for them. See journal/design/coded-writes.md.
+void BatchSender::prioritize_awaited_batches(ServerId lagging_server) {
+  const auto is_awaited = [&](const PendingPointer& pending) {
+    const BatchTarget* const target = pending->find_target(lagging_server, Delivery::kQueued);
+    return target != nullptr && pending->count_copies([&](const BatchTarget& other) {
+      return (other.delivery == Delivery::kAcknowledged || !is_unreachable(other)) &&
+             is_preferred_to(other, *target, pending->batch.group);
+    }) < kMinCopyCount;
+  };
+  std::deque<PendingPointer>& batches = queues_[lagging_server.value].batches;
+  std::vector<PendingPointer> other_batches;
+  std::ranges::partition_copy(std::exchange(batches, {}), std::back_inserter(batches),
+                              std::back_inserter(other_batches), is_awaited);
+  std::ranges::move(other_batches, std::back_inserter(batches));
 }
 
 bool BatchSender::has_current_map(const PendingBatch& pending) const {
@@ -463,6 +490,9 @@ void BatchSender::scan_batches() {
     if ((tick_count_ + index) % kScanTickCount == 0 ||
         (!batches.empty() && links_.get_link(ServerId(index)).is_bypassed())) {
       std::erase_if(batches, [](const PendingPointer& pending) { return pending->is_done; });
+    }
+    if ((tick_count_ + index) % kScanTickCount == 0 && is_lagging({ServerId(index)})) {
+      prioritize_awaited_batches(ServerId(index));
     }
   }
 }

@@ -67,7 +67,10 @@ class BatchSender {
   }
   // The connection has failed, or is silent while the writer has nothing else to wait for.
   bool is_link_blocked(ServerId server);
+  bool is_preferred_to(const BatchTarget& member, const BatchTarget& lagging_member,
+                       GroupId group) const;
   bool can_skip(const PendingBatch& pending, const BatchTarget& target);
+  void prioritize_awaited_batches(ServerId lagging_server);
   bool has_current_map(const PendingBatch& pending) const;
   void evaluate_batch(PendingBatch& pending);
   void complete_batch(PendingBatch& pending, const Status& status);

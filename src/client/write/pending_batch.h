@@ -57,7 +57,8 @@ struct PendingBatch {
   // A malformed bundle is returned whole, and a server refuses it like any malformed batch.
   Buffer get_encoding(const BatchTarget& target) const {
     Buffer encoding = is_bundle ? get_bundle_slot(batch.bytes, target.slot) : Buffer();
-    return encoding.empty() ? batch.bytes : std::move(encoding);
+    if (encoding.empty()) encoding = batch.bytes;
+    return encoding;
   }
   // The mean size of its encodings; 0 once the batch is done.
   size_t estimate_encoding_bytes() const {

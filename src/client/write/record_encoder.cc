@@ -9,9 +9,10 @@ namespace epochstore::client {
 RecordEncoder::RecordEncoder(const Record& record, const PayloadOptions& options)
     : record_(record), options_(options) {
   record_.payload = {};
-  if (options.should_code()) {
-    plan_fragments();
-  } else {
+  if (options.should_code()) plan_fragments();
+  // Each slot's batch repeats the region, which can be a long list, and a bundle may have to reach
+  // the agent in one frame.
+  if (!options.should_code() || get_max_bytes(/*has_batch_space=*/true) > kMaxBatchBytes) {
     plan_whole_payload();
   }
 }

@@ -93,6 +93,16 @@ TEST(RecordEncoder, DoesNotCompressIfTheBlockTableTakesTheGain) {
   EXPECT_TRUE(decode_batch(batch.bytes).is_ok());
 }
 
+TEST(RecordEncoder, LeavesARecordWholeIfItsBundleWouldExceedAFrame) {
+  std::mt19937 random(3);
+  RunList runs;
+  for (uint32_t index = 0; index < 6'000'000; ++index) append_run(runs, 4 * index + random() % 3, 1);
+  const std::string region = encode_region(runs);
+  const Record record{.region = region};
+  EXPECT_TRUE(RecordEncoder(record, {runs.size(), {}, {2, 1024}}).is_coded());
+  EXPECT_FALSE(RecordEncoder(record, {runs.size(), {}, {kMaxDataCount, 1024}}).is_coded());
+}
+
 TEST(BatchBundle, HasNoSlotOutsideItsBytes) {
   const std::string data(4096, 'x');
   const Buffer bundle = encode_batch({.kind = RecordKind::kPut, .payload = data},

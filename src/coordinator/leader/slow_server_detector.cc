@@ -44,8 +44,9 @@ void SlowServerDetector::record_load(ServerId id, const wire::InboundLoad& load)
   if (++new_sample_count_ > servers_.size() / kMedianUpdatesPerInterval) update_median();
   // The sources can limit a server that only fetches, so that is no reason for a new verdict.
   const bool is_only_fetching = byte_count != 0 && load.batch_count() == start.batch_count();
-  update_verdict(id, is_saturated && rate < kSlowRateFraction * median_bytes_per_second_ &&
-                         (!is_only_fetching || is_slow(id)));
+  update_verdict(id, elapsed,
+                 is_saturated && rate < kSlowRateFraction * median_bytes_per_second_ &&
+                     (!is_only_fetching || is_slow(id)));
 }
 
 void SlowServerDetector::end_session(ServerId server) {
@@ -66,11 +67,16 @@ Duration SlowServerDetector::estimate_transfer_time(ServerId server, uint64_t ba
       std::min(byte_count / std::max(rate, 1.0), kMaxEstimateSeconds)));
 }
 
-void SlowServerDetector::update_verdict(ServerId id, bool is_sample_slow) {
-  int& contrary_count = servers_[id].contrary_sample_count;
-  contrary_count = is_sample_slow == is_slow(id) ? 0 : contrary_count + 1;
-  if (contrary_count < kSampleCount) return;
-  contrary_count = 0;
+void SlowServerDetector::update_verdict(ServerId id, Duration sample_duration,
+                                        bool is_sample_slow) {
+  // A sample ends at a report, so irregular reports make it longer than `sample_interval_`. The
+  // limit keeps one long gap between reports from deciding.
+  Duration& contrary_duration = servers_[id].contrary_duration;
+  contrary_duration = is_sample_slow == is_slow(id)
+                          ? Duration::zero()
+                          : contrary_duration + std::min(sample_duration, 2 * sample_interval_);
+  if (contrary_duration < kSampleCount * sample_interval_) return;
+  contrary_duration = {};
   if (is_sample_slow) {
     slow_servers_.push_back(id);
   } else {

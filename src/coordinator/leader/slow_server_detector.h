@@ -38,10 +38,10 @@ class SlowServerDetector {
     // Its rate during its last backlog, or a higher one since.
     double bytes_per_second = 0;
     bool was_saturated = false;
-    int contrary_sample_count = 0;
+    Duration contrary_duration{};
   };
 
-  void update_verdict(ServerId id, bool is_sample_slow);
+  void update_verdict(ServerId id, Duration sample_duration, bool is_sample_slow);
   void update_median();
 
   const Duration sample_interval_;
