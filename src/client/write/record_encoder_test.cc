@@ -96,7 +96,8 @@ TEST(RecordEncoder, DoesNotCompressIfTheBlockTableTakesTheGain) {
 TEST(RecordEncoder, LeavesARecordWholeIfItsBundleWouldExceedAFrame) {
   std::mt19937 random(3);
   RunList runs;
-  for (uint32_t index = 0; index < 6'000'000; ++index) append_run(runs, 4 * index + random() % 3, 1);
+  for (uint32_t index = 0; index < 6'000'000; ++index)
+    append_run(runs, 4 * index + random() % 3, 1);
   const std::string region = encode_region(runs);
   const Record record{.region = region};
   EXPECT_TRUE(RecordEncoder(record, {runs.size(), {}, {2, 1024}}).is_coded());

@@ -22,7 +22,8 @@ void SlowServerDetector::record_load(ServerId id, const wire::InboundLoad& load)
   Server& server = servers_[id];
   if (!server.sample_start) server.sample_start = load;
   const std::chrono::microseconds elapsed(load.time_us() - server.sample_start->time_us());
-  if (elapsed < sample_interval_) return;
+  // Otherwise, reports that come slightly more often would nearly double the samples' duration.
+  if (elapsed < sample_interval_ * 3 / 4) return;
   const wire::InboundLoad start = *std::exchange(server.sample_start, load);
 
   const auto byte_count = static_cast<double>(load.byte_count() - start.byte_count());

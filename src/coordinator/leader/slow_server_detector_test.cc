@@ -20,8 +20,8 @@ class SlowServerDetectorTest : public testing::Test {
     uint64_t fetched_batches_per_second = 0;
   };
 
-  // `first` applies to server 0.
-  void report_loads(Duration duration, Rate first, Rate others) {
+  // `first` applies to server 0. The reports are `report_step` times 100 ms apart.
+  void report_loads(Duration duration, Rate first, Rate others, int report_step = 1) {
     for (; duration > 0s; duration -= 100ms) {
       for (uint32_t server = 0; wire::InboundLoad & load : loads_) {
         const Rate rate = server == 0 ? first : others;
@@ -31,7 +31,8 @@ class SlowServerDetectorTest : public testing::Test {
         load.set_byte_count(load.byte_count() +
                             (rate.batches_per_second + rate.fetched_batches_per_second) / 10 *
                                 50'000);
-        detector_.record_load(ServerId(server++), load);
+        if (duration / 100ms % report_step == 0) detector_.record_load(ServerId(server), load);
+        ++server;
       }
     }
   }
@@ -50,6 +51,11 @@ TEST_F(SlowServerDetectorTest, VerdictFollowsTheRateAfterTheTimeout) {
   EXPECT_NEAR(detector_.estimate_transfer_time(ServerId(1), 500) / 1.0s, 0.5, 0.01);
   report_loads(5s, {900, 100}, {1000, 100});
   EXPECT_THAT(detector_.get_slow_servers(), IsEmpty());
+}
+
+TEST_F(SlowServerDetectorTest, LongerSamplesDoNotDelayTheVerdict) {
+  report_loads(6400ms, {250, 100}, {1000, 100}, /*report_step=*/8);
+  EXPECT_THAT(detector_.get_slow_servers(), ElementsAre(ServerId(0)));
 }
 
 TEST_F(SlowServerDetectorTest, UnevenLoadAndSharedSlowdownAreHealthy) {
