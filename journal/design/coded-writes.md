@@ -39,6 +39,8 @@ CPU seconds per GB of one thread, with 1 GB of state and a ring of 128 MiB; the 
 | synthetic ocean, 26 kB | 0.19 | 0.75 | 0.66 | 1.03 | 1.11 |
 
 - Fusing alone saves 27 to 29% with large records, and 5 to 12% with small ones. The verifying decode stays; it is about a third of the codec's time.
+- The whole rank gains much less. With eight ranks of `scripts/benchmark/real_size.py` on an idle machine, and all other changes of 0.9.0, it went from 1.43-1.59 to 1.34-1.36 s/GB with ocean state,
+  and from 0.55-0.58 to 0.56-0.59 with random bits. The cause of that difference was not profiled.
 - Coding costs far more than the 0.05 s/GB that parity takes in the cache. In the profile of 8+2, parity and its verification take 10%, and the copies of single rows 25%.
 - Prefetching the *output* of those copies lowered 8+2 from 0.48 to 0.40 with large random records, and by 0 to 10% otherwise; the table predates it.
   I had expected the strided *source* to be the cause, but prefetching it two or four rows ahead gained nothing.
@@ -87,4 +89,4 @@ Without slow servers the times are 6.8 and 5.8 s. One slow server adds 1% to 8+2
   so a replica that a commit needed could not catch up.
 
 The verdict used to count eight samples, each of which ends at a report. Once reports came at irregular intervals, it took 6.7 s instead of `slow_server_timeout`.
-It now sums the samples' durations. The table predates that change.
+It now sums the samples' durations, and periodic reports are regular again. The table predates that change.
