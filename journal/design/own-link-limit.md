@@ -36,6 +36,13 @@ the next 12 samples. The latency rule stays for limits that the kernel does not 
 
 Clean links still relay nothing, nor does a host whose link has twice the needed rate.
 
+Other conditions of `limited_links.py`, with 60 processes and 4 nominal seconds, in one run each at a load average of 200. Every commit had three copies and no repair.
+
+| Two checkpoints, s | Clean | 0.3% loss | Shallow queues | One of three hosts at 300 Mbit/s |
+|---|---|---|---|---|
+| 0.8.0 | 4.47, 4.70 | 4.34, 4.27 | 4.70, 4.53 | 6.07, 4.58 |
+| now, with TLS | 4.38, 4.43 | 4.31, 4.40 | 4.99, 4.51 | 5.11, 4.60 |
+
 ## Limits
 
 - A limit in a hypervisor or a switch, outside a container's network namespace, or under `fq` shows no backlog. No real network card was tested.
