@@ -72,7 +72,8 @@ struct ReadScheduler::Item {
   bool has_tried(ServerId server) const { return std::ranges::count(tried_servers, server) != 0; }
 };
 
-struct ReadScheduler::Request : Route {
+struct ReadScheduler::Request {
+  Route route;
   Items items;  // They have one view.
   RequestKind kind = RequestKind::kOrdinary;
   Time send_time;
@@ -302,13 +303,13 @@ void ReadScheduler::start_request_timer(Request& request, Duration delay) {
     const Time now = runtime_.get_time();
     // A server that answers requests does not count as stuck, however long its queue is, unless it
     // answers ones that were sent much later.
-    const ServerState& state = servers_[request.server.value];
+    const ServerState& state = servers_[request.route.server.value];
     const Time progress_time = std::max(request.send_time, state.response_time);
-    if (is_bypassed(request.server) || now - progress_time >= settings_.lag_timeout ||
+    if (is_bypassed(request.route.server) || now - progress_time >= settings_.lag_timeout ||
         state.answered_send_time >= request.send_time + settings_.lag_timeout) {
       return abandon_request(request);
     }
-    if (!request.is_degraded &&
+    if (!request.route.is_degraded &&
         now - request.send_time >= get_hedge_delay(*request.items.front())) {
       hedge_items(request);
     }
@@ -357,19 +358,19 @@ void ReadScheduler::abandon_request(Request& request) {
   runtime_.get_metrics().increment("client_read_abandoned_requests_total");
   request.timer.reset();
   release_window(request);
-  if (!is_bypassed(request.server) && !request.is_degraded) {
-    selector_.record_late_request(request.server, request.send_time, runtime_.get_time());
+  if (!is_bypassed(request.route.server) && !request.route.is_degraded) {
+    selector_.record_late_request(request.route.server, request.send_time, runtime_.get_time());
   }
   unassigned_items_.insert(unassigned_items_.end(), request.items.begin(), request.items.end());
-  reassign_queue(request.server);
+  reassign_queue(request.route.server);
 }
 
 void ReadScheduler::release_window(Request& request) {
   if (const auto ticket = std::exchange(request.ticket, std::nullopt)) {
-    get_queue(request).window.remove_request(*ticket);
-    selector_.remove_outstanding_bytes(request.server, ticket->byte_count);
+    get_queue(request.route).window.remove_request(*ticket);
+    selector_.remove_outstanding_bytes(request.route.server, ticket->byte_count);
   }
-  mark_changed(request.server);
+  mark_changed(request.route.server);
   schedule_dispatch();
 }
 
@@ -391,11 +392,11 @@ void ReadScheduler::handle_response(Request& request, const Response& response) 
   } else if (response->message.read_response().is_declined()) {
     if (request.read_id != 0) delay_next_probe();
     for (const ItemPointer& item : request.items) {
-      erase_value(item->tried_servers, request.server);
+      erase_value(item->tried_servers, request.route.server);
       if (item->requests.empty()) unassigned_items_.push_back(item);
     }
   } else {
-    servers_[request.server.value].response_time = runtime_.get_time();
+    servers_[request.route.server.value].response_time = runtime_.get_time();
     // A deferral is quick, but must not widen the window.
     if (!response->message.read_response().items().empty()) record_latency(request);
     if (request.kind == RequestKind::kHedge) next_probe_time_.reset();
@@ -409,17 +410,17 @@ void ReadScheduler::handle_response(Request& request, const Response& response) 
 }
 
 void ReadScheduler::record_latency(const Request& request) {
-  ServerState& state = servers_[request.server.value];
+  ServerState& state = servers_[request.route.server.value];
   const Duration latency = state.response_time - request.send_time;
-  if (!request.is_degraded) {
+  if (!request.route.is_degraded) {
     state.answered_send_time = std::max(state.answered_send_time, request.send_time);
     if (latency < latency_.get_hedge_delay())
-      selector_.record_timely_response(request.server, request.send_time);
+      selector_.record_timely_response(request.route.server, request.send_time);
     latency_.add_sample(latency);
   }
   if (request.ticket) {
-    get_queue(request).window.record_latency(*request.ticket, latency,
-                                             latency_.get_target_latency());
+    get_queue(request.route)
+        .window.record_latency(*request.ticket, latency, latency_.get_target_latency());
   }
 }
 
@@ -432,14 +433,14 @@ size_t ReadScheduler::accept_results(const Request& request, const Envelope& res
     if (index < results.size()) {
       const wire::ReadResponse::Item& result = results[index++];
       const size_t size = std::min<uint64_t>(result.byte_count(), response.payload.size() - offset);
-      if (item->is_pending() &&
-          !accept_result(request.server, *item, result, response.payload.slice(offset, size))) {
+      if (item->is_pending() && !accept_result(request.route.server, *item, result,
+                                               response.payload.slice(offset, size))) {
         corrupt_items.push_back(item);
       }
       offset += size;
     } else if (index != 0) {
       // The values exceeded the server's response limit.
-      erase_value(item->tried_servers, request.server);
+      erase_value(item->tried_servers, request.route.server);
     } else {
       // The server is overloaded, which must not count as being unreachable.
       item->first_send_time = runtime_.get_time();
@@ -452,7 +453,7 @@ size_t ReadScheduler::accept_results(const Request& request, const Envelope& res
     }
   }
   if (!corrupt_items.empty() && request.kind != RequestKind::kVerification) {
-    send_request(request, std::move(corrupt_items), RequestKind::kVerification);
+    send_request(request.route, std::move(corrupt_items), RequestKind::kVerification);
   }
   return served_count;
 }
@@ -465,15 +466,15 @@ void ReadScheduler::cancel_duplicates(const Request& winner) {
       if (item->is_pending() || loser->read_id == 0 || !visited_ids.insert(loser->read_id).second) {
         continue;
       }
-      if (loser->send_time < winner.send_time && !loser->is_degraded) {
-        selector_.record_late_request(loser->server, loser->send_time, runtime_.get_time());
+      if (loser->send_time < winner.send_time && !loser->route.is_degraded) {
+        selector_.record_late_request(loser->route.server, loser->send_time, runtime_.get_time());
         // No other server steals cells, so the penalty must move those that wait.
-        if (item->cell_slots) reassign_queue(loser->server);
+        if (item->cell_slots) reassign_queue(loser->route.server);
       }
       if (std::ranges::any_of(loser->items, &Item::is_pending)) continue;
       wire::Message message;
       message.mutable_read()->set_cancelled_read_id(std::exchange(loser->read_id, 0));
-      links_.get_link(loser->server)
+      links_.get_link(loser->route.server)
           .call(std::move(message), {}, wire::Message::kReadResponse, [](const Response&) {});
     }
   }
@@ -515,8 +516,9 @@ void ReadScheduler::handle_exhausted_item(const ItemPointer& item) {
   const Time now = runtime_.get_time();
   if (!item->first_send_time) item->first_send_time = now;
   const bool has_failed_everywhere = item->requests.empty();
-  const bool is_unreachable = std::ranges::all_of(
-      item->requests, [this](const Request* request) { return is_bypassed(request->server); });
+  const bool is_unreachable = std::ranges::all_of(item->requests, [this](const Request* request) {
+    return is_bypassed(request->route.server);
+  });
   if (has_failed_everywhere && is_refusal(error.code())) {
     item->call->fail_items(error);
   } else if (has_failed_everywhere && is_allocation_error(error)) {
@@ -546,7 +548,8 @@ void ReadScheduler::retry_items(size_t max_count) {
     Item& item = *unassigned_items_.emplace_back(std::move(retry_items_.front()));
     item.is_awaiting_retry = false;
     item.tried_servers.clear();
-    for (const Request* request : item.requests) item.tried_servers.push_back(request->server);
+    for (const Request* request : item.requests)
+      item.tried_servers.push_back(request->route.server);
   }
   schedule_dispatch();
 }
