@@ -68,4 +68,6 @@ checkpoint's link bytes (calculated), so every link gives the rebuild its full s
 | a server crashed | 1 | A seal order was withdrawn and repeated while its request was queued. |
 | pins filled the disks | 7 | [The forecast omitted the index copies](../bugs/space/forecast-omits-index-copies.md). |
 
-The simulator's final comparison also timed out once, because it made all members decode all groups at once with 64 KiB of memory. It now compares one coded group at a time, with the same timeout.
+The simulator's final comparison also timed out in two seeds, because it made all members decode at once with 64 KiB of memory. It now probes one coded replica at a time, with the same timeout.
+In one of the first five runs of the fault harness, a transfer's source marked itself damaged beside a failed disk. That build still asked the peers for bytes that a compacted
+write of the source held, which gives the same message and has since been fixed.

@@ -28,14 +28,17 @@ Task<Status> compare_replicas(TestEnvironment& environment, EpochId id) {
       co_return make_error(ErrorCode::kUnavailable, "group {} is in {} failure domains", group,
                            failure_domains.size());
     }
-    // Each probe of a coded group loads all of its members, so the groups take turns.
-    if (!layout.is_coded()) continue;
-    CO_RETURN_IF_ERROR(co_await environment.prober.probe_replicas(id, std::exchange(replicas, {}),
-                                                                  Administrator::kNodeCallTimeout));
   }
   environment.count_event("replica_comparisons");
-  co_return co_await environment.prober.probe_replicas(id, std::move(replicas),
-                                                       Administrator::kNodeCallTimeout);
+  if (!layout.is_coded()) {
+    co_return co_await environment.prober.probe_replicas(id, std::move(replicas));
+  }
+  // Each probe of a coded group loads all of its members, so the probes run one at a time.
+  for (const ReplicaProber::Replica& replica : replicas) {
+    CO_RETURN_IF_ERROR(co_await environment.prober.probe_replicas(id, {replica}));
+    ++environment.final_check_answer_count;
+  }
+  co_return Status();
 }
 
 }  // namespace

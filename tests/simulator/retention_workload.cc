@@ -97,6 +97,17 @@ class RetentionWorkload {
     if (!has_outage) co_return;
     for (ClusterNode* coordinator : coordinators) coordinator->start();
     co_await environment_.administrator.wait_until_healthy();
+    // No epoch is released until every witness has registered, even one without a replica.
+    while (!co_await are_witnesses_up()) {
+      co_await environment_.controller.sleep_for(Administrator::kPollInterval);
+    }
+  }
+
+  Task<bool> are_witnesses_up() {
+    const auto status = co_await environment_.administrator.get_cluster_status();
+    co_return status.is_ok() && std::ranges::all_of(status->servers(), [](const auto& server) {
+      return server.is_up() || !server.is_witness();
+    });
   }
 
   Task<Status> check_listing(const client::ContainerClient& container) {
