@@ -222,6 +222,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A client never learned of a commit that was 1,024 decisions old](log-recovery/old-commit-reads-as-unknown.md) |
 | fixed | [One rack's outage during a move left a new leader's log unconfirmed](log-recovery/rack-outage-during-move.md) |
 | fixed | [`rebuild-log --force` aborted a commit that had returned](log-recovery/rebuild-aborts-returned-commit.md) |
+| fixed | [`rebuild-log` dropped a commit that 16 later ranges of epochs followed](log-recovery/rebuild-drops-commit-before-epoch-gaps.md) |
 | fixed | [`rebuild-log` restored a group's former members](log-recovery/rebuild-restores-former-members.md) |
 | fixed | [`rebuild-log` counts a rolled-back server as present](log-recovery/rebuild-trusts-rolled-back-server.md) |
 | fixed | [Repeated record requests delayed busy servers](log-recovery/record-requests-delay-busy-servers.md) |

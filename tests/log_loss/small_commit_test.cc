@@ -4,6 +4,7 @@
 #include <set>
 
 #include "log_loss/test_cluster.h"
+#include "protocol/seal_report.h"
 
 namespace epochstore::log_loss {
 namespace {
@@ -28,7 +29,7 @@ class SmallCommitTest : public testing::Test, public TestCluster {
           }
         });
   }
-  ~SmallCommitTest() override { simulation.get_network().set_frame_observer({}); }
+  void TearDown() override { simulation.get_network().set_frame_observer({}); }
 
   size_t count_informed_servers(EpochNumber epoch) const {
     return std::ranges::count_if(directives_, [epoch](const auto& entry) {
@@ -104,6 +105,47 @@ TEST_F(SmallCommitTest, RebuildKeepsCommitsThatMostServersHaveNotRecorded) {
   EXPECT_EQ(check_snapshot(), "epoch 4");
   EXPECT_EQ(commit_one_chunk(5).to_string(), "ok");
   EXPECT_EQ(check_snapshot(), "epoch 5");
+}
+
+// The members of the chunk's group end with their disks as of the seal report. Each later epoch
+// starts a range of its own, so that no record lists the commit any more.
+TEST_F(SmallCommitTest, RebuildKeepsACommitThatOnlyTheDigestTotalStillShows) {
+  std::map<GroupId, std::vector<std::pair<simulation::SimulatedNode*, simulation::DiskImage>>>
+      images;
+  simulation.get_network().set_frame_observer(
+      [&](const simulation::Host& source, const auto& /*target*/, std::string_view header) {
+        wire::Message message;
+        ASSERT_TRUE(message.ParseFromArray(header.data(), static_cast<int>(header.size())));
+        for (const wire::SealReport& seal : message.server_report().seals()) {
+          visit_seal_entries(seal, [&](const SealEntry& entry) {
+            if (entry.digest.batch_count == 0) return;
+            if (seal.epoch() != 10) {
+              images.erase(entry.group);  // That of the catalog.
+              return;
+            }
+            for (simulation::SimulatedNode* node : server_nodes) {
+              if (node->get_host().index != source.index) continue;
+              images[entry.group].emplace_back(node, node->get_disk().capture_image());
+            }
+          });
+        }
+      });
+  ASSERT_EQ(commit_one_chunk(10).to_string(), "ok");
+  for (EpochNumber epoch = 12; epoch <= 60; epoch += 2) {
+    ASSERT_EQ(commit_epoch(epoch, /*first_chunk=*/0, /*chunk_count=*/1).to_string(), "ok");
+  }
+  simulation.get_network().set_frame_observer({});
+  ASSERT_EQ(images.size(), 1);
+  simulation.run_for(3s);
+  replace_logs({});
+  stop_servers();
+  for (const auto& [node, image] : images.begin()->second) node->get_disk().restore_image(image);
+  start_nodes();
+  const Result<coordinator::RebuiltLog> log = rebuild_log();
+  ASSERT_EQ(log.status().to_string(), "ok");
+  ASSERT_THAT(log->undecided, testing::IsEmpty());
+  ASSERT_EQ(install_log(*log).to_string(), "ok");
+  EXPECT_EQ(check_snapshot(), "epoch 60");
 }
 
 }  // namespace

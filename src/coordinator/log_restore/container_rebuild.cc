@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 #include <set>
+#include <span>
 
 #include "common/error.h"
 #include "common/lookup.h"
@@ -112,16 +113,74 @@ void block_unrecorded_epochs(const wire::ContainerDirective& newest, GroupState&
   }
 }
 
-void rebuild_histories(const wire::ContainerDirective& newest, const ContainerInventory& inventory,
-                       const GroupSources& sources, stored::Container& container,
-                       std::vector<std::string>& undecided) {
+std::vector<GroupState> rebuild_group_states(const wire::ContainerDirective& newest,
+                                             const ContainerInventory& inventory,
+                                             const GroupSources& sources) {
   std::vector<GroupState> groups;
-  Digest total;
   for (const GroupId group : decode_layout(newest.info().layout()).get_group_ids()) {
     if (sources[group].empty()) continue;
     groups.push_back(rebuild_group(newest, inventory, group, sources[group]));
-    total += decode_digest(groups.back().history.total());
   }
+  return groups;
+}
+
+Digest sum_totals(const std::vector<GroupState>& groups) {
+  Digest total;
+  for (const GroupState& group : groups) total += decode_digest(group.history.total());
+  return total;
+}
+
+// Whether `sum` and some of `epochs` add up to `expected`. Adds those to `selection`.
+bool select_epochs(std::span<const std::pair<EpochNumber, Digest>> epochs, Digest sum,
+                   const Digest& expected, std::vector<EpochNumber>& selection) {
+  if (sum == expected) return true;
+  if (epochs.empty() || sum.batch_count >= expected.batch_count) return false;
+  if (select_epochs(epochs.subspan(1), sum, expected, selection)) return true;
+  sum += epochs[0].second;
+  if (!select_epochs(epochs.subspan(1), sum, expected, selection)) return false;
+  selection.push_back(epochs[0].first);
+  return true;
+}
+
+// A record lists only the newest ranges of commits, but a group's members can have crashed with the
+// batches of an older one. The recorded total then shows which of such pending epochs committed.
+std::vector<EpochNumber> find_unlisted_commits(const wire::ContainerDirective& newest,
+                                               const ContainerInventory& inventory,
+                                               const std::vector<GroupState>& groups) {
+  constexpr size_t kMaxCandidateCount = 24;  // The search doubles with each.
+  std::map<EpochNumber, Digest> sums;
+  for (const GroupState& group : groups) {
+    for (const auto& [epoch, digest] :
+         find_pending_digests(inventory, GroupId(group.history.group()))) {
+      if (epoch > group.recorded_through && epoch <= newest.highest_committed_epoch() &&
+          !contains_epoch(newest.committed_epochs(), epoch)) {
+        sums[epoch] += decode_digest(digest);
+      }
+    }
+  }
+  std::vector<std::pair<EpochNumber, Digest>> candidates(sums.begin(), sums.end());
+  std::ranges::sort(candidates, {}, [&](const auto& candidate) {
+    return std::pair(!inventory.sealed_digests.contains(candidate.first), candidate.first);
+  });
+  candidates.resize(std::min(candidates.size(), kMaxCandidateCount));
+  std::vector<EpochNumber> epochs;
+  select_epochs(candidates, sum_totals(groups), decode_digest(newest.total()), epochs);
+  return epochs;
+}
+
+void rebuild_histories(wire::ContainerDirective newest, const ContainerInventory& inventory,
+                       const GroupSources& sources, stored::Container& container,
+                       std::vector<std::string>& undecided) {
+  std::vector<GroupState> groups = rebuild_group_states(newest, inventory, sources);
+  if (const auto epochs = find_unlisted_commits(newest, inventory, groups); !epochs.empty()) {
+    for (const EpochNumber epoch : epochs) {
+      wire::EpochRange& range = *newest.add_committed_epochs();
+      range.set_first(epoch);
+      range.set_last(epoch);
+    }
+    groups = rebuild_group_states(newest, inventory, sources);
+  }
+  const Digest total = sum_totals(groups);
   if (total != decode_digest(newest.total()) && !groups.empty()) {
     undecided.push_back(fmt::format(
         "container {}: the digests of {} batches do not add up to the recorded sum of {}; epochs "
