@@ -58,6 +58,8 @@ step of 152 ms, an idle load of 10% and a failover of 1.9 s, but also less compe
 
 ## What bounds the missed targets
 
+[commit-cost.md](commit-cost.md) has the later changes and figures.
+
 | Target | Measured on 1,200 servers with 100 containers | Bound |
 |---|---|---|
 | 3 µs per pair and commit | 23 µs | The profile is flat: no function exceeds 6%. Each commit parses one seal report and several container reports from every server, with a message per replica, and logs a certificate per group. Only reports and certificates that carry changes remove that. |
