@@ -31,6 +31,8 @@ recovered: nine damaged servers had 5,256 transfers time out in 500 s, and compl
   In a salvage such a member now counts as having nothing, since its own stream contributes what it has.
 - Leaving plain reads out of salvages would be simpler, but members can expand a record after their streams have opened. No stream would then have the record.
 - A lagging member's salvage stream reads records that its peers have freed. That marked it as damaged; found by reading, and fixed.
+- A salvage bisected an unreadable record down to 16 KiB, as for full copies, and each step fetched whole fragments. A model tester measured 2.5 GB and two minutes for one lost
+  record of 2 MiB. A coded record is now unreadable as a whole after its first failure. Its reads also use the fragment cache, or each MiB of a record would fetch all of it.
 
 ## Verification
 

@@ -214,6 +214,18 @@ TEST_F(ConversionTest, SalvageStreamOfALaggingMemberFindsNoDamage) {
   EXPECT_FALSE(store->get_replica_state(kReplica).is_damaged);
 }
 
+TEST_F(ConversionTest, SalvageStreamFetchesALostRecordOnce) {
+  const OwnedRecord put = make_put(0, generate_bytes(random_, 8 << 20));
+  commit_epoch({make_write(0, 0, generate_bytes(random_, 8 << 20)), put});
+  for (const uint32_t slot : {3, 4, 5}) members_[slot]->store->drop_replica(kReplica);
+  const auto stream = members_[0]->store->open_salvage_export(kReplica, {.epochs = {1}});
+  while (!simulation_.run_task(stream->read_part(1 << 20))->empty()) {
+  }
+  // The value's intact cells have two windows each.
+  EXPECT_LE(sum_metric("storage_fetched_fragments_total"), 10);
+  EXPECT_TRUE(members_[0]->store->get_replica_state(kReplica).is_damaged);
+}
+
 TEST_F(ConversionTest, SalvageRestoresAnEmptySegmentFromItsIndexCopy) {
   const std::string chunk = generate_bytes(random_, 50'000);
   const std::string value = generate_bytes(random_, 5000);

@@ -97,6 +97,10 @@ class TestMember final : public FragmentSource {
   }
 
   Task<Result<std::optional<Buffer>>> answer_plain_read(ReplicaId replica, PlainRead read) {
+    if (read.skips_lagging_members &&
+        store->get_replica_state(replica).installed_through < read.epoch) {
+      co_return std::optional<Buffer>();
+    }
     if (!can_serve(replica, read.epoch))
       co_return Status(ErrorCode::kUnavailable, "the member lacks the epoch");
     const std::shared_ptr<View> view =

@@ -23,7 +23,7 @@ TEST_F(VerificationTest, LocalSummariesAgreeWithoutAnyFetch) {
   for (const auto& member : members_) {
     const Result<ViewSummary> summary = compute_summary(*member, {.is_local_only = true});
     EXPECT_TRUE(summary->has_descriptors);
-    EXPECT_NEAR(summary->byte_count, 55'000 / 4, 2 * kCellBytes);
+    EXPECT_NEAR(summary->byte_count, 55'000 / 4.0, 2 * kCellBytes);
     EXPECT_EQ(summary->digest, compute_local_digest(*members_[0]));
   }
   EXPECT_EQ(count_calls(), 0);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "storage/read/chunk_assembler.h"
 #include "storage/read/visibility.h"
@@ -178,6 +179,7 @@ class SalvageExport final : public Export {
     CO_RETURN_IF_ERROR(has_key);
     is_finished_ = !*has_key;
     if (is_finished_) co_return Status();
+    undecodable_records_.clear();
     is_divided_ = versions_.is_incomplete;
     if (is_divided_) {
       CO_RETURN_IF_ERROR(co_await read_divided_key());
@@ -296,16 +298,20 @@ class SalvageExport final : public Export {
   Task<> add_value_parts(PayloadRange range, EpochRange epochs) {
     const uint32_t size = range.end - range.begin;
     const std::string region = encode_region({{range.begin, size}});
-    const Result<Buffer> data = co_await watch_data_read(
-        read_value_bytes(source_.reader, make_coded_scope(epochs), *range.entry,
-                         {range.begin, size}, AccessPattern::kScan),
-        epochs);
+    const Result<Buffer> data =
+        co_await watch_data_read(read_value_bytes(source_.reader, make_coded_scope(epochs),
+                                                  *range.entry, {range.begin, size}, data_pattern_),
+                                 epochs);
     if (check_read(data.status())) {
       co_return add_record({.kind = RecordKind::kWrite,
                             .order = range.entry->order,
                             .region = region,
                             .payload = data->view()},
                            epochs, SalvageTag::kValuePart);
+    }
+    if (range.entry->is_coded()) {
+      unsent_value_ = {};  // See `undecodable_records_`.
+      co_return;
     }
     if (size <= kPieceBytes || !peer_status_.is_ok()) co_return;
     const auto middle = static_cast<uint32_t>(range.begin + round_up(size / 2, kPieceBytes));
@@ -341,7 +347,7 @@ class SalvageExport final : public Export {
     const Buffer data = Buffer::allocate(count_bytes(runs));
     const Status status =
         co_await watch_data_read(read_parts(source_.reader, make_coded_scope(epochs), parts, runs,
-                                            data.data(), AccessPattern::kScan),
+                                            data.data(), data_pattern_),
                                  epochs);
     if (!check_read(status)) co_return false;
     std::optional<ElementLayout> layout;
@@ -371,6 +377,10 @@ class SalvageExport final : public Export {
 
   Task<> add_writes(std::span<const VisiblePart> parts, EpochRange epochs) {
     if (co_await add_write(parts, epochs) || !peer_status_.is_ok()) co_return;
+    if (const VisiblePart& part = parts.front(); parts.size() == 1 && part.entry->is_coded()) {
+      undecodable_records_.insert(part.entry->order);
+      co_return add_unreadable_runs(part.runs, get_unreadable_epoch(part, epochs), epochs);
+    }
     if (parts.size() == 1) {
       const std::vector<VisiblePart> pieces = split_into_pieces(parts.front());
       co_return co_await add_pieces(parts.front(), pieces, epochs);
@@ -413,7 +423,8 @@ class SalvageExport final : public Export {
       if (part->runs.empty() || !is_chunk_update(entry) || !is_sent_update(entry, epochs)) continue;
       const EpochNumber epoch = get_tentative_epoch(*part, epochs);
       if (entry.kind == RecordKind::kWrite &&
-          (!entry.segment->is_index_copy() || entry.is_coded())) {
+          (entry.is_coded() ? !undecodable_records_.contains(entry.order)
+                            : !entry.segment->is_index_copy())) {
         writes[epoch].push_back(*part);
         continue;
       }
@@ -449,6 +460,9 @@ class SalvageExport final : public Export {
 
   Runtime& runtime_;
   ReplicaReader source_;
+  // A scan bypasses the cache, so each window of a coded record would fetch its fragments again.
+  const AccessPattern data_pattern_ =
+      source_.replica.state.slot ? AccessPattern::kLookup : AccessPattern::kScan;
   const std::vector<EpochNumber> epochs_;
   GapFinder gap_finder_;
   TransferPartBuilder part_;
@@ -459,6 +473,8 @@ class SalvageExport final : public Export {
   std::vector<Gap> incomplete_ranges_;  // `gaps_` with their source epochs, by interval.
   std::optional<VersionCursor> cursor_;
   KeyVersions versions_;
+  // Coded records of that key. Each further read of one would fetch its whole fragments, and fail.
+  std::set<OrderKey> undecodable_records_;
   ObjectRangeTombstones object_versions_;
   // The current key's changes that are not yet in the stream, by their index in `epochs_`. Each run
   // contains the chunk updates.
