@@ -144,7 +144,7 @@ TEST_F(IndexCopierTest, CopiesCountTowardTheRetainedBytes) {
   const uint64_t file_bytes = count_file_bytes(list_segments()) + count_file_bytes(list_copies());
   EXPECT_NEAR(store_->get_retained_bytes(kContainer).at(1) +
                   store_->get_container_usage(kContainer).index_bytes.at(1),
-              file_bytes, file_bytes / 10);
+              file_bytes, 0.1 * static_cast<double>(file_bytes));
 }
 
 // Storage versions 3 to 6 have no index copies.
