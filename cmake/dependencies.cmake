@@ -14,12 +14,16 @@ find_file(EPOCHSTORE_FMT_SOURCE format.cc HINTS ${dependency_cache_hints}
           PATH_SUFFIXES fmt-${fmt_version} NO_DEFAULT_PATH REQUIRED)
 
 # Defines the imported target `external::<name>` for the static library lib<name>.a. Further
-# arguments are prefixes to search first.
+# arguments are the only prefixes to search, since the system's build of such a library is unsuitable.
 function(epochstore_import_static_library name header)
+  if(ARGN)
+    set(search_scope NO_DEFAULT_PATH)
+  endif()
   set(prefixes ${ARGN} ${PROJECT_SOURCE_DIR}/build/dependencies/usr)
   find_library(${name}_LIBRARY lib${name}.a HINTS ${prefixes}
-               PATH_SUFFIXES lib/${CMAKE_LIBRARY_ARCHITECTURE} lib REQUIRED)
-  find_path(${name}_INCLUDE_DIRECTORY ${header} HINTS ${prefixes} PATH_SUFFIXES include REQUIRED)
+               PATH_SUFFIXES lib/${CMAKE_LIBRARY_ARCHITECTURE} lib ${search_scope} REQUIRED)
+  find_path(${name}_INCLUDE_DIRECTORY ${header} HINTS ${prefixes} PATH_SUFFIXES include
+            ${search_scope} REQUIRED)
   add_library(external::${name} STATIC IMPORTED GLOBAL)
   set_target_properties(external::${name} PROPERTIES
     IMPORTED_LOCATION ${${name}_LIBRARY}
