@@ -54,7 +54,8 @@ assert len(tiles["tile"]) == 64 << 20
     run_script(container, source)
 
 
-def test_record_that_exceeds_the_limit_aborts_its_epoch(container):
+def test_record_that_exceeds_the_limit_aborts_its_epoch(container, monkeypatch):
+    monkeypatch.setenv("EPOCHSTORE_AGENT", "off")  # An agent's pool has reserved address space.
     source = """
 data = np.random.default_rng(1).random(7 << 20)
 epoch = container.open_epoch(1)

@@ -109,7 +109,8 @@ def test_many_processes_share_one_agent_by_default(container):
     for report in reports:
         assert report["network_sent_bytes_total"] < 100_000
         assert report["network_received_bytes_total"] < 100_000
-        assert report["agent_client_catalog_listings_total"] == report["agent_workers"]
+        # The other workers' processes may not have read yet.
+        assert 1 <= report["agent_client_catalog_listings_total"] <= report["agent_workers"]
 
 
 def test_agent_inherits_no_descriptor_and_exits_after_its_last_process(container):

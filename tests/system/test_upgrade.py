@@ -225,7 +225,9 @@ def test_attributes_omit_no_name_that_a_lost_epoch_created(directory):
 def test_upgrade_finds_damage_and_keeps_it_lost(directory):
     for path in directory.glob("data/*/*.segment"):
         path.write_bytes(path.read_bytes().replace(DAMAGED_TEXT.encode(), bytes(len(DAMAGED_TEXT))))
-    run_cli(directory, "cluster", "up")
+    # A server may find the damage before the cluster has become healthy.
+    run_cli(directory, "cluster", "up", "--no-wait")
+    epochstore.connect(directory / "cluster.toml").list_containers()
 
     def count_lost_objects():
         return len(json.loads(run_cli(directory, "loss", "show", "damaged", "--json"))["objects"])
