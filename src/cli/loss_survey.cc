@@ -61,6 +61,7 @@ Result<LossListing> list_losses(Session& session, const wire::ContainerInfo& con
   }
   const auto responses = (*admin)->call_nodes(calls, AdminClient::kCallTimeout);
   LossListing listing;
+  std::map<uint32_t /*group*/, std::vector<uint64_t>> member_epochs;
   for (size_t index = 0; index < calls.size(); ++index) {
     RETURN_IF_ERROR(responses[index]);
     for (const wire::LossReport& report : responses[index]->loss_list().reports()) {
@@ -69,9 +70,14 @@ Result<LossListing> list_losses(Session& session, const wire::ContainerInfo& con
         loss = {calls[index].address, report};
     }
     for (const auto& replica : responses[index]->loss_list().undamaged_replicas()) {
-      uint64_t& epoch = listing.installed_epochs[replica.group()];
-      epoch = std::max(epoch, replica.installed_through());
+      member_epochs[replica.group()].push_back(replica.installed_through());
     }
+  }
+  // Fewer members of a coded group can be undamaged although a record is lost.
+  const size_t data_count = decode_layout(container.layout()).data_count;
+  for (auto& [group, epochs] : member_epochs) {
+    std::ranges::sort(epochs, std::greater());
+    if (epochs.size() >= data_count) listing.installed_epochs[group] = epochs[data_count - 1];
   }
   // Such a member only fails to copy the rebuilt replica.
   std::erase_if(listing.losses, [&](const auto& entry) {

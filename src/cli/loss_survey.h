@@ -18,7 +18,7 @@ using GroupLosses = std::map<uint32_t, GroupLoss>;  // By group.
 
 struct LossListing {
   GroupLosses losses;
-  std::map<uint32_t, uint64_t> installed_epochs;  // By group, the highest of an undamaged replica.
+  std::map<uint32_t, uint64_t> installed_epochs;  // By group, the highest of k undamaged replicas.
 
   // Whether a member has the epochs of `report` again, with or without their lost data.
   bool is_rebuilt(const wire::LossReport& report) const;

@@ -310,3 +310,34 @@ def test_loss_of_three_removed_servers_can_be_accepted(start_coded_cluster):
     values = cluster.commit_box()
     with cluster.container.acquire_snapshot() as snapshot:
         assert np.array_equal(snapshot.open_array("field")[...], values)
+
+
+def accept_loss_with_space_for_fragments_only(start_coded_cluster):
+    """Returns whether `loss accept` has succeeded, and whether the loss has ended."""
+    cluster = start_coded_cluster("4+2", group_count=1)
+    values = cluster.commit_box()
+    cluster.wait_until_intact()
+    cluster.stop_nodes()
+    for row in values[:3]:
+        assert cluster.damage_bytes(row.tobytes()[:32])
+    config_path = cluster.directory / "cluster.toml"
+    settings = f"[settings]\nserver_capacity_bytes = {values.nbytes * 3 // 4}"
+    config_path.write_text(config_path.read_text().replace("[settings]", settings))
+    cluster.start_nodes("--no-wait")
+    wait_until(
+        lambda: read_report("verify", "ocean") and read_report("loss", "show", "ocean")["objects"]
+    )
+    with start_process(EXECUTABLE, "loss", "accept", "ocean") as process:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(timeout=10)
+        return process.poll() == 0, cluster.sum_counter("salvaged_replicas_total") > 0
+
+
+def test_loss_accept_succeeds_only_after_a_salvage(start_coded_cluster):
+    has_succeeded, is_salvaged = accept_loss_with_space_for_fragments_only(start_coded_cluster)
+    assert is_salvaged or not has_succeeded
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/losses/coded-salvage-needs-plain-copy.md")
+def test_salvage_needs_space_only_for_a_members_fragments(start_coded_cluster):
+    assert accept_loss_with_space_for_fragments_only(start_coded_cluster) == (True, True)
