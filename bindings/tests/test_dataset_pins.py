@@ -356,7 +356,10 @@ def test_dataset_that_a_process_pool_opened_keeps_its_pin(container, context):
         # A new client prunes the pins of processes that have exited.
         reopened = epochstore.connect().open_container(container.name)
         commit_values(reopened, [2, 3, 4], overwrite=True)
-        wait_until(lambda: has_lease_and_ordinary_pin(container))
+        # A pin is checked at most once per second, and its process was alive at the first check.
+        wait_until(
+            lambda: has_lease_and_ordinary_pin(epochstore.connect().open_container(container.name))
+        )
         assert dataset["sst"].values.tolist() == [1] * 4
     assert list_pins(container) == []
 

@@ -236,6 +236,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| open | [The salvage of a coded group needs space for a plain copy on every member](losses/coded-salvage-needs-plain-copy.md) |
 | limit | [A rollback or discard after a loss left records under names that it did not know](losses/unnamed-records-remain.md) |
 | fixed | [A verification kept reading after its caller had disconnected](losses/abandoned-verification-continues.md) |
 | fixed | [Damage in different aggregated epochs is declared lost](losses/aggregated-epochs-declared-lost.md) |
@@ -274,6 +275,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| open | [`cluster up` resolves host names one at a time, outside its timeout](operations/cluster-up-resolves-names-serially.md) |
 | open | [A server that is cut off from the coordinators accepts a revoked credential](operations/cut-off-server-accepts-revoked-credential.md) |
 | open | [`cluster status` recommends a command that is refused](operations/remedy-refused-after-losing-most-coordinators.md) |
 | fixed | [A blocked log sink stopped a node](operations/blocked-log-stops-commits.md) |

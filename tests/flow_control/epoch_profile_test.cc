@@ -46,7 +46,7 @@ TEST_F(EpochProfileTest, NamesAServerWithASlowDisk) {
 }
 
 TEST_F(EpochProfileTest, NamesTheRanksOfAHostWithASlowLink) {
-  start_cluster({.first_host_mbit = 50});
+  start_cluster({.first_host_mbit = 25});  // Slow even though that host sends only one copy.
   run_checkpoint();
   const wire::EpochProfile profile = get_profile(1);
   ASSERT_EQ(profile.slowest_ranks_size(), 5);

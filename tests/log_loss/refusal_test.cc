@@ -156,7 +156,6 @@ TEST_F(LegacyBackupTest, UpgradeVisitsOnlyStoredBlocks) {
   const ArraySpec spec{.data_type = DataType::kUint8,
                        .shape = {uint64_t{1} << 50},
                        .chunk_shape = {1024},
-                       .element_bytes = 1,
                        .fill_value = "."};
   for (const EpochNumber epoch : {4, 5}) {
     const auto writer = *simulation.run_task(container.open_epoch(epoch, {.run_id = "run"}));

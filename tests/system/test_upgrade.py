@@ -13,7 +13,7 @@ from importlib.metadata import version
 import pytest
 from check_upgrade import check_filled_cluster, crash_during_start, read_expected
 from continued_cluster import COLLIDING_NAMES, FIRST_ARCHIVE, observe_cluster
-from harness import EXECUTABLE, run_command, start_process, wait_until
+from harness import EXECUTABLE, run_command, wait_until
 from test_released_formats import lock_archived_addresses, run_cluster
 from upgrade_model import (
     ATTRIBUTE_NAMES,
@@ -222,18 +222,17 @@ def test_attributes_omit_no_name_that_a_lost_epoch_created(directory):
             dict(snapshot.attrs)
 
 
-def test_upgrade_finds_damage_and_keeps_it_lost(directory):
+def test_upgrade_keeps_damaged_data_lost(directory):
     for path in directory.glob("data/*/*.segment"):
         path.write_bytes(path.read_bytes().replace(DAMAGED_TEXT.encode(), bytes(len(DAMAGED_TEXT))))
-    # A server may find the damage before the cluster has become healthy.
+    # The servers find the damage at their start, so the cluster may never become healthy.
     run_cli(directory, "cluster", "up", "--no-wait")
     epochstore.connect(directory / "cluster.toml").list_containers()
 
     def count_lost_objects():
         return len(json.loads(run_cli(directory, "loss", "show", "damaged", "--json"))["objects"])
 
-    with start_process(EXECUTABLE, *UPGRADE, "damaged", "--config", directory / "cluster.toml"):
-        wait_until(lambda: count_lost_objects() == 2)
+    wait_until(lambda: count_lost_objects() == 2)
     assert "loss show" in run_cli(directory, *UPGRADE, "damaged", should_succeed=False)
     container = accept_loss(directory, "damaged")
     with container.acquire_snapshot() as snapshot:

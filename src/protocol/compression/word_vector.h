@@ -121,8 +121,8 @@ struct WordVector {
     for (const char width_byte : widths) {
       const unsigned width = static_cast<uint8_t>(width_byte);
       const Word* const source = streams + bit_count / kWordBits * kLaneCount;
-      // NOLINTNEXTLINE(performance-no-int-to-ptr): a pointer must not leave its buffer.
       __builtin_prefetch(
+          // NOLINTNEXTLINE(performance-no-int-to-ptr): a pointer must not leave its buffer.
           reinterpret_cast<const void*>(prefetch_address + bit_count / kWordBits * kVectorBytes),
           /*rw=*/0, /*locality=*/2);
       const auto shift = static_cast<Word>(bit_count % kWordBits);
