@@ -81,6 +81,7 @@ entry, or a part of it.
 | [disk-queue](design/disk-queue.md) | one weighted queue for the disk | the link's shares, by [link-scheduler](design/link-scheduler.md); deleting every file, by [spare-space](design/spare-space.md) |
 | [manifest-log](design/manifest-log.md) | the manifest as a log of edits | |
 | [index-design](design/index-design.md) | an index per segment | |
+| [long-histories](design/long-histories.md) | scans, lookups and analyses with 56,000 segments | |
 | [segment-locator](design/segment-locator.md) | finding a key among thousands of segments | |
 | [small-records](design/small-records.md) | packing small batches | |
 | [aggregation](design/aggregation.md) | freeing old versions: deletion, holes and compaction | |

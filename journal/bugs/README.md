@@ -363,6 +363,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | Status | Bug |
 |---|---|
 | open | [The history of one chunk blocked or crashed all its replicas](storage/chunk-history-blocks-event-loop.md) |
+| open | [Reading old rows among 56,000 segments exceeds the memory budget](storage/old-rows-exceed-memory-budget.md) |
 | fixed | [`open_array` brought a deleted array back as zeros](storage/deleted-array-reappears.md) |
 | fixed | [Key lookups aborted servers once the segment locator was full](storage/locator-queues-segment-twice.md) |
 | fixed | [A data directory's lock ended before a killed node's writes](storage/lock-ends-before-pending-write.md) |

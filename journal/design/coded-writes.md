@@ -90,3 +90,14 @@ Without slow servers the times are 6.8 and 5.8 s. One slow server adds 1% to 8+2
 
 The verdict used to count eight samples, each of which ends at a report. Once reports came at irregular intervals, it took 6.7 s instead of `slow_server_timeout`.
 It now sums the samples' durations, and periodic reports are regular again. The table predates that change.
+
+## On an idle machine
+
+Three runs each of `limited_links.py --fields 100` at 25d03332, on a 32-core EPYC: 12 servers with 200 Mbit/s, 600 processes, random bits.
+
+| | Three copies | 4+2 | 8+2 |
+|---|---|---|---|
+| checkpoint, s | 10.8 | 5.69 to 5.73 | 5.02 to 5.08 |
+| commit, ms | 44 to 58 | 82 to 97 | 64 to 75 |
+| read p99, ms | 86 to 103 | 110 to 113 | 127 to 145 |
+| restart, s | 3.52 to 3.63 | 3.72 to 3.84 | 3.85 to 4.07 |
