@@ -23,6 +23,6 @@ One run on a busy machine: 56,000 appended rows of 1,300 small chunks, in 30 gro
 |---|---|---|
 | writing | 420 | median commit 26 ms; opening a view copies the segment list |
 | full analysis after a restart | 380 | 110 s of CPU, 3.6 million disk requests |
-| a new client reads 200 old chunks | **1,196** | median 88 ms; 1.2 million probes; four suspicions of servers |
+| a new client reads 200 old chunks | **1,196** | median 88 ms; 1.2 million probes |
 
 **The last row misses the goal;** see [the open bug](../bugs/storage/old-rows-exceed-memory-budget.md). The changes were not measured one by one.
