@@ -300,6 +300,18 @@ class Deployment:
         command = ["verify", CONTAINER, "--config", self.config_path]
         self.wait_until("successful verify", lambda: self.run_cli(*command).returncode == 0)
 
+    def wait_until_history_is_intact(self) -> None:
+        """Like wait_until_replicas_agree(), for each retained epoch."""
+
+        def verify_epochs() -> bool:
+            command = ["verify", CONTAINER, "--config", self.config_path, "--epoch"]
+            rows = self.query_cluster("epoch", "list", CONTAINER, "--retained")
+            return bool(rows) and all(
+                self.run_cli(*command, row["epoch"]).returncode == 0 for row in rows
+            )
+
+        self.wait_until("successful verify of all retained epochs", verify_epochs)
+
     def find_leader(self) -> Process | None:
         name = self.query_cluster("cluster", "status").get("leader")
         return next((process for process in self.processes if process.get_name() == name), None)

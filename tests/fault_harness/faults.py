@@ -386,6 +386,8 @@ class FaultInjector:
     def erase_two_domains(self) -> None:
         """Needs a stopped job, since a commit under load can lack its third copy."""
         deployment = self.deployment
+        # Undetected corruption in an older epoch would be a third failure.
+        deployment.wait_until_history_is_intact()
         deployment.wait_until_healthy()
         hosts = self.random.sample(range(deployment.options.hosts), 2)
         servers = [node for node in deployment.list_processes("server") if node.host in hosts]
