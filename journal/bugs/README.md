@@ -236,6 +236,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| open | [A coded group with three missing fragments once reported no loss](losses/coded-loss-not-reported-once.md) |
 | open | [The salvage of a coded group needs space for a plain copy on every member](losses/coded-salvage-needs-plain-copy.md) |
 | limit | [A rollback or discard after a loss left records under names that it did not know](losses/unnamed-records-remain.md) |
 | fixed | [A verification kept reading after its caller had disconnected](losses/abandoned-verification-continues.md) |
