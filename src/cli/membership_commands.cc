@@ -70,7 +70,7 @@ Status wait_for_server(AdminClient& admin, uint32_t id, const WaitOptions& optio
 
 Status set_server_state(AdminClient& admin, uint32_t id, wire::ServerEntry::State state) {
   wire::Message request;
-  request.mutable_set_server_state()->set_server(id);
+  request.mutable_set_server_state()->add_servers(id);
   request.mutable_set_server_state()->set_state(state);
   return admin.call_leader(std::move(request)).status();
 }

@@ -92,8 +92,8 @@ class Leader {
   QueryService queries_;
   LoggedRequestService logged_requests_{
       context_,
-      {verifier_, monitor_.get_space(), active_runs_, profiler_, commits_, publisher_, witnesses_,
-       contacts_, leases_, catalogs_, pins_}};
+      {verifier_, monitor_, monitor_.get_space(), active_runs_, profiler_, commits_, publisher_,
+       witnesses_, contacts_, leases_, catalogs_, pins_}};
   std::vector<Requester> unacknowledged_batches_;
   std::deque<std::pair<Requester, wire::RegisterServerRequest>> waiting_registrations_;
   size_t proposed_registration_cost_ = 0;

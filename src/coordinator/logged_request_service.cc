@@ -2,6 +2,7 @@
 
 #include "common/error.h"
 #include "common/lookup.h"
+#include "coordinator/leader/maintenance_check.h"
 #include "coordinator/state/request_traits.h"
 
 namespace epochstore::coordinator {
@@ -71,6 +72,11 @@ Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_command
       return prepare_create_named_snapshot(request);
     case Message::kUpdateContainer:
       return prepare_update_container(request);
+    case Message::kSetMaintenance:
+      RETURN_IF_ERROR(check_maintenance(context_, components_.monitor, components_.witnesses,
+                                        request.message().set_maintenance()));
+      request.set_maintenance_version(context_.state.get_maintenance().get_version());
+      return ResponsePlan{};
     case Message::kAddLayout:
       RETURN_IF_ERROR(
           layouts_.propose_requested_layout(*request.mutable_message()->mutable_add_layout()));

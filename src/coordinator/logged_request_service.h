@@ -20,6 +20,7 @@ class LoggedRequestService {
  public:
   struct Components {
     const LogVerifier& verifier;
+    const ServerMonitor& monitor;
     const SpaceMonitor& space;
     const ActiveRunMonitor& active_runs;
     ServerProfiler& profiler;

@@ -188,7 +188,7 @@ TEST_F(MembershipFaultsTest, BatchIsRelayedAfterADepartureEndsItsQuorum) {
     disconnect_from_client(*server_nodes_[server]);
   }
   writer->finish();
-  call_leader(fmt::format("set_server_state <server: {} state: DRAINING>", drained_server));
+  call_leader(fmt::format("set_server_state <servers: {} state: DRAINING>", drained_server));
   EXPECT_EQ(run(writer->commit()).status().to_string(), "ok");
   EXPECT_GT(get_counter("client_quorum_relays_total"), 0);
 }
@@ -234,7 +234,7 @@ TEST_F(MembershipFaultsTest, AcknowledgedBatchesSurviveTheLossOfADomainWithTwoMe
   server_nodes_.push_back(&simulation_.add_node("server-3"));
   servers_.emplace_back();
   start_server(3);
-  call_leader("set_server_state <server: 0 state: DRAINING>");
+  call_leader("set_server_state <servers: 0 state: DRAINING>");
   simulation_.run_for(5s);
   ASSERT_EQ(get_group().members_size(), 4);
   disconnect_from_client(*server_nodes_[2]);
@@ -257,7 +257,7 @@ TEST_P(GroupMoveTest, RemovalAndOneServerLossKeepAnAcknowledgedBatch) {
   call_leader(
       "join_epoch <container: 1 epoch: 1 run_id: 'other' writer_count: 1 "
       "process <client_id: 1> ranks <session: 1>>");
-  call_leader(fmt::format("set_server_state <server: {} state: DRAINING>", drained_server));
+  call_leader(fmt::format("set_server_state <servers: {} state: DRAINING>", drained_server));
   simulation_.run_for(2s);
   ASSERT_EQ(get_group().members_size(), 4);
 

@@ -26,7 +26,7 @@ TEST_F(FailingLearnerTest, DrainUsesAnotherServerIfEveryTransferFailsPartway) {
   start_cluster(3, /*unreachable_timeout=*/30s, /*group_count=*/1);
   ASSERT_TRUE(commit_array(1).is_ok());
   add_server_to_first_domain();
-  call_leader("set_server_state <server: 0 state: DRAINING>");
+  call_leader("set_server_state <servers: 0 state: DRAINING>");
   SimulatedNode& learner = *server_nodes_[3];
   const auto get_transferred_bytes = [&] {
     return learner.get_metrics().get_series("transferred_bytes_total");

@@ -497,7 +497,7 @@ class MovedGroupTest : public RebuildTest {
     EXPECT_EQ(commit_epoch(2).to_string(), "ok");
     for (const uint32_t server : former_members_) {
       wire::Message request;
-      request.mutable_set_server_state()->set_server(server);
+      request.mutable_set_server_state()->add_servers(server);
       request.mutable_set_server_state()->set_state(wire::ServerEntry::DRAINING);
       EXPECT_TRUE(call_leader(request).is_ok());
     }

@@ -52,6 +52,7 @@ const std::set<std::string> kFieldsThatDiffer = {
     "containers.superseded_commits",
     // Lost.
     "credentials",
+    "maintenance",
     "containers.outcomes.recent",
     "containers.profiles",
 };
@@ -172,7 +173,7 @@ class RebuiltFieldsTest : public testing::Test, public TestCluster {
     expect_success(coordinator::make_join(9));
     expect_success(coordinator::make_abort(9));
     expect_success(parse_text("set_placement <placement: EQUAL>"));
-    expect_success(parse_text("set_server_state <server: 0 state: DRAINING>"));
+    expect_success(parse_text("set_server_state <servers: 0 state: DRAINING>"));
     simulation.run_for(1min);
   }
 

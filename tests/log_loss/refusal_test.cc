@@ -300,7 +300,7 @@ TEST_F(UnconfirmedBackupTest, MovesNoReplicaSoTheCurrentLogServesAfterwards) {
 TEST_F(UnconfirmedBackupTest, ChangesOfServersDoNotOutrankAConfirmedNameInARebuild) {
   for (const char* state : {"DRAINING", "ACTIVE", "DRAINING", "ACTIVE"}) {
     ASSERT_TRUE(
-        call_leader(coordinator::parse_text("set_server_state <server: 3 state: {}>", state))
+        call_leader(coordinator::parse_text("set_server_state <servers: 3 state: {}>", state))
             .is_ok());
   }
   simulation.run_for(2s);

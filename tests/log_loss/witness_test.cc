@@ -39,7 +39,7 @@ class WitnessTest : public testing::Test, public TestCluster {
   }
 
   Status set_server_state(uint32_t server, std::string_view state) {
-    return call_leader(parse_text("set_server_state <server: {} state: {}>", server, state))
+    return call_leader(parse_text("set_server_state <servers: {} state: {}>", server, state))
         .status();
   }
 

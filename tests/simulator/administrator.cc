@@ -38,7 +38,7 @@ Task<Result<wire::ClusterStatus>> Administrator::get_cluster_status() {
 
 Task<Status> Administrator::set_server_state(uint32_t server, wire::ServerEntry::State state) {
   wire::Message request;
-  request.mutable_set_server_state()->set_server(server);
+  request.mutable_set_server_state()->add_servers(server);
   request.mutable_set_server_state()->set_state(state);
   co_return (co_await call_leader(std::move(request))).status();
 }

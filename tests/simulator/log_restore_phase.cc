@@ -47,7 +47,7 @@ Task<> change_servers(TestEnvironment& environment, bool may_drain) {
   }
   if (!may_drain || random.generate_bool()) co_return;
   wire::Message request;
-  request.mutable_set_server_state()->set_server(random.pick_element(servers)->get_index());
+  request.mutable_set_server_state()->add_servers(random.pick_element(servers)->get_index());
   request.mutable_set_server_state()->set_state(wire::ServerEntry::DRAINING);
   std::ignore = co_await call_leader(environment, std::move(request));
 }

@@ -18,7 +18,7 @@ constexpr double kPeakLoadFraction = 1.0 / 3;
 Status remove_server(cluster::LocalCluster& cluster, cluster::NodeId server) {
   cluster::AdminClient& admin = cluster.get_admin_client();
   wire::Message request;
-  request.mutable_set_server_state()->set_server(server.index);
+  request.mutable_set_server_state()->add_servers(server.index);
   request.mutable_set_server_state()->set_state(wire::ServerEntry::REMOVED);
   RETURN_IF_ERROR(admin.call_leader(std::move(request)));
   return cluster.retire_server(server.index);

@@ -125,7 +125,7 @@ TEST_F(QuotaMonitorTest, OutageDoesNotLowerTheUsageBesideAReadOnlyPin) {
 TEST_F(QuotaMonitorTest, CopiesOfMovingGroupsDoNotCount) {
   EXPECT_TRUE(try_commit(1, 400));
   for (const auto& server : servers_) server->can_transfer = false;
-  expect_success(parse_text("set_server_state <server: 0 state: DRAINING>"));
+  expect_success(parse_text("set_server_state <servers: 0 state: DRAINING>"));
   simulation_.run_for(2s);
   ASSERT_GT(get_cluster_status().moving_group_count(), 0);
   EXPECT_TRUE(try_commit(2, 400));
@@ -134,7 +134,7 @@ TEST_F(QuotaMonitorTest, CopiesOfMovingGroupsDoNotCount) {
 TEST_F(QuotaMonitorTest, HoldsWhileGroupsMove) {
   ASSERT_TRUE(try_commit(1, 400));
   for (const auto& server : servers_) server->can_transfer = false;
-  expect_success(parse_text("set_server_state <server: 0 state: DRAINING>"));
+  expect_success(parse_text("set_server_state <servers: 0 state: DRAINING>"));
   simulation_.run_for(2s);
   EXPECT_FALSE(try_commit(2, 401));
 }

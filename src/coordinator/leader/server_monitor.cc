@@ -8,6 +8,7 @@
 namespace epochstore::coordinator {
 namespace {
 
+constexpr std::chrono::milliseconds kMillisecond(1);
 constexpr int kMaxReportDelayFactor = 4;
 constexpr auto kTransferRateWindow = std::chrono::seconds(1);
 
@@ -118,6 +119,9 @@ void ServerMonitor::start_session(ServerId id) {
   server.due_time = server.contact_time + context_.settings.heartbeat_interval;
   if (!std::exchange(server.was_seen, true)) first_contact_time_ = context_.get_time();
   if (!server.disk_failure_time) std::erase(suspected_servers_, id);
+  if (!server.disk_failure_time && context_.get_membership().get_groups_of(id).empty()) {
+    arrival_end_time_ = context_.get_time() + context_.settings.rebuild_delay;
+  }
 }
 
 void ServerMonitor::end_session(ServerId server) {
@@ -213,6 +217,22 @@ Duration ServerMonitor::get_down_duration_excluding_outages(ServerId server) con
   return inherited + std::min(get_down_duration(server), context_.get_time() - outage_end_time_);
 }
 
+Duration ServerMonitor::get_remaining_maintenance(ServerId server) const {
+  const uint64_t end_ms = context_.state.get_maintenance().get_server_end_ms(server);
+  if (end_ms == 0) return {};
+  return std::chrono::milliseconds(end_ms - std::min(end_ms, context_.get_uptime_ms()));
+}
+
+Duration ServerMonitor::get_rebuild_wait(ServerId server) const {
+  Duration elapsed = get_down_duration_excluding_outages(server);
+  if (const uint64_t end_ms = context_.state.get_maintenance().get_server_end_ms(server)) {
+    using std::chrono::milliseconds;
+    elapsed =
+        std::min<Duration>(elapsed, milliseconds(context_.get_uptime_ms()) - milliseconds(end_ms));
+  }
+  return context_.settings.rebuild_delay - elapsed;
+}
+
 Duration ServerMonitor::get_inherited_down_duration(ServerId server) const {
   if (servers_[server].was_working || outage_end_time_ != Duration::zero()) return {};
   return context_.inherited_timers.get_elapsed({stored::Timers::SERVER_DOWN, 0, server.value});
@@ -302,13 +322,25 @@ wire::ClusterStatus ServerMonitor::describe_cluster() const {
     server.set_pid(membership.get_process(id).pid());
     server.set_weight_bytes(membership.get_process(id).weight_bytes());
     server.set_group_count(static_cast<uint32_t>(membership.get_groups_of(id).size()));
+    server.set_remaining_maintenance_ms(get_remaining_maintenance(id) / kMillisecond);
+    if (is_suspected(id) && server.group_count() != 0) {
+      const bool is_active = server.entry().state() == wire::ServerEntry::ACTIVE;
+      server.set_rebuild_wait_ms(
+          is_active ? std::max(get_rebuild_wait(id), Duration::zero()) / kMillisecond : 0);
+    }
     if (const std::optional<Session>& session = servers_[id].session) {
+      server.set_remaining_transfer_bytes(session->remaining_transfer_bytes);
       server.set_used_bytes(session->used_bytes);
       server.set_available_bytes(session->available_bytes);
       status.set_rebuild_remaining_bytes(status.rebuild_remaining_bytes() +
                                          session->remaining_transfer_bytes);
     }
     if (has_stuck_learners(id)) *status.add_problems() = describe_stuck_learners(id);
+  }
+  const uint64_t uptime_ms = context_.get_uptime_ms();
+  for (const uint64_t end_ms :
+       context_.state.get_maintenance().save_state().coordinator_end_uptime_ms()) {
+    status.add_remaining_coordinator_maintenance_ms(end_ms - std::min(end_ms, uptime_ms));
   }
   const auto is_server_up = [&](ServerId id) { return status.servers(id.value).is_up(); };
   for (const GroupId group : membership.get_group_ids()) {

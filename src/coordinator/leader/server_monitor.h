@@ -56,9 +56,12 @@ class ServerMonitor {
   Duration get_down_duration(ServerId server) const;
   // The same, but zero during an outage of most servers, and counted from the end of the last one.
   Duration get_down_duration_excluding_outages(ServerId server) const;
-  bool is_lost(ServerId server) const {
-    return get_down_duration_excluding_outages(server) > context_.settings.rebuild_delay;
-  }
+  // It has been down for rebuild_delay, which does not run during its maintenance.
+  bool is_lost(ServerId server) const { return get_rebuild_wait(server) < Duration::zero(); }
+  Duration get_remaining_maintenance(ServerId server) const;
+  // A server without replicas has come up within rebuild_delay, so its host or rack may be
+  // starting.
+  bool has_recent_arrival() const { return context_.get_time() < arrival_end_time_; }
   // Then a shared cause, such as power or the leader's own network, is likelier than lost disks.
   bool is_majority_down() const { return is_majority_down_; }
   bool is_overloaded() const { return overload_.is_overloaded(); }
@@ -146,6 +149,8 @@ class ServerMonitor {
   };
 
   bool is_suspected(ServerId server, Duration now) const;
+  // The time until the server is lost if it is down from now on; negative once it is.
+  Duration get_rebuild_wait(ServerId server) const;
   // Zero if this leader has seen the server work, or an outage of most servers.
   Duration get_inherited_down_duration(ServerId server) const;
   void record_suspicion(ServerId server) const;
@@ -165,6 +170,7 @@ class ServerMonitor {
   Duration report_time_{};         // The latest of any server.
   bool is_majority_down_ = false;
   Duration outage_end_time_{};
+  Duration arrival_end_time_{};
   Duration widespread_suspicion_end_time_{};
   uint64_t window_transferred_bytes_ = 0;
   Duration window_start_time_{};

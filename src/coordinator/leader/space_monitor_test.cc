@@ -114,7 +114,7 @@ TEST_F(SpaceMonitorTest, HeldEpochsLeaveRoomForARebuild) {
 
 TEST_F(SpaceMonitorTest, DrainLeavesRoomForTheNextCheckpoint) {
   start_with_capacity(4, 3.8);
-  expect_success(parse_text("set_server_state <server: 0 state: DRAINING>"));
+  expect_success(parse_text("set_server_state <servers: 0 state: DRAINING>"));
   simulation_.run_for(2 * cluster_.settings.rebuild_delay);
   // A group needs 3,200 bytes, so each server takes two more.
   EXPECT_EQ(get_cluster_status().servers(0).group_count(), 6);

@@ -16,7 +16,7 @@ class FailureDomainTest : public ClusterTest {
     expect_success(make_join(2));
     expect_success(parse_text("add_server <address: 'server-3' failure_domain: 'domain-0'>"));
     start_server();
-    expect_success(parse_text("set_server_state <server: 0 state: DRAINING>"));
+    expect_success(parse_text("set_server_state <servers: 0 state: DRAINING>"));
     simulation_.run_for(5s);
     EXPECT_EQ(get_cluster_status().servers(3).group_count(), 4);
     return write_epoch(2);

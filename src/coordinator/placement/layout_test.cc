@@ -103,7 +103,7 @@ TEST_F(LayoutTest, CodedContainerKeepsItsDomainsAndImmediateReplication) {
                   "update_container <container: 1 settings <is_replication_deferred: true>>")),
               has_code(ErrorCode::kInvalidArgument));
   EXPECT_THAT(
-      call_leader(parse_text("set_server_state <server: 0 state: DRAINING>")).status().message(),
+      call_leader(parse_text("set_server_state <servers: 0 state: DRAINING>")).status().message(),
       HasSubstr("5 failure domains would remain, and 6 are required for the code 4+2"));
 }
 
@@ -199,7 +199,7 @@ TEST_F(LayoutTest, DrainingMemberWitnessesTheRemovalOfASecondHolder) {
   start_coded_cluster(/*server_count=*/7);
   for (const uint32_t server : {0, 1}) servers_[server]->stop_process();
   EXPECT_EQ(commit_epoch(1), 2);
-  expect_success(parse_text("set_server_state <server: 2 state: DRAINING>"));
+  expect_success(parse_text("set_server_state <servers: 2 state: DRAINING>"));
   servers_[0]->start_process();
   simulation_.run_for(cluster_.settings.rebuild_delay + 10s);
   const wire::ClusterMap map = get_map();
@@ -230,7 +230,7 @@ TEST_F(LayoutTest, DrainedMemberStaysUntilItsSlotIsCopied) {
   EXPECT_EQ(commit_epoch(1), 3);
   const int replica_count = count_replicas(layout_)[0];
   allow_transfers(false);
-  expect_success(parse_text("set_server_state <server: 0 state: DRAINING>"));
+  expect_success(parse_text("set_server_state <servers: 0 state: DRAINING>"));
   simulation_.run_for(10s);
   EXPECT_EQ(count_replicas(layout_)[0], replica_count);
   allow_transfers(true);

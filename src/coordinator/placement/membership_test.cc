@@ -17,7 +17,7 @@ class MembershipTest : public ClusterTest {
   }
 
   void set_server_state(uint32_t server, std::string_view state) {
-    expect_success(parse_text("set_server_state <server: {} state: {}>", server, state));
+    expect_success(parse_text("set_server_state <servers: {} state: {}>", server, state));
   }
 
   void restart_with_drives(const std::vector<uint64_t>& drive_sizes) {

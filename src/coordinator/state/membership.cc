@@ -203,7 +203,7 @@ Status Membership::update_location(const wire::RegisterServerRequest& request) {
   }
   entry.set_address(request.address());
   entry.set_failure_domain(request.failure_domain());
-  return set_server_entry(ServerId(request.server()), std::move(entry));
+  return set_server_entries({{ServerId(request.server()), std::move(entry)}});
 }
 
 std::optional<ServerId> Membership::find_server_by_address(std::string_view address) const {
@@ -234,37 +234,42 @@ Result<ServerId> Membership::add_server(const wire::AddServerRequest& request) {
 }
 
 Status Membership::set_server_state(const wire::SetServerStateRequest& request) {
-  RETURN_IF_ERROR(check_server_id(ServerId(request.server())));
   if (!wire::ServerEntry::State_IsValid(request.state())) {
     return make_error(ErrorCode::kInvalidArgument, "server state {} is not defined",
                       static_cast<int>(request.state()));
   }
-  wire::ServerEntry entry = get_server(ServerId(request.server()));
-  if (entry.state() == request.state()) return {};
-  if (entry.state() == wire::ServerEntry::REMOVED) {
-    return make_error(ErrorCode::kConflict, "server {} was removed from the cluster",
-                      request.server());
+  std::map<ServerId, wire::ServerEntry> entries;
+  for (const ServerId server : view_as_ids<ServerId>(request.servers())) {
+    RETURN_IF_ERROR(check_server_id(server));
+    const wire::ServerEntry& entry = get_server(server);
+    if (entry.state() == request.state()) continue;
+    if (entry.state() == wire::ServerEntry::REMOVED) {
+      return make_error(ErrorCode::kConflict, "server {} was removed from the cluster", server);
+    }
+    (entries[server] = entry).set_state(request.state());
   }
-  entry.set_state(request.state());
-  return set_server_entry(ServerId(request.server()), std::move(entry));
+  return entries.empty() ? Status() : set_server_entries(entries);
 }
 
-Status Membership::set_server_entry(ServerId server, wire::ServerEntry entry) {
+Status Membership::set_server_entries(const std::map<ServerId, wire::ServerEntry>& entries) {
   std::set<std::string_view> domains;
   for (const ServerId id : get_server_ids()) {
-    const wire::ServerEntry& other = id == server ? entry : get_server(id);
-    if (other.state() == wire::ServerEntry::ACTIVE) domains.insert(other.failure_domain());
+    const wire::ServerEntry& entry = entries.contains(id) ? entries.at(id) : get_server(id);
+    if (entry.state() == wire::ServerEntry::ACTIVE) domains.insert(entry.failure_domain());
   }
   const GroupLayout widest = std::ranges::max(layouts_, {}, &GroupLayout::data_count);
   if (std::ssize(domains) < widest.get_member_count()) {
-    return make_error(ErrorCode::kConflict,
-                      "without server {} in failure_domain {}, {} failure domains would remain, "
-                      "and {} are required{}",
-                      server, quote_text(get_server(server).failure_domain()), domains.size(),
-                      widest.get_member_count(),
-                      widest.is_coded() ? " for the code " + format_code(widest.data_count) : "");
+    const ServerId first = entries.begin()->first;
+    return make_error(
+        ErrorCode::kConflict,
+        "without server {} in failure_domain {}{}, {} failure domains would remain, and {} are "
+        "required{}",
+        first, quote_text(get_server(first).failure_domain()),
+        entries.size() > 1 ? fmt::format(" and {} more servers", entries.size() - 1) : "",
+        domains.size(), widest.get_member_count(),
+        widest.is_coded() ? " for the code " + format_code(widest.data_count) : "");
   }
-  *map_.mutable_servers(server.value) = std::move(entry);
+  for (const auto& [server, entry] : entries) *map_.mutable_servers(server.value) = entry;
   publish_map();
   return {};
 }

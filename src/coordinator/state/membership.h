@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <bitset>
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -125,8 +126,8 @@ class Membership {
   Status check_server_id(ServerId server) const;
   // Ignores removed servers.
   std::optional<ServerId> find_server_by_address(std::string_view address) const;
-  // Refuses an entry with which fewer failure domains would be active than a group has members.
-  Status set_server_entry(ServerId server, wire::ServerEntry entry);
+  // Refuses entries with which fewer failure domains would be active than a group has members.
+  Status set_server_entries(const std::map<ServerId, wire::ServerEntry>& entries);
   Status update_location(const wire::RegisterServerRequest& request);
   void update_weight(ServerId server, uint64_t drive_bytes);
   bool has_uniform_weights() const;

@@ -89,6 +89,7 @@ std::optional<RequestTraits> get_request_traits(const wire::Message& request) {
       return describe_write(kCluster, {}, request.create_container().token());
     case Message::kAddLayout:
     case Message::kAddServer:
+    case Message::kSetMaintenance:
     case Message::kSetServerState:
     case Message::kSetPlacement:
     case Message::kRenewCredential:

@@ -83,6 +83,7 @@ Result<StateMachine> StateMachine::restore_snapshot(std::string_view snapshot) {
   state.lineage_ = Lineage(saved.lineage());
   state.min_credential_ = saved.min_credential();
   state.membership_ = Membership(saved);
+  state.maintenance_ = MaintenanceTable(saved.maintenance());
   state.run_directory_ = RunDirectory(saved);
   state.timers_ = saved.timers();
   for (const auto& container : saved.containers()) {
@@ -109,6 +110,7 @@ BufferList StateMachine::encode_snapshot() const {
   *saved.mutable_lineage() = lineage_.save_state();
   saved.set_min_credential(min_credential_);
   membership_.save_state(saved);
+  *saved.mutable_maintenance() = maintenance_.save_state();
   run_directory_.save_state(saved);
   *saved.mutable_timers() = timers_;
   saved.set_next_container(next_container_);
@@ -342,7 +344,7 @@ Reply StateMachine::apply_request(const stored::Request& request, ApplyContext& 
       creates_existing_name(request.message()));
   Reply reply = !space.is_ok()     ? Reply(space)
                 : traits.container ? apply_container_request(request.message(), context)
-                                   : apply_cluster_request(request.message(), context);
+                                   : apply_cluster_request(request, context);
   if (traits.token != 0 && reply.is_ok())
     token_results_.insert_entry(get_token_key(request), *reply);
   // The epoch itself records a successful join, and its response can be large.
@@ -384,7 +386,8 @@ std::optional<Reply> StateMachine::admit_call(const Message& request, const Appl
   return response;
 }
 
-Reply StateMachine::apply_cluster_request(const Message& request, ApplyContext& context) {
+Reply StateMachine::apply_cluster_request(const stored::Request& command, ApplyContext& context) {
+  const Message& request = command.message();
   switch (request.body_case()) {
     case Message::kCreateContainer:
       return make_reply(create_container(request.create_container(), context),
@@ -403,6 +406,10 @@ Reply StateMachine::apply_cluster_request(const Message& request, ApplyContext& 
       return make_reply(Status());
     case Message::kSetServerState:
       return make_reply(membership_.set_server_state(request.set_server_state()));
+    case Message::kSetMaintenance:
+      return make_reply(maintenance_.apply_request(request.set_maintenance(),
+                                                   command.maintenance_version(),
+                                                   membership_.get_server_count(), uptime_ms_));
     case Message::kSetPlacement:
       return make_reply(membership_.set_placement(request.set_placement().placement()));
     case Message::kRenewCredential:

@@ -9,6 +9,7 @@
 #include "coordinator/state/call_table.h"
 #include "coordinator/state/container.h"
 #include "coordinator/state/lineage.h"
+#include "coordinator/state/maintenance_table.h"
 #include "coordinator/state/membership.h"
 #include "coordinator/state/route_fence.h"
 #include "coordinator/state/run_directory.h"
@@ -49,6 +50,7 @@ class StateMachine {
   uint64_t get_uptime_ms() const { return uptime_ms_; }
   uint64_t get_outage_ms() const { return outage_ms_; }
   const Membership& get_membership() const { return membership_; }
+  const MaintenanceTable& get_maintenance() const { return maintenance_; }
   const RunDirectory& get_run_directory() const { return run_directory_; }
   const stored::Timers& get_timers() const { return timers_; }
   const std::map<uint64_t, Container>& get_containers() const { return containers_; }
@@ -73,7 +75,7 @@ class StateMachine {
   Reply apply_request(const stored::Request& request, ApplyContext& context);
   // Returns the reply to a request whose call must not apply.
   std::optional<Reply> admit_call(const wire::Message& request, const ApplyContext& context);
-  Reply apply_cluster_request(const wire::Message& request, ApplyContext& context);
+  Reply apply_cluster_request(const stored::Request& command, ApplyContext& context);
   Reply apply_container_request(const wire::Message& request, ApplyContext& context);
   Status register_server(const stored::RegisterServer& command);
   Status apply_leader_command(const stored::Command& command, ApplyContext& context);
@@ -89,6 +91,7 @@ class StateMachine {
 
   Lineage lineage_;
   Membership membership_;
+  MaintenanceTable maintenance_;
   RunDirectory run_directory_;
   stored::Timers timers_;
   std::map<uint64_t, Container> containers_;

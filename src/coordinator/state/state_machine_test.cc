@@ -338,10 +338,10 @@ TEST_F(StateMachineTest, ReplacedProcessCannotRegisterAgain) {
 }
 
 TEST_F(StateMachineTest, KeepsThreeFailureDomains) {
-  expect_success(parse_text("set_server_state <server: 3 state: REMOVED>"));
-  expect_refusal(parse_text("set_server_state <server: 0 state: DRAINING>"), kConflict);
-  expect_refusal(parse_text("set_server_state <server: 3 state: ACTIVE>"), kConflict);
-  expect_refusal(parse_text("set_server_state <server: 9 state: DRAINING>"), kNotFound);
+  expect_success(parse_text("set_server_state <servers: 3 state: REMOVED>"));
+  expect_refusal(parse_text("set_server_state <servers: 0 state: DRAINING>"), kConflict);
+  expect_refusal(parse_text("set_server_state <servers: 3 state: ACTIVE>"), kConflict);
+  expect_refusal(parse_text("set_server_state <servers: 9 state: DRAINING>"), kNotFound);
   EXPECT_THAT(register_server(3, 2), has_code(kNotFound));
   const wire::Message addition = parse_text("add_server <address: 'server-3' failure_domain: 'x'>");
   EXPECT_EQ(apply_request(addition)->add_server_response().server(), 4);
@@ -592,7 +592,7 @@ TEST_F(StateMachineTest, CredentialsAreLimitedToTheirContainerAndAccess) {
         "issue_credential <container: 1>", "renew_credential <credential: 1>",
         "revoke_credential <credential: 1>", "add_server <>", "set_server_state <>",
         "set_placement <>", "list_credentials <>", "get_cluster_status <>", "get_node_status <>",
-        "register_server <>", "server_report <>", "consensus: 'x'"}) {
+        "set_maintenance <>", "register_server <>", "server_report <>", "consensus: 'x'"}) {
     expect_refusal(parse_text("{}", text), kPermissionDenied, writer);
   }
   expect_refusal(make_release(12, 8), kPermissionDenied, analyst);

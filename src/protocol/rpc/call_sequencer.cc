@@ -45,6 +45,7 @@ bool needs_log_position(const wire::Message& request) {
     case Message::kRenewPin:
     case Message::kReplaceOriginal:
     case Message::kRevokeCredential:
+    case Message::kSetMaintenance:
     case Message::kSetPlacement:
     case Message::kSetServerState:
     case Message::kTakeOver:
