@@ -1,6 +1,7 @@
 #pragma once
 
 #include <any>
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -19,13 +20,20 @@ enum class Access : uint8_t {
   kCluster = 0,  // Holds the cluster key: a node or an operator.
   kReadWrite = 1,
   kReadOnly = 2,
+  kMonitor = 3,  // Reads the status and metrics, but no object.
 };
+
+using IpAddress = std::array<uint8_t, 16>;  // IPv6 or IPv4-mapped; zeros if unknown.
 
 // The identity that a peer proved in the handshake.
 struct Principal {
   Access access = Access::kCluster;
-  ContainerId container;       // Unused for kCluster.
-  uint64_t credential_id = 0;  // Unused for kCluster.
+  // 0 for kCluster, and for a credential that only its wire::CredentialInfo describes.
+  ContainerId container;
+  uint64_t credential_id = 0;  // 0 for kCluster.
+  // These describe the peer's connection, and are not part of its identity.
+  uint32_t protocol_version = 0;  // The newest that both ends support.
+  IpAddress address{};
 };
 
 struct ConnectionHandlers {
