@@ -79,8 +79,10 @@ Result<ReplicationService::Stream*> ReplicationService::add_stream(StreamKey key
 Result<std::unique_ptr<storage::Export>> ReplicationService::open_export(
     const wire::OpenTransferRequest& request) {
   const ReplicaId replica{ContainerId(request.container()), GroupId(request.group())};
+  const Result<std::optional<uint32_t>> slot = decode_slot(context_.cluster, request);
+  RETURN_IF_ERROR(slot);
   if (const auto& epochs = request.salvage_epochs(); !epochs.empty()) {
-    return open_salvage_stream(context_, replica, {epochs.begin(), epochs.end()});
+    return open_salvage_stream(context_, replica, {epochs.begin(), epochs.end()}, *slot);
   }
   // A damaged replica qualifies: its export fails if it touches the damage.
   const storage::ReplicaState state = context_.store.get_replica_state(replica);
@@ -95,8 +97,6 @@ Result<std::unique_ptr<storage::Export>> ReplicationService::open_export(
     return make_error(ErrorCode::kUnavailable, "server {} has not yet analyzed container {}",
                       context_.id, replica.container);
   }
-  const Result<std::optional<uint32_t>> slot = decode_slot(context_.cluster, request);
-  RETURN_IF_ERROR(slot);
   std::optional<storage::ExportTarget> target;
   if (*slot) target = {**slot};
   const bool can_omit = state.installed_through <= request.own_through_epoch();

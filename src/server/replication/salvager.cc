@@ -53,7 +53,8 @@ wire::LossReport encode_loss(GroupId group, const storage::SalvageLoss& loss) {
 
 Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& context,
                                                              ReplicaId replica,
-                                                             std::vector<EpochNumber> epochs) {
+                                                             std::vector<EpochNumber> epochs,
+                                                             std::optional<uint32_t> target_slot) {
   if (epochs.empty() || epochs.front() == 0 ||
       std::ranges::adjacent_find(epochs, std::greater_equal()) != epochs.end()) {
     return Status(ErrorCode::kInvalidArgument, "salvage_epochs must be positive and ascending");
@@ -71,6 +72,7 @@ Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& cont
   }
   const wire::GroupHistory& history = container->get_history(replica.group);
   storage::SalvageRequest request{std::move(epochs), history.digest_floor()};
+  request.target_slot = target_slot;
   for (const auto& commit : history.digests()) {
     request.commit_digests[commit.epoch()] = decode_digest(commit.digest());
   }
@@ -91,13 +93,15 @@ Task<Result<Salvager::Copy>> Salvager::salvage_replica(ReplicaId replica) {
     co_return make_error(ErrorCode::kNotFound, "container {} does not exist", replica.container);
   }
   const std::vector<EpochNumber> epochs = list_distinct_views(*container, replica.group);
-  auto local_stream = open_salvage_stream(context_, replica, epochs);
+  const std::optional<uint32_t> slot = context_.cluster.find_coded_slot(replica.group);
+  auto local_stream = open_salvage_stream(context_, replica, epochs, slot);
   CO_RETURN_IF_ERROR(local_stream);
   attempt.local_stream = *std::move(local_stream);
   wire::Message request;
   request.mutable_open_transfer()->set_container(replica.container.value);
   request.mutable_open_transfer()->set_group(replica.group.value);
   request.mutable_open_transfer()->mutable_salvage_epochs()->Add(epochs.begin(), epochs.end());
+  if (slot) request.mutable_open_transfer()->set_slot(*slot);
   co_await open_streams(attempt, request);
 
   TaskScope tasks;
@@ -198,6 +202,11 @@ Task<Result<Salvager::Copy>> Salvager::merge_streams(Attempt& attempt) {
   }
   const storage::SalvageLoss& loss = merger.get_loss();
   const storage::TransferRange range = attempt.local_stream->get_range();
+  // A later change of the slot drops the replica, which fails the import.
+  if (range.slot != context_.cluster.find_coded_slot(replica.group)) {
+    co_return make_error(ErrorCode::kConflict, "server {} has changed its slot in group {}",
+                         context_.id, replica.group);
+  }
   Copy copy{context_.store.open_import(replica, range), range.through_epoch};
   Status import_status;
   // The whole extent of a loss matters only once every member has answered.

@@ -58,6 +58,7 @@ class Salvager {
 // Opens this server's salvage stream, if its replica still has the views at `epochs`.
 Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& context,
                                                              ReplicaId replica,
-                                                             std::vector<EpochNumber> epochs);
+                                                             std::vector<EpochNumber> epochs,
+                                                             std::optional<uint32_t> target_slot);
 
 }  // namespace epochstore::server

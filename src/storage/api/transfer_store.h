@@ -36,6 +36,7 @@ struct SalvageRequest {
   CommitDigests commit_digests;
   // Of a replica below `digest_floor`: the first commit that it lacks, or 0 if that is unknown.
   EpochNumber first_missed_epoch = 0;
+  std::optional<uint32_t> target_slot;  // In a coded group, that of the member that merges.
 };
 
 // The source of a transfer; it keeps its segments alive.

@@ -246,11 +246,11 @@ Status RecordLoad::make_failure(ErrorCode code_if_all_answered) const {
                     failed_.none() ? "all members have answered" : first_failure_.message());
 }
 
-Task<Result<Buffer>> RecordLoad::load_fragment(uint32_t index) {
+Task<Result<Buffer>> RecordLoad::load_fragment(uint32_t index, bool requires_all_data) {
+  const FragmentSet needed = (requires_all_data ? list_data_fragments() : FragmentSet()).set(index);
   co_await reserve_memory();
   for (const bool asks_slow_members : {false, true}) {
-    const Result<bool> is_loaded =
-        co_await gather_fragments(FragmentSet().set(index), asks_slow_members);
+    const Result<bool> is_loaded = co_await gather_fragments(needed, asks_slow_members);
     CO_RETURN_IF_ERROR(is_loaded);
     if (*is_loaded) co_return fragments_[index];
   }
@@ -262,7 +262,7 @@ Task<Result<Buffer>> RecordLoad::load_visible_data(FragmentSet needed,
   if (policy_.is_local_only) {
     co_return make_error(ErrorCode::kNotFound, "the data is in another member's fragment");
   }
-  if (policy_.verifies_parity) needed |= (uint64_t{1} << descriptor_.grid.data_count) - 1;
+  if (policy_.verifies_parity) needed |= list_data_fragments();
   if (take_cached_fragments(needed)) co_return Buffer();
   co_await reserve_memory();
   // The loads that had the memory can have fetched the same fragments.

@@ -68,8 +68,8 @@ class RecordLoad {
   }
 
   // Fails with kNotFound if all members answered and have too few fragments, and with kUnavailable
-  // if one did not answer.
-  Task<Result<Buffer>> load_fragment(uint32_t index);
+  // if one did not answer. With `requires_all_data`, a success proves that k fragments exist.
+  Task<Result<Buffer>> load_fragment(uint32_t index, bool requires_all_data = false);
   // Loads the `needed` fragments, and returns an empty buffer. If members have expanded the record
   // and too few fragments remain, it returns the data of `make_read()` instead. Fails with
   // kCorruption only if all members answered, and none has either.
@@ -87,6 +87,9 @@ class RecordLoad {
   bool take_cached_fragments(FragmentSet needed);
   void record_failure(uint32_t index, Status status);
   Task<> reserve_memory();
+  FragmentSet list_data_fragments() const {
+    return (uint64_t{1} << descriptor_.grid.data_count) - 1;
+  }
   FragmentSet list_candidates(bool asks_slow_members) const;
   FragmentSet choose_requests(FragmentSet needed, FragmentSet candidates) const;
   Task<> read_local_fragment();

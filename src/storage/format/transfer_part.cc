@@ -132,7 +132,7 @@ Result<std::vector<TransferRecord>> decode_transfer_part(const Buffer& part, Gro
 }
 
 void TransferPartBuilder::add_record(std::string_view sort_key, Record record,
-                                     const std::optional<ElementLayout>& layout) {
+                                     const std::optional<ElementLayout>& layout, RecordForm form) {
   const auto compressed =
       layout ? compress_payload(record.payload, *layout, heap_pool_) : std::nullopt;
   if (compressed) {
@@ -141,8 +141,7 @@ void TransferPartBuilder::add_record(std::string_view sort_key, Record record,
   }
   const size_t offset = records_.size();
   records_.resize(offset + get_max_encoded_bytes(sort_key, record));
-  records_.resize(write_record(records_.data() + offset, sort_key, record, RecordForm::kWhole) -
-                  records_.data());
+  records_.resize(write_record(records_.data() + offset, sort_key, record, form) - records_.data());
 }
 
 Buffer TransferPartBuilder::take_part() {

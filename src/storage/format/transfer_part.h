@@ -13,8 +13,14 @@
 namespace epochstore::storage {
 
 // A large record is sent as a kHeader, whose payload is an encoded PayloadHeader, directly followed
-// by the kContinuation records with its payload. The value is added to the kind.
-enum class RecordForm : uint8_t { kWhole = 0, kHeader = 0x20, kContinuation = 0x80 };
+// by the kContinuation records with its payload. Only salvage streams have kStored records. The
+// value is added to the kind.
+enum class RecordForm : uint8_t {
+  kWhole = 0,
+  kHeader = 0x20,
+  kContinuation = 0x80,
+  kStored = 0xa0
+};
 
 // Views into an encoded part or into the caller's memory. `record.object` is not used.
 struct TransferRecord {
@@ -44,7 +50,8 @@ class TransferPartBuilder {
  public:
   // With a `layout`, compresses the payload of `record`, which must not be compressed yet.
   void add_record(std::string_view sort_key, Record record,
-                  const std::optional<ElementLayout>& layout = std::nullopt);
+                  const std::optional<ElementLayout>& layout = std::nullopt,
+                  RecordForm form = RecordForm::kWhole);
   size_t get_size() const { return records_.size(); }
   // Leaves the builder empty. The part is not empty even if it has no record.
   Buffer take_part();

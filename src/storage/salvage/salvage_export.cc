@@ -8,6 +8,7 @@
 #include "storage/read/visibility.h"
 #include "storage/read/windowed_cursor.h"
 #include "storage/salvage/gap_finder.h"
+#include "storage/salvage/stored_key.h"
 
 namespace epochstore::storage {
 namespace {
@@ -41,11 +42,14 @@ class SalvageExport final : public Export {
       : runtime_(runtime),
         source_(std::move(source)),
         epochs_(request.epochs),
+        target_slot_(request.target_slot),
         gap_finder_(source_, pending, request) {
     EPOCHSTORE_CHECK(!epochs_.empty() && std::ranges::is_sorted(epochs_));
   }
 
-  TransferRange get_range() const override { return {0, epochs_.back(), epochs_.back()}; }
+  TransferRange get_range() const override {
+    return {0, epochs_.back(), epochs_.back(), kMaxEpoch, target_slot_};
+  }
   uint64_t get_estimated_bytes() const override {
     return estimate_group_bytes(gap_finder_.get_segments());
   }
@@ -187,6 +191,11 @@ class SalvageExport final : public Export {
       record_changes(versions_.entries);
     }
     track_object(versions_, object_versions_);
+    if (!target_slot_ || is_divided_ || !gaps_.empty()) co_return Status();
+    if (co_await add_stored_key(source_, versions_, object_versions_, epochs_.back(), *target_slot_,
+                                part_)) {
+      changed_ranges_.clear();
+    }
     co_return Status();
   }
 
@@ -464,6 +473,7 @@ class SalvageExport final : public Export {
   const AccessPattern data_pattern_ =
       source_.replica.state.slot ? AccessPattern::kLookup : AccessPattern::kScan;
   const std::vector<EpochNumber> epochs_;
+  const std::optional<uint32_t> target_slot_;
   GapFinder gap_finder_;
   TransferPartBuilder part_;
   bool is_finished_ = false;

@@ -56,8 +56,12 @@ std::string get_object(std::string_view sort_key) {
   return std::string(sort_key.substr(kGroupPrefixBytes, kObjectPrefixBytes - kGroupPrefixBytes));
 }
 
+bool is_gap(const TransferRecord& entry) {
+  return entry.form != RecordForm::kStored && has_tag(entry.record, SalvageTag::kGap);
+}
+
 bool is_valid_salvage_record(const TransferRecord& entry) {
-  if (!has_tag(entry.record, SalvageTag::kGap)) return is_valid_record(entry.record);
+  if (!is_gap(entry)) return is_valid_record(entry.record);
   return entry.record.region.size() == 2 * sizeof(EpochNumber) &&
          entry.record.payload.size() >= kObjectPrefixBytes &&
          entry.sort_key <= entry.record.payload;
@@ -108,7 +112,7 @@ Task<Status> SalvageMerger::load_records(Source& source) {
 Task<Status> SalvageMerger::read_gaps() {
   for (Source& source : sources_) {
     CO_RETURN_IF_ERROR(co_await load_records(source));
-    while (!source.is_finished && has_tag(source.records.back().record, SalvageTag::kGap)) {
+    while (!source.is_finished && is_gap(source.records.back())) {
       const auto& [sort_key, gap, form] = source.records.back();
       GapSet& gaps = source.gaps[gap.order.epoch];
       gaps.ranges.push_back({std::string(sort_key), std::string(gap.payload)});
@@ -168,6 +172,7 @@ Ranges SalvageMerger::find_lost_ranges(EpochNumber requested_epoch) {
 Task<Result<bool>> SalvageMerger::read_change() {
   const auto get_position = [](const Source& source) {
     const auto& [sort_key, record, form] = source.records.back();
+    if (form == RecordForm::kStored) return std::tuple(sort_key, EpochNumber{0}, uint32_t{0});
     return std::tuple(sort_key, record.order.epoch, get_window_index(record));
   };
   const Source* lowest = nullptr;
@@ -191,6 +196,7 @@ Task<Result<bool>> SalvageMerger::read_change() {
     chunk_sequence_ = kFirstChunkSequence;
     has_counted_lost_key_ = false;
   }
+  if (sort_key != sort_key_) stored_key_source_ = epoch == 0 ? lowest : nullptr;
   sort_key_ = sort_key;
   epoch_ = epoch;
   for (Source& source : sources_) {
@@ -199,7 +205,10 @@ Task<Result<bool>> SalvageMerger::read_change() {
       Record record = source.records.back().record;
       const bool is_tentative = (record.order.rank & kTentativeFlag) != 0;
       record.order.rank &= ~kTentativeFlag;
-      if (has_tag(record, SalvageTag::kValuePart)) {
+      if (stored_key_source_ != nullptr) {
+        if (&source == stored_key_source_)
+          part_.add_record(sort_key_, source.records.back().record);
+      } else if (has_tag(record, SalvageTag::kValuePart)) {
         add_value_part(record);
       } else {
         (is_tentative ? source.tentative_change : source.change).push_back(record);

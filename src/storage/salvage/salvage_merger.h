@@ -120,6 +120,7 @@ class SalvageMerger {
   bool has_read_changes_ = false;
   Gaps common_gaps_;
   std::string sort_key_;
+  const Source* stored_key_source_ = nullptr;  // The one whose kStored records `sort_key_` keeps.
   EpochNumber epoch_ = 0;
   // These two span the windows of `sort_key_` and `epoch_`.
   uint64_t chunk_sequence_ = 0;

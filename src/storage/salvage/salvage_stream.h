@@ -16,6 +16,9 @@
 // key, requested epoch and window. A record's order key is that of make_salvage_order(). A change
 // is compressed if its stored records were.
 //
+// A copy without gaps sends an intact key of a coded group as its kStored records instead, with
+// their own order keys. The merger then ignores that key in the other streams.
+//
 // A record is tentative if its copy has a gap in a later epoch up to the requested one, where an
 // unknown record may hide it. The merger decides that with the records of the other copies.
 namespace epochstore::storage {

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "storage/format/transfer_part.h"
+#include "storage/manifest/replica_reader.h"
+#include "storage/read/object_range_tombstones.h"
+
+namespace epochstore::storage {
+
+// Adds the `versions` of one key, up to `last_epoch`, to a salvage stream as the member in
+// `target_slot` stores them. The key then stays coded, while its changes would be plain data of k
+// times the size. `source` has no gap, and `object_versions` are those of the key's object.
+//
+// Adds nothing and returns false unless the key has a coded record, and every record is intact or
+// has k fragments.
+Task<bool> add_stored_key(ReplicaReader& source, const KeyVersions& versions,
+                          const ObjectRangeTombstones& object_versions, EpochNumber last_epoch,
+                          uint32_t target_slot, TransferPartBuilder& part);
+
+}  // namespace epochstore::storage
