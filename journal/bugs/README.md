@@ -236,14 +236,14 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [A coded group with three missing fragments once reported no loss](losses/coded-loss-not-reported-once.md) |
-| open | [The salvage of a coded group needs space for a plain copy on every member](losses/coded-salvage-needs-plain-copy.md) |
 | limit | [A rollback or discard after a loss left records under names that it did not know](losses/unnamed-records-remain.md) |
 | fixed | [A verification kept reading after its caller had disconnected](losses/abandoned-verification-continues.md) |
 | fixed | [Damage in different aggregated epochs is declared lost](losses/aggregated-epochs-declared-lost.md) |
 | fixed | [Aggregation dropped a punch over lost data](losses/aggregation-restores-punched-loss.md) |
 | fixed | [One bad sector kept a server from starting](losses/bad-sector-prevents-start.md) |
 | fixed | [Restoring an array from a `before-loss` snapshot aborted at every attempt](losses/cached-definition-outlives-loss.md) |
+| fixed | [A coded group with three missing fragments once reported no loss](losses/coded-loss-not-reported-once.md) |
+| fixed | [The salvage of a coded group needed space for a plain copy on every member](losses/coded-salvage-needs-plain-copy.md) |
 | fixed | [A restart discards an epoch that `rebuild-log --commit` has kept](losses/confirmed-commit-is-no-full-checkpoint.md) |
 | fixed | [One bad byte made a server discard intact committed data](losses/damage-discards-committed-data.md) |
 | fixed | [Deleting a small array left its loss markers in other groups](losses/deletion-leaves-loss-markers.md) |

@@ -69,6 +69,15 @@ def wait_until(get_value, interval_seconds=0.05):
         time.sleep(interval_seconds)
 
 
+def has_exited(pid):
+    """The main thread can be a zombie while other threads still hold the process's sockets."""
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+    return "State:\tZ" in status and "Threads:\t1\n" in status
+
+
 @contextlib.contextmanager
 def start_cluster(directory, executable=EXECUTABLE, server_count=3, coordinator_count=1):
     """Yields the config path of a local cluster."""

@@ -28,6 +28,7 @@ from coordinator_log import list_schema_command_types, read_log
 from harness import (
     EXECUTABLE,
     REPOSITORY,
+    has_exited,
     make_python_command,
     pause_nodes,
     run_command,
@@ -43,7 +44,7 @@ from killed_cluster import (
     list_node_pids,
     probe_state,
 )
-from test_losses import has_exited, lose_blocks, write_state
+from test_losses import lose_blocks, write_state
 from test_released_formats import run_cluster, write_epoch
 
 import epochstore

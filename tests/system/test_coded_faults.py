@@ -7,12 +7,11 @@ import os
 import shutil
 import signal
 import subprocess
-from pathlib import Path
 
 import numpy as np
 import pytest
 from copy_support import run_cli
-from harness import EXECUTABLE, run_command, start_process, wait_until
+from harness import EXECUTABLE, has_exited, run_command, start_process, wait_until
 
 import epochstore
 
@@ -39,6 +38,7 @@ class CodedCluster:
         self.container = epochstore.connect().create_container("ocean", code=code)
         self.random = np.random.default_rng(1)
         self.states = {}
+        self.processes = []  # Of run_servers().
 
     def start_nodes(self, *options):
         run_command(EXECUTABLE, "cluster", "up", "--directory", self.directory, *options)
@@ -54,8 +54,17 @@ class CodedCluster:
         pids = [nodes[f"server-{server}"]["pid"] for server in servers]
         for pid in pids:
             os.kill(pid, signal.SIGKILL)
-        # The descriptors of a process are closed once it is a zombie.
-        wait_until(lambda: not any(Path(f"/proc/{pid}/fd/0").exists() for pid in pids))
+        wait_until(lambda: all(map(has_exited, pids)))
+
+    @contextlib.contextmanager
+    def run_servers(self, servers):
+        """Unlike `cluster up`, it does not wait for a healthy cluster."""
+        with contextlib.ExitStack() as stack:
+            self.processes += [
+                stack.enter_context(start_process(EXECUTABLE, "server", "--id", server))
+                for server in servers
+            ]
+            yield
 
     def erase_servers(self, servers):
         self.kill_servers(servers)
@@ -114,6 +123,8 @@ class CodedCluster:
 
     def accept_loss(self):
         def has_loss():
+            for process in self.processes:
+                assert process.poll() is None, process.stderr.read()
             problems = read_report("cluster", "status")["problem_details"]
             return any(problem["kind"] == "data_lost" for problem in problems)
 
@@ -246,16 +257,13 @@ def test_silent_members_are_no_loss_but_three_empty_ones_are(start_coded_cluster
     cluster.wait_until_intact()
     cluster.kill_servers([2])
     cluster.erase_servers([0, 1])
-    with contextlib.ExitStack() as stack:
-        # `cluster up` would wait for a healthy cluster.
-        for server in 0, 1:
-            stack.enter_context(start_process(EXECUTABLE, "server", "--id", server))
+    with cluster.run_servers([0, 1]), contextlib.ExitStack() as stack:
         wait_until(lambda: cluster.sum_counter("failed_transfers_total") > 100)
         assert run_cli("loss", "show", "ocean")["objects"] == []
         assert cluster.sum_counter("storage_damaged_replicas_total") == 0
 
         shutil.rmtree(cluster.get_data_directory(2))
-        stack.enter_context(start_process(EXECUTABLE, "server", "--id", 2))
+        stack.enter_context(cluster.run_servers([2]))
         assert {loss["object"] for loss in cluster.accept_loss()} == {"field", "table"}
         with cluster.container.acquire_snapshot() as snapshot:
             assert snapshot.open_key_value("table")["step"] == b"1"
@@ -274,9 +282,7 @@ def test_two_erasures_after_a_commit_without_one_slot_spare_the_earlier_epoch(st
     cluster.kill_servers([0])
     values = cluster.commit_box(np.s_[:CHUNK_ROW_COUNT])
     cluster.erase_servers([1, 2])
-    with contextlib.ExitStack() as stack:
-        for server in range(3):
-            stack.enter_context(start_process(EXECUTABLE, "server", "--id", server))
+    with cluster.run_servers(range(3)):
         assert {loss["first_epoch"] for loss in cluster.accept_loss()} == {2}
         wait_until(lambda: read_report("cluster", "status")["healthy"])
         with cluster.container.acquire_snapshot(1) as snapshot:
@@ -312,8 +318,9 @@ def test_loss_of_three_removed_servers_can_be_accepted(start_coded_cluster):
         assert np.array_equal(snapshot.open_array("field")[...], values)
 
 
-def accept_loss_with_space_for_fragments_only(start_coded_cluster):
-    """Returns whether `loss accept` has succeeded, and whether the loss has ended."""
+@pytest.mark.parametrize("has_space", [True, False])
+def test_salvage_needs_space_only_for_a_members_fragments(start_coded_cluster, has_space):
+    """Without that space, `loss accept` must not report a success."""
     cluster = start_coded_cluster("4+2", group_count=1)
     values = cluster.commit_box()
     cluster.wait_until_intact()
@@ -321,23 +328,22 @@ def accept_loss_with_space_for_fragments_only(start_coded_cluster):
     for row in values[:3]:
         assert cluster.damage_bytes(row.tobytes()[:32])
     config_path = cluster.directory / "cluster.toml"
-    settings = f"[settings]\nserver_capacity_bytes = {values.nbytes * 3 // 4}"
+    settings = f"[settings]\nserver_capacity_bytes = {values.nbytes * 3 // 4 if has_space else 1}"
     config_path.write_text(config_path.read_text().replace("[settings]", settings))
     cluster.start_nodes("--no-wait")
     wait_until(
         lambda: read_report("verify", "ocean") and read_report("loss", "show", "ocean")["objects"]
     )
-    with start_process(EXECUTABLE, "loss", "accept", "ocean") as process:
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            process.wait(timeout=10)
-        return process.poll() == 0, cluster.sum_counter("salvaged_replicas_total") > 0
-
-
-def test_loss_accept_succeeds_only_after_a_salvage(start_coded_cluster):
-    has_succeeded, is_salvaged = accept_loss_with_space_for_fragments_only(start_coded_cluster)
-    assert is_salvaged or not has_succeeded
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/losses/coded-salvage-needs-plain-copy.md")
-def test_salvage_needs_space_only_for_a_members_fragments(start_coded_cluster):
-    assert accept_loss_with_space_for_fragments_only(start_coded_cluster) == (True, True)
+    if not has_space:
+        with start_process(EXECUTABLE, "loss", "accept", "ocean") as process:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(timeout=10)
+            assert process.poll() != 0
+        return
+    run_cli("loss", "accept", "ocean")
+    wait_until(lambda: cluster.sum_counter("full_transfers_total") >= 3)
+    cluster.kill_servers([0, 1])
+    with cluster.container.acquire_snapshot() as snapshot:
+        field = snapshot.open_array("field")
+        assert np.array_equal(field[CHUNK_ROW_COUNT:], values[CHUNK_ROW_COUNT:])
+        assert dict(snapshot.open_key_value("table")) == cluster.states[1][1]

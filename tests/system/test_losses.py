@@ -13,7 +13,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from harness import EXECUTABLE, list_pins, make_python_command, run_command, wait_until
+from harness import EXECUTABLE, has_exited, list_pins, make_python_command, run_command, wait_until
 
 import epochstore
 
@@ -57,14 +57,6 @@ def lose_blocks(directory, epochs_by_step):
 
 def stop_cluster():
     run_command(EXECUTABLE, "cluster", "down")
-
-
-def has_exited(pid):
-    try:
-        status = Path(f"/proc/{pid}/status").read_text()
-    except (FileNotFoundError, ProcessLookupError):
-        return True
-    return "State:\tZ" in status and "Threads:\t1\n" in status
 
 
 def stop_servers():
