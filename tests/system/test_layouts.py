@@ -1,13 +1,18 @@
 """Containers with an erasure code, on a subset of the groups, or in an added layout."""
 
 import json
+import os
 import shutil
+import signal
 
 import numpy as np
 import pytest
+import xarray
 from harness import EXECUTABLE, run_command, start_cluster, wait_until
+from mount_support import mount_snapshot
 
 import epochstore
+from epochstore.dataset import write_dataset
 
 VALUES = np.random.default_rng(1).integers(0, 256, (1024, 4096), dtype=np.uint8)
 
@@ -22,6 +27,10 @@ def cluster_client(output_directory, monkeypatch):
 
 def run_json_command(*arguments):
     return json.loads(run_command(EXECUTABLE, *arguments, "--json"))
+
+
+def list_codes():
+    return {entry["name"]: entry["code"] for entry in run_json_command("container", "list")}
 
 
 def commit_values(container, values=VALUES):
@@ -60,16 +69,51 @@ def test_running_client_and_its_agent_use_an_added_layout(cluster_client):
 def test_clone_and_rollback_convert_between_layouts(cluster_client):
     source = cluster_client.create_container("source")
     commit_values(source)
-    run_command(EXECUTABLE, "container", "create", "coded", "--code", "4+2")
+    run_json_command(
+        "container", "rollback", "source", "--target", "coded", "--code", "4+2", "--force"
+    )
     coded = cluster_client.open_container("coded")
     small = cluster_client.create_container("small", code="2+2", group_count=3)
-    for origin, target in ((source, coded), (coded, small), (small, source)):
-        run_json_command("container", "rollback", origin.name, "--target", target.name, "--force")
-        check_values(target)
+    for origin, target in (coded, "clone"), (coded, "small"), (small, "source"):
+        run_json_command("container", "rollback", origin.name, "--target", target, "--force")
+        check_values(cluster_client.open_container(target))
+    assert list_codes() == {"source": "1+2", "coded": "4+2", "clone": "4+2", "small": "2+2"}
     commit_values(coded, VALUES[::-1])
     check_values(coded, VALUES[::-1])
     run_json_command("container", "rollback", "coded", "--epoch", 1, "--force")
     check_values(coded)
+
+
+def test_import_and_launch_create_their_target_with_a_code(cluster_client, output_directory):
+    commit_values(cluster_client.create_container("coded", code="4+2"))
+    archive = output_directory / "archive"
+    run_json_command("export", "coded", archive)
+    run_json_command("import", "plain", archive)
+    run_json_command("import", "imported", archive, "--code", "2+2")
+    token = run_json_command("launch", "launched", "--create", "--code", "3+2")["token"]
+    run_json_command("import", "launched", archive, "--launch", token)
+    output = run_command(EXECUTABLE, "import", "plain", archive, "--code=4+2", should_succeed=False)
+    assert '--code is "4+2", but container "plain" exists with the code 1+2' in output
+    assert list_codes() == {"coded": "4+2", "plain": "1+2", "imported": "2+2", "launched": "3+2"}
+    for name in list_codes():
+        check_values(cluster_client.open_container(name))
+
+
+def test_mount_shows_a_coded_container_without_two_servers(cluster_client, output_directory):
+    (output_directory / "tree").mkdir()
+    (output_directory / "tree/restart").write_bytes(VALUES.tobytes())
+    container = cluster_client.create_container("coded", code="4+2")
+    run_json_command("put-files", "coded", output_directory / "tree", "--assume-closed")
+    dataset = xarray.Dataset({"field": (("y", "x"), VALUES)})
+    write_dataset(container, dataset)
+    for node in run_json_command("cluster", "status")["nodes"]:
+        if node["name"] in ("server-1", "server-4"):
+            os.kill(node["pid"], signal.SIGKILL)
+    (output_directory / "mount").mkdir()
+    with mount_snapshot("coded", output_directory / "mount") as mount:
+        assert (mount.path / "files/restart").read_bytes() == VALUES.tobytes()
+        with xarray.open_dataset(mount.path / "arrays.nc") as mounted:
+            assert np.array_equal(mounted["field"], VALUES)
 
 
 def test_show_reports_the_cost_of_redundancy_and_a_quota_counts_one_copy(cluster_client):
@@ -111,7 +155,7 @@ def test_coded_commit_survives_two_erased_servers_and_the_loss_of_the_log(
     check_values(epochstore.connect().open_container("coded"))
 
 
-def test_unsuitable_options_are_refused_with_the_cause(cluster_client, monkeypatch):
+def test_unsuitable_options_are_refused_with_the_cause(cluster_client):
     for options, message in (
         ({"code": "8+2"}, r"8\+2 needs 10 failure domains, and the active servers are in 6"),
         ({"code": "4+3"}, r'code is "4\+3"; expected one of 1\+2 to 12\+2'),
@@ -121,9 +165,5 @@ def test_unsuitable_options_are_refused_with_the_cause(cluster_client, monkeypat
     ):
         with pytest.raises(epochstore.InvalidArgumentError, match=message):
             cluster_client.create_container("refused", **options)
-    monkeypatch.delenv("EPOCHSTORE_TEST_CODED")
-    for command in (("container", "create", "refused"), ("cluster", "add-layout")):
-        output = run_command(EXECUTABLE, *command, "--code", "4+2", should_succeed=False)
-        assert "not released" in output
     assert len(run_json_command("cluster", "status")["layouts"]) == 1
     assert cluster_client.list_containers() == []

@@ -11,6 +11,7 @@
 #include "client/api/warning.h"
 #include "common/hash.h"
 #include "protocol/container_record.h"
+#include "protocol/group_layout.h"
 #include "runtime/thread_pool.h"
 
 namespace epochstore::cli {
@@ -20,11 +21,13 @@ struct LaunchArguments {
   std::string container;
   LaunchOptions options;
   bool creates_container = false;
+  TargetCode code;
 };
 
 struct RollbackArguments {
   SnapshotSelector source;
   std::optional<std::string> target;
+  TargetCode code;
   bool omit_lost = false;
   WriteArguments write;
 };
@@ -33,6 +36,7 @@ struct UploadArguments {
   std::string container;
   std::string directory;
   WriteArguments write;
+  TargetCode code;
   bool is_shared = false;
   bool assume_closed = false;
 };
@@ -64,7 +68,9 @@ Status print_commit(const Session& session, const Result<CommitResult>& commit,
 }
 
 Status run_launch(Session& session, const LaunchArguments& arguments) {
-  if (arguments.creates_container) RETURN_IF_ERROR(ensure_container(session, arguments.container));
+  if (arguments.creates_container) {
+    RETURN_IF_ERROR(ensure_container(session, arguments.container, arguments.code));
+  }
   // The pin of an exited process may retain the epoch to which the launch rolls back.
   const auto container = open_container(session, arguments.container, /*prunes_pins=*/false);
   RETURN_IF_ERROR(container);
@@ -80,10 +86,14 @@ Status run_rollback(Session& session, const RollbackArguments& arguments) {
     return {ErrorCode::kInvalidArgument, "give --epoch or --snapshot, or --target for a clone"};
   }
   RETURN_IF_ERROR(check_common_epoch(arguments.write.share, selected));
+  const auto source_info = session.get_container(source_name);
+  RETURN_IF_ERROR(source_info);
+  const TargetCode code{arguments.code.required, format_code(source_info->layout().data_count())};
   return read_snapshot(session, arguments.source, [&](const Snapshot& snapshot) -> Status {
     SharedWrite write{.command = "rollback",
                       .container = arguments.target.value_or(source_name),
                       .replaces_contents = true,
+                      .code = code,
                       .prunes_pins = false,
                       .input_fingerprint = compute_hash64(source_name, snapshot.get_epoch())};
     RETURN_IF_ERROR(select_token(session, arguments.write, write));
@@ -116,8 +126,10 @@ Status run_rollback(Session& session, const RollbackArguments& arguments) {
 }
 
 Status run_import(Session& session, const UploadArguments& arguments) {
-  SharedWrite write{
-      .command = "import", .container = arguments.container, .replaces_contents = true};
+  SharedWrite write{.command = "import",
+                    .container = arguments.container,
+                    .replaces_contents = true,
+                    .code = arguments.code};
   RETURN_IF_ERROR(select_token(session, arguments.write, write));
   const auto reader = archive::ArchiveReader::open(arguments.directory, arguments.write.share);
   RETURN_IF_ERROR(reader);
@@ -283,7 +295,9 @@ void add_arguments(const CommandTable::Command<LaunchArguments>& command) {
   parser.add_option("container", arguments.container, "Container name")->required();
   parser.add_option("--run-id", arguments.options.job_name,
                     "Names the job, whose earlier launch is replaced even if it is alive");
-  parser.add_flag("--create", arguments.creates_container, "Create the container if necessary");
+  CLI::Option* const create =
+      parser.add_flag("--create", arguments.creates_container, "Create the container if necessary");
+  add_code_option(parser, arguments.code, "three copies")->needs(create);
   add_force_flag(parser, arguments.options);
 }
 
@@ -304,6 +318,8 @@ void add_archive_commands(CommandTable& table) {
       root, "import", "Commit an epoch that equals an exported directory", run_import);
   add_arguments(import_command);
   add_force_flag(import_command.parser, import_command.options.write.launch);
+  add_code_option(import_command.parser, import_command.options.code, "three copies")
+      ->excludes("--launch");
   const auto put_files = table.add_json_command(
       root, "put-files", "Commit a directory tree as a new epoch", run_put_files);
   add_file_arguments(put_files);
@@ -325,6 +341,9 @@ void add_archive_commands(CommandTable& table) {
   parser.add_option("--target", arguments.target, "Clone into this container instead");
   add_force_flag(parser, arguments.write.launch);
   add_write_options(parser, arguments.write);
+  add_code_option(parser, arguments.code, "that of the source")
+      ->needs("--target")
+      ->excludes("--launch");
 }
 
 }  // namespace epochstore::cli

@@ -2,18 +2,38 @@
 
 #include <iostream>
 
+#include "client/session/container_settings.h"
+#include "protocol/data/catalog.h"
+#include "protocol/group_layout.h"
 #include "runtime/process_limits.h"
 
 namespace epochstore::cli {
 
-Status ensure_container(Session& session, const std::string& name) {
-  Status status = session.get_container(name).status();
-  if (status.code() != ErrorCode::kNotFound) return status;
-  wire::Message request;
-  request.mutable_create_container()->set_name(name);
-  request.mutable_create_container()->set_token(session.generate_token());
-  status = session.call_leader(std::move(request)).status();
-  return status.code() == ErrorCode::kAlreadyExists ? Status() : status;
+CLI::Option* add_code_option(CLI::App& parser, TargetCode& code, std::string_view default_text) {
+  return parser.add_option(
+      "--code", code.required,
+      fmt::format("Erasure code of a new container, such as 8+2 (default: {})", default_text));
+}
+
+Status ensure_container(Session& session, const std::string& name, const TargetCode& code) {
+  auto container = session.get_container(name);
+  if (container.status().code() == ErrorCode::kNotFound) {
+    const auto creation =
+        client::encode_creation(name, {.code = code.required ? code.required : code.fallback});
+    RETURN_IF_ERROR(creation);
+    wire::Message request;
+    *request.mutable_create_container() = *creation;
+    request.mutable_create_container()->set_token(session.generate_token());
+    const Status status = session.call_leader(std::move(request)).status();
+    if (status.code() != ErrorCode::kAlreadyExists) return status;
+    container = session.get_container(name);
+  }
+  RETURN_IF_ERROR(container);
+  const std::string stored_code = format_code(container->layout().data_count());
+  if (code.required.value_or(stored_code) == stored_code) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "--code is {}, but container {} exists with the code {}, which never changes",
+                    quote_text(*code.required), quote_text(name), stored_code);
 }
 
 void add_share_options(CLI::App& parser, client::WorkShare& share) {
@@ -88,7 +108,8 @@ Status select_token(Session& session, const WriteArguments& arguments, SharedWri
                       arguments.share.rank_count);
   }
   if (arguments.launch.job_name.empty()) return {};
-  if (write.replaces_contents) RETURN_IF_ERROR(ensure_container(session, write.container));
+  if (write.replaces_contents)
+    RETURN_IF_ERROR(ensure_container(session, write.container, write.code));
   const auto container = open_container(session, write.container, write.prunes_pins);
   RETURN_IF_ERROR(container);
   const auto token = issue_launch_token(session, *container, arguments.launch);
@@ -103,7 +124,7 @@ Result<CommitResult> commit_shared_epoch(Session& session, const WriteArguments&
   const auto share = prepare_share(arguments.share, progress);
   RETURN_IF_ERROR(share);
   if (write.replaces_contents && !write.token) {
-    RETURN_IF_ERROR(ensure_container(session, write.container));
+    RETURN_IF_ERROR(ensure_container(session, write.container, write.code));
   }
   const auto container = open_container(session, write.container, write.prunes_pins);
   RETURN_IF_ERROR(container);

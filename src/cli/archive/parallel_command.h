@@ -28,13 +28,21 @@ struct WriteArguments {
 // Adds the share options, --launch and --run-id.
 void add_write_options(CLI::App& parser, WriteArguments& arguments);
 
-Status ensure_container(Session& session, const std::string& name);
+// The erasure code of a container that a command creates if it is absent.
+struct TargetCode {
+  std::optional<std::string> required;  // From --code. An existing container must have it too.
+  std::optional<std::string> fallback;
+};
+
+CLI::Option* add_code_option(CLI::App& parser, TargetCode& code, std::string_view default_text);
+Status ensure_container(Session& session, const std::string& name, const TargetCode& code);
 
 struct SharedWrite {
   std::string command;
   std::string container;
   // The epoch replaces all contents, so the command creates the container and takes it over.
   bool replaces_contents = false;
+  TargetCode code{};
   bool prunes_pins = true;  // See open_container().
   std::optional<std::string> token{};
   uint64_t input_fingerprint = 0;  // The epoch aborts unless this is equal in all processes.
