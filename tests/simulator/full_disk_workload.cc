@@ -71,6 +71,28 @@ Task<Status> leak_pins(TestEnvironment& environment, const ContainerClient& cont
   co_return Status();
 }
 
+// A server misses one commit, and cannot fetch it. It must not let the batches of the later
+// checkpoints, which it cannot install, fill its disk.
+Task<Status> commit_past_lagging_server(TestEnvironment& environment,
+                                        const ContainerClient& container) {
+  constexpr int kLaterCheckpointCount = 8;
+  SimulatedNetwork& network = environment.simulation.get_network();
+  const SimulatedCluster::NodeList servers = environment.cluster.list_servers();
+  const Host& host = environment.random.pick_element(servers)->get_node().get_host();
+  for (const auto& node : environment.simulation.get_nodes())
+    network.block_link(node->get_host(), host);
+  CO_RETURN_IF_ERROR(co_await commit_values(container, kCheckpointKeyCount));
+  network.unblock_all_links();
+  for (const ClusterNode* peer : servers) network.block_link(peer->get_node().get_host(), host);
+  co_await environment.controller.sleep_for(kSettlingTime);
+  for (int count = 0; count < kLaterCheckpointCount; ++count) {
+    CO_RETURN_IF_ERROR(co_await commit_values(container, kCheckpointKeyCount));
+  }
+  network.unblock_all_links();
+  co_await environment.administrator.wait_until_healthy();
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Status> run_full_disk_workload(TestEnvironment& environment) {
@@ -92,7 +114,9 @@ Task<Status> run_full_disk_workload(TestEnvironment& environment) {
   co_await wait_for_freed_space(environment, kMaxManifestBytes);
   co_await set_free_bytes(environment, kFreeBytes);
   environment.count_event("full_disk_workloads");
-  co_return co_await commit_values(*container, kCheckpointKeyCount);
+  CO_RETURN_IF_ERROR(co_await commit_values(*container, kCheckpointKeyCount));
+  co_await environment.administrator.wait_until_healthy();
+  co_return co_await commit_past_lagging_server(environment, *container);
 }
 
 }  // namespace epochstore::simulation
