@@ -25,7 +25,8 @@ epochstore_add_test(fault_harness_deferred_replication COST 80
 epochstore_add_test(fault_harness_code_2_2 COST 80
                     COMMAND ${run_faults} --seed 4 --code 2+2 --episodes 12)
 epochstore_add_test(fault_harness_code_4_2 COST 80
-                    COMMAND ${run_faults} --seed 5 --code 4+2 --hosts 7 --episodes 12)
+                    COMMAND ${run_faults} --seed 5 --code 4+2 --hosts 7 --episodes 12
+                    --power-cuts 3)
 epochstore_add_test(fault_harness_code_8_2 COST 80 COMMAND ${run_faults} --seed 6 --code 8+2
                     --hosts 11 --servers-per-host 1 --episodes 12 --agent on)
 # The variable makes this run encrypted also without root, where all hosts have loopback addresses.

@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from loop_disk import LoopDisk
 from network import Network
 
 CONTAINER = "faults"
@@ -92,6 +93,7 @@ class Deployment:
         self.driver_host = self.node_host_count + CLIENT_HOST_COUNT
         self.network = Network(self.driver_host + 1, uses_namespaces)
         self.processes: list[Process] = []
+        self.disk: LoopDisk | None = None  # Holds the nodes' data directories.
 
     def make_command(self, host: int, executable: str, *arguments: object) -> list[str]:
         path = self.options.bin_directory / executable
@@ -326,6 +328,8 @@ class Deployment:
             process.kill()
         self.signal_agents(self.list_agent_pids(), signal.SIGKILL)
         self.network.close()
+        if self.disk:
+            self.disk.unmount()
 
     def conclude_run(self, has_failed: bool) -> int:
         """Returns the exit code. Only a failed run keeps its directory."""

@@ -1,9 +1,12 @@
-"""Damages one value as far as a repair can undo."""
+"""Damages the stored copies or fragments of one value."""
 
 import os
 import random
 from collections.abc import Callable
 from contextlib import suppress
+from functools import reduce
+from itertools import product
+from operator import xor
 from pathlib import Path
 
 from deployment import Deployment, HarnessError
@@ -22,6 +25,32 @@ def flip_bit(directory: Path, container_id: int, marker: bytes) -> bool:
                 os.fsync(file.fileno())
                 was_found = True
     return was_found
+
+
+def divide_elements(dividend: int, divisor: int) -> int:
+    """In GF(2^8) with the polynomial of docs/internals/erasure-coding.md."""
+    powers = [1]
+    while len(powers) < 255:
+        powers.append(powers[-1] << 1 ^ (0x11D if powers[-1] & 0x80 else 0))
+    return powers[powers.index(dividend) - powers.index(divisor)] if dividend else 0
+
+
+def list_fragment_markers(value: bytes, data_count: int) -> list[bytes]:
+    """Returns the end of each fragment that an incompressible value can have.
+
+    A key-value object stores it in `data_count` equal cells, and an array as any one cell.
+    """
+    cell_ends = range(len(value) // data_count, len(value) + 1, len(value) // data_count)
+    cells = [value[end - 64 : end] for end in cell_ends]
+    divisions = [dict(enumerate(cells)), *({index: cells[-1]} for index in range(data_count))]
+    markers = cells.copy()
+    for fragments, parity_index in product(divisions, (data_count, data_count + 1)):
+        terms = [
+            [divide_elements(byte, parity_index ^ index) for byte in fragment]
+            for index, fragment in fragments.items()
+        ]
+        markers.append(bytes(reduce(xor, column) for column in zip(*terms, strict=True)))
+    return list(dict.fromkeys(markers))
 
 
 def create_archive(deployment: Deployment) -> int:

@@ -362,6 +362,32 @@ class FaultInjector:
                 step(node)
         self.wait_for_recovery()
 
+    def cut_power(self) -> None:
+        """All nodes lose their unsynced writes. One host can also lose its servers' disks."""
+        deployment = self.deployment
+        assert deployment.disk
+        deployment.wait_until_healthy()
+        time.sleep(self.random.uniform(0, 1))
+        nodes = deployment.list_processes(*NODE_ROLES)
+        self.record_fault(Fault("cut_power", "cluster"), "the file system shuts down")
+        # A running node would see the shutdown as a disk error, and report it.
+        for node in nodes:
+            node.send_signal(signal.SIGSTOP)
+        deployment.disk.drop_unsynced_writes()
+        for node in nodes:
+            node.kill()
+        deployment.disk.unmount()
+        deployment.disk.mount()
+        if self.random.random() < 0.5:
+            fault = Fault("empty_disk", "host")
+            servers = [node for node in self.choose_processes("host") if node.role == "server"]
+            self.record_fault(fault, " ".join(server.get_name() for server in servers))
+            for server in servers:
+                self.change_disk(server, fault)
+        for node in nodes:
+            node.start()
+        self.wait_for_recovery()
+
     def cycle_power_without_coordinator(self) -> None:
         """Four of five coordinators must commit by themselves; two of three need a replacement."""
         deployment = self.deployment

@@ -14,12 +14,14 @@ from pathlib import Path
 from typing import Any
 
 from deployment import Deployment, HarnessError, Process
-from disjoint_corruption import flip_bit
+from disjoint_corruption import flip_bit, list_fragment_markers
 from launch_contents import CONTAINER, History, find_tag, make_value, read_contents
 from network import DIE_WITH_PARENT
 
 import epochstore
 
+# With few groups, a lost epoch affects the names that later launches declare.
+GROUP_COUNT = 3
 RETAIN_COUNT = 12
 # A launch that waits for one of the container's timeouts is then reported as hung.
 TIMEOUT_MS = 3_600_000
@@ -183,9 +185,14 @@ class LaunchDriver:
             raise HarnessError(f"{arguments} exited with {result.returncode}: {result.stderr}")
         return json.loads(result.stdout)
 
-    def create_container(self, replication: str) -> None:
+    def create_container(self) -> None:
+        options = self.deployment.options
         settings = [f"--{kind}-timeout-ms={TIMEOUT_MS}" for kind in ("writer", "stall")]
-        self.run_command("container", "create", CONTAINER, *settings, "--replication", replication)
+        settings += ["--replication", options.replication, "--code", options.code]
+        self.run_command(
+            "cluster", "add-layout", "--code", options.code, "--group-count", GROUP_COUNT
+        )
+        self.run_command("container", "create", CONTAINER, *settings)
         self.set_retention(RETAIN_COUNT)
         self.connect_analyst()
 
@@ -295,17 +302,19 @@ class LaunchDriver:
         self.audit_container()
 
     def lose_value(self, epoch: int, item: str) -> None:
-        """Damages every copy of the item's value at `epoch`, and accepts the loss."""
+        """Damages each copy or fragment of the item's value at `epoch`, and accepts the loss."""
         self.deployment.wait_until_healthy()
         tag = self.contents[epoch]["items"][item]
         container_id = self.run_command("container", "show", CONTAINER)["id"]
         self.history.record_event("damage", tag=tag)
+        markers = list_fragment_markers(make_value(tag), self.deployment.options.hosts - 2)
 
         def has_accepted_loss() -> bool:
             # A compaction or a repair may have copied the value since the last call.
             for server in self.deployment.list_processes("server"):
                 assert server.data_directory
-                flip_bit(server.data_directory, container_id, make_value(tag)[-64:])
+                for marker in markers:
+                    flip_bit(server.data_directory, container_id, marker)
             self.try_command("verify", CONTAINER, "--epoch", epoch)
             return self.try_command("loss", "accept", CONTAINER).returncode == 0
 
@@ -315,14 +324,20 @@ class LaunchDriver:
 
     @contextmanager
     def lose_epochs(self) -> Iterator[None]:
-        """One server misses the epochs of the block, and then the others lose their disks."""
+        """One server misses the epochs of the block, and then two others lose their disks."""
         self.deployment.wait_until_healthy()
         servers = self.random.sample(self.deployment.list_processes("server"), 3)
         self.stop_nodes(servers[:1])
         last_kept_epoch = max(self.contents)
+        kept_items = self.contents[last_kept_epoch]["items"]
         yield
         epochs = [epoch for epoch in self.contents if epoch > last_kept_epoch]
         self.history.record_event("epoch_loss", epochs=epochs)
+        if self.deployment.options.code != "1+2":
+            # The other members keep the names, so a restart can find out which values are lost.
+            tags = {tag for epoch in epochs for tag in self.contents[epoch]["items"].values()}
+            for tag in tags - set(kept_items.values()):
+                self.history.record_event("damage", tag=tag)
         self.lost_contents |= {epoch: {"lost_objects": ["all"]} for epoch in epochs}
         self.erase_nodes(servers[1:])
         for server in servers:

@@ -12,6 +12,7 @@ from pathlib import Path
 from check_history import report_violations
 from deployment import Deployment, HarnessError
 from faults import FaultInjector, log_message
+from loop_disk import LoopDisk, can_mount_loop_devices
 from network import can_create_namespaces
 
 # Small values make rebuild, log compaction, scrubbing and multi-segment epochs frequent.
@@ -31,6 +32,7 @@ def parse_options() -> argparse.Namespace:
         ("seed", 1, "selects the faults and operations, but not their interleaving"),
         ("episodes", 0, "each has one to four faults; 0: one episode per kind of fault"),
         ("key-rotation-interval", 0, "adds a key rotation to every Nth episode; 0: to none"),
+        ("power-cuts", 0, "further episodes, which drop all nodes' unsynced writes; needs root"),
         ("hosts", 5, "hosts with nodes; each is a failure domain"),
         ("servers-per-host", 2, "storage servers on each host"),
         ("coordinators", 3, "3 or 5"),
@@ -86,6 +88,8 @@ def sum_counters(deployment: Deployment) -> dict[str, int]:
 
 def run_job(deployment: Deployment, injector: FaultInjector) -> None:
     options = deployment.options
+    if options.power_cuts:
+        deployment.disk = LoopDisk(deployment.directory / "data")
     deployment.start_cluster()
     deployment.run_client("setup")
     writers = [
@@ -94,6 +98,8 @@ def run_job(deployment: Deployment, injector: FaultInjector) -> None:
     readers = [deployment.start_client("reader", index) for index in range(options.readers)]
     deployment.wait_for_progress()
     injector.run_episodes(options.episodes)
+    for _ in range(options.power_cuts):
+        injector.cut_power()
     injector.cycle_power_without_coordinator()
     deployment.wait_until_healthy()
     deployment.wait_for_progress()
@@ -129,6 +135,9 @@ def main() -> int:
     uses_namespaces = not options.no_partitions and can_create_namespaces()
     if not uses_namespaces:
         print("Skipping partitions and membership changes: only root can create their namespaces.")
+    if options.power_cuts and not can_mount_loop_devices():
+        print("Skipping power cuts: only root can mount their loop device.")
+        options.power_cuts = 0
     directory = Path(tempfile.mkdtemp(prefix="epochstore-faults-"))
     log_message(f"seed {options.seed} in {directory}")
     deployment = Deployment(options, directory, uses_namespaces)

@@ -1,6 +1,7 @@
 """Relaunches models and restart tools among recovery commands, and checks the history."""
 
 import argparse
+import os
 import signal
 import sys
 import tempfile
@@ -12,7 +13,7 @@ from check_launches import report_violations
 from deployment import Deployment, HarnessError
 from faults import log_message
 from launch_contents import CONTAINER
-from launch_driver import RETAIN_COUNT, LaunchDriver, ModelLaunch, ToolLaunch
+from launch_driver import GROUP_COUNT, RETAIN_COUNT, LaunchDriver, ModelLaunch, ToolLaunch
 
 RESTART = ["take_over", "acquire_pin", "read_restart", "finish_restart"]
 CHECKPOINT = ["open_checkpoint", "write_checkpoint", "commit_checkpoint", "wait_for_checkpoint"]
@@ -214,19 +215,20 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--episodes", type=int, default=0, help="random ones; 0: the fixed ones")
     parser.add_argument("--timeout-seconds", type=int, default=180, help="a longer wait is a hang")
     parser.add_argument("--replication", choices=["immediate", "deferred"], default="immediate")
+    parser.add_argument("--code", default="1+2", help="of the container; K+2 starts K+2 servers")
     default_directory = Path(__file__).resolve().parents[2] / "build/release/bin"
     parser.add_argument("--bin-directory", type=Path, default=default_directory)
-    parser.set_defaults(hosts=3, servers_per_host=1, coordinators=3, separate_coordinators=False)
+    parser.set_defaults(servers_per_host=1, coordinators=3, separate_coordinators=False)
     parser.set_defaults(settings=["log_snapshot_entry_count=64", "lag_timeout_ms=1000"])
     options = parser.parse_args()
     options.bin_directory = options.bin_directory.resolve()
+    options.hosts = sum(map(int, options.code.split("+")))
     return options
 
 
-def run_episodes(driver: LaunchDriver, episode_count: int, replication: str) -> None:
-    # With few groups, a lost epoch affects the names that later launches declare.
-    driver.deployment.start_cluster("--group-count", 3)
-    driver.create_container(replication)
+def run_episodes(driver: LaunchDriver, episode_count: int) -> None:
+    driver.deployment.start_cluster("--group-count", GROUP_COUNT)
+    driver.create_container()
     episodes = Episodes(driver)
     episodes.run_launch("model")
     episodes.run_launch("put-files")
@@ -240,13 +242,14 @@ def run_episodes(driver: LaunchDriver, episode_count: int, replication: str) -> 
 
 def main() -> int:
     options = parse_options()
+    os.environ["EPOCHSTORE_TEST_CODED"] = "1"
     directory = Path(tempfile.mkdtemp(prefix="epochstore-launches-"))
     log_message(f"seed {options.seed} in {directory}")
     deployment = Deployment(options, directory, uses_namespaces=False)
     driver = LaunchDriver(deployment)
     has_failed = False
     try:
-        run_episodes(driver, options.episodes, options.replication)
+        run_episodes(driver, options.episodes)
     except HarnessError as error:
         log_message(f"FAILURE: {error}")
         deployment.save_diagnostics()

@@ -6,7 +6,7 @@ import pytest
 from harness import REPOSITORY, run_command
 
 
-@pytest.mark.parametrize("random_episode_count", [0, 6])
-def test_history_of_launches_has_no_violation(random_episode_count: int) -> None:
+@pytest.mark.parametrize(("random_episode_count", "code"), [(0, "1+2"), (6, "1+2"), (0, "4+2")])
+def test_history_of_launches_has_no_violation(random_episode_count: int, code: str) -> None:
     script = REPOSITORY / "tests/fault_harness/run_launches.py"
-    run_command(sys.executable, "-B", script, "--episodes", random_episode_count)
+    run_command(sys.executable, "-B", script, "--episodes", random_episode_count, "--code", code)

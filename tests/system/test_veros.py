@@ -2,18 +2,21 @@
 
 import os
 import sys
-import uuid
 from pathlib import Path
 
+import pytest
 from harness import (
     REPOSITORY,
     TIMEOUT_SECONDS,
     get_compression_ratio,
     kill_server,
     run_command,
+    start_cluster,
     start_process,
     wait_until,
 )
+
+import epochstore
 
 EXAMPLE_DIRECTORY = REPOSITORY / "examples/veros"
 
@@ -34,9 +37,21 @@ def read_arrays(container):
         return {name: snapshot.open_array(name)[...] for name, _ in snapshot.list_objects()}
 
 
-def test_killed_model_restarts_bit_identically_while_it_is_plotted(client, output_directory):
-    reference = client.create_container(uuid.uuid4().hex)
-    restarted = client.create_container(uuid.uuid4().hex, writer_timeout=15)
+@pytest.fixture
+def wide_client(output_directory, monkeypatch):
+    with start_cluster(output_directory / "cluster", server_count=10) as config_path:
+        monkeypatch.setenv("EPOCHSTORE_CONFIG", str(config_path))
+        monkeypatch.setenv("EPOCHSTORE_TEST_CODED", "1")
+        yield epochstore.connect(config_path)
+        epochstore._lifetime._close_handles()
+
+
+@pytest.mark.parametrize("code", ["1+2", "8+2"])
+def test_killed_model_restarts_bit_identically_while_it_is_plotted(
+    wide_client, output_directory, code
+):
+    reference = wide_client.create_container("reference")
+    restarted = wide_client.create_container("restarted", writer_timeout=15, code=code)
     plot_command = [EXAMPLE_DIRECTORY / "plot_surface.py", restarted.name, output_directory]
     with start_process(sys.executable, *plot_command, "--last-epoch", 5) as plotter:
         run_model(restarted, output_directory, "--kill-step", 9, should_succeed=False)
