@@ -13,7 +13,8 @@ groups:
       # Every kind of problem in `cluster status` that has no rule of its own below.
       - alert: EpochStoreProblem
         expr: >-
-          epochstore_cluster_problems{kind!~"no_leader|node_down|node_not_ready|groups_.*"} > 0
+          epochstore_cluster_problems{
+          kind!~"no_leader|node_down|node_not_ready|maintenance|groups_.*"} > 0
         for: 2m
         labels:
           severity: critical
@@ -31,29 +32,49 @@ groups:
         annotations:
           summary: "No coordinator leads, so no epoch can commit."
           runbook: docs/guides/runbook.md#lost-coordinator
+      # The rules for nodes raise one alert per rack, and none for nodes in maintenance.
+      - record: epochstore:node_down
+        expr: (epochstore_node_up == 0) unless (epochstore_node_in_maintenance == 1)
+      # Without replicas, a server harms nothing, and must not hide the next failure in its rack.
+      - record: epochstore:rack_down_servers
+        expr: >-
+          count by (instance, rack)
+          (epochstore:node_down{node=~"server-.*"} unless (epochstore_node_groups == 0))
+      - alert: EpochStoreServerDown
+        expr: epochstore:rack_down_servers
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $value }} servers of {{ $labels.rack }} are down."
+          runbook: docs/guides/runbook.md#lost-server
       - alert: EpochStoreCoordinatorDown
-        expr: epochstore_node_up{node=~"coordinator-.*"} == 0
+        expr: >-
+          epochstore:node_down{node=~"coordinator-.*"}
+          unless on (instance, rack) epochstore:rack_down_servers
         for: 2m
         labels:
           severity: warning
         annotations:
           summary: "{{ $labels.node }} is down."
           runbook: docs/guides/runbook.md#lost-coordinator
-      - alert: EpochStoreServerDown
-        expr: epochstore_node_up{node=~"server-.*"} == 0
-        for: 2m
+      - alert: EpochStoreServersAwaitRepair
+        expr: count by (instance) (epochstore:node_down and (epochstore_node_groups == 0))
+        for: 1h
         labels:
-          severity: warning
+          severity: info
         annotations:
-          summary: "{{ $labels.node }} is down."
+          summary: "{{ $value }} servers are down, and their replicas have been rebuilt."
           runbook: docs/guides/runbook.md#lost-server
       - alert: EpochStoreNodeNotReady
-        expr: epochstore_node_ready == 0
+        expr: >-
+          count by (instance, rack)
+          ((epochstore_node_ready == 0) unless (epochstore_node_in_maintenance == 1))
         for: 5m
         labels:
           severity: warning
         annotations:
-          summary: "{{ $labels.node }} runs but has not finished recovery."
+          summary: "{{ $value }} nodes of {{ $labels.rack }} run but have not finished recovery."
           runbook: docs/guides/runbook.md#lost-coordinator
       - alert: EpochStoreGroupsUnavailable
         expr: epochstore_cluster_unavailable_groups > 0
@@ -64,7 +85,9 @@ groups:
           summary: "{{ $value }} groups have no complete replica up."
           runbook: docs/guides/runbook.md#lost-server
       - alert: EpochStoreGroupsDegraded
-        expr: epochstore_cluster_degraded_groups > 0
+        expr: >-
+          epochstore_cluster_degraded_groups > 0
+          unless on (instance) ((epochstore_node_groups > 0) and (epochstore_node_up == 0))
         for: 30m
         labels:
           severity: warning
@@ -98,13 +121,13 @@ groups:
           runbook: docs/guides/runbook.md#stalled-epoch
       - alert: EpochStoreDiskNearlyFull
         expr: >-
-          epochstore_node_available_bytes
-          / (epochstore_node_available_bytes + epochstore_node_used_bytes) < 0.15
+          count by (instance, rack) (epochstore_node_available_bytes
+          / (epochstore_node_available_bytes + epochstore_node_used_bytes) < 0.15)
         for: 10m
         labels:
           severity: warning
         annotations:
-          summary: "{{ $labels.node }} has less than 15% of its space left."
+          summary: "{{ $value }} servers of {{ $labels.rack }} have less than 15% of their space left."
           runbook: docs/guides/runbook.md#full-disk
       - alert: EpochStoreQuotaNearlyUsed
         expr: >-

@@ -22,6 +22,15 @@ constexpr std::array<TimeUnit, 5> kUnits{
     {{"d", 86'400'000}, {"h", 3'600'000}, {"min", 60'000}, {"s", 1000}, {"ms", 1}}};
 constexpr std::string_view kNoRules = "none";
 
+std::string format_milliseconds(uint64_t milliseconds) {
+  const TimeUnit& unit = *std::ranges::find_if(kUnits, [&](const TimeUnit& candidate) {
+    return milliseconds % candidate.milliseconds == 0;
+  });
+  return fmt::format("{}{}", milliseconds / unit.milliseconds, unit.suffix);
+}
+
+}  // namespace
+
 std::optional<uint64_t> parse_milliseconds(std::string_view text) {
   uint64_t count = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), count);
@@ -32,15 +41,6 @@ std::optional<uint64_t> parse_milliseconds(std::string_view text) {
   }
   return count * unit->milliseconds;
 }
-
-std::string format_milliseconds(uint64_t milliseconds) {
-  const TimeUnit& unit = *std::ranges::find_if(kUnits, [&](const TimeUnit& candidate) {
-    return milliseconds % candidate.milliseconds == 0;
-  });
-  return fmt::format("{}{}", milliseconds / unit.milliseconds, unit.suffix);
-}
-
-}  // namespace
 
 Result<wire::AgeRules> parse_age_rules(std::string_view text) {
   wire::AgeRules rules;

@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/layout_options.h"
 #include "client/session/container_settings.h"
+#include "cluster/outages.h"
 #include "common/file.h"
 #include "config/host_list.h"
 #include "config/setting_table.h"
@@ -43,7 +44,7 @@ struct InitOptions {
 
 struct StatusOptions {
   bool watch = false;
-  bool include_all_nodes = false;
+  NodeTableOptions table;
   bool require_healthy = false;
 };
 
@@ -181,12 +182,13 @@ Status run_status(Session& session, const StatusOptions& options) {
     if (health.cluster_status.status().code() == ErrorCode::kPermissionDenied) {
       return health.cluster_status.status();
     }
+    RETURN_IF_ERROR(check_locations(options.table.selection, health.nodes));
     const Json report = describe_cluster((*admin)->get_config(), health);
     if (session.use_json()) {
       std::cout << format_json(report, options.watch ? -1 : 2) << '\n';
     } else {
       std::cout << (redraws_screen ? "\x1b[H\x1b[2J" : "")
-                << format_cluster_report(report, options.include_all_nodes);
+                << format_cluster_report(report, options.table);
     }
     if (options.require_healthy && !health.is_healthy()) {
       return {ErrorCode::kUnavailable, summarize_problems(health)};
@@ -211,6 +213,9 @@ Result<std::vector<NodeId>> plan_restart(LocalCluster& cluster) {
                       get_node_name(*node));
   }
   auto nodes = cluster.list_nodes();
+  for (const cluster::NodeHealth& node : health.nodes) {
+    if (cluster::is_part_of_outage(health, node)) std::erase(nodes, node.id);
+  }
   std::ranges::sort(nodes, {}, [leader = health.find_leader()](NodeId node) {
     return std::tuple(node == leader, node.role == Role::kCoordinator, node.index);
   });
@@ -325,7 +330,8 @@ void add_cluster_commands(CommandTable& table) {
   const auto status = table.add_json_command(group, "status", "Show health and nodes", run_status);
   table.add_directory_option(status.parser);
   status.parser.add_flag("--watch", status.options.watch, "Refresh every second");
-  status.parser.add_flag("--all", status.options.include_all_nodes, "List every server");
+  status.parser.add_flag("--all", status.options.table.include_all_nodes, "List every server");
+  add_location_options(status.parser, status.options.table.selection);
   status.parser.add_flag("--check", status.options.require_healthy, "Exit with 4 unless healthy");
 
   const auto placement = table.add_json_command(

@@ -1,5 +1,7 @@
 #include "cli/cluster_report.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <map>
 #include <set>
@@ -14,8 +16,7 @@ using cluster::ClusterHealth;
 using cluster::NodeHealth;
 using cluster::Role;
 
-constexpr size_t kMaxFullListingNodeCount = 40;
-constexpr size_t kMaxPrintedProblemCount = 5;  // Of one kind.
+constexpr size_t kMaxPrintedProblemCount = 3;  // Of one kind.
 
 std::string_view get_node_state(const NodeHealth& node) {
   if (!node.status.is_ok()) return "down";
@@ -32,7 +33,6 @@ std::optional<double> estimate_rebuild_seconds(const wire::ClusterStatus& status
 }
 
 void add_server_fields(const wire::ClusterStatus::Server& server, Json& record) {
-  record["failure_domain"] = server.entry().failure_domain();
   record["is_draining"] = server.entry().state() == wire::ServerEntry::DRAINING;
   record["is_slow"] = server.is_slow();
   record["is_witness"] = server.is_witness();
@@ -41,6 +41,7 @@ void add_server_fields(const wire::ClusterStatus::Server& server, Json& record) 
   record["weight_bytes"] = server.weight_bytes();
   record["used_bytes"] = server.used_bytes();
   record["available_bytes"] = server.available_bytes();
+  record["remaining_bytes"] = server.remaining_transfer_bytes();
 }
 
 Json describe_node(const Config& config, const ClusterHealth& health, const NodeHealth& node) {
@@ -52,6 +53,12 @@ Json describe_node(const Config& config, const ClusterHealth& health, const Node
               {"version", nullptr},
               {"pid", nullptr},
               {"data_directory", nullptr}};
+  record["address_host"] = node.host;
+  if (!node.rack.empty()) record["failure_domain"] = node.rack;
+  if (node.is_in_maintenance()) {
+    record["maintenance_seconds"] =
+        std::chrono::duration<double>(node.remaining_maintenance).count();
+  }
   if (node.status.is_ok()) {
     record["pid"] = node.status->pid();
     record["data_directory"] = node.status->data_directory();
@@ -74,37 +81,54 @@ Json describe_node(const Config& config, const ClusterHealth& health, const Node
   return record;
 }
 
-void add_problem_fields(const std::vector<wire::Problem>& problems, Json& report) {
-  report["problems"] = Json::array();
-  report["problem_details"] = Json::array();
-  report["hint"] = problems.empty() ? Json() : Json(problems.front().remedy());
+Json describe_problems(const std::vector<wire::Problem>& problems) {
+  Json records = Json::array();
   for (const wire::Problem& problem : problems) {
-    report["problems"].push_back(problem.cause());
-    report["problem_details"].push_back(
+    records.push_back(
         {{"kind", problem.kind()}, {"cause", problem.cause()}, {"remedy", problem.remedy()}});
   }
+  return records;
 }
 
-// Prints the first problems of each kind, and a remedy after the last problem that shares it.
-std::string format_problems(const Json& problems) {
+void add_problem_fields(const std::vector<wire::Problem>& problems, Json& report) {
+  report["problems"] = Json::array();
+  for (const wire::Problem& problem : problems) report["problems"].push_back(problem.cause());
+  report["problem_details"] = describe_problems(problems);
+  report["hint"] = problems.empty() ? Json() : Json(problems.front().remedy());
+}
+
+// Prints the first `max_count` problems of each kind, and a remedy after the last problem that
+// shares it.
+std::string format_problems(const Json& problems, std::string_view label, size_t max_count) {
   std::map<std::string, size_t> kind_counts;
   std::vector<const Json*> printed;
   for (const Json& problem : problems) {
-    if (++kind_counts[problem["kind"]] <= kMaxPrintedProblemCount) printed.push_back(&problem);
+    if (++kind_counts[problem["kind"]] <= max_count) printed.push_back(&problem);
   }
   std::string text;
   for (size_t index = 0; index < printed.size(); ++index) {
     const Json& problem = *printed[index];
-    text += fmt::format("problem  {}\n", escape_message(problem["cause"].get<std::string>()));
+    text += fmt::format("{:9}{}\n", label, escape_message(problem["cause"].get<std::string>()));
     if (index + 1 < printed.size() && (*printed[index + 1])["remedy"] == problem["remedy"])
       continue;
     text += fmt::format("remedy   {}\n", escape_message(problem["remedy"].get<std::string>()));
   }
   if (printed.size() < problems.size()) {
-    text +=
-        fmt::format("problem  and {} more; --json lists them\n", problems.size() - printed.size());
+    text += fmt::format("{:9}and {} more; --json lists them\n", label,
+                        problems.size() - printed.size());
   }
   return text;
+}
+
+std::string format_maintenance(const Json& nodes) {
+  std::multiset<double> remaining_seconds;
+  for (const Json& node : nodes) {
+    if (node.contains("maintenance_seconds"))
+      remaining_seconds.insert(node["maintenance_seconds"].get<double>());
+  }
+  if (remaining_seconds.empty()) return {};
+  return fmt::format("planned  {} nodes are in maintenance; the first ends in {}\n",
+                     remaining_seconds.size(), format_seconds(*remaining_seconds.begin()));
 }
 
 Json describe_rebuild(const wire::ClusterStatus& status) {
@@ -122,35 +146,14 @@ bool has_different_drives(const Json& nodes) {
   return weights.size() > 1;
 }
 
-std::string format_node_table(const Json& nodes, bool include_all_nodes) {
-  Json rows = Json::array();
-  for (Json node : nodes) {
-    const bool is_draining = node.value("is_draining", false);
-    if (node.value("is_slow", false) && node["state"] == "up") node["state"] = "slow";
-    const bool is_normal = node["role"] == "server" && node["state"] == "up" && !is_draining &&
-                           node.value("incomplete_group_count", 0) == 0;
-    if (is_normal && !include_all_nodes && nodes.size() > kMaxFullListingNodeCount) continue;
-    if (node.value("is_leader", false)) node["state"] = "leader";
-    if (is_draining && node["state"] == "up") node["state"] = "draining";
-    node["groups"] = node["group_count"];
-    node["incomplete"] = node["incomplete_group_count"];
-    rows.push_back(std::move(node));
-  }
-  std::string table = format_table(rows, {"name", "address", "state", "version", "pid", "groups",
-                                          "incomplete", "used_bytes", "available_bytes"});
-  if (rows.size() < nodes.size()) {
-    table += fmt::format("{} more servers are up; --all lists them\n", nodes.size() - rows.size());
-  }
-  return table;
-}
-
-}  // namespace
-
-std::string format_rebuild_progress(const wire::ClusterStatus& status) {
-  if (status.moving_group_count() == 0 && status.rebuild_remaining_bytes() == 0) return "idle";
-  std::string text =
-      fmt::format("{} groups moving, {} remaining", status.moving_group_count(),
-                  format_bytes(static_cast<double>(status.rebuild_remaining_bytes())));
+std::string format_transfers(const wire::ClusterStatus& status) {
+  const auto receiver_count = std::ranges::count_if(
+      status.servers(), [](const auto& server) { return server.remaining_transfer_bytes() != 0; });
+  std::string text = status.moving_group_count() != 0
+                         ? fmt::format("{} groups moving", status.moving_group_count())
+                         : fmt::format("{} servers catching up", receiver_count);
+  text += fmt::format(", {} remaining",
+                      format_bytes(static_cast<double>(status.rebuild_remaining_bytes())));
   if (const auto seconds = estimate_rebuild_seconds(status)) {
     text += fmt::format(" at {}/s, about {}", format_bytes(status.rebuild_bytes_per_second()),
                         format_seconds(*seconds));
@@ -158,11 +161,31 @@ std::string format_rebuild_progress(const wire::ClusterStatus& status) {
   return text;
 }
 
+}  // namespace
+
+std::string format_rebuild_progress(const wire::ClusterStatus& status) {
+  std::vector<std::string> parts;
+  if (status.moving_group_count() != 0 || status.rebuild_remaining_bytes() != 0) {
+    parts.push_back(format_transfers(status));
+  }
+  std::multiset<uint64_t> waits_ms;
+  for (const wire::ClusterStatus::Server& server : status.servers()) {
+    if (server.rebuild_wait_ms() != 0) waits_ms.insert(server.rebuild_wait_ms());
+  }
+  if (!waits_ms.empty()) {
+    parts.push_back(fmt::format("starts in {} unless {} servers return",
+                                format_seconds(static_cast<double>(*waits_ms.begin()) / 1000),
+                                waits_ms.size()));
+  }
+  return parts.empty() ? "idle" : fmt::format("{}", fmt::join(parts, "; another "));
+}
+
 Json describe_cluster(const Config& config, const ClusterHealth& health) {
   const auto leader = health.find_leader();
   Json report{{"healthy", health.is_healthy()},
               {"leader", leader ? Json(get_node_name(*leader)) : Json()}};
   add_problem_fields(health.problems, report);
+  report["notices"] = describe_problems(health.notices);
   if (const auto& status = health.cluster_status; status.is_ok()) {
     report["map_version"] = status->map_version();
     report["placement"] = status->placement() == wire::BY_DRIVE_SIZE ? "drive-size" : "equal";
@@ -182,7 +205,7 @@ Json describe_cluster(const Config& config, const ClusterHealth& health) {
   return report;
 }
 
-std::string format_cluster_report(const Json& report, bool include_all_nodes) {
+std::string format_cluster_report(const Json& report, const NodeTableOptions& options) {
   std::string text = fmt::format("cluster  {}\n", report["healthy"] ? "healthy" : "not healthy");
   if (report.contains("rebuild")) {
     text += fmt::format("groups   {} ({} degraded, {} unavailable)\nrebuild  {}\n",
@@ -204,8 +227,10 @@ std::string format_cluster_report(const Json& report, bool include_all_nodes) {
     text +=
         "drives   differ in size, but get equal shares; see `epochstore cluster set-placement`\n";
   }
-  text += format_problems(report["problem_details"]);
-  return text + '\n' + format_node_table(report["nodes"], include_all_nodes);
+  text += format_maintenance(report["nodes"]);
+  text += format_problems(report["problem_details"], "problem", kMaxPrintedProblemCount);
+  text += format_problems(report["notices"], "notice", /*max_count=*/1);
+  return text + '\n' + format_node_table(report["nodes"], options);
 }
 
 }  // namespace epochstore::cli

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "cli/node_table.h"
 #include "cli/output.h"
 #include "cluster/admin_client.h"
 
@@ -9,9 +10,8 @@ namespace epochstore::cli {
 
 // The output of `cluster status --json`.
 Json describe_cluster(const Config& config, const cluster::ClusterHealth& health);
-// The text form of describe_cluster(). A large cluster lists only the servers that need attention,
-// unless `include_all_nodes` is set.
-std::string format_cluster_report(const Json& report, bool include_all_nodes);
+// The text form of describe_cluster().
+std::string format_cluster_report(const Json& report, const NodeTableOptions& options);
 // Such as "12 groups moving, 3.0 GB remaining at 1.0 GB/s, about 3.0s".
 std::string format_rebuild_progress(const wire::ClusterStatus& status);
 

@@ -18,12 +18,15 @@ CLI::Validator make_decimal_validator(uint64_t minimum, uint64_t maximum) {
   return {normalize, ""};
 }
 
+std::function<std::string(std::string)> make_prefix_remover(std::string prefix) {
+  return [prefix = std::move(prefix)](const std::string& name) {
+    return name.starts_with(prefix) ? name.substr(prefix.size()) : name;
+  };
+}
+
 void add_node_argument(CLI::App& parser, const std::string& role, uint32_t& id) {
-  // CLI11 runs the transform that was added last first.
   add_number(parser, role, id, fmt::format("Id or name, such as 2 or {}-2", role), 0, UINT32_MAX)
-      ->transform([prefix = role + "-"](const std::string& name) {
-        return name.starts_with(prefix) ? name.substr(prefix.size()) : name;
-      })
+      ->transform(make_prefix_remover(role + "-"))
       ->required();
 }
 

@@ -85,6 +85,9 @@ CLI::Option* add_number(CLI::App& parser, const std::string& name, T& value,
       ->transform(make_decimal_validator(minimum, maximum));
 }
 
+// CLI11 runs the transform that was added last first, so this can follow add_number().
+std::function<std::string(std::string)> make_prefix_remover(std::string prefix);
+
 // Adds the required argument `role`, which takes an id such as "3" or a name such as "server-3".
 void add_node_argument(CLI::App& parser, const std::string& role, uint32_t& id);
 
@@ -95,6 +98,7 @@ void add_cluster_commands(CommandTable& table);
 void add_node_process_commands(CommandTable& table);
 void add_replace_coordinator_command(CommandTable& table, CLI::App& parent);
 void add_membership_commands(CommandTable& table);
+void add_maintenance_commands(CommandTable& table, CLI::App& parent);
 // These two extend the groups `node` and `cluster`.
 void add_format_command(CommandTable& table);
 void add_rebuild_log_command(CommandTable& table);

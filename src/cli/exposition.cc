@@ -26,15 +26,6 @@ void add_cluster_samples(const wire::ClusterStatus& status, Exposition& expositi
   exposition.add_sample("cluster_rebuild_remaining_bytes", {},
                         static_cast<double>(status.rebuild_remaining_bytes()));
   exposition.add_sample("cluster_rebuild_bytes_per_second", {}, status.rebuild_bytes_per_second());
-  uint32_t id = 0;
-  for (const auto& server : status.servers()) {
-    const auto label = format_label("node", cluster::get_node_name({cluster::Role::kServer, id++}));
-    if (!server.is_up() || server.entry().state() == wire::ServerEntry::REMOVED) continue;
-    exposition.add_sample("node_slow", label, server.is_slow() ? 1 : 0);
-    exposition.add_sample("node_used_bytes", label, static_cast<double>(server.used_bytes()));
-    exposition.add_sample("node_available_bytes", label,
-                          static_cast<double>(server.available_bytes()));
-  }
 }
 
 // One series per kind, labelled with its first problem, so that an alert can quote it. A cause can
@@ -68,11 +59,30 @@ std::pair<std::string_view, double> get_sort_key(std::string_view series) {
   return {series.substr(0, offset), bound};
 }
 
-void add_node_samples(const cluster::NodeHealth& node, Exposition& exposition) {
+void add_server_samples(const wire::ClusterStatus::Server& server, const std::string& labels,
+                        Exposition& exposition) {
+  exposition.add_sample("node_groups", labels, server.group_count());
+  if (!server.is_up()) return;
+  exposition.add_sample("node_slow", labels, server.is_slow() ? 1 : 0);
+  exposition.add_sample("node_used_bytes", labels, static_cast<double>(server.used_bytes()));
+  exposition.add_sample("node_available_bytes", labels,
+                        static_cast<double>(server.available_bytes()));
+}
+
+// Only the few series named node_* have the location. A query can join the others with them.
+void add_node_samples(const cluster::ClusterHealth& health, const cluster::NodeHealth& node,
+                      Exposition& exposition) {
   const std::string label = format_label("node", get_node_name(node.id));
-  exposition.add_sample("node_up", label, node.status.is_ok() ? 1 : 0);
+  const std::string labels = fmt::format("{},{},{}", label, format_label("host", node.host),
+                                         format_label("rack", node.rack));
+  exposition.add_sample("node_up", labels, node.status.is_ok() ? 1 : 0);
+  exposition.add_sample("node_in_maintenance", labels, node.is_in_maintenance() ? 1 : 0);
+  if (node.id.role == cluster::Role::kServer && health.cluster_status.is_ok()) {
+    add_server_samples(health.cluster_status->servers(static_cast<int>(node.id.index)), labels,
+                       exposition);
+  }
   if (!node.status.is_ok()) return;
-  exposition.add_sample("node_ready", label, node.status->is_ready() ? 1 : 0);
+  exposition.add_sample("node_ready", labels, node.status->is_ready() ? 1 : 0);
   auto metrics = node.status->metrics();
   std::sort(metrics.begin(), metrics.end(), [](const auto& left, const auto& right) {
     return get_sort_key(left.name()) < get_sort_key(right.name());
@@ -227,7 +237,7 @@ Result<std::string> collect_metrics(Session& session) {
   exposition.add_sample("cluster_healthy", {}, health.is_healthy() ? 1 : 0);
   exposition.add_sample("cluster_has_leader", {}, leader_status.is_ok() ? 1 : 0);
   add_problem_samples(health.problems, exposition);
-  for (const auto& node : health.nodes) add_node_samples(node, exposition);
+  for (const auto& node : health.nodes) add_node_samples(health, node, exposition);
   return exposition.format_text();
 }
 

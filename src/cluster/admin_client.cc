@@ -4,6 +4,7 @@
 #include <map>
 #include <thread>
 
+#include "cluster/outages.h"
 #include "cluster/problems.h"
 #include "cluster/process.h"
 #include "common/error.h"
@@ -256,7 +257,9 @@ ClusterHealth AdminClient::get_health(Duration timeout) {
     }
   }
   find_lagging_coordinators(*this, timeout, health);
+  add_node_details(config_, health);
   health.problems = find_problems(health);
+  health.notices = find_notices(health);
   return health;
 }
 

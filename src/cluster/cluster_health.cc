@@ -2,6 +2,11 @@
 
 #include <fmt/format.h>
 #include <algorithm>
+#include <map>
+#include <set>
+
+#include "config/spelling.h"
+#include "runtime/network/address.h"
 
 namespace epochstore::cluster {
 
@@ -14,6 +19,39 @@ std::optional<NodeId> ClusterHealth::find_leader() const {
     if (node.status.is_ok() && node.status->is_leader()) return node.id;
   }
   return std::nullopt;
+}
+
+void add_node_details(const Config& config, ClusterHealth& health) {
+  using std::chrono::milliseconds;
+  const auto& status = health.cluster_status;
+  std::map<std::string, std::set<std::string>> racks_by_host;
+  for (NodeHealth& node : health.nodes) {
+    const auto address = split_address(node.address);
+    node.host = address.is_ok() ? address->host : node.address;
+    if (node.id.index < get_node_configs(config, node.id.role).size()) {
+      node.rack = get_node_config(config, node.id).failure_domain;
+    }
+    if (node.id.role != Role::kServer) continue;
+    if (status.is_ok()) {
+      const wire::ClusterStatus::Server& server = status->servers(static_cast<int>(node.id.index));
+      node.rack = server.entry().failure_domain();
+      node.remaining_maintenance = milliseconds(server.remaining_maintenance_ms());
+      node.is_vacated = server.pid() != 0 && server.group_count() == 0 && !server.is_witness();
+    }
+    racks_by_host[node.host].insert(node.rack);
+  }
+  for (NodeHealth& node : health.nodes) {
+    if (node.id.role != Role::kCoordinator) break;
+    for (const auto& [host, racks] : racks_by_host) {
+      if (node.rack.empty() && racks.size() == 1 && is_same_host(host, node.host))
+        node.rack = *racks.begin();
+    }
+    const auto index = static_cast<int>(node.id.index);
+    if (status.is_ok() && index < status->remaining_coordinator_maintenance_ms_size()) {
+      node.remaining_maintenance =
+          milliseconds(status->remaining_coordinator_maintenance_ms(index));
+    }
+  }
 }
 
 std::string summarize_problems(const ClusterHealth& health) {

@@ -115,35 +115,47 @@ class ProcessCluster final : public LocalCluster {
   }
 
   Status start(Duration timeout, const HealthCallback& on_poll) override {
+    const auto start_time = Clock::now();
+    const std::vector<NodeId> running_nodes = list_running_nodes();
     RETURN_IF_ERROR(start_missing_nodes());
     std::map<NodeId, int> retry_counts;
-    return poll_health(timeout, [&](const ClusterHealth& health) -> Status {
-      if (on_poll) on_poll(health);
+    return poll_health(start_time, timeout, [&](const ClusterHealth& health) -> Result<bool> {
+      if (on_poll && !health.is_healthy()) on_poll(health);
       for (const wire::Problem& problem : health.problems) {
         if (problem.kind() != "log_missing" && problem.kind() != "log_stale") continue;
         return make_error(ErrorCode::kUnavailable, "{}: {}", problem.cause(), problem.remedy());
       }
+      bool is_starting = false;
       for (const NodeHealth& node : health.nodes) {
-        if (node.status.is_ok() || !is_local_node(node.id) || get_pid(node.id)) continue;
-        if (++retry_counts[node.id] == kMaxStartAttemptCount) return describe_exit(node.id);
-        RETURN_IF_ERROR(start_node(node.id));
+        if (node.status.is_ok() || !is_local_node(node.id)) continue;
+        if (get_pid(node.id)) {
+          is_starting |= !std::ranges::binary_search(running_nodes, node.id);
+        } else if (node.id.role == Role::kCoordinator ||
+                   (health.cluster_status.is_ok() && !node.is_vacated)) {
+          if (++retry_counts[node.id] == kMaxStartAttemptCount) return describe_exit(node.id);
+          RETURN_IF_ERROR(start_node(node.id));
+        }
       }
-      return {};
+      return health.is_redundant() && !is_starting;
     });
   }
 
   Status wait_until_healthy(Duration timeout, const HealthCallback& on_poll) override {
-    return poll_health(timeout, [&](const ClusterHealth& health) {
-      if (on_poll) on_poll(health);
-      return Status();
+    return poll_health(Clock::now(), timeout, [&](const ClusterHealth& health) -> Result<bool> {
+      if (on_poll && !health.is_healthy()) on_poll(health);
+      return health.is_redundant();
     });
   }
 
   Status start_missing_nodes() override {
     const auto nodes = list_nodes();
     if (nodes.empty()) {
-      return make_error(ErrorCode::kNotFound, "no node in {} has an address of this host",
-                        config_.path.native());
+      const auto failure = std::ranges::find_if(
+          host_locality_, [](const auto& entry) { return !entry.second.is_ok(); });
+      return make_error(
+          ErrorCode::kNotFound, "no node in {} has an address of this host{}",
+          config_.path.native(),
+          failure == host_locality_.end() ? "" : "; " + failure->second.status().message());
     }
     for (const NodeId node : nodes) RETURN_IF_ERROR(spawn_node(node));
     return {};
@@ -169,26 +181,33 @@ class ProcessCluster final : public LocalCluster {
     return end_nodes(nodes, SIGTERM);
   }
 
-  Result<NodeId> add_server(NodeConfig server) override {
+  Result<std::vector<NodeId>> add_servers(std::vector<NodeConfig> servers) override {
     const auto lock = lock_and_reload_config();
     RETURN_IF_ERROR(lock);
-    const NodeId node{Role::kServer, static_cast<uint32_t>(config_.servers.size())};
-    RETURN_IF_ERROR(fill_server_defaults(node, server));
     Config extended_config = config_;
-    extended_config.servers.push_back(server);
+    std::vector<NodeId> nodes;
+    for (NodeConfig& server : servers) {
+      nodes.push_back({Role::kServer, static_cast<uint32_t>(extended_config.servers.size())});
+      RETURN_IF_ERROR(fill_server_defaults(nodes.back(), server));
+      extended_config.servers.push_back(server);
+    }
     RETURN_IF_ERROR(validate_topology(extended_config));
     RETURN_IF_ERROR(check_host_addresses(extended_config.servers));
-    RETURN_IF_ERROR(check_next_server_id(node, server));
+    RETURN_IF_ERROR(check_server_ids(extended_config));
     // A server id cannot be taken back, so the local steps that can fail come first.
     RETURN_IF_ERROR(check_config_is_writable());
-    if (is_local_address(server.address)) {
+    look_up_hosts(extended_config);
+    for (const NodeId node : nodes) {
+      if (!is_local_address(get_node_config(extended_config, node).address)) continue;
       RETURN_IF_ERROR(check_data_directory_identity(extended_config, node));
       RETURN_IF_ERROR(format_data_directory(extended_config, node));
     }
-    RETURN_IF_ERROR(register_server(node, server));
+    for (const NodeId node : nodes) {
+      RETURN_IF_ERROR(register_server(node, get_node_config(extended_config, node)));
+    }
     RETURN_IF_ERROR(save_config(extended_config));
     config_ = std::move(extended_config);
-    return node;
+    return nodes;
   }
 
   Status check_config_is_writable() const override {
@@ -199,13 +218,17 @@ class ProcessCluster final : public LocalCluster {
     return {};
   }
 
-  Status retire_server(uint32_t index) override {
+  Status retire_servers(const std::vector<uint32_t>& indexes) override {
     const auto lock = lock_and_reload_config();
     RETURN_IF_ERROR(lock);
-    if (index >= config_.servers.size()) return {};
-    const NodeId node{Role::kServer, index};
-    if (has_local_address(node)) RETURN_IF_ERROR(stop_node(node));
-    config_.servers[index].is_removed = true;
+    std::vector<NodeId> local_nodes;
+    for (const uint32_t index : indexes) {
+      if (has_local_address({Role::kServer, index})) local_nodes.push_back({Role::kServer, index});
+    }
+    RETURN_IF_ERROR(end_nodes(local_nodes, SIGTERM));
+    for (const uint32_t index : indexes) {
+      if (index < config_.servers.size()) config_.servers[index].is_removed = true;
+    }
     return save_config(config_);
   }
 
@@ -218,10 +241,22 @@ class ProcessCluster final : public LocalCluster {
     return has_local_address(node) && !get_node_config(config_, node).is_removed;
   }
 
+  // Looks up all new names at once, since each can take seconds.
+  void look_up_hosts(const Config& config) const {
+    std::set<std::string> hosts;
+    for (const NodeId node : list_configured_nodes(config, /*include_removed=*/true)) {
+      std::string host = split_address(get_node_config(config, node).address)->host;
+      if (!host_locality_.contains(host)) hosts.insert(std::move(host));
+    }
+    host_locality_.merge(check_local_hosts(hosts));
+  }
+
+  // `address` is in `config_`, or look_up_hosts() has covered it.
   bool is_local_address(const std::string& address) const {
-    const auto [entry, is_new] = host_locality_.try_emplace(split_address(address)->host);
-    if (is_new) entry->second = is_local_host(entry->first);
-    return entry->second;
+    const std::string host = split_address(address)->host;
+    if (!host_locality_.contains(host)) look_up_hosts(config_);
+    const Result<bool>& is_local = host_locality_.at(host);
+    return is_local.is_ok() && *is_local;
   }
 
   bool is_externally_started(NodeId node) const {
@@ -264,16 +299,17 @@ class ProcessCluster final : public LocalCluster {
                       get_log_file(node).native(), read_last_line(get_log_file(node)));
   }
 
-  Status poll_health(Duration timeout, const std::function<Status(const ClusterHealth&)>& inspect) {
-    const auto deadline = Clock::now() + timeout;
+  Status poll_health(Clock::time_point start_time, Duration timeout,
+                     const std::function<Result<bool>(const ClusterHealth&)>& is_finished) {
     while (true) {
       const ClusterHealth health = admin_->get_health();
-      if (health.is_redundant()) return {};
-      RETURN_IF_ERROR(inspect(health));
-      if (Clock::now() >= deadline) {
-        return make_error(ErrorCode::kTimeout, "the cluster is not healthy after {} s: {}",
-                          std::chrono::duration<double>(timeout).count(),
-                          summarize_problems(health));
+      const Result<bool> outcome = is_finished(health);
+      if (!outcome.is_ok() || *outcome) return outcome.status();
+      if (Clock::now() >= start_time + timeout) {
+        return make_error(
+            ErrorCode::kTimeout, "the cluster is not healthy after {} s: {}",
+            std::chrono::duration<double>(timeout).count(),
+            health.is_healthy() ? "a started server does not answer" : summarize_problems(health));
       }
       // A poll connects to every node, so the interval grows with the cluster.
       std::this_thread::sleep_for(std::chrono::milliseconds(25 + health.nodes.size() / 2));
@@ -346,16 +382,17 @@ class ProcessCluster final : public LocalCluster {
 
   // Fails if the config lacks servers of the cluster map, except for a retry whose first attempt
   // reached the map but not the file.
-  Status check_next_server_id(NodeId node, const NodeConfig& server) {
-    const auto cluster_status = admin_->get_cluster_status(AdminClient::kCallTimeout);
-    RETURN_IF_ERROR(cluster_status);
-    const auto& servers = cluster_status->servers();
-    const auto next_id = static_cast<int>(node.index);
-    if (servers.size() > next_id && servers[next_id].entry().address() != server.address) {
+  Status check_server_ids(const Config& extended_config) {
+    const auto status = admin_->get_cluster_status(AdminClient::kCallTimeout);
+    RETURN_IF_ERROR(status);
+    for (size_t id = config_.servers.size(); std::cmp_less(id, status->servers_size()); ++id) {
+      const std::string& address = status->servers(static_cast<int>(id)).entry().address();
+      if (id >= extended_config.servers.size()) break;
+      if (address == extended_config.servers[id].address) continue;
       return make_error(ErrorCode::kConflict,
                         "{} lacks server {} of the cluster map: use the newest config, or add its "
                         "address {} again",
-                        config_.path.native(), next_id, servers[next_id].entry().address());
+                        config_.path.native(), id, address);
     }
     return {};
   }
@@ -377,7 +414,7 @@ class ProcessCluster final : public LocalCluster {
   const fs::path directory_;
   PortAllocator ports_;
   std::unique_ptr<AdminClient> admin_;
-  mutable std::map<std::string, bool> host_locality_;
+  mutable std::map<std::string, Result<bool>> host_locality_;
   ProcessSpawner spawner_;
 };
 

@@ -61,7 +61,7 @@ class LocalCluster {
   virtual bool should_start_node(NodeId node) const = 0;
 
   // Starts the missing nodes and waits until the cluster is healthy. Fails early, with the last
-  // line of the node's log, if a node exits.
+  // line of the node's log, if a node exits that is not a vacated server.
   virtual Status start(Duration timeout = kStartTimeout, const HealthCallback& on_poll = {}) = 0;
   virtual Status wait_until_healthy(Duration timeout = kStartTimeout,
                                     const HealthCallback& on_poll = {}) = 0;
@@ -78,14 +78,14 @@ class LocalCluster {
   virtual Status stop_node(NodeId node) = 0;
   virtual Status stop() = 0;
 
-  // Adds a server to the cluster map and to the config. The defaults are a free loopback port, a
+  // Adds servers to the cluster map and to the config. The defaults are a free loopback port, a
   // data directory under `directory`, and as failure domain the given host or else the node name.
-  // Formats the data directory if the server is local, but starts nothing.
-  virtual Result<NodeId> add_server(NodeConfig server = {}) = 0;
+  // Formats the data directories of the local ones, but starts nothing.
+  virtual Result<std::vector<NodeId>> add_servers(std::vector<NodeConfig> servers) = 0;
   // Fails if the config cannot be rewritten. Call it before a change that the config must follow.
   virtual Status check_config_is_writable() const = 0;
-  // Stops a server that the cluster map lists as removed, and marks it so in the config.
-  virtual Status retire_server(uint32_t index) = 0;
+  // Stops servers that the cluster map lists as removed, and marks them so in the config.
+  virtual Status retire_servers(const std::vector<uint32_t>& indexes) = 0;
 };
 
 }  // namespace epochstore::cluster

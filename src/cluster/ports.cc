@@ -7,7 +7,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <fstream>
+#include <future>
 #include <optional>
 #include <random>
 
@@ -95,6 +97,22 @@ bool is_block_free(int first_port, const std::set<uint16_t>& excluded_ports) {
   return true;
 }
 
+Result<bool> check_local_host(const std::string& host) {
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* addresses = nullptr;
+  if (const int error = ::getaddrinfo(host.c_str(), nullptr, &hints, &addresses); error != 0) {
+    return make_error(ErrorCode::kUnavailable, "the lookup of host {:?} failed: {}", host,
+                      ::gai_strerror(error));
+  }
+  bool is_local = false;
+  for (const addrinfo* entry = addresses; entry != nullptr && !is_local; entry = entry->ai_next) {
+    const ScopedDescriptor socket(::socket(entry->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    is_local = ::bind(socket.get(), entry->ai_addr, entry->ai_addrlen) == 0;
+  }
+  ::freeaddrinfo(addresses);
+  return is_local;
+}
+
 }  // namespace
 
 Result<std::vector<uint16_t>> PortAllocator::allocate_ports(
@@ -124,16 +142,30 @@ Result<std::vector<uint16_t>> PortAllocator::allocate_ports(
 }
 
 bool is_local_host(const std::string& host) {
-  const addrinfo hints{.ai_socktype = SOCK_STREAM};
-  addrinfo* addresses = nullptr;
-  if (::getaddrinfo(host.c_str(), nullptr, &hints, &addresses) != 0) return false;
-  bool is_local = false;
-  for (const addrinfo* entry = addresses; entry != nullptr && !is_local; entry = entry->ai_next) {
-    const ScopedDescriptor socket(::socket(entry->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
-    is_local = ::bind(socket.get(), entry->ai_addr, entry->ai_addrlen) == 0;
+  const Result<bool> is_local = check_local_host(host);
+  return is_local.is_ok() && *is_local;
+}
+
+std::map<std::string, Result<bool>> check_local_hosts(const std::set<std::string>& hosts) {
+  constexpr size_t kMaxThreadCount = 256;
+  std::vector<std::pair<std::string, Result<bool>>> results;
+  results.reserve(hosts.size());
+  for (const std::string& host : hosts) results.emplace_back(host, false);
+  std::atomic<size_t> next_index = 0;
+  const auto check_remaining_hosts = [&] {
+    for (size_t index = next_index++; index < results.size(); index = next_index++) {
+      results[index].second = check_local_host(results[index].first);
+    }
+  };
+  std::vector<std::future<void>> workers;
+  for (size_t count = 1; count < std::min(hosts.size(), kMaxThreadCount); ++count) {
+    // A process that has reached its thread limit defers the call instead of failing.
+    workers.push_back(
+        std::async(std::launch::async | std::launch::deferred, check_remaining_hosts));
   }
-  ::freeaddrinfo(addresses);
-  return is_local;
+  check_remaining_hosts();
+  workers.clear();
+  return {results.begin(), results.end()};
 }
 
 }  // namespace epochstore::cluster

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <set>
 #include <string>
 #include <utility>
@@ -33,5 +34,7 @@ class PortAllocator {
 
 // Whether `host` resolves to an address of this machine.
 bool is_local_host(const std::string& host);
+// The same for many hosts concurrently, with the error of each failed lookup.
+std::map<std::string, Result<bool>> check_local_hosts(const std::set<std::string>& hosts);
 
 }  // namespace epochstore::cluster

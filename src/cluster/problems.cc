@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "cluster/outages.h"
 #include "common/letter_case.h"
 #include "protocol/problem.h"
 #include "protocol/quorum.h"
@@ -19,8 +20,6 @@ std::string describe_down_node_remedy(const NodeHealth& node) {
   if (is_handshake_refusal(node.status.status())) {
     return fmt::format("restart {} with the key file, config and version of the other nodes", name);
   }
-  if (node.id.role == Role::kServer)
-    return "start the server, or retire it with `epochstore node remove`";
   return fmt::format(
       "start {0}, or if its host or disk is lost, run `epochstore coordinator replace {0} "
       "--address HOST:PORT`",
@@ -147,7 +146,10 @@ std::vector<wire::Problem> find_problems(const ClusterHealth& health) {
     problems.push_back(
         make_problem("no_leader", describe_missing_leader(health), describe_leader_remedy(health)));
   }
-  for (const NodeHealth& node : health.nodes) add_node_problems(health, node, problems);
+  std::ranges::move(find_outages(health), std::back_inserter(problems));
+  for (const NodeHealth& node : health.nodes) {
+    if (!is_part_of_outage(health, node)) add_node_problems(health, node, problems);
+  }
   if (!status.is_ok()) return problems;
   if (!health.find_leader()) {
     problems.push_back(make_problem("no_leader", "a leader election is in progress",

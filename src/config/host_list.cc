@@ -106,14 +106,24 @@ Status assign_nodes_to_hosts(const std::vector<Host>& hosts, const HostLayout& l
     config.coordinators.push_back(make_node(*ordered_hosts[index], layout, layout.base_port, 0,
                                             fmt::format("coordinator-{}", index)));
   }
+  auto servers = make_host_servers(hosts, layout, /*first_id=*/0);
+  RETURN_IF_ERROR(servers);
+  config.servers = *std::move(servers);
+  return {};
+}
+
+Result<std::vector<NodeConfig>> make_host_servers(const std::vector<Host>& hosts,
+                                                  const HostLayout& layout, size_t first_id) {
+  RETURN_IF_ERROR(validate_layout(layout, hosts.size()));
+  std::vector<NodeConfig> servers;
   for (const Host& host : hosts) {
     for (uint32_t drive = 0; drive < layout.servers_per_host; ++drive) {
-      config.servers.push_back(make_node(host, layout, layout.base_port + 1 + drive, drive,
-                                         fmt::format("server-{}", config.servers.size())));
-      config.servers.back().failure_domain = host.failure_domain;
+      servers.push_back(make_node(host, layout, layout.base_port + 1 + drive, drive,
+                                  fmt::format("server-{}", first_id + servers.size())));
+      servers.back().failure_domain = host.failure_domain;
     }
   }
-  return {};
+  return servers;
 }
 
 }  // namespace epochstore

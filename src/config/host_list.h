@@ -28,6 +28,10 @@ struct HostLayout {
   std::string listen_host;  // Empty: each node listens on its own host name.
 };
 
+// The servers of `hosts`, with ids from `first_id` on.
+Result<std::vector<NodeConfig>> make_host_servers(const std::vector<Host>& hosts,
+                                                  const HostLayout& layout, size_t first_id);
+
 // Adds the nodes to `config`, with the coordinators spread over failure domains.
 Status assign_nodes_to_hosts(const std::vector<Host>& hosts, const HostLayout& layout,
                              Config& config);

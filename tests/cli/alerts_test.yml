@@ -59,48 +59,86 @@ tests:
             exp_annotations:
               summary: No coordinator leads, so no epoch can commit.
               runbook: docs/guides/runbook.md#lost-coordinator
+  # A rack with a coordinator fails, and is rebuilt after 40 minutes.
   - interval: 1m
     input_series:
-      - series: 'epochstore_node_up{node="coordinator-0"}'
-        values: 1 0x5
-      - series: 'epochstore_node_up{node="server-0"}'
-        values: 1 0x5
-    alert_rule_test:
-      - {eval_time: 2m, alertname: EpochStoreCoordinatorDown, exp_alerts: []}
-      - eval_time: 3m
-        alertname: EpochStoreCoordinatorDown
-        exp_alerts:
-          - exp_labels: {severity: warning, node: coordinator-0}
-            exp_annotations:
-              summary: coordinator-0 is down.
-              runbook: docs/guides/runbook.md#lost-coordinator
-  - interval: 1m
-    input_series:
-      - series: 'epochstore_node_up{node="coordinator-0"}'
-        values: 1 0x5
-      - series: 'epochstore_node_up{node="server-0"}'
-        values: 1 0x5
+      - series: 'epochstore_node_up{node="coordinator-0",rack="r1"}'
+        values: 1 0x110
+      - series: 'epochstore_node_up{node="server-0",rack="r1"}'
+        values: 1 0x110
+      - series: 'epochstore_node_up{node="server-1",rack="r1"}'
+        values: 1 0x110
+      - series: 'epochstore_node_groups{node="server-0",rack="r1"}'
+        values: 30x40 0x70
+      - series: 'epochstore_node_groups{node="server-1",rack="r1"}'
+        values: 30x40 0x70
+      - series: 'epochstore_cluster_degraded_groups'
+        values: 0 4x40
     alert_rule_test:
       - {eval_time: 2m, alertname: EpochStoreServerDown, exp_alerts: []}
       - eval_time: 3m
         alertname: EpochStoreServerDown
         exp_alerts:
-          - exp_labels: {severity: warning, node: server-0}
+          - exp_labels: {severity: warning, rack: r1}
             exp_annotations:
-              summary: server-0 is down.
+              summary: 2 servers of r1 are down.
+              runbook: docs/guides/runbook.md#lost-server
+      - {eval_time: 35m, alertname: EpochStoreCoordinatorDown, exp_alerts: []}
+      - {eval_time: 35m, alertname: EpochStoreGroupsDegraded, exp_alerts: []}
+      - {eval_time: 50m, alertname: EpochStoreServerDown, exp_alerts: []}
+      - {eval_time: 50m, alertname: EpochStoreServersAwaitRepair, exp_alerts: []}
+      - eval_time: 50m
+        alertname: EpochStoreCoordinatorDown
+        exp_alerts:
+          - exp_labels: {severity: warning, node: coordinator-0, rack: r1}
+            exp_annotations:
+              summary: coordinator-0 is down.
+              runbook: docs/guides/runbook.md#lost-coordinator
+      - eval_time: 105m
+        alertname: EpochStoreServersAwaitRepair
+        exp_alerts:
+          - exp_labels: {severity: info}
+            exp_annotations:
+              summary: 2 servers are down, and their replicas have been rebuilt.
+              runbook: docs/guides/runbook.md#lost-server
+  # A rack stays down after a maintenance of 35 minutes.
+  - interval: 1m
+    input_series:
+      - series: 'epochstore_node_up{node="coordinator-0",rack="r1"}'
+        values: 1 0x40
+      - series: 'epochstore_node_up{node="server-0",rack="r1"}'
+        values: 1 0x40
+      - series: 'epochstore_node_in_maintenance{node="coordinator-0",rack="r1"}'
+        values: 1x35 0x5
+      - series: 'epochstore_node_in_maintenance{node="server-0",rack="r1"}'
+        values: 1x35 0x5
+      - series: 'epochstore_node_groups{node="server-0",rack="r1"}'
+        values: 30x40
+      - series: 'epochstore_cluster_degraded_groups'
+        values: 0 4x40
+    alert_rule_test:
+      - {eval_time: 35m, alertname: EpochStoreServerDown, exp_alerts: []}
+      - {eval_time: 35m, alertname: EpochStoreCoordinatorDown, exp_alerts: []}
+      - {eval_time: 35m, alertname: EpochStoreGroupsDegraded, exp_alerts: []}
+      - eval_time: 39m
+        alertname: EpochStoreServerDown
+        exp_alerts:
+          - exp_labels: {severity: warning, rack: r1}
+            exp_annotations:
+              summary: 1 servers of r1 are down.
               runbook: docs/guides/runbook.md#lost-server
   - interval: 1m
     input_series:
-      - series: 'epochstore_node_ready{node="server-0"}'
+      - series: 'epochstore_node_ready{node="server-0",rack="r1"}'
         values: 1 0x9
     alert_rule_test:
       - {eval_time: 5m, alertname: EpochStoreNodeNotReady, exp_alerts: []}
       - eval_time: 6m
         alertname: EpochStoreNodeNotReady
         exp_alerts:
-          - exp_labels: {severity: warning, node: server-0}
+          - exp_labels: {severity: warning, rack: r1}
             exp_annotations:
-              summary: server-0 runs but has not finished recovery.
+              summary: 1 nodes of r1 run but have not finished recovery.
               runbook: docs/guides/runbook.md#lost-coordinator
   - interval: 1m
     input_series:
@@ -157,18 +195,18 @@ tests:
               runbook: docs/guides/runbook.md#stalled-epoch
   - interval: 1m
     input_series:
-      - series: 'epochstore_node_available_bytes{node="server-0"}'
+      - series: 'epochstore_node_available_bytes{node="server-0",rack="r1"}'
         values: 15 14x20
-      - series: 'epochstore_node_used_bytes{node="server-0"}'
+      - series: 'epochstore_node_used_bytes{node="server-0",rack="r1"}'
         values: 85 86x20
     alert_rule_test:
       - {eval_time: 10m, alertname: EpochStoreDiskNearlyFull, exp_alerts: []}
       - eval_time: 11m
         alertname: EpochStoreDiskNearlyFull
         exp_alerts:
-          - exp_labels: {severity: warning, node: server-0}
+          - exp_labels: {severity: warning, rack: r1}
             exp_annotations:
-              summary: server-0 has less than 15% of its space left.
+              summary: 1 servers of r1 have less than 15% of their space left.
               runbook: docs/guides/runbook.md#full-disk
   - interval: 1m
     input_series:

@@ -21,7 +21,7 @@ Status remove_server(cluster::LocalCluster& cluster, cluster::NodeId server) {
   request.mutable_set_server_state()->add_servers(server.index);
   request.mutable_set_server_state()->set_state(wire::ServerEntry::REMOVED);
   RETURN_IF_ERROR(admin.call_leader(std::move(request)));
-  return cluster.retire_server(server.index);
+  return cluster.retire_servers({server.index});
 }
 
 Status wait_for_rebuild(cluster::LocalCluster& cluster, double timeout_seconds) {

@@ -447,9 +447,22 @@ class Planner {
   }
 
   void rebalance_groups(const std::vector<GroupId>& groups, ServerLoads& loads) {
-    for (const ServerLoads::Move& move :
-         loads.plan_moves(list_movable_replicas(groups), get_forecast_limits(groups.front()))) {
-      if (!can_join_group(move.target)) continue;
+    // The servers of a host or rack start one after another. The plan reserves the shares of those
+    // that are still down, or the first ones would take replicas only to pass them on.
+    if (monitor_.has_recent_arrival()) {
+      for (const ServerId server : servers_.get_ids()) {
+        if (!servers_[server].is_up &&
+            membership_.get_server(server).state() == wire::ServerEntry::ACTIVE) {
+          loads.add_candidate(server);
+        }
+      }
+    }
+    const std::vector<ServerLoads::Replica> replicas = list_movable_replicas(groups);
+    const ServerLoads::Limits& limits = get_forecast_limits(groups.front());
+    std::vector<ServerLoads::Move> moves = loads.plan_direct_moves(replicas, groups.size(), limits);
+    if (moves.empty()) moves = loads.plan_moves(replicas, limits);
+    for (const ServerLoads::Move& move : moves) {
+      if (!servers_[move.target].is_up || !can_join_group(move.target)) continue;
       context_.increment_metric("rebalance_learners_total");
       auto& addition = *plan_.changes.add_additions();
       addition.set_group(move.group.value);

@@ -75,6 +75,7 @@ std::optional<ServerId> ServerLoads::choose_server(const wire::GroupEntry& group
     if (std::ranges::find(peers, domain, get_domain) != peers.end()) continue;
     for (const Key& key : candidates_[domain]) {
       if (key >= bound) break;
+      if (!final_loads_.empty() && std::get<double>(key) > final_loads_[domain]) break;
       const ServerId server = std::get<ServerId>(key);
       if (!limits.empty() && replica_counts_[server] >= limits[server]) continue;
       if (find_member(group, server)) continue;
@@ -107,6 +108,7 @@ std::vector<ServerLoads::Move> ServerLoads::plan_moves(std::span<const Replica> 
   while (!sources.empty() && std::get<double>(sources.top()) > get_min_next_load()) {
     const ServerId source = std::get<ServerId>(sources.top());
     sources.pop();
+    if (!final_loads_.empty() && get_load(source) <= final_loads_[domains_[source]]) continue;
     for (std::vector<GroupId>& groups = untried_groups[source]; !groups.empty();
          groups.pop_back()) {
       const GroupId group = groups.back();
@@ -122,6 +124,41 @@ std::vector<ServerLoads::Move> ServerLoads::plan_moves(std::span<const Replica> 
     }
   }
   return moves;
+}
+
+std::vector<ServerLoads::Move> ServerLoads::plan_direct_moves(std::span<const Replica> replicas,
+                                                              uint32_t group_count,
+                                                              const Limits& limits) {
+  final_loads_ = compute_final_loads(group_count);
+  std::vector<Move> moves = plan_moves(replicas, limits);
+  final_loads_.clear();
+  return moves;
+}
+
+// A domain holds at most one replica of each group, so the largest ones may have a lower load.
+std::vector<double> ServerLoads::compute_final_loads(uint32_t group_count) const {
+  constexpr double kRoundingMargin = 1 + 1e-9;
+  std::vector<std::pair<double /*weight*/, size_t /*domain*/>> domains;
+  double remaining_weight = 0;
+  double remaining_count = 0;
+  for (size_t domain = 0; domain < candidates_.size(); ++domain) {
+    double weight = 0;
+    for (const auto& [load, hash, server] : candidates_[domain]) {
+      weight += weights_[server];
+      remaining_count += replica_counts_[server];
+    }
+    remaining_weight += weight;
+    if (weight != 0) domains.emplace_back(weight, domain);
+  }
+  std::ranges::sort(domains, std::greater());
+  std::vector<double> loads(candidates_.size());
+  for (const auto& [weight, domain] : domains) {
+    const double load = std::min(remaining_count / remaining_weight, group_count / weight);
+    remaining_count -= load * weight;
+    remaining_weight -= weight;
+    loads[domain] = load * kRoundingMargin;
+  }
+  return loads;
 }
 
 std::optional<ServerId> ServerLoads::choose_target(GroupId id, ServerId source,

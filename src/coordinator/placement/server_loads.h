@@ -50,6 +50,10 @@ class ServerLoads {
   // Plans moves of `replicas`, at most one per group and earlier ones first, and counts them. Each
   // leaves its target with a lower load than its source had, so repeated plans end.
   std::vector<Move> plan_moves(std::span<const Replica> replicas, const Limits& limits = {});
+  // Plans only those moves that take a replica from a server above its final share of the
+  // `group_count` groups to one below it. Any balance needs as many, so they waste no transfer.
+  std::vector<Move> plan_direct_moves(std::span<const Replica> replicas, uint32_t group_count,
+                                      const Limits& limits);
 
  private:
   using Key = std::tuple<double /*load*/, uint64_t /*hash*/, ServerId>;
@@ -60,6 +64,8 @@ class ServerLoads {
   bool remove_candidate(ServerId server);
   // The lowest load that a candidate would have after one more replica.
   double get_min_next_load() const;
+  // By domain: the load of its candidates in a perfect balance.
+  std::vector<double> compute_final_loads(uint32_t group_count) const;
   std::optional<ServerId> choose_target(GroupId group, ServerId source, const Limits& limits) const;
 
   const wire::ClusterMap& map_;
@@ -70,7 +76,8 @@ class ServerLoads {
   // since one with spare capacity and a replica of every group would otherwise be scanned each
   // time.
   std::vector<std::set<Key>> candidates_;
-  std::set<Key> first_candidates_;  // Of each domain.
+  std::set<Key> first_candidates_;   // Of each domain.
+  std::vector<double> final_loads_;  // Set during plan_direct_moves().
 };
 
 // Makes all moves that plan_moves() would in successive plans, directly in `map`, which has one
