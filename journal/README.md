@@ -116,6 +116,7 @@ entry, or a part of it.
 |---|---|---|
 | [client-structure](design/client-structure.md) | one client core for application threads and the simulator | |
 | [client-write-path](design/client-write-path.md) | buffering and batching with bounded memory | |
+| [backlog](design/backlog.md) | letting the model compute while its checkpoint drains, and the rank's CPU time | |
 | [coded-writes](design/coded-writes.md) | batch version 2, the fused encoder, and the checkpoint time of erasure codes | |
 | [agent](design/agent.md) | one agent per client host, and the host budget | a coordinator connection per process, by [agent-sessions](design/agent-sessions.md) |
 | [agent-sessions](design/agent-sessions.md) | coordinator requests through the agent, and fencing a resumed one | |

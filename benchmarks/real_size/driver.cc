@@ -64,6 +64,8 @@ class Driver {
       RETURN_IF_ERROR(measure_phase({.phase = Phase::kWrite, .epoch = epoch}, write));
       write["blocked_seconds"] =
           std::ranges::max(replies_, {}, &Reply::blocked_seconds).blocked_seconds;
+      write["blocked_cpu_seconds"] =
+          std::ranges::max(replies_, {}, &Reply::blocked_cpu_seconds).blocked_cpu_seconds;
       write["blocked_memcpy_count"] =
           write["blocked_seconds"].get<double>() / report["memcpy"]["seconds"].get<double>();
       write["roofline_share"] =

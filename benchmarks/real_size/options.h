@@ -11,7 +11,7 @@ struct Options {
   uint32_t rank_count = 8;
   uint64_t rank_bytes = 3'000'000'000;
   uint32_t server_count = 8;
-  uint32_t epoch_count = 2;
+  uint32_t epoch_count = 3;
   double epoch_interval_seconds = 0;
   std::string payload = "random";
   std::string storage = "null";

@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <ctime>
 #include <limits>
 
 #include "benchmarks/checkpoint/run_concurrently.h"
@@ -14,6 +15,12 @@ namespace epochstore::rank_benchmark {
 namespace {
 
 constexpr double kNoDeadline = std::numeric_limits<int32_t>::max();
+
+double get_thread_cpu_seconds() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
+}
 
 class Rank {
  public:
@@ -106,6 +113,7 @@ class Rank {
 
   Status write_checkpoint(EpochNumber number, Reply& reply) {
     const double start_time = bench::get_time();
+    const double start_cpu_seconds = get_thread_cpu_seconds();
     Result<Epoch> epoch = container_->open_epoch(
         number,
         {.run_id = "run", .rank = rank_, .writer_count = options_.rank_count, .independent = true});
@@ -119,6 +127,7 @@ class Rank {
     }
     const auto future = epoch->commit_async();
     reply.blocked_seconds = bench::get_time() - start_time;
+    reply.blocked_cpu_seconds = get_thread_cpu_seconds() - start_cpu_seconds;
     const auto commit = future.get();
     RETURN_IF_ERROR(commit);
     reply.min_copy_count = commit->min_copy_count;

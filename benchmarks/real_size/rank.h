@@ -28,6 +28,7 @@ struct Command {
 
 struct Reply {
   double blocked_seconds = 0;  // Of kWrite: from open_epoch() until commit_async() has returned.
+  double blocked_cpu_seconds = 0;  // The calling thread's CPU time in that interval.
   uint32_t min_copy_count = 0;
   pid_t agent_pid = 0;  // Of kOpenContainer.
 };

@@ -21,8 +21,9 @@ namespace epochstore {
 
 struct ClientOptions {
   // A write blocks while this much is not yet acknowledged, over all ranks of this client. Each
-  // writing thread can exceed it by the record that it is adding.
-  size_t write_buffer_bytes = size_t{128} << 20;
+  // writing thread can exceed it by the record that it is adding. If unset, it is 128 MiB, and
+  // after a commit_async() the client also uses spare memory to hold an epoch of that size.
+  std::optional<size_t> write_buffer_bytes;
   // A call fails with kTimeout once the nodes that it needs have been unreachable for this long.
   std::chrono::milliseconds unreachable_timeout = std::chrono::minutes(5);
   // The same limit for connect().

@@ -13,10 +13,12 @@ Context::Context(Runtime& event_loop, ClusterDefinition cluster_definition,
            .on_unreachable = [this](const Status& error) { epochs.handle_unreachable(error); }}),
       dispatcher(custom_dispatcher != nullptr ? *custom_dispatcher : direct_dispatcher),
       write_buffer(runtime, dispatcher, options,
-                   [this](std::vector<OutgoingBatch> batches) {
-                     for (const auto& batch : batches) EpochTracker::handle_batch_submitted(batch);
-                     transport.send_batches(std::move(batches));
-                   }),
+                   {.on_submit = EpochTracker::handle_batch_submitted,
+                    .on_send = [this](auto batches) { transport.send_batches(std::move(batches)); },
+                    .on_memory_pressure =
+                        [this](const RankSession& rank, const Status& reason) {
+                          epochs.abort_epoch(rank, reason.message());
+                        }}),
       epochs(runtime, options, monitor, write_buffer, cleanup),
       cleanup(runtime, dispatcher) {}
 

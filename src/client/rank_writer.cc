@@ -376,6 +376,8 @@ void RankWriter::finish() {
                                 std::exchange(writes_, {})});
 }
 
+void RankWriter::size_backlog() { context_.write_buffer.size_backlog(*session_->epoch); }
+
 Task<Result<CommitResult>> RankWriter::observe_outcome() {
   Result<CommitResult> outcome =
       co_await context_.dispatcher.call(EpochTracker::wait_for_decision(session_));

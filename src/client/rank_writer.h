@@ -64,6 +64,8 @@ class RankWriter {
   Task<Status> check_conflict(bool uses_default_read_epoch);
   // Sends the remaining records and starts the commit, without waiting. Idempotent.
   void finish();
+  // Follows finish() if the application continues meanwhile; see WriteBuffer::size_backlog().
+  void size_backlog();
   // finish(), then the decision. An outcome that commit(), abort() or a refused write returns
   // counts as observed, so later epochs of this rank no longer depend on it.
   Task<Result<CommitResult>> commit();

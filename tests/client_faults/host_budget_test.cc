@@ -31,7 +31,7 @@ TEST_F(ClientFaultsTest, InterruptedWaitForTheHostBudgetDoesNotShortenTheNext) {
   CoreOptions options{kBudgetBytes, 1min};
   options.batch_memory = *BatchMemory::create(client_node_, agent_options, kBudgetBytes);
   DirectDispatcher dispatcher(client_node_);
-  WriteBuffer buffer(client_node_, dispatcher, options, [](const auto&) {});
+  WriteBuffer buffer(client_node_, dispatcher, options, {});
   buffer.announce_record(8 << 20);
   const EpochSession epoch(
       std::make_shared<ContainerState>(ContainerId(1), "test", 0, GroupLayout(0, 1)), 1);

@@ -1,6 +1,20 @@
 #include "simulator/client_process.h"
 
+#include "client/write/backlog_budget.h"
+
 namespace epochstore::simulation {
+namespace {
+
+// It allows one mapping, so that writers both use the backlog and wait for it.
+class SimulatedBacklogBudget final : public client::BacklogBudget {
+ public:
+  bool try_reserve(size_t byte_count, size_t /*added_bytes*/) override { return byte_count == 0; }
+  Result<Duration> check_pressure(size_t /*byte_count*/) override {
+    return Duration(std::chrono::milliseconds(100));
+  }
+};
+
+}  // namespace
 
 void ClientProcess::restart(CrashKind kind) {
   node_.crash(kind);
@@ -22,6 +36,7 @@ Task<Result<client::ContainerClient>> ClientProcess::open_container(
 void ClientProcess::start() {
   client::CoreOptions options{.write_buffer_bytes = scenario_.workload.write_buffer_bytes,
                               .unreachable_timeout = kUnreachableTimeout};
+  options.backlog_budget = std::make_shared<SimulatedBacklogBudget>();
   options.process.set_host(node_.get_name());
   options.process.set_pid(++pid_);
   if (host_ != nullptr) options.agent_connector = host_->make_connector(node_);

@@ -246,6 +246,7 @@ Task<> WriterWorkload::write_and_commit(ClientProcess& process, RankWriter& writ
 
   history_.record_finish(epoch.id, rank);
   writer.finish();
+  writer.size_backlog();
   epoch.ranks[rank].is_awaiting_decision = true;
   if (++epoch.finished_count == epoch.ranks.size()) faults_.handle_last_finish();
   const Result<CommitResult> result = co_await writer.commit();

@@ -437,9 +437,10 @@ def connect(
 ) -> Client:
     """Connects to the cluster that `config_path` (default: EPOCHSTORE_CONFIG) describes.
 
-    `write_buffer_bytes` bounds the written data that is not yet acknowledged (default 128 MiB). A
-    call raises TimeoutError once the nodes that it needs have been unreachable for
-    `unreachable_timeout` (default 300); `connect_timeout` is that limit for this call (default 10).
+    `write_buffer_bytes` bounds the written data that is not yet acknowledged. The default is
+    128 MiB, and after a commit_async() also spare memory for an epoch of that size. A call raises
+    TimeoutError once the nodes that it needs have been unreachable for `unreachable_timeout`
+    (default 300); `connect_timeout` is that limit for this call (default 10).
     """
     buffer_bytes = check_optional_unsigned("write_buffer_bytes", write_buffer_bytes)
     absolute_path = resolve_config_path(config_path)

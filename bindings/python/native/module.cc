@@ -610,7 +610,7 @@ void bind_container(nb::module_& module) {
 Client connect_client(const nb::bytes& config_path, std::optional<size_t> write_buffer_bytes,
                       Seconds unreachable_timeout, Seconds connect_timeout) {
   ClientOptions options{.should_interrupt = should_interrupt};
-  options.write_buffer_bytes = write_buffer_bytes.value_or(options.write_buffer_bytes);
+  options.write_buffer_bytes = write_buffer_bytes;
   options.unreachable_timeout = to_milliseconds("unreachable_timeout", unreachable_timeout)
                                     .value_or(options.unreachable_timeout);
   options.connect_timeout =

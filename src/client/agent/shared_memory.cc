@@ -37,6 +37,27 @@ Status check_address_space(size_t byte_count) {
       byte_count, limit, used_bytes);
 }
 
+// The kernel maps a huge page only at a multiple of its size.
+Result<Buffer> map_aligned(size_t size, int protection, int flags, int descriptor) {
+  const size_t reserved_bytes = size + kHugePageBytes;
+  void* const start =
+      ::mmap(nullptr, reserved_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (start == MAP_FAILED) return make_system_error(errno, "reserve address space");
+  const Buffer reservation(
+      {static_cast<char*>(start), [=](char* address) { ::munmap(address, reserved_bytes); }},
+      reserved_bytes);
+  ::madvise(start, reserved_bytes, MADV_DONTFORK);
+  const auto address = reinterpret_cast<uintptr_t>(start);
+  Buffer memory = reservation.slice(round_up(address, kHugePageBytes) - address, size);
+  if (::mmap(memory.data(), size, protection, flags | MAP_FIXED, descriptor, 0) == MAP_FAILED) {
+    return make_system_error(errno, "map memory");
+  }
+  ::madvise(memory.data(), size, MADV_DONTFORK);
+  // A core dump would allocate every page.
+  ::madvise(memory.data(), size, MADV_DONTDUMP);
+  return memory;
+}
+
 }  // namespace
 
 Status allocate_file_space(int descriptor, size_t byte_count) {
@@ -60,14 +81,23 @@ Result<Buffer> map_shared_memory(int descriptor, bool is_writable) {
   if (::fstat(descriptor, &file_status) != 0) return make_system_error(errno, "stat shared memory");
   const auto size = static_cast<size_t>(file_status.st_size);
   RETURN_IF_ERROR(check_address_space(size));
-  void* const address = ::mmap(nullptr, size, is_writable ? PROT_READ | PROT_WRITE : PROT_READ,
-                               MAP_SHARED, descriptor, 0);
-  if (address == MAP_FAILED) return make_system_error(errno, "map shared memory");
-  ::madvise(address, size, MADV_DONTFORK);
-  // A core dump would allocate every page.
-  ::madvise(address, size, MADV_DONTDUMP);
-  return Buffer({static_cast<char*>(address), [size](char* start) { ::munmap(start, size); }},
-                size);
+  return map_aligned(size, is_writable ? PROT_READ | PROT_WRITE : PROT_READ, MAP_SHARED,
+                     descriptor);
+}
+
+Result<Buffer> map_private_memory(size_t byte_count) {
+  Result<Buffer> memory =
+      map_aligned(byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1);
+  if (memory.is_ok()) ::madvise(memory->data(), byte_count, MADV_HUGEPAGE);
+  return memory;
+}
+
+std::optional<uint64_t> find_buffer_offset(const Buffer& mapping, const Buffer& buffer) {
+  if (std::less()(buffer.data(), mapping.data()) ||
+      std::greater_equal()(buffer.data(), mapping.data() + mapping.size())) {
+    return std::nullopt;
+  }
+  return static_cast<uint64_t>(buffer.data() - mapping.data());
 }
 
 }  // namespace epochstore::client

@@ -1,7 +1,10 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
+#include <vector>
 
+#include "client/agent/shared_memory.h"
 #include "common/file.h"
 #include "runtime/runtime.h"
 
@@ -17,7 +20,10 @@ class SharedPool {
       : runtime_(runtime), descriptor_(std::move(descriptor)), memory_(memory), pool_(memory) {}
 
   // An exhausted pool returns heap memory.
-  Buffer allocate(size_t size) { return pool_.allocate(size); }
+  Buffer allocate(size_t size);
+  // Allocations from `start_offset` on then get whole huge pages, at an eighth of the CPU time of
+  // small ones.
+  void enable_huge_pages(size_t start_offset);
   // Returns nothing for a buffer outside the pool.
   std::optional<uint64_t> find_offset(const Buffer& buffer) const;
   size_t get_capacity_bytes() const { return memory_.size(); }
@@ -30,15 +36,19 @@ class SharedPool {
   void record_use();
   // Thread-safe. The pages that hold no buffer, and are not returned to the kernel.
   size_t get_free_bytes() const;
-  void release_free_memory() { pool_.release_shared_memory(); }
+  void release_free_memory();
 
  private:
+  void create_huge_pages(size_t first_index, size_t end_index);
   void start_idle_timer();
 
   Runtime& runtime_;
   ScopedDescriptor descriptor_;
   const Buffer memory_;
   BufferPool pool_;
+  std::mutex mutex_;  // Guards the next two fields.
+  size_t first_huge_page_index_ = SIZE_MAX;
+  std::vector<bool> is_huge_page_ = std::vector<bool>(memory_.size() / kHugePageBytes);
   bool was_used_ = false;  // Since the timer started.
   std::unique_ptr<Timer> idle_timer_;
 };

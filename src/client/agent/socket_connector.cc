@@ -111,6 +111,7 @@ Status configure_agent(SystemRuntime& runtime, const Config& config, CoreOptions
   auto memory = BatchMemory::create(runtime, *options, core_options.write_buffer_bytes);
   RETURN_IF_ERROR(memory);
   core_options.batch_memory = *memory;
+  if (options->host_buffer_bytes != 0) core_options.backlog_budget = nullptr;
   core_options.agent_connector = std::make_shared<SocketConnector>(
       runtime, config, *options,
       std::chrono::ceil<std::chrono::milliseconds>(core_options.unreachable_timeout), *memory);

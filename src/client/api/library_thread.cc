@@ -9,6 +9,7 @@
 #include "client/agent/socket_connector.h"
 #include "client/api/process_identity.h"
 #include "client/session/validation.h"
+#include "client/write/backlog_budget.h"
 #include "common/memory_reserve.h"
 #include "config/config.h"
 #include "protocol/process_liveness.h"
@@ -32,9 +33,9 @@ std::atomic<uint64_t> process_fork_count = 0;
 uint64_t get_fork_count() { return process_fork_count.load(std::memory_order_relaxed); }
 
 Status validate_options(const ClientOptions& options) {
-  if (options.write_buffer_bytes < kMinWriteBufferBytes) {
+  if (options.write_buffer_bytes && *options.write_buffer_bytes < kMinWriteBufferBytes) {
     return make_error(ErrorCode::kInvalidArgument, "write_buffer_bytes is {}; the minimum is {}",
-                      options.write_buffer_bytes, kMinWriteBufferBytes);
+                      *options.write_buffer_bytes, kMinWriteBufferBytes);
   }
   RETURN_IF_ERROR(client::validate_timeout("unreachable_timeout", options.unreachable_timeout));
   return client::validate_timeout("connect_timeout", options.connect_timeout);
@@ -173,8 +174,14 @@ Result<std::shared_ptr<Client::State>> Client::State::start(
                                         .is_library = true,
                                         .credential_loader = make_credential_loader(*config)});
   RETURN_IF_ERROR(runtime);
-  client::CoreOptions core_options{options.write_buffer_bytes, options.unreachable_timeout,
-                                   client::get_process_identity(), is_proven_dead};
+  client::CoreOptions core_options{.unreachable_timeout = options.unreachable_timeout,
+                                   .process = client::get_process_identity(),
+                                   .is_proven_dead = is_proven_dead};
+  if (options.write_buffer_bytes) {
+    core_options.write_buffer_bytes = *options.write_buffer_bytes;
+  } else {
+    core_options.backlog_budget = client::create_backlog_budget(client::read_job_environment());
+  }
   core_options.prunes_pins = options.prunes_pins;
   core_options.cluster_id = config->credentials.cluster_id;
   RETURN_IF_ERROR(client::configure_agent(**runtime, *config, core_options));

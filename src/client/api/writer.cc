@@ -164,6 +164,7 @@ Future<Result<CommitResult>> Epoch::commit_async() {
   const std::shared_ptr<client::RankSession>& session = state_->object->get_session();
   Future<Result<CommitResult>> future;
   if (const auto lock = finish_rank(*state_); lock.is_ok()) {
+    state_->object->size_backlog();
     auto& watch = state_->commit_watch;
     if (!watch) watch = std::make_shared<client::CommitWatch>(state_->client, session);
     future = client::CommitWatch::make_future(watch);

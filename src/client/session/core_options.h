@@ -12,6 +12,7 @@
 namespace epochstore::client {
 
 class AgentConnector;
+class BacklogBudget;
 class BatchMemory;
 
 // See ClientOptions.
@@ -25,6 +26,7 @@ struct CoreOptions {
   std::shared_ptr<BatchMemory> batch_memory;        // If null, batches are in private memory.
   bool prunes_pins = true;
   ClusterId cluster_id{};
+  std::shared_ptr<BacklogBudget> backlog_budget;  // If null, a full write buffer always blocks.
 };
 
 }  // namespace epochstore::client

@@ -65,6 +65,8 @@ struct EpochSession : BatchEpoch {
   std::atomic<bool> has_progress = false;               // Since the last heartbeat.
   // Calls that wait for servers: for a catalog lookup, or for buffer space that any epoch holds.
   std::atomic<size_t> server_wait_count = 0;
+  std::atomic<size_t> buffered_bytes =
+      0;  // Of all batches so far, as the write buffer counts them.
 
   // The remaining fields belong to the loop.
   wire::EpochOrigin origin;

@@ -13,6 +13,10 @@ namespace {
 constexpr size_t kMaxPooledBytes = size_t{64} << 30;
 // Covers records that exceed the write buffer, and batches that a skipped server has yet to take.
 constexpr size_t kPoolMarginBytes = size_t{96} << 20;
+// The start of the pool has small pages, so that the unused end of a huge page burdens neither a
+// small writer nor a host budget.
+constexpr size_t kSmallPageBytes = size_t{4} << 20;
+constexpr size_t kBudgetSmallPageBytes = size_t{64} << 20;
 // In poll intervals: while batches drain, and while the process only keeps free pages.
 constexpr int kDrainingTrimIntervals = 2;
 constexpr int kIdleTrimIntervals = 10;
@@ -104,6 +108,7 @@ Result<std::shared_ptr<SharedPool>> BatchMemory::ensure_pool() {
   auto pool = SharedPool::create(runtime_, pool_bytes_);
   RETURN_IF_ERROR(pool);
   pool_ = *std::move(pool);
+  pool_->enable_huge_pages(budget_ ? kBudgetSmallPageBytes : kSmallPageBytes);
   published_pool_ = pool_.get();
   return pool_;
 }

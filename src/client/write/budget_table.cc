@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "client/agent/shared_memory.h"
+#include "client/api/process_identity.h"
 #include "common/error.h"
 
 namespace epochstore::client {
@@ -22,6 +23,8 @@ constexpr uint32_t kSlotCount = 16'384;
 constexpr std::chrono::nanoseconds kReclaimInterval = 100ms;
 constexpr std::chrono::nanoseconds kHeartbeatTimeout = 5s;
 constexpr std::chrono::milliseconds kMaxJoinDelay = 1024ms;
+// The inode number of the host's PID namespace: PROC_PID_INIT_INO in the kernel.
+constexpr uint64_t kInitialPidNamespace = 0xEFFFFFFC;
 
 int64_t get_clock_nanoseconds() {
   return std::chrono::steady_clock::now().time_since_epoch() / 1ns;
@@ -60,6 +63,16 @@ Result<ScopedDescriptor> open_own_file(const std::filesystem::path& path, int fl
                     ::geteuid());
 }
 
+// A job that is killed leaves its table behind.
+void remove_unused_tables(std::string_view prefix) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(BudgetTable::kDirectory, error), end; entry != end;
+       entry.increment(error)) {
+    if (entry->path().filename().native().starts_with(prefix))
+      BudgetTable::remove_unused_file(*entry);
+  }
+}
+
 }  // namespace
 
 // It starts as zeros.
@@ -80,6 +93,15 @@ struct BudgetTable::Counters {
   std::array<std::atomic<uint64_t>, kSlotCount> slots;
   std::array<std::atomic<int64_t>, kSlotCount> heartbeat_nanoseconds;
 };
+
+Result<std::unique_ptr<BudgetTable>> BudgetTable::join_job_table(std::string_view name) {
+  const std::string prefix = fmt::format("epochstore-budget-{}-", ::geteuid());
+  auto table = join_file(fmt::format("{}/{}{}", kDirectory, prefix, name));
+  if (!table.is_ok()) return join_descriptor(ScopedDescriptor());
+  (*table)->may_be_isolated_ = get_process_identity().pid_namespace() != kInitialPidNamespace;
+  if ((*table)->get_usage().process_count == 1) remove_unused_tables(prefix);
+  return table;
+}
 
 Result<std::unique_ptr<BudgetTable>> BudgetTable::join_file(const std::filesystem::path& path) {
   // Another process may be removing the file, and holds all locks meanwhile.

@@ -13,11 +13,15 @@ namespace epochstore::client {
 // others can tell when it has exited, also from another PID namespace.
 class BudgetTable {
  public:
+  static constexpr const char* kDirectory = "/dev/shm";
+
   struct Usage {
     size_t byte_count = 0;
     uint32_t process_count = 0;  // At least 1: this one.
   };
 
+  // Joins this user's table `name` in kDirectory, or a new one without a name if that fails.
+  static Result<std::unique_ptr<BudgetTable>> join_job_table(std::string_view name);
   // Joins the table at `path`, which the first process creates and the last one removes.
   static Result<std::unique_ptr<BudgetTable>> join_file(const std::filesystem::path& path);
   // Joins the table behind `descriptor`, or a new one without a name if that is closed.
@@ -53,6 +57,8 @@ class BudgetTable {
   // Returns true to only one of the processes that call it.
   bool claim_warning();
 
+  // Whether other ranks of the host may be unable to reach this table by its name.
+  bool may_be_isolated() const { return may_be_isolated_; }
   int get_descriptor() const { return descriptor_.get(); }
   bool is_same_table(int descriptor) const;
 
@@ -67,6 +73,7 @@ class BudgetTable {
   std::filesystem::path path_;   // Empty for a table without a name.
   Buffer mapping_;               // Holds the slot's lock.
   uint32_t slot_ = 0;
+  bool may_be_isolated_ = true;
 };
 
 }  // namespace epochstore::client

@@ -5,30 +5,14 @@
 #include <set>
 #include <utility>
 
-#include "client/api/process_identity.h"
 #include "common/error.h"
 
 namespace epochstore::client {
 namespace {
 
-namespace fs = std::filesystem;
-
 // Of the budget, one such part covers the processes' reserves, and one the fragmentation of reused
 // pages. A process may always use its reserve, so that a paused one cannot starve it.
 constexpr size_t kPartCount = 32;
-constexpr const char* kTableDirectory = "/dev/shm";
-// The inode number of the host's PID namespace: PROC_PID_INIT_INO in the kernel.
-constexpr uint64_t kInitialPidNamespace = 0xEFFFFFFC;
-
-// A job that is killed leaves its table behind.
-void remove_unused_tables(std::string_view prefix) {
-  std::error_code error;
-  for (fs::directory_iterator entry(kTableDirectory, error), end; entry != end;
-       entry.increment(error)) {
-    if (entry->path().filename().native().starts_with(prefix))
-      BudgetTable::remove_unused_file(*entry);
-  }
-}
 
 struct ProcessBudgets {
   const pid_t pid = ::getpid();
@@ -51,18 +35,9 @@ ProcessBudgets& get_process_budgets() {
 
 Result<std::unique_ptr<HostBudget>> HostBudget::create(Runtime& runtime, size_t budget_bytes,
                                                        const JobEnvironment& job) {
-  const std::string prefix = fmt::format("epochstore-budget-{}-", ::geteuid());
-  auto table = BudgetTable::join_file(fs::path(kTableDirectory) / (prefix + job.job_key));
-  const bool may_be_isolated =
-      !table.is_ok() || get_process_identity().pid_namespace() != kInitialPidNamespace;
-  if (!table.is_ok()) {
-    table = BudgetTable::join_descriptor(ScopedDescriptor());
-    RETURN_IF_ERROR(table);
-  } else if ((*table)->get_usage().process_count == 1) {
-    remove_unused_tables(prefix);
-  }
-  auto budget =
-      std::make_unique<HostBudget>(runtime, budget_bytes, job, may_be_isolated, *std::move(table));
+  auto table = BudgetTable::join_job_table(job.job_key);
+  RETURN_IF_ERROR(table);
+  auto budget = std::make_unique<HostBudget>(runtime, budget_bytes, job, *std::move(table));
   ProcessBudgets& budgets = get_process_budgets();
   const std::scoped_lock lock(budgets.mutex);
   budgets.members.insert(budget.get());
@@ -72,10 +47,10 @@ Result<std::unique_ptr<HostBudget>> HostBudget::create(Runtime& runtime, size_t 
 }
 
 HostBudget::HostBudget(Runtime& runtime, size_t budget_bytes, const JobEnvironment& job,
-                       bool may_be_isolated, std::unique_ptr<BudgetTable> table)
+                       std::unique_ptr<BudgetTable> table)
     : runtime_(runtime),
       budget_bytes_(budget_bytes),
-      isolated_rank_count_(may_be_isolated ? job.local_rank_count : 0),
+      isolated_rank_count_(table->may_be_isolated() ? job.local_rank_count : 0),
       local_rank_(job.local_rank),
       table_(std::move(table)) {
   table_->add_rank(local_rank_);
@@ -203,7 +178,8 @@ void HostBudget::handle_wait() {
       LogLevel::kWarning,
       "EPOCHSTORE_HOST_BUFFER_BYTES is divided into {} bytes per rank: only {} of the host's "
       "{} ranks share {} or an agent with this process",
-      budget_bytes_ / isolated_rank_count_, rank_count, isolated_rank_count_, kTableDirectory);
+      budget_bytes_ / isolated_rank_count_, rank_count, isolated_rank_count_,
+      BudgetTable::kDirectory);
 }
 
 Status HostBudget::move_to_table(ScopedDescriptor descriptor) {

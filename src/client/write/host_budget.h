@@ -16,9 +16,9 @@ class HostBudget {
  public:
   static Result<std::unique_ptr<HostBudget>> create(Runtime& runtime, size_t budget_bytes,
                                                     const JobEnvironment& job);
-  // If `may_be_isolated`, other ranks of the host may be unable to reach `table`. The budget is
-  // then divided in proportion to the ranks that did.
-  HostBudget(Runtime& runtime, size_t budget_bytes, const JobEnvironment& job, bool may_be_isolated,
+  // If other ranks of the host may be unable to reach `table`, the budget is divided in proportion
+  // to the ranks that did.
+  HostBudget(Runtime& runtime, size_t budget_bytes, const JobEnvironment& job,
              std::unique_ptr<BudgetTable> table);
   ~HostBudget();
 

@@ -37,6 +37,7 @@ struct BatchAllocation {
   Buffer memory;
   size_t charged_bytes = 0;
   size_t batch_count = 0;  // Those that are not yet done.
+  bool is_in_backlog = false;
 };
 
 struct OutgoingBatch {

@@ -85,9 +85,10 @@ void RankBuffer::add_record(GroupId group, Record record, const PayloadOptions& 
     encoder.encode_payload(source, storage.data(), /*has_batch_space=*/false);
     return stage_encoded(group, encoder);
   }
-  Buffer storage = buffer_.allocate_batches(encoder.get_max_bytes(/*has_batch_space=*/true));
+  WriteBuffer::Storage storage =
+      buffer_.allocate_batches(encoder.get_max_bytes(/*has_batch_space=*/true));
   const size_t used_bytes =
-      encoder.encode_payload(source, storage.data(), /*has_batch_space=*/true);
+      encoder.encode_payload(source, storage.bytes.data(), /*has_batch_space=*/true);
   if (other_bytes + encoder.count_stored_bytes() < kLargeRecordBytes &&
       (encoder.is_coded() || encoder.get_record(0).block_table.size() <= UINT8_MAX)) {
     return stage_encoded(group, encoder);
@@ -95,24 +96,26 @@ void RankBuffer::add_record(GroupId group, Record record, const PayloadOptions& 
   submit_encoded(group, encoder, std::move(storage), used_bytes);
 }
 
-void RankBuffer::submit_encoded(GroupId group, const RecordEncoder& encoder, Buffer storage,
-                                size_t used_bytes) {
+void RankBuffer::submit_encoded(GroupId group, const RecordEncoder& encoder,
+                                WriteBuffer::Storage storage, size_t used_bytes) {
   // Shrinking by more than half would leave holes in the pool that no later record can use.
-  Buffer memory = used_bytes == storage.size() ? storage : Buffer();
-  if (memory.empty() && used_bytes >= storage.size() / 2) {
-    memory = BufferPool::try_shrink(storage, used_bytes);
+  const Buffer encoding = storage.bytes;
+  WriteBuffer::Storage memory = std::move(storage);
+  if (used_bytes != encoding.size()) {
+    memory.bytes =
+        used_bytes >= encoding.size() / 2 ? BufferPool::try_shrink(encoding, used_bytes) : Buffer();
   }
-  const bool needs_copy = memory.empty();
+  const bool needs_copy = memory.bytes.empty();
   if (needs_copy) memory = buffer_.allocate_batches(used_bytes);
 
   const std::scoped_lock lock(mutex_);
-  const Batch built = encoder.build_batch(take_batch_header(group), storage.slice(0, used_bytes));
+  const Batch built = encoder.build_batch(take_batch_header(group), encoding.slice(0, used_bytes));
   digest_.add_hash(built.hash);
-  if (needs_copy) std::copy_n(storage.data(), used_bytes, memory.data());
-  OutgoingBatch batch{
-      session_->epoch, group,
-      memory.slice(static_cast<size_t>(built.bytes.data() - storage.data()), built.bytes.size()),
-      count_copy_bytes(built)};
+  if (needs_copy) std::copy_n(encoding.data(), used_bytes, memory.bytes.data());
+  OutgoingBatch batch{session_->epoch, group,
+                      memory.bytes.slice(static_cast<size_t>(built.bytes.data() - encoding.data()),
+                                         built.bytes.size()),
+                      count_copy_bytes(built)};
   buffer_.submit_batches(session_, {&batch, 1}, std::move(memory));
 }
 
@@ -224,12 +227,12 @@ size_t RankBuffer::submit_staged(Entries entries) {
     allocated_bytes += plan.back().max_bytes;
   }
 
-  const Buffer allocation = buffer_.allocate_batches(allocated_bytes);
+  const WriteBuffer::Storage allocation = buffer_.allocate_batches(allocated_bytes);
   std::vector<OutgoingBatch> batches;
   batches.reserve(plan.size());
   for (size_t offset = 0; const PlannedBatch& planned : plan) {
     batches.push_back(
-        build_staged_batch(planned.entries, allocation.slice(offset, planned.max_bytes)));
+        build_staged_batch(planned.entries, allocation.bytes.slice(offset, planned.max_bytes)));
     offset += planned.max_bytes;
   }
   buffer_.submit_batches(session_, batches, allocation);

@@ -60,7 +60,7 @@ class RankBuffer : public std::enable_shared_from_this<RankBuffer> {
   };
   using Entries = std::span<const StagedEntry>;
 
-  void submit_encoded(GroupId group, const RecordEncoder& encoder, Buffer storage,
+  void submit_encoded(GroupId group, const RecordEncoder& encoder, WriteBuffer::Storage storage,
                       size_t used_bytes);
   void stage_encoded(GroupId group, const RecordEncoder& encoder);
   // `fill_payload` writes `payload_bytes`. stage_record() sets `entry.record`.

@@ -14,6 +14,8 @@ constexpr size_t kBatchOverheadBytes = 256;
 // Batches wait for this many bytes or this long, so that small writes share frames and wake-ups.
 constexpr size_t kForwardBytes = size_t{2} << 20;
 constexpr Duration kForwardDelay = std::chrono::milliseconds(2);
+// Keeps the loop responsive to memory pressure.
+constexpr size_t kMaxCopiedBytesPerTurn = size_t{4} << 20;
 constexpr Duration kBudgetHeartbeatInterval = std::chrono::milliseconds(100);
 constexpr std::chrono::seconds kOvercommitTimeout{20};
 constexpr std::chrono::seconds kMaxWaitInterruption{2};
@@ -29,13 +31,16 @@ size_t compute_record_charge(size_t field_bytes) {
 }  // namespace
 
 WriteBuffer::WriteBuffer(Runtime& runtime, Dispatcher& dispatcher, const CoreOptions& options,
-                         Callback<std::vector<OutgoingBatch>> on_batches)
+                         Handlers handlers)
     : runtime_(runtime),
       dispatcher_(dispatcher),
       capacity_bytes_(options.write_buffer_bytes),
       memory_(options.batch_memory.get()),
       host_budget_(memory_ != nullptr ? memory_->get_budget() : nullptr),
-      on_batches_(std::move(on_batches)) {}
+      handlers_(std::move(handlers)),
+      backlog_memory_(runtime, dispatcher, options.backlog_budget,
+                      {.on_space = [this] { wake_waiters(); },
+                       .on_pressure = [this](const Status& reason) { abort_backlog(reason); }}) {}
 
 size_t WriteBuffer::get_capacity_bytes() const {
   return memory_ != nullptr ? memory_->get_capacity_bytes() : capacity_bytes_;
@@ -60,24 +65,40 @@ void WriteBuffer::announce_record(size_t field_bytes) {
   if (charged_bytes > max_charge_bytes_) max_charge_bytes_ = charged_bytes;
 }
 
-bool WriteBuffer::is_full() const {
+bool WriteBuffer::is_full() const { return is_capacity_used() && !backlog_memory_.has_space(); }
+
+bool WriteBuffer::is_capacity_used() const {
   const size_t used_bytes = staged_bytes_ + batch_bytes_;
   return (memory_ != nullptr && memory_->is_budget_full(used_bytes, max_charge_bytes_)) ||
          used_bytes >= get_capacity_bytes();
 }
 
-Buffer WriteBuffer::allocate_batches(size_t size) {
+// The next epoch may be larger, or compress less.
+void WriteBuffer::size_backlog(const EpochSession& epoch) {
+  const size_t byte_count = epoch.buffered_bytes / 4 * 5;
+  if (byte_count > get_capacity_bytes()) backlog_memory_.raise_capacity(byte_count);
+}
+
+// Space in the buffer is used first, even behind a backlog, because that saves a copy.
+WriteBuffer::Storage WriteBuffer::allocate_batches(size_t size) {
+  if (backlog_memory_.has_space() && is_capacity_used()) {
+    if (Buffer bytes = backlog_memory_.try_allocate(size); !bytes.empty()) {
+      return {std::move(bytes), /*is_in_backlog=*/true};
+    }
+  }
   SharedPool* const pool = memory_ != nullptr ? memory_->get_pool() : nullptr;
-  return pool != nullptr ? pool->allocate(size) : runtime_.get_buffer_pool().allocate(size);
+  return {pool != nullptr ? pool->allocate(size) : runtime_.get_buffer_pool().allocate(size)};
 }
 
 void WriteBuffer::submit_batches(std::shared_ptr<RankSession> rank,
-                                 std::span<OutgoingBatch> batches, Buffer memory) {
-  const size_t charged_bytes = compute_charged_bytes(memory.size(), batches.size());
-  const auto allocation = std::make_shared<BatchAllocation>(std::move(rank), std::move(memory),
-                                                            charged_bytes, batches.size());
+                                 std::span<OutgoingBatch> batches, Storage memory) {
+  const size_t charged_bytes = compute_charged_bytes(memory.bytes.size(), batches.size());
+  rank->epoch->buffered_bytes += charged_bytes;
+  const auto allocation =
+      std::make_shared<BatchAllocation>(std::move(rank), std::move(memory.bytes), charged_bytes,
+                                        batches.size(), memory.is_in_backlog);
   for (OutgoingBatch& batch : batches) batch.allocation = allocation;
-  batch_bytes_ += charged_bytes;
+  if (!memory.is_in_backlog) batch_bytes_ += charged_bytes;
 
   std::unique_lock lock(mutex_);
   if (charged_bytes > max_charge_bytes_) max_charge_bytes_ = charged_bytes;
@@ -103,7 +124,48 @@ void WriteBuffer::forward_batches() {
   lock.unlock();
   if (batches.empty()) return;
   if (host_budget_ != nullptr) report_to_budget();
-  on_batches_(std::move(batches));
+  std::erase_if(batches, [this](const OutgoingBatch& batch) {
+    handlers_.on_submit(batch);
+    if (batch.allocation->is_in_backlog) backlog_.push_back(batch);
+    return batch.allocation->is_in_backlog;
+  });
+  if (!batches.empty()) handlers_.on_send(std::move(batches));
+  send_backlog();
+}
+
+void WriteBuffer::send_backlog() {
+  SharedPool* const pool = memory_ != nullptr ? memory_->get_pool() : nullptr;
+  std::vector<OutgoingBatch> batches;
+  for (size_t copied_bytes = 0;
+       !backlog_.empty() && (has_margin() || backlog_.front().epoch->is_closed);) {
+    if (copied_bytes >= kMaxCopiedBytesPerTurn) {
+      start_release_timer();
+      break;
+    }
+    BatchAllocation& allocation = *backlog_.front().allocation;
+    const Buffer source = allocation.memory;
+    if (pool != nullptr && !backlog_.front().epoch->is_closed) {
+      allocation.memory = pool->allocate(source.size());
+      std::ranges::copy(source.view(), allocation.memory.data());
+      copied_bytes += source.size();
+    }
+    allocation.is_in_backlog = false;
+    batch_bytes_ += allocation.charged_bytes;
+    for (size_t count = allocation.batch_count; count != 0; --count, backlog_.pop_front()) {
+      Buffer& bytes = batches.emplace_back(std::move(backlog_.front())).bytes;
+      bytes =
+          allocation.memory.slice(static_cast<size_t>(bytes.data() - source.data()), bytes.size());
+    }
+  }
+  if (!batches.empty()) handlers_.on_send(std::move(batches));
+}
+
+void WriteBuffer::abort_backlog(const Status& reason) {
+  forward_batches();
+  for (const OutgoingBatch& batch : backlog_) {
+    if (!batch.epoch->is_closed) handlers_.on_memory_pressure(*batch.allocation->rank, reason);
+  }
+  send_backlog();
 }
 
 // Other processes may be waiting for this one's records to drain.
@@ -125,8 +187,12 @@ void WriteBuffer::release_batch(const OutgoingBatch& batch) {
   EPOCHSTORE_CHECK(batch.allocation->charged_bytes <= batch_bytes_);
   batch_bytes_ -= batch.allocation->charged_bytes;
   if (batch_bytes_ == 0) max_charge_bytes_ = 0;
-  if (memory_ == nullptr) return handle_released_space();
-  // By then the caller has dropped the batch, and its pages count as free.
+  if (memory_ == nullptr && backlog_.empty()) return handle_released_space();
+  // By then the caller has dropped the batch, so its pages count as free, and may be called again.
+  start_release_timer();
+}
+
+void WriteBuffer::start_release_timer() {
   if (release_timer_) return;
   release_timer_ = runtime_.start_timer({}, [this] { handle_released_space(); });
 }
@@ -134,8 +200,8 @@ void WriteBuffer::release_batch(const OutgoingBatch& batch) {
 void WriteBuffer::handle_released_space() {
   release_timer_.reset();
   if (memory_ != nullptr) memory_->handle_freed_batches();
-  // The margin lets a woken writer add many records before it waits again.
-  const bool has_space = !is_full() && staged_bytes_ + batch_bytes_ <= get_capacity_bytes() / 8 * 7;
+  send_backlog();
+  const bool has_space = !is_full() && has_margin();
   if (has_space) overcommit_deadline_.reset();
   if (has_space || batch_bytes_ == 0) wake_waiters();
 }

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <vector>
+
+namespace epochstore::client {
+
+// Reads how much memory this process uses and may still take. Thread-safe.
+class MemoryProbe {
+ public:
+  struct ProcessUsage {
+    uint64_t resident_bytes = 0;
+    uint64_t peak_bytes = 0;
+  };
+
+  // `root` contains proc/ and sys/.
+  explicit MemoryProbe(std::filesystem::path root);
+
+  // The least that the host and each of the process's cgroups can supply, if they drop their page
+  // cache. Returns 0 under a limit that cannot be measured this way.
+  uint64_t read_available_bytes() const;
+  ProcessUsage read_process_usage() const;
+
+ private:
+  struct CgroupFiles;
+  struct Cgroup {
+    std::filesystem::path directory;
+    const CgroupFiles* files = nullptr;
+  };
+
+  void add_limited_cgroups(const std::filesystem::path& mount, std::filesystem::path path,
+                           const CgroupFiles& files);
+  static uint64_t read_limit(const Cgroup& cgroup);
+
+  const std::filesystem::path root_;
+  std::vector<Cgroup> cgroups_;  // Those with a limit.
+  bool has_unmeasured_limit_ = false;
+};
+
+}  // namespace epochstore::client
