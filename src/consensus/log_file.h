@@ -24,6 +24,7 @@ Task<Result<LoadedLog>> load_log(Disk& disk);
 // spare. So a start and a compaction need no free block, even if another program takes every one.
 class LogFile {
  public:
+  // `options` outlives the object, and may change.
   LogFile(Disk& disk, const LogOptions& options) : disk_(disk), options_(options) {}
 
   // Makes `record` durable. One with a snapshot atomically replaces the file, and must come first.
@@ -52,7 +53,7 @@ class LogFile {
   uint64_t get_headroom_bytes() const;
 
   Disk& disk_;
-  const LogOptions options_;
+  const LogOptions& options_;
   bool has_found_files_ = false;
   bool is_drive_full_ = false;        // The last allocation of the reserves failed.
   std::optional<FileSizes> current_;  // Empty if the file does not exist.

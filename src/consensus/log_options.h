@@ -16,6 +16,8 @@ struct LogOptions {
   size_t max_message_bytes = size_t{4} << 20;
   // By how much the log can grow after a compaction on a full drive; at least the snapshot's size.
   uint64_t reserve_bytes = uint64_t{2} << 20;
+  // For this long a bare majority waits for the other voters, before it restarts without them.
+  Duration majority_restart_delay = Duration::max();
 };
 
 }  // namespace epochstore::consensus

@@ -3,6 +3,7 @@
 #include <compare>
 #include <cstdint>
 #include <deque>
+#include <optional>
 
 #include "common/buffer.h"
 #include "common/error.h"
@@ -16,6 +17,14 @@ struct LogPosition {
   uint64_t index = 0;
 
   auto operator<=>(const LogPosition&) const = default;
+};
+
+// Identifies the leader that made an entry.
+struct EntryOrigin {
+  uint64_t term = 0;
+  uint64_t leader_id = 0;
+
+  bool operator==(const EntryOrigin&) const = default;
 };
 
 // Every voter starts from an empty snapshot at this position. It stands for the fixed
@@ -44,6 +53,12 @@ struct LogState {
   const wire::Entry& get_entry(uint64_t index) const {
     EPOCHSTORE_CHECK(index >= first_index && index <= get_last_index());
     return entries[index - first_index];
+  }
+  // Returns nothing for an index that is compacted or beyond the end.
+  std::optional<EntryOrigin> find_origin(uint64_t index) const {
+    if (index == snapshot.index()) return EntryOrigin{snapshot.term(), snapshot.leader_id()};
+    if (index < first_index || index > get_last_index()) return std::nullopt;
+    return EntryOrigin{get_entry(index).term(), get_entry(index).leader_id()};
   }
 
   bool can_truncate_at(uint64_t index) const {

@@ -120,6 +120,7 @@ void RaftCore::run_step(raft_event& event, VoterMessage* source) {
         entry = std::move(commands[commands.size() - static_cast<int>(update.entries.n - offset)]);
       }
       entry.set_term(update.entries.batch[offset].term);
+      if (is_leader()) mark_own_entry();
     }
     raft_free(update.entries.batch[0].batch);
     output_.changed_index = std::min(output_.changed_index.value_or(first_index), first_index);
@@ -136,6 +137,16 @@ void RaftCore::run_step(raft_event& event, VoterMessage* source) {
   }
 }
 
+void RaftCore::mark_own_entry() {
+  wire::Entry& entry = state_.entries.back();
+  if (own_origin_.term != state_.term) {
+    own_origin_ = {state_.term, runtime_.generate_random() | 1};
+    term_start_index_ = state_.get_last_index();
+    entry.set_is_majority_restart(is_provisional_ || provisional_vote_term_ == state_.term);
+  }
+  entry.set_leader_id(own_origin_.leader_id);
+}
+
 void RaftCore::add_output_message(const raft_message& message, bool answers_stale_request) {
   VoterMessage encoded;
   encoded.set_term(state_.term);
@@ -145,6 +156,9 @@ void RaftCore::add_output_message(const raft_message& message, bool answers_stal
       VoterMessage::Append& append = *encoded.mutable_append();
       append.set_previous_index(request.prev_log_index);
       append.set_previous_term(request.prev_log_term);
+      append.set_previous_leader_id(state_.find_origin(request.prev_log_index).value().leader_id);
+      append.set_term_start_index(own_origin_.term == state_.term ? term_start_index_
+                                                                  : state_.get_last_index() + 1);
       append.set_commit_index(request.leader_commit);
       // The follower rejects the append that follows omitted entries, which are then sent again.
       size_t byte_count = 0;
@@ -178,6 +192,7 @@ void RaftCore::add_output_message(const raft_message& message, bool answers_stal
                                            : std::max<uint64_t>(result.term, state_.term));
       encoded.mutable_vote_result()->set_is_granted(result.vote_granted);
       encoded.mutable_vote_result()->set_is_pre_vote(result.pre_vote);
+      encoded.mutable_vote_result()->set_is_provisional(is_provisional_);
       break;
     }
     case RAFT_INSTALL_SNAPSHOT:
@@ -200,6 +215,7 @@ VoterMessage RaftCore::make_snapshot_part(uint64_t offset, size_t max_bytes) con
   VoterMessage::SnapshotPart& part = *message.mutable_snapshot_part();
   part.set_index(state_.snapshot.index());
   part.set_term(state_.snapshot.term());
+  part.set_leader_id(state_.snapshot.leader_id());
   part.set_total_bytes(state_.snapshot_bytes);
   part.set_offset(offset);
   part.set_data(state_.read_snapshot_state(offset, max_bytes));
@@ -238,6 +254,9 @@ void RaftCore::receive_message(VoterMessage message) {
       break;
     case VoterMessage::kVoteResult:
       if (raft_->state != RAFT_CANDIDATE) return;
+      if (message.vote_result().is_provisional() && message.term() == state_.term) {
+        provisional_vote_term_ = state_.term;
+      }
       decoded.type = RAFT_REQUEST_VOTE_RESULT;
       decoded.request_vote_result = {kVoteVersion, message.term(),
                                      message.vote_result().is_granted(),
@@ -388,6 +407,7 @@ void RaftCore::confirm_snapshot() {
 
 void RaftCore::compact_log(uint64_t index, BufferList snapshot) {
   state_.snapshot.set_term(state_.get_entry(index).term());
+  state_.snapshot.set_leader_id(state_.get_entry(index).leader_id());
   state_.snapshot.set_index(index);
   state_.set_snapshot_state(std::move(snapshot));
   const uint64_t trailing_count =

@@ -43,6 +43,8 @@ class RaftCore {
   void receive_message(wire::VoterMessage message);
   // Becomes a follower without a vote in `term`, a higher term that `sender` has.
   void raise_term(uint64_t term, uint32_t sender);
+  // Whether this voter's votes are provisional; see wire::Entry::is_majority_restart.
+  void set_provisional(bool is_provisional) { is_provisional_ = is_provisional; }
   void submit_entry(std::string command);
   void handle_timeout();
   void confirm_entries(uint64_t durable_index);
@@ -72,6 +74,8 @@ class RaftCore {
   uint64_t get_milliseconds() const;
   // `source` holds the entries or the snapshot that the event may add to the log.
   void run_step(raft_event& event, wire::VoterMessage* source = nullptr);
+  // Completes the last entry, which this voter has made as the leader.
+  void mark_own_entry();
   void receive_append(raft_event& event, wire::VoterMessage& message);
   bool should_accept_rejection(raft_message& message) const;
   void adapt_election_timeout(const wire::VoterMessage& heartbeat);
@@ -87,6 +91,10 @@ class RaftCore {
   AdaptiveTimeout election_timeout_;
   std::vector<Heartbeat> last_heartbeats_;  // By voter.
   RaftOutput output_;
+  bool is_provisional_ = false;
+  uint64_t provisional_vote_term_ = 0;  // The last in which another voter's vote was provisional.
+  EntryOrigin own_origin_;              // Of the last leadership.
+  uint64_t term_start_index_ = 0;       // Likewise.
 };
 
 }  // namespace epochstore::consensus

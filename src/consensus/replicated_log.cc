@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "consensus/log_file.h"
+#include "consensus/majority_restart.h"
 #include "consensus/raft_core.h"
 #include "consensus/recovery.h"
 #include "consensus/snapshot_receiver.h"
@@ -33,6 +34,9 @@ constexpr uint64_t kMaxCompactionDelayFactor = 16;
 // snapshot's index and term must therefore have at most 21 digits together.
 constexpr uint64_t kMaxFirstIndex = 9'900'000'000'000;
 constexpr uint64_t kFirstIndexPerTerm = 100'000;
+// A majority restart skips the terms that an old disk may have forgotten, so that its entries
+// replace those of the absent voters.
+constexpr uint64_t kSkippedTermCount = 1000;
 // On a full drive, the interval between attempts to write, and between the compactions that show
 // whether the state has shrunk.
 constexpr auto kSpaceCheckInterval = std::chrono::seconds(1);
@@ -44,18 +48,18 @@ constexpr uint64_t kNoIndex = std::numeric_limits<uint64_t>::max();
 class RaftLog final : public ReplicatedLog {
  public:
   RaftLog(Runtime& runtime, Disk& disk, const LogOptions& options, LogListener& listener,
-          LogState state)
+          LoadedLog loaded)
       : runtime_(runtime),
         options_(options),
         listener_(listener),
-        state_(std::move(state)),
-        file_(disk, options),
+        state_(std::move(loaded.state)),
+        file_(disk, options_),
         space_reports_(options.voter_count),
         snapshot_receiver_(options.election_timeout),
         confirmation_(options.voter_count),
-        recovery_(std::in_place, options.voter, options.voter_count, state_.get_position(),
-                  runtime.generate_random()) {
-    start_writing();
+        restart_(options),
+        is_intact_(!loaded.is_damaged && !is_empty()) {
+    start_recovery();
     schedule_tick(Duration::zero());
   }
 
@@ -85,6 +89,9 @@ class RaftLog final : public ReplicatedLog {
       send_snapshot_part(message);
     } else if (message.has_snapshot_part()) {
       receive_snapshot_part(message);
+    } else if (message.has_append() && message.term() >= state_.term &&
+               has_diverged(state_, get_known_commit_index(), message)) {
+      discard_log(message.sender());
     } else if (!is_vote_for_incomplete_log(message)) {
       deliver_to_core(std::move(message));
     }
@@ -99,7 +106,6 @@ class RaftLog final : public ReplicatedLog {
                         kFirstIndexPerTerm, kMaxFirstIndex);
     }
     const uint64_t term = index / kFirstIndexPerTerm;
-    core_.reset();
     wire::Snapshot first;
     first.set_index(index);
     first.set_term(term);
@@ -107,12 +113,16 @@ class RaftLog final : public ReplicatedLog {
     state_.replace_with_snapshot(std::move(first));
     state_.term = std::max(state_.term + 1, term);
     state_.voted_for = 0;
-    needs_replacement_ = true;
-    has_new_term_ = false;
-    recovery_.emplace(options_.voter, options_.voter_count, state_.get_position(),
-                      runtime_.generate_random());
-    start_writing();
+    start_recovery();
     return {};
+  }
+
+  void change_voter_count(uint32_t voter_count) override {
+    options_.voter_count = voter_count;
+    space_reports_.assign(voter_count, {});
+    confirmation_ = TermConfirmation(voter_count);
+    restart_ = MajorityRestart(options_);
+    start_recovery();
   }
 
   std::optional<uint32_t> get_leader() const override {
@@ -131,8 +141,9 @@ class RaftLog final : public ReplicatedLog {
       return fmt::format("recovering: waits for log index {} from a leader; has index {}",
                          required->index, state_.get_last_index());
     }
-    return fmt::format("recovering: waits for answers from {} of coordinators {}",
-                       recovery_->get_missing_answer_count(), recovery_->get_missing_voters());
+    return fmt::format("recovering: waits for answers from {} of coordinators {}{}",
+                       recovery_->get_missing_answer_count(), recovery_->get_missing_voters(),
+                       describe_majority_restart());
   }
 
   bool is_awaiting_space() const override { return is_awaiting_space_; }
@@ -160,6 +171,66 @@ class RaftLog final : public ReplicatedLog {
     LogPosition position;
   };
 
+  void start_recovery() {
+    core_.reset();
+    outbox_.clear();
+    provisional_position_.reset();
+    needs_replacement_ = true;
+    is_installing_ = has_new_term_ = false;
+    recovery_.emplace(options_.voter, options_.voter_count, state_.get_position(),
+                      runtime_.generate_random());
+    start_writing();
+    schedule_delivery();
+  }
+
+  // The voter then catches up like one with an empty disk.
+  void discard_log(uint32_t leader) {
+    runtime_.get_metrics().increment("raft_discarded_logs_total");
+    runtime_.log(LogLevel::kWarning,
+                 "discarding the log up to index {}: coordinator {} leads without some of its "
+                 "entries, which an old disk had lost when a majority restarted",
+                 state_.get_last_index(), leader);
+    state_.replace_with_snapshot(LogState().snapshot);
+    applied_index_ = kInitialPosition.index;
+    needs_state_reset_ = true;
+    is_intact_ = false;
+    start_recovery();
+  }
+
+  uint64_t get_known_commit_index() const {
+    return std::max({applied_index_, state_.snapshot.index(), core_->get_commit_index()});
+  }
+
+  bool can_restart() const { return is_intact_ && !is_empty() && !get_leader(); }
+
+  std::string describe_majority_restart() const {
+    if (!restart_.has_majority()) return "";
+    if (!restart_.is_due(runtime_.get_time())) return ", or soon resumes with a majority";
+    const Status approval = listener_.approve_log(state_);
+    return approval.is_ok() ? ", or for the approval of another coordinator's longer log"
+                            : ", because " + approval.message();
+  }
+
+  // On intact disks this is plain Raft. The provisional votes make the listener handle the rest.
+  void restart_with_majority_if_due() {
+    const Time now = runtime_.get_time();
+    restart_.update_majority((recovery_ || provisional_position_) && can_restart(), now);
+    if (!restart_.is_due(now) || is_writing_) return;
+    const std::optional<LogPosition> position = restart_.find_approved_position(
+        state_.get_position(), listener_.approve_log(state_).is_ok());
+    if (!position || position == provisional_position_) return;
+    runtime_.log(LogLevel::kWarning, "resuming with a bare majority at log index {}",
+                 position->index);
+    runtime_.get_metrics().increment("raft_provisional_recoveries_total");
+    recovery_.reset();
+    provisional_position_ = position;
+    if (!core_) core_.emplace(runtime_, options_, state_);
+    core_->set_provisional(true);
+    provisional_term_ = std::max(state_.term + 1, position->term + kSkippedTermCount);
+    core_->raise_term(provisional_term_, /*sender=*/(options_.voter + 1) % options_.voter_count);
+    handle_core_output();
+  }
+
   bool is_leading(uint64_t term) const {
     return core_ && core_->is_leader() && state_.term == term && !is_awaiting_space_;
   }
@@ -171,9 +242,9 @@ class RaftLog final : public ReplicatedLog {
   bool is_term_confirmed() const { return confirmation_.is_confirmed(state_.term); }
 
   bool is_vote_for_incomplete_log(const VoterMessage& message) const {
-    if (!recovery_ || !message.has_vote() ||
+    if (!message.has_vote() ||
         LogPosition{message.vote().last_term(), message.vote().last_index()} >=
-            recovery_->get_required_position()) {
+            (recovery_ ? recovery_->get_required_position() : provisional_position_)) {
       return false;
     }
     runtime_.get_metrics().increment("raft_recovery_refused_votes_total");
@@ -223,8 +294,9 @@ class RaftLog final : public ReplicatedLog {
     confirmation_.record_stored_term(message.sender(), message.term());
     if (message.has_probe()) {
       answer_probe(message);
-    } else if (recovery_) {
-      recovery_->add_answer(message, runtime_.generate_random());
+    } else {
+      restart_.record_answer(message, runtime_.get_time());
+      if (recovery_) recovery_->add_answer(message, runtime_.generate_random());
     }
     advance_recovery();
     // The tick probes with the new term, or handles a timeout that awaited the confirmation.
@@ -246,6 +318,7 @@ class RaftLog final : public ReplicatedLog {
     VoterMessage probe;
     probe.set_term(state_.term);
     probe.mutable_probe()->set_nonce(recovery_ ? recovery_->get_nonce() : 0);
+    probe.mutable_probe()->set_requests_approval(restart_.is_due(runtime_.get_time()));
     for (uint32_t voter = 0; voter < options_.voter_count; ++voter) {
       if (voter != options_.voter) enqueue_message({voter, probe});
     }
@@ -257,6 +330,10 @@ class RaftLog final : public ReplicatedLog {
     answer.mutable_probe_result()->set_nonce(probe.probe().nonce());
     answer.mutable_probe_result()->set_last_term(state_.get_position().term);
     answer.mutable_probe_result()->set_last_index(state_.get_position().index);
+    answer.mutable_probe_result()->set_can_restart(can_restart());
+    answer.mutable_probe_result()->set_is_log_approved(probe.probe().requests_approval() &&
+                                                       can_restart() &&
+                                                       listener_.approve_log(state_).is_ok());
     enqueue_message({probe.sender(), std::move(answer)});
   }
 
@@ -292,6 +369,7 @@ class RaftLog final : public ReplicatedLog {
     const LogPosition position = std::min(durable_.position, state_.get_position());
     if (!is_installing_ && position >= recovery_->get_required_position()) {
       recovery_.reset();
+      is_intact_ = true;
       runtime_.log(LogLevel::kInfo, "recovered at log index {}", position.index);
     }
   }
@@ -300,15 +378,22 @@ class RaftLog final : public ReplicatedLog {
     tick_timer_ = runtime_.start_timer(delay, [this] { handle_tick(); });
   }
 
+  bool may_campaign() const {
+    return !is_installing_ && state_.get_position() >= provisional_position_ &&
+           (!is_empty() || listener_.may_create_log());
+  }
+
   void handle_tick() {
     if (has_failed_ || is_awaiting_space_) return;
     retry_allocation_if_due();
     advance_recovery();
+    restart_with_majority_if_due();
+    if (provisional_position_ && !get_leader()) send_probes();
     Duration delay = options_.election_timeout / kTicksPerElectionTimeout;
     const bool is_timeout_due = core_ && core_->get_time_to_timeout() <= Duration::zero();
     if (recovery_ || (is_timeout_due && !is_term_confirmed())) {
       send_probes();
-    } else if (!is_installing_ && (!is_empty() || listener_.may_create_log())) {
+    } else if (may_campaign()) {
       if (is_timeout_due) {
         core_->handle_timeout();
         handle_core_output();
@@ -399,7 +484,7 @@ class RaftLog final : public ReplicatedLog {
       }
       if (is_awaiting_space_) resume_voter();
       durable_ = written;
-      if (is_received_snapshot) {
+      if (is_received_snapshot && is_installing_) {
         is_installing_ = false;
         core_->confirm_snapshot();
         runtime_.get_metrics().increment("raft_snapshot_installs_total");
@@ -459,6 +544,7 @@ class RaftLog final : public ReplicatedLog {
       announced_term_ = 0;
       listener_.change_leadership(false);
     }
+    if (std::exchange(needs_state_reset_, false)) listener_.reset_state();
     if (!core_ || is_installing_) return;
     if (applied_index_ < state_.snapshot.index()) {
       applied_index_ = state_.snapshot.index();
@@ -469,10 +555,20 @@ class RaftLog final : public ReplicatedLog {
         schedule_delivery();
         break;
       }
-      const std::string& command = state_.get_entry(++applied_index_).command();
+      const wire::Entry& entry = state_.get_entry(++applied_index_);
+      if (entry.is_majority_restart()) {
+        listener_.apply_majority_restart(applied_index_, entry.leader_id());
+      }
+      const std::string& command = entry.command();
       step_bytes += command.size();
       applied_bytes_ += command.size();
       if (!command.empty()) listener_.apply_command(applied_index_, command);
+    }
+    // That term's leader has logged the restart, or was elected by recovered voters alone.
+    if (provisional_position_ &&
+        state_.find_origin(applied_index_).value().term > provisional_term_) {
+      provisional_position_.reset();
+      core_->set_provisional(false);
     }
     if (announced_term_ == 0 && is_leading(leader_term_) && applied_index_ >= first_leader_index_) {
       announced_term_ = leader_term_;
@@ -493,7 +589,8 @@ class RaftLog final : public ReplicatedLog {
                         (applied_index_ - state_.snapshot.index()) / factor / size_factor >=
                             std::max<uint64_t>(1, options_.snapshot_entry_count) ||
                         applied_bytes_ / factor > std::max(kCompactionBytes, state_.snapshot_bytes);
-    if (!is_due || applied_index_ > core_->get_durable_index() ||
+    if (!is_due ||
+        applied_index_ > std::min(core_->get_durable_index(), core_->get_commit_index()) ||
         applied_index_ <= state_.snapshot.index()) {
       return;
     }
@@ -510,7 +607,7 @@ class RaftLog final : public ReplicatedLog {
   }
 
   Runtime& runtime_;
-  const LogOptions options_;
+  LogOptions options_;
   LogListener& listener_;
   LogState state_;
   LogFile file_;
@@ -520,6 +617,11 @@ class RaftLog final : public ReplicatedLog {
   SnapshotReceiver snapshot_receiver_;
   Time transfer_end_time_ = Time::min();  // Until then, a follower is reading the snapshot.
   TermConfirmation confirmation_;
+  MajorityRestart restart_;
+  bool is_intact_;  // False from a start with an empty or damaged log until the end of recovery.
+  // From a majority restart until a later term commits. The voter elects no log below it.
+  std::optional<LogPosition> provisional_position_;
+  uint64_t provisional_term_ = 0;
   std::optional<ProbeRounds> recovery_;  // Empty once recovery has ended.
   bool has_new_term_ = false;
   std::optional<RaftCore> core_;  // Starts after the first round in the new term.
@@ -532,6 +634,7 @@ class RaftLog final : public ReplicatedLog {
   bool is_awaiting_space_ = false;
   bool is_writing_ = false;
   bool is_installing_ = false;
+  bool needs_state_reset_ = false;
   bool has_failed_ = false;
 
   std::vector<OutgoingMessage> outbox_;
@@ -564,7 +667,7 @@ Task<Result<std::unique_ptr<ReplicatedLog>>> ReplicatedLog::open(Runtime& runtim
                 loaded->state.get_last_index());
   }
   co_return std::unique_ptr<ReplicatedLog>(
-      std::make_unique<RaftLog>(runtime, disk, options, listener, std::move(loaded->state)));
+      std::make_unique<RaftLog>(runtime, disk, options, listener, *std::move(loaded)));
 }
 
 }  // namespace epochstore::consensus

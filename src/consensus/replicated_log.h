@@ -9,12 +9,14 @@
 #include "common/task.h"
 #include "consensus/consensus.pb.h"
 #include "consensus/log_options.h"
+#include "consensus/log_state.h"
 #include "runtime/disk/disk.h"
 #include "runtime/runtime.h"
 
 namespace epochstore::consensus {
 
-// Calls come from the event loop, never from inside a call to the ReplicatedLog.
+// Except for the queries, calls come from the event loop, never from inside a call to the
+// ReplicatedLog.
 class LogListener {
  public:
   virtual ~LogListener() = default;
@@ -25,6 +27,15 @@ class LogListener {
   virtual BufferList save_snapshot() = 0;
   // Replaces the whole state with the one after `index`.
   virtual void restore_snapshot(uint64_t index, std::string_view snapshot) = 0;
+  // Returns to the state before the first command.
+  virtual void reset_state() = 0;
+  // Precedes the commands of the first leader after a majority restart, like a command at `index`.
+  // If a voter had an old disk, earlier commands may be lost, and the previous leader may still
+  // apply some. `leader_id` is random and not 0.
+  virtual void apply_majority_restart(uint64_t index, uint64_t leader_id) = 0;
+  // Fails unless evidence from outside the voters shows that `log` has every command that others
+  // rely on. A majority restart needs this for its best log. It must not call the ReplicatedLog.
+  virtual Status approve_log(const LogState& log) = 0;
   // True once this voter leads and has applied every command of earlier terms. Until the call with
   // false, the commands applied are exactly those that it submits, in order. After it, commands
   // submitted but not yet applied may or may not commit.
@@ -35,8 +46,8 @@ class LogListener {
   virtual bool may_create_log() const = 0;
 };
 
-// Raft over a fixed set of voters, with a durable log, compaction, and recovery from a disk that
-// is older than what the voter acknowledged.
+// Raft with a durable log, compaction, and recovery from a disk that is older than what the voter
+// acknowledged.
 class ReplicatedLog {
  public:
   static Task<Result<std::unique_ptr<ReplicatedLog>>> open(Runtime& runtime, Disk& disk,
@@ -52,6 +63,9 @@ class ReplicatedLog {
   virtual bool is_empty() const = 0;
   // Restarts an empty voter as if its disk held `snapshot`. The term grows with `index`.
   virtual Status install_first_snapshot(uint64_t index, std::string snapshot) = 0;
+  // Recovers again, among `voter_count` voters. docs/internals/coordinator-recovery.md lists the
+  // changes that are safe.
+  virtual void change_voter_count(uint32_t voter_count) = 0;
 
   virtual std::optional<uint32_t> get_leader() const = 0;
   virtual uint64_t get_term() const = 0;

@@ -35,6 +35,7 @@ class SnapshotReceiver {
       result.set_sender(message.sender());
       result.mutable_snapshot()->set_index(part.index());
       result.mutable_snapshot()->set_term(part.term());
+      result.mutable_snapshot()->set_leader_id(part.leader_id());
       result.mutable_snapshot()->set_state(std::exchange(state_, {}));
     }
     retry_time_ = now + request_timeout_;

@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "common/hash.h"
 #include "consensus/consensus.pb.h"
@@ -26,6 +27,7 @@ struct VoterGroupOptions {
   double loss_probability = 0;
   double duplication_probability = 0;
   double long_delay_probability = 0;
+  Duration majority_restart_delay = Duration::max();
 };
 
 // Voters for tests, joined by unordered datagrams. Their state machine is a hash chain over the
@@ -73,7 +75,7 @@ class VoterGroup {
           node_, node_.get_disk(),
           {index_, group_.options.voter_count, group_.options.election_timeout,
            group_.options.snapshot_entry_count, group_.options.max_message_bytes,
-           group_.options.reserve_bytes},
+           group_.options.reserve_bytes, group_.options.majority_restart_delay},
           *this);
       if (log.is_ok()) {
         log_ = *std::move(log);
@@ -107,14 +109,21 @@ class VoterGroup {
       return snapshot;
     }
     void restore_snapshot(uint64_t index, std::string_view snapshot) override {
-      const auto next = group_.hashes_.upper_bound(index);
-      std::tie(applied_index_, state_hash_) = *std::prev(next);
+      for (const auto* hashes : {&group_.hashes_, &group_.hashes_before_loss_}) {
+        std::tie(applied_index_, state_hash_) = *std::prev(hashes->upper_bound(index));
+        if (snapshot == encode_state()) break;
+      }
       EXPECT_TRUE(snapshot == encode_state()) << "index " << index;
     }
     void change_leadership(bool is_leader) override {
       EXPECT_NE(std::exchange(is_leader_, is_leader), is_leader);
       submitted_commands_.clear();
     }
+    void reset_state() override { applied_index_ = state_hash_ = 0; }
+    void apply_majority_restart(uint64_t index, uint64_t /*leader_id*/) override {
+      group_.restart_indexes.insert(index);
+    }
+    Status approve_log(const LogState& /*log*/) override { return group_.approval; }
     bool may_create_log() const override { return true; }
 
     void send_message(uint32_t voter, std::string message) override {
@@ -163,6 +172,12 @@ class VoterGroup {
   Voter& get_voter(uint32_t index) { return voters.at(index % voters.size()); }
   uint64_t get_committed_index() const { return hashes_.rbegin()->first; }
 
+  // Permits the loss of the commands above `index`.
+  void forget_commands_after(uint64_t index) {
+    hashes_before_loss_ = hashes_;
+    hashes_.erase(hashes_.upper_bound(index), hashes_.end());
+  }
+
   Voter* find_leader() {
     const auto leader = std::ranges::find_if(voters, &Voter::is_leader);
     return leader == voters.end() ? nullptr : &*leader;
@@ -199,10 +214,13 @@ class VoterGroup {
   simulation::Simulation simulation;
   VoterGroupOptions options;
   std::function<bool(uint32_t sender, uint32_t receiver, const wire::VoterMessage&)> should_drop;
+  Status approval;  // Of every log.
+  std::set<uint64_t> restart_indexes;
   std::deque<Voter> voters;
 
  private:
   std::map<uint64_t, uint64_t> hashes_ = {{0, 0}};  // The state after each committed index.
+  std::map<uint64_t, uint64_t> hashes_before_loss_ = hashes_;
   uint64_t command_count_ = 0;
 };
 

@@ -9,6 +9,7 @@
 #include "coordinator/gateway/loopback_connection.h"
 #include "coordinator/leader.h"
 #include "coordinator/leader_announcer.h"
+#include "coordinator/log_approver.h"
 #include "coordinator/log_continuity.h"
 #include "coordinator/log_restore/log_installer.h"
 #include "coordinator/peer_links.h"
@@ -55,7 +56,8 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
         .voter = options_.index,
         .voter_count = static_cast<uint32_t>(cluster.coordinator_addresses.size()),
         .election_timeout = cluster.settings.election_timeout,
-        .snapshot_entry_count = cluster.settings.log_snapshot_entry_count};
+        .snapshot_entry_count = cluster.settings.log_snapshot_entry_count,
+        .majority_restart_delay = timeouts_.majority_restart};
     auto log = co_await consensus::ReplicatedLog::open(runtime_, disk, log_options, *this);
     CO_RETURN_IF_ERROR(log);
     log_ = *std::move(log);
@@ -81,6 +83,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     } else if (!is_local && !leader_) {
       if (message.has_register_server() && requester.principal.access == Access::kCluster) {
         creation_.record_registration(message.register_server());
+        approver_.record_registration(message.register_server());
       }
       if (message.has_server_report()) connections_.close_connection(requester.connection);
       connections_.send_response(requester, make_redirect());
@@ -222,6 +225,20 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     applied_index_ = index;
   }
 
+  void reset_state() override {
+    EPOCHSTORE_CHECK(!leader_);
+    versioned_state_.reset_state();
+    applied_index_ = 0;
+  }
+
+  void apply_majority_restart(uint64_t index, uint64_t leader_id) override {
+    EPOCHSTORE_CHECK(!leader_);
+    versioned_state_.apply_majority_restart(leader_id);
+    applied_index_ = index;
+  }
+
+  Status approve_log(const consensus::LogState& log) override { return approver_.approve_log(log); }
+
   void change_leadership(bool is_leader) override {
     has_submitted_upgrade_ = is_leader && !has_failed_ && versioned_state_.needs_upgrade();
     if (has_submitted_upgrade_) {
@@ -235,6 +252,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     continuity_.set_election_uptime(std::nullopt);
     if (!is_leader || has_failed_) return;
     continuity_.set_election_uptime(state_.get_uptime_ms());
+    continuity_.set_majority_restart_uptime(state_.get_lineage().get_majority_restart_uptime_ms());
     continuity_.update_leader_uptime(*log_);
     const bool has_no_predecessor = !has_known_leader_;
     announce_leader(options_.index);
@@ -262,6 +280,8 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   const CoordinatorOptions options_;
   CreationGuard creation_{static_cast<size_t>(
       std::ranges::count(options_.cluster.initial_servers, false, &ServerLocation::is_removed))};
+  const Timeouts timeouts_{options_.cluster.settings};
+  LogApprover approver_{runtime_, /*registration_timeout=*/timeouts_.majority_restart};
   LogInstaller installer_;
   LogContinuity continuity_{options_.index, options_.cluster.coordinator_addresses.size()};
   VersionedState versioned_state_;

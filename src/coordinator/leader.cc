@@ -59,7 +59,6 @@ Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMa
                      return outage_ms_;
                    })},
       map_version_(state.get_membership().get_map().version()),
-      verifier_(context_, continuity, has_no_predecessor),
       monitor_(context_),
       sessions_(
           context_, monitor_,
@@ -67,6 +66,7 @@ Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMa
             commits_.add_seal_orders(server, container, directive);
             directive.set_requests_analysis(quotas_.is_awaiting_analysis(container));
           }),
+      verifier_(context_, witnesses_, continuity, has_no_predecessor),
       commits_(context_, verifier_, monitor_, sessions_, quotas_),
       publisher_(context_, witnesses_, continuity),
       pruner_(context_, monitor_, sessions_),

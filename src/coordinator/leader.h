@@ -70,15 +70,15 @@ class Leader {
 
   LeaderContext context_;
   uint64_t map_version_;
-  LogVerifier verifier_;
   ServerMonitor monitor_;
   ServerProfiler profiler_{context_, monitor_,
                            [this](EpochId id) { return commits_.find_sealed_servers(id); }};
   ServerSessions sessions_;
   ServerProber prober_{context_, monitor_, sessions_};
   QuotaMonitor quotas_{context_, monitor_, sessions_};
-  CommitDriver commits_;
   WitnessTracker witnesses_{context_, monitor_, sessions_};
+  LogVerifier verifier_;
+  CommitDriver commits_;
   WitnessPlanner witness_planner_{context_, monitor_, witnesses_};
   CommitPublisher publisher_;
   DigestPruner pruner_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -19,13 +20,17 @@ class LogContinuity {
 
   // Empty unless this coordinator leads.
   void set_election_uptime(std::optional<uint64_t> uptime_ms) { leader_uptime_ms_ = uptime_ms; }
+  // See stored::Lineage. Such a restart counts even if most processes have kept running.
+  void set_majority_restart_uptime(uint64_t uptime_ms) { majority_restart_uptime_ms_ = uptime_ms; }
   // Follows the delivery of the Raft message that `report` accompanies.
   void record_report(const wire::ContinuityReport& report, const consensus::ReplicatedLog& log);
   // Has no effect unless this coordinator leads.
   void update_leader_uptime(const consensus::ReplicatedLog& log);
   wire::ContinuityReport make_report() const;
   // At the leader: the log may have lost successors of the entries up to this uptime.
-  uint64_t get_restart_uptime_ms() const { return leader_uptime_ms_.value_or(kUnknownUptime); }
+  uint64_t get_restart_uptime_ms() const {
+    return std::max(leader_uptime_ms_.value_or(kUnknownUptime), majority_restart_uptime_ms_);
+  }
 
  private:
   static constexpr uint64_t kUnknownUptime = UINT64_MAX;
@@ -33,6 +38,7 @@ class LogContinuity {
   const uint32_t index_;
   std::vector<uint64_t> start_uptimes_ms_;  // By coordinator, from its last message.
   std::optional<uint64_t> leader_uptime_ms_;
+  uint64_t majority_restart_uptime_ms_ = 0;
 };
 
 }  // namespace epochstore::coordinator

@@ -125,6 +125,11 @@ Status VersionedState::restore_snapshot(std::string_view snapshot) {
   return {};
 }
 
+void VersionedState::reset_state() {
+  state_ = {};
+  old_state_.reset();
+}
+
 BufferList VersionedState::encode_snapshot() const {
   if (old_state_) return {Buffer::copy_from(old_state_->save_snapshot())};
   return state_.encode_snapshot();

@@ -20,7 +20,10 @@ class VersionedState {
 
   // Returns one reply per command. An entry of an earlier format has none, and no `changes`.
   Result<std::vector<Reply>> apply_entry(std::string_view entry, Changes& changes);
+  // Has no effect before the upgrade, since no such log is approved for a majority restart.
+  void apply_majority_restart(uint64_t leadership) { state_.apply_majority_restart(leadership); }
   Status restore_snapshot(std::string_view snapshot);
+  void reset_state();
   BufferList encode_snapshot() const;
 
   bool needs_upgrade() const { return old_state_.has_value(); }

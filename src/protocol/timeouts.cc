@@ -109,6 +109,7 @@ Timeouts::Timeouts(const Settings& settings) {
   catalog_listing = 2 * suspect;
 
   coordinator_ping_interval = suspect / 2;
+  majority_restart = std::max(2 * lag, 16 * std::max(suspect, election));
   max_gateway_stall = scale(suspect, 4, 4, 6);
 
   overdue_report = std::max(suspect - heartbeat, suspect / 2);

@@ -48,6 +48,7 @@ struct Timeouts {
 
   // Gateways and Raft.
   Duration coordinator_ping_interval;
+  Duration majority_restart;   // A bare majority waits this long for the other coordinators.
   Duration max_gateway_stall;  // After a longer stall of its process, it closes its sessions.
 
   // Servers.

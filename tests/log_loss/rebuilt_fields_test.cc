@@ -30,6 +30,8 @@ const std::set<std::string> kFieldsThatDiffer = {
     "uptime_ms",
     "outage_ms",
     "lineage.hold",
+    "lineage.unconfirmed_restart_revision",
+    "lineage.majority_restart_uptime_ms",
     // Servers report these again.
     "processes",
     "containers.published_epoch",
@@ -42,6 +44,7 @@ const std::set<std::string> kFieldsThatDiffer = {
     "token_results",
     "timers",
     "containers.open_epochs",
+    "containers.contested_abort_revision",
     "containers.ownership",
     "containers.opening_positions",
     "containers.write_history",

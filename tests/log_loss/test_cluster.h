@@ -49,15 +49,17 @@ class TestCluster {
         {.cluster = definition, .id = ServerId(index), .listen_address = node.get_name()}));
   }
 
+  void start_coordinator(uint32_t index) {
+    simulation::SimulatedNode& node = *coordinator_nodes[index];
+    if (coordinators_[index]) return;
+    if (!node.is_alive()) node.restart();
+    coordinators_[index] = *simulation.run_task(coordinator::Coordinator::start(
+        node, node.get_disk(),
+        {.cluster = definition, .index = index, .listen_address = node.get_name()}));
+  }
+
   void start_coordinators() {
-    for (uint32_t index = 0; index < kCoordinatorCount; ++index) {
-      simulation::SimulatedNode& node = *coordinator_nodes[index];
-      if (coordinators_[index]) continue;
-      if (!node.is_alive()) node.restart();
-      coordinators_[index] = *simulation.run_task(coordinator::Coordinator::start(
-          node, node.get_disk(),
-          {.cluster = definition, .index = index, .listen_address = node.get_name()}));
-    }
+    for (uint32_t index = 0; index < kCoordinatorCount; ++index) start_coordinator(index);
     simulation.run_for(3s);
   }
 

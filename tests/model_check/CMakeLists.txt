@@ -4,8 +4,8 @@ function(add_model_check name model expected_error_count)
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh ${model} ${expected_error_count} ${ARGN})
 endfunction()
 
-foreach(model_name replication departure publication witnesses directives coded_commit
-                   coded_quorum coded_aggregation)
+foreach(model_name replication departure publication witnesses majority_restart directives
+                   coded_commit coded_quorum coded_aggregation)
   set(model ${PROJECT_SOURCE_DIR}/spec/${model_name}.pml)
   add_model_check(model_check_${model_name} ${model} 0)
 

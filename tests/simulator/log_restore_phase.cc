@@ -19,39 +19,6 @@ DiskImages capture_images(const SimulatedCluster::NodeList& nodes) {
   return images;
 }
 
-// The request is not repeated after the timeout.
-Task<Response> call_leader(TestEnvironment& environment, wire::Message request) {
-  LeaderChannel channel(environment.controller, environment.scenario.cluster);
-  Completion<Response> completion;
-  channel.call(std::move(request), std::nullopt, completion.make_callback());
-  const auto timer =
-      environment.controller.start_timer(kCallTimeout, [complete = completion.make_callback()] {
-        complete(Status(ErrorCode::kTimeout, "the leader did not answer"));
-      });
-  Response response = co_await completion;
-  co_await environment.controller.sleep_for({});  // Leaves the channel's callback.
-  co_return response;
-}
-
-// Stops some servers, starts the others, and may drain one.
-Task<> change_servers(TestEnvironment& environment, bool may_drain) {
-  Random& random = environment.random;
-  const SimulatedCluster::NodeList servers = environment.cluster.list_servers();
-  const double crash_probability = random.pick_value({0.15, 0.4, 0.7});
-  for (ClusterNode* server : servers) {
-    if (random.generate_bool(crash_probability)) {
-      server->crash(CrashKind::kPowerLoss);
-    } else {
-      server->start();
-    }
-  }
-  if (!may_drain || random.generate_bool()) co_return;
-  wire::Message request;
-  request.mutable_set_server_state()->add_servers(random.pick_element(servers)->get_index());
-  request.mutable_set_server_state()->set_state(wire::ServerEntry::DRAINING);
-  std::ignore = co_await call_leader(environment, std::move(request));
-}
-
 // Whether the witnesses tolerate an old disk, and will do so as long as no server is drained.
 Task<bool> has_redundant_witnesses(TestEnvironment& environment) {
   wire::Message request;
@@ -67,6 +34,37 @@ Task<bool> has_redundant_witnesses(TestEnvironment& environment) {
 }
 
 }  // namespace
+
+Task<Response> call_leader_once(TestEnvironment& environment, wire::Message request) {
+  LeaderChannel channel(environment.controller, environment.scenario.cluster);
+  Completion<Response> completion;
+  channel.call(std::move(request), std::nullopt, completion.make_callback());
+  const auto timer =
+      environment.controller.start_timer(kCallTimeout, [complete = completion.make_callback()] {
+        complete(Status(ErrorCode::kTimeout, "the leader did not answer"));
+      });
+  Response response = co_await completion;
+  co_await environment.controller.sleep_for({});  // Leaves the channel's callback.
+  co_return response;
+}
+
+Task<> change_servers(TestEnvironment& environment, bool may_drain) {
+  Random& random = environment.random;
+  const SimulatedCluster::NodeList servers = environment.cluster.list_servers();
+  const double crash_probability = random.pick_value({0.15, 0.4, 0.7});
+  for (ClusterNode* server : servers) {
+    if (random.generate_bool(crash_probability)) {
+      server->crash(CrashKind::kPowerLoss);
+    } else {
+      server->start();
+    }
+  }
+  if (!may_drain || random.generate_bool()) co_return;
+  wire::Message request;
+  request.mutable_set_server_state()->add_servers(random.pick_element(servers)->get_index());
+  request.mutable_set_server_state()->set_state(wire::ServerEntry::DRAINING);
+  std::ignore = co_await call_leader_once(environment, std::move(request));
+}
 
 Task<Status> restore_log_from_backup(TestEnvironment& environment) {
   Random& random = environment.random;
@@ -85,7 +83,7 @@ Task<Status> restore_log_from_backup(TestEnvironment& environment) {
     wire::Message request;
     request.mutable_create_container()->set_name(fmt::format("round-{}", round));
     request.mutable_create_container()->set_token(random.generate());
-    if ((co_await call_leader(environment, request)).is_ok()) {
+    if ((co_await call_leader_once(environment, request)).is_ok()) {
       confirmed_names.insert(request.create_container().name());
     }
   }
@@ -111,7 +109,7 @@ Task<Status> restore_log_from_backup(TestEnvironment& environment) {
 
   wire::Message request;
   request.mutable_list_containers();
-  const Response response = co_await call_leader(environment, std::move(request));
+  const Response response = co_await call_leader_once(environment, std::move(request));
   environment.count_event(response.is_ok() ? "served_restored_logs" : "unserved_restored_logs");
   if (!response.is_ok()) co_return Status();
   for (const wire::ContainerInfo& container : response->message.container_list().containers()) {

@@ -5,6 +5,7 @@
 #include "simulator/final_checks.h"
 #include "simulator/full_disk_workload.h"
 #include "simulator/log_restore_phase.h"
+#include "simulator/majority_restart_phase.h"
 #include "simulator/name_digest_checker.h"
 #include "simulator/quota_workload.h"
 #include "simulator/reader_workload.h"
@@ -60,7 +61,9 @@ class SeedRun {
       run_phase("waiting for health", wait_for_health());
     }
     run_disk_failure_phases();
-    if (environment_.cluster.list_coordinators().size() >= 5) {
+    const size_t coordinator_count = environment_.cluster.list_coordinators().size();
+    if (coordinator_count >= 5 ||
+        (coordinator_count > 1 && environment_.random.generate_bool(0.2))) {
       run_phase("writing after a power cycle", write_after_power_cycle());
       run_phase("waiting for health", wait_for_health());
     }
@@ -80,6 +83,9 @@ class SeedRun {
     } else if (environment_.random.generate_bool(0.3)) {
       run_phase("waiting for health", wait_for_health());
       run_phase("restoring the log from a backup", restore_log_from_backup(environment_));
+    } else if (coordinator_count > 1 && environment_.random.generate_bool(0.7)) {
+      run_phase("waiting for health", wait_for_health());
+      run_phase("restarting a bare majority", restart_bare_majority(environment_));
     }
     if (const size_t read_count = environment_.history.count_unchecked_reads()) {
       environment_.history.report_violation("{} reads are at epochs without an outcome",

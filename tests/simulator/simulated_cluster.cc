@@ -46,6 +46,7 @@ void ClusterNode::start() {
 
 void ClusterNode::crash(CrashKind kind) {
   if (should_run_ && !node_.get_stop_error().is_ok() &&
+      !(expects_lost_revision_ && node_.get_stop_error().code() == ErrorCode::kConflict) &&
       !(expects_disk_errors_ && is_disk_error(node_.get_stop_error()))) {
     history_.report_violation("{} stopped: {}", node_.get_name(),
                               node_.get_stop_error().to_string());
@@ -71,8 +72,19 @@ void ClusterNode::retire() {
   is_retired_ = true;
 }
 
+void ClusterNode::replace_coordinator() {
+  crash(CrashKind::kPowerLoss);
+  node_.get_disk().restore_image({});
+  ++generation_;
+  start();
+}
+
 void ClusterNode::restart_if_failed() {
   if (!should_run_ || node_.get_stop_error().is_ok()) return;
+  if (expects_lost_revision_ && node_.get_stop_error().code() == ErrorCode::kConflict) {
+    node_.get_metrics().increment("simulator_servers_with_lost_revisions_total");
+    return retire();
+  }
   const bool is_corrupt = node_.get_stop_error().code() == ErrorCode::kCorruption;
   crash(CrashKind::kProcess);
   // The operator replaces a disk that the server refuses to open.
@@ -94,9 +106,13 @@ Task<> ClusterNode::start_service() {
     status = started.status();
     if (started.is_ok()) server_ = *std::move(started);
   } else {
-    auto started = co_await coordinator::Coordinator::start(
-        node_, node_.get_disk(),
-        {.cluster = cluster_, .index = index_, .listen_address = get_address()});
+    std::vector<uint64_t> generations(index_ + 1);
+    generations.back() = generation_;
+    auto started = co_await coordinator::Coordinator::start(node_, node_.get_disk(),
+                                                            {.cluster = cluster_,
+                                                             .index = index_,
+                                                             .listen_address = get_address(),
+                                                             .generations = generations});
     status = started.status();
     if (started.is_ok()) coordinator_ = *std::move(started);
   }

@@ -27,10 +27,14 @@ class ClusterNode {
   void shut_down();
   // Destroys the node permanently.
   void retire();
+  // Starts the next generation of this coordinator, on an empty disk.
+  void replace_coordinator();
   // Called periodically.
   void restart_if_failed();
   // From now on, the node may stop with a disk error.
   void expect_disk_errors() { expects_disk_errors_ = true; }
+  // From now on, a server may stop because a majority restart has lost its revision. It stays down.
+  void expect_lost_revision() { expects_lost_revision_ = true; }
 
   SimulatedNode& get_node() const { return node_; }
   uint32_t get_index() const { return index_; }
@@ -51,6 +55,8 @@ class ClusterNode {
   bool is_shutting_down_ = false;
   bool is_retired_ = false;
   bool expects_disk_errors_ = false;
+  bool expects_lost_revision_ = false;
+  uint64_t generation_ = 0;
   std::unique_ptr<coordinator::Coordinator> coordinator_;
   std::unique_ptr<server::Server> server_;
   std::unique_ptr<TaskScope> tasks_;

@@ -21,6 +21,11 @@ EpochNumber get_max_revealed_epoch(const Reply& reply) {
   return info.state() == wire::EpochInfo::COMMITTED ? info.epoch() : kMaxEpoch;
 }
 
+bool reveals_abort(const Reply& reply) {
+  if (!reply.is_ok()) return reply.status().code() == ErrorCode::kEpochAborted;
+  return reply->has_epoch_list() || reply->epoch_info().state() == wire::EpochInfo::ABORTED;
+}
+
 // The publication releases superseded epochs, unless a reader has pinned them since the request.
 void refresh_descriptions(const Container& container, wire::Message& response) {
   if (response.has_container_info())
@@ -93,6 +98,14 @@ Reply CommitPublisher::hide_unpublished_commits(uint64_t container, Reply reply)
 
 void CommitPublisher::send_responses(uint64_t container, std::vector<Requester> requesters,
                                      Reply reply, Fallback fallback) {
+  if (const Container* state = find_or_null(context_.state.get_containers(), container);
+      state && state->get_contested_abort_revision() > witnesses_.get_recorded_revision() &&
+      reveals_abort(reply)) {
+    return witnesses_.wait_for_record(
+        WitnessTracker::Fallback::kTimeout, [=, this](const Status& status) {
+          send_responses(container, requesters, status.is_ok() ? reply : Reply(status), fallback);
+        });
+  }
   const std::vector<const Container*> awaited = list_awaited_containers(container, reply);
   if (awaited.empty()) return context_.connections.send_responses(requesters, reply);
   const auto has_published_state = [this](const Container* state) {

@@ -14,6 +14,7 @@ namespace epochstore::coordinator {
 // Logs the publication of a commit once a record quorum of the witnesses has it, and holds the
 // responses that would reveal it earlier. A log that is rebuilt or restored then has every commit
 // that a client knows of, and any leader may answer as of the last logged publication.
+// A contested abort (see stored::Container) also waits for a record quorum.
 class CommitPublisher {
  public:
   // What a client gets if a publication takes longer than suspect_timeout.

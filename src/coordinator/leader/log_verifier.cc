@@ -11,9 +11,10 @@
 namespace epochstore::coordinator {
 
 // CreationGuard has confirmed a log that this leader formats.
-LogVerifier::LogVerifier(LeaderContext& context, const LogContinuity& continuity,
-                         bool has_no_predecessor)
+LogVerifier::LogVerifier(LeaderContext& context, WitnessTracker& witnesses,
+                         const LogContinuity& continuity, bool has_no_predecessor)
     : context_(context),
+      witnesses_(witnesses),
       continuity_(continuity),
       is_confirmed_(context.get_membership().get_map().version() == 0) {
   if (has_no_predecessor) min_partial_time_ = context.timeouts.server_registration;
@@ -56,6 +57,7 @@ void LogVerifier::record_report(ServerId server) {
     context_.proposer.propose_command(std::move(command));
   }
   if (confirming_servers_.insert(server.value).second && !is_confirmed_) update_confirmation();
+  confirm_restart();
   abort_obsolete_epochs();
 }
 
@@ -67,8 +69,25 @@ void LogVerifier::handle_tick() {
   std::erase_if(later_servers_,
                 [this](ServerId server) { return !refusal_times_.contains(server); });
   if (!is_confirmed_) update_confirmation();
+  confirm_restart();
   if (is_log_current()) end_hold();
   abort_obsolete_epochs();
+}
+
+void LogVerifier::confirm_restart() {
+  const uint64_t revision = get_unconfirmed_restart_revision();
+  if (revision == 0 || !is_confirmed_ || has_proposed_confirmation_) return;
+  witnesses_.request_record(revision);
+  if (!has_restart_quorum(context_.get_membership().get_map(), [&](ServerId server) {
+        return witnesses_.has_recorded(server, revision);
+      })) {
+    return;
+  }
+  has_proposed_confirmation_ = true;
+  context_.increment_metric("majority_restarts_total");
+  stored::Command command;
+  command.set_confirm_restart(context_.state.get_revision().majority_restart_count());
+  context_.proposer.propose_command(std::move(command));
 }
 
 void LogVerifier::abort_obsolete_epochs() {
@@ -155,7 +174,11 @@ Status LogVerifier::make_refusal() const {
                       list_refusing_servers().size());
   }
   std::set<ServerId> witnesses = list_witnesses(context_.get_membership().get_map());
-  std::erase_if(witnesses, [this](ServerId server) { return !is_awaited(server); });
+  std::erase_if(witnesses, [this](ServerId server) {
+    return !is_awaited(server) &&
+           (get_unconfirmed_restart_revision() == 0 ||
+            witnesses_.has_recorded(server, get_unconfirmed_restart_revision()));
+  });
   return make_error(ErrorCode::kTimeout,
                     "only {} of {} servers have confirmed that the coordinators' log is current; "
                     "the missing witnesses are servers {}",
@@ -172,7 +195,7 @@ void LogVerifier::describe_problems(wire::NodeStatus& status) const {
                     fmt::join(list_refusing_servers(), ", ")),
         "restart the coordinators on their current data directories; if those are lost, start "
         "them on empty ones and run `epochstore cluster rebuild-log`");
-  } else if (!is_confirmed_ && context_.get_time() > context_.settings.lag_timeout) {
+  } else if (!has_verdict() && context_.get_time() > context_.settings.lag_timeout) {
     *status.add_problems() = make_problem(
         "log_unconfirmed", "answers no client, because " + make_refusal().message(),
         "start the servers that are down, on empty data directories if theirs are lost");

@@ -32,6 +32,7 @@ class WitnessTracker {
   // Whether the witnesses have proved that no earlier leader had a record quorum for `revision`.
   bool was_never_recorded(uint64_t revision) const;
   bool is_quorum_up() const;
+  bool has_recorded(ServerId server, uint64_t revision) const;
   // For how long the server has had a request in its session, and has recorded nothing.
   Duration get_record_delay(ServerId server) const;
   // It is up, and its record is not late by lag_timeout.
@@ -63,7 +64,6 @@ class WitnessTracker {
   };
 
   const wire::ClusterMap& get_map() const { return context_.get_membership().get_map(); }
-  bool has_recorded(ServerId server, uint64_t revision) const;
   void send_request(ServerId server);
   void update_recorded_revision();
   // Returns nothing while `wait` continues.

@@ -18,7 +18,6 @@ namespace {
 
 // The lost log may have assigned ids, epoch numbers and map versions that no inventory has
 // recorded.
-constexpr uint64_t kSkippedIdCount = 100'000;
 constexpr uint64_t kCallsPerIndex = 10'000;  // Above the number of requests in a log entry.
 
 Result<Inventories> sort_inventories(const std::vector<wire::Inventory>& inventories) {
@@ -265,6 +264,7 @@ Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
   revision.set_log_id(lineage.log_id());
   revision.set_number(log.log_index);
   revision.set_leadership(leadership);
+  revision.set_majority_restart_count(newest.revision().majority_restart_count());
   // The lost log may have applied any call that began under it.
   snapshot.mutable_calls()->set_call_count(log.log_index * kCallsPerIndex);
   snapshot.mutable_calls()->set_min_call_count(snapshot.calls().call_count());

@@ -76,6 +76,7 @@ Container::Container(const stored::Container& saved)
   for (const auto& epoch : saved.open_epochs()) open_epochs_.try_emplace(epoch.epoch(), epoch);
   total_digest_ = decode_digest(saved.total());
   published_epoch_ = saved.published_epoch();
+  contested_abort_revision_ = saved.contested_abort_revision();
   unpublished_commits_.assign(saved.unpublished_commits().begin(),
                               saved.unpublished_commits().end());
   for (const auto& commit : saved.superseded_commits()) {
@@ -102,6 +103,7 @@ stored::Container Container::save_state() const {
   saved.mutable_opening_positions()->Add(opening_positions_.begin(), opening_positions_.end());
   *saved.mutable_total() = encode_digest(total_digest_);
   saved.set_published_epoch(published_epoch_);
+  saved.set_contested_abort_revision(contested_abort_revision_);
   saved.mutable_unpublished_commits()->Add(unpublished_commits_.begin(),
                                            unpublished_commits_.end());
   for (const auto& commit : superseded_commits_) *saved.add_superseded_commits() = commit;
@@ -305,7 +307,9 @@ Status Container::finish_epoch(const wire::FinishEpochRequest& request, ApplyCon
       std::ranges::any_of(request.ranks(), [](const auto& rank) { return rank.rank() == 0; });
   if (has_first_rank && !abort_on_conflict(*epoch, context).is_ok()) return {};
   epoch->finish_ranks(request, context.unix_ms);
-  if (epoch->is_sealed()) context.changes.sealed_epochs.push_back({get_id(), request.epoch()});
+  if (!epoch->is_sealed()) return {};
+  epoch->set_seal_leadership(context.leadership);
+  context.changes.sealed_epochs.push_back({get_id(), request.epoch()});
   return {};
 }
 
@@ -353,6 +357,14 @@ Status Container::abort_epoch(const stored::AbortEpoch& command, ApplyContext& c
   return {};
 }
 
+void Container::abort_open_epochs(std::string_view reason, ApplyContext& context) {
+  while (!open_epochs_.empty()) {
+    wire::EpochInfo info = open_epochs_.rbegin()->second.describe_epoch();
+    info.set_detail(std::string(reason));
+    close_epoch(std::move(info), wire::EpochInfo::ABORTED, context);
+  }
+}
+
 void Container::abort_with_dependents(wire::EpochInfo info, ApplyContext& context) {
   std::set<EpochNumber> aborted = {info.epoch()};
   close_epoch(std::move(info), wire::EpochInfo::ABORTED, context);
@@ -376,8 +388,13 @@ void Container::close_epoch(wire::EpochInfo info, wire::EpochInfo::State state,
   info.set_decision_unix_ms(context.unix_ms);
   info.set_decision_uptime_ms(context.uptime_ms);
   record_profile(info, context);
-  if (auto epoch = open_epochs_.extract(info.epoch()))
+  if (auto epoch = open_epochs_.extract(info.epoch())) {
+    if (state == wire::EpochInfo::ABORTED && epoch.mapped().is_sealed() &&
+        epoch.mapped().get_seal_leadership() != context.leadership) {
+      contested_abort_revision_ = context.revision;
+    }
     context.changes.closed_epochs.push_back(std::move(epoch.mapped()));
+  }
   context.changes.decided_epochs.push_back({get_id(), info.epoch()});
   if (state == wire::EpochInfo::COMMITTED) {
     context.changes.containers.insert(get_id());

@@ -105,6 +105,7 @@ class Container {
   Result<wire::EpochInfo> abort_epoch(const wire::AbortEpochRequest& request,
                                       ApplyContext& context);
   Status abort_epoch(const stored::AbortEpoch& command, ApplyContext& context);
+  void abort_open_epochs(std::string_view reason, ApplyContext& context);
   Status commit_epoch(const stored::CommitEpoch& command, ApplyContext& context);
   Status drop_digests(const stored::DropDigests& command);
   Status record_replication(const stored::RecordReplication& command, ApplyContext& context);
@@ -164,6 +165,8 @@ class Container {
   const std::vector<stored::UnpublishedCommit>& get_unpublished_commits() const {
     return unpublished_commits_;
   }
+  // See stored::Container.
+  uint64_t get_contested_abort_revision() const { return contested_abort_revision_; }
   // Of the decision of the first commit above get_visible_epoch(); 0 if the log has forgotten it.
   std::optional<uint64_t> find_hidden_commit_uptime_ms() const;
   // The retained set once all commits are published. Ascending.
@@ -231,6 +234,7 @@ class Container {
   GroupHistories histories_;
   Digest total_digest_;
   EpochNumber published_epoch_ = 0;
+  uint64_t contested_abort_revision_ = 0;
   std::vector<stored::SupersededCommit> superseded_commits_;  // See stored::Container.
   std::vector<stored::UnpublishedCommit> unpublished_commits_;
 };

@@ -56,8 +56,11 @@ std::vector<EpochNumber> Container::list_epochs_retained_after_publication() con
 Status Container::record_publication(const stored::RecordPublication& command,
                                      ApplyContext& context) {
   published_epoch_ = std::max(published_epoch_, std::min(command.epoch(), get_committed_epoch()));
-  std::erase_if(unpublished_commits_,
-                [this](const auto& commit) { return commit.epoch() <= published_epoch_; });
+  std::erase_if(unpublished_commits_, [this](const auto& commit) {
+    if (commit.epoch() > published_epoch_) return false;
+    if (commit.revision() >= contested_abort_revision_) contested_abort_revision_ = 0;
+    return true;
+  });
   const Retention::Summary previous = retention_.get_summary();
   for (const EpochNumber epoch : list_hidden_epochs()) {
     if (epoch > published_epoch_) break;

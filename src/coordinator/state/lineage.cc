@@ -11,6 +11,7 @@ void Lineage::add_revision(uint64_t leadership, bool changes_only_pins) {
   if (state_.log_id() == 0) state_.set_log_id(leadership);
   const uint64_t number = get_revision().number() + 1;
   const uint64_t pin_count = changes_only_pins ? get_revision().pin_revision_count() + 1 : 0;
+  const uint64_t restart_count = get_revision().majority_restart_count();
   auto& revisions = *state_.mutable_last_revisions();
   if (get_revision().leadership() != leadership) revisions.Add();
   wire::LogRevision& revision = *revisions.rbegin();
@@ -18,9 +19,28 @@ void Lineage::add_revision(uint64_t leadership, bool changes_only_pins) {
   revision.set_number(number);
   revision.set_leadership(leadership);
   revision.set_pin_revision_count(pin_count);
+  revision.set_majority_restart_count(restart_count);
   if (revisions.size() <= kMaxLeadershipCount) return;
   state_.set_forgotten_through(revisions[0].number());
   revisions.DeleteSubrange(0, 1);
+}
+
+void Lineage::add_majority_restart(uint64_t leadership, uint64_t uptime_ms) {
+  add_revision(leadership);
+  wire::LogRevision& revision = *state_.mutable_last_revisions()->rbegin();
+  revision.set_majority_restart_count(revision.majority_restart_count() + 1);
+  state_.set_unconfirmed_restart_revision(revision.number());
+  state_.set_majority_restart_uptime_ms(uptime_ms);
+}
+
+bool Lineage::confirm_restart(uint64_t restart_count) {
+  if (get_unconfirmed_restart_revision() == 0 ||
+      restart_count != get_revision().majority_restart_count()) {
+    return false;
+  }
+  state_.clear_unconfirmed_restart_revision();
+  state_.clear_refusing_servers();  // Their next registrations show whether they still refuse.
+  return true;
 }
 
 const wire::LogRevision& Lineage::get_revision() const {
@@ -54,6 +74,14 @@ Status Lineage::check_registration(const wire::RegisterServerRequest& request) c
   const auto last =
       std::ranges::lower_bound(revisions, revision.number(), {}, &wire::LogRevision::number);
   if (last != revisions.end() && last->leadership() == revision.leadership()) return {};
+  if (revision.majority_restart_count() < get_revision().majority_restart_count() &&
+      get_unconfirmed_restart_revision() == 0) {
+    return make_error(ErrorCode::kConflict,
+                      "server {} has applied the unconfirmed revision {}, which was lost when a "
+                      "majority of the coordinators restarted with an old disk: once no group is "
+                      "unavailable, start this server on an empty data directory",
+                      request.server(), revision.number());
+  }
   return make_error(ErrorCode::kVersionMismatch,
                     "the coordinators' log is stale: it lacks revision {}, which server {} has "
                     "applied",

@@ -19,7 +19,17 @@ class Lineage {
   // The first revision's `leadership` also becomes the log's id.
   void add_revision(uint64_t leadership, bool changes_only_pins = false);
   const wire::LogRevision& get_revision() const;
-  // Fails with kVersionMismatch unless this log has had the server's revision.
+  // Makes a revision, which a restart quorum must record before the log serves.
+  void add_majority_restart(uint64_t leadership, uint64_t uptime_ms);
+  // Returns whether that restart was the unconfirmed one.
+  bool confirm_restart(uint64_t restart_count);
+  // These two are 0 if there is none.
+  uint64_t get_unconfirmed_restart_revision() const {
+    return state_.unconfirmed_restart_revision();
+  }
+  uint64_t get_majority_restart_uptime_ms() const { return state_.majority_restart_uptime_ms(); }
+  // Fails with kVersionMismatch unless this log has had the server's revision, or with kConflict if
+  // a confirmed majority restart has discarded that revision.
   Status check_registration(const wire::RegisterServerRequest& request) const;
   // Whether a registration with `result` shows that the server has a later state of this very log.
   bool proves_later_state(const wire::RegisterServerRequest& request, const Status& result) const;

@@ -81,6 +81,8 @@ class Membership {
   bool is_current_replica(GroupId group, ServerId server, uint64_t incarnation,
                           uint64_t assignment) const;
 
+  void skip_map_versions(uint64_t count) { map_.set_version(map_.version() + count); }
+
   const wire::ClusterMap& get_map() const { return map_; }
   uint32_t get_server_count() const { return map_.servers_size(); }
   uint32_t get_group_count() const { return map_.groups_size(); }

@@ -164,6 +164,14 @@ std::vector<Reply> StateMachine::apply_entry(const stored::LogEntry& entry, Chan
   return replies;
 }
 
+// Clients may know the map versions and container ids of lost entries.
+void StateMachine::apply_majority_restart(uint64_t leadership) {
+  if (membership_.get_map().version() == 0) return;
+  lineage_.add_majority_restart(leadership, uptime_ms_);
+  membership_.skip_map_versions(kSkippedIdCount);
+  next_container_ += kSkippedIdCount;
+}
+
 Reply StateMachine::apply_command(const stored::Command& command, uint64_t unix_ms,
                                   Changes& changes, uint64_t leadership) {
   ApplyContext context{.unix_ms = unix_ms,
@@ -204,6 +212,13 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
     case stored::Command::kEndHold:
       if (!lineage_.end_hold(command.end_hold())) return {};
       for (auto& [id, container] : containers_) container.end_hold(context);
+      return {};
+    case stored::Command::kConfirmRestart:
+      if (!lineage_.confirm_restart(command.confirm_restart())) return {};
+      // A lost entry may have aborted any of these epochs.
+      for (auto& [id, container] : containers_) {
+        container.abort_open_epochs("a bare majority of the coordinators restarted", context);
+      }
       return {};
     case stored::Command::kRecordTimers:
       timers_ = command.record_timers();

@@ -19,6 +19,9 @@ namespace epochstore::coordinator {
 // Of stored.proto. VersionedState reads the earlier ones.
 inline constexpr uint32_t kFormatVersion = 9;
 
+// After a loss of log entries, new ids start this far above the known ones.
+inline constexpr uint64_t kSkippedIdCount = 100'000;
+
 stored::Command make_request_command(const Principal& principal, wire::Message request);
 
 // The state that the Raft log replicates. It is a pure function of the commands applied: each is
@@ -32,6 +35,8 @@ class StateMachine {
 
   // Returns one reply per command. Adds a revision if servers must record the entry.
   std::vector<Reply> apply_entry(const stored::LogEntry& entry, Changes& changes);
+  // See consensus::LogListener.
+  void apply_majority_restart(uint64_t leadership);
   // The steps of apply_entry(), for tests.
   void advance_uptime(uint64_t uptime_ms) { uptime_ms_ = std::max(uptime_ms_, uptime_ms); }
   void set_outage_ms(uint64_t outage_ms) {

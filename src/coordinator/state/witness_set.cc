@@ -19,6 +19,11 @@ int get_record_quorum_size(int witness_count) {
   return witness_count - get_majority_size(witness_count) + common_count;
 }
 
+int get_restart_quorum_size(int witness_count) {
+  const int record_size = get_record_quorum_size(witness_count);
+  return std::max({get_majority_size(witness_count), record_size, witness_count - record_size + 2});
+}
+
 wire::ServerEntry::State get_state(const wire::ClusterMap& map, ServerId server) {
   return map.servers(static_cast<int>(server.value)).state();
 }
@@ -69,6 +74,10 @@ bool has_acceptance_quorum(const wire::ClusterMap& map, ServerPredicate is_count
 
 bool has_record_quorum(const wire::ClusterMap& map, ServerPredicate is_counted) {
   return has_quorum(map, get_record_quorum_size, is_counted);
+}
+
+bool has_restart_quorum(const wire::ClusterMap& map, ServerPredicate is_counted) {
+  return has_quorum(map, get_restart_quorum_size, is_counted);
 }
 
 std::vector<uint32_t> select_witnesses(const wire::ClusterMap& map, ServerPredicate is_usable) {
