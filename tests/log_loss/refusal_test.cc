@@ -417,6 +417,7 @@ TEST_F(RefusalTest, BackupHoldsItsEpochsWhileTheOnlyServerWithALaterPinIsDown) {
 TEST_F(RefusalTest, BackupThatLacksOnlyAMapChange) {
   const Images backup = copy_logs();
   wire::Message request;
+  request.mutable_set_server_state()->add_servers(0);
   request.mutable_set_server_state()->set_state(wire::ServerEntry::DRAINING);
   ASSERT_TRUE(call_leader(request).is_ok());
   simulation.run_for(30s);
