@@ -175,9 +175,7 @@ MUTATIONS: dict[str, list[Edit]] = {
         )
     ],
     "recovery_self_vote": [Edit(_REPLICATED_LOG, "get_raft_id(options_.voter);", "0;")],
-    "recovery_vote_filter": [
-        Edit(_REPLICATED_LOG, "if (!message.has_vote() ||", "if (true ||")
-    ],
+    "recovery_vote_filter": [Edit(_REPLICATED_LOG, "if (!message.has_vote() ||", "if (true ||")],
     "confirmed_term_for_recovery": [
         Edit(_REPLICATED_LOG, "if (is_term_confirmed()) enter_new_term();", "enter_new_term();")
     ],
