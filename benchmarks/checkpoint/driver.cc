@@ -161,6 +161,7 @@ class Driver {
     measurements_.initial_usage = deployment_.sample_usage(kUsageTimeoutSeconds);
     add_sample(0, measurements_.initial_usage);
     start_time_ = measurements_.start_time = get_time();
+    measurements_.details["start_unix_time"] = get_unix_time();
     std::jthread sampler([this](const std::stop_token& stop) { record_timeline(stop); });
     double checkpoint_seconds = 0;
     while (get_step_count() < options_.workload.step_count ||
@@ -337,6 +338,7 @@ class Driver {
       profile.add_process(arrival);
     }));
     measurements_.restart_seconds = get_time() - start_time;
+    measurements_.details["restart_start_time"] = start_time - start_time_;
     const Usage after = deployment_.sample_usage(get_sample_interval());
     const double client_cpu_seconds =
         workers_.sum_cpu_seconds(writers) - initial_client_cpu_seconds;
