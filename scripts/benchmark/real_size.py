@@ -56,6 +56,8 @@ def build_revision(revision: str) -> Path:
         subprocess.run(["tar", "-x"], input=archive, cwd=directory, check=True)
     sources = "benchmarks/real_size"
     shutil.copytree(ROOT / sources, directory / sources, dirs_exist_ok=True)
+    null_disk = "benchmarks/server/null_disk.h"
+    shutil.copyfile(ROOT / null_disk, directory / null_disk)
     command = [directory / "scripts/build.sh", RANK_BENCHMARK, SERVER_BENCHMARK]
     subprocess.run(command, stdout=sys.stderr, check=True)
     return directory / "build/release/bin"
