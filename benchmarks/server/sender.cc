@@ -64,7 +64,7 @@ class ConnectionWriter {
   Task<Status> send_frame(BufferList batches) {
     while (true) {
       Completion<Response> write;
-      window_.send_write({}, batches, write.make_callback());
+      window_.send_write(ContainerId(1), {}, batches, write.make_callback());
       const Status status = check_write(co_await write);
       if (status.code() != ErrorCode::kTimeout) co_return status;
     }

@@ -106,6 +106,18 @@ class LinkFixture : public testing::Test {
     }
   }
 
+  // Starts one job of `rank_count` processes, each on a host of its own. `rank_bytes` is at
+  // most that of the shape's ranks.
+  void start_large_job(uint32_t rank_count, uint64_t rank_bytes) {
+    for (uint32_t rank = 0; rank < rank_count; ++rank) {
+      add_node(other_job_nodes_, "other-job", make_link(shape_.writer_host_mbit));
+      ClientCore& core = cores_.emplace_back(*other_job_nodes_.back(), cluster_, CoreOptions());
+      const ContainerClient container = *simulation_.run_task(
+          rank == 0 ? core.create_container("large") : core.open_container("large"));
+      tasks_.spawn(write_other_job(container, rank_bytes, rank, rank_count));
+    }
+  }
+
   CheckpointResult run_checkpoint() {
     const std::vector<double> initial_bytes = list_server_metric("client_write_bytes_total");
     ++epoch_;
@@ -231,12 +243,13 @@ class LinkFixture : public testing::Test {
     co_return commit.status();
   }
 
-  Task<> write_other_job(ContainerClient container, uint64_t byte_count) {
-    const EpochOptions options{"run", 0, 1};
+  Task<> write_other_job(ContainerClient container, uint64_t byte_count, uint32_t rank = 0,
+                         uint32_t rank_count = 1) {
+    const EpochOptions options{"run", rank, rank_count};
     const auto writer = *co_await container.open_epoch(1, options);
-    const ArraySpec spec{DataType::kUint8, {byte_count}, {shape_.chunk_bytes}};
+    const ArraySpec spec{DataType::kUint8, {rank_count * byte_count}, {shape_.chunk_bytes}};
     const auto array = *co_await writer->require_array("array", spec);
-    const Selection selection = Hyperslab{{0}, {byte_count}};
+    const Selection selection = Hyperslab{{rank * byte_count}, {byte_count}};
     const MemoryView source{get_payload(1).data(), byte_count};
     EXPECT_EQ((co_await writer->write(*array, selection, source)).to_string(), "ok");
     EXPECT_EQ((co_await writer->commit()).status().to_string(), "ok");

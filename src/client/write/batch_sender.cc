@@ -275,9 +275,10 @@ void BatchSender::send_write(ServerId server, size_t max_bytes) {
   add_relays(server, batches, payload, request);
   ++frame_count_;
   sent_byte_count_ += static_cast<double>(get_total_size(payload));
+  const ContainerId container = batches.front()->batch.epoch->container_id;
   const auto contents = std::make_shared<std::vector<PendingPointer>>(std::move(batches));
   queue.window->send_write(
-      std::move(request), std::move(payload),
+      container, std::move(request), std::move(payload),
       [this, server, contents](const Response& response) {
         handle_write_response(server, *contents, response);
       },

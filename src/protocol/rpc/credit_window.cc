@@ -10,11 +10,12 @@ constexpr size_t kMinOwnPieceBytes = kWriteFrameBytes / 4;
 
 }  // namespace
 
-void CreditWindow::send_write(wire::WriteRequest request, BufferList payload,
+void CreditWindow::send_write(ContainerId container, wire::WriteRequest request, BufferList payload,
                               Callback<Response> on_response, std::function<bool()> is_obsolete) {
   const size_t byte_count = get_total_size(payload);
-  auto write = std::make_shared<Write>(Write{std::move(request), std::move(payload), byte_count, 0,
-                                             std::move(on_response), std::move(is_obsolete)});
+  auto write =
+      std::make_shared<Write>(Write{container, std::move(request), std::move(payload), byte_count,
+                                    0, std::move(on_response), std::move(is_obsolete)});
   if (unsent_frame_count_ == 0 && uncredited_bytes_ + byte_count <= max_uncredited_bytes_) {
     tasks_.spawn(send_uncredited_write(std::move(write)));
   } else {
@@ -69,6 +70,7 @@ Task<> CreditWindow::send_credited_frame(WritePointer write, size_t offset, size
   ++unsent_frame_count_;
   wire::Message request;
   request.mutable_write_credit()->set_byte_count(byte_count);
+  request.mutable_write_credit()->set_container(write->container.value);
   if (offset == 0 && !is_last) request.mutable_write_credit()->set_write_bytes(write->byte_count);
   const Response grant = co_await options_.call(std::move(request), {});
   if (!grant.is_ok()) {

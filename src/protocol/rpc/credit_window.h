@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 
+#include "common/identifiers.h"
 #include "protocol/rpc/channel.h"
 #include "protocol/rpc/link_scheduler.h"
 
@@ -36,9 +37,9 @@ class CreditWindow {
 
   // `payload` is not empty. The response is that of its last frame, or the first error. If
   // `is_obsolete` holds when a frame's turn comes, the write ends with kEpochClosed.
-  // `on_response` must not destroy the window.
-  void send_write(wire::WriteRequest request, BufferList payload, Callback<Response> on_response,
-                  std::function<bool()> is_obsolete = nullptr);
+  // `on_response` must not destroy the window. The write counts against the share of `container`.
+  void send_write(ContainerId container, wire::WriteRequest request, BufferList payload,
+                  Callback<Response> on_response, std::function<bool()> is_obsolete = nullptr);
 
   // The payload size of a full frame.
   size_t get_frame_bytes() const;
@@ -51,6 +52,7 @@ class CreditWindow {
 
  private:
   struct Write {
+    ContainerId container;
     wire::WriteRequest request;
     BufferList payload;
     size_t byte_count = 0;

@@ -25,7 +25,7 @@ class CreditWindowTest : public testing::Test {
     std::string bytes(byte_count, '\0');
     for (char& byte : bytes) byte = static_cast<char>(simulation_.get_random().generate());
     window_.send_write(
-        {}, {Buffer::copy_from(bytes)},
+        ContainerId(1), {}, {Buffer::copy_from(bytes)},
         [this](const Response& response) { statuses_.push_back(response.status()); },
         std::move(is_obsolete));
     return bytes;

@@ -1,6 +1,9 @@
 #include "protocol/rpc/link_scheduler.h"
 
 #include <algorithm>
+#include <ranges>
+
+#include "common/lookup.h"
 
 namespace epochstore {
 namespace {
@@ -11,6 +14,9 @@ constexpr std::array<uint64_t, 3> kWeights = {6, 6, 1};  // By TrafficClass.
 // With strict priority, slow senders keep all others waiting.
 constexpr uint64_t kMaxDeficitBytes = uint64_t{4} << 20;
 constexpr uint64_t kMaxDeficitWeight = 2;
+// The job that has had the most bytes since it began to wait has a lower weight. With exactly
+// half of the link, a small job's round trips would make it take over twice its time alone.
+constexpr uint64_t kLeadingJobCostFactor = 2;
 // Limits how long a paused reader keeps its part of the window, to about 0.6 s.
 constexpr size_t kMaxTimeFactor = 12;
 
@@ -40,18 +46,23 @@ Completion<LinkScheduler::Permit> LinkScheduler::acquire_permit(Flow& flow,
   leading_bytes_ = std::max(leading_bytes_, flow.requested_bytes);
   // A transfer that was sized for a larger window counts as one turn too.
   const uint64_t turn_bytes = std::min(byte_count, get_transfer_bytes());
-  const uint64_t tag = std::max(flow.next_tags[class_index], state.admitted_tag);
+  const JobQueue* const active_job = find_or_null(state.jobs, flow.job_id);
+  const uint64_t admitted_tag = active_job ? active_job->admitted_tag : state.admitted_tag;
+  const uint64_t tag = std::max(flow.next_tags[class_index], admitted_tag);
   flow.next_tags[class_index] =
       tag +
       turn_bytes * kMaxDeficitBytes / (kMaxDeficitBytes + (kMaxDeficitWeight - 1) * deficit_bytes);
-  if (state.waiters.empty()) state.class_tag = std::max(state.class_tag, admitted_class_tag_);
+  if (state.jobs.empty()) state.class_tag = std::max(state.class_tag, admitted_class_tag_);
   Completion<Permit> completion;
   if (waiter_count_ == 0 && can_start(state)) {
     completion.make_callback()(
         start_transfer(class_index, tag, byte_count, flow.has_large_transfers));
   } else {
-    state.waiters.emplace(tag,
-                          Waiter{byte_count, flow.has_large_transfers, completion.make_callback()});
+    JobQueue& job = state.jobs[flow.job_id];
+    job.admitted_tag = admitted_tag;
+    job.job_tag = std::max(job.job_tag, state.admitted_job_tag);
+    job.waiters.emplace(tag,
+                        Waiter{byte_count, flow.has_large_transfers, completion.make_callback()});
     ++waiter_count_;
     queued_bytes_ += byte_count;
     if (!overdue_timer_ || can_start(state)) schedule_admission();
@@ -152,18 +163,39 @@ void LinkScheduler::schedule_admission() {
   admission_timer_ = runtime_.start_timer({}, [this] { admit_waiters(); });
 }
 
+std::pair<uint64_t, LinkScheduler::Waiter> LinkScheduler::ClassState::take_waiter() {
+  const auto has_waiters = [](const auto& job) { return !job.second.waiters.empty(); };
+  JobQueue& job = std::ranges::min_element(jobs, {}, [&](const auto& candidate) {
+                    return has_waiters(candidate) ? candidate.second.job_tag : UINT64_MAX;
+                  })->second;
+  auto entry = job.waiters.extract(job.waiters.begin());
+  job.admitted_tag = std::max(job.admitted_tag, entry.key());
+  admitted_job_tag = job.job_tag;
+  const size_t byte_count = entry.mapped().byte_count;
+  const bool is_leading = std::ranges::all_of(
+      jobs | std::views::values,
+      [&](const JobQueue& other) { return other.admitted_bytes <= job.admitted_bytes; });
+  job.admitted_bytes += byte_count;
+  job.job_tag += is_leading ? kLeadingJobCostFactor * byte_count : byte_count;
+  if (std::ranges::none_of(jobs, has_waiters)) jobs.clear();
+  // An idle job stays until the others have had their turn, or its next request would pass them.
+  std::erase_if(jobs, [&](const auto& other) {
+    return !has_waiters(other) && other.second.job_tag <= admitted_job_tag;
+  });
+  return {entry.key(), std::move(entry.mapped())};
+}
+
 void LinkScheduler::admit_waiters() {
   admission_timer_.reset();
   const auto get_order = [this](const ClassState& state) {
-    return !state.waiters.empty() && can_start(state) ? state.class_tag : UINT64_MAX;
+    return !state.jobs.empty() && can_start(state) ? state.class_tag : UINT64_MAX;
   };
   for (auto state = std::ranges::min_element(classes_, {}, get_order);
        get_order(*state) != UINT64_MAX; state = std::ranges::min_element(classes_, {}, get_order)) {
-    auto entry = state->waiters.extract(state->waiters.begin());
-    Waiter& waiter = entry.mapped();
+    auto [tag, waiter] = state->take_waiter();
     --waiter_count_;
     queued_bytes_ -= waiter.byte_count;
-    waiter.on_permit(start_transfer(static_cast<size_t>(state - classes_.begin()), entry.key(),
+    waiter.on_permit(start_transfer(static_cast<size_t>(state - classes_.begin()), tag,
                                     waiter.byte_count, waiter.is_large));
   }
   update_backlog();

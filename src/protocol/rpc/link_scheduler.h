@@ -15,8 +15,8 @@ enum class TrafficClass : uint8_t {
 };
 
 // Admits transfers to one direction of a link, so that the bytes in transit fit a DeliveryWindow.
-// The classes share the link by weight, and the flows of a class equally. An overdue transfer
-// leaves the window, so a slow or stalled peer leaves its share to the others.
+// The classes share the link by weight, the jobs of a class equally, and so do the flows of a job.
+// An overdue transfer leaves the window, so a slow or stalled peer leaves its share to the others.
 //
 // Waiters resume from the event loop, each flow's in order. The scheduler outlives its permits.
 class LinkScheduler {
@@ -50,6 +50,12 @@ class LinkScheduler {
     bool has_large_transfers = false;
     std::array<uint64_t, kClassCount> next_tags{};
     uint64_t requested_bytes = 0;  // Raised so that it is never far behind the leading flow's.
+    uint64_t job_id = 0;
+
+    // Requests that still wait under the previous id can resume after later ones.
+    void set_job(uint64_t id) {
+      if (std::exchange(job_id, id) != id) next_tags = {};
+    }
   };
 
   // Counts a transfer as in transit until its delivery, or until the permit's destruction.
@@ -105,10 +111,20 @@ class LinkScheduler {
     bool is_large = false;
     Callback<Permit> on_permit;
   };
-  struct ClassState {
+  struct JobQueue {
     // Start-time fair queueing: a tag is that of its flow's previous transfer plus that one's size.
     std::multimap<uint64_t, Waiter> waiters;
     uint64_t admitted_tag = 0;
+    uint64_t job_tag = 0;  // The same among the jobs.
+    uint64_t admitted_bytes = 0;
+  };
+  struct ClassState {
+    // Removes the next waiter, and returns it with its tag. `jobs` is not empty.
+    std::pair<uint64_t, Waiter> take_waiter();
+
+    std::map<uint64_t, JobQueue> jobs;  // By id. Empty unless one of them has a waiter.
+    uint64_t admitted_tag = 0;          // The highest of any job.
+    uint64_t admitted_job_tag = 0;
     uint64_t class_tag = 0;  // The same among the classes, with sizes divided by the weight.
     size_t transit_bytes = 0;
     size_t max_transit_bytes = SIZE_MAX;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <limits>
+#include <map>
 #include <vector>
 
 namespace epochstore::server {
@@ -15,9 +16,10 @@ constexpr double kMinSlowdown = LinkScheduler::kTransfersPerWindow + 2;
 }  // namespace
 
 Completion<PieceMemory::ReservationPointer> PieceMemory::reserve_memory(const SenderRate& sender,
+                                                                        ContainerId container,
                                                                         size_t byte_count) {
   Completion<ReservationPointer> completion;
-  waiters_.push_back({sender, byte_count, completion.make_callback()});
+  waiters_.push_back({sender, container, byte_count, completion.make_callback()});
   schedule_admission();
   return completion;
 }
@@ -32,9 +34,28 @@ void PieceMemory::release_memory(const Reservation& reservation) {
   schedule_admission();
 }
 
+// The container that holds the least goes first, and the waiters of each stay in order.
+void PieceMemory::sort_waiters() {
+  if (std::ranges::adjacent_find(waiters_, std::not_equal_to(), &Waiter::container) ==
+      waiters_.end())
+    return;
+  std::map<ContainerId, size_t> byte_counts;
+  for (const Reservation& reservation : reservations_) {
+    if (!reservation.is_revoked) byte_counts[reservation.container] += reservation.byte_count;
+  }
+  for (Waiter& waiter : waiters_) {
+    size_t& byte_count = byte_counts[waiter.container];
+    waiter.preceding_bytes = std::exchange(byte_count, byte_count + waiter.byte_count);
+  }
+  waiters_.sort([](const Waiter& left, const Waiter& right) {
+    return left.preceding_bytes < right.preceding_bytes;
+  });
+}
+
 // Each budget serves its waiters in order.
 void PieceMemory::admit_waiters() {
   admission_timer_.reset();
+  sort_waiters();
   now_ = context_.runtime.get_time();
   const double min_seconds_per_byte = find_min_seconds_per_byte();
   std::array<bool, 2> is_full{};
@@ -44,9 +65,9 @@ void PieceMemory::admit_waiters() {
     const auto waiter = next++;
     const bool is_slow_write = is_slow(waiter->sender, waiter->byte_count, min_seconds_per_byte);
     bool& is_budget_full = is_full[is_slow_write ? 1 : 0];
-    if (!is_budget_full && !has_room(is_slow_write, waiter->byte_count)) {
+    if (!is_budget_full && !has_room(is_slow_write, *waiter)) {
       has_stalled_sender |= reclaim_memory(is_slow_write, min_seconds_per_byte);
-      is_budget_full = !has_room(is_slow_write, waiter->byte_count);
+      is_budget_full = !has_room(is_slow_write, *waiter);
     }
     // The waiters of a paused job would otherwise hold the memory in turn, for suspect_timeout
     // each.
@@ -56,6 +77,7 @@ void PieceMemory::admit_waiters() {
     ReservationPointer reservation(nullptr, {this});
     if (!is_budget_full) {
       reservation.reset(&reservations_.emplace_back(Reservation{.sender = waiter->sender,
+                                                                .container = waiter->container,
                                                                 .byte_count = waiter->byte_count,
                                                                 .start_time = now_,
                                                                 .is_slow = is_slow_write}));
@@ -93,15 +115,19 @@ bool PieceMemory::is_stalled(const SenderRate& sender) const {
   return sender.get_idle_duration(now_) >= context_.settings.suspect_timeout;
 }
 
-bool PieceMemory::has_room(bool is_slow, size_t byte_count) const {
+bool PieceMemory::has_room(bool is_slow, const Waiter& waiter) const {
   size_t used_bytes = 0;
+  size_t container_bytes = waiter.byte_count;
   for (const Reservation& reservation : reservations_) {
     if (!reservation.is_revoked && reservation.is_slow == is_slow) {
       used_bytes += reservation.byte_count;
+      if (reservation.container == waiter.container) container_bytes += reservation.byte_count;
     }
   }
-  const size_t budget_bytes = (is_slow ? 2 : 4) * context_.limits.write_bytes;
-  return used_bytes == 0 || used_bytes + byte_count <= budget_bytes;
+  // A large job's writes take turns and end together, so a small job would wait for all of them.
+  const bool may_use_reserve = !is_slow && container_bytes <= context_.limits.write_bytes;
+  const size_t budget_bytes = (is_slow ? 2 : may_use_reserve ? 5 : 4) * context_.limits.write_bytes;
+  return used_bytes == 0 || used_bytes + waiter.byte_count <= budget_bytes;
 }
 
 bool PieceMemory::reclaim_memory(bool for_slow_write, double min_seconds_per_byte) {

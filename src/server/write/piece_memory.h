@@ -15,6 +15,7 @@ class PieceMemory {
  public:
   struct Reservation {
     const SenderRate& sender;
+    ContainerId container;
     size_t byte_count = 0;
     Time start_time;
     BufferList pieces;
@@ -33,22 +34,26 @@ class PieceMemory {
   // Completes from the event loop. `sender` outlives the request and the reservation. A write above
   // a budget takes all of it. The result is null if the sender has to show its rate before it may
   // compete for memory: its pieces are then dropped, and it repeats the write.
-  Completion<ReservationPointer> reserve_memory(const SenderRate& sender, size_t byte_count);
+  Completion<ReservationPointer> reserve_memory(const SenderRate& sender, ContainerId container,
+                                                size_t byte_count);
   // Also called every heartbeat_interval, because senders become slow as time passes.
   void schedule_admission();
 
  private:
   struct Waiter {
     const SenderRate& sender;
+    ContainerId container;
     size_t byte_count = 0;
     Callback<ReservationPointer> on_reservation;
+    size_t preceding_bytes = 0;  // What its container holds, or has requested before it.
   };
 
   void release_memory(const Reservation& reservation);
+  void sort_waiters();
   void admit_waiters();
   double find_min_seconds_per_byte() const;
   bool is_slow(const SenderRate& sender, size_t byte_count, double min_seconds_per_byte) const;
-  bool has_room(bool is_slow, size_t byte_count) const;
+  bool has_room(bool is_slow, const Waiter& waiter) const;
   bool is_stalled(const SenderRate& sender) const;
   // Takes memory of the budget `for_slow_write` from the writes that may not keep it. Returns
   // whether the sender of one of them has stalled.

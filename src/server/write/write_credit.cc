@@ -36,8 +36,11 @@ Task<Result<wire::WriteCreditResponse>> WriteCredit::grant_credit(
   std::optional admission(co_await sender->admission.acquire_permit());
   PieceMemory::ReservationPointer reservation;
   if (request.write_bytes() != 0 && !sender->is_closed) {
-    reservation = co_await piece_memory_.reserve_memory(sender->rate, request.write_bytes());
+    reservation = co_await piece_memory_.reserve_memory(
+        sender->rate, ContainerId(request.container()), request.write_bytes());
   }
+  // Only then, because the grants of a connection must stay in order.
+  if (sender->link_waiter_count == 0) sender->flow.set_job(request.container());
   auto turn = context_.inbound_link.acquire_permit(sender->flow, TrafficClass::kClient,
                                                    request.byte_count());
   admission.reset();

@@ -75,7 +75,9 @@ Task<wire::Relay> WriteRelay::send_relay(wire::Relay relay, const std::vector<Ba
   const size_t batch_count = payload.size();
   context_.increment_metric("relayed_bytes_total", get_total_size(payload));
   Completion<Response> call;
-  get_window(ServerId(relay.server())).send_write({}, std::move(payload), call.make_callback());
+  get_window(ServerId(relay.server()))
+      .send_write(batches[relay.batch_indexes(0)].header.container, {}, std::move(payload),
+                  call.make_callback());
   const Response response = co_await call;
 
   wire::Relay acknowledged;
