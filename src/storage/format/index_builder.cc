@@ -175,6 +175,7 @@ void IndexBuilder::add_record(GroupId group, const Record& record, uint64_t payl
     first_chunk_row_ = std::min(first_chunk_row_, row);
     end_chunk_row_ = std::max(end_chunk_row_, row + 1);
   }
+  if (!updates_chunk(record.kind)) chunk_only_groups_ &= ~get_group_bit(group);
   min_epoch_ = std::min(min_epoch_, record.order.epoch);
   max_epoch_ = std::max(max_epoch_, record.order.epoch);
 }
@@ -289,6 +290,7 @@ std::string IndexEncoder::finish(uint64_t index_offset, disk::SegmentInfo& info)
   info.set_max_epoch(builder_.max_epoch_);
   info.set_first_chunk_row(std::min(builder_.first_chunk_row_, builder_.end_chunk_row_));
   info.set_end_chunk_row(builder_.end_chunk_row_);
+  info.set_chunk_only_groups(builder_.chunk_only_groups_);
   info.set_entry_count(builder_.slots_.size());
   info.set_entry_memory_bytes(builder_.get_memory_bytes());
   info.set_saved_bytes(builder_.saved_bytes_);

@@ -80,6 +80,7 @@ class IndexBuilder {
   bool has_object_range_tombstones_ = false;
   uint64_t first_chunk_row_ = UINT64_MAX;
   uint64_t end_chunk_row_ = 1;  // 0 would mean that the rows are unknown.
+  uint64_t chunk_only_groups_ = UINT64_MAX;
   EpochNumber min_epoch_ = ~EpochNumber{0};
   EpochNumber max_epoch_ = 0;
 };

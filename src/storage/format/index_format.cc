@@ -64,6 +64,19 @@ ObjectId get_sort_key_object(std::string_view sort_key) {
   return {high, __builtin_bswap64(reader.read_fixed<uint64_t>())};
 }
 
+Buffer detach_entry(Entry& entry) {
+  const auto fields = {&entry.region, &entry.checksums, &entry.inline_payload, &entry.block_table,
+                       &entry.descriptor};
+  size_t byte_count = 0;
+  for (const std::string_view* field : fields) byte_count += field->size();
+  Buffer storage = Buffer::allocate(byte_count);
+  for (char* output = storage.data(); std::string_view * field : fields) {
+    const char* const begin = std::exchange(output, write_bytes(output, *field));
+    *field = {begin, output};
+  }
+  return storage;
+}
+
 uint64_t count_copy_bytes(std::string_view descriptor) {
   const std::optional<Descriptor> decoded = Descriptor::decode(descriptor);
   return decoded ? decoded->count_stored_bytes() : 0;

@@ -106,6 +106,9 @@ struct Entry {
   }
 };
 
+// Copies what `entry` points into, so that it no longer keeps its index block allocated.
+[[nodiscard]] Buffer detach_entry(Entry& entry);
+
 // The stored size of one copy of a coded record: the sum of its data fragments. 0 if `descriptor`
 // is empty or malformed.
 uint64_t count_copy_bytes(std::string_view descriptor);
@@ -155,6 +158,13 @@ inline uint64_t get_chunk_row(std::string_view key) {
 // False if the segment has no record that affects a chunk of `row`, apart from range tombstones.
 inline bool may_contain_chunk_row(const disk::SegmentInfo& info, uint64_t row) {
   return info.end_chunk_row() == 0 || (row >= info.first_chunk_row() && row < info.end_chunk_row());
+}
+
+// The bit of SegmentInfo.chunk_only_groups that any other record of `group` clears.
+inline uint64_t get_group_bit(GroupId group) { return uint64_t{1} << group.value % 64; }
+// False if all records that the segment has for `group` are chunk updates.
+inline bool may_contain_values(const disk::SegmentInfo& info, GroupId group) {
+  return (info.chunk_only_groups() & get_group_bit(group)) == 0;
 }
 
 // The space that a version is taken to occupy, for pacing writes.

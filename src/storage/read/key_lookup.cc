@@ -5,6 +5,7 @@
 #include <climits>
 
 #include "common/error.h"
+#include "storage/read/visibility.h"
 
 namespace epochstore::storage {
 namespace {
@@ -15,6 +16,7 @@ constexpr int kMaxSkippedEntryCount = 16;
 constexpr size_t kMaxLoadedBlockCount = 128;
 // The same for directories, which stay allocated while they are searched.
 constexpr size_t kMaxSearchedSegmentCount = 128;
+constexpr size_t kFirstStepSegmentCount = 8;
 
 struct SegmentIndex {
   const Segment* segment = nullptr;
@@ -199,6 +201,45 @@ Task<Status> find_versions(SegmentReader& reader, const SegmentList& segments, E
     if (std::ranges::all_of(keys, &KeyVersions::is_incomplete)) break;
   }
   for (KeyVersions* const key : keys) sort_versions(key->entries);
+  co_return Status();
+}
+
+Task<Status> find_visible_versions(SegmentReader& reader, SegmentList segments, EpochRange epochs,
+                                   std::vector<KeyVersions*> keys,
+                                   const ObjectRangeTombstones& object_versions,
+                                   EpochNumber view_epoch) {
+  const auto get_last_epoch = [&](const std::shared_ptr<Segment>& segment) {
+    return std::min(segment->get_max_epoch(), epochs.last);
+  };
+  std::erase_if(segments, [&](const auto& segment) { return !epochs.overlaps(*segment); });
+  std::ranges::sort(segments, {}, [&](const auto& segment) {
+    return std::pair(get_last_epoch(segment), segment->info.id());
+  });
+  for (size_t step_count = kFirstStepSegmentCount; !keys.empty() && !segments.empty();
+       step_count = std::min(2 * step_count, kMaxSearchedSegmentCount)) {
+    const SegmentList step(segments.end() - std::min<ptrdiff_t>(step_count, std::ssize(segments)),
+                           segments.end());
+    segments.resize(segments.size() - step.size());
+    BufferList blocks;
+    CO_RETURN_IF_ERROR(co_await find_versions(reader, step, epochs, keys, blocks));
+    std::erase_if(keys, [&](KeyVersions* key) {
+      const Entry* const update = find_visible_update(*key, object_versions, view_epoch);
+      // Only a record of at least its epoch can hide the update.
+      const bool is_final =
+          update != nullptr &&
+          (segments.empty() || update->order.epoch > get_last_epoch(segments.back()));
+      if (is_final) {
+        key->entries = {*update};
+      } else if (update == nullptr) {
+        std::erase_if(key->entries, is_key_update);
+      }
+      for (Entry& entry : key->entries) {
+        if (entry.order.epoch <= get_last_epoch(step.back()))
+          key->blocks.push_back(detach_entry(entry));
+      }
+      return is_final;
+    });
+  }
   co_return Status();
 }
 

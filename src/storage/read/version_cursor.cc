@@ -12,6 +12,7 @@ constexpr size_t kMaxReadAheadBytes = size_t{512} << 10;
 constexpr size_t kMaxConcurrentOpenCount = 256;
 // With its key and its nodes in the merger.
 constexpr size_t kSourceOverheadBytes = 640;
+constexpr size_t kMinPartBytes = 1536;  // The typical entries between two restart entries.
 // The smallest read-ahead, and the directory of a typical segment.
 constexpr size_t kWholeSourceBytes = 2 * kIndexBlockBytes + (size_t{8} << 10);
 
@@ -54,6 +55,11 @@ VersionCursor::VersionCursor(SegmentReader& reader, const SegmentList& segments,
   }
   reservation_.set_size(sources_.size() *
                         (kSourceOverheadBytes + part_bytes_.value_or(kWholeSourceBytes)));
+}
+
+size_t VersionCursor::estimate_min_bytes(size_t segment_count) {
+  return segment_count * (kSourceOverheadBytes + kMinPartBytes) +
+         std::min(segment_count, kMaxConcurrentOpenCount) * kIndexBlockBytes;
 }
 
 bool VersionCursor::select_first_block(Source& source) const {

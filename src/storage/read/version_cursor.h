@@ -89,6 +89,9 @@ class VersionCursor {
   VersionCursor(SegmentReader& reader, const SegmentList& segments, KeyRange range,
                 EpochRange epochs = {});
 
+  // The memory that a cursor takes even if the budget has no room for it.
+  static size_t estimate_min_bytes(size_t segment_count);
+
   // Replaces `versions` with the next key's. Returns false after the last key. If the key has
   // more than `max_count`, the next calls return the rest, and the last of them can have none.
   Task<Result<bool>> read_next(KeyVersions& versions, size_t max_count = SIZE_MAX);

@@ -20,6 +20,7 @@ namespace epochstore::storage {
 namespace {
 
 constexpr size_t kKeysPerYield = 4096;
+constexpr size_t kMaxUnreservedSegmentCount = 16;
 
 // A chunk gets an image if its newest epoch has several records, on average one per
 // kMaxImageBytesPerRecord, and if a read covers at least 1/kMaxImageAmplification of it or is
@@ -154,11 +155,16 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     return {epochs, {context_.locator, source_.replica.segments, is_member}};
   }
 
-  Task<Status> add_versions(SearchScope& scope, std::span<KeyVersions* const> keys,
-                            BufferList& blocks, size_t max_count = SIZE_MAX) {
+  static SegmentList select_segments(SegmentSelector& selector,
+                                     std::span<KeyVersions* const> keys) {
     absl::InlinedVector<uint64_t, 8> key_hashes;
     for (const KeyVersions* key : keys) key_hashes.push_back(compute_hash64(key->sort_key));
-    const SegmentList segments = scope.segments.select_by_keys({key_hashes.data(), keys.size()});
+    return selector.select_by_keys({key_hashes.data(), keys.size()});
+  }
+
+  Task<Status> add_versions(SearchScope& scope, std::span<KeyVersions* const> keys,
+                            BufferList& blocks, size_t max_count = SIZE_MAX) {
+    const SegmentList segments = select_segments(scope.segments, keys);
     co_return co_await find_versions(source_.reader, segments, scope.epochs, keys, blocks,
                                      max_count);
   }
@@ -404,12 +410,16 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     for (const std::string_view key : distinct_keys) {
       unresolved_keys.push_back(&versions.emplace_back(make_versions(object, key)));
     }
-    for (SearchScope* const scope : {&newest_scope_, &older_scope_}) {
-      if (unresolved_keys.empty()) break;
-      CO_RETURN_IF_ERROR(co_await add_versions(*scope, unresolved_keys, blocks));
-      std::erase_if(unresolved_keys, [&](const KeyVersions* key) {
-        return find_visible_update(*key, **object_versions, epoch_) != nullptr;
-      });
+    CO_RETURN_IF_ERROR(co_await add_versions(newest_scope_, unresolved_keys, blocks));
+    std::erase_if(unresolved_keys, [&](const KeyVersions* key) {
+      return find_visible_update(*key, **object_versions, epoch_) != nullptr;
+    });
+    if (!unresolved_keys.empty()) {
+      CO_RETURN_IF_ERROR(co_await find_visible_versions(
+          source_.reader, select_segments(value_segments_, unresolved_keys), older_scope_.epochs,
+          unresolved_keys, **object_versions, epoch_));
+      for (KeyVersions* key : unresolved_keys)
+        std::ranges::move(key->blocks, std::back_inserter(blocks));
     }
     std::vector<std::optional<Entry>> puts(keys.size());
     for (size_t index = 0; index < keys.size(); ++index) {
@@ -545,6 +555,14 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     });
   }
 
+  // A request lists all groups of a server at once. A few segments need not wait for a long
+  // history.
+  Task<std::optional<Semaphore::Permit>> reserve_listing_memory(const SegmentList& segments) {
+    if (segments.size() <= kMaxUnreservedSegmentCount) co_return std::nullopt;
+    co_return co_await source_.reader.reserve_listing_memory(
+        VersionCursor::estimate_min_bytes(segments.size()));
+  }
+
   Task<Result<KeyPage>> read_page(ListQuery query) {
     const Result<SharedRangeTombstones> object_versions =
         co_await find_object_range_tombstones(query.object);
@@ -553,12 +571,15 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       co_return make_loss_error("part of the listing");
     }
     const GroupId group = source_.id.group;
-    if (query.lists_stored_chunks) {
-      co_return co_await list_stored_chunks(source_.reader, make_slicer(), source_.replica.segments,
-                                            group, epoch_, std::move(query));
-    }
     const SegmentList segments =
-        listing_scope_.segments.select_by_key_value_object(make_sort_key(group, query.object));
+        query.lists_stored_chunks
+            ? source_.replica.segments
+            : value_segments_.select_by_key_value_object(make_sort_key(group, query.object));
+    const auto permit = co_await reserve_listing_memory(segments);
+    if (query.lists_stored_chunks) {
+      co_return co_await list_stored_chunks(source_.reader, make_slicer(), segments, group, epoch_,
+                                            std::move(query));
+    }
     VersionCursor cursor(
         source_.reader, segments,
         {make_sort_key(group, query.object, query.prefix),
@@ -592,7 +613,8 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       if (!query.include_values) continue;
       if (is_omitted) page.omitted_value_bytes[page.entries.back().key] = value_bytes;
       puts.push_back(is_omitted ? Entry() : *entry);
-      blocks.insert(blocks.end(), versions.blocks.begin(), versions.blocks.end());
+      blocks.push_back(versions.blocks.size() == 1 ? versions.blocks.front()
+                                                   : detach_entry(puts.back()));
     }
 
     const auto get_sort_key = [&](size_t index) {
@@ -608,8 +630,9 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   }
 
   Task<Result<KeyPage>> read_stored_objects(ListQuery query) {
-    return list_stored_objects(source_.reader, make_slicer(), source_.replica.segments,
-                               source_.id.group, epoch_, std::move(query));
+    const auto permit = co_await reserve_listing_memory(source_.replica.segments);
+    co_return co_await list_stored_objects(source_.reader, make_slicer(), source_.replica.segments,
+                                           source_.id.group, epoch_, std::move(query));
   }
 
   // Values are read many at a time, since one disk round trip per key would be slow.
@@ -672,7 +695,8 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       summary.has_lost_keys |=
           std::ranges::count(versions.entries, RecordKind::kLostKeys, &Entry::kind) != 0;
       if (entry != nullptr && entry->kind == RecordKind::kPut) {
-        values.push_back({versions.sort_key, {*entry}, versions.blocks});
+        KeyVersions& value = values.emplace_back(KeyVersions{versions.sort_key, {*entry}});
+        value.blocks.push_back(detach_entry(value.entries.front()));
         value_bytes += get_read_cost(*entry) + entry->get_decoded_bytes() - entry->payload_bytes;
       }
       CO_RETURN_IF_ERROR(co_await add_chunk_to_summary(source_, slicer, context_.large_summaries,
@@ -696,7 +720,11 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   SearchScope older_scope_ = make_scope({0, newest_scope_.epochs.first - 1});
   SearchScope range_tombstone_scope_ =
       make_scope({0, epoch_}, /*needs_object_range_tombstones=*/true);
-  SearchScope listing_scope_ = make_scope({0, epoch_});
+  SegmentSelector value_segments_{context_.locator, source_.replica.segments,
+                                  [this](const Segment& segment) {
+                                    return segment.info.min_epoch() <= epoch_ &&
+                                           may_contain_values(segment.info, source_.id.group);
+                                  }};
   boost::unordered_flat_map<uint64_t /*hash of the sort key*/, uint8_t> chunk_read_counts_;
   bool has_object_range_tombstones_ = false;
   std::weak_ptr<const ObjectRangeTombstones> last_range_tombstones_;

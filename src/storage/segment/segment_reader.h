@@ -58,6 +58,9 @@ class SegmentReader {
   Completion<Semaphore::Permit> reserve_overlay_memory(size_t stage, size_t byte_count) {
     return overlay_memory_.at(stage).acquire_permit(byte_count);
   }
+  Completion<Semaphore::Permit> reserve_listing_memory(size_t byte_count) {
+    return listing_memory_.acquire_permit(byte_count);
+  }
   // A key with more versions is processed in parts. Each takes about 200 bytes of memory.
   size_t get_max_version_count() const {
     return std::max<size_t>(context_.options.memory_bytes / 512, 1024);
@@ -100,6 +103,7 @@ class SegmentReader {
   std::array<Semaphore, 2> overlay_memory_{
       {{context_.runtime, context_.options.memory_bytes / 16},
        {context_.runtime, context_.options.memory_bytes / 16}}};
+  Semaphore listing_memory_{context_.runtime, context_.options.memory_bytes / 4};
   TaskScope tasks_;
 };
 
