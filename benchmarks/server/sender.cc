@@ -27,11 +27,11 @@ Completion<Response> start_call(Channel& channel, const wire::Message& request,
 
 class ConnectionWriter {
  public:
-  ConnectionWriter(Runtime& runtime, const Config& config, size_t record_bytes, uint32_t rank)
+  ConnectionWriter(Runtime& runtime, const Config& config, LinkScheduler& link, size_t record_bytes,
+                   uint32_t rank)
       : channel_(connect_to_server(runtime, config)),
-        link_(runtime, CreditWindow::kOutboundOptions),
         window_(runtime,
-                {.call = std::bind_front(start_call, std::ref(channel_)), .outbound_link = link_}),
+                {.call = std::bind_front(start_call, std::ref(channel_)), .outbound_link = link}),
         group_count_(config.group_count),
         record_bytes_(record_bytes),
         batch_bytes_(BatchBuilder::get_max_bytes(
@@ -97,7 +97,6 @@ class ConnectionWriter {
   }
 
   Channel channel_;
-  LinkScheduler link_;
   CreditWindow window_;
   const uint32_t group_count_;
   const size_t record_bytes_;
@@ -110,10 +109,12 @@ class ConnectionWriter {
 
 Task<Result<uint64_t>> write_on_all_connections(Runtime& runtime, const Config& config,
                                                 const SenderOptions& options) {
+  // A host has one for all its connections.
+  LinkScheduler link(runtime, CreditWindow::kOutboundOptions);
   std::deque<ConnectionWriter> writers;
   std::vector<Task<Result<uint64_t>>> tasks;
   for (uint32_t index = 0; index < options.connection_count; ++index) {
-    writers.emplace_back(runtime, config, options.record_bytes, options.first_rank + index);
+    writers.emplace_back(runtime, config, link, options.record_bytes, options.first_rank + index);
     tasks.push_back(writers.back().write_records(options.connection_bytes));
   }
   const std::vector<Result<uint64_t>> results = co_await wait_for_all(std::move(tasks));

@@ -2,18 +2,23 @@
 
 namespace epochstore {
 
+ThreadPool::ThreadPool(size_t max_thread_count) : max_thread_count_(max_thread_count) {
+  sem_init(&has_work_, /*pshared=*/0, /*value=*/0);
+}
+
 ThreadPool::~ThreadPool() {
   {
     const MutexLock lock(mutex_);
     is_stopping_ = true;
   }
-  has_work_.notify_all();
+  for (size_t count = threads_.size(); count != 0; --count) sem_post(&has_work_);
   threads_.clear();
+  sem_destroy(&has_work_);
 }
 
 void ThreadPool::submit_job(Callback<> job) {
   if (!try_queue_job(job)) return job();
-  has_work_.notify_one();
+  sem_post(&has_work_);
 }
 
 bool ThreadPool::try_queue_job(Callback<>& job) {
@@ -27,9 +32,12 @@ bool ThreadPool::try_queue_job(Callback<>& job) {
 }
 
 Callback<> ThreadPool::wait_for_job() {
+  {
+    const MutexLock lock(mutex_);
+    ++idle_thread_count_;
+  }
+  while (sem_wait(&has_work_) != 0) continue;  // After a signal.
   const MutexLock lock(mutex_);
-  ++idle_thread_count_;
-  while (!is_stopping_ && jobs_.empty()) has_work_.wait(mutex_);
   --idle_thread_count_;
   if (jobs_.empty()) return nullptr;
   Callback<> job = std::move(jobs_.front());

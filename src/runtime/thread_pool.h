@@ -1,6 +1,7 @@
 #pragma once
 
-#include <condition_variable>
+#include <semaphore.h>
+
 #include <deque>
 
 #include "common/mutex.h"
@@ -12,7 +13,7 @@ namespace epochstore {
 // machine may host a thousand nodes. Destruction finishes the queued jobs. Thread-safe.
 class ThreadPool {
  public:
-  explicit ThreadPool(size_t max_thread_count) : max_thread_count_(max_thread_count) {}
+  explicit ThreadPool(size_t max_thread_count);
   ~ThreadPool();
 
   // Runs `job` on the calling thread if the pool has no thread and cannot start one.
@@ -27,7 +28,9 @@ class ThreadPool {
 
   const size_t max_thread_count_;
   Mutex mutex_;
-  std::condition_variable_any has_work_;
+  // Posted once per job, and once per thread at the end. A std::condition_variable_any holds a
+  // mutex while it notifies, for which the woken thread then waits.
+  sem_t has_work_{};
   std::deque<Callback<>> jobs_ ABSL_GUARDED_BY(mutex_);
   size_t idle_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
   bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;

@@ -311,7 +311,7 @@ void TcpSocket::finish_thread_turn(ThreadTurn& turn) {
   set_events(is_socket_full ? EPOLLIN | EPOLLOUT : EPOLLIN);
   handle_progress();
   wait_for_input();
-  if (!is_socket_full) flush_output();
+  schedule_flush();
 }
 
 void TcpSocket::handle_progress() {
@@ -371,7 +371,12 @@ void TcpSocket::send_frame(std::string_view header, BufferList payload) {
   }
   output_.add_frame(header, std::move(payload));
   ++context_.sent_frames;
-  if (flush_timer_ || !stream_ || (epoll_events_ & EPOLLOUT) != 0) return;
+  schedule_flush();
+}
+
+void TcpSocket::schedule_flush() {
+  if (flush_timer_ || !stream_ || (epoll_events_ & EPOLLOUT) != 0 || output_.get_byte_count() == 0)
+    return;
   flush_timer_ = context_.loop.start_timer({}, [this] { flush_output(); });
 }
 

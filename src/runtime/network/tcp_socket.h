@@ -86,6 +86,8 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
   void wait_for_input();
   void set_low_water_mark(size_t byte_count);
   void send_frame(std::string_view header, BufferList payload);
+  // The frames of one step of the loop share a system call.
+  void schedule_flush();
   void flush_output();
   void send_last_output();
   void set_events(uint32_t epoll_events);

@@ -12,6 +12,7 @@ namespace {
 // The measured rates of equally fast senders differ by up to the number of frames that each may
 // have in transit.
 constexpr double kMinSlowdown = LinkScheduler::kTransfersPerWindow + 2;
+constexpr size_t kMaxEagerWaiterCount = 256;
 
 }  // namespace
 
@@ -26,7 +27,9 @@ Completion<PieceMemory::ReservationPointer> PieceMemory::reserve_memory(const Se
 
 void PieceMemory::schedule_admission() {
   if (waiters_.empty() || admission_timer_) return;
-  admission_timer_ = context_.runtime.start_timer({}, [this] { admit_waiters(); });
+  // An admission visits every waiter.
+  const Duration delay = std::chrono::milliseconds(waiters_.size() > kMaxEagerWaiterCount ? 1 : 0);
+  admission_timer_ = context_.runtime.start_timer(delay, [this] { admit_waiters(); });
 }
 
 void PieceMemory::release_memory(const Reservation& reservation) {
