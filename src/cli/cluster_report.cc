@@ -7,6 +7,7 @@
 #include <set>
 
 #include "cli/layout_options.h"
+#include "cli/version_report.h"
 #include "cluster/data_directories.h"
 
 namespace epochstore::cli {
@@ -185,6 +186,7 @@ Json describe_cluster(const Config& config, const ClusterHealth& health) {
   Json report{{"healthy", health.is_healthy()},
               {"leader", leader ? Json(get_node_name(*leader)) : Json()}};
   add_problem_fields(health.problems, report);
+  report["versions"] = describe_versions(health);
   report["notices"] = describe_problems(health.notices);
   if (const auto& status = health.cluster_status; status.is_ok()) {
     report["map_version"] = status->map_version();
@@ -227,6 +229,7 @@ std::string format_cluster_report(const Json& report, const NodeTableOptions& op
     text +=
         "drives   differ in size, but get equal shares; see `epochstore cluster set-placement`\n";
   }
+  text += format_versions(report["versions"]);
   text += format_maintenance(report["nodes"]);
   text += format_problems(report["problem_details"], "problem", kMaxPrintedProblemCount);
   text += format_problems(report["notices"], "notice", /*max_count=*/1);

@@ -99,9 +99,10 @@ void add_node_process_commands(CommandTable& table);
 void add_replace_coordinator_command(CommandTable& table, CLI::App& parent);
 void add_membership_commands(CommandTable& table);
 void add_maintenance_commands(CommandTable& table, CLI::App& parent);
-// These two extend the groups `node` and `cluster`.
+// These extend the groups `node` and `cluster`.
 void add_format_command(CommandTable& table);
 void add_rebuild_log_command(CommandTable& table);
+void add_finalize_upgrade_command(CommandTable& table);
 void add_container_commands(CommandTable& table);
 void add_epoch_commands(CommandTable& table);
 void add_snapshot_commands(CommandTable& table);

@@ -69,14 +69,16 @@ void parse_arguments(CLI::App& root, int argument_count, char** arguments) {
 Status run_command_line(int argument_count, char** arguments) {
   CLI::App root("EpochStore: a sharded object store with atomic, numbered epochs", "epochstore");
   root.require_subcommand(1);
-  root.set_version_flag("--version", fmt::format("{} (formats {:08x})", get_build_version(),
-                                                 get_format_fingerprint()));
+  root.set_version_flag("--version",
+                        fmt::format("{} (protocol {}, formats {:08x})", get_build_version(),
+                                    get_formats().protocol_version, get_formats().fingerprint));
   CommandTable table(root);
   add_cluster_commands(table);
   add_node_process_commands(table);
   add_membership_commands(table);
   add_format_command(table);
   add_rebuild_log_command(table);
+  add_finalize_upgrade_command(table);
   add_container_commands(table);
   add_epoch_commands(table);
   add_snapshot_commands(table);

@@ -43,6 +43,7 @@ wire::NodeStatus get_identity(const NodeConfig& node) {
   wire::NodeStatus identity;
   identity.set_pid(static_cast<uint32_t>(::getpid()));
   identity.set_version(std::string(get_build_version()));
+  identity.set_protocol_version(get_formats().protocol_version);
   identity.set_host(host.data());
   identity.set_data_directory(node.data_directory.native());
   return identity;

@@ -1,16 +1,14 @@
-# What processes exchange. A server's own files are not, and carry their version themselves.
-file(GLOB_RECURSE format_files CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}
-     ${PROJECT_SOURCE_DIR}/src/*.proto)
-list(FILTER format_files EXCLUDE REGEX "^src/(migration|storage)/")
-list(APPEND format_files include/epochstore/status.h src/coordinator/state/state_machine.h
-     src/protocol/data/batch.cc src/protocol/data/record.h)
-list(TRANSFORM format_files PREPEND ${PROJECT_SOURCE_DIR}/)
+include(${PROJECT_SOURCE_DIR}/cmake/formats.cmake)
+list(TRANSFORM format_definition_files PREPEND ${PROJECT_SOURCE_DIR}/)
+file(GLOB_RECURSE format_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*.proto
+     ${PROJECT_SOURCE_DIR}/formats/*.txt)
 set(version_script ${PROJECT_SOURCE_DIR}/cmake/generate_version.cmake)
 set(version_source ${CMAKE_CURRENT_BINARY_DIR}/version.cc)
 add_custom_command(OUTPUT ${version_source}
-  COMMAND ${CMAKE_COMMAND} -DVERSION=${PROJECT_VERSION} "-DINPUTS=${format_files}"
-          -DOUTPUT=${version_source} -P ${version_script}
-  DEPENDS ${format_files} ${version_script} VERBATIM)
+  COMMAND ${CMAKE_COMMAND} -DVERSION=${PROJECT_VERSION} -DOUTPUT=${version_source}
+          -P ${version_script}
+  DEPENDS ${format_files} ${format_definition_files} ${version_script}
+          ${PROJECT_SOURCE_DIR}/cmake/formats.cmake VERBATIM)
 
 epochstore_add_module(common DEPENDS Threads::Threads ${CMAKE_DL_LIBS}
                       GENERATED_SOURCES ${version_source} ${EPOCHSTORE_FMT_SOURCE})

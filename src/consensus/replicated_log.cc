@@ -97,6 +97,8 @@ class RaftLog final : public ReplicatedLog {
     }
   }
 
+  void request_snapshot() override { is_snapshot_requested_ = true; }
+
   bool is_empty() const override { return state_.get_position() == kInitialPosition; }
 
   Status install_first_snapshot(uint64_t index, std::string snapshot) override {
@@ -583,7 +585,7 @@ class RaftLog final : public ReplicatedLog {
     // A snapshot's cost per entry must not grow with the size of the state.
     const uint64_t size_factor =
         std::clamp<uint64_t>(state_.snapshot_bytes >> 20, 1, kMaxSnapshotSizeFactor);
-    const bool is_due = is_short_of_space_ ||
+    const bool is_due = is_short_of_space_ || is_snapshot_requested_ ||
                         (file_.get_space_shortage() != wire::NO_SHORTAGE &&
                          runtime_.get_time() >= next_space_check_time_) ||
                         (applied_index_ - state_.snapshot.index()) / factor / size_factor >=
@@ -597,6 +599,7 @@ class RaftLog final : public ReplicatedLog {
     core_->compact_log(applied_index_, listener_.save_snapshot());
     applied_bytes_ = 0;
     is_short_of_space_ = false;
+    is_snapshot_requested_ = false;
     next_space_check_time_ =
         runtime_.get_time() + static_cast<int>(size_factor) * kSpaceCheckInterval;
     needs_replacement_ = true;
@@ -630,6 +633,7 @@ class RaftLog final : public ReplicatedLog {
   uint64_t unwritten_index_ = kNoIndex;
   // True at first: after a process crash, what was loaded may be neither synced nor well ended.
   bool needs_replacement_ = true;
+  bool is_snapshot_requested_ = false;
   bool is_short_of_space_ = false;  // Until the next compaction.
   bool is_awaiting_space_ = false;
   bool is_writing_ = false;

@@ -58,6 +58,8 @@ class ReplicatedLog {
   // Only between change_leadership(true) and change_leadership(false). `command` is not empty.
   virtual void submit_command(std::string command) = 0;
   virtual void receive_message(std::string_view message) = 0;
+  // Makes a compaction due, so that a restart replays no command that has applied by now.
+  virtual void request_snapshot() = 0;
 
   // Whether this voter has never stored an entry or a snapshot.
   virtual bool is_empty() const = 0;

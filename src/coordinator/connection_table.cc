@@ -2,6 +2,7 @@
 
 #include "common/error.h"
 #include "common/lookup.h"
+#include "common/version.h"
 #include "protocol/rpc/target_index.h"
 
 namespace epochstore::coordinator {
@@ -91,7 +92,8 @@ void ConnectionTable::receive_relayed_message(RelayLink& link,
   if (id == 0) id = next_id_++;
   const auto access =
       static_cast<Access>(std::min(entry.access(), static_cast<uint32_t>(Access::kReadOnly)));
-  const Principal principal{access, ContainerId(entry.container()), entry.credential()};
+  const Principal principal{access, ContainerId(entry.container()), entry.credential(),
+                            entry.protocol_version()};
   relayed_connections_.try_emplace(id, &link, entry.connection(), principal);
   wire::Message message;
   if (!message.ParseFromString(entry.message())) close_connection(id);
@@ -119,6 +121,12 @@ bool ConnectionTable::is_relay_interrupted() const {
                return !link.connections.empty() && silence > timeouts_.isolation &&
                       silence < timeouts_.max_relay_interruption;
              });
+}
+
+uint32_t ConnectionTable::count_previous_version_connections() const {
+  return static_cast<uint32_t>(std::ranges::count_if(channels_, [](const auto& entry) {
+    return entry.second->get_principal().protocol_version + 1 == get_formats().protocol_version;
+  }));
 }
 
 Channel* ConnectionTable::find_transport(ConnectionId id) const {

@@ -51,6 +51,8 @@ class ConnectionTable {
   // A gateway with clients has just failed or fallen silent, and they need time to find another.
   bool is_relay_interrupted() const;
 
+  // Counts the accepted connections whose peer lacks this build's protocol version.
+  uint32_t count_previous_version_connections() const;
   bool is_open(ConnectionId id) const { return find_transport(id) != nullptr; }
   // For a relayed connection, those of its link.
   size_t get_queued_bytes(ConnectionId id) const;

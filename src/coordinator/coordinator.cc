@@ -14,6 +14,7 @@
 #include "coordinator/log_restore/log_installer.h"
 #include "coordinator/peer_links.h"
 #include "coordinator/versioned_state.h"
+#include "protocol/cluster_version.h"
 #include "protocol/problem.h"
 
 namespace epochstore::coordinator {
@@ -175,6 +176,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     status.set_has_no_log(log_->is_empty());
     if (log_->is_empty() && !recovery && !log_->get_leader())
       creation_.describe_missing_log(status);
+    status.set_previous_version_connection_count(connections_.count_previous_version_connections());
     describe_space_shortage(status);
     if (leader_) {
       leader_->describe_log_problems(status);
@@ -206,11 +208,20 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     if (has_failed_) return;
     Changes changes;
     Result<std::vector<Reply>> replies = versioned_state_.apply_entry(command, changes);
-    if (!replies.is_ok()) return stop_with_error(replies.status(), "log entry", index);
+    const Status status = replies.is_ok() ? update_cluster_version() : replies.status();
+    if (!status.is_ok()) return stop_with_error(status, "log entry", index);
     applied_index_ = index;
     if (leader_) leader_->handle_entry(*std::move(replies), changes);
     if (std::exchange(has_submitted_upgrade_, false)) change_leadership(true);
     if (!changes.closed_epochs.empty()) deleter_.add_object(std::move(changes.closed_epochs));
+  }
+
+  Status update_cluster_version() {
+    const wire::ClusterMap& map = state_.get_membership().get_map();
+    if (map.version() == 0 || get_cluster_version(map) == cluster_version_) return {};
+    // The next release deletes the gates, so it cannot replay the entries before a finalization.
+    if (std::exchange(cluster_version_, get_cluster_version(map)) != 0) log_->request_snapshot();
+    return check_cluster_version(cluster_version_);
   }
 
   // After a failure the state lacks entries, and an empty snapshot is refused when it is loaded.
@@ -220,7 +231,9 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
 
   void restore_snapshot(uint64_t index, std::string_view snapshot) override {
     EPOCHSTORE_CHECK(!leader_);
-    const Status status = versioned_state_.restore_snapshot(snapshot);
+    cluster_version_ = 0;
+    Status status = versioned_state_.restore_snapshot(snapshot);
+    if (status.is_ok()) status = update_cluster_version();
     if (!status.is_ok()) return stop_with_error(status, "the snapshot at log index", index);
     applied_index_ = index;
   }
@@ -288,6 +301,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   const StateMachine& state_ = versioned_state_.get_state();
   DeferredDeleter deleter_{runtime_, options_.cluster.settings.heartbeat_interval};
   uint64_t applied_index_ = 0;
+  uint32_t cluster_version_ = 0;  // Of the applied state; 0 while it has no map.
   bool has_failed_ = false;
   bool has_known_leader_ = false;
   bool has_submitted_upgrade_ = false;  // It starts to lead once that entry has applied.

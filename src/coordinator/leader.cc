@@ -1,6 +1,7 @@
 #include "coordinator/leader.h"
 
 #include "common/lookup.h"
+#include "common/version.h"
 #include "coordinator/placement/server_loads.h"
 #include "coordinator/state/request_traits.h"
 #include "protocol/data/catalog.h"
@@ -52,7 +53,7 @@ Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMa
                applied_index,
                connections,
                Proposer(
-                   runtime, log, [this] { return context_.get_uptime_ms(); },
+                   runtime, log, state, [this] { return context_.get_uptime_ms(); },
                    [this](uint64_t uptime_ms) {
                      // An outage that lasted until the next tick would include commits.
                      if (outage_start_uptime_ms_) update_outage(uptime_ms);
@@ -86,6 +87,7 @@ void Leader::propose_format(const ClusterDefinition& cluster) {
   }
   stored::Command command;
   *command.mutable_format() = *std::move(map);
+  command.mutable_format()->set_cluster_version(get_formats().protocol_version);
   context_.proposer.propose_command(std::move(command));
 }
 

@@ -2,13 +2,30 @@
 
 #include "common/error.h"
 #include "common/lookup.h"
+#include "common/version.h"
 #include "coordinator/leader/maintenance_check.h"
 #include "coordinator/state/request_traits.h"
 
 namespace epochstore::coordinator {
+namespace {
+
+// Without its unknown fields, a request of a newer release could have another effect.
+Status check_request(wire::Message& request) {
+  RETURN_IF_ERROR(check_request_size(request));
+  const size_t byte_count = request.ByteSizeLong();
+  request.DiscardUnknownFields();
+  if (request.ByteSizeLong() == byte_count &&
+      request.finalize_upgrade().protocol_version() <= get_formats().protocol_version) {
+    return {};
+  }
+  return make_error(ErrorCode::kVersionMismatch,
+                    "the request needs a newer release than the leader's, {}", get_build_version());
+}
+
+}  // namespace
 
 void LoggedRequestService::propose_request(const Requester& requester, wire::Message message) {
-  if (const Status status = check_request_size(message); !status.is_ok()) {
+  if (const Status status = check_request(message); !status.is_ok()) {
     return context_.connections.send_response(requester, status);
   }
   const uint64_t id = get_request_traits(message)->container.value_or(0);
@@ -84,6 +101,7 @@ Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_command
     case Message::kCreateContainer:
       RETURN_IF_ERROR(layouts_.propose_missing_layout(request.message().create_container()));
       return ResponsePlan{.record_fallback = WitnessTracker::Fallback::kTimeout};
+    case Message::kFinalizeUpgrade:
     case Message::kReplaceOriginal:
     case Message::kIssueCredential:
     case Message::kRevokeCredential:

@@ -5,6 +5,7 @@
 #include "common/lookup.h"
 #include "coordinator/leader/replica_problems.h"
 #include "coordinator/state/request_traits.h"
+#include "protocol/cluster_version.h"
 #include "protocol/data/catalog.h"
 #include "protocol/problem.h"
 
@@ -174,6 +175,8 @@ Reply QueryService::query_cluster(const Principal& principal, const Message& req
       return sessions_.make_map_response(request.get_cluster_map());
     case Message::kGetClusterStatus:
       *response.mutable_cluster_status() = monitor_.describe_cluster();
+      response.mutable_cluster_status()->set_cluster_version(
+          get_cluster_version(context_.get_membership().get_map()));
       for (const ServerId server : list_witnesses(context_.get_membership().get_map())) {
         response.mutable_cluster_status()->mutable_servers(server.value)->set_is_witness(true);
       }

@@ -36,6 +36,7 @@ wire::ClusterMapDelta MapChangeTracker::make_delta(uint64_t base_version) const 
   delta.set_base_version(base_version);
   delta.set_version(map_.version());
   delta.set_placement(map_.placement());
+  delta.set_cluster_version(map_.cluster_version());
   if (map_.has_witnesses()) *delta.mutable_witnesses() = map_.witnesses();
   for (uint32_t id = 0; id < server_versions_.size(); ++id) {
     if (server_versions_[id] <= base_version) continue;
@@ -66,6 +67,7 @@ bool can_apply_map_delta(const wire::ClusterMapDelta& delta, const wire::Cluster
 void apply_map_delta(const wire::ClusterMapDelta& delta, wire::ClusterMap& map) {
   map.set_version(delta.version());
   map.set_placement(delta.placement());
+  map.set_cluster_version(delta.cluster_version());
   if (delta.has_witnesses()) *map.mutable_witnesses() = delta.witnesses();
   for (const auto& server : delta.servers()) {
     const auto index = static_cast<int>(server.id());

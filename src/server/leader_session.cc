@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/version.h"
+#include "protocol/cluster_version.h"
 #include "protocol/map_delta.h"
 #include "protocol/packed_map.h"
 #include "protocol/problem.h"
@@ -87,6 +89,7 @@ void LeaderSession::register_server() {
   request.set_start_nonce(start_nonce_);
   request.set_map_version(context_.cluster.get_map().version());
   request.set_pid(pid_);
+  request.set_protocol_version(get_formats().protocol_version);
   request.set_address(location_.address);
   request.set_failure_domain(location_.failure_domain);
   request.set_drive_bytes(drive_bytes_);
@@ -117,6 +120,13 @@ void LeaderSession::handle_registration(Response& response) {
 
   wire::Directive& directive = *response->message.mutable_directive();
   if (!assemble_directive(directive)) return;
+  // A later directive needs no check, since a finalization requires this process's version.
+  if (const Status support = check_cluster_version(get_cluster_version(directive.map()));
+      directive.has_map() && !support.is_ok()) {
+    phase_ = Phase::kReplaced;
+    context_.runtime.stop_with_error(support);
+    return;
+  }
   if (has_malformed_map(directive) || directive.log_index() < context_.cluster.get_log_index()) {
     fail_registration(make_error(ErrorCode::kUnavailable,
                                  "the leader's log index is {}, below {}; restart this server if "

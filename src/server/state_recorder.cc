@@ -166,6 +166,7 @@ void StateRecorder::record_map() {
   const wire::ClusterMap& map = cluster_.get_map();
   record_.set_map_version(map.version());
   record_.set_placement(map.placement());
+  record_.set_cluster_version(map.cluster_version());
   *record_.mutable_witnesses() = map.witnesses();
   *record_.mutable_added_layouts() = map.added_layouts();
   record_.set_server_count(static_cast<uint32_t>(map.servers_size()));

@@ -19,6 +19,7 @@ class StateRecorder {
   const wire::LogRevision& get_revision() const { return record_.revision(); }
   // False only on a disk that has never been part of a cluster.
   bool has_state() const;
+  uint32_t get_cluster_version() const { return record_.cluster_version(); }
 
   // Fails with kVersionMismatch if the complete `directive` contradicts the record or the data, and
   // must then not be applied.

@@ -38,7 +38,7 @@ std::string format_identity_fields(const Config& config, const AgentOptions& opt
   const std::filesystem::path secret_path =
       config.key_file.empty() ? config.path : config.key_file.lexically_normal();
   std::string fields =
-      fmt::format("{} {} {} {} {} {} {:?} ", get_build_version(), get_format_fingerprint(),
+      fmt::format("{} {} {} {} {} {} {:?} ", get_build_version(), get_formats().fingerprint,
                   ::geteuid(), options.job.job_key, config.credentials.cluster_id,
                   unreachable_timeout.count(), secret_path.native());
   fields += fmt::format("{} {} ", config.credentials.is_network_trusted, is_loopback_encrypted());

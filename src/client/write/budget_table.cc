@@ -13,6 +13,7 @@
 #include "client/agent/shared_memory.h"
 #include "client/api/process_identity.h"
 #include "common/error.h"
+#include "common/version.h"
 
 namespace epochstore::client {
 namespace {
@@ -96,7 +97,8 @@ struct BudgetTable::Counters {
 
 Result<std::unique_ptr<BudgetTable>> BudgetTable::join_job_table(std::string_view name) {
   const std::string prefix = fmt::format("epochstore-budget-{}-", ::geteuid());
-  auto table = join_file(fmt::format("{}/{}{}", kDirectory, prefix, name));
+  // The library of another release may have another layout of the table.
+  auto table = join_file(fmt::format("{}/{}{}-{}", kDirectory, prefix, get_build_version(), name));
   if (!table.is_ok()) return join_descriptor(ScopedDescriptor());
   (*table)->may_be_isolated_ = get_process_identity().pid_namespace() != kInitialPidNamespace;
   if ((*table)->get_usage().process_count == 1) remove_unused_tables(prefix);

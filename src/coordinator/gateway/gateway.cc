@@ -114,6 +114,7 @@ void Gateway::add_to_batch(ConnectionId connection, const Session& session, std:
   entry.set_access(static_cast<uint32_t>(session.principal.access));
   entry.set_container(session.principal.container.value);
   entry.set_credential(session.principal.credential_id);
+  entry.set_protocol_version(session.principal.protocol_version);
   entry.set_message(std::move(encoded));
   link_.add_entry(std::move(entry));
 }

@@ -1,6 +1,8 @@
 #include "coordinator/leader/proposer.h"
 
 #include "common/error.h"
+#include "common/version.h"
+#include "protocol/cluster_version.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -37,10 +39,34 @@ void mark_space_shortage(consensus::wire::SpaceShortage shortage, stored::LogEnt
 
 void Proposer::propose_command(stored::Command command, Callback<Reply> on_reply) {
   if (annotate_) annotate_(command);
+  // A server of the next release may have sent them, and only some coordinators would apply them.
+  if (!command.has_request()) command.DiscardUnknownFields();
+  if (Status refusal = check_fields(command); !refusal.is_ok()) {
+    command.Clear();  // The empty command changes nothing, and keeps the order of the replies.
+    on_reply = [on_reply = std::move(on_reply),
+                refusal = std::move(refusal)](const Reply&) mutable {
+      if (on_reply) on_reply(refusal);
+    };
+  }
   const size_t weight = get_storage_weight(command.request().message());
   Batch& batch = add_to_batch(command.ByteSizeLong(), weight);
   *batch.entry.add_commands() = std::move(command);
   batch.reply_callbacks.push_back(std::move(on_reply));
+}
+
+Status Proposer::check_fields(const stored::Command& command) const {
+  const uint32_t version = get_formats().protocol_version;
+  if (command.has_format() || get_cluster_version(state_.get_membership().get_map()) >= version) {
+    return {};
+  }
+  const std::string field = find_new_field(command);
+  if (field.empty()) return {};
+  const std::string message = fmt::format(
+      "{} needs protocol version {}: finish the upgrade with `epochstore cluster finalize-upgrade`",
+      field, version);
+  if (command.has_request()) return {ErrorCode::kVersionMismatch, message};
+  runtime_.log(LogLevel::kError, "a log command lacks its gate: {}", message);
+  return {ErrorCode::kInvalidArgument, message};
 }
 
 void Proposer::order_read(Callback<Status> on_ready) {

@@ -13,10 +13,12 @@ namespace epochstore::coordinator {
 // Batches the leader's commands into log entries, and routes their results.
 class Proposer {
  public:
-  Proposer(Runtime& runtime, consensus::ReplicatedLog& log, std::function<uint64_t()> get_uptime_ms,
+  Proposer(Runtime& runtime, consensus::ReplicatedLog& log, const StateMachine& state,
+           std::function<uint64_t()> get_uptime_ms,
            std::function<uint64_t(uint64_t uptime_ms)> get_outage_ms)
       : runtime_(runtime),
         log_(log),
+        state_(state),
         get_uptime_ms_(std::move(get_uptime_ms)),
         get_outage_ms_(std::move(get_outage_ms)) {}
 
@@ -24,7 +26,8 @@ class Proposer {
   void set_annotator(std::function<void(stored::Command&)> annotate) {
     annotate_ = std::move(annotate);
   }
-  // Commands apply in the order of these calls. `on_reply` may be empty.
+  // Commands apply in the order of these calls. `on_reply` may be empty. Until an upgrade is
+  // finalized, a command that the previous release cannot read is refused.
   void propose_command(stored::Command command, Callback<Reply> on_reply = {});
   // Runs `on_ready` once an entry proposed after this call has applied, which proves that the state
   // is at least as new as anything acknowledged before the call.
@@ -49,12 +52,14 @@ class Proposer {
     std::vector<Callback<Status>> read_callbacks;
   };
 
+  Status check_fields(const stored::Command& command) const;
   Batch& add_to_batch(size_t byte_count, size_t weight = 1);
   void schedule_submission();
   void submit_batches();
 
   Runtime& runtime_;
   consensus::ReplicatedLog& log_;
+  const StateMachine& state_;
   const uint64_t leadership_ = runtime_.generate_random() | 1;  // See wire::LogRevision.
   std::function<uint64_t()> get_uptime_ms_;
   std::function<uint64_t(uint64_t uptime_ms)> get_outage_ms_;

@@ -235,6 +235,9 @@ Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
   wire::ClusterMap& map = *snapshot.mutable_map();
   map.set_version(newest.map_version() + kSkippedIdCount);
   map.set_placement(newest.placement());
+  for (const wire::Inventory& inventory : inventories) {
+    map.set_cluster_version(std::max(map.cluster_version(), inventory.cluster().cluster_version()));
+  }
   *map.mutable_added_layouts() = newest.added_layouts();
   RETURN_IF_ERROR(rebuild_servers(*sorted, configured_servers, map));
   // The same witnesses must record the rebuilt log, or they would accept backups of the lost one.

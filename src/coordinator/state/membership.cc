@@ -5,6 +5,7 @@
 
 #include "common/error.h"
 #include "coordinator/state/witness_set.h"
+#include "protocol/cluster_version.h"
 #include "protocol/data/catalog.h"
 
 namespace epochstore::coordinator {
@@ -105,6 +106,7 @@ Status Membership::register_server(const stored::RegisterServer& command) {
   process.set_incarnation(process.incarnation() + 1);
   process.set_start_nonce(request.start_nonce());
   process.set_pid(request.pid());
+  process.set_protocol_version(request.protocol_version());
   if (request.drive_bytes() != 0) update_weight(ServerId(request.server()), request.drive_bytes());
   return {};
 }
@@ -163,6 +165,31 @@ Status Membership::set_placement(wire::Placement placement) {
   if (map_.version() == 0) return {ErrorCode::kUnavailable, "the cluster is not yet formatted"};
   if (placement == map_.placement()) return {};
   map_.set_placement(placement);
+  publish_map();
+  return {};
+}
+
+Status Membership::finalize_upgrade(uint32_t protocol_version) {
+  const uint32_t cluster_version = get_cluster_version(map_);
+  if (protocol_version == cluster_version) return {};
+  if (protocol_version != cluster_version + 1) {
+    return make_error(ErrorCode::kInvalidArgument, "protocol_version is {}; expected {} or {}",
+                      protocol_version, cluster_version, cluster_version + 1);
+  }
+  for (const ServerId server : get_server_ids()) {
+    // A server that is down counts too, since it may only be cut off from the leader.
+    const stored::ServerProcess& process = processes_[server];
+    if (process.protocol_version() >= protocol_version || process.incarnation() == 0 ||
+        is_retired(server)) {
+      continue;
+    }
+    return make_error(
+        ErrorCode::kConflict,
+        "server-{} has not registered with protocol version {}: start it with the new "
+        "release, or run `epochstore node remove` and wait for the rebuild",
+        server, protocol_version);
+  }
+  map_.set_cluster_version(protocol_version);
   publish_map();
   return {};
 }

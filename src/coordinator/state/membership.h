@@ -65,6 +65,7 @@ class Membership {
   Result<ServerId> add_server(const wire::AddServerRequest& request);
   Status set_server_state(const wire::SetServerStateRequest& request);
   Status set_placement(wire::Placement placement);
+  Status finalize_upgrade(uint32_t protocol_version);
   // `witnesses` must add next_servers to the current set, or be the current next_servers.
   Status change_witnesses(const wire::WitnessSet& witnesses, std::set<ServerId>& changed_servers);
   // Adds nothing if the newest layout with the same code has as many groups.

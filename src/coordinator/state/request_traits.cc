@@ -92,6 +92,7 @@ std::optional<RequestTraits> get_request_traits(const wire::Message& request) {
     case Message::kSetMaintenance:
     case Message::kSetServerState:
     case Message::kSetPlacement:
+    case Message::kFinalizeUpgrade:
     case Message::kRenewCredential:
     case Message::kRevokeCredential:
       return describe_write(kCluster);

@@ -58,7 +58,6 @@ bool is_permitted_after_revocation(const wire::CredentialInfo& credential, const
 
 stored::Command make_request_command(const Principal& principal, Message request) {
   request.clear_request_id();
-  request.DiscardUnknownFields();
   stored::Command command;
   stored::Request& body = *command.mutable_request();
   body.set_access(static_cast<uint32_t>(principal.access));
@@ -284,6 +283,9 @@ Status StateMachine::register_server(const stored::RegisterServer& command) {
 
 Status StateMachine::authorize_request(const Principal& principal, const Message& request) const {
   const std::optional<RequestTraits> traits = get_request_traits(request);
+  if (!traits && !request.GetReflection()->GetUnknownFields(request).empty()) {
+    return {ErrorCode::kVersionMismatch, "the request needs a newer release than the leader's"};
+  }
   if (!traits) {
     return make_error(ErrorCode::kInvalidArgument, "a coordinator does not serve message type {}",
                       static_cast<int>(request.body_case()));
@@ -427,6 +429,9 @@ Reply StateMachine::apply_cluster_request(const stored::Request& command, ApplyC
                                                    membership_.get_server_count(), uptime_ms_));
     case Message::kSetPlacement:
       return make_reply(membership_.set_placement(request.set_placement().placement()));
+    case Message::kFinalizeUpgrade:
+      return make_reply(
+          membership_.finalize_upgrade(request.finalize_upgrade().protocol_version()));
     case Message::kRenewCredential:
       return make_reply(renew_credential(request.renew_credential()),
                         &Message::mutable_credential_info);

@@ -37,6 +37,7 @@ bool needs_log_position(const wire::Message& request) {
     case Message::kDeleteContainer:
     case Message::kDeleteNamedSnapshot:
     case Message::kEndRun:
+    case Message::kFinalizeUpgrade:
     case Message::kIssueCredential:
     case Message::kJoinEpoch:
     case Message::kPrunePins:

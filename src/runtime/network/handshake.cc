@@ -4,7 +4,6 @@
 #include <cstring>
 
 #include "common/error.h"
-#include "common/version.h"
 #include "runtime/network/frame_codec.h"
 
 namespace epochstore {
@@ -12,7 +11,7 @@ namespace {
 
 constexpr std::string_view kMagic = "EPOCHSTR";
 constexpr size_t kBuildVersionBytes = 8;
-// A peer of any wire version reads this many bytes before it can report a mismatch.
+// A peer of any protocol version reads this many bytes before it can report a mismatch.
 constexpr size_t kInitiatorGreetingBytes = 77;
 constexpr size_t kAcceptorGreetingBytes = 92;
 
@@ -22,32 +21,57 @@ std::string encode_secret_id(const Secret& secret) {
   return id;
 }
 
+bool is_successor(const Formats& newer, const Formats& older) {
+  return newer.protocol_version == older.protocol_version + 1 && newer.previous_fingerprint != 0 &&
+         newer.previous_fingerprint == older.fingerprint;
+}
+
+Status check_formats(const Formats& own, const Formats& peer, std::string_view peer_build_version) {
+  if (is_successor(own, peer) || is_successor(peer, own)) return {};
+  if (peer.protocol_version != own.protocol_version) {
+    return make_error(ErrorCode::kVersionMismatch,
+                      "the peer has protocol version {}; expected {}: upgrade {}",
+                      peer.protocol_version, own.protocol_version,
+                      peer.protocol_version < own.protocol_version
+                          ? fmt::format("it to version {}", get_build_version())
+                          : fmt::format("this program from version {}", get_build_version()));
+  }
+  if (peer.fingerprint == own.fingerprint) return {};
+  return make_error(
+      ErrorCode::kVersionMismatch,
+      "the peer has version {:?} with formats {:08x}, and this program {:?} with formats {:08x}: "
+      "stop all nodes, and install one version on every node and client",
+      peer_build_version, peer.fingerprint, get_build_version(), own.fingerprint);
+}
+
 }  // namespace
 
 Handshake::Handshake(Role role, const Credentials& credentials, Protection min_protection,
-                     std::function<Status()> reload_credentials)
+                     std::function<Status()> reload_credentials, Formats formats)
     : role_(role),
+      formats_(formats),
       credentials_(credentials),
       protection_(min_protection),
       reload_credentials_(std::move(reload_credentials)) {
   if (role == Role::kAcceptor) return;
   principal_ = credentials.principal;
-  output_ = make_greeting_prefix();
+  output_ = make_preamble();
   append_principal(output_, principal_);
   output_.resize(kInitiatorGreetingBytes);
   initiator_greeting_ = output_;
 }
 
-std::string Handshake::make_greeting_prefix() const {
-  std::string prefix(kMagic);
-  append_fixed(prefix, kWireVersion);
-  append_fixed(prefix, credentials_.cluster_id);
+std::string Handshake::make_preamble() const {
+  std::string preamble(kMagic);
+  append_fixed(preamble, formats_.protocol_version);
+  append_fixed(preamble, credentials_.cluster_id);
   std::string build_version(get_build_version());
   build_version.resize(kBuildVersionBytes);
-  prefix += build_version;
-  append_fixed(prefix, get_format_fingerprint());
-  append_fixed(prefix, protection_);
-  return prefix;
+  preamble += build_version;
+  append_fixed(preamble, formats_.fingerprint);
+  append_fixed(preamble, protection_);
+  append_fixed(preamble, formats_.previous_fingerprint);
+  return preamble;
 }
 
 Status Handshake::receive_bytes(std::string_view& input) {
@@ -70,44 +94,30 @@ Status Handshake::receive_bytes(std::string_view& input) {
   return {};
 }
 
-Status Handshake::check_preamble(ByteReader& reader) const {
+Status Handshake::read_preamble(ByteReader& reader) {
   if (reader.read_bytes(kMagic.size()) != kMagic) {
     return make_error(ErrorCode::kUnavailable, "the peer is not an EpochStore node");
   }
-  if (const auto version = reader.read_fixed<uint32_t>(); version != kWireVersion) {
-    return make_error(
-        ErrorCode::kVersionMismatch, "the peer has wire version {}; expected {}: upgrade {}",
-        version, kWireVersion,
-        version < kWireVersion ? fmt::format("it to version {}", get_build_version())
-                               : fmt::format("this program from version {}", get_build_version()));
-  }
+  Formats peer{.protocol_version = reader.read_fixed<uint32_t>()};
   const std::string_view cluster_id = reader.read_bytes(sizeof(ClusterId));
+  const std::string_view build_version = reader.read_bytes(kBuildVersionBytes);
+  peer.fingerprint = reader.read_fixed<uint32_t>();
+  const Protection min_protection{reader.read_fixed<uint8_t>()};
+  peer.previous_fingerprint = reader.read_fixed<uint32_t>();
   if (std::memcmp(cluster_id.data(), credentials_.cluster_id.data(), cluster_id.size()) != 0) {
     return make_error(ErrorCode::kPermissionDenied, "the peer has a different cluster id");
   }
-  const std::string_view build_version = reader.read_bytes(kBuildVersionBytes);
-  if (const auto formats = reader.read_fixed<uint32_t>(); formats != get_format_fingerprint()) {
-    return make_error(
-        ErrorCode::kVersionMismatch,
-        "the peer has version {:?} with formats {:08x}, and this program {:?} with formats {:08x}: "
-        "stop all nodes, and install one version on every node and client",
-        build_version.substr(0, build_version.find('\0')), formats, get_build_version(),
-        get_format_fingerprint());
-  }
-  return {};
-}
-
-Status Handshake::read_greeting_prefix(ByteReader& reader) {
-  RETURN_IF_ERROR(check_preamble(reader));
-  protection_ = std::clamp(Protection{reader.read_fixed<uint8_t>()}, protection_, Protection::kAll);
+  RETURN_IF_ERROR(check_formats(formats_, peer, build_version.substr(0, build_version.find('\0'))));
+  principal_.protocol_version = std::min(formats_.protocol_version, peer.protocol_version);
+  protection_ = std::clamp(min_protection, protection_, Protection::kAll);
   return {};
 }
 
 Status Handshake::answer_initiator() {
-  std::string greeting = output_ = make_greeting_prefix();
+  std::string greeting = output_ = make_preamble();
   output_.resize(kAcceptorGreetingBytes);  // A refused peer gets this.
   ByteReader reader(initiator_greeting_);
-  RETURN_IF_ERROR(read_greeting_prefix(reader));
+  RETURN_IF_ERROR(read_preamble(reader));
   const auto access = reader.read_fixed<uint8_t>();
   if (access > static_cast<uint8_t>(Access::kReadOnly)) {
     return make_error(ErrorCode::kPermissionDenied, "the peer claims unknown access {}", access);
@@ -136,7 +146,7 @@ Status Handshake::answer_initiator() {
 
 Status Handshake::answer_acceptor() {
   ByteReader reader(acceptor_greeting_);
-  RETURN_IF_ERROR(read_greeting_prefix(reader));
+  RETURN_IF_ERROR(read_preamble(reader));
   // The second id is 0 except during a key rotation.
   const std::array ids = {reader.read_fixed<uint64_t>(), reader.read_fixed<uint64_t>()};
   const auto select_secret = [&] {

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "common/coding.h"
+#include "common/version.h"
 #include "epochstore/status.h"
 #include "runtime/network/credentials.h"
 #include "runtime/network/protection.h"
@@ -13,14 +14,13 @@
 
 namespace epochstore {
 
-inline constexpr uint32_t kWireVersion = 8;
-
-// Starts a connection, without I/O. Two plaintext greetings select a secret, and let a refused peer
-// name the cause. A TLS handshake then proves that secret. Its pre-shared key covers both
-// greetings, so it fails if either was altered.
-//   initiator: preamble, minimum protection, principal
-//   acceptor:  preamble, minimum protection, the ids of the secrets that it accepts
-// A preamble is magic, wire version, cluster id, build version and format fingerprint.
+// Starts a connection, without I/O. Two plaintext greetings select a secret and a protocol version,
+// and let a refused peer name the cause. A TLS handshake then proves that secret. Its pre-shared
+// key covers both greetings, so it fails if either was altered.
+//   initiator: preamble, principal
+//   acceptor:  preamble, the ids of the secrets that it accepts
+// A preamble is magic, protocol version, cluster id, build version, format fingerprint, minimum
+// protection and the previous protocol version's fingerprint.
 class Handshake {
  public:
   enum class Role : uint8_t { kInitiator, kAcceptor };
@@ -29,7 +29,7 @@ class Handshake {
   // `reload_credentials` before it gives up on an acceptor that has none of them, and fails
   // with that call's error if it has one.
   Handshake(Role role, const Credentials& credentials, Protection min_protection = Protection::kAll,
-            std::function<Status()> reload_credentials = nullptr);
+            std::function<Status()> reload_credentials = nullptr, Formats formats = get_formats());
   Handshake(const Handshake&) = delete;
 
   // Consumes the handshake's part of `input`. After a failure, take_output() may still return a
@@ -46,15 +46,14 @@ class Handshake {
   std::unique_ptr<TlsSession> take_session() { return std::move(tls_); }
 
  private:
-  std::string make_greeting_prefix() const;
+  std::string make_preamble() const;
   Status answer_initiator();
   Status answer_acceptor();
-  // Reads the peer's preamble and minimum protection.
-  Status read_greeting_prefix(ByteReader& reader);
-  Status check_preamble(ByteReader& reader) const;
+  Status read_preamble(ByteReader& reader);
   Secret derive_pre_shared_key(const Secret& secret) const;
 
   const Role role_;
+  const Formats formats_;
   const Credentials& credentials_;
   Protection protection_;
   std::function<Status()> reload_credentials_;

@@ -26,9 +26,10 @@ struct Outcome {
 // Delivers one byte at a time. `corrupt_offset` counts the bytes of both directions.
 Outcome run_handshake(const Credentials& client, const Credentials& server,
                       size_t corrupt_offset = SIZE_MAX,
-                      std::array<Protection, 2> minimums = {Protection::kAll, Protection::kAll}) {
-  Handshake initiator(Role::kInitiator, client, minimums[0]);
-  Handshake acceptor(Role::kAcceptor, server, minimums[1]);
+                      std::array<Protection, 2> minimums = {Protection::kAll, Protection::kAll},
+                      std::array<Formats, 2> formats = {get_formats(), get_formats()}) {
+  Handshake initiator(Role::kInitiator, client, minimums[0], nullptr, formats[0]);
+  Handshake acceptor(Role::kAcceptor, server, minimums[1], nullptr, formats[1]);
   Outcome outcome;
   const auto deliver_output = [&](Handshake& source, Handshake& target) {
     Status status;
@@ -172,6 +173,42 @@ TEST_F(HandshakeTest, RefusesABuildWithOtherFormatsInBothRoles) {
                 HasSubstr("version_mismatch: the peer has version \"" +
                           std::string(get_build_version()) + "\" with formats"));
   }
+}
+
+TEST_F(HandshakeTest, NegotiatesOnlyBetweenAdjacentReleases) {
+  const std::vector<Formats> releases = {{8, 0xa, 0}, {9, 0xb, 0xa}, {10, 0xc, 0xb}};
+  const auto connect = [&](const Formats& client, const Formats& server) {
+    return run_handshake(reader_, cluster_, SIZE_MAX, {}, {client, server});
+  };
+  for (const Formats& client : releases) {
+    for (const Formats& server : releases) {
+      const auto [older, newer] = std::minmax({client.protocol_version, server.protocol_version});
+      const Outcome outcome = connect(client, server);
+      ASSERT_EQ(outcome.is_accepted, newer - older <= 1);
+      if (outcome.is_accepted) EXPECT_EQ(outcome.principal.protocol_version, older);
+    }
+  }
+  const Formats unreleased{8, 0xd, 0};
+  EXPECT_EQ(connect(unreleased, releases[1]).initiator_status.code(), ErrorCode::kVersionMismatch);
+  EXPECT_EQ(connect(releases[1], unreleased).initiator_status.code(), ErrorCode::kVersionMismatch);
+}
+
+TEST_F(HandshakeTest, FailsIfTheGreetingsAreReplacedByThoseOfThePreviousRelease) {
+  const Formats previous{8, 0xa, 0};
+  const Formats current{9, 0xb, 0xa};
+  const auto deliver = [](const std::string& bytes, Handshake& target) {
+    std::string_view input = bytes;
+    return target.receive_bytes(input);
+  };
+  Handshake initiator(Role::kInitiator, cluster_, Protection::kAll, nullptr, current);
+  Handshake acceptor(Role::kAcceptor, cluster_, Protection::kAll, nullptr, current);
+  Handshake old_initiator(Role::kInitiator, cluster_, Protection::kAll, nullptr, previous);
+  Handshake old_acceptor(Role::kAcceptor, cluster_, Protection::kAll, nullptr, previous);
+  ASSERT_TRUE(deliver(initiator.take_output(), old_acceptor).is_ok());
+  ASSERT_TRUE(deliver(old_acceptor.take_output(), initiator).is_ok());
+  ASSERT_TRUE(deliver(old_initiator.take_output(), acceptor).is_ok());
+  EXPECT_THAT(deliver(initiator.take_output(), acceptor).message(),
+              HasSubstr("binder does not verify"));
 }
 
 TEST_F(HandshakeTest, FailsAfterTheCorruptionOfAnyByte) {
