@@ -136,7 +136,7 @@ TEST(ClusterReportTest, NamesTheCoordinatorThatRecoveryWaitsFor) {
   EXPECT_EQ(report["healthy"], false);
   EXPECT_EQ(report["nodes"][0]["state"], "recovering");
   EXPECT_EQ(report["nodes"][1]["state"], "down");
-  EXPECT_THAT(format_cluster_report(report, false), HasSubstr("start coordinator-1, or if its"));
+  EXPECT_THAT(format_cluster_report(report, {}), HasSubstr("start coordinator-1, or if its"));
 }
 
 TEST(ClusterReportTest, ShowsTheCauseAndRemedyOfReportedProblems) {
@@ -157,7 +157,7 @@ TEST(ClusterReportTest, ShowsTheCauseAndRemedyOfReportedProblems) {
   const Json report = describe_cluster({.path = "/nonexistent/cluster.toml"}, health);
   EXPECT_EQ(report["problem_details"][1]["kind"], "disk_failed");
   EXPECT_EQ(report["nodes"][0]["state"], "disk_failed");
-  EXPECT_THAT(format_cluster_report(report, false),
+  EXPECT_THAT(format_cluster_report(report, {}),
               HasSubstr("problem  it is full\nremedy   delete\n"
                         "problem  coordinator-0: EIO\\n\nremedy   replace\n"));
 }
