@@ -9,13 +9,14 @@ Usage: check_launches.py DIRECTORY    Exits with 1 if there is a violation.
     pin             the model acquired a pin of its own
     restart         what one rank loaded from the restart `epoch`
     finish_restart  the model released that epoch
-    checkpoint      the model joined `epoch`, to store the `items` that it has in memory
+    checkpoint      the model joined `epoch`, to store the `items` that it has in memory, of which
+                    it writes the `written_tags`
     error           a model's `step` failed, and the model exits
     tool            the `items` that a put-files, import or rollback is about to commit
     tool_failure    a process of a tool failed or hung, although all its ranks ran
     outcome         what one rank was told about its `epoch`
     damage          every copy of the value with this `tag` is about to be damaged
-    epoch_loss      all servers are about to lose these `epochs`, which are not read again
+    epoch_loss      servers are about to lose these `epochs`, which the driver does not read again
     choice          the operator has chosen to restart from `epoch`, at this `committed_epoch`
     log_loss        the coordinators have lost their disks
     read            the contents of a committed `epoch`; the driver reads each at least once
@@ -162,6 +163,15 @@ class LaunchChecker:
                     OWN_DECISION, f"{launch} was told that epoch {epoch} {claim} its state"
                 )
 
+    def list_lost_tags(self, read: Event) -> set[str]:
+        """A coded container keeps the names of a lost epoch, so its other objects stay readable."""
+        tags = {event["tag"] for event in self.events["damage"] if event["time"] < read["time"]}
+        for loss in self.events["epoch_loss"]:
+            for epoch in loss["epochs"]:
+                if loss["time"] < read["time"] and epoch <= read["epoch"] <= max(loss["epochs"]):
+                    tags.update(self.authors.get(epoch, {}).get("written_tags", []))
+        return tags
+
     def check_reads(self) -> Iterator[Violation]:
         for read in self.events["read"] + self.events["restart"]:
             state = self.states.get(read["epoch"], {})
@@ -171,7 +181,7 @@ class LaunchChecker:
                 yield Violation(
                     ONE_LAUNCH, f"{read['type']} of epoch {read['epoch']}: {difference}"
                 )
-            tags = {event["tag"] for event in self.events["damage"] if event["time"] < read["time"]}
+            tags = self.list_lost_tags(read)
             damaged_objects = {get_object(item) for item, tag in state.items() if tag in tags}
             if names := set(read["lost_objects"]) - damaged_objects:
                 yield Violation(LOSS, f"epoch {read['epoch']} has lost {sorted(names)}")

@@ -329,15 +329,9 @@ class LaunchDriver:
         servers = self.random.sample(self.deployment.list_processes("server"), 3)
         self.stop_nodes(servers[:1])
         last_kept_epoch = max(self.contents)
-        kept_items = self.contents[last_kept_epoch]["items"]
         yield
         epochs = [epoch for epoch in self.contents if epoch > last_kept_epoch]
         self.history.record_event("epoch_loss", epochs=epochs)
-        if self.deployment.options.code != "1+2":
-            # The other members keep the names, so a restart can find out which values are lost.
-            tags = {tag for epoch in epochs for tag in self.contents[epoch]["items"].values()}
-            for tag in tags - set(kept_items.values()):
-                self.history.record_event("damage", tag=tag)
         self.lost_contents |= {epoch: {"lost_objects": ["all"]} for epoch in epochs}
         self.erase_nodes(servers[1:])
         for server in servers:

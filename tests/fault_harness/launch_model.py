@@ -122,7 +122,12 @@ class Model:
         self.epochs = self.run_ranks(
             lambda rank: self.checkpointers[rank].open_checkpoint(incremental=True)
         )
-        self.record_event("checkpoint", epoch=self.epochs[0].number, items=self.items)
+        epoch = self.epochs[0]
+        kept_tags = set() if epoch.is_full else set(self.stored_items.values())
+        written_tags = sorted(set(self.items.values()) - kept_tags)
+        self.record_event(
+            "checkpoint", epoch=epoch.number, items=self.items, written_tags=written_tags
+        )
 
     def write_items(self, rank: int) -> None:
         epoch = self.epochs[rank]
