@@ -36,15 +36,26 @@ What failed:
 - **Leaving an owner after one lost hedge,** as with three copies. At the start of a restart all servers are late: healthy 4+2 restarts took 6.8 to 12.8 s,
   depending on the seed. Cells now leave only at the highest penalty, and take 6.8 to 7.5 s. With 8+2 they take 6.7 s. That costs time if a disk hangs.
 
-## What is still missed
+## Slow and hung servers
 
-| Case, simulated as above | Three copies | 4+2 | 8+2 |
-|---|---|---|---|
-| a server's disk hangs, but it answers pings; seven seeds | 7.9 s | 16 to 20 s | 13 to 22 s |
-| two servers have CPU for a half and a fifth of their links; before the last change | 8.1 s | 20 s | 25 s |
+In both cases below, the members that decode also fetched from the slow server, and waited for it. Median seconds of seven seeds, simulated as above:
 
-In both cases, the members that decode also fetch from the slow server. Asking a peer last while a call to it is late took the second row from 23 and 36 s.
-A fetch that is already waiting is not hedged, and each client and each member must find the slow server by itself.
+| | Hung disk: 4+2 | 8+2 | Two servers with CPU for a half and a fifth of their links: 4+2 | 8+2 | Healthy 4+2: fetched MB |
+|---|---|---|---|---|---|
+| three copies | 7.5 | | 7.9 | | |
+| before | 19.1 | 15.2 | 16.4 | 20.3 | 4.7 |
+| **all three changes** | 10.7 | 12.6 | 12.9 | 16.6 | 3.3 |
+| without hedged fetches: a load asks further members once one that it asked is late | 15.2 | 15.3 | 15.5 | 20.5 | 2.6 |
+| without avoiding an owner until it answers its abandoned request | 10.8, once 17.4 | 13.0 | 13.8 | 16.5 | 3.3 |
+| without the rule that cells are hedged only while at most two owners are late | 10.5 | 12.6 | 13.3 | 16.7 | 6.7 |
+
+A hung disk now costs as much as a dead server. Hedged fetches add 7% of fetched bytes when a server is down, and up to 0.2 s.
+Skipping the requests for plain data while no member lacked its fragment gained nothing, and was dropped.
+
+- **A dead server's cost is at its bound.** The links carry 96 MB with 4+2, and 122 MB with 8+2. At the 94% that three copies reach, that takes 1.38 and 1.76 times their healthy restart.
+  Only a client that decodes would move fewer bytes, and it would need whole fragments of every record in a chunk.
+- **A healthy 4+2 restart fetches up to 12% more bytes in this test,** whose limit is 15%. At 1 MB/s one reply takes 0.2 s, so the first replies to four hosts can make a live owner
+  silent for `suspect_timeout`, and its cells go to other members.
 
 ## A rule that the model corrected
 

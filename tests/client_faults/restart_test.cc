@@ -218,7 +218,7 @@ TEST_P(CodedRestartTest, OneServerIsDown) {
 // Each degraded item can also wait for such a server, which then has to be avoided too.
 TEST_P(CodedRestartTest, AServerThatOnlyAnswersPingsStallsNoOther) {
   server_nodes_[0]->get_disk().get_options().failure = simulation::DiskFailure::kHung;
-  EXPECT_GT(run_restart(kServerCount - 1), 0.25);
+  EXPECT_GT(run_restart(kServerCount - 1), 0.42);
 }
 
 INSTANTIATE_TEST_SUITE_P(Codes, CodedRestartTest,

@@ -9,6 +9,7 @@
 #include "client/read/read_error.h"
 #include "common/error.h"
 #include "common/hash.h"
+#include "protocol/coding/erasure_code.h"
 #include "protocol/data/placement.h"
 #include "protocol/rpc/request_tag.h"
 
@@ -79,7 +80,9 @@ struct ReadScheduler::Request {
   Time send_time;
   std::optional<ReadWindow::Ticket> ticket;  // Empty once the request is abandoned.
   std::unique_ptr<Timer> timer;
-  uint64_t read_id = 0;  // 0 once the request is cancelled, or if it cannot be.
+  std::optional<std::list<const Request*>::iterator> owner_position;  // In `owner_requests_`.
+  bool is_stuck = false;  // See ServerState::stuck_request_count.
+  uint64_t read_id = 0;   // 0 once the request is cancelled, or if it cannot be.
 };
 
 void ReadScheduler::start_read(const std::shared_ptr<ReadCall>& call) {
@@ -147,8 +150,11 @@ ReadScheduler::Queue& ReadScheduler::get_queue(Route route) {
 void ReadScheduler::queue_item(const ItemPointer& item, Time now) {
   item->call->poll_cancellation();
   if (!item->is_pending() || item->queue_server) return;
-  item->queue_server = choose_replica(
-      *item, item->policy, [this](ServerId server) { return is_bypassed(server); }, now);
+  const auto is_avoided = [&](ServerId server) {
+    return is_bypassed(server) ||
+           (item->cell_slots && servers_[server.value].stuck_request_count != 0);
+  };
+  item->queue_server = choose_replica(*item, item->policy, is_avoided, now);
   if (!item->queue_server) return handle_exhausted_item(item);
   Queue& queue = get_queue(get_route(*item->queue_server, *item));
   if (item->is_urgent()) {
@@ -288,6 +294,9 @@ void ReadScheduler::send_request(Route route, Items items, RequestKind kind) {
     byte_count += item->get_window_cost(route);
   }
   request->ticket = get_queue(route).window.add_request(byte_count);
+  if (request->items.front()->cell_slots && !route.is_degraded) {
+    request->owner_position = owner_requests_.insert(owner_requests_.end(), request.get());
+  }
   selector_.add_outstanding_bytes(server, byte_count);
   start_request_timer(*request, get_hedge_delay(*request->items.front()));
   runtime_.get_metrics().increment("client_read_requests_total");
@@ -321,12 +330,25 @@ Duration ReadScheduler::get_hedge_delay(const Item& item) const {
   return latency_.get_hedge_delay() * (item.cell_slots ? kCellHedgeDelayFactor : 1);
 }
 
+// Then the cause is load, as at the start of a restart, and k fragments per hedge would add to it.
+bool ReadScheduler::are_many_owners_late(Duration min_delay) const {
+  const Time max_send_time = runtime_.get_time() - min_delay;
+  std::set<ServerId> servers;
+  for (const Request* request : owner_requests_) {
+    if (request->send_time > max_send_time || servers.size() > kParityCount) break;
+    servers.insert(request->route.server);
+  }
+  return servers.size() > kParityCount;
+}
+
 // A hedge needs room in the window, and the server declines it unless it is idle. Hedges therefore
 // add to no overload. Catalog lookups are too small to add to one, and are exempt.
 void ReadScheduler::hedge_items(const Request& request) {
   const Time now = runtime_.get_time();
   const bool is_lookup = request.items.front()->is_lookup();
   if (!is_lookup && next_probe_time_ > now) return;
+  if (request.owner_position && are_many_owners_late(get_hedge_delay(*request.items.front()) / 2))
+    return;
   std::map<Route, Items> hedges;
   for (const ItemPointer& item : request.items) {
     // If a hedge is late itself, its own request hedges again.
@@ -357,6 +379,8 @@ void ReadScheduler::delay_next_probe() {
 void ReadScheduler::abandon_request(Request& request) {
   runtime_.get_metrics().increment("client_read_abandoned_requests_total");
   request.timer.reset();
+  request.is_stuck = request.owner_position.has_value();
+  servers_[request.route.server.value].stuck_request_count += request.is_stuck;
   release_window(request);
   if (!is_bypassed(request.route.server) && !request.route.is_degraded) {
     selector_.record_late_request(request.route.server, request.send_time, runtime_.get_time());
@@ -366,6 +390,9 @@ void ReadScheduler::abandon_request(Request& request) {
 }
 
 void ReadScheduler::release_window(Request& request) {
+  if (const auto position = std::exchange(request.owner_position, std::nullopt)) {
+    owner_requests_.erase(*position);
+  }
   if (const auto ticket = std::exchange(request.ticket, std::nullopt)) {
     get_queue(request.route).window.remove_request(*ticket);
     selector_.remove_outstanding_bytes(request.route.server, ticket->byte_count);
@@ -376,6 +403,7 @@ void ReadScheduler::release_window(Request& request) {
 
 void ReadScheduler::handle_response(Request& request, const Response& response) {
   request.timer.reset();
+  servers_[request.route.server.value].stuck_request_count -= request.is_stuck;
   for (const ItemPointer& item : request.items) {
     erase_value(item->requests, &request);
   }

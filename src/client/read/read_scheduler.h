@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -75,6 +76,7 @@ class ReadScheduler {
     // The latest `send_time` of a request that it has answered, and that was not degraded.
     Time answered_send_time;
     std::unique_ptr<Timer> steal_timer;
+    int stuck_request_count = 0;  // Abandoned requests for its own cells, without a response yet.
     bool is_changed = false;
   };
 
@@ -98,6 +100,7 @@ class ReadScheduler {
   void send_request(Route route, Items items, RequestKind kind);
   void start_request_timer(Request& request, Duration delay);
   Duration get_hedge_delay(const Item& item) const;
+  bool are_many_owners_late(Duration min_delay) const;
   void hedge_items(const Request& request);
   void delay_next_probe();
   void abandon_request(Request& request);
@@ -127,6 +130,7 @@ class ReadScheduler {
   std::vector<ServerId> changed_servers_;
   std::unique_ptr<Timer> dispatch_timer_;
   uint64_t next_read_id_ = 1;
+  std::list<const Request*> owner_requests_;  // Those for cells in a window, oldest first.
 
   ReadLatency latency_{timeouts_};
   // Set from a declined hedge until an accepted one. Meanwhile hedges go out one at a time.

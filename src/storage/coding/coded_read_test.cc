@@ -69,6 +69,18 @@ TEST_F(CodedReadTest, DecodesWithoutAnAvoidedOrSuspectedMember) {
   EXPECT_EQ(sum_metric("storage_decoded_fragments_total"), 1);
 }
 
+TEST_F(CodedReadTest, DecodesOnceTheMemberThatItAskedIsLate) {
+  TestMember& reader = get_owner(4);
+  Runtime& runtime = reader.store.get_runtime();
+  get_owner(0).is_silent = true;
+  const auto timer =
+      runtime.start_timer(TestMember::kTimeout / 10, [&] { get_owner(0).is_suspected = true; });
+  const Time start_time = runtime.get_time();
+  EXPECT_EQ(*read_cell(reader, 0), get_cell(0));
+  EXPECT_LT(runtime.get_time() - start_time, TestMember::kTimeout / 2);
+  EXPECT_EQ(get_owner(0).received_call_count, 1);
+}
+
 TEST_F(CodedReadTest, AsksSuspectedMembersIfTheOthersDoNotSuffice) {
   for (const auto& member : members_) member->is_suspected = true;
   EXPECT_TRUE(has_chunk(get_owner(5), chunk_));

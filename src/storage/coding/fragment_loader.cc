@@ -6,6 +6,9 @@
 namespace epochstore::storage {
 namespace {
 
+// How often a load that waits checks whether the members that it has asked are still responsive.
+constexpr auto kHedgeInterval = std::chrono::milliseconds(50);
+
 // Adds to `target` the lowest indexes of `source`, until it has `count`.
 void add_lowest_indexes(FragmentSet source, size_t count, FragmentSet& target) {
   for (size_t index = 0; index < source.size() && target.count() < count; ++index) {
@@ -132,6 +135,7 @@ FragmentSet RecordLoad::choose_requests(FragmentSet needed, FragmentSet candidat
   const size_t count = descriptor_.grid.data_count - loaded_.count();
   FragmentSet chosen;
   chosen[entry_.fragment_index] = candidates[entry_.fragment_index];
+  add_lowest_indexes(candidates & pending_, count, chosen);
   add_lowest_indexes(candidates & missing, count, chosen);
   add_lowest_indexes(candidates, count, chosen);
   return chosen.count() == count ? chosen : FragmentSet();
@@ -164,18 +168,42 @@ Task<> RecordLoad::fetch_fragment(uint32_t index) {
   }
 }
 
+Task<bool> RecordLoad::request_fragment(uint32_t index) {
+  co_await (index == entry_.fragment_index ? read_local_fragment() : fetch_fragment(index));
+  co_return loaded_[index];
+}
+
+bool RecordLoad::can_supply(FragmentSet needed) const {
+  return (needed & ~loaded_).none() || loaded_.count() >= descriptor_.grid.data_count;
+}
+
 Task<Result<bool>> RecordLoad::gather_fragments(FragmentSet needed, bool asks_slow_members) {
-  while ((needed & ~loaded_).any() && loaded_.count() < descriptor_.grid.data_count) {
-    const FragmentSet chosen =
-        choose_requests(needed, list_candidates(asks_slow_members) & ~loaded_ & ~absent_);
-    if (chosen.none()) co_return false;
-    std::vector<Task<>> requests;
+  Runtime& runtime = loader_.context_.runtime;
+  Notifier progress;
+  std::unique_ptr<Timer> timer;
+  const auto notify_after = [&](Duration delay) {
+    timer = runtime.start_timer(delay, [&] { progress.notify_all(); });
+  };
+  TaskScope requests;
+  while (!can_supply(needed)) {
+    const FragmentSet missing = ~loaded_ & ~absent_;
+    FragmentSet chosen = choose_requests(needed, list_candidates(false) & missing);
+    if (chosen.none() && asks_slow_members) {
+      chosen = choose_requests(needed, list_candidates(true) & missing);
+    }
+    if (chosen.none() && pending_.none()) co_return false;
+    notify_after(kHedgeInterval);
+    chosen &= ~pending_;
+    if (chosen.any() && pending_.any())
+      loader_.context_.count_event("storage_hedged_fetches_total");
+    pending_ |= chosen;
     for (uint32_t index = 0; index < chosen.size(); ++index) {
       if (!chosen[index]) continue;
-      requests.push_back(index == entry_.fragment_index ? read_local_fragment()
-                                                        : fetch_fragment(index));
+      requests.spawn(request_fragment(index), [&, index](bool is_loaded) {
+        if (pending_.reset(index).none() || !is_loaded || can_supply(needed)) notify_after({});
+      });
     }
-    co_await wait_for_all(std::move(requests));
+    co_await progress.wait();
   }
   CO_RETURN_IF_ERROR(decode_fragments(needed & ~loaded_));
   co_return true;

@@ -55,7 +55,8 @@ struct PeerAccess {
 };
 
 // Gets bytes of one coded record that its entry lacks. It takes a fragment from the member that
-// owns it, or else decodes it from any others. One of its two loads may be called, once.
+// owns it, or else decodes it from any others, also if the owner is late. One of its two loads may
+// be called, once.
 class RecordLoad {
  public:
   // `descriptor` is that of `entry`. The arguments outlive the object.
@@ -94,6 +95,8 @@ class RecordLoad {
   FragmentSet choose_requests(FragmentSet needed, FragmentSet candidates) const;
   Task<> read_local_fragment();
   Task<> fetch_fragment(uint32_t index);
+  Task<bool> request_fragment(uint32_t index);
+  bool can_supply(FragmentSet needed) const;
   // Returns whether it has the `needed` fragments.
   Task<Result<bool>> gather_fragments(FragmentSet needed, bool asks_slow_members);
   Status decode_fragments(FragmentSet needed);
@@ -113,6 +116,7 @@ class RecordLoad {
   std::optional<Semaphore::Permit> permit_;
   FragmentArray fragments_;
   FragmentSet loaded_;
+  FragmentSet pending_;
   FragmentSet absent_;  // Their members answered without them.
   FragmentSet failed_;  // Their members did not answer.
   Status first_failure_;
