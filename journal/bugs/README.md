@@ -244,6 +244,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [Restoring an array from a `before-loss` snapshot aborted at every attempt](losses/cached-definition-outlives-loss.md) |
 | fixed | [A coded group with three missing fragments once reported no loss](losses/coded-loss-not-reported-once.md) |
 | fixed | [The salvage of a coded group needed space for a plain copy on every member](losses/coded-salvage-needs-plain-copy.md) |
+| fixed | [A coded salvage overran the buffer of its part](losses/coded-salvage-overflows-part.md) |
 | fixed | [A restart discards an epoch that `rebuild-log --commit` has kept](losses/confirmed-commit-is-no-full-checkpoint.md) |
 | fixed | [One bad byte made a server discard intact committed data](losses/damage-discards-committed-data.md) |
 | fixed | [Deleting a small array left its loss markers in other groups](losses/deletion-leaves-loss-markers.md) |

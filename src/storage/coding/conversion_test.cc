@@ -226,6 +226,34 @@ TEST_F(ConversionTest, SalvageStreamFetchesALostRecordOnce) {
   EXPECT_TRUE(members_[0]->store->get_replica_state(kReplica).is_damaged);
 }
 
+TEST_F(ConversionTest, SalvageGivesAnEmptyMemberItsFragmentsOfLargeRecords) {
+  const std::string chunk = generate_bytes(random_, 8 << 20);
+  commit_epoch({make_write(0, 0, chunk)});
+  TestMember& member = get_owner(0);
+  member.store->drop_replica(kReplica);
+  std::vector<SalvageMerger::PartReader> readers;
+  for (const auto& source : members_) {
+    const SalvageRequest request{.epochs = {1}, .digest_floor = 1, .target_slot = member.slot};
+    readers.emplace_back([stream = source->store->open_salvage_export(kReplica, request)] {
+      return stream->read_part(1 << 20);
+    });
+  }
+  SalvageMerger merger(kReplica.group, std::move(readers), {});
+  const auto import = member.store->open_import(kReplica, {0, 1, 1, kMaxEpoch, member.slot});
+  size_t byte_count = 0;
+  while (true) {
+    const Result<Buffer> part = simulation_.run_task(merger.read_part(1 << 20));
+    ASSERT_EQ(part.status().to_string(), "ok");
+    if (part->empty()) break;
+    byte_count += part->size();
+    ASSERT_TRUE(simulation_.run_task(import->add_part(*part)).is_ok());
+  }
+  ASSERT_TRUE(simulation_.run_task(import->install()).is_ok());
+  EXPECT_LT(byte_count, chunk.size() / 3);
+  get_owner(1).is_silent = get_owner(2).is_silent = true;
+  EXPECT_TRUE(has_chunk(get_owner(3), chunk));
+}
+
 TEST_F(ConversionTest, SalvageRestoresAnEmptySegmentFromItsIndexCopy) {
   const std::string chunk = generate_bytes(random_, 50'000);
   const std::string value = generate_bytes(random_, 5000);

@@ -13,9 +13,13 @@ constexpr uint8_t kFormMask =
     static_cast<uint8_t>(RecordForm::kHeader) | static_cast<uint8_t>(RecordForm::kContinuation);
 
 size_t get_max_encoded_bytes(std::string_view sort_key, const Record& record) {
-  return sort_key.size() + record.region.size() + record.descriptor.size() +
-         record.checksums.size() + record.block_table.size() + record.payload.size() +
-         11 * kMaxVarintBytes;
+  // write_record() computes the checksums that a coded record lacks.
+  const size_t checksum_bytes =
+      record.is_coded() && record.checksums.empty()
+          ? BlockTable(record.block_table, record.payload.size()).get_checksum_bytes()
+          : record.checksums.size();
+  return sort_key.size() + record.region.size() + record.descriptor.size() + checksum_bytes +
+         record.block_table.size() + record.payload.size() + 11 * kMaxVarintBytes;
 }
 
 char* write_record(char* output, std::string_view sort_key, const Record& record, RecordForm form) {
