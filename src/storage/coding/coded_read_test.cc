@@ -73,8 +73,8 @@ TEST_F(CodedReadTest, DecodesOnceTheMemberThatItAskedIsLate) {
   TestMember& reader = get_owner(4);
   Runtime& runtime = reader.store.get_runtime();
   get_owner(0).is_silent = true;
-  const auto timer =
-      runtime.start_timer(TestMember::kTimeout / 10, [&] { get_owner(0).is_suspected = true; });
+  const auto timer = runtime.start_timer(std::chrono::milliseconds(200),
+                                         [&] { get_owner(0).is_suspected = true; });
   const Time start_time = runtime.get_time();
   EXPECT_EQ(*read_cell(reader, 0), get_cell(0));
   EXPECT_LT(runtime.get_time() - start_time, TestMember::kTimeout / 2);
