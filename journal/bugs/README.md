@@ -51,7 +51,6 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 |---|---|
 | open | [`require_array` failed in a checkpoint that a server outage had aborted](client/aborted-checkpoint-stops-model.md) |
 | open | [A failed allocation inside a call aborted the process](client/failed-allocation-aborts-process.md) |
-| open | [A reader's own suspension counts toward `unreachable_timeout`](client/suspension-counts-toward-read-timeout.md) |
 | fixed | [An interrupted call took effect after the client's next call](client/abandoned-call-applies-after-later-call.md) |
 | fixed | [An aborted checkpoint checked calls against a guessed array specification](client/aborted-checkpoint-guesses-array-spec.md) |
 | fixed | [An aborted checkpoint waited for `unreachable_timeout` per object](client/aborted-checkpoint-waits-per-object.md) |
@@ -77,6 +76,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A stuck read waited for a server that answered other requests](client/read-waits-for-server-that-answers-others.md) |
 | fixed | [`copy.copy` of a container failed](client/shallow-copy-of-container-fails.md) |
 | fixed | [A rollback ignored a signal while its servers were unreachable](client/signal-reaches-one-thread.md) |
+| fixed | [A reader's own suspension counts toward `unreachable_timeout`](client/suspension-counts-toward-read-timeout.md) |
 | fixed | [`update(tqdm(iterator))` stored only one pair](client/update-drops-pairs-of-wrapped-iterator.md) |
 | fixed | [`update()` of a lazy mapping held all its values in memory](client/update-holds-whole-mapping.md) |
 | fixed | [`update()` stored another key's bytes from a reused buffer](client/update-stores-reused-buffer.md) |

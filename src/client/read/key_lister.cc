@@ -8,6 +8,7 @@
 
 #include "client/cluster_context.h"
 #include "client/read/read_error.h"
+#include "client/read/ticking_clock.h"
 #include "common/coding.h"
 #include "common/hash.h"
 #include "epochstore/limits.h"
@@ -55,7 +56,7 @@ class KeyLister {
         options_(std::move(options)),
         group_count_(groups.size()),
         limit_(std::min<size_t>(options_.limit, kMaxPageEntryCount)),
-        progress_time_(context.runtime.get_time()) {
+        clock_(context.runtime, context.cluster.settings.suspect_timeout) {
     sources_.push_back({std::move(groups), std::max(options_.start_key, options_.prefix)});
   }
 
@@ -121,7 +122,7 @@ class KeyLister {
         if (!status.is_ok()) last_error_ = status;
       }
     }
-    progress_time_ = context_.runtime.get_time();
+    progress_time_ = clock_.get_time();
     co_return Status();
   }
 
@@ -142,7 +143,7 @@ class KeyLister {
   Task<Status> wait_before_retry(GroupId group) {
     if (is_refusal(last_error_.code()) || is_allocation_error(last_error_)) co_return last_error_;
     const Duration timeout = context_.options.unreachable_timeout;
-    if (context_.runtime.get_time() - progress_time_ >= timeout) {
+    if (clock_.get_time() - progress_time_ >= timeout) {
       co_return make_unreadable_error(group, timeout, last_error_);
     }
     context_.runtime.get_metrics().increment("client_list_retries_total");
@@ -237,7 +238,7 @@ class KeyLister {
             elapsed >= settings.suspect_timeout && context_.transport.is_bypassed(server);
         if (!is_straggler && !is_unreachable) return start_timer(settings.heartbeat_interval);
         // The server may be the only one left, and then deserves a whole unreachable_timeout.
-        if (!is_unreachable) progress_time_ = context_.runtime.get_time();
+        if (!is_unreachable) progress_time_ = clock_.get_time();
         completion.make_callback()(
             make_error(ErrorCode::kUnavailable, "server {} does not answer", server));
       });
@@ -323,7 +324,8 @@ class KeyLister {
   Page<KeyValuePair> page_;
   std::vector<OmittedValue> omitted_values_;  // Of `page_`.
   size_t page_bytes_ = 0;
-  Time progress_time_;
+  TickingClock clock_;
+  Duration progress_time_{};  // On `clock_`.
   Status last_error_;
   bool has_retried_ = false;  // A group has failed on all its replicas.
   Round round_;

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "client/read/read_error.h"
+#include "client/read/ticking_clock.h"
 #include "common/error.h"
 #include "common/hash.h"
 #include "protocol/coding/erasure_code.h"
@@ -43,6 +44,7 @@ void erase_value(Values& values, typename Values::value_type value) {
 
 struct ReadScheduler::Item {
   const std::shared_ptr<ReadCall> call;
+  const TickingClock& clock;
   const uint32_t index;
   const ReplicaPolicy policy;
   const std::optional<ReplicaSelector::CellSlots> cell_slots;
@@ -51,7 +53,7 @@ struct ReadScheduler::Item {
   absl::InlinedVector<ServerId, 4> tried_servers;
   absl::InlinedVector<Request*, 2> requests;  // Those without a response, oldest first.
   Time queue_time;
-  std::optional<Time> first_send_time;
+  std::optional<Duration> first_send_time;  // On `clock`.
   Status last_error;
   bool is_awaiting_retry = false;
 
@@ -88,8 +90,15 @@ struct ReadScheduler::Request {
 void ReadScheduler::start_read(const std::shared_ptr<ReadCall>& call) {
   const ReadTarget& target = call->request.target;
   // One allocation for all, since a read of small values has thousands.
-  const auto items = std::make_shared<std::vector<Item>>();
-  items->reserve(call->request.items.size());
+  struct Block {
+    std::shared_ptr<TickingClock> clock;
+    std::vector<Item> items;
+  };
+  const auto block = std::make_shared<Block>(clock_.lock());
+  if (!block->clock) {
+    clock_ = block->clock = std::make_shared<TickingClock>(runtime_, settings_.suspect_timeout);
+  }
+  block->items.reserve(call->request.items.size());
   for (uint32_t index = 0; index < call->request.items.size(); ++index) {
     if (!call->is_pending(index)) continue;
     const ReadItem& item = call->request.items[index];
@@ -97,7 +106,8 @@ void ReadScheduler::start_read(const std::shared_ptr<ReadCall>& call) {
                                                     item.key, target.object.low + target.epoch));
     const ReplicaPolicy policy = is_hot ? ReplicaPolicy::kSpread : target.policy;
     unassigned_items_.emplace_back(
-        items, &items->emplace_back(call, index, policy, find_cell_slots(target.object, item)));
+        block, &block->items.emplace_back(call, *block->clock, index, policy,
+                                          find_cell_slots(target.object, item)));
   }
   schedule_dispatch();
 }
@@ -290,7 +300,7 @@ void ReadScheduler::send_request(Route route, Items items, RequestKind kind) {
     }
     item->tried_servers.push_back(server);
     item->requests.push_back(request.get());
-    if (!item->first_send_time) item->first_send_time = request->send_time;
+    if (!item->first_send_time) item->first_send_time = item->clock.get_time();
     byte_count += item->get_window_cost(route);
   }
   request->ticket = get_queue(route).window.add_request(byte_count);
@@ -471,7 +481,7 @@ size_t ReadScheduler::accept_results(const Request& request, const Envelope& res
       erase_value(item->tried_servers, request.route.server);
     } else {
       // The server is overloaded, which must not count as being unreachable.
-      item->first_send_time = runtime_.get_time();
+      item->first_send_time = item->clock.get_time();
       has_deferred_items_ = true;
     }
     if (item->is_pending()) {
@@ -541,7 +551,7 @@ bool ReadScheduler::accept_result(ServerId server, Item& item,
 void ReadScheduler::handle_exhausted_item(const ItemPointer& item) {
   const Status& error = item->last_error;
   const Duration timeout = item->call->request.unreachable_timeout;
-  const Time now = runtime_.get_time();
+  const Duration now = item->clock.get_time();
   if (!item->first_send_time) item->first_send_time = now;
   const bool has_failed_everywhere = item->requests.empty();
   const bool is_unreachable = std::ranges::all_of(item->requests, [this](const Request* request) {

@@ -55,6 +55,7 @@ BatchSender::BatchSender(Runtime& runtime, const Settings& settings, const CoreO
 
 void BatchSender::send_batches(std::vector<OutgoingBatch> batches) {
   const Time now = runtime_.get_time();
+  const Duration active_time = clock_.get_time();
   runtime_.get_metrics().increment("client_batches_total", static_cast<double>(batches.size()));
   // Small batches would spend a sixth of the sender's CPU time in malloc. The limit bounds the
   // memory that one undelivered batch keeps allocated.
@@ -70,6 +71,7 @@ void BatchSender::send_batches(std::vector<OutgoingBatch> batches) {
     const PendingPointer pending(block, &(*block)[offset]);
     pending->batch = std::move(batch);
     pending->submit_time = now;
+    pending->active_submit_time = active_time;
     pending->position = pending_.insert(pending_.end(), pending);
     if (pending->batch.epoch->is_closed) {
       evaluate_batch(*pending);
@@ -501,6 +503,7 @@ void BatchSender::scan_batches() {
 void BatchSender::handle_tick() {
   tick_timer_.reset();
   ++tick_count_;
+  clock_.handle_tick();
   mark_blocking_servers();
   scan_batches();
   for (uint32_t index = 0; index < queues_.size(); ++index) {
@@ -533,8 +536,10 @@ void BatchSender::check_deadlines(PendingBatch& pending, Time now) {
   evaluate_batch(pending);
   if (pending.is_done || now - pending.submit_time < settings_.suspect_timeout) return;
 
+  const bool has_timed_out =
+      clock_.get_time() - pending.active_submit_time >= options_.unreachable_timeout;
   if (!has_current_map(pending)) {
-    if (now - pending.submit_time < options_.unreachable_timeout) return;
+    if (!has_timed_out) return;
     complete_batch(pending,
                    make_error(ErrorCode::kTimeout, "no coordinator sent map version {} in {} ms",
                               pending.batch.epoch->min_map_version,
@@ -562,7 +567,7 @@ void BatchSender::check_deadlines(PendingBatch& pending, Time now) {
     target.delivery = Delivery::kQueued;
     queues_[target.server.value].retries.push_back(*pending.position);
   }
-  if (now - pending.submit_time < options_.unreachable_timeout) return;
+  if (!has_timed_out) return;
   const bool is_coded = pending.data_count != 1;
   complete_batch(
       pending,

@@ -11,6 +11,7 @@
 #include "protocol/failure_domains.h"
 #include "protocol/rpc/credit_window.h"
 #include "protocol/timeouts.h"
+#include "runtime/active_clock.h"
 
 namespace epochstore::client {
 
@@ -96,6 +97,7 @@ class BatchSender {
   std::vector<ServerQueue> queues_;  // Indexed by server id.
   ServerDomains domains_;
   uint64_t tick_count_ = 0;
+  ActiveClock clock_{runtime_, timeouts_.write_tick_interval};
   std::unique_ptr<Timer> tick_timer_;
   double& frame_count_;
   double& sent_byte_count_;

@@ -42,6 +42,7 @@ struct PendingBatch {
   std::optional<ServerId> relay;  // Set while any target is kRelayed.
   Time relay_time = Time::min();  // When a relay was last chosen.
   Time submit_time;
+  Duration active_submit_time{};  // On the sender's ActiveClock.
   std::optional<Time> quorum_time;
   std::unique_ptr<Status> last_error;
   bool is_bundle = false;
