@@ -132,9 +132,13 @@ Status check_compatible(std::string_view name, const std::optional<ArraySpec>& r
     }
   }
   if (expected == stored) return {};
-  return make_error(ErrorCode::kConflict, "object {} was requested as {}, but it is {}",
-                    quote_text(name), describe_object_spec(requested),
-                    describe_object_spec(stored));
+  const bool can_resize = requested && stored && requested->shape != stored->shape &&
+                          requested->shape.size() == stored->shape.size();
+  return make_error(ErrorCode::kConflict,
+                    "object {} was requested as {}, but it is {}; to replace it, every rank that "
+                    "requires it first calls delete_object(){}",
+                    quote_text(name), describe_object_spec(requested), describe_object_spec(stored),
+                    can_resize ? ", or open_array() and resize() to keep its elements" : "");
 }
 
 Result<std::optional<ArraySpec>> decode_catalog_entry(std::string_view name,

@@ -65,6 +65,11 @@ TEST(ObjectMetadata, OnlyGivenFieldsMustMatch) {
   EXPECT_EQ(get_code(ArraySpec{DataType::kInt8, {4}, {2}}), ErrorCode::kConflict);
   EXPECT_EQ(get_code(ArraySpec{DataType::kInt8, {4}, {}, "y"}), ErrorCode::kConflict);
   EXPECT_EQ(get_code(ArraySpec{DataType::kInt8, {4}, {}, "", {"z"}}), ErrorCode::kConflict);
+  EXPECT_TRUE(
+      check_compatible("a", ArraySpec{DataType::kInt8, {5}}, stored)
+          .message()
+          .ends_with(
+              "first calls delete_object(), or open_array() and resize() to keep its elements"));
 }
 
 TEST(ObjectMetadata, ValidatesAttributes) {
