@@ -37,15 +37,18 @@ def cast_values(
     values = create_array(subject, value)
     if not isinstance(values, np.ma.MaskedArray):
         return _cast_array(subject, np.asarray(values), dtype)
-    is_valid = ~np.ma.getmaskarray(values)
-    if is_valid.all():
+    is_masked = np.ma.getmask(values)
+    if not is_masked.any():
         return _cast_array(subject, values.data, dtype)
     if not is_missing_value_marker(fill_value):
         raise InvalidArgumentError(
             f"{subject} cannot store masked elements, because it has no nonzero numeric "
             "fill_value; pass fill_value to require_array(), or assign values.filled(...)"
         )
+    if values.dtype == dtype:
+        return np.where(is_masked, np.asarray(fill_value, dtype), values.data)
     result = np.full(values.shape, fill_value, dtype)
+    is_valid = ~is_masked
     result[is_valid] = _cast_array(subject, values.data[is_valid], dtype)
     return result
 
@@ -157,7 +160,8 @@ def _cast_numbers(values: NDArray[Any], dtype: np.dtype[Any]) -> tuple[NDArray[A
         result, is_kept = _cast_numbers(values.real, dtype)
         return result, is_kept & (values.imag == 0)
     result = values.astype(dtype)
-    if values.dtype.kind == "b":
+    # NumPy also calls the conversion of a 64-bit integer to float64 safe.
+    if np.can_cast(values.dtype, dtype) and (values.dtype.kind not in "iu" or values.itemsize < 8):
         return result, np.True_
     if dtype.kind == "b":
         return result, result == values

@@ -113,6 +113,9 @@ def check_name(subject: str, name: object) -> None:
 
 def check_pair(object_name: str, key: str, value: Any) -> None:
     """Raises the error that putting `key` and `value` into a key-value object would raise."""
+    is_plain = type(key) is str and type(value) is bytes and key.isascii()
+    if is_plain and len(key) <= _core.MAX_KEY_BYTES and len(value) <= _core.MAX_VALUE_BYTES:
+        return
     subject = f"key {reprlib.repr(key)} of object {object_name!r}"
     check_limit(subject, len(encode_key(key)), _core.MAX_KEY_BYTES)
     subject = f"the value of {subject}"

@@ -179,6 +179,12 @@ def _is_in_memory(pairs: object) -> bool:
     return type(pairs) in (list, tuple, set, frozenset) or isinstance(pairs, type({}.items()))
 
 
+def _count_value_bytes(value: "ReadableBuffer") -> int:
+    if type(value) is bytes:
+        return len(value)
+    return value.nbytes if isinstance(value, np.ndarray) else memoryview(value).nbytes
+
+
 def _check_and_order_pairs(
     object_name: str, pairs: "Iterable[tuple[str, ReadableBuffer]]"
 ) -> "list[tuple[str, ReadableBuffer]]":
@@ -188,10 +194,7 @@ def _check_and_order_pairs(
         check_pair(object_name, key, value)
         values[key] = value
     items = list(values.items())
-    sizes = [
-        value.nbytes if isinstance(value, np.ndarray) else memoryview(value).nbytes
-        for _, value in items
-    ]
+    sizes = list(map(_count_value_bytes, values.values()))
     if items:
         items.insert(0, items.pop(sizes.index(max(sizes))))
     return items
