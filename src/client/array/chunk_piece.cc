@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <ranges>
 #include <span>
 #include <utility>
 
@@ -14,6 +15,7 @@ constexpr uint32_t kCacheLineBytes = 64;
 // The processor does not foresee the rows of a box, so each store would wait for memory. Loading
 // them into the second-level cache this far ahead halves the cost of the copy.
 constexpr uint32_t kPrefetchBytes = 4096;
+constexpr uint32_t kPrefetchRowCount = 4;
 
 // The const side is the source.
 void copy_bytes(const char* memory, char* data, size_t length) {
@@ -86,23 +88,47 @@ char* gather_box_range(std::span<const ChunkPiece::Loop> loops, uint32_t length,
   return output;
 }
 
+// Returns the distance from the first block of `piece` to the byte at `data_offset` of its data.
+int64_t get_memory_offset(const ChunkPiece& piece, uint32_t data_offset) {
+  if (piece.loops.empty()) return data_offset;
+  const uint32_t row_bytes = piece.blocks.front().length;
+  int64_t memory_offset = data_offset % row_bytes;
+  uint32_t row_index = data_offset / row_bytes;
+  for (const ChunkPiece::Loop& loop : piece.loops | std::views::reverse) {
+    memory_offset += row_index % loop.count * loop.memory_stride;
+    row_index /= loop.count;
+  }
+  return memory_offset;
+}
+
 }  // namespace
 
-void PieceSource::operator()(std::span<const Run> ranges, char* output) const {
-  if (ranges.front().length == piece_.byte_count) return copy_piece(piece_, memory_, output);
+const char* PieceSource::operator()(std::span<const Run> ranges, char* output) const {
+  if (ranges.front().length == piece_.byte_count) {
+    copy_piece(piece_, memory_, output);
+    return output;
+  }
   if (piece_.blocks.size() != 1 && data_.empty()) {
     data_ = Buffer::allocate(piece_.byte_count);
     copy_piece(piece_, memory_, data_.data());
   }
   const ChunkPiece::Block& block = piece_.blocks.front();
   const char* const source = data_.empty() ? memory_ + block.memory_offset : data_.data();
+  // The rows of a fragment are at equal distances, which the processor does not foresee.
+  const uint32_t lead_bytes =
+      ranges.size() > 2 ? kPrefetchRowCount * (ranges[2].offset - ranges[1].offset) : 0;
   for (const Run& range : ranges) {
     // A short copy waits for each cache line that it writes, and the output is rarely cached.
     if (range.length < kPrefetchBytes) {
       prefetch_bytes({output + kPrefetchBytes, range.length});
+      if (lead_bytes != 0 && range.get_end() + lead_bytes < piece_.byte_count) {
+        const char* const row = source + get_memory_offset(piece_, range.offset + lead_bytes);
+        prefetch_bytes({row, std::min(range.length, block.length) + kCacheLineBytes - 1});
+      }
     }
     output = gather_box_range(piece_.loops, block.length, source, range, output);
   }
+  return source + get_memory_offset(piece_, ranges.back().get_end() - 1) + 1;
 }
 
 void scatter_piece(const ChunkPiece& piece, const char* data, void* memory) {

@@ -81,8 +81,8 @@ class PieceSource {
   PieceSource(const ChunkPiece& piece, const void* memory)
       : piece_(piece), memory_(static_cast<const char*>(memory)) {}
 
-  // Copies `ranges` of the data to consecutive bytes of `output`.
-  void operator()(std::span<const Run> ranges, char* output) const;
+  // Copies `ranges` of the data to consecutive bytes of `output`; see PayloadSource.
+  const char* operator()(std::span<const Run> ranges, char* output) const;
 
  private:
   const ChunkPiece& piece_;

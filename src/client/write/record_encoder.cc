@@ -87,7 +87,11 @@ void RecordEncoder::encode_part(Part& part, PayloadSource source, char* output,
   if (should_compress)
     part.block_table = BlockTable::encode_header(part.decoded_bytes, *options_.layout);
   const bool needs_checksums = is_coded() || part.decoded_bytes >= kMinChecksummedBytes;
-  alignas(64) std::array<char, kCompressionBlockBytes> encoded;
+  alignas(64) std::array<char, kCompressionBlockBytes> scratch;
+  ElementLayout layout = options_.layout.value_or(ElementLayout());
+  // The next block probably compresses if the last one did, and then its data needs no final
+  // address.
+  bool expects_compression = false;
   absl::InlinedVector<Run, 64> block_ranges;
   auto next_range = part.ranges.begin();
   Run rest;
@@ -103,13 +107,16 @@ void RecordEncoder::encode_part(Part& part, PayloadSource source, char* output,
       rest = {rest.offset + length, rest.length - length};
       missing_bytes -= length;
     }
-    source(block_ranges, block);
+    char* const data = expects_compression ? scratch.data() : block;
+    layout.next_address = reinterpret_cast<uintptr_t>(source(block_ranges, data));
     if (should_compress) {
       if (offset != 0) append_fixed(part.block_table, static_cast<uint32_t>(size));
-      if (const size_t encoded_bytes =
-              compress_block({block, block_bytes}, *options_.layout, encoded.data())) {
-        block_bytes = encoded_bytes;
-        write_bytes(block, {encoded.data(), encoded_bytes});
+      char* const encoded = expects_compression ? block : scratch.data();
+      const size_t encoded_bytes = compress_block({data, block_bytes}, layout, encoded);
+      expects_compression = encoded_bytes != 0;
+      if (expects_compression) block_bytes = encoded_bytes;
+      if ((expects_compression ? encoded : data) != block) {
+        write_bytes(block, {scratch.data(), block_bytes});
       }
     }
     if (needs_checksums) append_fixed(part.checksums, compute_block_checksum({block, block_bytes}));

@@ -18,15 +18,17 @@ namespace epochstore::client {
 inline constexpr size_t kMinCodedBytes = 1024;
 
 // Copies `ranges` of a record's data, which are ascending, to consecutive bytes of `output`.
-using PayloadSource = absl::FunctionRef<void(std::span<const Run> ranges, char* output)>;
+// Returns the address after the last byte that it has read, from which the encoder prefetches.
+using PayloadSource = absl::FunctionRef<const char*(std::span<const Run> ranges, char* output)>;
 
 // The PayloadSource of data that is contiguous.
 struct MemorySource {
   std::string_view data;
 
-  void operator()(std::span<const Run> ranges, char* output) const {
+  const char* operator()(std::span<const Run> ranges, char* output) const {
     for (const Run& range : ranges)
       output = write_bytes(output, data.substr(range.offset, range.length));
+    return data.data() + ranges.back().get_end();
   }
 };
 

@@ -71,7 +71,10 @@ class Encoder : WordVector<Word> {
       : block_(block),
         count_(block.size() / sizeof(Word)),
         element_lag_(layout.component_count),
-        row_lag_(layout.row_bytes / sizeof(Word)) {}
+        row_lag_(layout.row_bytes / sizeof(Word)),
+        next_address_(layout.next_address != 0
+                          ? layout.next_address
+                          : reinterpret_cast<uintptr_t>(block.data() + block.size())) {}
 
   EPOCHSTORE_INLINE size_t encode_block(char* output) {
     if (block_.size() % sizeof(Word) != 0 || !has_similar_neighbours()) return 0;
@@ -81,8 +84,8 @@ class Encoder : WordVector<Word> {
     if (kept_count_ != 0) {
       cursor = apply_predictor(choose_predictor(), cursor);
       const size_t vector_count = (kept_count_ + kLaneCount - 1) / kLaneCount;
-      bit_count =
-          Base::pack_vectors(words_.data(), vector_count, reinterpret_cast<uint8_t*>(cursor));
+      bit_count = Base::pack_vectors(words_.data(), vector_count,
+                                     reinterpret_cast<uint8_t*>(cursor), next_address_);
       cursor += vector_count;
     }
     const size_t full_count = bit_count / kWordBits * kLaneCount;
@@ -115,6 +118,7 @@ class Encoder : WordVector<Word> {
     constexpr auto kHighBits = static_cast<Word>(Word{0x1f} << (kWordBits - 6));
     size_t probe_count = 0;
     size_t similar_count = 0;
+#pragma clang loop vectorize(disable)  // Gather instructions are slower than single loads.
     for (size_t index = 0; index + element_lag_ < count_; index += get_probe_step()) {
       const Word different_bits = (get_word(index) ^ get_word(index + element_lag_)) & kHighBits;
       similar_count += different_bits == 0;
@@ -137,6 +141,24 @@ class Encoder : WordVector<Word> {
     return candidate;
   }
 
+  // The common case, which needs no bitmap: copies kMaskWordCount words to `kept`, and succeeds
+  // if none is the repeated word. It then adds their bits to `used_bits`.
+  EPOCHSTORE_INLINE static bool try_keep_group(const char* group, Word repeated_word, Word* kept,
+                                               Vector& used_bits) {
+    Vector group_bits{};
+    Vector matches{};
+#pragma GCC unroll 8
+    for (size_t index = 0; index < kMaskWordCount; index += kLaneCount) {
+      const Vector vector = load_vector(group + index * sizeof(Word));
+      Base::store_vector(kept + index, vector);
+      group_bits |= vector;
+      matches |= std::bit_cast<Vector>(vector == repeated_word);
+    }
+    if (Base::unite_lanes(matches) != 0) return false;
+    used_bits |= group_bits;
+    return true;
+  }
+
   // Copies the kept words to `words_`.
   EPOCHSTORE_INLINE char* write_mask(char* const output) {
     // The probes can miss a few zeros, each of which would widen two differences.
@@ -144,9 +166,15 @@ class Encoder : WordVector<Word> {
     char* const mask = write_fixed(write_fixed(output, MaskMode::kMixed), repeated_word);
     char* cursor = mask;
     Word* kept = words_.data();
+    Vector used_bits{};
     for (size_t first = 0; first < count_; first += kMaskWordCount) {
       std::array<Word, kMaskWordCount> group;
       if (count_ - first >= kMaskWordCount) {
+        if (try_keep_group(block_.data() + first * sizeof(Word), repeated_word, kept, used_bits)) {
+          cursor = write_fixed(cursor, MaskMode::kNone);
+          kept += kMaskWordCount;
+          continue;
+        }
         std::memcpy(group.data(), block_.data() + first * sizeof(Word), sizeof group);
       } else {
         group.fill(repeated_word);
@@ -155,6 +183,7 @@ class Encoder : WordVector<Word> {
       uint64_t bitmap = 0;
       for (size_t index = 0; index < kMaskWordCount; ++index) {
         bitmap |= uint64_t{group[index] != repeated_word} << index;
+        used_bits_ |= group[index] != repeated_word ? group[index] : 0;
       }
       if (bitmap == 0) {
         cursor = write_fixed(cursor, MaskMode::kAll);
@@ -168,6 +197,7 @@ class Encoder : WordVector<Word> {
       }
     }
     kept_count_ = static_cast<size_t>(kept - words_.data());
+    used_bits_ |= Base::unite_lanes(used_bits);
     Base::store_vector(kept, Vector{});
     if (kept_count_ == count_) return write_fixed(output, MaskMode::kNone);
     if (kept_count_ != 0) return cursor;
@@ -206,15 +236,11 @@ class Encoder : WordVector<Word> {
 
   // Tries each predictor on a few vectors.
   EPOCHSTORE_INLINE Predictor choose_predictor() const {
-    Vector all_bits{};
-    for (size_t index = 0; index < kept_count_; index += kLaneCount) {
-      all_bits |= load_vector(&words_[index]);
-    }
-    const Word used_bits = Base::unite_lanes(all_bits);
     // The first removes common trailing zeros. The second moves the sign to the lowest bit, which
     // keeps differences small where a floating-point field changes its sign.
-    const std::array<unsigned, 2> rotations{std::countr_zero(used_bits) % kWordBits, kWordBits - 1};
-    const size_t rotation_count = 1 + (used_bits >> (kWordBits - 1));
+    const std::array<unsigned, 2> rotations{std::countr_zero(used_bits_) % kWordBits,
+                                            kWordBits - 1};
+    const size_t rotation_count = 1 + (used_bits_ >> (kWordBits - 1));
     const uint32_t element = element_lag_;
     const uint32_t row = row_lag_ != 0 && row_lag_ < kept_count_ / 3 ? row_lag_ : 2 * element;
     const LagSets lag_sets{{{},
@@ -269,7 +295,9 @@ class Encoder : WordVector<Word> {
   const size_t count_;
   const uint32_t element_lag_;
   const uint32_t row_lag_;
+  const uintptr_t next_address_;
   size_t kept_count_ = 0;
+  Word used_bits_ = 0;  // The union of the kept words.
 };
 
 template <typename Word>
@@ -313,8 +341,9 @@ EPOCHSTORE_INLINE std::optional<BlockView<Word>> parse_block(std::string_view en
   return block;
 }
 
+// `output` may be `words`, and has room for whole vectors.
 template <typename Word>
-EPOCHSTORE_INLINE void decode_kept_words(const BlockView<Word> block, Word* words) {
+EPOCHSTORE_INLINE void decode_kept_words(const BlockView<Word> block, Word* words, void* output) {
   using Vectors = WordVector<Word>;
   // The copy has padding, so that the loop needs no bounds check.
   alignas(kVectorBytes) std::array<Word, Vectors::kBufferWordCount> streams;
@@ -335,7 +364,7 @@ EPOCHSTORE_INLINE void decode_kept_words(const BlockView<Word> block, Word* word
   const unsigned rotation = (Vectors::kWordBits - block.predictor.rotation) % Vectors::kWordBits;
   for (size_t index = 0; index < block.kept_count; index += Vectors::kLaneCount) {
     Vectors::store_vector(
-        words + index,
+        static_cast<char*>(output) + index * sizeof(Word),
         Vectors::rotate_right(Vectors::load_vector(words + index) + block.base, rotation));
   }
 }
@@ -345,7 +374,12 @@ EPOCHSTORE_INLINE bool decode_block(std::string_view encoded, std::span<char> ou
   const std::optional<BlockView<Word>> block = parse_block<Word>(encoded, output.size());
   if (!block) return false;
   alignas(kVectorBytes) std::array<Word, WordVector<Word>::kBufferWordCount> words;
-  if (block->kept_count != 0) decode_kept_words(*block, words.data());
+  const bool is_direct = block->mask_mode == MaskMode::kNone && output.size() % kVectorBytes == 0;
+  if (block->kept_count != 0) {
+    decode_kept_words(*block, words.data(),
+                      is_direct ? output.data() : static_cast<void*>(words.data()));
+  }
+  if (is_direct) return true;
   if (block->mask_mode == MaskMode::kNone) {
     std::copy_n(reinterpret_cast<const char*>(words.data()), output.size(), output.data());
     return true;

@@ -51,6 +51,12 @@ struct WordVector {
 #endif
   }
 
+  // `address` need not be valid.
+  EPOCHSTORE_INLINE static void prefetch_vector(uintptr_t address) {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): a pointer must not leave its buffer.
+    __builtin_prefetch(reinterpret_cast<const void*>(address), /*rw=*/0, /*locality=*/2);
+  }
+
   // Subtracts from each word the one that is `lag` words before it.
   EPOCHSTORE_INLINE static void subtract_neighbours(Word* words, size_t count, size_t lag) {
     for (; count >= lag + kLaneCount; count -= kLaneCount) {
@@ -94,10 +100,13 @@ struct WordVector {
 
   // Zigzag-codes the words, and appends each to its lane's bit stream, with the width of its
   // vector's largest word. The streams replace `words`. Returns the bit count of one stream.
-  EPOCHSTORE_INLINE static size_t pack_vectors(Word* words, size_t vector_count, uint8_t* widths) {
+  // Meanwhile it prefetches as many bytes from `prefetch_address`.
+  EPOCHSTORE_INLINE static size_t pack_vectors(Word* words, size_t vector_count, uint8_t* widths,
+                                               uintptr_t prefetch_address) {
     Vector pending{};
     size_t bit_count = 0;
     for (size_t index = 0; index < vector_count; ++index) {
+      prefetch_vector(prefetch_address + index * kVectorBytes);
       const Vector vector = encode_zigzag(load_vector(words + index * kLaneCount));
       const unsigned width = std::bit_width(unite_lanes(vector));
       const auto shift = static_cast<Word>(bit_count % kWordBits);
@@ -114,17 +123,14 @@ struct WordVector {
   }
 
   // The inverse of pack_vectors(). `streams` is readable for two vectors after its last full one.
-  // Meanwhile it prefetches as many bytes from `prefetch_address`, which need not be valid.
+  // Meanwhile it prefetches as many bytes from `prefetch_address`.
   EPOCHSTORE_INLINE static void unpack_vectors(const Word* streams, std::string_view widths,
                                                Word* words, uintptr_t prefetch_address) {
     size_t bit_count = 0;
     for (const char width_byte : widths) {
       const unsigned width = static_cast<uint8_t>(width_byte);
       const Word* const source = streams + bit_count / kWordBits * kLaneCount;
-      __builtin_prefetch(
-          // NOLINTNEXTLINE(performance-no-int-to-ptr): a pointer must not leave its buffer.
-          reinterpret_cast<const void*>(prefetch_address + bit_count / kWordBits * kVectorBytes),
-          /*rw=*/0, /*locality=*/2);
+      prefetch_vector(prefetch_address + bit_count / kWordBits * kVectorBytes);
       const auto shift = static_cast<Word>(bit_count % kWordBits);
       const auto mask = static_cast<Word>((uint64_t{width < 64} << width % 64) - 1);
       const Vector vector =
