@@ -60,6 +60,7 @@ class Driver {
       if (epoch > 1) bench::sleep_seconds(options_.epoch_interval_seconds);
       // A null disk loses the catalog, which a second epoch of the container would read.
       if (epoch == 1 || options_.has_null_disk()) RETURN_IF_ERROR(create_container(epoch));
+      if (options_.should_touch_free_memory) RETURN_IF_ERROR(run_phase({Phase::kTouchFreeMemory}));
       Json& write = report["write"] = Json::object();
       RETURN_IF_ERROR(measure_phase({.phase = Phase::kWrite, .epoch = epoch}, write));
       write["blocked_seconds"] =

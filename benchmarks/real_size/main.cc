@@ -29,6 +29,10 @@ void add_options(CLI::App& command, Options& options) {
   command.add_option("--directory", options.directory, "Parent of the cluster's directory");
   command.add_option("--container-option", options.container_options,
                      "An argument for `epochstore container create`; repeatable");
+  command.add_flag(
+      "--touch-free-memory", options.should_touch_free_memory,
+      "Before each checkpoint, use and free as much memory as the state has, so that a "
+      "hypervisor that takes free pages back is not measured");
   command.add_flag("--json", options.should_print_json, "Print one JSON object");
 }
 

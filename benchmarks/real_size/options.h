@@ -17,6 +17,7 @@ struct Options {
   std::string storage = "null";
   std::filesystem::path directory = "/dev/shm";
   std::vector<std::string> container_options;
+  bool should_touch_free_memory = false;
   bool should_print_json = false;
 
   bool has_null_disk() const { return storage == "null"; }

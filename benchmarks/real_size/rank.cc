@@ -44,6 +44,9 @@ class Rank {
       case Phase::kGenerate:
         state_.generate_tiles();
         return {};
+      case Phase::kTouchFreeMemory:
+        ModelState(rank_, options_.rank_bytes, /*is_ocean=*/false).clear_tiles();
+        return {};
       case Phase::kOpenContainer:
         return open_container(command.container_index, reply);
       case Phase::kWrite:

@@ -12,6 +12,7 @@ enum class Phase : uint8_t {
   kCopyMemory,  // One memcpy of the state.
   kSendTcp,     // The state passes once through a loopback connection.
   kGenerate,
+  kTouchFreeMemory,
   kOpenContainer,
   kWrite,
   kClear,

@@ -29,6 +29,7 @@ RANK_COLUMNS = [
     Column("write GB/s", "write.bytes_per_second", 1e-9),
     Column("% of TCP/3", "write.roofline_share", 100),
     Column("blocked, memcpys", "write.blocked_memcpy_count"),
+    Column("first", "first_write.blocked_memcpy_count"),
     Column("rank s/GB", "write.cpu_seconds_per_gb.ranks"),
     Column("agent", "write.cpu_seconds_per_gb.agent"),
     Column("servers", "write.cpu_seconds_per_gb.servers"),
