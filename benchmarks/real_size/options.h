@@ -17,6 +17,7 @@ struct Options {
   std::string storage = "null";
   std::filesystem::path directory = "/dev/shm";
   std::vector<std::string> container_options;
+  size_t write_buffer_bytes = 0;
   bool should_touch_free_memory = false;
   bool should_print_json = false;
 

@@ -133,7 +133,7 @@ class ReadScheduler {
   std::unique_ptr<Timer> dispatch_timer_;
   uint64_t next_read_id_ = 1;
   std::list<const Request*> owner_requests_;  // Those for cells in a window, oldest first.
-  std::weak_ptr<TickingClock> clock_;  // It runs while any item exists.
+  std::weak_ptr<TickingClock> clock_;         // It runs while any item exists.
 
   ReadLatency latency_{timeouts_};
   // Set from a declined hedge until an accepted one. Meanwhile hedges go out one at a time.
