@@ -33,6 +33,8 @@ void add_options(CLI::App& command, Options& options) {
       "--touch-free-memory", options.should_touch_free_memory,
       "Before each checkpoint, use and free as much memory as the state has, so that a "
       "hypervisor that takes free pages back is not measured");
+  command.add_option("--write-buffer-bytes", options.write_buffer_bytes,
+                     "A fixed buffer per rank, without a backlog; 0 is the client's default");
   command.add_flag("--json", options.should_print_json, "Print one JSON object");
 }
 

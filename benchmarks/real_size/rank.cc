@@ -101,7 +101,11 @@ class Rank {
 
   Status open_container(uint32_t index, Reply& reply) {
     if (!client_) {
-      Result<Client> client = Client::connect(config_path_);
+      ClientOptions client_options;
+      if (options_.write_buffer_bytes != 0) {
+        client_options.write_buffer_bytes = options_.write_buffer_bytes;
+      }
+      Result<Client> client = Client::connect(config_path_, client_options);
       RETURN_IF_ERROR(client);
       client_ = *std::move(client);
     }
