@@ -39,3 +39,27 @@ On 400 machines, one checkpoint ended with a long tail of slow writes, and 62 se
 90% of the time. The others had less, so the median kept the rate of the links. Now any backlog of a quarter of the time lowers
 a server's known rate, and overdue grants count as backlog, so a slow writer lowers all rates alike. Nine further epochs on
 those machines had no verdict, but it is not known whether they had such a tail.
+
+## Stragglers, shared links and second verdicts
+
+[Runs on 400 machines](../measurements/where-the-time-goes.md) showed three faults of this design. `StragglerTest` reproduces the first two in the simulator.
+
+| Fault | Change | Simulated seconds with three copies; with 8+2 |
+|---|---|---|
+| 1 to 2% of the machines ran at 50 to 80% of the rate, above the threshold or not below it in eight successive samples. Everyone waited 5 to 12 s for them. | A server that has been below 90% for the timeout in all, and is 1 s behind, is slow once most servers have drained. | two of 30 hosts at 70 and 75%, where the links need 13: 18.0 → 15.6; 19.0 → 15.7 |
+| | The sample in which a backlog ends counts as drained, since an idle server reports only once a second. | 15.6 → 14.7; no change |
+| Writers skipped a slow member although another one of the group was catching up, or had been skipped earlier. The commit then waited 27 s for repairs, which cost 8 times their bytes. | The leader states the order in which servers were first skipped. | a returning server and one at 60%: no change; 32.5 → 18.2, and the commit 15.1 → 0.1 |
+| Eight servers divide their host's link unequally. On 3,200 servers, that and saturated processors gave 788 verdicts. | The reference is the median *host*, and a server's rate counts as at least its host's mean. | ten hosts: one verdict → none |
+
+The first change has a price: such a commit has two copies, or k+1 slots, in the stragglers' groups until they have caught up. Waiting would reach the
+full redundancy no earlier with three copies, and the epoch would be uncommitted meanwhile.
+
+| Option | Why not |
+|---|---|
+| one threshold of 90% at any time | A server with a slower link and a smaller share would lose its copy although it delays nobody. |
+| only the rule for drained servers | It needs no hosts, but the verdict for a server at a quarter of the rate would come 1.5 s after the others have finished. |
+| sending a straggler's remaining batches to a server outside the group | This alone would keep the full redundancy. Certificates, reads and repairs would all need a second location for a slot. |
+| more frequent heartbeats near the end | It would save up to 1 s, but 6,000 hosts would send 24,000 a second while the leader seals. |
+
+**Still open:** the windows of a host's servers add up. With eight servers on a link of 200 Mbit/s the checkpoint loses nothing, but simulated reads beside it have a median of
+81 to 112 ms and a p99 of 380 to 680 ms. One scheduler per host would need shared state between the servers.

@@ -191,9 +191,7 @@ void Leader::answer_heartbeat(const Requester& requester, const wire::HeartbeatR
   for (const ServerId server : monitor_.get_suspected_servers()) {
     response.add_suspected_servers(server.value);
   }
-  for (const ServerId server : monitor_.get_slow_server_detector().get_slow_servers()) {
-    response.add_slow_servers(server.value);
-  }
+  monitor_.get_skip_order().describe(response);
   context_.connections.send_response(requester, message);
 }
 

@@ -39,6 +39,9 @@ struct LinkShape {
   uint64_t epoch_bytes = 75'000'000;
   uint64_t chunk_bytes = 16'000;
   size_t write_buffer_bytes = CoreOptions().write_buffer_bytes;
+  uint32_t servers_per_host = 1;  // They share a link of `server_mbit`.
+  uint32_t rack_count = 0;  // Host i is in rack i % rack_count. 0: each host is a failure domain.
+  std::vector<uint64_t> host_rate_percents;  // Of `server_mbit`, for the first hosts.
 };
 
 struct CheckpointResult {
@@ -62,22 +65,15 @@ class LinkFixture : public testing::Test {
       add_node(coordinator_nodes_, "coordinator", make_link(1000));
       cluster_.coordinator_addresses.push_back(coordinator_nodes_.back()->get_name());
     }
-    for (uint32_t index = 0; index < shape.server_count; ++index) {
-      const uint64_t divisor = index < shape.slow_server_count ? 4 : 1;
-      add_node(server_nodes_, "server", make_link(shape.server_mbit / divisor, shape.queue_bytes));
-      server_nodes_.back()->get_disk().get_options().write_bytes_per_second =
-          static_cast<uint64_t>(convert_to_rate(shape.disk_mbit));
-      const std::string& name = server_nodes_.back()->get_name();
-      cluster_.initial_servers.push_back({name, name});
+    for (uint32_t host = 0; host < shape.server_count / shape.servers_per_host; ++host) {
+      add_server_host(host);
     }
     for (uint32_t index = 0; auto* const node : coordinator_nodes_) {
       coordinators_.push_back(*simulation_.run_task(coordinator::Coordinator::start(
           *node, node->get_disk(), {cluster_, index++, node->get_name()})));
     }
-    for (uint32_t index = 0; auto* const node : server_nodes_) {
-      servers_.push_back(*simulation_.run_task(server::Server::start(
-          *node, node->get_disk(), {cluster_, ServerId(index++), node->get_name()})));
-    }
+    servers_.resize(shape.server_count);
+    for (uint32_t index = 0; index < shape.server_count; ++index) start_server(index);
     start_clients();
     if (shape.max_frame_delay != Duration::zero()) {
       simulation_.get_network().get_options().stall_probability = 0.25;
@@ -92,6 +88,18 @@ class LinkFixture : public testing::Test {
             ++first_server_ping_count_;
           }
         });
+  }
+
+  void start_server(uint32_t index) {
+    simulation::SimulatedNode& node = *server_nodes_[index];
+    if (!node.is_alive()) node.restart();
+    servers_[index] = *simulation_.run_task(
+        server::Server::start(node, node.get_disk(), {cluster_, ServerId(index), node.get_name()}));
+  }
+
+  void cut_server_power(uint32_t index) {
+    server_nodes_[index]->crash(simulation::CrashKind::kPowerLoss);
+    servers_[index].reset();
   }
 
   // Starts `process_count` processes on one further host, each of which writes `byte_count` to a
@@ -184,6 +192,21 @@ class LinkFixture : public testing::Test {
                 std::shared_ptr<simulation::SimulatedLink> link) {
     nodes.push_back(&simulation_.add_node(fmt::format("{}-{}:1", role, nodes.size())));
     nodes.back()->attach_link(std::move(link));
+  }
+
+  void add_server_host(uint32_t host) {
+    uint64_t percent = host < shape_.slow_server_count ? 25 : 100;
+    if (host < shape_.host_rate_percents.size()) percent = shape_.host_rate_percents[host];
+    const auto link = make_link(shape_.server_mbit * percent / 100, shape_.queue_bytes);
+    for (uint32_t port = 1; port <= shape_.servers_per_host; ++port) {
+      auto& node = simulation_.add_node(fmt::format("server-{}:{}", host, port));
+      node.attach_link(link);
+      node.get_disk().get_options().write_bytes_per_second =
+          static_cast<uint64_t>(convert_to_rate(shape_.disk_mbit));
+      server_nodes_.push_back(&node);
+      const uint32_t domain = shape_.rack_count == 0 ? host : host % shape_.rack_count;
+      cluster_.initial_servers.push_back({node.get_name(), fmt::format("server-{}:1", domain)});
+    }
   }
 
   void start_clients() {

@@ -97,6 +97,11 @@ const google::protobuf::RepeatedPtrField<wire::Member>& ClusterMonitor::get_memb
   return entry->second.members();
 }
 
+std::optional<uint32_t> ClusterMonitor::find_skip_order(ServerId server) const {
+  const auto entry = skip_orders_.find(server);
+  return entry != skip_orders_.end() ? std::optional(entry->second) : std::nullopt;
+}
+
 void ClusterMonitor::observe_map_version(uint64_t version) {
   if (version <= map_.version()) return;
   if (std::exchange(is_fetching_map_, true)) {
@@ -162,6 +167,12 @@ Task<> ClusterMonitor::send_heartbeat() {
       slow_servers_.emplace(server);
       if (previous_slow_servers.contains(ServerId(server))) continue;
       runtime_.get_metrics().increment("client_lagging_servers_total");
+    }
+    skip_orders_.clear();
+    for (int index = 0;
+         index < std::min(heartbeat.skipped_servers_size(), heartbeat.skip_orders_size());
+         ++index) {
+      skip_orders_.emplace(heartbeat.skipped_servers(index), heartbeat.skip_orders(index));
     }
     observe_map_version(heartbeat.map_version());
   } else if (response.status().code() == ErrorCode::kTimeout && handlers_.on_unreachable) {

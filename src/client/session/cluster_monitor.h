@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -46,6 +47,8 @@ class ClusterMonitor {
   const google::protobuf::RepeatedPtrField<wire::Member>& get_members(GroupId group) const;
   bool is_suspected(ServerId server) const { return suspected_servers_.contains(server); }
   bool is_slow(ServerId server) const { return slow_servers_.contains(server); }
+  // Of the servers that may lack batches, those with a lower value were skipped first.
+  std::optional<uint32_t> find_skip_order(ServerId server) const;
 
   // Fetches the map if `version` is newer than the loaded one.
   void observe_map_version(uint64_t version);
@@ -74,6 +77,7 @@ class ClusterMonitor {
   uint64_t deferred_map_version_ = 0;  // The highest observed during the running fetch.
   std::set<ServerId> suspected_servers_;
   std::set<ServerId> slow_servers_;
+  std::map<ServerId, uint32_t> skip_orders_;
   std::set<ServerId> silent_servers_;  // For the next heartbeat.
 
   std::optional<Duration> lease_timeout_;

@@ -347,9 +347,8 @@ bool BatchSender::is_unreachable(const BatchTarget& target) {
   return has_declined(target) || links_.get_link(target.server).is_bypassed();
 }
 
-bool BatchSender::is_lagging(const BatchTarget& target) const {
-  return monitor_.is_slow(target.server) ||
-         queues_[target.server.value].lagging_until > runtime_.get_time();
+bool BatchSender::is_stalled(ServerId server) const {
+  return queues_[server.value].lagging_until > runtime_.get_time();
 }
 
 bool BatchSender::is_link_blocked(ServerId server) {
@@ -358,15 +357,21 @@ bool BatchSender::is_link_blocked(ServerId server) {
          (queues_[server.value].is_blocking ? PeerHealth::kSilent : PeerHealth::kDown);
 }
 
-// Of two lagging members, all writers wait for the same one. Otherwise neither would hold the whole
-// group, and the commit would need a repair. The choice differs between groups, so that lagging
-// servers share that load.
+// Of two impaired members, all writers wait for the same one. Otherwise neither would hold the
+// whole group, and the commit would need a repair. They skip one that makes no progress at all, or
+// else the one that already lacks batches. Between equals, the choice differs between groups, so
+// that they share that load.
 bool BatchSender::is_preferred_to(const BatchTarget& member, const BatchTarget& lagging_member,
                                   GroupId group) const {
-  const auto get_priority = [&](const BatchTarget& target) {
-    return compute_hash64({}, uint64_t{group.value} << 32 | target.server.value);
+  const auto find_order = [this](ServerId server) {
+    return is_stalled(server) ? 0 : monitor_.find_skip_order(server);
   };
-  return !is_lagging(member) || get_priority(member) > get_priority(lagging_member);
+  const auto get_priority = [&](ServerId server) {
+    return std::pair(find_order(server),
+                     compute_hash64({}, uint64_t{group.value} << 32 | server.value));
+  };
+  return !find_order(member.server) ||
+         get_priority(member.server) > get_priority(lagging_member.server);
 }
 
 bool BatchSender::can_skip(const PendingBatch& pending, const BatchTarget& target) {
@@ -524,7 +529,7 @@ void BatchSender::check_deadlines(PendingBatch& pending, Time now) {
     for (const BatchTarget& target : pending.targets) {
       // A wait for credit is no lag: other writers may be ahead in the server's queue.
       ServerQueue& queue = queues_[target.server.value];
-      if (target.delivery == Delivery::kAcknowledged || is_lagging(target) ||
+      if (target.delivery == Delivery::kAcknowledged || is_stalled(target.server) ||
           !queue.has_unacknowledged_frames() ||
           now - queue.get_progress_time() < settings_.lag_timeout) {
         continue;

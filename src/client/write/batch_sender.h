@@ -61,8 +61,11 @@ class BatchSender {
   bool end_relay(const PendingPointer& pending);
 
   bool is_unreachable(const BatchTarget& target);
-  // The leader found the server slow, or this client's frames to it make no progress.
-  bool is_lagging(const BatchTarget& target) const;
+  // This client's frames to it make no progress.
+  bool is_stalled(ServerId server) const;
+  bool is_lagging(const BatchTarget& target) const {
+    return monitor_.is_slow(target.server) || is_stalled(target.server);
+  }
   bool is_impaired(const BatchTarget& target) {
     return is_unreachable(target) || is_lagging(target);
   }

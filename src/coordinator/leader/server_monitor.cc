@@ -1,6 +1,7 @@
 #include "coordinator/leader/server_monitor.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "coordinator/leader/space_problems.h"
 #include "protocol/problem.h"
@@ -33,8 +34,11 @@ void ServerMonitor::handle_changes(const Changes& changes) {
   replicas_.handle_changes(changes);
   for (const AppliedCommit& commit : changes.commits) {
     for (const CommitCopies::MissingCopy& copy : commit.copies.missing_copies) {
-      if (copy.is_group_degraded) servers_[copy.server].last_missed_commit = commit.id;
+      if (copy.is_group_degraded && !slow_server_detector_.is_slow(copy.server)) {
+        servers_[copy.server].last_missed_commit = commit.id;
+      }
     }
+    skip_order_.handle_commit();
   }
   for (const uint64_t container : changes.containers) {
     if (!context_.state.get_containers().contains(container))
@@ -64,6 +68,8 @@ void ServerMonitor::handle_tick() {
     ++active_count;
     down_count += is_down;
   }
+  skip_order_.update(suspected_servers_, slow_server_detector_.get_slow_servers(),
+                     [this](ServerId server) { return is_catching_up(server); });
   if (down_count > std::max<size_t>(kMinCopyCount, active_count / 10)) {
     widespread_suspicion_end_time_ = context_.get_time() + context_.settings.lag_timeout;
   }
@@ -75,6 +81,19 @@ void ServerMonitor::handle_tick() {
       static_cast<double>(std::exchange(window_transferred_bytes_, 0)) / window.count();
   record_learner_waits(context_.get_time() - window_start_time_);
   window_start_time_ = context_.get_time();
+}
+
+// A replica that cannot catch up must not keep writers from skipping other servers for ever.
+bool ServerMonitor::is_catching_up(ServerId server) const {
+  if (!is_up(server) ||
+      context_.get_time() - get_progress_time(server) >= context_.settings.lag_timeout) {
+    return false;
+  }
+  const Membership& membership = context_.get_membership();
+  return std::ranges::any_of(membership.get_groups_of(server), [&](GroupId group) {
+    const wire::Member& member = *find_member(membership.get_group(group), server);
+    return !member.is_learner() && replicas_.get_lag(group, member) == ReplicaTracker::Lag::kLate;
+  });
 }
 
 void ServerMonitor::record_learner_waits(Duration elapsed) {
@@ -112,7 +131,11 @@ void ServerMonitor::record_suspicion(ServerId server) const {
 
 void ServerMonitor::start_session(ServerId id) {
   Server& server = servers_[id];
-  slow_server_detector_.end_session(id);
+  // The servers of a loopback cluster are separate failure domains, and share no link.
+  const wire::ServerEntry& entry = context_.get_membership().get_server(id);
+  const std::string_view address = entry.address();
+  slow_server_detector_.start_session(
+      id, fmt::format("{} {}", address.substr(0, address.rfind(':')), entry.failure_domain()));
   replicas_.start_session(id);
   server.session = Session{context_.get_membership().get_process(id).incarnation()};
   server.contact_time = server.progress_time = context_.get_time();
@@ -159,13 +182,14 @@ void ServerMonitor::record_report(ServerId id, const wire::ServerReport& report,
     session.learner_wait = {};
   }
   space_.record_report(id, report);
-  const bool was_slow = slow_server_detector_.is_slow(id);
+  const size_t previous_slow_count = slow_server_detector_.get_slow_servers().size();
   slow_server_detector_.record_load(id, report.inbound_load());
-  if (!was_slow && slow_server_detector_.is_slow(id)) {
+  for (const ServerId slow_server :
+       slow_server_detector_.get_slow_servers() | std::views::drop(previous_slow_count)) {
     context_.increment_metric("slow_servers_total");
-    context_.runtime.log(
-        LogLevel::kWarning,
-        "server {} accepts writes much more slowly than the others; writers skip it", id);
+    context_.runtime.log(LogLevel::kWarning,
+                         "server {} accepts writes more slowly than the others; writers skip it",
+                         slow_server);
   }
   session.has_report = true;
   session.map_version = report.map_version();

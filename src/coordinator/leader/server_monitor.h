@@ -6,6 +6,7 @@
 #include "coordinator/leader/leader_context.h"
 #include "coordinator/leader/overload_detector.h"
 #include "coordinator/leader/replica_tracker.h"
+#include "coordinator/leader/skip_order.h"
 #include "coordinator/leader/slow_server_detector.h"
 #include "coordinator/leader/space_monitor.h"
 #include "protocol/rpc/adaptive_timeout.h"
@@ -31,7 +32,8 @@ class ServerMonitor {
   // The server was probed, so its next report is due now.
   void expect_report(ServerId server);
   void reset_report_delay(ServerId server) { servers_[server].due_time = context_.get_time(); }
-  // Whether `id` is the last commit that this leader has seen without one of the server's copies.
+  // Whether `id` is the last commit that this leader has seen without one of the server's copies,
+  // although the server was not slow.
   bool has_missed_commit(ServerId server, EpochId id) const {
     return servers_[server].last_missed_commit == id;
   }
@@ -116,6 +118,8 @@ class ServerMonitor {
   stored::Witness make_witness(GroupId group, const wire::Member& member) const;
 
   const SlowServerDetector& get_slow_server_detector() const { return slow_server_detector_; }
+  // As of the last tick.
+  const SkipOrder& get_skip_order() const { return skip_order_; }
   const ReplicaTracker& get_replicas() const { return replicas_; }
   const SpaceMonitor& get_space() const { return space_; }
   wire::ClusterStatus describe_cluster() const;
@@ -154,6 +158,7 @@ class ServerMonitor {
   // Zero if this leader has seen the server work, or an outage of most servers.
   Duration get_inherited_down_duration(ServerId server) const;
   void record_suspicion(ServerId server) const;
+  bool is_catching_up(ServerId server) const;
   void record_learner_waits(Duration elapsed);
   MemberMask find_lagging_members(GroupId group, ReplicaTracker::Lag max_lag,
                                   absl::FunctionRef<bool(ServerId)> is_server_up) const;
@@ -163,6 +168,7 @@ class ServerMonitor {
                            [this] { return context_.get_uptime_ms(); }};
   SpaceMonitor space_{context_, [this](ServerId server) { return is_up(server); }};
   SlowServerDetector slow_server_detector_{context_.settings.slow_server_timeout};
+  SkipOrder skip_order_;
   OverloadDetector overload_{context_.timeouts.overload_learner_delay};
   IdVector<ServerId, Server> servers_;
   std::vector<ServerId> suspected_servers_;

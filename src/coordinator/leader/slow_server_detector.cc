@@ -6,6 +6,13 @@ namespace epochstore::coordinator {
 namespace {
 
 constexpr double kSlowRateFraction = 2.0 / 3;
+// Below this fraction of the median's rate, a server is late. Healthy ones differ by a few percent.
+constexpr double kLateRateFraction = 0.9;
+// A third copy may lengthen a checkpoint by 5%, or by this fraction of the timeout.
+constexpr double kToleratedRateFraction = 0.95;
+constexpr double kToleratedDelayFraction = 0.25;
+// Servers with this fraction of the evidence get their verdict together with the first one.
+constexpr double kCohortFraction = 0.75;
 constexpr double kSaturatedTimeFraction = 0.9;
 // From this fraction on, the rate during the backlog bounds what a server can be expected to take.
 constexpr double kMinBacklogTimeFraction = 0.25;
@@ -17,13 +24,26 @@ constexpr double kMaxEstimateSeconds = 1e6;
 
 }  // namespace
 
-void SlowServerDetector::record_load(ServerId id, const wire::InboundLoad& load) {
+void SlowServerDetector::KnownRate::add_sample(double rate, double backlog_fraction) {
+  bytes_per_second = std::max(rate, bytes_per_second);
+  if (backlog_fraction >= kMinBacklogTimeFraction) {
+    bytes_per_second = std::min(rate / backlog_fraction, bytes_per_second);
+  }
+}
+
+void SlowServerDetector::start_session(ServerId id, const std::string& host_name) {
   if (!servers_.contains(id)) servers_.resize(id.value + 1);
+  end_session(id);
+  servers_[id].host = &hosts_[host_name];
+  ++servers_[id].host->server_count;
+}
+
+void SlowServerDetector::record_load(ServerId id, const wire::InboundLoad& load) {
   Server& server = servers_[id];
   if (!server.sample_start) server.sample_start = load;
   const std::chrono::microseconds elapsed(load.time_us() - server.sample_start->time_us());
   // Otherwise, reports that come slightly more often would nearly double the samples' duration.
-  if (elapsed < sample_interval_ * 3 / 4) return;
+  if (elapsed < get_sample_interval() * 3 / 4) return;
   const wire::InboundLoad start = *std::exchange(server.sample_start, load);
 
   const auto byte_count = static_cast<double>(load.byte_count() - start.byte_count());
@@ -37,22 +57,40 @@ void SlowServerDetector::record_load(ServerId id, const wire::InboundLoad& load)
     recent_batch_count_ = weight * recent_batch_count_ +
                           static_cast<double>(load.batch_count() - start.batch_count());
   }
-  server.bytes_per_second = std::max(rate, server.bytes_per_second);
-  if (backlog_fraction >= kMinBacklogTimeFraction) {
-    server.bytes_per_second = std::min(rate / backlog_fraction, server.bytes_per_second);
-  }
-  server.was_saturated |= is_saturated;
-  if (++new_sample_count_ > servers_.size() / kMedianUpdatesPerInterval) update_median();
+  Host& host = *server.host;
+  host.sample_rate += rate - std::exchange(server.sample_rate, rate);
+  const double host_rate = std::max(host.sample_rate, 0.0) / static_cast<double>(host.server_count);
+  server.rate.add_sample(rate, backlog_fraction);
+  host.rate_per_server.add_sample(host_rate, backlog_fraction);
+  host.was_saturated |= is_saturated;
+  const bool is_median_due = ++new_sample_count_ > servers_.size() / kMedianUpdatesPerInterval;
+  if (is_median_due) update_median();
+
+  const double rate_fraction =
+      median_bytes_per_second_ == 0 ? 1 : std::max(rate, host_rate) / median_bytes_per_second_;
   // The sources can limit a server that only fetches, so that is no reason for a new verdict.
   const bool is_only_fetching = byte_count != 0 && load.batch_count() == start.batch_count();
-  update_verdict(id, elapsed,
-                 is_saturated && rate < kSlowRateFraction * median_bytes_per_second_ &&
-                     (!is_only_fetching || is_slow(id)));
+  server.has_backlog = backlog_fraction >= kMinBacklogTimeFraction && !is_only_fetching;
+  // An idle server reports rarely, so the sample in which its backlog ends must show that. The
+  // overdue grants of slow writers also leave gaps in a backlog, but at a low rate.
+  server.is_drained =
+      !server.has_backlog || (!is_saturated && rate >= kSlowRateFraction * backlog_fraction *
+                                                           peak_median_bytes_per_second_);
+  update_delay(server, elapsed, is_saturated ? rate_fraction : 1);
+  update_verdict(
+      id, elapsed,
+      is_saturated && (is_slow(id) ? rate_fraction < kLateRateFraction
+                                   : rate_fraction < kSlowRateFraction && !is_only_fetching));
+  if (is_median_due) add_straggler_verdicts();
 }
 
-void SlowServerDetector::end_session(ServerId server) {
-  if (servers_.contains(server)) servers_[server] = {};
-  std::erase(slow_servers_, server);
+void SlowServerDetector::end_session(ServerId id) {
+  if (!servers_.contains(id)) return;
+  if (const Server server = std::exchange(servers_[id], {}); server.host != nullptr) {
+    server.host->sample_rate -= server.sample_rate;
+    if (--server.host->server_count == 0) *server.host = {};
+  }
+  std::erase(slow_servers_, id);
 }
 
 bool SlowServerDetector::is_slow(ServerId server) const {
@@ -62,26 +100,47 @@ bool SlowServerDetector::is_slow(ServerId server) const {
 Duration SlowServerDetector::estimate_transfer_time(ServerId server, uint64_t batch_count) const {
   if (recent_batch_count_ == 0 || (!is_median_saturated_ && !is_slow(server))) return {};
   const double rate =
-      is_slow(server) ? servers_[server].bytes_per_second : peak_median_bytes_per_second_;
+      is_slow(server) ? servers_[server].rate.bytes_per_second : peak_median_bytes_per_second_;
   const double byte_count = static_cast<double>(batch_count) * recent_bytes_ / recent_batch_count_;
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
       std::min(byte_count / std::max(rate, 1.0), kMaxEstimateSeconds)));
 }
 
+void SlowServerDetector::update_delay(Server& server, Duration sample_duration,
+                                      double rate_fraction) {
+  server.delay += std::chrono::duration_cast<Duration>(sample_duration *
+                                                       (kToleratedRateFraction - rate_fraction));
+  if (rate_fraction < kLateRateFraction) server.late_duration += sample_duration;
+  if (!server.has_backlog || server.delay < Duration::zero())
+    server.delay = server.late_duration = {};
+}
+
 void SlowServerDetector::update_verdict(ServerId id, Duration sample_duration,
                                         bool is_sample_slow) {
-  // A sample ends at a report, so irregular reports make it longer than `sample_interval_`. The
+  // A sample ends at a report, so irregular reports make it longer than the sample interval. The
   // limit keeps one long gap between reports from deciding.
-  Duration& contrary_duration = servers_[id].contrary_duration;
-  contrary_duration = is_sample_slow == is_slow(id)
-                          ? Duration::zero()
-                          : contrary_duration + std::min(sample_duration, 2 * sample_interval_);
-  if (contrary_duration < kSampleCount * sample_interval_) return;
-  contrary_duration = {};
+  Server& server = servers_[id];
+  server.contrary_duration =
+      is_sample_slow == is_slow(id)
+          ? Duration::zero()
+          : server.contrary_duration + std::min(sample_duration, 2 * get_sample_interval());
+  if (server.contrary_duration < timeout_) return;
   if (is_sample_slow) {
-    slow_servers_.push_back(id);
+    // Writers divide the common groups only of servers whose verdicts they learn together.
+    add_verdicts([this](const Server& other) {
+      return other.contrary_duration >= kCohortFraction * timeout_;
+    });
   } else {
+    server.contrary_duration = server.delay = server.late_duration = {};
     std::erase(slow_servers_, id);
+  }
+}
+
+void SlowServerDetector::add_verdicts(const std::function<bool(const Server&)>& predicate) {
+  for (const ServerId id : servers_.get_ids()) {
+    if (!predicate(servers_[id]) || is_slow(id)) continue;
+    servers_[id].contrary_duration = {};
+    slow_servers_.push_back(id);
   }
 }
 
@@ -89,11 +148,11 @@ void SlowServerDetector::update_median() {
   new_sample_count_ = 0;
   std::vector<double> rates;
   size_t saturated_count = 0;
-  for (const Server& server : servers_) {
-    if (server.was_saturated || server.bytes_per_second != 0) {
-      rates.push_back(server.bytes_per_second);
+  for (const auto& [name, host] : hosts_) {
+    if (host.was_saturated || host.rate_per_server.bytes_per_second != 0) {
+      rates.push_back(host.rate_per_server.bytes_per_second);
     }
-    saturated_count += server.was_saturated;
+    saturated_count += host.was_saturated;
   }
   if (rates.empty()) return;
   const auto median = rates.begin() + (std::ssize(rates) - 1) / 2;
@@ -101,6 +160,17 @@ void SlowServerDetector::update_median() {
   median_bytes_per_second_ = *median;
   peak_median_bytes_per_second_ = std::max(peak_median_bytes_per_second_, *median);
   is_median_saturated_ = 2 * saturated_count > rates.size();
+}
+
+// While the others are busy, a late server delays nobody, and may yet end with them if its share is
+// smaller.
+void SlowServerDetector::add_straggler_verdicts() {
+  const auto session_count =
+      std::ranges::count_if(servers_, [](const Server& server) { return server.host != nullptr; });
+  if (2 * std::ranges::count_if(servers_, &Server::is_drained) <= session_count) return;
+  add_verdicts([this](const Server& server) {
+    return server.late_duration >= timeout_ && server.delay >= kToleratedDelayFraction * timeout_;
+  });
 }
 
 }  // namespace epochstore::coordinator

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -13,15 +15,21 @@ namespace epochstore::coordinator {
 // from one with a long queue of other writers, so the leader compares the servers' rates.
 //
 // A server is saturated while senders wait for its credit. It is slow if, for `timeout`, it is
-// saturated at a much lower rate than the median server is known to sustain. The size of its
-// backlog is no evidence: with full write buffers, the server with the largest share has all of it.
+// saturated at a lower rate than the median host is known to sustain for each of its servers: at
+// once if the rate is much lower, and otherwise when most servers have nothing left to receive.
+//
+// The size of its backlog is no evidence: with full write buffers, the server with the largest
+// share has all of it. Nor is a low rate on a host whose other servers fill the link.
+// journal/design/slow-servers.md has the measurements.
 class SlowServerDetector {
  public:
-  explicit SlowServerDetector(Duration timeout) : sample_interval_(timeout / kSampleCount) {}
+  explicit SlowServerDetector(Duration timeout) : timeout_(timeout) {}
 
+  // Servers with the same `host_name` share a link.
+  void start_session(ServerId id, const std::string& host_name);
+  // The server has a session.
   void record_load(ServerId id, const wire::InboundLoad& load);
-  // Its next load may come from another process.
-  void end_session(ServerId server);
+  void end_session(ServerId id);
 
   bool is_slow(ServerId server) const;
   const std::vector<ServerId>& get_slow_servers() const { return slow_servers_; }
@@ -33,18 +41,42 @@ class SlowServerDetector {
   // Consecutive samples that change a verdict.
   static constexpr int kSampleCount = 8;
 
-  struct Server {
-    std::optional<wire::InboundLoad> sample_start;
-    // Its rate during its last backlog, or a higher one since.
+  // The rate during the last backlog, or a higher one since.
+  struct KnownRate {
     double bytes_per_second = 0;
+
+    void add_sample(double rate, double backlog_fraction);
+  };
+  struct Host {
+    size_t server_count = 0;  // With a session.
+    double sample_rate = 0;   // The sum of those servers' last samples.
+    KnownRate rate_per_server;
     bool was_saturated = false;
+  };
+  struct Server {
+    Host* host = nullptr;  // Null without a session.
+    std::optional<wire::InboundLoad> sample_start;
+    double sample_rate = 0;
+    KnownRate rate;
     Duration contrary_duration{};
+    bool has_backlog = false;
+    bool is_drained = false;  // It had no backlog at the end of its last sample.
+    // In the current backlog: the time below the median's rate, and the time that this has cost.
+    Duration late_duration{};
+    Duration delay{};
   };
 
+  Duration get_sample_interval() const { return timeout_ / kSampleCount; }
+  // `rate_fraction` is the sample's rate over the median's.
+  static void update_delay(Server& server, Duration sample_duration, double rate_fraction);
   void update_verdict(ServerId id, Duration sample_duration, bool is_sample_slow);
+  // Adds the verdict for every server that satisfies `predicate`.
+  void add_verdicts(const std::function<bool(const Server&)>& predicate);
   void update_median();
+  void add_straggler_verdicts();
 
-  const Duration sample_interval_;
+  const Duration timeout_;
+  std::map<std::string, Host> hosts_;
   IdVector<ServerId, Server> servers_;
   std::vector<ServerId> slow_servers_;
   double median_bytes_per_second_ = 0;

@@ -20,6 +20,14 @@ class SlowServerDetectorTest : public testing::Test {
     uint64_t fetched_batches_per_second = 0;
   };
 
+  SlowServerDetectorTest() { start_sessions(/*servers_per_host=*/1); }
+
+  void start_sessions(uint32_t servers_per_host) {
+    for (uint32_t server = 0; server < loads_.size(); ++server) {
+      detector_.start_session(ServerId(server), std::to_string(server / servers_per_host));
+    }
+  }
+
   // `first` applies to server 0. The reports are `report_step` times 100 ms apart.
   void report_loads(Duration duration, Rate first, Rate others, int report_step = 1) {
     for (; duration > 0s; duration -= 100ms) {
@@ -81,6 +89,44 @@ TEST_F(SlowServerDetectorTest, SlowFetchKeepsAVerdictButCausesNone) {
   EXPECT_THAT(detector_.get_slow_servers(), ElementsAre(ServerId(0)));
 }
 
+TEST_F(SlowServerDetectorTest, ALateServerIsSlowOnlyOnceTheOthersHaveFinished) {
+  report_loads(10s, {750, 100}, {1000, 100});
+  EXPECT_THAT(detector_.get_slow_servers(), IsEmpty());
+  report_loads(1s, {750, 100}, {0, 0});
+  EXPECT_THAT(detector_.get_slow_servers(), ElementsAre(ServerId(0)));
+}
+
+TEST_F(SlowServerDetectorTest, AShortStallOrAnEndedBacklogIsNoEvidence) {
+  report_loads(3s, {0, 100}, {1000, 100});
+  report_loads(7s, {1000, 100}, {1000, 100});
+  report_loads(3s, {1000, 100}, {0, 0});
+  report_loads(10s, {750, 100}, {1000, 100});
+  report_loads(1s, {0, 0}, {1000, 100});
+  report_loads(2s, {750, 100}, {0, 0});
+  EXPECT_THAT(detector_.get_slow_servers(), IsEmpty());
+}
+
+TEST_F(SlowServerDetectorTest, AServerIsNotSlowWhileItsHostHasTheUsualRate) {
+  start_sessions(/*servers_per_host=*/2);
+  std::array<uint64_t, 5> rates{200, 1800, 1000, 1000, 1000};
+  const auto report_rates = [&] {
+    for (int report = 0; report < 12; ++report) {
+      for (uint32_t server = 0; wire::InboundLoad & load : loads_) {
+        load.set_time_us(load.time_us() + 500'000);
+        load.set_backlog_time_us(load.time_us());
+        load.set_batch_count(load.batch_count() + rates[server]);
+        load.set_byte_count(load.batch_count() * 50'000);
+        detector_.record_load(ServerId(server++), load);
+      }
+    }
+  };
+  report_rates();
+  EXPECT_THAT(detector_.get_slow_servers(), IsEmpty());
+  rates[1] = 1000;
+  report_rates();
+  EXPECT_THAT(detector_.get_slow_servers(), ElementsAre(ServerId(0)));
+}
+
 TEST_F(SlowServerDetectorTest, LightLoadGivesNoEstimate) {
   report_loads(10s, {10, 0}, {10, 0});
   EXPECT_EQ(detector_.estimate_transfer_time(ServerId(0), 500), 0s);
@@ -91,6 +137,7 @@ TEST_F(SlowServerDetectorTest, RestartEndsTheVerdict) {
   ASSERT_TRUE(detector_.is_slow(ServerId(0)));
   detector_.end_session(ServerId(0));
   loads_[0].Clear();
+  detector_.start_session(ServerId(0), "0");
   report_loads(1s, {1000, 100}, {1000, 100});
   EXPECT_FALSE(detector_.is_slow(ServerId(0)));
 }

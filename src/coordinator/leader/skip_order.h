@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <span>
+
+#include "common/id_vector.h"
+#include "protocol/schema/coordinator_service.pb.h"
+
+namespace epochstore::coordinator {
+
+// A commit can do without one member of a group. If writers skip a second one, it must wait for a
+// repair, which with an erasure code moves k times the skipped bytes. So the leader states which
+// servers may lack batches, and since when. Writers skip a slow server only in the groups that have
+// no earlier one.
+class SkipOrder {
+ public:
+  // Both lists have the servers that writers may skip now.
+  void update(std::span<const ServerId> suspected_servers, std::span<const ServerId> slow_servers,
+              absl::FunctionRef<bool(ServerId)> is_catching_up);
+  void handle_commit();
+  void describe(wire::HeartbeatResponse& response) const;
+
+ private:
+  struct Entry {
+    uint32_t order = 0;
+    // It may lack batches of an undecided epoch, which its replicas' progress does not show.
+    bool is_skipped_since_commit = false;
+  };
+
+  std::map<ServerId, Entry> entries_;
+  std::vector<ServerId> slow_servers_;
+  uint32_t last_order_ = 0;
+};
+
+}  // namespace epochstore::coordinator
