@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "common/coding.h"
+#include "protocol/compression/word_dispatch.h"
 #include "protocol/compression/word_vector.h"
 
 // block: word size (1 byte), mask mode (1); unless the mode is kNone, the repeated word; if it is
@@ -14,6 +15,7 @@ namespace epochstore {
 namespace {
 
 using compression::kVectorBytes;
+using compression::run_operation;
 using compression::WordVector;
 
 // Which words equal the repeated word, and are omitted.
@@ -72,6 +74,7 @@ class Encoder : WordVector<Word> {
         count_(block.size() / sizeof(Word)),
         element_lag_(layout.component_count),
         row_lag_(layout.row_bytes / sizeof(Word)),
+        detects_rows_(layout.detects_rows),
         next_address_(layout.next_address != 0
                           ? layout.next_address
                           : reinterpret_cast<uintptr_t>(block.data() + block.size())) {}
@@ -234,6 +237,40 @@ class Encoder : WordVector<Word> {
     }
   }
 
+  // Returns the lag at which the slopes at a few probes repeat best, or 0. Each lane tries one lag.
+  EPOCHSTORE_INLINE uint32_t detect_row_lag() const {
+    constexpr size_t kRowProbeCount = 8;
+    constexpr size_t kMinLag = 8;
+    const size_t max_lag = kept_count_ / 3;
+    if (max_lag <= kMinLag + kLaneCount) return 0;
+    std::array<const Word*, kRowProbeCount> probes;
+    std::array<Word, kRowProbeCount> slopes;
+    for (size_t index = 0; index < kRowProbeCount; ++index) {
+      // The squares spread the probes over the columns for any row length.
+      const size_t distance = (kept_count_ - max_lag - 2) * (index * index + 3 * index) / 71;
+      probes[index] = &words_[kept_count_ - 1 - distance];
+      slopes[index] = probes[index][0] - probes[index][-1];
+    }
+    Vector min_errors = ~Vector{};
+    Vector best_lags{};
+    for (size_t lag = max_lag - 1; lag >= kMinLag + kLaneCount; lag -= kLaneCount) {
+      Vector errors{};
+      for (size_t index = 0; index < kRowProbeCount; ++index) {
+        const Word* const words = probes[index] - lag;
+        errors +=
+            Base::encode_zigzag(load_vector(words) - load_vector(words - 1) - slopes[index]) >> 3;
+      }
+      const auto is_better = __builtin_bit_cast(Vector, errors <= min_errors);
+      min_errors = (errors & is_better) | (min_errors & ~is_better);
+      best_lags = (static_cast<Word>(lag) & is_better) | (best_lags & ~is_better);
+    }
+    size_t best_lane = 0;
+    for (size_t lane = 1; lane < kLaneCount; ++lane) {
+      if (min_errors[lane] < min_errors[best_lane]) best_lane = lane;
+    }
+    return static_cast<uint32_t>(best_lags[best_lane] - best_lane);
+  }
+
   // Tries each predictor on a few vectors.
   EPOCHSTORE_INLINE Predictor choose_predictor() const {
     // The first removes common trailing zeros. The second moves the sign to the lowest bit, which
@@ -242,7 +279,8 @@ class Encoder : WordVector<Word> {
                                             kWordBits - 1};
     const size_t rotation_count = 1 + (used_bits_ >> (kWordBits - 1));
     const uint32_t element = element_lag_;
-    const uint32_t row = row_lag_ != 0 && row_lag_ < kept_count_ / 3 ? row_lag_ : 2 * element;
+    const uint32_t lag = detects_rows_ ? detect_row_lag() : row_lag_;
+    const uint32_t row = lag != 0 && lag < kept_count_ / 3 ? lag : 2 * element;
     const LagSets lag_sets{{{},
                             {element},
                             {element, element},
@@ -295,6 +333,7 @@ class Encoder : WordVector<Word> {
   const size_t count_;
   const uint32_t element_lag_;
   const uint32_t row_lag_;
+  const bool detects_rows_;
   const uintptr_t next_address_;
   size_t kept_count_ = 0;
   Word used_bits_ = 0;  // The union of the kept words.
@@ -438,43 +477,6 @@ struct Decode {
     return decode_block<Word>(encoded, output);
   }
 };
-
-#ifdef __x86_64__
-template <typename Word>
-[[gnu::target("avx2,bmi,bmi2,lzcnt,popcnt")]] auto run_with_avx2(const auto& operation) {
-  return operation.template run<Word>();
-}
-
-template <typename Word>
-[[gnu::target("avx512f,avx512bw,avx512dq,avx512vl,bmi,bmi2,lzcnt,popcnt")]] auto run_with_avx512(
-    const auto& operation) {
-  return operation.template run<Word>();
-}
-#endif
-
-template <typename Word>
-[[gnu::noinline]] auto run_with_baseline(const auto& operation) {
-  return operation.template run<Word>();
-}
-
-template <typename Word>
-auto run_for_word(const auto& operation, [[maybe_unused]] InstructionSet instruction_set) {
-#ifdef __x86_64__
-  if (instruction_set == InstructionSet::kAvx512) return run_with_avx512<Word>(operation);
-  if (instruction_set == InstructionSet::kAvx2) return run_with_avx2<Word>(operation);
-#endif
-  return run_with_baseline<Word>(operation);
-}
-
-// Returns 0 or false for an invalid `word_bytes`.
-auto run_operation(const auto& operation, int word_bytes, InstructionSet instruction_set)
-    -> decltype(operation.template run<uint8_t>()) {
-  if (word_bytes == 8) return run_for_word<uint64_t>(operation, instruction_set);
-  if (word_bytes == 4) return run_for_word<uint32_t>(operation, instruction_set);
-  if (word_bytes == 2) return run_for_word<uint16_t>(operation, instruction_set);
-  if (word_bytes == 1) return run_for_word<uint8_t>(operation, instruction_set);
-  return {};
-}
 
 }  // namespace
 

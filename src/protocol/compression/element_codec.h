@@ -17,6 +17,7 @@ struct ElementLayout {
   uint8_t word_bytes = 0;       // 1, 2, 4 or 8 for numbers; 0 for bytes of unknown structure.
   uint8_t component_count = 1;  // Words per element: 2 for complex numbers.
   uint32_t row_bytes = 0;       // Of the innermost dimension; 0 if it is unknown.
+  bool detects_rows = false;    // Searches each block for the length of its rows instead.
   // Where the next block's data probably is, unless it follows. The encoder prefetches it.
   uintptr_t next_address = 0;
 };

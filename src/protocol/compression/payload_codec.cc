@@ -6,9 +6,10 @@
 
 #include "common/coding.h"
 #include "epochstore/limits.h"
+#include "protocol/compression/word_format.h"
 
 // A block of its decoded size is not encoded. The first byte of any other names its codec: the word
-// size for the element codec, or kLz4Codec.
+// size for the element codec, kLz4Codec, or from 0x80 a WordFormat.
 namespace epochstore {
 namespace {
 
@@ -17,20 +18,41 @@ constexpr size_t kLayoutOffset = sizeof(uint32_t);
 
 using BlockBuffer = std::array<char, kCompressionBlockBytes>;
 
-// Bytes of unknown structure are often text, or a serialized array of floating-point numbers.
-size_t encode_untyped_block(std::string_view block, char* output) {
+// These return 0 unless the encoding is smaller than `block`.
+
+size_t encode_detected_words(std::string_view block, char* output) {
+  const std::optional<WordFormat> format = detect_word_format(block);
+  return format ? encode_words(block, *format, output) : 0;
+}
+
+// A gain of less than an eighth is not worth LZ4's decoding time.
+size_t encode_with_lz4(std::string_view block, char* output) {
   const auto block_bytes = static_cast<int>(block.size());
   output[0] = kLz4Codec;
   const int size = LZ4_compress_default(block.data(), output + 1, block_bytes, block_bytes / 8 * 7);
-  if (size > 0 && size + 1 < block_bytes) return size + 1;
-  const size_t element_size = encode_elements(block, {.word_bytes = 8}, output);
-  return element_size != 0 ? element_size : encode_elements(block, {.word_bytes = 4}, output);
+  return size > 0 && size + 1 < block_bytes ? size + 1 : 0;
 }
 
-// Returns 0 unless the encoding is smaller than `block`.
+// Replaces the encoding of `size` bytes in `output` if `encode` finds a smaller one.
+size_t keep_smaller_encoding(std::string_view block, auto encode, char* output, size_t size) {
+  if (size == 0) return encode(block, output);
+  BlockBuffer other;
+  const size_t other_size = encode(block, other.data());
+  if (other_size == 0 || other_size >= size) return size;
+  write_bytes(output, {other.data(), other_size});
+  return other_size;
+}
+
 size_t encode_block(std::string_view block, const ElementLayout& layout, char* output) {
-  return layout.word_bytes == 0 ? encode_untyped_block(block, output)
-                                : encode_elements(block, layout, output);
+  if (layout.word_bytes == 0) {
+    const size_t size = encode_detected_words(block, output);
+    if (size != 0 && size <= block.size() / 8 * 7) return size;
+    return keep_smaller_encoding(block, encode_with_lz4, output, size);
+  }
+  const size_t size = encode_elements(block, layout, output);
+  // An array of single bytes can hold a file.
+  if (layout.word_bytes > 1 || (size != 0 && size <= block.size() / 4)) return size;
+  return keep_smaller_encoding(block, encode_detected_words, output, size);
 }
 
 bool decode_block(std::string_view encoded, std::span<char> output) {
@@ -38,7 +60,7 @@ bool decode_block(std::string_view encoded, std::span<char> output) {
     write_bytes(output.data(), encoded);
     return true;
   }
-  if (!encoded.starts_with(kLz4Codec)) return decode_elements(encoded, output);
+  if (!encoded.starts_with(kLz4Codec)) return decode_words(encoded, output);
   const auto size = static_cast<int>(output.size());
   return LZ4_decompress_safe(encoded.data() + 1, output.data(),
                              static_cast<int>(encoded.size() - 1), size) == size;
@@ -46,7 +68,7 @@ bool decode_block(std::string_view encoded, std::span<char> output) {
 
 bool is_valid_block(std::string_view encoded, size_t decoded_bytes) {
   if (encoded.size() == decoded_bytes) return true;
-  if (!encoded.starts_with(kLz4Codec)) return is_valid_element_encoding(encoded, decoded_bytes);
+  if (!encoded.starts_with(kLz4Codec)) return is_valid_word_encoding(encoded, decoded_bytes);
   BlockBuffer decoded;
   return decode_block(encoded, {decoded.data(), decoded_bytes});
 }

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <random>
 
+#include "protocol/compression/word_format.h"
 #include "protocol/data/batch.h"
 #include "simulated_runtime/compressible_bytes.h"
 #include "simulated_runtime/random.h"
@@ -36,6 +37,15 @@ std::string generate_field(size_t count, size_t row_length, std::optional<Number
   return bytes;
 }
 
+// Returns `words` as a file could hold them.
+std::string apply_format(std::string words, const WordFormat& format) {
+  for (auto word = words.begin(); format.is_big_endian && words.end() - word >= format.word_bytes;
+       word += format.word_bytes) {
+    std::reverse(word, word + format.word_bytes);
+  }
+  return std::string(format.offset, 'h') + words;
+}
+
 std::string generate_data(Random& random, size_t size) {
   const size_t row_length = random.generate_between(1, 200);
   switch (random.generate_below(4)) {
@@ -51,7 +61,7 @@ std::string generate_data(Random& random, size_t size) {
 
 ElementLayout generate_layout(Random& random) {
   return {random.pick_value<uint8_t>({0, 1, 2, 4, 8, 8}), random.pick_value<uint8_t>({1, 1, 2}),
-          8 * static_cast<uint32_t>(random.generate_below(40))};
+          8 * static_cast<uint32_t>(random.generate_below(40)), random.generate_bool()};
 }
 
 class PayloadCodecTest : public testing::Test {
@@ -137,6 +147,58 @@ TEST_F(PayloadCodecTest, ShrinksFieldsConstantsAndTextButNotRandomBits) {
   }
 }
 
+TEST_F(PayloadCodecTest, NumbersOfAnyByteOrderAndAlignmentShrinkLikeAnArray) {
+  const std::string floats = generate_field<float>(30'000, 90);
+  std::string widened_floats;
+  for (ByteReader reader(floats); !reader.is_at_end();) {
+    append_fixed(widened_floats, double{reader.read_fixed<float>()});
+  }
+  const std::vector<std::pair<uint8_t, std::string>> fields{
+      {8, generate_field<double>(30'000, 90)},
+      {8, generate_field<double>(30'000, 256, 1e20)},
+      {8, generate_field<double>(30'000, 37, 0.0)},
+      {8, widened_floats},
+      {4, floats},
+      {4, generate_field<float>(30'000, 90, -999)}};
+  for (size_t index = 0; const auto& [word_bytes, field] : fields) {
+    const uint32_t row_length = std::array{90, 256, 37, 90, 90, 90}[index++];
+    const double expected_ratio = measure_ratio(field, {word_bytes, 1, row_length * word_bytes});
+    // The search for the row length misses more often among the sign changes of 4-byte words.
+    const double tolerance = word_bytes == 8 ? 1.05 : 1.07;
+    for (uint8_t code = 0; code < 2 * word_bytes; ++code) {
+      const std::string bytes =
+          apply_format(field, {word_bytes, static_cast<uint8_t>(code / 2), code % 2 != 0});
+      EXPECT_GT(tolerance * measure_ratio(bytes, {}), expected_ratio) << index << ", " << int{code};
+      EXPECT_GT(tolerance * measure_ratio(bytes, {1}), expected_ratio)
+          << index << ", " << int{code};
+    }
+  }
+}
+
+// compress_payload() would hide a wrong encoding by storing the block uncompressed.
+TEST_F(PayloadCodecTest, EveryWordFormatRestoresEveryByte) {
+  size_t encoded_count = 0;
+  for (int round = 0; round < 2000; ++round) {
+    const auto word_bytes = random_.pick_value<uint8_t>({2, 4, 8});
+    const WordFormat format{word_bytes, static_cast<uint8_t>(random_.generate_below(word_bytes)),
+                            random_.generate_bool()};
+    const size_t size = random_.generate_below(kCompressionBlockBytes >> random_.generate_below(9));
+    const std::string block =
+        apply_format(generate_data(random_, size + 8), format).substr(0, size);
+    ASSERT_EQ(detect_word_format(block, InstructionSet::kBaseline), detect_word_format(block));
+    std::string encoded(block.size(), '\0');
+    encoded.resize(encode_words(block, format, encoded.data()));
+    if (encoded.empty()) continue;
+    ++encoded_count;
+    std::string decoded(block.size(), '\0');
+    ASSERT_TRUE(decode_words(encoded, decoded) && decoded == block) << round;
+    encoded[random_.generate_below(std::min<size_t>(encoded.size(), 12))] ^=
+        static_cast<char>(random_.generate());
+    ASSERT_EQ(is_valid_word_encoding(encoded, block.size()), decode_words(encoded, decoded));
+  }
+  EXPECT_GT(encoded_count, 500);
+}
+
 // The bytes follow docs/internals/storage-format.md, not the encoder.
 TEST_F(PayloadCodecTest, DecodesTheDocumentedFormat) {
   std::string encoded{4, 2};  // 4-byte words with a mask.
@@ -149,6 +211,10 @@ TEST_F(PayloadCodecTest, DecodesTheDocumentedFormat) {
   std::array<uint32_t, 5> words{};
   ASSERT_TRUE(decode_elements(encoded, {reinterpret_cast<char*>(words.data()), sizeof words}));
   EXPECT_EQ(words, (std::array<uint32_t, 5>{7, 100, 7, 104, 102}));
+
+  std::string bytes(23, '\0');  // The same words, big-endian and at offset 1.
+  ASSERT_TRUE(decode_words("\xa9htt" + encoded, bytes));
+  EXPECT_EQ(bytes, std::string("h\0\0\0\7\0\0\0d\0\0\0\7\0\0\0h\0\0\0ftt", 23));
 }
 
 TEST_F(PayloadCodecTest, ABatchIsAcceptedExactlyIfItsRecordDecodes) {
