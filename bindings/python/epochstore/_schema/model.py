@@ -6,6 +6,7 @@ stored as JSON in a reserved attribute. Every layout may be absent or outdated, 
 API and the other languages do not maintain it.
 """
 
+import collections
 import dataclasses
 import hashlib
 import json
@@ -18,6 +19,7 @@ from numpy.typing import NDArray
 
 from .. import _core
 from .._conversion import RESERVED_PREFIX, decode_attribute, encode_attribute, encode_dtype
+from ..errors import InvalidArgumentError, NotFoundError
 from ..reader import ArrayReader, Snapshot
 
 Slab: TypeAlias = tuple[slice, ...]
@@ -220,6 +222,7 @@ class Schema:
     dimensions: dict[str, DimensionLayout] = dataclasses.field(default_factory=dict)
     groups: dict[str, GroupLayout] = dataclasses.field(default_factory=dict)
     excluded_array_names: list[str] = dataclasses.field(default_factory=list)
+    group: str = ""  # The names are relative to it.
 
     def encode_attributes(self) -> dict[str, Any]:
         """Returns the container attributes to store, including the layouts.
@@ -238,11 +241,15 @@ def join_path(group: str, name: str) -> str:
 
 
 def read_snapshot_schema(
-    snapshot: Snapshot, excluded_names: str | Iterable[str] | None, is_for_xarray: bool
+    snapshot: Snapshot,
+    excluded_names: str | Iterable[str] | None,
+    is_for_xarray: bool,
+    group: str | None = None,
 ) -> Schema:
     """Reads the metadata of `snapshot`. The result reads values on demand.
 
     xarray has no key-value objects, and refuses a dimension that has the name of a scalar array.
+    With `group`, the result has only that group's own contents, by their relative names.
     """
     excluded = {excluded_names} if isinstance(excluded_names, str) else set(excluded_names or ())
     schema = Schema()
@@ -262,10 +269,16 @@ def read_snapshot_schema(
             "variables; open the files through `epochstore mount CONTAINER DIRECTORY`",
             stacklevel=2,
         )
+    if group is not None:
+        _select_group(schema, objects, group, snapshot.epoch)
     for name, is_array in objects.items():
-        if name in excluded:
+        parent, _, base_name = name.rpartition("/")
+        if group is not None and parent != group:
+            continue
+        relative_name = name if group is None else base_name
+        if name in excluded or relative_name in excluded:
             if is_array:
-                schema.excluded_array_names.append(name)
+                schema.excluded_array_names.append(relative_name)
             continue
         if is_array:
             arrays.append(snapshot.open_array(name))
@@ -277,8 +290,59 @@ def read_snapshot_schema(
     )
     for array, names in zip(arrays, dimensions, strict=True):
         schema.variables[array.name] = read_variable(array, tuple(names))
+    if group is not None:
+        _shorten_names(schema)
     _add_global_coordinates(schema.attributes, schema.variables)
     return schema
+
+
+def list_groups(snapshot: Snapshot) -> list[str]:
+    """Returns the paths of all groups, parents first."""
+    names = snapshot._read_all_attributes("")
+    paths = [name.removeprefix(_GROUP_PREFIX) for name in names if name.startswith(_GROUP_PREFIX)]
+    return _collect_groups(paths, dict(snapshot.list_objects()))
+
+
+def _collect_groups(declared_paths: Iterable[str], objects: Mapping[str, bool]) -> list[str]:
+    groups = {""}
+    parents = [name.rpartition("/")[0] for name, is_array in objects.items() if is_array]
+    for path in {*declared_paths, *parents}:
+        components = path.split("/")
+        groups.update("/".join(components[: index + 1]) for index in range(len(components)))
+    return sorted(groups)
+
+
+def _select_group(schema: Schema, objects: Mapping[str, bool], group: str, epoch: int) -> None:
+    """Keeps the attributes of `group`. One such as "m/s" belongs to its innermost group."""
+    groups = _collect_groups(schema.groups, objects)
+    if group not in groups:
+        raise NotFoundError(f"group {group!r} does not exist at epoch {epoch}")
+    for name, is_array in objects.items():
+        if is_array and {"", ".", ".."} & set(name.split("/")):
+            raise InvalidArgumentError(
+                f"array {name!r} belongs to no group, since its name is not a path; open the "
+                "dataset without groups"
+            )
+    schema.group, prefix = group, join_path(group, "")
+    child_prefixes = tuple(f"{path}/" for path in groups if path.startswith(prefix) and path)
+    schema.attributes = {
+        name.removeprefix(prefix): value
+        for name, value in schema.attributes.items()
+        if name.startswith(prefix) and not name.startswith(child_prefixes)
+    }
+
+
+def _shorten_names(schema: Schema) -> None:
+    """A dimension keeps its path only if another one of the group has its last component."""
+    paths = {path for variable in schema.variables.values() for path in variable.dimensions}
+    counts = collections.Counter(path.rpartition("/")[2] for path in paths)
+    names = {path: name for path in paths if counts[name := path.rpartition("/")[2]] == 1}
+    for variable in schema.variables.values():
+        variable.dimensions = tuple(names.get(path, path) for path in variable.dimensions)
+    schema.dimensions = {
+        names.get(path, path): layout for path, layout in schema.dimensions.items() if path in paths
+    }
+    schema.variables = {path.rpartition("/")[2]: item for path, item in schema.variables.items()}
 
 
 def read_variable(array: ArrayReader, dimensions: tuple[str, ...]) -> Variable:

@@ -1,9 +1,6 @@
 """The back end behind `xarray.open_dataset(source, engine="epochstore")`."""
 
-import asyncio
 import contextlib
-import functools
-import math
 import multiprocessing
 import os
 import uuid
@@ -11,77 +8,18 @@ import weakref
 from collections.abc import Iterable, Mapping
 from typing import Any
 
-import numpy as np
 import xarray
-from xarray.backends import (
-    AbstractDataStore,
-    BackendArray,
-    BackendEntrypoint,
-    StoreBackendEntrypoint,
-)
-from xarray.coding.variables import lazy_elemwise_func  # type: ignore[attr-defined]
-from xarray.core import indexing
+from xarray.backends import BackendEntrypoint
+from xarray.backends.common import datatree_from_dict_with_io_cleanup
 
-from .._casting import check_exact_masking
 from .._dask_process import is_in_dask_task
 from .._lifetime import CLEANUP_TIMEOUT_SECONDS, run_cleanup
-from .._schema.model import Schema, Variable, read_snapshot_schema
-from .._schema.time_bounds import (
-    _Arrays,
-    find_bounds_parents,
-    link_time_bounds,
-    select_time_attributes,
-)
-from .._schema.time_decoding import (
-    TIME_KEYS,
-    choose_time_coders,
-    decode_values,
-    find_complex_dtype,
-    is_date_unit,
-    is_masking_inexact,
-)
+from .._schema.model import join_path, list_groups, read_snapshot_schema
 from ..client import Client, Container, connect, resolve_config_path
-from ..errors import DataLostError, InvalidArgumentError
-from ..reader import ArrayReader, Snapshot
-from .vectorized_read import read_vectorized
-
-# The largest default Dask chunk. A task per stored chunk (at most 4 MiB) costs more than its read.
-_DASK_CHUNK_BYTES = 32 << 20
-
-
-class _LazyArray(BackendArray):
-    def __init__(self, reader: ArrayReader) -> None:
-        self.shape = reader.shape
-        self.dtype = reader.dtype
-        self._reader = reader
-        self._masked_integers: list[Any] = []
-
-    def require_exact_masking(self, missing_values: Iterable[Any]) -> None:
-        """xarray masks integers in float64, so reads must refuse those that it would round."""
-        self._masked_integers = [item for value in missing_values for item in np.ravel(value)]
-
-    def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
-        values = self._read_selection(key)
-        if self._masked_integers:
-            subject = f"unless mask_and_scale is False, variable {self._reader.name!r}"
-            check_exact_masking(subject, values, self._masked_integers)
-        return values
-
-    async def async_getitem(self, key: indexing.ExplicitIndexer) -> Any:
-        return await asyncio.to_thread(self.__getitem__, key)
-
-    def _read_selection(self, key: indexing.ExplicitIndexer) -> Any:
-        items = key.tuple
-        if not any(np.ndim(item) for item in items):
-            return self._reader[(*items, ...)]
-        if isinstance(key, indexing.VectorizedIndexer):
-            return read_vectorized(self._reader, items)
-        indexes = [
-            np.arange(*item.indices(length)) if isinstance(item, slice) else np.ravel(item)
-            for item, length in zip(items, self.shape, strict=True)
-        ]
-        integer_axes = [i for i, item in enumerate(items) if isinstance(item, int | np.integer)]
-        return read_vectorized(self._reader, np.ix_(*indexes)).squeeze(tuple(integer_axes))
+from ..errors import InvalidArgumentError
+from ..reader import Snapshot
+from .decoding import decode_schema, describe_arrays
+from .history import decode_history, pin_epochs
 
 
 class _SnapshotVariable(xarray.Variable):
@@ -103,90 +41,36 @@ class _SnapshotVariable(xarray.Variable):
         return xarray.Variable, (self.dims, self._data, self.attrs, self.encoding, True)
 
 
-class _LazySelection(indexing.LazilyIndexedArray):
-    """xarray turns an empty slice such as [-8::-1] of 7 elements into the whole [-1::-1]."""
-
-    __slots__ = ()
-
-    def _updated_key(self, new_key: indexing.ExplicitIndexer) -> Any:
-        items = [
-            slice(0) if isinstance(item, slice) and not range(length)[item] else item
-            for item, length in zip(new_key.tuple, self.shape, strict=False)
-        ]
-        return super()._updated_key(type(new_key)(tuple(items)))
-
-
 class _PinReleaser:
     """A dataset's close function. Its unpickled copies end the lease."""
 
-    def __init__(self, snapshot: Snapshot | None) -> None:
-        self._snapshot = snapshot
+    def __init__(self, snapshots: list[Snapshot]) -> None:
+        self._snapshots = snapshots
 
     def __call__(self) -> None:
-        if (snapshot := self._snapshot) is None:
-            return
         # Other tasks, and their caller, may still need the lease.
         is_task = is_in_dask_task() or multiprocessing.parent_process() is not None
-        if not snapshot._is_copy:
-            snapshot.release()
-        elif snapshot._lease is not None and not is_task:
-            # After a failure, the lease expires. The copy may come from a file, without a cluster.
-            identity = snapshot._container._cluster_identity
-            run_cleanup(identity, snapshot._lease.release_pin, CLEANUP_TIMEOUT_SECONDS)
-        self._snapshot = None  # Selections share this function, and would keep the client.
-
-
-class _SchemaStore(AbstractDataStore):
-    def __init__(self, schema: Schema) -> None:
-        self._schema = schema
-        self.arrays = {name: _LazyArray(item.data) for name, item in schema.variables.items()}
-
-    def get_attrs(self) -> dict[str, Any]:
-        return self._schema.attributes
-
-    def get_variables(self) -> dict[str, xarray.Variable]:
-        variables = self._schema.variables.items()
-        return {name: _open_variable(item, self.arrays[name]) for name, item in variables}
-
-    def get_encoding(self) -> dict[str, Any]:
-        layouts, variables = self._schema.dimensions, self._schema.variables.values()
-        names = {name for variable in variables for name in variable.dimensions if name in layouts}
-        return {"unlimited_dims": {name for name in names if layouts[name]["is_unlimited"]}}
-
-
-def _choose_dask_chunk_shape(reader: ArrayReader) -> list[int]:
-    """Merges stored chunks up to _DASK_CHUNK_BYTES, along the last dimensions first."""
-    lengths = [max(length, 1) for length in reader.shape]
-    shape = list(map(min, reader.chunk_shape, lengths))
-    for axis in reversed(range(reader.ndim)):
-        max_factor = max(1, _DASK_CHUNK_BYTES // (math.prod(shape) * reader.dtype.itemsize))
-        stored_count = math.ceil(lengths[axis] / shape[axis])
-        factor = math.ceil(stored_count / math.ceil(stored_count / max_factor))
-        shape[axis] = min(shape[axis] * factor, lengths[axis])
-    return shape
-
-
-def _open_variable(variable: Variable, array: _LazyArray) -> xarray.Variable:
-    reader, attributes, dimensions = variable.data, variable.attributes, variable.dimensions
-    encoding: dict[str, Any] = {
-        "preferred_chunks": dict(zip(dimensions, _choose_dask_chunk_shape(reader), strict=True))
-    }
-    attributes = attributes | variable.convert_markers() | variable.convert_scale_factor()
-    user_type = variable.layout.get("user_type")
-    if user_type is not None and "members" in user_type:
-        metadata = {"enum": user_type["members"], "enum_name": user_type["name"]}
-        encoding["dtype"] = np.dtype(reader.dtype, metadata=metadata)
-    data = _LazySelection(array)
-    return xarray.Variable(dimensions, data, attributes, encoding)
+        for snapshot in self._snapshots:
+            if not snapshot._is_copy:
+                snapshot.release()
+            elif snapshot._lease is not None and not is_task:
+                # After a failure, the lease expires. The copy may come from a file, without a
+                # cluster.
+                identity = snapshot._container._cluster_identity
+                run_cleanup(identity, snapshot._lease.release_pin, CLEANUP_TIMEOUT_SECONDS)
+        self._snapshots = []  # Selections share this function, and would keep the client.
 
 
 class EpochStoreBackendEntrypoint(BackendEntrypoint):
     """Opens the arrays of a Snapshot, a Container, or the container of a given name, lazily.
 
     For a container, the dataset pins an epoch until it is closed. `epoch`, `snapshot_name` and
-    `time_to_live` are passed to acquire_snapshot(), and `config_path` to connect().
+    `time_to_live` are passed to acquire_snapshot(), and `config_path` to connect(). `epochs`, an
+    inclusive slice or a sequence of numbers, opens several along the dimension `epoch`. `group`
+    opens only the arrays `GROUP/NAME`.
     """
 
+    supports_groups = True
     description = "Open a snapshot of an EpochStore container"
 
     def guess_can_open(self, filename_or_obj: Any) -> bool:
@@ -203,51 +87,98 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
         decode_coords: bool = True,
         use_cftime: bool | None = None,
         decode_timedelta: bool | None = None,
+        group: str | None = None,
         epoch: int | None = None,
+        epochs: slice | Iterable[int] | None = None,
         snapshot_name: str | None = None,
         time_to_live: float | None = None,
         config_path: str | os.PathLike[str] | None = None,
     ) -> xarray.Dataset:
-        source = filename_or_obj
-        if isinstance(source, str):
-            source = _require_client(config_path).open_container(source)
-        elif isinstance(source, Container | Snapshot):
-            _refuse_options(source, config_path=config_path)
-        else:
-            raise InvalidArgumentError(
-                f"the epochstore engine received {source!r}; "
-                "expected a Snapshot, a Container, or a container name as str"
-            )
+        source = _open_source(filename_or_obj, config_path)
+        decoders: dict[str, Any] = {
+            "concat_characters": concat_characters,
+            "mask_and_scale": mask_and_scale,
+            "decode_times": decode_times,
+            "decode_coords": decode_coords,
+            "use_cftime": use_cftime,
+            "decode_timedelta": decode_timedelta,
+        }
         with contextlib.ExitStack() as release_on_failure:
             if isinstance(source, Snapshot):
-                _refuse_options(
-                    source, epoch=epoch, snapshot_name=snapshot_name, time_to_live=time_to_live
-                )
-                snapshot = source
+                _refuse_options(source, epoch=epoch, epochs=epochs)
+                _refuse_options(source, snapshot_name=snapshot_name, time_to_live=time_to_live)
+                snapshots = [source]
+            elif epochs is not None:
+                _refuse_options(epochs, epoch=epoch, snapshot_name=snapshot_name)
+                snapshots, times = pin_epochs(source, epochs, time_to_live, release_on_failure)
             else:
-                snapshot = release_on_failure.enter_context(
-                    source.acquire_snapshot(epoch, name=snapshot_name, time_to_live=time_to_live)
-                )
-            dataset = _decode_snapshot(
-                snapshot,
-                drop_variables,
-                concat_characters,
-                mask_and_scale=mask_and_scale,
-                decode_times=decode_times,
-                decode_coords=decode_coords,
-                use_cftime=use_cftime,
-                decode_timedelta=decode_timedelta,
-            )
+                pin = source.acquire_snapshot(epoch, name=snapshot_name, time_to_live=time_to_live)
+                snapshots = [release_on_failure.enter_context(pin)]
+            path = None if group is None else group.strip("/")
+            schema = read_snapshot_schema(snapshots[-1], drop_variables, True, path)
+            arrays = describe_arrays(snapshots[-1], schema)
+            if epochs is None:
+                dataset = decode_schema(schema, arrays, **decoders)
+            else:
+                dataset = decode_history(snapshots, times, schema, arrays, decoders)
+            dataset.encoding["epoch"] = snapshots[-1].epoch
             if isinstance(source, Container):
                 # Without a source, xarray would record the container's name as a path.
                 dataset.encoding["source"] = source.name
                 for variable in dataset.variables.values():
                     if type(variable) is xarray.Variable:
                         variable.__class__ = _SnapshotVariable
-            dataset.set_close(_PinReleaser(None if snapshot is source else snapshot))
-            snapshot._enable_lease()
+            dataset.set_close(_PinReleaser(snapshots if isinstance(source, Container) else []))
+            for snapshot in snapshots:
+                snapshot._enable_lease()
             release_on_failure.pop_all()
         return dataset
+
+    def open_groups_as_dict(
+        self, filename_or_obj: Any, **options: Any
+    ) -> dict[str, xarray.Dataset]:
+        """Takes the options of open_dataset(). Each group has its own pins of the same epochs."""
+        source = _open_source(filename_or_obj, options.pop("config_path", None))
+        root = (options.pop("group", None) or "").strip("/")
+        with contextlib.ExitStack() as close_on_failure:
+
+            def open_group(path: str) -> xarray.Dataset:
+                dataset = self.open_dataset(source, group=path, **options)
+                return close_on_failure.enter_context(dataset)
+
+            datasets = {"/": open_group(root)}
+            if isinstance(source, Snapshot):
+                paths = list_groups(source)
+            else:
+                last_epoch = datasets["/"].encoding["epoch"]
+                if options.get("epochs") is None:
+                    options |= {"epoch": last_epoch, "snapshot_name": None}
+                else:
+                    options["epochs"] = datasets["/"]["epoch"].values.tolist()
+                with source.borrow_snapshot(last_epoch) as snapshot:
+                    paths = list_groups(snapshot)
+            prefix = join_path(root, "")
+            for path in paths:
+                if path != root and path.startswith(prefix):
+                    datasets["/" + path.removeprefix(prefix)] = open_group(path)
+            close_on_failure.pop_all()
+        return datasets
+
+    def open_datatree(self, filename_or_obj: Any, **options: Any) -> xarray.DataTree:
+        datasets = self.open_groups_as_dict(filename_or_obj, **options)
+        return datatree_from_dict_with_io_cleanup(datasets)
+
+
+def _open_source(source: Any, config_path: str | os.PathLike[str] | None) -> Container | Snapshot:
+    if isinstance(source, str):
+        return _require_client(config_path).open_container(source)
+    if not isinstance(source, Container | Snapshot):
+        raise InvalidArgumentError(
+            f"the epochstore engine received {source!r}; "
+            "expected a Snapshot, a Container, or a container name as str"
+        )
+    _refuse_options(source, config_path=config_path)
+    return source
 
 
 # By config path, its modification time, and process id.
@@ -267,120 +198,7 @@ def _require_client(config_path: str | os.PathLike[str] | None) -> Client:
     return _clients.get(key) or _clients.setdefault(key, connect(path))
 
 
-def _refuse_options(source: Container | Snapshot, **options: object) -> None:
+def _refuse_options(source: object, **options: object) -> None:
     for name, value in options.items():
         if value is not None:
             raise InvalidArgumentError(f"{name} is {value!r}, but does not apply to {source!r}")
-
-
-def _choose_time_decoders(schema: Schema, decoders: Mapping[str, Any]) -> dict[str, Any]:
-    """Returns the options of open_dataset() for times, each by variable name."""
-    result: dict[str, Any] = {key: {} for key in ("decode_times", "use_cftime", "decode_timedelta")}
-    for name, variable in schema.variables.items():
-        options = {
-            key: decoders[key][name] if isinstance(decoders[key], Mapping) else decoders[key]
-            for key in result
-            if not isinstance(decoders[key], Mapping) or name in decoders[key]
-        }
-        for key, value in choose_time_coders(name, variable, **options).items():
-            result[key][name] = value
-    if not any(result["decode_times"].values()):
-        result["decode_times"] = False  # Given a mapping, xarray copies units to the bounds.
-    return result
-
-
-def _describe_arrays(snapshot: Snapshot, schema: Schema) -> _Arrays:
-    """Includes the dropped arrays, so that dropping one does not change the units of bounds."""
-    arrays = {
-        name: (item.data.dimension_names, item.attributes)
-        for name, item in schema.variables.items()
-    }
-    for name in schema.excluded_array_names:
-        with contextlib.suppress(DataLostError):  # Dropping a lost array makes the rest readable.
-            array = snapshot.open_array(name)
-            arrays[name] = array.dimension_names, dict(array.attrs)
-    return arrays
-
-
-def _inherit_from_dropped_times(schema: Schema, arrays: _Arrays) -> None:
-    for name, parent_name in find_bounds_parents(arrays).items():
-        if name in schema.variables and parent_name not in schema.variables:
-            bounds = schema.variables[name]
-            bounds.attributes = select_time_attributes(arrays[parent_name][1]) | bounds.attributes
-
-
-def _remove_inherited_units(schema: Schema, arrays: _Arrays) -> None:
-    """Without units of their own, undecoded bounds follow a correction of their times' units."""
-    for name, parent_name in find_bounds_parents(arrays).items():
-        bounds, parent = schema.variables.get(name), schema.variables.get(parent_name)
-        if bounds is None or parent is None or not bounds.layout.get("has_inherited_units"):
-            continue
-        if select_time_attributes(bounds.attributes) == select_time_attributes(parent.attributes):
-            for key in TIME_KEYS:
-                bounds.attributes.pop(key, None)
-
-
-def _unpack_block(name: str, attributes: Mapping[str, Any], block: Any) -> Any:
-    numbers = np.asarray(block)
-    values = decode_values(name, attributes, numbers.ravel(), decode_times=False)
-    return values.reshape(numbers.shape)
-
-
-def _resolve_bounds_references(schema: Schema, arrays: _Arrays) -> dict[str, str]:
-    """Replaces the `bounds` attributes that xarray would misread, and returns the stored ones."""
-    variables = schema.variables
-    links = {
-        name: bounds for name, bounds in link_time_bounds(arrays).items() if bounds in variables
-    }
-    stored_references = {}
-    for name, variable in variables.items():
-        reference, bounds_name = variable.attributes.get("bounds"), links.get(name, "")
-        is_time = is_date_unit(variable.attributes.get("units"))
-        if is_time and isinstance(reference, str) and (bounds_name or reference in variables):
-            stored_references[name] = reference
-            variable.attributes["bounds"] = bounds_name
-    return stored_references
-
-
-def _decode_snapshot(
-    snapshot: Snapshot,
-    drop_variables: str | Iterable[str] | None,
-    concat_characters: bool | Mapping[str, bool],
-    **decoders: Any,
-) -> xarray.Dataset:
-    schema = read_snapshot_schema(snapshot, drop_variables, is_for_xarray=True)
-    arrays = _describe_arrays(snapshot, schema)
-    if decoders["decode_times"]:
-        _inherit_from_dropped_times(schema, arrays)
-    else:
-        _remove_inherited_units(schema, arrays)
-    should_concatenate = {
-        name: concat_characters is not False and not variable.layout.get("is_single_bytes")
-        for name, variable in schema.variables.items()
-    }
-    if isinstance(concat_characters, Mapping):
-        should_concatenate.update(concat_characters)
-    stored_references = _resolve_bounds_references(schema, arrays)
-    store = _SchemaStore(schema)
-    dataset = StoreBackendEntrypoint().open_dataset(
-        store,
-        concat_characters=should_concatenate,
-        **decoders | _choose_time_decoders(schema, decoders),
-    )
-    for name, reference in stored_references.items():
-        decoded = dataset.variables[name]
-        (decoded.attrs if "bounds" in decoded.attrs else decoded.encoding)["bounds"] = reference
-    for name, array in store.arrays.items():
-        decoded = dataset.variables[name]
-        complex_dtype = find_complex_dtype(array.dtype, decoded)
-        is_inexact = complex_dtype is not None or is_masking_inexact(array.dtype, decoded)
-        if is_inexact and type(decoded) is xarray.Variable:
-            stored = _open_variable(schema.variables[name], array)
-            unpack = functools.partial(_unpack_block, name, stored.attrs)
-            dtype = decoded.dtype if complex_dtype is None else complex_dtype
-            decoded.data = lazy_elemwise_func(stored._data, unpack, dtype)
-        elif array.dtype in ("int64", "uint64") and decoded.dtype.kind == "f":
-            missing_values = schema.variables[name].find_missing_values()
-            array.require_exact_masking(missing_values.attributes.values())
-    dataset.encoding["epoch"] = snapshot.epoch
-    return dataset
