@@ -10,12 +10,13 @@ import epochstore
 
 
 def plot_snapshot(snapshot: epochstore.Snapshot, path: Path) -> None:
-    dataset = xarray.open_dataset(snapshot, engine="epochstore")
+    dataset = xarray.open_dataset(snapshot, engine="epochstore", decode_times=False)
     interior = slice(2, -2)
-    surface = dataset["temp"].isel(xt=interior, yt=interior, zt=-1, timesteps=int(dataset["tau"]))
+    surface = dataset["temp"].isel(xt=interior, yt=interior, zt=-1)
     figure = Figure()
     axes = figure.subplots()
-    figure.colorbar(axes.pcolormesh(surface.T), label="Surface temperature (°C)")
+    mesh = axes.pcolormesh(surface["xt"], surface["yt"], surface)
+    figure.colorbar(mesh, label="Surface temperature (°C)")
     axes.set_title(f"Epoch {snapshot.epoch}, day {float(dataset['time']) / 86400:g}")
     figure.savefig(path)
 

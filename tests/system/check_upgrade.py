@@ -213,7 +213,7 @@ def check_upgrade(old, new, crash_count):
 
     # The old release's program needs only the new library.
     assert "Resuming after step 9" in new.run_veros(old.checkout, "veros", 15)
-    assert "Resuming after step 15" in new.run_veros(new.checkout, "veros", 21)
+    assert "Resuming after step 15" in new.run_veros(old.checkout, "veros", 21)
     actual = new.describe_epochs("veros")
     assert actual[:3] == expected["veros"]
     assert [epoch["objects"] for epoch in actual] == [
