@@ -72,6 +72,8 @@ entry, or a part of it.
 | [event-loop](design/event-loop.md) | the event loop, sockets and disk I/O | |
 | [data-path](design/data-path.md) | the server's CPU cost per written byte | recycled files, by [spare-space](design/spare-space.md) |
 | [compression](design/compression.md) | the numeric codec against Blosc | |
+| [file-compression](design/file-compression.md) | detecting the word size, byte order, alignment and row length of untyped blocks | |
+| [file-checkpoints](design/file-checkpoints.md) | `add_files` and `restore_files` | |
 
 ## Storage
 

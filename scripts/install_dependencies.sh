@@ -17,8 +17,8 @@ readonly build_packages=(
 readonly test_packages=(
   ccache clang-format-19 clang-tidy-19 e2fsprogs gcc iproute2 llvm-19 nftables python3 shellcheck spin
   libclang-rt-19-dev libgmock-dev libgoogle-perftools-dev libgtest-dev librapidcheck-dev
-  cdo dpkg-dev ferret-datasets file fuse3 gfortran git libmpich-dev lintian mpich nco netcdf-bin
-  pkg-config
+  cdo dpkg-dev ferret-datasets file fuse3 gfortran git libmpich-dev libnetcdff-dev lintian mpich nco
+  netcdf-bin pkg-config
   libdbus-1-3 libhwloc15 libjson-c5 liblua5.1-0 libmunge2 libnuma1 libreadline8 libyaml-0-2
 )
 # Unpacked instead of installed, because their installation starts daemons. The last line of

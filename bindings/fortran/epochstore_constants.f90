@@ -1,4 +1,4 @@
-!> The error codes and element types of epochstore.h. The module epochstore re-exports them.
+!> The error codes, element types and file modes of epochstore.h. The module epochstore re-exports them.
 module epochstore_constants
   implicit none
 
@@ -13,4 +13,7 @@ module epochstore_constants
   integer, parameter :: epochstore_int8 = 1, epochstore_int16 = 2, epochstore_int32 = 3, &
     epochstore_int64 = 4, epochstore_float32 = 10, epochstore_float64 = 11, &
     epochstore_complex64 = 12, epochstore_complex128 = 13, epochstore_bool = 14
+
+  integer, parameter :: epochstore_copy_files = 0, epochstore_shared_files = 1, &
+    epochstore_move_files = 2
 end module

@@ -479,6 +479,26 @@ module epochstore_interface
       character(kind=c_char), intent(in) :: object_name(*), name(*)
     end function
 
+    integer(c_int32_t) function c_add_files(epoch, directory, paths, path_count, mode) &
+        bind(c, name='epochstore_add_files')
+      import
+      type(c_ptr), value :: epoch
+      character(kind=c_char), intent(in) :: directory(*)
+      type(c_ptr), intent(in) :: paths(*)
+      integer(c_size_t), value :: path_count
+      integer(c_int32_t), value :: mode
+    end function
+
+    integer(c_int32_t) function c_restore_files(snapshot, directory, paths, path_count, &
+        allow_earlier_epoch) bind(c, name='epochstore_restore_files')
+      import
+      type(c_ptr), value :: snapshot
+      character(kind=c_char), intent(in) :: directory(*)
+      type(c_ptr), intent(in) :: paths(*)
+      integer(c_size_t), value :: path_count
+      logical(c_bool), value :: allow_earlier_epoch
+    end function
+
     integer(c_int32_t) function c_acquire_snapshot(container, options, snapshot) &
         bind(c, name='epochstore_acquire_snapshot')
       import

@@ -30,7 +30,7 @@ module epochstore_readers
     type(c_ptr) :: handle = c_null_ptr
   contains
     procedure :: get_epoch, open_array, open_key_value, get_attribute, get_text_attribute
-    procedure :: get_write_epoch
+    procedure :: get_write_epoch, restore_files
     procedure :: run_queued_reads, renew, release
   end type
 
@@ -221,5 +221,22 @@ contains
     call c_close_snapshot(self%handle)
     self%handle = c_null_ptr
     call finish_call(code, status)
+  end subroutine
+
+  !> Writes the files that `paths` select, as in add_files, below `directory`. The status is
+  !> epochstore_not_found if an earlier epoch stored them, unless `allow_earlier_epoch`.
+  subroutine restore_files(self, directory, paths, allow_earlier_epoch, status)
+    class(epochstore_snapshot), intent(in) :: self
+    character(*), intent(in) :: directory, paths(:)
+    logical, intent(in), optional :: allow_earlier_epoch
+    integer, intent(out), optional :: status
+    character(:, c_char), allocatable, target :: joined_paths
+    type(c_ptr) :: path_pointers(size(paths))
+    logical(c_bool) :: is_earlier_allowed
+    is_earlier_allowed = .false.
+    if (present(allow_earlier_epoch)) is_earlier_allowed = allow_earlier_epoch
+    call convert_names(paths, joined_paths, path_pointers)
+    call finish_call(c_restore_files(self%handle, to_c_string(directory), path_pointers, &
+      size(paths, kind=c_size_t), is_earlier_allowed), status)
   end subroutine
 end module

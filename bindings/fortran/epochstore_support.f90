@@ -123,6 +123,20 @@ contains
     c_string = trim(text) // c_null_char
   end function
 
+  !> Sets `pointers` to the NUL-terminated `names` in `joined_names`.
+  subroutine convert_names(names, joined_names, pointers)
+    character(*), intent(in) :: names(:)
+    character(:, c_char), allocatable, target, intent(out) :: joined_names
+    type(c_ptr), intent(out) :: pointers(:)
+    integer :: i, first
+    allocate (character((len(names) + 1) * size(names), c_char) :: joined_names)
+    do i = 1, size(names)
+      first = (i - 1) * (len(names) + 1) + 1
+      joined_names(first:first + len(names)) = to_c_string(names(i))
+      pointers(i) = c_loc(joined_names(first:first))
+    end do
+  end subroutine
+
   function to_text(data, byte_count) result(text)
     type(c_ptr), intent(in) :: data
     integer(c_size_t), intent(in) :: byte_count

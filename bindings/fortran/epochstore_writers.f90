@@ -33,7 +33,7 @@ module epochstore_writers
   type, public :: epochstore_epoch
     type(c_ptr) :: handle = c_null_ptr
   contains
-    procedure :: require_array, open_array, require_key_value, delete_object
+    procedure :: require_array, open_array, require_key_value, delete_object, add_files
     ! Not assumed-type, for the same reason as epochstore_array_writer%write.
     generic :: set_attribute => set_text_attribute, set_int32_attribute, set_int64_attribute, &
       set_real32_attribute, set_real64_attribute
@@ -193,7 +193,9 @@ contains
     if (present(fill_value)) call set_fill_value(fill_value, spec, code)
     if (present(dimension_names)) then
       call check_length('dimension_names', size(dimension_names), n, code)
-      if (code == epochstore_ok) call convert_names(dimension_names, joined_names, name_pointers)
+      if (code == epochstore_ok) then
+        call convert_names(dimension_names(n:1:-1), joined_names, name_pointers)
+      end if
       spec%dimension_names = c_loc(name_pointers)
     end if
     if (code == epochstore_ok .and. present(compression)) then
@@ -238,18 +240,22 @@ contains
     spec%fill_value = layout%data
   end subroutine
 
-  !> Sets `pointers` to the NUL-terminated `names` in `joined_names`, in reverse order.
-  subroutine convert_names(names, joined_names, pointers)
-    character(*), intent(in) :: names(:)
-    character(:, c_char), allocatable, target, intent(out) :: joined_names
-    type(c_ptr), intent(out) :: pointers(:)
-    integer :: i, first
-    allocate (character((len(names) + 1) * size(names), c_char) :: joined_names)
-    do i = 1, size(names)
-      first = (i - 1) * (len(names) + 1) + 1
-      joined_names(first:first + len(names)) = to_c_string(names(i))
-      pointers(size(names) + 1 - i) = c_loc(joined_names(first:first))
-    end do
+  !> Adds the closed files that `paths` select below `directory`: each is a relative path, '.' or a
+  !> pattern. `mode` is epochstore_copy_files (default), epochstore_shared_files, which is
+  !> collective, or epochstore_move_files. Any failure aborts the epoch.
+  subroutine add_files(self, directory, paths, mode, status)
+    class(epochstore_epoch), intent(in) :: self
+    character(*), intent(in) :: directory, paths(:)
+    integer, intent(in), optional :: mode
+    integer, intent(out), optional :: status
+    character(:, c_char), allocatable, target :: joined_paths
+    type(c_ptr) :: path_pointers(size(paths))
+    integer(c_int32_t) :: c_mode
+    c_mode = epochstore_copy_files
+    if (present(mode)) c_mode = mode
+    call convert_names(paths, joined_paths, path_pointers)
+    call finish_call(c_add_files(self%handle, to_c_string(directory), path_pointers, &
+      size(paths, kind=c_size_t), c_mode), status)
   end subroutine
 
   subroutine open_array(self, name, array, status)

@@ -60,6 +60,17 @@ enum {
   EPOCHSTORE_BYTES = 15
 };
 
+// How epochstore_add_files() reads its files. The last two are only for a checkpointer's epoch.
+typedef int32_t epochstore_file_mode;
+enum {
+  EPOCHSTORE_COPY_FILES = 0,  // This rank reads them before the call returns.
+  // Collective: all ranks see the same files, and each reads a share, between two barriers.
+  EPOCHSTORE_SHARED_FILES = 1,
+  // The call only renames them, within the directory. A library thread uploads them after
+  // epochstore_commit_async(), and deletes them after the decision.
+  EPOCHSTORE_MOVE_FILES = 2
+};
+
 enum { EPOCHSTORE_RUN_ID_BYTES = 33, EPOCHSTORE_MAX_AGE_RULE_COUNT = 8 };
 
 // The caller closes these five, in any order.
@@ -383,6 +394,13 @@ epochstore_status epochstore_put_value(epochstore_key_value_writer* writer, cons
 epochstore_status epochstore_delete_key(epochstore_key_value_writer* writer, const char* key,
                                         size_t key_bytes);
 
+// Adds the closed files that `paths` select below `directory`: each is a relative path, "." or a
+// pattern, and must match a file. The files of all ranks replace those of earlier epochs. Any
+// failure aborts the epoch, as do different contents under one path.
+epochstore_status epochstore_add_files(epochstore_epoch* epoch, const char* directory,
+                                       const char* const* paths, size_t path_count,
+                                       epochstore_file_mode mode);
+
 epochstore_status epochstore_delete_object(epochstore_epoch* epoch, const char* name);
 // An empty `object_name` means the container. `is_scalar` tells a number from a vector of one.
 epochstore_status epochstore_set_attribute(epochstore_epoch* epoch, const char* object_name,
@@ -417,6 +435,14 @@ epochstore_status epochstore_get_attribute(const epochstore_snapshot* snapshot,
                                            const char* object_name, const char* name,
                                            epochstore_data_type* data_type,
                                            epochstore_buffer* value);
+
+// Writes the files that `paths` select, as in epochstore_add_files(), below `directory`. Processes
+// of one host that share it fetch each file once. Fails with EPOCHSTORE_CONFLICT if one exists with
+// other contents, and with EPOCHSTORE_NOT_FOUND if an earlier epoch stored the files, unless
+// `allow_earlier_epoch`.
+epochstore_status epochstore_restore_files(const epochstore_snapshot* snapshot,
+                                           const char* directory, const char* const* paths,
+                                           size_t path_count, bool allow_earlier_epoch);
 
 epochstore_status epochstore_open_array(epochstore_snapshot* snapshot, const char* name,
                                         const epochstore_array_reader** reader);

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <filesystem>
 #include <memory>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "epochstore/future.h"
@@ -72,6 +74,13 @@ class Snapshot {
   Result<EpochNumber> get_write_epoch(std::string_view name) const;
   // An empty `object_name` means the container itself.
   Result<Attributes> get_attributes(std::string_view object_name) const;
+  // Writes the files that `paths` select, as in Epoch::add_files(), below `directory`, and returns
+  // their relative paths. Processes of one host that share `directory` fetch each file once. Fails
+  // with kConflict if one exists with other contents, and with kNotFound if an earlier epoch stored
+  // the files, unless `allow_earlier_epoch`.
+  Result<std::vector<std::string>> restore_files(const std::filesystem::path& directory,
+                                                 std::span<const std::string> paths,
+                                                 bool allow_earlier_epoch = false) const;
 
   // Keeps the pin for at least `time_to_live` from now (default: that of acquire_snapshot()). It
   // never shortens the pin's lifetime. Fails with kSnapshotReleased if the pin has ended.

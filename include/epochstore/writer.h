@@ -1,7 +1,9 @@
 #pragma once
 
+#include <filesystem>
 #include <memory>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "epochstore/future.h"
@@ -51,6 +53,17 @@ class KeyValueWriter {
   std::shared_ptr<State> state_;
 };
 
+// How Epoch::add_files() reads its files. The values are part of the C API.
+enum class FileMode : uint8_t {
+  kCopy = 0,  // This rank reads them before the call returns.
+  // Collective, for a Checkpoint: all ranks see the same files, and each reads a share. The call
+  // starts and ends with a barrier.
+  kShared = 1,
+  // For a Checkpoint: the call only renames them, within the directory. A library thread uploads
+  // them after commit_async(), and deletes them after the decision.
+  kMove = 2,
+};
+
 // One rank's handle on an open epoch. Destroying it before commit aborts the epoch.
 class Epoch {
  public:
@@ -82,6 +95,12 @@ class Epoch {
   // before a long computation. With `uses_default_read_epoch`, they are checked as if no rank had
   // passed `read_epoch` or `overwrite`.
   Status check_conflict(bool uses_default_read_epoch = false);
+
+  // Adds the closed files that `paths` select below `directory`: each is a relative path, "." or a
+  // pattern, and must match a file. The files of all ranks replace those of earlier epochs. Any
+  // failure aborts the epoch, as do different contents under one path.
+  Status add_files(const std::filesystem::path& directory, std::span<const std::string> paths,
+                   FileMode mode = FileMode::kCopy);
 
   // An empty `object_name` means the container itself.
   Status set_attribute(std::string_view object_name, std::string_view name, const Attribute& value);

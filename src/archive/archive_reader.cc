@@ -2,10 +2,10 @@
 
 #include <fcntl.h>
 
-#include "archive/file_io.h"
 #include "archive/unpacker.h"
 #include "common/coding.h"
 #include "common/error.h"
+#include "common/file_io.h"
 #include "common/hash.h"
 
 namespace epochstore::archive {

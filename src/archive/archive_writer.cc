@@ -10,7 +10,6 @@
 #include "archive/archive_reader.h"
 #include "archive/dataset_rules.h"
 #include "archive/decoding_defects.h"
-#include "archive/file_io.h"
 #include "archive/layout.h"
 #include "archive/repair_markers.h"
 #include "archive/task_log.h"
@@ -20,6 +19,7 @@
 #include "client/copy/copy.h"
 #include "common/coding.h"
 #include "common/error.h"
+#include "common/file_io.h"
 #include "common/hash.h"
 
 namespace epochstore::archive {

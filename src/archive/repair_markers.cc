@@ -5,9 +5,9 @@
 #include <cerrno>
 #include <charconv>
 
-#include "archive/file_io.h"
 #include "archive/manifest.h"
 #include "common/error.h"
+#include "common/file_io.h"
 
 namespace epochstore::archive {
 namespace {

@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "archive/file_io.h"
 #include "common/coding.h"
 #include "common/error.h"
+#include "common/file_io.h"
 #include "common/hash.h"
 
 namespace epochstore::archive {

@@ -70,6 +70,8 @@ class RankWriter {
   // counts as observed, so later epochs of this rank no longer depend on it.
   Task<Result<CommitResult>> commit();
   Task<Status> abort(std::string_view reason);
+  // Starts the abort of a rank that has not finished.
+  void abort_unfinished(std::string reason);
   // Starts an abort unless the rank has finished, as destruction does.
   void abandon();
   // After an abort by another rank or the coordinator, updates then succeed without effect.
@@ -109,7 +111,6 @@ class RankWriter {
   bool is_out_of_space() const;
   // Fails if the process is short of memory.
   Task<Status> wait_for_space();
-  void abort_unfinished(std::string reason);
   // Returns the `status` of a read that an update needs. If its servers are unreachable, a
   // checkpoint aborts as it does for an undeliverable batch, and the result is OK.
   Task<Status> discard_updates_on_timeout(Status status);

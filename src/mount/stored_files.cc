@@ -4,13 +4,11 @@
 #include <climits>
 #include <filesystem>
 
-#include "archive/file_reader.h"
+#include "client/files/file_reader.h"
 #include "common/error.h"
 
 namespace epochstore::mount {
 namespace {
-
-using archive::FileEntry;
 
 // A ".." after another component could follow a second link. Leading ones pass only through the
 // link's own parents, so a chain of links that each pass this check stays within the tree.
@@ -32,22 +30,22 @@ bool is_contained_link(const FileEntry& link) {
 ByteSource create_file_source(const Snapshot& snapshot, const FileEntry& entry) {
   const auto fetch_range = [snapshot, entry](uint64_t offset, std::span<char> output) {
     FileEntry file = entry;
-    std::vector<archive::FileBlock> blocks;
-    for (archive::FileBlock block{&file, offset / archive::kFileBlockBytes};
+    std::vector<files::FileBlock> blocks;
+    for (files::FileBlock block{&file, offset / files::kFileBlockBytes};
          block.get_offset() < offset + output.size(); ++block.index) {
       blocks.push_back(block);
     }
-    return archive::read_blocks(snapshot, blocks,
-                                [&](const archive::FileBlock& block, std::string_view bytes) {
-                                  std::ranges::copy(bytes, &output[block.get_offset() - offset]);
-                                  return Status();
-                                });
+    return files::read_blocks(snapshot, blocks,
+                              [&](const files::FileBlock& block, std::string_view bytes) {
+                                std::ranges::copy(bytes, &output[block.get_offset() - offset]);
+                                return Status();
+                              });
   };
-  return {entry.size, archive::kFileBlockBytes, fetch_range};
+  return {entry.size, files::kFileBlockBytes, fetch_range};
 }
 
 // `entries` is in ascending order of its paths.
-void add_entries(const Snapshot& snapshot, const archive::FileTree& entries, NodeTree& tree,
+void add_entries(const Snapshot& snapshot, const files::FileTree& entries, NodeTree& tree,
                  uint64_t root_inode, const WarningHandler& warn) {
   std::map<std::string, uint64_t> directory_inodes{{"", root_inode}};
   for (const FileEntry& entry : entries) {
@@ -80,18 +78,18 @@ void add_entries(const Snapshot& snapshot, const archive::FileTree& entries, Nod
 
 Status add_stored_files(const Snapshot& snapshot, NodeTree& tree, uint64_t directory_inode,
                         const WarningHandler& warn) {
-  const auto entries = archive::read_file_entries(snapshot);
+  const auto entries = files::read_file_entries(snapshot);
   if (entries.status().code() == ErrorCode::kNotFound) return {};
   RETURN_IF_ERROR(entries);
-  if (const auto merged = archive::merge_trees(*entries); merged.is_ok()) {
+  if (const auto merged = files::merge_trees(*entries); merged.is_ok()) {
     add_entries(snapshot, *merged, tree, tree.add_directory(directory_inode, "files"), warn);
     return {};
   }
-  std::map<uint32_t, archive::FileTree> rank_entries;
+  std::map<uint32_t, files::FileTree> rank_entries;
   for (const FileEntry& entry : *entries) rank_entries[entry.tree_index].push_back(entry);
   const uint64_t ranks_inode = tree.add_directory(directory_inode, "ranks");
   for (const auto& [rank, own_entries] : rank_entries) {
-    const auto sorted = archive::merge_trees(own_entries);
+    const auto sorted = files::merge_trees(own_entries);
     RETURN_IF_ERROR(sorted);
     add_entries(snapshot, *sorted, tree, tree.add_directory(ranks_inode, std::to_string(rank)),
                 warn);

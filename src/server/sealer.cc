@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/data/checked_update.h"
 #include "protocol/data/placement.h"
 #include "protocol/data/write_set.h"
 #include "protocol/directive_pages.h"
@@ -92,6 +93,9 @@ Task<Result<std::optional<std::string>>> read_previous_entry(
 Task<Result<CatalogCheck>> check_name(storage::View& base, EpochNumber base_epoch,
                                       const CatalogUpdates::value_type& entry) {
   const auto& [name, updates] = entry;
+  if (is_file_update_name(name)) {
+    co_return CatalogCheck{check_file_updates(name, updates).message()};
+  }
   const auto value = co_await read_previous_entry(base, base_epoch, entry);
   const bool is_lost = value.status().code() == ErrorCode::kDataLost;
   std::optional<std::string> previous;

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "common/error.h"
+#include "protocol/data/checked_update.h"
 #include "protocol/data/placement.h"
 #include "runtime/disk/read_retry.h"
 #include "storage/format/segment_name.h"
@@ -36,9 +37,10 @@ void subtract_batch(const Batch& batch, BatchSection& section) {
   section.digest.remove_hash(batch.hash);
   for (RecordReader reader(batch); reader.read_next();) {
     const Record& record = reader.get_record();
-    if (record.object != kCatalogObject) continue;
+    if (!is_checked_record(record)) continue;
+    const std::string name = make_checked_update(record).first;
     const auto update = std::ranges::find_if(section.catalog_updates, [&](const auto& other) {
-      return other.second.order == record.order && other.first == record.key;
+      return other.second.order == record.order && other.first == name;
     });
     if (update != section.catalog_updates.end()) section.catalog_updates.erase(update);
   }

@@ -611,20 +611,20 @@ MUTATIONS: dict[str, list[Edit]] = {
     ],
     "tree_change_during_upload": [
         Edit(
-            "src/archive/put_files.cc",
-            "RETURN_IF_ERROR(check_unchanged(directory, scan, report_entry));",
-            "",
+            "src/client/files/put_files.cc",
+            "return check_unchanged(scan_, [&] { return report_progress(*ranks_.front()); });",
+            "return {};",
         )
     ],
     "file_open_for_writing": [
         Edit(
-            "src/archive/directory_scan.cc",
+            "src/client/files/directory_scan.cc",
             "if (errno != EAGAIN) return",
             "if (true) return",
         )
     ],
     "tree_without_files": [
-        Edit("src/archive/directory_scan.cc", "compute_totals(scan.tree).file_count > 0", "true")
+        Edit("src/client/files/directory_scan.cc", "if (!has_file_) return", "if (false) return")
     ],
     "checksums_of_repeated_export": [
         Edit(

@@ -393,14 +393,14 @@ def test_stored_links_and_paths_stay_within_the_mount(container, directory, outp
     with container.acquire_snapshot() as snapshot:
         entry = snapshot.open_key_value("_epochstore/files")["data"]
     with write_epoch(container) as epoch:
-        for path in "a/top/x", "data/x", "absent/x", "x" * 256:
+        for path in "a/top/x", "data/x", "implicit/x", "x" * 256:
             epoch.require_key_value("_epochstore/files")[path] = entry
     with mount_snapshot(container.name, directory) as mount:
         files = mount.path / "files"
-        assert sorted(os.listdir(files)) == ["a", "data"]
+        assert sorted(os.listdir(files)) == ["a", "data", "implicit"]
         assert sorted(os.listdir(files / "a")) == ["chain", "top"]
         assert (files / "a/chain").read_text() == "inside"
-        assert mount.stop().count("omitting the file") == 8
+        assert mount.stop().count("omitting the file") == 7
     with write_epoch(container) as epoch:
         epoch.require_key_value("_epochstore/files")["../x"] = entry
     output = run_command(EXECUTABLE, "mount", container.name, directory, should_succeed=False)

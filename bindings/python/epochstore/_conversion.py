@@ -1,6 +1,7 @@
 """Conversions between Python values and the plain types of the extension module."""
 
 import operator
+import os
 import reprlib
 from collections.abc import Iterable
 from typing import Any, SupportsIndex, TypeAlias
@@ -13,6 +14,7 @@ from ._casting import NUMERIC_KINDS, create_array
 from .errors import InvalidArgumentError, LimitExceededError
 
 ShapeLike: TypeAlias = SupportsIndex | Iterable[SupportsIndex]
+FilePath: TypeAlias = str | bytes | os.PathLike[str]
 
 # Attributes whose names start with this hold the layout of datasets, and are not listed in `attrs`.
 RESERVED_PREFIX = "_epochstore/"
@@ -166,3 +168,9 @@ def decode_attribute(data_type: int, is_scalar: bool, data: bytes) -> Any:
         return data if is_scalar else decode_key(data).split("\0")[:-1]
     array = np.frombuffer(data, _DTYPES[data_type])
     return array[0] if is_scalar else array.copy()
+
+
+def encode_paths(paths: FilePath | Iterable[FilePath]) -> list[bytes]:
+    if isinstance(paths, str | bytes | os.PathLike):
+        return [os.fsencode(paths)]
+    return [os.fsencode(path) for path in paths]

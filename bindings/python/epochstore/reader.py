@@ -1,5 +1,6 @@
 """Reads at a committed epoch. Threads may share every object here."""
 
+import os
 import uuid
 from collections.abc import Callable, ItemsView, Iterable, Iterator, Mapping, ValuesView
 from functools import cached_property, partial
@@ -12,7 +13,15 @@ from numpy.typing import DTypeLike, NDArray
 from . import _core
 from ._array import ArrayDescription
 from ._container_handle import ContainerHandle
-from ._conversion import RESERVED_PREFIX, decode_attribute, decode_key, encode_key, encode_keys
+from ._conversion import (
+    RESERVED_PREFIX,
+    FilePath,
+    decode_attribute,
+    decode_key,
+    encode_key,
+    encode_keys,
+    encode_paths,
+)
 from ._indexing import AdvancedIndex, list_parts, parse_index
 from ._lazy_handle import HandleOwner
 from ._lease import Lease, LeaseSource, watch_published_datasets
@@ -247,6 +256,22 @@ class Snapshot(HandleOwner[_core.Snapshot]):
     def get_write_epoch(self, name: str) -> int:
         """Returns the last epoch that required or updated the object, or 0 if that is unknown."""
         return self._handle.get_write_epoch(name)
+
+    def restore_files(
+        self,
+        directory: FilePath,
+        paths: FilePath | Iterable[FilePath] = ".",
+        *,
+        allow_earlier_epoch: bool = False,
+    ) -> list[str]:
+        """Writes the files that `paths` select below `directory`, and returns their relative paths.
+
+        Processes of one host that share `directory` fetch each file once. Raises ConflictError if
+        one exists with other contents, and NotFoundError if an earlier epoch stored the files,
+        unless `allow_earlier_epoch`.
+        """
+        arguments = os.fsencode(directory), encode_paths(paths), bool(allow_earlier_epoch)
+        return [os.fsdecode(path) for path in _core.restore_files(self._handle, *arguments)]
 
     def renew(self, time_to_live: float | None = None) -> None:
         """Keeps the pin for at least `time_to_live` more seconds (default: the original value)."""

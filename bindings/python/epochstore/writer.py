@@ -2,13 +2,14 @@
 
 import contextlib
 import itertools
+import os
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import Future
 from functools import partial
 from types import TracebackType
-from typing import TYPE_CHECKING, Any, Self, TypeVar
+from typing import TYPE_CHECKING, Any, Literal, Self, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
@@ -20,6 +21,7 @@ from ._commit_future import CommitFuture
 from ._commit_future import CommitResult as CommitResult
 from ._container_handle import ContainerHandle
 from ._conversion import (
+    FilePath,
     ShapeLike,
     check_pair,
     describe_attribute,
@@ -27,6 +29,7 @@ from ._conversion import (
     encode_dtype,
     encode_key,
     encode_keys,
+    encode_paths,
     encode_shape,
 )
 from ._dimensions import check_dimension_lengths
@@ -39,6 +42,7 @@ if TYPE_CHECKING:
 
 
 _Result = TypeVar("_Result")
+_FILE_MODES = ("copy", "shared", "move")  # In the order of epochstore::FileMode.
 
 
 class AttributeWriter:
@@ -337,6 +341,25 @@ class Epoch:
         """Removes what earlier epochs and this rank wrote to the object."""
         self._apply_update(self._handle.delete_object, name)
         self._misordered_arrays.pop(name, None)
+
+    def add_files(
+        self,
+        directory: FilePath,
+        paths: FilePath | Iterable[FilePath] = ".",
+        *,
+        mode: Literal["copy", "shared", "move"] = "copy",
+    ) -> None:
+        """Adds the closed files that `paths`, relative paths or patterns, select in `directory`.
+
+        The files of all ranks replace those of earlier epochs. Any failure aborts the epoch, as do
+        different contents under one path. A Checkpoint has two more modes than "copy". "shared" is
+        collective: all ranks see the same files, and each reads a share. "move" only renames them;
+        the library uploads them after this rank has finished, and deletes them after the decision.
+        """
+        if mode not in _FILE_MODES:
+            raise ValueError(f"mode is {mode!r}; expected one of {_FILE_MODES}")
+        arguments = os.fsencode(directory), encode_paths(paths), _FILE_MODES.index(mode)
+        self._apply_update(_core.add_files, self._handle, *arguments)
 
     def commit(self) -> CommitResult:
         """Finishes this rank and waits for the decision on the whole epoch.

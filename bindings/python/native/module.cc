@@ -20,6 +20,7 @@
 #include "epochstore/client.h"
 #include "epochstore/limits.h"
 #include "epochstore/rollback.h"
+#include "files.h"
 
 namespace epochstore::python {
 namespace {
@@ -675,6 +676,7 @@ NB_MODULE(_core, module) {
   bind_epoch(module);
   bind_readers(module);
   bind_snapshot(module);
+  bind_files(module);
   bind_checkpointer(module);
   bind_container(module);
   bind_client(module);

@@ -4,8 +4,7 @@
 
 #include "archive/archive_reader.h"
 #include "archive/archive_writer.h"
-#include "archive/directory_scan.h"
-#include "archive/file_tree.h"
+#include "cli/archive/file_commands.h"
 #include "cli/archive/parallel_command.h"
 #include "client/api/library_thread.h"
 #include "client/api/warning.h"
@@ -37,33 +36,18 @@ struct UploadArguments {
   std::string directory;
   WriteArguments write;
   TargetCode code;
-  bool is_shared = false;
-  bool assume_closed = false;
 };
 
 struct DownloadArguments {
   SnapshotSelector source;
   std::string directory;
   client::WorkShare share;
-  bool is_shared = false;
 };
 
-// Appends the totals to the result, unless `files` is null.
-void print_file_result(const Session& session, Json record, std::string message,
-                       const archive::FileTotals* files) {
-  if (files != nullptr) {
-    record["file_count"] = files->file_count;
-    record["file_bytes"] = files->file_bytes;
-    message += fmt::format(": {} files, {} bytes", files->file_count, files->file_bytes);
-  }
-  print_result(record, session.use_json(), message);
-}
-
-Status print_commit(const Session& session, const Result<CommitResult>& commit,
-                    const archive::FileTotals* files = nullptr) {
+Status print_commit(const Session& session, const Result<CommitResult>& commit) {
   RETURN_IF_ERROR(commit);
-  print_file_result(session, {{"epoch", commit->epoch}, {"min_copy_count", commit->min_copy_count}},
-                    fmt::format("committed epoch {}", commit->epoch), files);
+  print_result({{"epoch", commit->epoch}, {"min_copy_count", commit->min_copy_count}},
+               session.use_json(), fmt::format("committed epoch {}", commit->epoch));
   return {};
 }
 
@@ -141,19 +125,6 @@ Status run_import(Session& session, const UploadArguments& arguments) {
   return print_commit(session, commit_shared_epoch(session, arguments.write, write));
 }
 
-// Holds a pin and shows progress while `download` runs.
-Status run_download(
-    const Session& session, const SnapshotSelector& source,
-    const client::WorkShare& requested_share,
-    const std::function<Status(const Snapshot&, const client::WorkShare&)>& download) {
-  ProgressBar progress("reading");
-  const auto share = prepare_share(requested_share, progress);
-  RETURN_IF_ERROR(share);
-  RETURN_IF_ERROR(check_common_epoch(*share, source.snapshot));
-  return read_snapshot(session, source,
-                       [&](const Snapshot& snapshot) { return download(snapshot, *share); });
-}
-
 // `epoch` must be pinned.
 Result<archive::CommitIdentity> get_commit_identity(Session& session, const std::string& container,
                                                     EpochNumber epoch) {
@@ -199,81 +170,8 @@ Status run_export(Session& session, const DownloadArguments& arguments) {
   return {};
 }
 
-Status run_put_files(Session& session, const UploadArguments& arguments) {
-  SharedWrite write{.command = "put-files", .container = arguments.container};
-  RETURN_IF_ERROR(select_token(session, arguments.write, write));
-  const bool is_only_process = arguments.write.share.rank_count == 1;
-  const bool is_whole_tree = arguments.is_shared || is_only_process;
-  Result<archive::DirectoryScan> scan = archive::DirectoryScan();
-  if (is_whole_tree) {
-    scan = archive::scan_directory(arguments.directory, arguments.assume_closed, check_interrupt);
-    // One of several processes joins even if its tree is refused, so that its abort ends the
-    // others.
-    if (is_only_process) RETURN_IF_ERROR(scan);
-    if (scan.is_ok()) write.input_fingerprint = archive::compute_fingerprint(scan->tree);
-  }
-  write.write_share = [&](auto ranks, const auto& share) -> Status {
-    // Hosts with smaller trees wait only for the stall_timeout, so this scan counts as progress.
-    if (!is_whole_tree) {
-      scan = archive::scan_directory(arguments.directory, arguments.assume_closed, [&] {
-        client::report_write_progress(ranks.front());
-        return check_interrupt();
-      });
-    }
-    RETURN_IF_ERROR(scan);
-    return archive::put_files(ranks, arguments.directory, *scan, is_whole_tree, share);
-  };
-  const auto commit = commit_shared_epoch(session, arguments.write, write);
-  RETURN_IF_ERROR(scan);
-  const archive::FileTotals totals = archive::compute_totals(scan->tree);
-  return print_commit(session, commit, &totals);
-}
-
-// get-files is the restart of a job that keeps files, and that job's next put-files ends the
-// choice. A job script that names the highest committed epoch must not bypass the choice unnoticed.
-Status apply_restart_choice(Session& session, SnapshotSelector& source) {
-  const auto container = session.get_container(source.container);
-  RETURN_IF_ERROR(container);
-  if (!container->has_restart_choice() || source.snapshot.name) return {};
-  const wire::RestartChoice& choice = container->restart_choice();
-  const EpochNumber newest_epoch = container->highest_committed_epoch();
-  if (!source.snapshot.epoch && choice.has_epoch()) source.snapshot.epoch = choice.epoch();
-  if (source.snapshot.epoch.value_or(newest_epoch) != newest_epoch ||
-      choice.epoch() == newest_epoch)
-    return {};
-  return make_error(ErrorCode::kConflict,
-                    "epoch {} is not the restart epoch: `container show` has restart_from {}. Give "
-                    "that as --epoch, or change it with `container set --restart-from`",
-                    newest_epoch,
-                    choice.has_epoch() ? std::to_string(choice.epoch()) : "undecided");
-}
-
-Status run_get_files(Session& session, const DownloadArguments& arguments) {
-  EpochNumber epoch = 0;
-  archive::FileTotals totals;
-  SnapshotSelector source = arguments.source;
-  RETURN_IF_ERROR(check_common_epoch(arguments.share, source.snapshot));
-  RETURN_IF_ERROR(apply_restart_choice(session, source));
-  RETURN_IF_ERROR(
-      run_download(session, source, arguments.share, [&](const auto& snapshot, const auto& share) {
-        const auto restored = archive::get_files(snapshot, arguments.source.container,
-                                                 arguments.directory, arguments.is_shared, share);
-        epoch = snapshot.get_epoch();
-        if (restored.is_ok()) totals = *restored;
-        return restored.status();
-      }));
-  print_file_result(session, {{"epoch", epoch}}, fmt::format("restored epoch {}", epoch), &totals);
-  return {};
-}
-
 void add_force_flag(CLI::App& parser, LaunchOptions& options) {
   parser.add_flag("--force", options.force, "Also take over from a job that is alive");
-}
-
-void add_directory(CLI::App& parser, std::string& directory, const std::string& description) {
-  parser.add_option("directory", directory, description)
-      ->required()
-      ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
 }
 
 void add_arguments(const CommandTable::Command<UploadArguments>& command) {
@@ -301,13 +199,6 @@ void add_arguments(const CommandTable::Command<LaunchArguments>& command) {
   add_force_flag(parser, arguments.options);
 }
 
-template <typename Arguments>
-void add_file_arguments(const CommandTable::Command<Arguments>& command) {
-  add_arguments(command);
-  command.parser.add_flag("--shared", command.options.is_shared,
-                          "All processes see the same directory, and divide its files");
-}
-
 }  // namespace
 
 void add_archive_commands(CommandTable& table) {
@@ -320,13 +211,7 @@ void add_archive_commands(CommandTable& table) {
   add_force_flag(import_command.parser, import_command.options.write.launch);
   add_code_option(import_command.parser, import_command.options.code, "three copies")
       ->excludes("--launch");
-  const auto put_files = table.add_json_command(
-      root, "put-files", "Commit a directory tree as a new epoch", run_put_files);
-  add_file_arguments(put_files);
-  put_files.parser.add_flag("--assume-closed", put_files.options.assume_closed,
-                            "State that all writers have finished, where no lease can prove it");
-  add_file_arguments(table.add_json_command(
-      root, "get-files", "Restore the directory tree of an epoch", run_get_files));
+  add_file_commands(table);
   add_arguments(table.add_json_command(
       root, "launch", "Print the token for one parallel put-files, import or rollback",
       run_launch));

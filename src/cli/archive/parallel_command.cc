@@ -87,6 +87,24 @@ Status check_common_epoch(const client::WorkShare& share, const SnapshotOptions&
                     share.rank_count);
 }
 
+Status run_download(
+    const Session& session, const SnapshotSelector& source,
+    const client::WorkShare& requested_share,
+    const std::function<Status(const Snapshot&, const client::WorkShare&)>& download) {
+  ProgressBar progress("reading");
+  const auto share = prepare_share(requested_share, progress);
+  RETURN_IF_ERROR(share);
+  RETURN_IF_ERROR(check_common_epoch(*share, source.snapshot));
+  return read_snapshot(session, source,
+                       [&](const Snapshot& snapshot) { return download(snapshot, *share); });
+}
+
+void add_directory(CLI::App& parser, std::string& directory, const std::string& description) {
+  parser.add_option("directory", directory, description)
+      ->required()
+      ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
+}
+
 void add_write_options(CLI::App& parser, WriteArguments& arguments) {
   add_share_options(parser, arguments.share);
   parser.add_option("--launch", arguments.token,

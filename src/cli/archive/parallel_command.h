@@ -19,6 +19,13 @@ Result<client::WorkShare> prepare_share(client::WorkShare share, ProgressBar& pr
 // Refuses several processes that would each choose the newest epoch for themselves.
 Status check_common_epoch(const client::WorkShare& share, const SnapshotOptions& snapshot);
 
+// Holds a pin and shows progress while `download` runs.
+Status run_download(
+    const Session& session, const SnapshotSelector& source,
+    const client::WorkShare& requested_share,
+    const std::function<Status(const Snapshot&, const client::WorkShare&)>& download);
+void add_directory(CLI::App& parser, std::string& directory, const std::string& description);
+
 struct WriteArguments {
   client::WorkShare share;
   LaunchOptions launch;

@@ -39,7 +39,7 @@ Result<std::string> generate_run_id(const Communicator& communicator) {
 
 }  // namespace
 
-struct Checkpointer::State {
+struct Checkpointer::State : std::enable_shared_from_this<State> {
   State(std::shared_ptr<Container::State> container_state, Communicator job_communicator)
       : core(std::move(container_state)), communicator(std::move(job_communicator)) {}
   State(const State&) = delete;
@@ -115,8 +115,8 @@ Status Checkpointer::State::wait_for_decision() {
     {
       const auto lock = core->client->acquire_lock(epoch->mutex);
       RETURN_IF_ERROR(lock);
-      epoch->object->abandon();
-      epoch->object->finish();
+      epoch->abandon();
+      epoch->finish();
     }
     Status own_status = epoch->wait_for_outcome().status();
     if (own_status.code() == ErrorCode::kInterrupted) return own_status;
@@ -150,6 +150,15 @@ Result<Checkpoint> Checkpointer::State::join_next_epoch(bool incremental) {
   RETURN_IF_ERROR(reduce_status(communicator, writer.status(), priority));
   (*writer)->defer_abort_to_commit();
   undecided_epoch = std::make_shared<Epoch::State>(core->client, *std::move(writer));
+  undecided_epoch->run_collective_step = [weak_self =
+                                              weak_from_this()](const auto& run_step) -> Status {
+    const std::shared_ptr<State> self = weak_self.lock();
+    if (!self) return {ErrorCode::kInvalidArgument, "the checkpointer is closed"};
+    const auto lock = self->acquire_lock();
+    RETURN_IF_ERROR(lock);
+    const auto step = self->begin_collective_step();
+    return run_step(self->communicator);
+  };
   return Checkpoint{Epoch(undecided_epoch), join.independent};
 }
 

@@ -130,8 +130,10 @@ struct OwnedByClient {
   Pointer object;
 };
 
-struct Epoch::State : OwnedByClient<std::unique_ptr<client::RankWriter>> {
+struct Epoch::State : OwnedByClient<std::unique_ptr<client::RankWriter>>,
+                      std::enable_shared_from_this<State> {
   using OwnedByClient::OwnedByClient;
+  using CollectiveStep = std::function<Status(const Communicator&)>;
 
   // Runs a task of the RankWriter, which allows only one at a time.
   template <typename T>
@@ -139,18 +141,30 @@ struct Epoch::State : OwnedByClient<std::unique_ptr<client::RankWriter>> {
     const auto lock = client->acquire_lock(mutex);
     RETURN_IF_ERROR(lock);
     RETURN_IF_ERROR(check_no_update());
+    if (background_end) return make_finished_error();
     is_updating = true;
     const absl::Cleanup end_update = [this] { is_updating = false; };
     return client->run(std::move(task));
   }
   Status check_no_update() const;
+  Status make_finished_error() const;
+  // As in RankWriter, whose finish() follows the `deferred_updates`. Both require `mutex`.
+  void finish();
+  void abandon();
   // Requires that the rank has finished or aborted.
   Result<CommitResult> wait_for_outcome();
+
+  // Runs a step with the communicator of a Checkpoint. Empty for any other epoch.
+  std::function<Status(const CollectiveStep&)> run_collective_step;
 
   // Guards `object` and the fields below. It is recursive because should_interrupt can run a signal
   // handler, which can call the epoch again.
   std::recursive_timed_mutex mutex;
   bool is_updating = false;
+  bool has_files = false;  // The rank has added some.
+  // finish() hands `object` to a thread that runs these, and destroys them after the decision.
+  std::vector<std::function<Status()>> deferred_updates;
+  std::optional<Future<Status>> background_end;       // Of that thread.
   std::shared_ptr<client::CommitWatch> commit_watch;  // Set by commit_async().
 };
 

@@ -3,6 +3,7 @@
 #include "client/api/commit_watch.h"
 #include "client/api/library_thread.h"
 #include "client/write/epoch_tracker.h"
+#include "common/memory_reserve.h"
 
 namespace epochstore {
 namespace {
@@ -33,8 +34,25 @@ Result<std::unique_lock<std::recursive_timed_mutex>> finish_rank(Epoch::State& e
   auto lock = epoch.client->acquire_lock(epoch.mutex);
   RETURN_IF_ERROR(lock);
   RETURN_IF_ERROR(epoch.check_no_update());
-  epoch.object->finish();
+  epoch.finish();
   return lock;
+}
+
+void run_deferred_updates(const Epoch::State& epoch,
+                          std::span<const std::function<Status()>> updates) {
+  client::RankWriter& rank = *epoch.object;
+  Status status;
+  try {
+    for (const auto& update : updates) {
+      if (status.is_ok()) status = update();
+    }
+  } catch (const std::bad_alloc&) {
+    status = make_allocation_error();
+  }
+  if (!status.is_ok()) rank.abort_unfinished(status.to_string());
+  rank.finish();
+  std::ignore = epoch.client->run(epoch.client->get_dispatcher().call(
+      client::EpochTracker::wait_for_decision(rank.get_session())));
 }
 
 }  // namespace
@@ -82,6 +100,39 @@ Status Epoch::State::check_no_update() const {
                     object->get_epoch());
 }
 
+Status Epoch::State::make_finished_error() const {
+  return make_error(ErrorCode::kEpochClosed, "epoch {} is closed: rank {} has called commit()",
+                    object->get_epoch(), object->get_session()->rank);
+}
+
+void Epoch::State::finish() {
+  if (background_end) return;
+  if (deferred_updates.empty()) return object->finish();
+  const Future<Status> end;
+  Thread thread;
+  const Status status = thread.start(
+      [self = shared_from_this(), updates = std::exchange(deferred_updates, {}), end]() mutable {
+        run_deferred_updates(*self, updates);
+        // The process may exit once `end` is set.
+        updates.clear();
+        self.reset();
+        end.set_value({});
+      });
+  if (!status.is_ok()) {
+    object->abort_unfinished(status.to_string());
+    return object->finish();
+  }
+  thread.detach();
+  object->get_session()->is_commit_called = true;
+  background_end = end;
+}
+
+void Epoch::State::abandon() {
+  if (background_end) return;
+  object->abandon();
+  deferred_updates.clear();
+}
+
 Result<CommitResult> Epoch::State::wait_for_outcome() {
   const std::shared_ptr<client::RankSession>& session = object->get_session();
   Result<CommitResult> outcome =
@@ -90,6 +141,12 @@ Result<CommitResult> Epoch::State::wait_for_outcome() {
   if (client::is_abort(outcome.status())) RETURN_IF_ERROR(client->check_interrupt());
   if (outcome.status().code() == ErrorCode::kInterrupted) return outcome;
   RETURN_IF_ERROR(client->check_blocking_call());
+  // The upload's files are deleted before the caller continues.
+  const bool is_decided = outcome.is_ok() || client::is_abort(outcome.status());
+  while (is_decided && background_end &&
+         !background_end->wait_for(client::kInterruptPollInterval)) {
+    RETURN_IF_ERROR(client->check_interrupt());
+  }
   const auto lock = client->acquire_lock(mutex);
   RETURN_IF_ERROR(lock);
   session->observe_outcome(outcome);
@@ -110,7 +167,7 @@ Epoch& Epoch::operator=(Epoch&& other) noexcept {
 Epoch::~Epoch() {
   if (!state_ || state_->client->is_forked()) return;
   const std::scoped_lock lock(state_->mutex);
-  state_->object->abandon();
+  state_->abandon();
 }
 
 EpochNumber Epoch::get_number() const { return state_->object->get_epoch(); }
@@ -172,7 +229,15 @@ Future<Result<CommitResult>> Epoch::commit_async() {
     future.set_value(lock.status());
     return future;
   }
-  return state_->client->run_async(wait_for_decision(state_->client, session), std::move(future));
+  const auto start_wait = [owner = state_->client, session, future](const Status& /*end*/) {
+    std::ignore = owner->run_async(wait_for_decision(owner, session), future);
+  };
+  if (state_->background_end) {
+    state_->background_end->call_when_ready(start_wait);
+  } else {
+    start_wait({});
+  }
+  return future;
 }
 
 Status Epoch::abort(std::string_view reason) {

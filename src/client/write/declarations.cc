@@ -1,5 +1,7 @@
 #include "client/write/declarations.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "client/context.h"
 #include "client/read/lost_names.h"
 #include "client/write/rank_buffer.h"
@@ -33,21 +35,9 @@ void add_declarations(const FinishingRank& rank) {
 }
 
 Task<> claim_and_finish(Context& context, FinishingRank rank) {
-  EpochSession& epoch = *rank.session->epoch;
-  const Hash128 fingerprint = compute_fingerprint(rank.declarations);
-  wire::Message request;
-  wire::ClaimDeclarationsRequest& claim = *request.mutable_claim_declarations();
-  claim.set_container(epoch.container->id.value);
-  claim.set_epoch(epoch.epoch);
-  claim.set_session(rank.session->id);
-  claim.set_fingerprint_high(fingerprint.high);
-  claim.set_fingerprint_low(fingerprint.low);
-
-  ++epoch.server_wait_count;
-  const Response response =
-      co_await context.monitor.call(std::move(request), wire::Message::kClaimDeclarationsResponse);
-  --epoch.server_wait_count;
-  if (response.is_ok() && response->message.claim_declarations_response().is_redundant()) {
+  const Result<bool> is_selected =
+      co_await claim_records(context, rank.session, compute_fingerprint(rank.declarations));
+  if (!*is_selected) {
     context.runtime.get_metrics().increment("client_omitted_declarations_total",
                                             static_cast<double>(rank.declarations.size()));
   } else {
@@ -76,6 +66,24 @@ Task<> wait_and_record_name_digest(Context& context, std::shared_ptr<RankSession
 }
 
 }  // namespace
+
+Task<Result<bool>> claim_records(Context& context, std::shared_ptr<RankSession> rank,
+                                 Hash128 fingerprint) {
+  EpochSession& epoch = *rank->epoch;
+  wire::Message request;
+  wire::ClaimDeclarationsRequest& claim = *request.mutable_claim_declarations();
+  claim.set_container(epoch.container->id.value);
+  claim.set_epoch(epoch.epoch);
+  claim.set_session(rank->id);
+  claim.set_fingerprint_high(fingerprint.high);
+  claim.set_fingerprint_low(fingerprint.low);
+
+  ++epoch.server_wait_count;
+  const absl::Cleanup end_wait = [&] { --epoch.server_wait_count; };
+  const Response response =
+      co_await context.monitor.call(std::move(request), wire::Message::kClaimDeclarationsResponse);
+  co_return !response.is_ok() || !response->message.claim_declarations_response().is_redundant();
+}
 
 void record_name_digest_after_commit(Context& context, std::shared_ptr<RankSession> rank) {
   context.dispatcher.post([&context, rank = std::move(rank)] {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/write/rank_writes.h"
+#include "common/task.h"
 #include "protocol/data/record.h"
 
 namespace epochstore::client {
@@ -32,6 +33,11 @@ struct FinishingRank {
 // the declarations if the leader knows another rank that sends the same ones; the epoch cannot
 // commit without that rank. Runs on the caller's side, and does not block.
 void declare_and_finish(Context& context, FinishingRank rank);
+
+// Returns false if the leader knows another rank that sends the records with this `fingerprint`,
+// and otherwise true. Of N ranks, about ln N get true. Runs on the loop.
+Task<Result<bool>> claim_records(Context& context, std::shared_ptr<RankSession> rank,
+                                 Hash128 fingerprint);
 
 // Once the epoch of `rank` has committed, lists its objects in the background, and reports their
 // name digest. A failure only leaves the digest as it was.

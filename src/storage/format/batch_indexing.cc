@@ -4,6 +4,7 @@
 
 #include "common/prefetch.h"
 #include "common/radix_sort.h"
+#include "protocol/data/checked_update.h"
 #include "protocol/data/placement.h"
 
 // trailer: index blocks, directory, batch table, SegmentInfo, the size of SegmentInfo (4 bytes)
@@ -16,10 +17,7 @@ void add_batch_summary(const BatchView& batch, BatchSection& section) {
 }
 
 void add_catalog_update(const Record& record, BatchSection& section) {
-  if (record.object != kCatalogObject) return;
-  if (record.kind == RecordKind::kLostValue || record.kind == RecordKind::kLostKeys) return;
-  section.catalog_updates.emplace_back(record.key,
-                                       CatalogUpdate{record.order, std::string(record.payload)});
+  if (is_checked_record(record)) section.catalog_updates.push_back(make_checked_update(record));
 }
 
 struct PayloadSlot {

@@ -109,7 +109,7 @@ class _HistoryArray(BackendArray):
         self.shape = (len(snapshots), *last.shape)
         self.dtype = last.dtype
         self._snapshots, self._decoder, self._name = snapshots, decoder, name
-        self._units = last.attrs.get("units")
+        self._units = str(last.attrs.get("units", ""))
         self._dimensions = last.dims
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
@@ -136,7 +136,7 @@ class _HistoryArray(BackendArray):
         self._decoder.check_coordinates(snapshot, self._dimensions)
         variable = self._decoder.open_variable(snapshot, self._name)
         subject = f"variable {self._name!r} of epoch {snapshot.epoch}"
-        if not np.array_equal(units := variable.attrs.get("units"), self._units):
+        if (units := str(variable.attrs.get("units", ""))) != self._units:
             raise ConflictError(f"{subject} has units {units!r}, but the last has {self._units!r}")
         values = variable[key].values
         if values.dtype == self.dtype:

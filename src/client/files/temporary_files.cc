@@ -1,4 +1,4 @@
-#include "archive/temporary_files.h"
+#include "client/files/temporary_files.h"
 
 #include <fcntl.h>
 #include <sys/file.h>
@@ -8,11 +8,11 @@
 #include <cerrno>
 #include <climits>
 
-#include "archive/file_io.h"
 #include "common/error.h"
+#include "common/file_io.h"
 #include "common/hash.h"
 
-namespace epochstore::archive {
+namespace epochstore::files {
 namespace {
 
 namespace fs = std::filesystem;
@@ -133,8 +133,11 @@ std::string make_rename_marker_name(std::string_view container_name) {
 }
 
 Result<TemporaryFiles> TemporaryFiles::create(const fs::path& directory, EpochNumber epoch,
-                                              const client::WorkShare& share) {
-  RETURN_IF_ERROR(remove_abandoned_files(directory, make_lock_name(epoch, share)));
+                                              const client::WorkShare& share,
+                                              bool removes_abandoned) {
+  if (removes_abandoned) {
+    RETURN_IF_ERROR(remove_abandoned_files(directory, make_lock_name(epoch, share)));
+  }
   while (true) {
     fs::path path = directory / make_lock_name(epoch, share);
     auto lock = open_file(path, O_RDWR | O_CREAT | O_EXCL, 0666);
@@ -158,4 +161,4 @@ std::string TemporaryFiles::get_name(size_t file_index) const {
 
 fs::path TemporaryFiles::get_tree_path() const { return make_tree_path(lock_path_); }
 
-}  // namespace epochstore::archive
+}  // namespace epochstore::files

@@ -11,7 +11,7 @@
 #include "epochstore/status.h"
 
 // Finds the writers of files that a read lease cannot reveal.
-namespace epochstore::archive {
+namespace epochstore::files {
 
 // Searches /proc, which shows all locks of this host, and the descriptors and mappings of the
 // caller's own processes, or of all for root.
@@ -47,4 +47,4 @@ Status check_no_record_lock(int descriptor, const std::filesystem::path& path);
 Status check_no_hdf5_writer(int descriptor, const std::filesystem::path& path);
 Status make_open_file_error(const std::filesystem::path& path);
 
-}  // namespace epochstore::archive
+}  // namespace epochstore::files

@@ -7,7 +7,10 @@
 #include "client/copy/work_share.h"
 #include "common/file.h"
 
-namespace epochstore::archive {
+namespace epochstore::files {
+
+// Starts the name of a directory of StagedFiles, which every scan skips.
+inline constexpr std::string_view kStagingPrefix = ".epochstore-staging-";
 
 // True for the names that TemporaryFiles uses.
 bool is_temporary_name(std::string_view name);
@@ -22,9 +25,11 @@ std::string make_rename_marker_name(std::string_view container_name);
 // files of a killed process.
 class TemporaryFiles {
  public:
-  // First removes the files of killed processes from `directory` and its subdirectories.
+  // With `removes_abandoned`, first removes the files of killed processes from `directory` and its
+  // subdirectories.
   static Result<TemporaryFiles> create(const std::filesystem::path& directory, EpochNumber epoch,
-                                       const client::WorkShare& share);
+                                       const client::WorkShare& share,
+                                       bool removes_abandoned = true);
   TemporaryFiles(TemporaryFiles&&) = default;
   ~TemporaryFiles();
 
@@ -40,4 +45,4 @@ class TemporaryFiles {
   ScopedDescriptor lock_;
 };
 
-}  // namespace epochstore::archive
+}  // namespace epochstore::files

@@ -1,13 +1,13 @@
-#include "archive/netcdf_size.h"
+#include "client/files/netcdf_size.h"
 
 #include <algorithm>
 #include <array>
 #include <vector>
 
-#include "archive/file_io.h"
 #include "common/error.h"
+#include "common/file_io.h"
 
-namespace epochstore::archive {
+namespace epochstore::files {
 namespace {
 
 namespace fs = std::filesystem;
@@ -164,4 +164,4 @@ Status check_netcdf_size(int descriptor, uint64_t file_size, const fs::path& pat
       path.native(), file_size, *size);
 }
 
-}  // namespace epochstore::archive
+}  // namespace epochstore::files

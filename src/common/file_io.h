@@ -9,7 +9,7 @@
 
 #include "common/file.h"
 
-namespace epochstore::archive {
+namespace epochstore {
 
 // Returns the names in ascending order.
 Result<std::vector<std::string>> list_directory(const std::filesystem::path& path);
@@ -44,4 +44,4 @@ Status sync_file(int descriptor, const std::filesystem::path& path);
 // Returns the write errors that a network file system reports only when a file is closed.
 Status close_written_file(ScopedDescriptor file, const std::filesystem::path& path);
 
-}  // namespace epochstore::archive
+}  // namespace epochstore

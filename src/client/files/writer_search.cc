@@ -1,4 +1,4 @@
-#include "archive/writer_search.h"
+#include "client/files/writer_search.h"
 
 #include <fcntl.h>
 #include <sys/sysmacros.h>
@@ -7,10 +7,10 @@
 #include <fstream>
 #include <sstream>
 
-#include "archive/file_io.h"
 #include "common/error.h"
+#include "common/file_io.h"
 
-namespace epochstore::archive {
+namespace epochstore::files {
 namespace {
 
 namespace fs = std::filesystem;
@@ -142,4 +142,4 @@ Status make_open_file_error(const fs::path& path) {
                     "{} is open or mapped for writing, so it may be incomplete", path.native());
 }
 
-}  // namespace epochstore::archive
+}  // namespace epochstore::files

@@ -1,4 +1,4 @@
-#include "archive/tree_writer.h"
+#include "client/files/tree_writer.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -7,10 +7,10 @@
 #include <cerrno>
 #include <cstdio>
 
-#include "archive/file_io.h"
 #include "common/error.h"
+#include "common/file_io.h"
 
-namespace epochstore::archive {
+namespace epochstore::files {
 namespace {
 
 namespace fs = std::filesystem;
@@ -60,15 +60,14 @@ Result<bool> TreeWriter::check_existing_entry(const FileEntry& entry) const {
   return true;
 }
 
-Status TreeWriter::check_existing_block(const FileBlock& block,
-                                        std::string_view expected_bytes) const {
+Result<std::string> TreeWriter::read_existing_block(const FileBlock& block) const {
   const auto file = open_entry(*block.file, "", O_RDONLY | O_NONBLOCK);
   RETURN_IF_ERROR(file);
-  std::string bytes(expected_bytes.size(), '\0');
+  std::string bytes(block.get_size(), '\0');
   const auto size = read_at(file->get(), block.get_offset(), bytes, directory_ / block.file->path);
   RETURN_IF_ERROR(size);
   bytes.resize(*size);
-  return bytes == expected_bytes ? Status() : make_existing_error(*block.file);
+  return bytes;
 }
 
 Status TreeWriter::make_existing_error(const FileEntry& entry) const {
@@ -88,6 +87,7 @@ Status TreeWriter::create_directory(const FileEntry& entry) const {
 }
 
 Status TreeWriter::set_directory_mode(const FileEntry& entry, uint32_t added_bits) const {
+  if (entry.is_implicit) return {};
   return run_in_parent(entry, "set the mode of", [&](int parent, const char* name) {
     const ScopedDescriptor directory = open_directory(parent, name);
     struct stat status{};
@@ -210,4 +210,4 @@ Status TreeWriter::try_in_parent(const FileEntry& entry, std::string_view verb,
                            fmt::format("{} {}", verb, (directory_ / entry.path).native()));
 }
 
-}  // namespace epochstore::archive
+}  // namespace epochstore::files

@@ -1,4 +1,4 @@
-#include "archive/file_io.h"
+#include "common/file_io.h"
 
 #include <fcntl.h>
 
@@ -10,7 +10,7 @@
 #include "common/error.h"
 #include "common/hash.h"
 
-namespace epochstore::archive {
+namespace epochstore {
 
 namespace fs = std::filesystem;
 
@@ -127,4 +127,4 @@ Status close_written_file(ScopedDescriptor file, const fs::path& path) {
   return make_system_error(errno, "write " + path.native());
 }
 
-}  // namespace epochstore::archive
+}  // namespace epochstore

@@ -4,12 +4,12 @@
 #include <functional>
 #include <string>
 
-#include "archive/file_format.h"
+#include "client/files/file_format.h"
 #include "common/file.h"
 
-namespace epochstore::archive {
+namespace epochstore::files {
 
-// The file operations of get_files(). It follows no symbolic link below the output directory, so
+// The file operations of a download. It follows no symbolic link below the output directory, so
 // neither a stored link nor one that was there before leads out of it. A `temporary_name` is in the
 // same directory as its entry. Thread-safe.
 class TreeWriter {
@@ -20,7 +20,7 @@ class TreeWriter {
 
   // Returns whether the path exists, and fails if it has another type, size or link target.
   Result<bool> check_existing_entry(const FileEntry& entry) const;
-  Status check_existing_block(const FileBlock& block, std::string_view expected_bytes) const;
+  Result<std::string> read_existing_block(const FileBlock& block) const;
   Status make_existing_error(const FileEntry& entry) const;
 
   Status create_directory(const FileEntry& entry) const;
@@ -56,4 +56,4 @@ class TreeWriter {
   const uint32_t process_count_;
 };
 
-}  // namespace epochstore::archive
+}  // namespace epochstore::files

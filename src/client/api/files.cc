@@ -1,0 +1,170 @@
+// Epoch::add_files() and Snapshot::restore_files().
+#include <sys/stat.h>
+
+#include <array>
+
+#include "client/api/collective.h"
+#include "client/api/library_thread.h"
+#include "client/context.h"
+#include "client/files/file_reader.h"
+#include "client/files/get_files.h"
+#include "client/files/put_files.h"
+#include "client/files/staged_files.h"
+#include "client/write/declarations.h"
+#include "common/memory_reserve.h"
+
+namespace epochstore {
+namespace {
+
+namespace fs = std::filesystem;
+using files::DirectoryScan;
+
+Status validate_directory(const fs::path& directory) {
+  if (!directory.empty() && directory.native().find('\0') == std::string::npos) return {};
+  return make_error(ErrorCode::kInvalidArgument, "directory {:?} is empty or has a NUL",
+                    directory.native());
+}
+
+// One call of add_files(). It runs as an update of the rank, so it holds the epoch's lock.
+class FileAdder {
+ public:
+  FileAdder(Epoch::State& rank, const fs::path& directory, std::span<const std::string> paths)
+      : rank_(rank), session_(*rank.object->get_session()), directory_(directory), paths_(paths) {}
+
+  Task<Status> add_files(FileMode mode, const Communicator& communicator) try {
+    if (mode == FileMode::kShared) co_return add_shared_files(communicator);
+    Result<DirectoryScan> scan = scan_files();
+    CO_RETURN_IF_ERROR(scan);
+    if (scan->tree.empty()) co_return Status();
+    if (mode == FileMode::kCopy) co_return upload_files(rank_, *scan);
+    const auto staged_files = files::StagedFiles::create(
+        *std::move(scan), session_.epoch->container->id.value, session_.epoch->epoch);
+    CO_RETURN_IF_ERROR(staged_files);
+    rank_.deferred_updates.emplace_back(
+        [&rank = rank_, staged = *staged_files] { return upload_files(rank, staged->get_scan()); });
+    co_return Status();
+  } catch (const std::bad_alloc&) {
+    co_return make_allocation_error();
+  }
+
+ private:
+  // Any rank may be the only one with files. The leader selects a few that delete the previous
+  // tree, since each deletion sends a record to every group.
+  static Status begin_tree(Epoch::State& rank) {
+    if (std::exchange(rank.has_files, true) || rank.object->is_discarding_updates()) return {};
+    client::RankWriter& writer = *rank.object;
+    if (writer.get_session()->writer_count > 1) {
+      const Result<bool> is_selected =
+          rank.client->run(rank.client->get_dispatcher().call(client::claim_records(
+              writer.get_context(), writer.get_session(), compute_hash128(kFileIndexObject))));
+      RETURN_IF_ERROR(is_selected);
+      if (!*is_selected) return {};
+    }
+    RETURN_IF_ERROR(files::delete_tree(rank));
+    RETURN_IF_ERROR(rank.client->run(writer.require_key_value(kFileIndexObject)));
+    return rank.client->run(writer.set_attribute(kFileIndexObject, files::kCheckpointAttribute,
+                                                 {.data_type = DataType::kBool, .bytes = "\1"}));
+  }
+
+  static Status upload_files(Epoch::State& rank, DirectoryScan& scan) {
+    RETURN_IF_ERROR(begin_tree(rank));
+    files::TreeUpload upload({&rank}, scan, {.thread_count = 1});
+    RETURN_IF_ERROR(upload.put_blocks());
+    return upload.put_entries();
+  }
+
+  Result<DirectoryScan> scan_files() const {
+    if (session_.is_commit_called) return rank_.make_finished_error();
+    RETURN_IF_ERROR(validate_directory(directory_));
+    auto filter = files::PathFilter::parse(paths_);
+    RETURN_IF_ERROR(filter);
+    return files::scan_directory(
+        {directory_, *std::move(filter), files::ClosedBy::kWriter, /*omits_directories=*/true},
+        [&] {
+          session_.epoch->has_progress = true;
+          return Status();
+        });
+  }
+
+  Status add_shared_files(const Communicator& communicator) {
+    RETURN_IF_ERROR(client::share_error(communicator, {}));  // All ranks have closed the files.
+    Result<DirectoryScan> scan = scan_files();
+    const auto fingerprint =
+        static_cast<int64_t>(scan.is_ok() ? files::compute_fingerprint(scan->tree) : 0);
+    std::array<int64_t, 2> bounds{fingerprint, ~fingerprint};
+    RETURN_IF_ERROR(client::share_error(communicator, scan.status(), bounds));
+    if (bounds[0] != ~bounds[1]) {
+      return {ErrorCode::kConflict,
+              "the shared files have different names, sizes or times on different ranks"};
+    }
+    if (scan->tree.empty()) return {};
+    files::TreeUpload upload({&rank_}, *scan, {communicator.rank, communicator.size, 1});
+    Status status = begin_tree(rank_);
+    if (status.is_ok()) status = upload.put_blocks();
+    RETURN_IF_ERROR(upload.reduce_checksums(communicator, status));  // All ranks have read.
+    return client::share_error(communicator, upload.put_entries());
+  }
+
+  Epoch::State& rank_;
+  client::RankSession& session_;
+  const fs::path& directory_;
+  const std::span<const std::string> paths_;
+};
+
+// A checkpoint's later updates succeed without effect, as after any other abort.
+Task<Status> abort_rank(client::RankWriter& rank, const Status& cause) {
+  if (rank.get_session()->is_commit_called) co_return Status();
+  const std::string reason = "add_files() failed with " + cause.to_string();
+  const Result<bool> is_discarding = co_await rank.discard_updates(reason);
+  if (!is_discarding.is_ok() || !*is_discarding) rank.abort_unfinished(reason);
+  co_return Status();
+}
+
+}  // namespace
+
+Status Epoch::add_files(const fs::path& directory, std::span<const std::string> paths,
+                        FileMode mode) {
+  RETURN_IF_ERROR(state_->client->check_blocking_call());
+  // The lock stays held until the abort, so that no other thread can commit without these files.
+  const auto add_or_abort = [&](const Communicator& communicator, Status status = {}) -> Status {
+    const auto lock = state_->client->acquire_lock(state_->mutex);
+    RETURN_IF_ERROR(lock);
+    FileAdder adder(*state_, directory, paths);
+    if (status.is_ok()) status = state_->run_update(adder.add_files(mode, communicator));
+    if (!status.is_ok()) std::ignore = state_->client->run(abort_rank(*state_->object, status));
+    return status;
+  };
+  if (mode > FileMode::kMove) {
+    return add_or_abort({}, make_error(ErrorCode::kInvalidArgument, "mode {} is not a FileMode",
+                                       static_cast<int>(mode)));
+  }
+  if (mode != FileMode::kCopy && !state_->run_collective_step) {
+    return add_or_abort({}, {ErrorCode::kInvalidArgument,
+                             "only a checkpointer's epoch can add shared files or move files"});
+  }
+  if (mode != FileMode::kShared) return add_or_abort({});
+  const Status status = state_->run_collective_step(add_or_abort);
+  return status.is_ok() ? status : add_or_abort({}, status);
+}
+
+Result<std::vector<std::string>> Snapshot::restore_files(const fs::path& directory,
+                                                         std::span<const std::string> paths,
+                                                         bool allow_earlier_epoch) const try {
+  RETURN_IF_ERROR(validate_directory(directory));
+  const auto filter = files::PathFilter::parse(paths);
+  RETURN_IF_ERROR(filter);
+  if (!allow_earlier_epoch) {
+    RETURN_IF_ERROR(files::check_current_files(*this, "allow_earlier_epoch"));
+  }
+  const auto tree = files::restore_files(*this, directory, *filter);
+  RETURN_IF_ERROR(tree);
+  std::vector<std::string> restored_paths;
+  for (const FileEntry& entry : *tree) {
+    if (!S_ISDIR(entry.mode)) restored_paths.push_back(entry.path);
+  }
+  return restored_paths;
+} catch (const std::bad_alloc&) {
+  return make_allocation_error();
+}
+
+}  // namespace epochstore

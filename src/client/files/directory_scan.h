@@ -1,0 +1,53 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <vector>
+
+#include "client/files/file_format.h"
+#include "client/files/path_filter.h"
+
+// Lists the input of an upload, and detects changes to it.
+namespace epochstore::files {
+
+// Why the files count as closed. A read lease that reveals a writer refuses a file in any case.
+enum class ClosedBy : uint8_t {
+  kProof,       // A lease on a local file system excludes a writer.
+  kAssumption,  // The user says so. Without a lease, the scan still searches /proc for writers.
+  kWriter,      // The caller has written and closed them.
+};
+
+struct ScanOptions {
+  std::filesystem::path directory;
+  PathFilter filter;
+  ClosedBy closed_by = ClosedBy::kProof;
+  // If all ranks have a directory, its entry would be one key that all of them write.
+  bool omits_directories = false;
+};
+
+struct FileState {
+  std::filesystem::path location;
+  uint64_t version = 0;  // compute_file_version(), or 0 for a directory.
+  // Every later write changes `version`. Otherwise only a second read of the file detects one.
+  bool is_version_reliable = false;
+};
+
+struct DirectoryScan {
+  ScanOptions options;
+  FileTree tree;
+  std::vector<FileState> states;  // One per entry of `tree`.
+};
+
+// Runs before each entry of a scan, which its error ends.
+using ScanCallback = std::function<Status()>;
+
+// Lists only the directories that an include can match in, and follows no symbolic link that it
+// finds there. Refuses a tree that may be incomplete: one in which an include selects no file or
+// link, one with a file that is open for writing or that its format shows to be unfinished, and the
+// output of an unfinished download.
+Result<DirectoryScan> scan_directory(ScanOptions options, const ScanCallback& report_entry);
+// Scans again, and fails unless the result equals `scan`.
+Status check_unchanged(const DirectoryScan& scan, const ScanCallback& report_entry);
+Status make_changed_error(const std::filesystem::path& path);
+
+}  // namespace epochstore::files

@@ -1,0 +1,141 @@
+#include "client/files/file_reader.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+#include "common/error.h"
+
+namespace epochstore::files {
+namespace {
+
+Status make_missing_tree_error(const Snapshot& snapshot) {
+  return make_error(ErrorCode::kNotFound,
+                    "epoch {} has no files of add_files() or `epochstore put-files`",
+                    snapshot.get_epoch());
+}
+
+Status list_matches(const KeyValueReader& index, const PathPattern& pattern, FileTree& entries) {
+  // The keys of a path in several trees start with the path and "//".
+  ListOptions options{
+      .prefix = std::string(pattern.get_prefix()) + (pattern.is_literal_path() ? "/" : ""),
+      .limit = 65536,
+      .include_values = true};
+  while (true) {
+    auto page = index.list_keys(options);
+    RETURN_IF_ERROR(page);
+    for (const KeyValuePair& pair : page->entries) {
+      auto entry = decode_file_entry(pair);
+      RETURN_IF_ERROR(entry);
+      if (pattern.selects_path(entry->path)) entries.push_back(*std::move(entry));
+    }
+    if (!page->next_start_key) return {};
+    options.start_key = *std::move(page->next_start_key);
+  }
+}
+
+void add_implicit_directories(FileTree& entries) {
+  std::set<std::string> parents;
+  for (const FileEntry& entry : entries) {
+    for (size_t end = entry.path.rfind('/');
+         end != std::string::npos && parents.insert(entry.path.substr(0, end)).second;) {
+      end = entry.path.rfind('/', end - 1);
+    }
+  }
+  for (const FileEntry& entry : entries) parents.erase(entry.path);
+  for (const std::string& path : parents) {
+    entries.push_back({.path = path, .mode = S_IFDIR | 0777, .is_implicit = true});
+  }
+}
+
+}  // namespace
+
+Result<FileTree> read_file_entries(const Snapshot& snapshot, const PathFilter& filter) {
+  const auto index = snapshot.open_key_value(kFileIndexObject);
+  if (index.status().code() == ErrorCode::kNotFound) return make_missing_tree_error(snapshot);
+  RETURN_IF_ERROR(index);
+  std::vector<std::string> keys;
+  for (const PathPattern& pattern : filter.includes) {
+    if (pattern.is_literal_path()) keys.push_back(pattern.get_text());
+  }
+  const auto values = index->get_many(keys);
+  RETURN_IF_ERROR(values);
+  FileTree entries;
+  for (auto value = values->begin(); const PathPattern& pattern : filter.includes) {
+    const size_t previous_count = entries.size();
+    const std::optional<std::string> found = pattern.is_literal_path() ? *value++ : std::nullopt;
+    if (found) {
+      auto entry = decode_file_entry({pattern.get_text(), *found});
+      RETURN_IF_ERROR(entry);
+      entries.push_back(*std::move(entry));
+    }
+    if (!found || S_ISDIR(entries.back().mode)) {
+      RETURN_IF_ERROR(list_matches(*index, pattern, entries));
+    }
+    if (entries.size() == previous_count && !pattern.get_text().empty()) {
+      return make_error(ErrorCode::kNotFound, "{:?} matches no file of epoch {}",
+                        pattern.get_text(), snapshot.get_epoch());
+    }
+  }
+  std::erase_if(entries, [&](const FileEntry& entry) { return filter.is_excluded(entry.path); });
+  return entries;
+}
+
+Status check_current_files(const Snapshot& snapshot, std::string_view option) {
+  const Result<EpochNumber> write_epoch = snapshot.get_write_epoch(kFileIndexObject);
+  if (write_epoch.status().code() == ErrorCode::kNotFound) return make_missing_tree_error(snapshot);
+  RETURN_IF_ERROR(write_epoch);
+  if (*write_epoch == snapshot.get_epoch()) return {};
+  return make_error(ErrorCode::kNotFound,
+                    "epoch {} has no files of its own, but those of {}; {} accepts them",
+                    snapshot.get_epoch(),
+                    *write_epoch != 0 ? fmt::format("epoch {}", *write_epoch)
+                                      : "an unknown epoch, such as one of a release before 0.9.0",
+                    option);
+}
+
+Result<FileTree> merge_trees(FileTree entries) {
+  add_implicit_directories(entries);
+  std::ranges::sort(entries, {},
+                    [](const FileEntry& entry) { return std::tie(entry.path, entry.tree_index); });
+  FileTree tree;
+  for (FileEntry& entry : entries) {
+    if (tree.empty() || tree.back().path != entry.path) {
+      tree.push_back(std::move(entry));
+      continue;
+    }
+    const FileEntry& first = tree.back();
+    if (encode_file_contents(first) != encode_file_contents(entry)) {
+      return make_error(ErrorCode::kConflict,
+                        "ranks {} and {} stored different files as {:?}: restore each rank to its "
+                        "own directory, with --rank and --rank-count {}",
+                        first.tree_index, entry.tree_index, entry.path, entry.tree_count);
+    }
+  }
+  return tree;
+}
+
+// A tree without content has no block object, and no task that would open it.
+Status read_blocks(const Snapshot& snapshot, const std::vector<FileBlock>& blocks,
+                   const BlockVisitor& visit_block) {
+  const auto reader = snapshot.open_key_value(kFileBlockObject);
+  RETURN_IF_ERROR(reader);
+  std::vector<std::string> keys(blocks.size());
+  std::ranges::transform(blocks, keys.begin(), &FileBlock::get_key);
+  const auto values = reader->get_many(keys);
+  RETURN_IF_ERROR(values);
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    const FileBlock& block = blocks[index];
+    const std::optional<std::string>& value = (*values)[index];
+    if (!value || value->size() != block.get_size()) {
+      return make_error(ErrorCode::kCorruption, "block {} of file {:?} does not have {} bytes",
+                        block.index, block.file->path, block.get_size());
+    }
+    RETURN_IF_ERROR(visit_block(block, *value));
+  }
+  return {};
+}
+
+}  // namespace epochstore::files

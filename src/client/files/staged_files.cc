@@ -1,0 +1,84 @@
+#include "client/files/staged_files.h"
+
+#include <cerrno>
+#include <cstdio>
+#include <cstdlib>
+
+#include "client/files/temporary_files.h"
+#include "common/error.h"
+#include "common/file_io.h"
+
+namespace epochstore::files {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Ignores errors, since other ranks may be deleting the same files.
+void remove_lower_epochs(const fs::path& directory, EpochNumber epoch) {
+  const auto names = list_directory(directory);
+  if (!names.is_ok()) return;
+  for (const std::string& name : *names) {
+    std::error_code error;
+    if (std::strtoull(name.c_str(), nullptr, 10) < epoch) fs::remove_all(directory / name, error);
+  }
+}
+
+}  // namespace
+
+Result<std::shared_ptr<StagedFiles>> StagedFiles::create(DirectoryScan scan, uint64_t container_id,
+                                                         EpochNumber epoch) {
+  // The program may change its working directory during the upload.
+  const fs::path root = get_absolute_path(scan.options.directory) /
+                        fmt::format("{}{:x}", kStagingPrefix, container_id);
+  if (std::error_code error; fs::is_symlink(root, error)) {
+    return make_error(ErrorCode::kConflict, "{} is a symbolic link", root.native());
+  }
+  remove_lower_epochs(root, epoch);
+  auto files = std::make_shared<StagedFiles>(std::move(scan), root / std::to_string(epoch));
+  for (FileState& state : files->scan_.states) {
+    const Status status = files->stage_file(state);
+    if (status.is_ok()) continue;
+    for (size_t index = 0; const fs::path& path : std::exchange(files->original_paths_, {})) {
+      std::ignore = ::rename(files->scan_.states[index++].location.c_str(), path.c_str());
+    }
+    return status;
+  }
+  return files;
+}
+
+Status StagedFiles::stage_file(FileState& state) {
+  constexpr int kMaxAttemptCount = 16;
+  const fs::path path = directory_ / generate_unique_name();
+  // After an abort, a rank that has finished may remove the empty directories again.
+  for (int attempt = 1; ::rename(state.location.c_str(), path.c_str()) != 0; ++attempt) {
+    std::error_code error(errno, std::generic_category());
+    if (error.value() == ENOENT && attempt < kMaxAttemptCount) {
+      fs::create_directories(directory_, error);
+      if (!error || error.value() == ENOENT) continue;
+    }
+    return make_system_error(
+        error.value(), fmt::format("rename {} to {}", state.location.native(), path.native()));
+  }
+  original_paths_.push_back(std::exchange(state.location, path));
+  // A rename changes the file's ctime.
+  struct stat status{};
+  if (::lstat(path.c_str(), &status) != 0) return make_system_error(errno, "stat " + path.native());
+  state.version = compute_file_version(status);
+  const FileEntry& entry = scan_.tree[original_paths_.size() - 1];
+  const bool is_unchanged = status.st_mtim.tv_sec == entry.modification_seconds &&
+                            status.st_mtim.tv_nsec == entry.modification_nanoseconds &&
+                            (!S_ISREG(entry.mode) || std::cmp_equal(status.st_size, entry.size));
+  return is_unchanged ? Status() : make_changed_error(original_paths_.back());
+}
+
+StagedFiles::~StagedFiles() {
+  if (pid_ != ::getpid()) return;  // The files belong to the parent of this forked process.
+  for (size_t index = 0; index < original_paths_.size(); ++index) {
+    ::unlink(scan_.states[index].location.c_str());
+  }
+  // These succeed for the last rank.
+  ::rmdir(directory_.c_str());
+  ::rmdir(directory_.parent_path().c_str());
+}
+
+}  // namespace epochstore::files
