@@ -84,11 +84,14 @@ bool ClusterState::has_omitted_groups(const wire::Directive& directive) const {
   });
 }
 
-bool ClusterState::apply_container(const wire::ContainerDirective& directive) {
+bool ClusterState::apply_container(const wire::ContainerDirective& directive, bool opens_session) {
   const auto [entry, is_new] = containers_.try_emplace(ContainerId(directive.container()));
   ContainerState previous = std::exchange(entry->second, decode_container(directive));
   ContainerState& state = entry->second;
   if (directive.omits_groups()) state.histories = std::move(previous.histories);
+  const bool has_missed_commit =
+      opens_session && state.highest_committed_epoch > previous.highest_committed_epoch;
+  state.outage_epoch = has_missed_commit ? state.highest_committed_epoch : previous.outage_epoch;
   const auto get_epochs = [](const ContainerState& container) {
     return std::tie(container.highest_committed_epoch, container.retained_epochs,
                     container.uncharged_epochs, container.aborted_ranges);
@@ -112,7 +115,8 @@ std::vector<ContainerId> ClusterState::apply_directive(const wire::Directive& di
   }
   std::vector<ContainerId> changed_containers;
   for (const auto& container : directive.containers()) {
-    if (apply_container(container)) changed_containers.emplace_back(container.container());
+    if (apply_container(container, directive.is_complete()))
+      changed_containers.emplace_back(container.container());
   }
   for (const uint64_t container : directive.deleted_containers()) {
     containers_.erase(ContainerId(container));

@@ -29,6 +29,8 @@ struct ContainerState {
   std::map<EpochNumber, EpochNumber> aborted_ranges;  // From the first epoch to the last.
   std::map<EpochNumber, wire::SealOrder> seals;
   std::map<GroupId, wire::GroupHistory> histories;
+  // The last commit that this process learned of only when it opened a session, after an outage.
+  EpochNumber outage_epoch = 0;
   uint64_t groups_token = 0;  // Of `histories`; see wire::ContainerDirective.
 
   bool is_aborted(EpochNumber epoch) const;
@@ -109,7 +111,7 @@ class ClusterState {
   void apply_delta(wire::ClusterMapDelta delta);
   void update_group(GroupId group, const wire::GroupEntry& entry);
   // Returns false if the container is unchanged.
-  bool apply_container(const wire::ContainerDirective& directive);
+  bool apply_container(const wire::ContainerDirective& directive, bool opens_session);
 
   ServerId self_;
   bool is_synchronized_ = false;

@@ -80,8 +80,10 @@ struct ServerContext {
   void update_inbound_limits() {
     const size_t free_bytes =
         max_unflushed_bytes - std::min(max_unflushed_bytes, store.get_buffered_bytes());
-    inbound_link.set_transit_limit(TrafficClass::kClient, free_bytes);
-    inbound_link.set_transit_limit(TrafficClass::kUrgent, free_bytes);
+    using enum TrafficClass;
+    for (const TrafficClass traffic_class : {kClient, kUrgent, kBackground}) {
+      inbound_link.set_transit_limit(traffic_class, free_bytes);
+    }
   }
 
   // Returns false if `timeout` passes first. A true result is returned in the loop step that

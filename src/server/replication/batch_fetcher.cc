@@ -90,8 +90,12 @@ Task<BatchFetcher::Outcome> BatchFetcher::run_stream(QueueKey key, Requests& req
     return message;
   };
   context_.increment_metric("batch_streams_total");
-  PartStream stream(scheduler_,
-                    {source, stream_id, policy_, /*is_urgent=*/[] { return true; }, make_request});
+  const auto is_urgent = [&] {
+    return std::ranges::any_of(requests, [&](const Requests::value_type& entry) {
+      return is_urgent_({key.second, entry.first.second});
+    });
+  };
+  PartStream stream(scheduler_, {source, stream_id, policy_, is_urgent, make_request});
   const Outcome outcome = co_await receive_parts(key, requests, stream);
   if (!outcome.is_ok()) {
     std::ignore =

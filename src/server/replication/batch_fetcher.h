@@ -24,12 +24,17 @@ class BatchFetcher {
   // A stream ends early once this is false for all of its selections.
   using NeedPredicate = std::function<bool(ReplicaId, EpochNumber)>;
 
-  BatchFetcher(ServerContext& context, FetchScheduler& scheduler, PeerClient::FailurePolicy policy,
-               NeedPredicate is_needed)
+  // A stream has the urgent share of the link while this is true for one of its replicas.
+  using UrgencyPredicate = std::function<bool(ReplicaId)>;
+
+  BatchFetcher(
+      ServerContext& context, FetchScheduler& scheduler, PeerClient::FailurePolicy policy,
+      NeedPredicate is_needed, UrgencyPredicate is_urgent = [](ReplicaId) { return true; })
       : context_(context),
         scheduler_(scheduler),
         policy_(policy),
         is_needed_(std::move(is_needed)),
+        is_urgent_(std::move(is_urgent)),
         stream_permits_(context.runtime, kMaxStreamCount) {}
 
   // Returns what `source` could send of each of `epochs`.
@@ -74,6 +79,7 @@ class BatchFetcher {
   FetchScheduler& scheduler_;
   const PeerClient::FailurePolicy policy_;
   const NeedPredicate is_needed_;
+  const UrgencyPredicate is_urgent_;
   Semaphore stream_permits_;
   std::map<QueueKey, Requests> queues_;  // Each exists while its serve_queue() runs.
   uint64_t remaining_bytes_ = 0;

@@ -104,12 +104,15 @@ uint64_t CatchUp::estimate_running_bytes() const {
   return total_bytes;
 }
 
+// A source fetches k bytes for each byte of a coded transfer, which therefore needs k times as many
+// sources to fill this server's link.
 size_t CatchUp::count_used_slots() const {
-  if (opened_count_ == 0) return running_jobs_.size() * kMaxSlotsPerTransfer;
   size_t slot_count = 0;
   for (const auto& [replica, bytes] : running_jobs_) {
+    const uint32_t data_count = get_layout(context_.cluster.get_map(), replica.group).data_count;
+    const size_t max_count = std::max<size_t>(kMaxSlotsPerTransfer / data_count, 1);
     const uint64_t part_count = bytes.value_or(estimate_job_bytes()) / context_.limits.part_bytes;
-    slot_count += std::min<uint64_t>(part_count + 1, kMaxSlotsPerTransfer);
+    slot_count += opened_count_ == 0 ? max_count : std::min<uint64_t>(part_count + 1, max_count);
   }
   return slot_count;
 }
@@ -195,6 +198,15 @@ bool CatchUp::is_urgent(ReplicaId replica) const {
          is_blocking_commit(replica);
 }
 
+// A server that was up has missed little, and the next commit can have its copy if it fetches that
+// at once. After an outage it lacks whole epochs, which would halve the rate of a checkpoint.
+bool CatchUp::is_fetch_urgent(ReplicaId replica) const {
+  const ContainerState* container = context_.cluster.find_container(replica.container);
+  if (container == nullptr || is_urgent(replica)) return true;
+  return !is_transferring(replica) &&
+         context_.is_replica_complete(*container, replica, container->outage_epoch);
+}
+
 // Peers with two copies normally certify without this replica, and then a transfer at full speed
 // only slows their flush. If they do not, for a reason that this server cannot see, the seal gets
 // old.
@@ -220,15 +232,18 @@ int CatchUp::count_peer_copies(GroupId group) const {
 }
 
 std::vector<ServerId> CatchUp::list_sources(GroupId group) {
-  // A source in another slot reads k fragments for each one that it sends. The random component
-  // spreads a rebuild over the peers.
+  // A source in another slot reads k fragments for each one that it sends. The last two components
+  // spread a rebuild over the peers.
   const std::optional<uint32_t> slot = context_.cluster.find_slot(group);
-  std::vector<std::tuple<bool, bool, bool, uint64_t, ServerId>> ranked_sources;
+  std::vector<std::tuple<bool, bool, bool, ptrdiff_t, uint64_t, ServerId>> ranked_sources;
   for (const auto& member : context_.cluster.get_group(group).members()) {
     const ServerId server(member.server());
     if (server == context_.id) continue;
+    const ptrdiff_t transfer_count = std::ranges::count_if(
+        running_jobs_, [&](const auto& entry) { return jobs_.at(entry.first).source == server; });
     ranked_sources.emplace_back(context_.cluster.is_suspected(server), member.is_learner(),
-                                member.slot() != slot, context_.runtime.generate_random(), server);
+                                member.slot() != slot, transfer_count,
+                                context_.runtime.generate_random(), server);
   }
   std::ranges::sort(ranked_sources);
   std::vector<ServerId> sources;
@@ -239,10 +254,12 @@ std::vector<ServerId> CatchUp::list_sources(GroupId group) {
 
 // Fails with kCorruption if a source is damaged, else with kUnavailable if the cause is not local.
 Task<Status> CatchUp::copy_from_any_source(ReplicaId replica) {
-  const Job& job = jobs_.at(replica);
+  Job& job = jobs_.at(replica);
   Status error(ErrorCode::kUnavailable, "no source has the replica");
   for (const ServerId source : list_sources(replica.group)) {
+    job.source = source;
     const Status status = co_await copy_replica(replica, source);
+    job.source.reset();
     running_jobs_.at(replica).reset();
     if (status.is_ok() || !context_.cluster.is_assigned(replica)) co_return status;
     context_.increment_metric("failed_transfers_total");

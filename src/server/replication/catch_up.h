@@ -62,6 +62,7 @@ class CatchUp {
     uint32_t partial_transfer_count = 0;
     Time first_partial_transfer_time;
     Time last_partial_transfer_time;
+    std::optional<ServerId> source;  // Of the running transfer.
     bool may_fetch = false;
     uint32_t remaining_fetch_count = 0;  // Attempts to fetch batches before the next transfer.
     storage::CommitDigests own_commits;  // Those that the running transfer may omit.
@@ -82,6 +83,7 @@ class CatchUp {
   void observe_seals();
   // An urgent transfer goes first and has a larger share of the link.
   bool is_urgent(ReplicaId replica) const;
+  bool is_fetch_urgent(ReplicaId replica) const;
   bool is_failing_learner(ReplicaId replica, const Job& job) const;
   bool is_blocking_commit(ReplicaId replica) const;
   int count_peer_copies(GroupId group) const;
@@ -113,7 +115,8 @@ class CatchUp {
   PeerClient& peers_ = scheduler_.get_peers();
   Callback<ReplicaId> on_finish_;
   Salvager salvager_{context_, peers_};
-  CommitFetcher commit_fetcher_{context_, scheduler_};
+  CommitFetcher commit_fetcher_{context_, scheduler_,
+                                [this](ReplicaId replica) { return is_fetch_urgent(replica); }};
   std::map<ReplicaId, Job> jobs_;
   std::set<ReplicaId> fetching_replicas_;
   std::map<ReplicaId, CommitBacklog> backlogs_;  // Of the running transfers that follow another.

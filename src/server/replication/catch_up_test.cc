@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <rapidcheck.h>
 
 #include "server_fixture/server_fixture.h"
@@ -482,13 +481,7 @@ TEST_P(LongTransferTest, CatchesUpAlthoughEachTransferOutlastsTheDigestHistory) 
   }
   EXPECT_GT(get_metric(2, "backlog_commits_total"), kDigestCount);
   expect_large_epoch(2, epoch);
-  const double copy_count = get_metric(2, "full_transfers_total");
-  if (GetParam()) {
-    // A known issue; see journal/bugs/replication/catch-up-outlasts-digest-history.md.
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copy_count, 1), "copy_count");
-  } else {
-    EXPECT_EQ(copy_count, 1);
-  }
+  EXPECT_EQ(get_metric(2, "full_transfers_total"), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(MissesWrites, LongTransferTest, testing::Bool());

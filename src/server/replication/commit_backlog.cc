@@ -35,7 +35,7 @@ void CommitBacklog::abandon_commits() {
 Task<Status> CommitBacklog::run_transfer(Task<Status> transfer, EpochNumber through_epoch) {
   std::vector<Task<>> tasks;
   tasks.push_back(wait_for_transfer(std::move(transfer)));
-  if (!max_held_bytes_) tasks.push_back(fetch_during_transfer(through_epoch));
+  tasks.push_back(fetch_during_transfer(through_epoch));
   co_await wait_for_all(std::move(tasks));
   const Status status = transfer_status_.value_or(Status());
   if (status.is_ok()) co_await install_commits();
@@ -46,8 +46,20 @@ Task<> CommitBacklog::wait_for_transfer(Task<Status> transfer) {
   transfer_status_ = co_await transfer;
 }
 
+// Later commits may overwrite what is fetched, so it must cost no more than another transfer.
+bool CommitBacklog::has_room_to_fetch(EpochNumber through_epoch) const {
+  if (!max_held_bytes_) return true;
+  uint64_t byte_count = held_bytes_;
+  for (auto commit = commits_.upper_bound(std::max(counted_epoch_, through_epoch));
+       commit != commits_.end(); ++commit) {
+    byte_count += context_.store.count_pending_bytes(replica_.container, commit->first);
+  }
+  return byte_count <= *max_held_bytes_;
+}
+
 Task<> CommitBacklog::fetch_during_transfer(EpochNumber through_epoch) {
-  while (!transfer_status_ && !is_abandoned_ && floor_epoch_ <= through_epoch) {
+  while (!transfer_status_ && !is_abandoned_ && floor_epoch_ <= through_epoch &&
+         has_room_to_fetch(through_epoch)) {
     const auto has_new_directive = [this, log_index = context_.cluster.get_log_index()] {
       return context_.cluster.get_log_index() != log_index;
     };

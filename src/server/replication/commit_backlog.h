@@ -8,8 +8,8 @@ namespace epochstore::server {
 // replica whose transfers outlast that history would need another transfer after each.
 class CommitBacklog {
  public:
-  // With `max_held_bytes`, it fetches nothing, and ends once the segments of the commits that the
-  // leader no longer lists exceed that size.
+  // With `max_held_bytes`, it stops fetching once the segments of its commits exceed that size, and
+  // ends once those of the commits that the leader no longer lists do.
   CommitBacklog(ServerContext& context, CommitFetcher& fetcher, ReplicaId replica,
                 std::optional<uint64_t> max_held_bytes)
       : context_(context), fetcher_(fetcher), replica_(replica), max_held_bytes_(max_held_bytes) {
@@ -27,6 +27,7 @@ class CommitBacklog {
   Task<Status> run_transfer(Task<Status> transfer, EpochNumber through_epoch);
 
  private:
+  bool has_room_to_fetch(EpochNumber through_epoch) const;
   Task<> fetch_during_transfer(EpochNumber through_epoch);
   Task<> wait_for_transfer(Task<Status> transfer);
   Task<> install_commits();

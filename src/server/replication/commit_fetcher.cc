@@ -5,12 +5,13 @@
 namespace epochstore::server {
 
 // A source whose disk hangs still answers pings, and the next deferred commit waits for this fetch.
-CommitFetcher::CommitFetcher(ServerContext& context, FetchScheduler& scheduler)
+CommitFetcher::CommitFetcher(ServerContext& context, FetchScheduler& scheduler,
+                             BatchFetcher::UrgencyPredicate is_urgent)
     : context_(context),
-      fetcher_(context, scheduler, PeerClient::FailurePolicy::kSkipIfLagging,
-               [this](ReplicaId replica, EpochNumber epoch) {
-                 return is_commit_listed(replica, epoch);
-               }) {}
+      fetcher_(
+          context, scheduler, PeerClient::FailurePolicy::kSkipIfLagging,
+          [this](ReplicaId replica, EpochNumber epoch) { return is_commit_listed(replica, epoch); },
+          std::move(is_urgent)) {}
 
 bool CommitFetcher::is_commit_listed(ReplicaId replica, EpochNumber epoch) const {
   const ContainerState* container = context_.cluster.find_container(replica.container);

@@ -10,7 +10,8 @@ namespace epochstore::server {
 // installs them as it does any epoch, if they match the commit digests.
 class CommitFetcher {
  public:
-  CommitFetcher(ServerContext& context, FetchScheduler& scheduler);
+  CommitFetcher(ServerContext& context, FetchScheduler& scheduler,
+                BatchFetcher::UrgencyPredicate is_urgent);
 
   // Succeeds once fetched batches are durable. Fails with kUnavailable if a peer failed, so that
   // another attempt can succeed, and with another code if only a transfer can help. It

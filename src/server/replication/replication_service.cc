@@ -186,9 +186,10 @@ Task<Result<Reply>> ReplicationService::read_part(Stream& stream,
   };
   Reply reply;
   wire::ReadTransferResponse& response = *reply.message.mutable_read_transfer_response();
+  const auto traffic_class =
+      request.is_urgent() ? TrafficClass::kUrgent : TrafficClass::kBackground;
   if (stream.versions) {
-    stream.versions->set_traffic_class(request.is_urgent() ? TrafficClass::kUrgent
-                                                           : TrafficClass::kBackground);
+    stream.versions->set_traffic_class(traffic_class);
     Result<Buffer> part = co_await stream.versions->read_part(get_max_bytes());
     CO_RETURN_IF_ERROR(part);
     response.set_is_last(part->empty());
@@ -204,6 +205,7 @@ Task<Result<Reply>> ReplicationService::read_part(Stream& stream,
     if (request.batch_query().has_more_pages()) co_return reply;
     stream.is_query_complete = true;
   }
+  stream.batches->set_traffic_class(traffic_class);
   Result<BufferList> batches = co_await stream.batches->read_part(get_max_bytes());
   CO_RETURN_IF_ERROR(batches);
   reply.payload = *std::move(batches);

@@ -8,6 +8,7 @@
 #include "common/task.h"
 #include "protocol/coding/erasure_code.h"
 #include "protocol/data/batch.h"
+#include "protocol/rpc/link_scheduler.h"
 
 namespace epochstore::storage {
 
@@ -63,6 +64,8 @@ class BatchExport {
   // Precedes the first read_part(). Calls for the same epoch and group add up their ranges.
   virtual void select_batches(const BatchSelection& selection,
                               std::span<const BatchRange> excluded_ranges) = 0;
+  // Of its later fetches of fragments.
+  virtual void set_traffic_class(TrafficClass traffic_class) = 0;
   virtual bool is_finished() const = 0;
   // Returns the encodings of the next batches, of about `max_bytes`. The work of a call is bounded,
   // so the result can be empty before the end. The first call makes the selected batches durable,

@@ -29,6 +29,10 @@ class SegmentBatchExport final : public BatchExport {
     for (const BatchRange& range : excluded_ranges) filter.excluded_keys.insert_range(range);
   }
 
+  void set_traffic_class(TrafficClass traffic_class) override {
+    peers_.policy.traffic_class = traffic_class;
+  }
+
   bool is_finished() const override {
     return has_started_ && unread_segments_.empty() && unsent_batches_.empty();
   }
@@ -191,7 +195,7 @@ class SegmentBatchExport final : public BatchExport {
   PendingBatches& pending_;
   InstalledBatches& installed_;
   const ContainerId container_;
-  const PeerAccess peers_;
+  PeerAccess peers_;
   std::map<std::pair<EpochNumber, GroupId>, Filter> filters_;
   bool has_started_ = false;
   std::map<std::pair<EpochNumber, uint64_t /*segment id*/>, UnreadSegment> unread_segments_;
