@@ -116,6 +116,7 @@ std::set<ServerId> Certifier::plan_repairs(bool include_unchanged) {
   };
   if (include_unchanged) {
     for (const GroupId group : differing_groups) plan_group(group);
+    find_awaited_groups(ordered_servers);
   } else if (!differing_groups.empty()) {
     for (const ServerId server : changed_servers) {
       for (const GroupId group : context_.get_membership().get_groups_of(server)) {
@@ -124,6 +125,24 @@ std::set<ServerId> Certifier::plan_repairs(bool include_unchanged) {
     }
   }
   return ordered_servers;
+}
+
+// The other members normally certify soon, and an urgent catch-up would only slow their flush.
+void Certifier::find_awaited_groups(std::set<ServerId>& ordered_servers) {
+  if (tally_->get_under_replicated_group_count() == 0 ||
+      context_.get_time() - start_time_ < context_.settings.suspect_timeout) {
+    return;
+  }
+  for (const GroupId id : scope_->groups) {
+    const SealTally::Group& group = tally_->get_group(id);
+    for (const SealTally::Replica& replica : group.replicas) {
+      if (replica.has_report && !replica.is_complete && !group.is_empty() &&
+          group.count_copies() < kMinCopyCount &&
+          awaited_groups_[replica.server].insert(id).second) {
+        ordered_servers.insert(replica.server);
+      }
+    }
+  }
 }
 
 // A deferred epoch gets only the repairs that its commit needs, since the others would share their
@@ -199,6 +218,9 @@ bool Certifier::is_repair_current(const Repair& repair, const SealTally::Replica
 }
 
 void Certifier::add_repair_orders(ServerId server, wire::SealOrder& order) const {
+  if (const auto* groups = find_or_null(awaited_groups_, server)) {
+    for (const GroupId group : *groups) order.add_awaited_groups(group.value);
+  }
   const auto* repairs = find_or_null(repairs_, server);
   if (!repairs) return;
   for (const auto& [group, repair] : *repairs) *order.add_repairs() = repair.order;

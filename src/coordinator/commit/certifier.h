@@ -57,6 +57,8 @@ class Certifier {
   bool add_sources(const SealTally::Group& group, const SealTally::Replica& target,
                    wire::RepairOrder& order) const;
   bool is_repair_current(const Repair& repair, const SealTally::Replica& target) const;
+  // Adds the servers that have a new group to `ordered_servers`.
+  void find_awaited_groups(std::set<ServerId>& ordered_servers);
   bool is_usable_source(const SealTally::Replica& replica) const;
   bool can_record_commit() const;
   bool is_third_copy_awaited();
@@ -81,6 +83,7 @@ class Certifier {
   std::vector<ServerId> changed_servers_;
   std::set<ServerId> suspected_reporters_;
   std::map<ServerId, std::map<GroupId, Repair>> repairs_;
+  std::map<ServerId, std::set<GroupId>> awaited_groups_;  // See wire::SealOrder.
   uint64_t next_attempt_;
   std::optional<Duration> quorum_time_;
   std::map<ServerId, Duration> third_copy_deadlines_;

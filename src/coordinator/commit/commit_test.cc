@@ -39,6 +39,18 @@ TEST_F(CommitTest, HealthyClusterCommitsThreeCopiesAndDropsDigests) {
   EXPECT_EQ(sum_metric("repair_orders_total"), 0);
 }
 
+TEST_F(CommitTest, TellsALaggingMemberThatTheCommitAwaitsItsGroup) {
+  servers_[2]->can_transfer = servers_[2]->can_repair = false;
+  give_batches(1, {{1}, {1}});
+  EXPECT_EQ(finish_and_wait(1, {1}).min_copy_count(), 2);
+  servers_[1]->can_repair = false;
+  give_batches(2, {{2}, {}, {2}});
+  expect_success(make_finish(2, 0, {2}));
+  expect_undecided(2, 2s);
+  EXPECT_THAT(servers_[1]->container.seals(0).awaited_groups(), ::testing::IsEmpty());
+  EXPECT_THAT(servers_[2]->container.seals(0).awaited_groups(), ::testing::ElementsAre(0));
+}
+
 TEST_F(CommitTest, SealsWhileTheLastFinishIsBeingLogged) {
   for (const uint32_t rank : {0, 1}) expect_success(make_join(1, rank, 2));
   expect_success(make_finish(1, 0));

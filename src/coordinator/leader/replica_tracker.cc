@@ -40,6 +40,26 @@ EpochNumber ReplicaTracker::Reports::get_durable_through(GroupId group, ServerId
   return exception ? exception->durable_through : report->durable_through;
 }
 
+bool ReplicaTracker::ServerProgress::has_lagging_group(uint64_t container) const {
+  return std::ranges::any_of(lagging_containers, [container](const auto& entry) {
+    return std::ranges::binary_search(entry.second, container);
+  });
+}
+
+void ReplicaTracker::ServerProgress::set_lagging_groups(uint64_t container,
+                                                        const std::vector<GroupId>& groups) {
+  for (const GroupId group : groups) lagging_containers.try_emplace(group);
+  for (auto& [group, containers] : lagging_containers) {
+    const auto [first, last] = std::ranges::equal_range(containers, container);
+    if (!std::ranges::binary_search(groups, group)) {
+      containers.erase(first, last);
+    } else if (first == last) {
+      containers.insert(first, container);
+    }
+  }
+  std::erase_if(lagging_containers, [](const auto& entry) { return entry.second.empty(); });
+}
+
 ReplicaTracker::ReplicaTracker(const StateMachine& state, std::chrono::milliseconds lag_timeout,
                                std::function<uint64_t()> get_uptime_ms)
     : state_(state),
@@ -57,36 +77,38 @@ const ReplicaTracker::ContainerProgress& ReplicaTracker::get_progress(uint64_t c
 void ReplicaTracker::handle_changes(const Changes& changes) {
   servers_.resize(state_.get_membership().get_server_count());
   for (const AppliedCommit& commit : changes.commits) record_commit(commit);
-  for (const ServerId server : changes.servers) add_new_assignments(server);
+  if (!changes.servers.empty()) {
+    Layouts layouts;
+    for (const auto& [id, container] : state_.get_containers()) {
+      if (container.get_histories().get_entry_count() != 0)
+        layouts.emplace_back(id, container.get_layout());
+    }
+    for (const ServerId server : changes.servers) add_new_assignments(server, layouts);
+  }
   for (const uint64_t id : changes.containers) {
     if (state_.get_containers().contains(id)) continue;
     containers_.erase(id);
-    for (ServerProgress& server : servers_) server.backlogs.erase(id);
+    for (ServerProgress& server : servers_) {
+      server.backlogs.erase(id);
+      server.set_lagging_groups(id, {});
+    }
   }
 }
 
-void ReplicaTracker::add_new_assignments(ServerId id) {
+void ReplicaTracker::add_new_assignments(ServerId id, const Layouts& layouts) {
   ServerProgress& server = servers_[id];
   if (server.session_number == 0) return;
   const Membership& membership = state_.get_membership();
   const uint64_t previous_assignment = std::exchange(server.last_assignment, 0);
-  std::vector<GroupId> new_groups;
   for (const GroupId group : membership.get_groups_of(id)) {
     const uint64_t assignment = membership.get_assignment(group, id);
-    if (assignment > previous_assignment) new_groups.push_back(group);
     server.last_assignment = std::max(server.last_assignment, assignment);
-  }
-  for (const auto& [container_id, container] : state_.get_containers()) {
-    for (const GroupId group : new_groups) {
-      if (!container.get_histories().find_entry(group)) continue;
-      Backlog& backlog =
-          server.backlogs.try_emplace(container_id, Backlog{.groups = std::vector<GroupId>()})
-              .first->second;
-      backlog.certified_until_uptime_ms = 0;
-      if (auto& groups = backlog.groups) {
-        groups->insert(std::ranges::lower_bound(*groups, group), group);
-      }
+    if (assignment <= previous_assignment) continue;
+    std::vector<uint64_t> containers;
+    for (const auto& [container, layout] : layouts) {
+      if (layout.contains_group(group)) containers.push_back(container);
     }
+    if (!containers.empty()) server.lagging_containers[group] = std::move(containers);
   }
 }
 
@@ -104,7 +126,6 @@ void ReplicaTracker::record_commit(const AppliedCommit& commit) {
                            .backlogs.try_emplace(commit.id.container, uptime_ms + lag_timeout_ms_)
                            .first->second;
     backlog.last_epoch = commit.id.epoch;
-    backlog.groups.reset();
     const Reports::Report* report = progress.reports.find_report(server, /*assignment=*/0);
     if (std::ranges::binary_search(copies.missing_copies, server, {}, &MissingCopy::server) ||
         (report && !report->exceptions.empty())) {
@@ -166,8 +187,8 @@ void ReplicaTracker::update_backlog(const Container& container, ServerId id,
                                     const Reports::Report& report) {
   ServerProgress& server = servers_[id];
   const auto entry = server.backlogs.find(container.get_id());
-  if (entry == server.backlogs.end()) return;
-  Backlog& backlog = entry->second;
+  const bool has_backlog = entry != server.backlogs.end();
+  if (!has_backlog && !server.has_lagging_group(container.get_id())) return;
   std::vector<GroupId> groups;
   const auto add_if_behind = [&](GroupId group, EpochNumber durable_through) {
     if (durable_through < container.get_histories().get_last_written(group)) {
@@ -179,8 +200,8 @@ void ReplicaTracker::update_backlog(const Container& container, ServerId id,
     for (const auto& exception : report.exceptions) {
       add_if_behind(exception.group, exception.durable_through);
     }
-  } else if (get_uptime_ms_() < backlog.certified_until_uptime_ms &&
-             report.durable_through < backlog.last_epoch) {
+  } else if (has_backlog && get_uptime_ms_() < entry->second.certified_until_uptime_ms &&
+             report.durable_through < entry->second.last_epoch) {
     return;
   } else {
     const Membership& membership = state_.get_membership();
@@ -193,10 +214,8 @@ void ReplicaTracker::update_backlog(const Container& container, ServerId id,
       add_if_behind(group, exception ? exception->durable_through : report.durable_through);
     }
   }
-  if (!groups.empty()) {
-    backlog.groups = std::move(groups);
-    return;
-  }
+  server.set_lagging_groups(container.get_id(), groups);
+  if (!has_backlog) return;
   server.backlogs.erase(entry);
   if (server.backlogs.empty()) server.backlogs.rehash(0);  // Iteration visits the whole capacity.
 }
@@ -211,14 +230,15 @@ ReplicaTracker::Lag ReplicaTracker::get_lag(GroupId group, const wire::Member& m
     };
     return std::ranges::any_of(containers, has_written) ? Lag::kLate : lag;
   }
+  const auto is_late_in = [&](uint64_t container) {
+    lag = std::max(lag, compute_lag(containers.at(container), group, member));
+    return lag == Lag::kLate;
+  };
+  const auto* listed_containers = find_or_null(server.lagging_containers, group);
+  if (listed_containers && std::ranges::any_of(*listed_containers, is_late_in)) return lag;
   const uint64_t uptime_ms = server.backlogs.empty() ? 0 : get_uptime_ms_();
   for (const auto& [id, backlog] : server.backlogs) {
-    if (uptime_ms < backlog.certified_until_uptime_ms ||
-        (backlog.groups && !std::ranges::binary_search(*backlog.groups, group))) {
-      continue;
-    }
-    lag = std::max(lag, compute_lag(containers.at(id), group, member));
-    if (lag == Lag::kLate) break;
+    if (uptime_ms >= backlog.certified_until_uptime_ms && is_late_in(id)) break;
   }
   return lag;
 }

@@ -13,8 +13,8 @@ namespace epochstore::coordinator {
 
 // What each replica has installed, according to the reports and certificates of its server's
 // current session. It keeps one epoch per server and container, and the replicas that are below it.
-// For each server, it lists the containers in which a replica may lag, so that no query visits
-// every pair of container and group.
+// For each replica, it lists the containers in which it may lag, so that no query visits every pair
+// of container and group.
 class ReplicaTracker {
  public:
   // Ascending by severity.
@@ -96,23 +96,30 @@ class ReplicaTracker {
     // The last result of get_deferral_timeout(), and its epoch.
     mutable std::pair<EpochNumber, uint64_t> deferral_timeout;
   };
-  // A container of which some replica on a server may not have the last write durably.
+  // A container of which any replica on a server may lag, until the server's next report.
   struct Backlog {
     // Until then no replica lags, since the server has certified every commit that it lacks.
     uint64_t certified_until_uptime_ms = 0;
     EpochNumber last_epoch = 0;  // The last commit to its groups that this leader has seen.
-    // Ascending. The server's other replicas do not lag. If absent, any may.
-    std::optional<std::vector<GroupId>> groups;
   };
   struct ServerProgress {
     uint64_t session_number = 0;  // 0 without a session.
     uint64_t last_assignment = 0;
     // By container. No result depends on their order.
     boost::unordered_flat_map<uint64_t, Backlog> backlogs;
+    // The further containers in which a group's replica may lag. Each list ascends, and is not
+    // empty.
+    std::map<GroupId, std::vector<uint64_t>> lagging_containers;
+
+    bool has_lagging_group(uint64_t container) const;
+    // `groups` ascend.
+    void set_lagging_groups(uint64_t container, const std::vector<GroupId>& groups);
   };
 
   const ContainerProgress& get_progress(uint64_t container) const;
-  void add_new_assignments(ServerId server);
+  // Of the containers that have data.
+  using Layouts = std::vector<std::pair<uint64_t /*container*/, GroupLayout>>;
+  void add_new_assignments(ServerId server, const Layouts& layouts);
   void record_commit(const AppliedCommit& commit);
   void update_backlog(const Container& container, ServerId server, const Reports::Report& report);
   bool has_certified(const ContainerProgress& progress, EpochNumber epoch, GroupId group,

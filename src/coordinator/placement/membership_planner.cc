@@ -12,6 +12,10 @@ constexpr auto kMapDistributionTimePerServer = std::chrono::milliseconds(1);
 constexpr size_t kUrgentLearnersPerServer = 2;
 // A removal's witnesses cover every container, so this bounds the time to plan and apply an entry.
 constexpr size_t kMaxWitnessedContainerCount = size_t{1} << 15;
+// A new learner's server gets a directive and sends a report for every container. These bound that
+// work for one entry, except in groups with one live copy.
+constexpr size_t kMaxAddedContainerReplicaCount = size_t{1} << 16;
+constexpr size_t kMinAdditionLimit = 256;
 
 using Members = std::vector<const wire::Member*>;
 
@@ -193,11 +197,21 @@ class Planner {
            membership_.count_copies(group, is_live_and_promoted) < kMinCopyCount;
   }
 
+  // A group tolerates one member that is down but not yet lost.
   bool is_settled(GroupId group) const {
-    return membership_.is_stable(group) &&
-           std::ranges::none_of(membership_.get_replicas(group), [this](const auto& replica) {
-             return servers_[replica.server].is_down || servers_[replica.server].is_leaving;
-           });
+    int down_count = 0;
+    for (const Membership::Replica& replica : membership_.get_replicas(group)) {
+      if (servers_[replica.server].is_leaving) return false;
+      down_count += servers_[replica.server].is_down;
+    }
+    return membership_.is_stable(group) && down_count <= kReplicaCount - kMinCopyCount;
+  }
+
+  bool is_plan_full() const {
+    const size_t container_count = std::max<size_t>(context_.state.get_containers().size(), 1);
+    return std::cmp_greater_equal(
+        plan_.changes.additions_size(),
+        std::max(kMinAdditionLimit, kMaxAddedContainerReplicaCount / container_count));
   }
 
   // The members that the group should end with, in distinct failure domains, and with distinct
@@ -325,6 +339,7 @@ class Planner {
       return false;
     }
     if (!blocks_commit && std::ssize(kept) == get_member_count(group)) return false;
+    if (live_count >= kMinCopyCount && is_plan_full()) return false;
     const Members holders = blocks_commit ? list_live_members(group) : kept;
     std::vector<ServerId> peers;
     for (const wire::Member* member : holders) peers.push_back(ServerId(member->server()));
@@ -462,6 +477,7 @@ class Planner {
     std::vector<ServerLoads::Move> moves = loads.plan_direct_moves(replicas, groups.size(), limits);
     if (moves.empty()) moves = loads.plan_moves(replicas, limits);
     for (const ServerLoads::Move& move : moves) {
+      if (is_plan_full()) return;
       if (!servers_[move.target].is_up || !can_join_group(move.target)) continue;
       context_.increment_metric("rebalance_learners_total");
       auto& addition = *plan_.changes.add_additions();

@@ -73,7 +73,6 @@ void CatchUp::update_backlog(ReplicaId replica, bool lacks_space) {
 void CatchUp::handle_tick() {
   clock_.handle_tick();
   if (jobs_.empty()) opened_count_ = opened_bytes_ = 0;
-  observe_seals();
   needs_ranking_ = true;
   start_transfers();
   has_failing_learner_ = std::ranges::any_of(
@@ -179,18 +178,6 @@ void CatchUp::start_transfers() {
   }
 }
 
-void CatchUp::observe_seals() {
-  const auto previous_seals = std::exchange(lowest_seals_, {});
-  if (jobs_.empty()) return;
-  for (const auto& [id, container] : context_.cluster.get_containers()) {
-    if (container.seals.empty()) continue;
-    const ObservedSeal seal{container.seals.begin()->first, context_.runtime.get_time()};
-    const auto previous = previous_seals.find(id);
-    const bool is_known = previous != previous_seals.end() && previous->second.epoch == seal.epoch;
-    lowest_seals_[id] = is_known ? previous->second : seal;
-  }
-}
-
 bool CatchUp::is_urgent(ReplicaId replica) const {
   const auto count = finished_transfer_counts_.find(replica);
   return (count != finished_transfer_counts_.end() &&
@@ -207,16 +194,13 @@ bool CatchUp::is_fetch_urgent(ReplicaId replica) const {
          context_.is_replica_complete(*container, replica, container->outage_epoch);
 }
 
-// Peers with two copies normally certify without this replica, and then a transfer at full speed
-// only slows their flush. If they do not, for a reason that this server cannot see, the seal gets
-// old.
+// The leader states it only after suspect_timeout.
 bool CatchUp::is_blocking_commit(ReplicaId replica) const {
   const ContainerState* container = context_.cluster.find_container(replica.container);
   if (container == nullptr || container->seals.empty()) return false;
-  if (count_peer_copies(replica.group) < kMinCopyCount) return true;
-  const auto seal = lowest_seals_.find(replica.container);
-  return seal != lowest_seals_.end() &&
-         context_.runtime.get_time() - seal->second.time >= context_.settings.suspect_timeout;
+  return count_peer_copies(replica.group) < kMinCopyCount ||
+         std::ranges::binary_search(container->seals.begin()->second.awaited_groups(),
+                                    replica.group.value);
 }
 
 // This only ranks transfers, so each server counts as a failure domain.

@@ -69,10 +69,6 @@ class CatchUp {
 
     bool should_fetch() const { return may_fetch && remaining_fetch_count != 0; }
   };
-  struct ObservedSeal {
-    EpochNumber epoch = 0;
-    Time time;
-  };
 
   void schedule_start();
   void rank_jobs();
@@ -80,7 +76,6 @@ class CatchUp {
   uint64_t estimate_job_bytes() const;
   uint64_t estimate_running_bytes() const;
   size_t count_used_slots() const;
-  void observe_seals();
   // An urgent transfer goes first and has a larger share of the link.
   bool is_urgent(ReplicaId replica) const;
   bool is_fetch_urgent(ReplicaId replica) const;
@@ -126,7 +121,6 @@ class CatchUp {
   std::vector<ReplicaId> ranked_jobs_;  // The most urgent one last. May name finished jobs.
   bool needs_ranking_ = false;
   bool has_failing_learner_ = false;  // As of the last tick.
-  std::map<ContainerId, ObservedSeal> lowest_seals_;
   ActiveClock clock_{context_.runtime, context_.settings.heartbeat_interval};
   uint64_t opened_count_ = 0;  // Since `jobs_` was last empty, like `opened_bytes_`.
   uint64_t opened_bytes_ = 0;

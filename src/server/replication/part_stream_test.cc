@@ -117,6 +117,20 @@ TEST_F(PartStreamTest, TransferThatBlocksACommitKeepsALargeShareOfASaturatedLink
   EXPECT_GT(measure_link_share(32, transfer_before_commit), 0.25);
 }
 
+TEST_F(PartStreamTest, LongSealRaisesTheShareOfATransferOnlyIfItsGroupIsAwaited) {
+  write_missed_epoch(25'000'000);
+  const auto transfer_during_seal = [&] {
+    commit_for_transfer(1);
+    seal_epoch(2);
+    simulation.run_for(3s);
+    EXPECT_LT(get_metric(2, "transferred_bytes_total"), 0.15 * 3 * 25e6);
+    get_container().mutable_seals(0)->add_awaited_groups(0);
+    seal_epoch(3);
+    return wait_for_install(2, 1);
+  };
+  EXPECT_GT(measure_link_share(32, transfer_during_seal), 0.2);
+}
+
 TEST_F(PartStreamTest, ReplicaThatIsBehindAfterTwoTransfersGetsALargeShare) {
   write_missed_epoch(25'000'000, /*epoch=*/3);
   for (uint32_t index = 0; index < 20; ++index) {
