@@ -1,55 +1,55 @@
 #include "protocol/map_delta.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/group_layout.h"
 
 namespace epochstore {
 namespace {
 
-template <typename Entries>
-void record_changes(const Entries& previous, const Entries& current, uint64_t version,
-                    std::vector<uint64_t>& versions) {
-  versions.resize(static_cast<size_t>(current.size()), version);
-  for (int index = 0; index < std::min(previous.size(), current.size()); ++index) {
-    if (previous[index].SerializeAsString() != current[index].SerializeAsString()) {
-      versions[static_cast<size_t>(index)] = version;
-    }
+void record_changes(const auto& messages, uint64_t version, auto& entries) {
+  entries.resize(static_cast<size_t>(messages.size()), {.version = version});
+  std::string bytes;
+  for (auto entry = entries.begin(); const auto& message : messages) {
+    message.SerializeToString(&bytes);
+    if (entry->bytes != bytes) *entry = {bytes, version};
+    ++entry;
+  }
+}
+
+void add_changes(const auto& entries, uint64_t base_version, auto& changes) {
+  for (uint32_t id = 0; id < entries.size(); ++id) {
+    if (entries[id].version <= base_version) continue;
+    auto& change = *changes.Add();
+    change.set_id(id);
+    change.mutable_entry()->ParseFromString(entries[id].bytes);
   }
 }
 
 }  // namespace
 
 void MapChangeTracker::record_map(const wire::ClusterMap& map) {
-  if (map.version() == map_.version()) return;
+  const uint64_t previous_version = header_.version();
+  if (map.version() == previous_version) return;
   // A version that was left out may hold a change that `map` has undone.
-  if (map_.version() == 0 || map.version() != map_.version() + 1) first_version_ = map.version();
+  if (previous_version == 0 || map.version() != previous_version + 1)
+    first_version_ = map.version();
   // A delta has no packed form, so it would be several times as large as the whole map.
-  if (map.groups_size() != map_.groups_size()) first_version_ = map.version();
-  record_changes(map_.servers(), map.servers(), map.version(), server_versions_);
-  record_changes(map_.groups(), map.groups(), map.version(), group_versions_);
-  map_ = map;
+  if (std::cmp_not_equal(map.groups_size(), groups_.size())) first_version_ = map.version();
+  record_changes(map.servers(), map.version(), servers_);
+  record_changes(map.groups(), map.version(), groups_);
+  header_.set_version(map.version());
+  header_.set_placement(map.placement());
+  header_.set_cluster_version(map.cluster_version());
+  if (map.has_witnesses()) *header_.mutable_witnesses() = map.witnesses();
 }
 
 wire::ClusterMapDelta MapChangeTracker::make_delta(uint64_t base_version) const {
-  wire::ClusterMapDelta delta;
+  wire::ClusterMapDelta delta = header_;
   delta.set_base_version(base_version);
-  delta.set_version(map_.version());
-  delta.set_placement(map_.placement());
-  delta.set_cluster_version(map_.cluster_version());
-  if (map_.has_witnesses()) *delta.mutable_witnesses() = map_.witnesses();
-  for (uint32_t id = 0; id < server_versions_.size(); ++id) {
-    if (server_versions_[id] <= base_version) continue;
-    wire::ClusterMapDelta::Server& server = *delta.add_servers();
-    server.set_id(id);
-    *server.mutable_entry() = map_.servers(static_cast<int>(id));
-  }
-  for (uint32_t id = 0; id < group_versions_.size(); ++id) {
-    if (group_versions_[id] <= base_version) continue;
-    wire::ClusterMapDelta::Group& group = *delta.add_groups();
-    group.set_id(id);
-    *group.mutable_entry() = map_.groups(static_cast<int>(id));
-  }
+  add_changes(servers_, base_version, *delta.mutable_servers());
+  add_changes(groups_, base_version, *delta.mutable_groups());
   return delta;
 }
 

@@ -2,6 +2,7 @@
 // it to every process after each change would occupy the leader's link for seconds.
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "protocol/schema/common.pb.h"
@@ -14,15 +15,21 @@ class MapChangeTracker {
   // `map` is a later version of the previous one. Versions may be left out.
   void record_map(const wire::ClusterMap& map);
   bool can_make_delta(uint64_t base_version) const {
-    return base_version != 0 && base_version >= first_version_ && base_version <= map_.version();
+    return base_version != 0 && base_version >= first_version_ && base_version <= header_.version();
   }
   wire::ClusterMapDelta make_delta(uint64_t base_version) const;
 
  private:
-  wire::ClusterMap map_;
-  uint64_t first_version_ = 0;  // Every version since this one was recorded, and has its layouts.
-  std::vector<uint64_t> server_versions_;
-  std::vector<uint64_t> group_versions_;
+  // Comparing encodings is several times faster than keeping and comparing a copy of the map.
+  struct Entry {
+    std::string bytes;
+    uint64_t version = 0;
+  };
+
+  wire::ClusterMapDelta header_;  // The fields that every delta has.
+  uint64_t first_version_ = 0;    // Every version since this one was recorded, and has its layouts.
+  std::vector<Entry> servers_;
+  std::vector<Entry> groups_;
 };
 
 // Whether `delta` is well formed and covers the version of `map`.

@@ -233,8 +233,10 @@ class ServerCore {
     if (!disk_.get_failure().empty()) {
       *status.add_problems() = make_problem(
           "disk_failed", "its disk has failed: " + disk_.get_failure(),
-          "repair or replace the drive; the server's groups are rebuilt elsewhere after "
-          "rebuild_delay_ms, or at once after `epochstore node remove`");
+          fmt::format(
+              "repair or replace the drive; the server's groups are rebuilt elsewhere after "
+              "rebuild_delay_ms, or at once after `epochstore node remove {}`",
+              context_.id));
     }
     for (const auto& [name, value] : metrics.get_values()) {
       auto& metric = *status.add_metrics();

@@ -217,7 +217,8 @@ void LogVerifier::describe_hold(wire::NodeStatus& status) const {
       fmt::format("retains all {} epochs that were retained when most coordinators restarted, "
                   "because the witness servers {} have not checked its log for lost pins",
                   epoch_count, fmt::join(servers, ", ")),
-      "start those servers, or retire them with `epochstore node remove`");
+      fmt::format("start those servers, or retire them with `epochstore node remove {}`",
+                  fmt::join(servers, " ")));
   problem.set_allows_restart(true);
 }
 

@@ -16,8 +16,9 @@ constexpr auto kTransferRateWindow = std::chrono::seconds(1);
 wire::Problem describe_stuck_learners(ServerId server) {
   wire::Problem problem = make_problem(
       "move_stuck", fmt::format("server-{} fails to copy the groups that move to it", server),
-      "check its log and its links to the other servers, or retire it with `epochstore node "
-      "remove`");
+      fmt::format("check its log and its links to the other servers, or retire it with `epochstore "
+                  "node remove {}`",
+                  server));
   problem.set_allows_restart(true);
   return problem;
 }

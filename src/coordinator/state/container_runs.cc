@@ -107,6 +107,7 @@ Status Container::update_container(const wire::UpdateContainerRequest& request,
     if (choice.has_epoch()) retention_.drop_reference(choice.epoch());
   };
   RETURN_IF_ERROR(update_settings(request.settings(), context));
+  if (!request.name().empty()) info_.set_name(request.name());
   if (request.has_restart_choice()) {
     const bool needs_copy =
         choice.has_epoch() && (choice.epoch() != get_committed_epoch() || choice.omits_lost());

@@ -488,7 +488,7 @@ Reply StateMachine::apply_container_request(const Message& request, ApplyContext
       return make_reply(
           container.delete_named_snapshot(request.delete_named_snapshot().name(), context));
     case Message::kUpdateContainer:
-      RETURN_IF_ERROR(container.update_container(request.update_container(), context));
+      RETURN_IF_ERROR(update_container(container, request.update_container(), context));
       return make_reply(Result(container.describe_container()), &Message::mutable_container_info);
     case Message::kDeleteContainer:
       RETURN_IF_ERROR(container.check_deletion(request.delete_container().force()));
@@ -503,12 +503,14 @@ Reply StateMachine::apply_container_request(const Message& request, ApplyContext
   }
 }
 
+Status StateMachine::check_new_name(const std::string& name) const {
+  RETURN_IF_ERROR(validate_name("container name", name));
+  if (!container_ids_.contains(name)) return {};
+  return make_error(ErrorCode::kAlreadyExists, "container {} already exists", quote_text(name));
+}
+
 Status StateMachine::check_creation(const wire::CreateContainerRequest& request) const {
-  RETURN_IF_ERROR(validate_name("container name", request.name()));
-  if (container_ids_.contains(request.name())) {
-    return make_error(ErrorCode::kAlreadyExists, "container {} already exists",
-                      quote_text(request.name()));
-  }
+  RETURN_IF_ERROR(check_new_name(request.name()));
   if (containers_.size() >= kMaxContainerCount) {
     return make_error(ErrorCode::kLimitExceeded, "the cluster has {} containers, the limit",
                       kMaxContainerCount);
@@ -530,6 +532,18 @@ Result<wire::ContainerInfo> StateMachine::create_container(
   container_ids_.emplace(request.name(), next_container_);
   return containers_.emplace(next_container_++, std::move(container))
       .first->second.describe_container();
+}
+
+Status StateMachine::update_container(Container& container,
+                                      const wire::UpdateContainerRequest& request,
+                                      ApplyContext& context) {
+  if (request.name().empty()) return container.update_container(request, context);
+  RETURN_IF_ERROR(check_new_name(request.name()));
+  auto entry = container_ids_.extract(container.get_name());
+  const Status status = container.update_container(request, context);
+  entry.key() = container.get_name();
+  container_ids_.insert(std::move(entry));
+  return status;
 }
 
 Status StateMachine::delete_container(const Container& container, ApplyContext& context) {

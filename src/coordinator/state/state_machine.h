@@ -88,6 +88,9 @@ class StateMachine {
   Result<Container*> get_mutable_container(uint64_t id);
   Result<wire::ContainerInfo> create_container(const wire::CreateContainerRequest& request,
                                                ApplyContext& context);
+  Status check_new_name(const std::string& name) const;
+  Status update_container(Container& container, const wire::UpdateContainerRequest& request,
+                          ApplyContext& context);
   Status delete_container(const Container& container, ApplyContext& context);
   Status replace_original(Container& copy, ApplyContext& context);
   Result<wire::CredentialInfo> issue_credential(const wire::IssueCredentialRequest& request);

@@ -8,7 +8,7 @@
 namespace epochstore {
 namespace {
 
-constexpr std::array<uint64_t, 3> kWeights = {6, 6, 1};  // By TrafficClass.
+constexpr std::array<uint64_t, 3> kWeights = {9, 9, 1};  // By TrafficClass.
 // A flow's weight grows with the bytes by which it is behind, up to these limits. With equal turns,
 // a host with a longer round trip or a lossy link falls behind, and finishes the checkpoint alone.
 // With strict priority, slow senders keep all others waiting.
