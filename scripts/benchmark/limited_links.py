@@ -8,6 +8,7 @@ links are the only limit. Needs root. Unknown options go to the benchmark.
 import argparse
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -72,6 +73,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     add("--queue", choices=QUEUE_BYTES, default="deep", help=f"bytes per link: {QUEUE_BYTES}")
     add("--slow-factors", type=float, nargs="*", default=[], help="of the first servers' rates")
     add("--kill-after-epoch", type=int, help="kills a server in the checkpoint after this one")
+    add("--return-after-epoch", type=int, help="restarts it, and measures its catch-up")
     add("--nominal-seconds", type=float, default=10, help="per epoch, with three copies")
     add("--set", action="append", default=[], help="a cluster setting as name=value")
     add("--bin-directory", type=Path, default=BINARY_DIRECTORY, help="of the executables")
@@ -88,6 +90,8 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
         parser.error("--reorder-percent, --round-trip-ms and --disk-mbit must not be negative")
     if (arguments.disk_mbit or arguments.kill_after_epoch) and arguments.system == "ceph":
         parser.error("--disk-mbit and --kill-after-epoch need --system epochstore")
+    if arguments.return_after_epoch and not arguments.kill_after_epoch:
+        parser.error("--return-after-epoch needs --kill-after-epoch")
     code = arguments.erasure_code
     if code and arguments.servers < sum(ERASURE_CODES[code]):
         parser.error(f"--erasure-code {code} needs {sum(ERASURE_CODES[code])} servers")
@@ -115,6 +119,7 @@ class Testbed:
         self.config_path = self.directory / "cluster.toml"
         self.log_directory: Path = arguments.log_directory or self.directory
         self.host_count = 0
+        self.catch_up: Report = {}
         subprocess.run(["mount", "-t", "tmpfs", "none", self.directory], check=True)
         run_commands("mount -t tmpfs none /run")
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
@@ -185,16 +190,47 @@ class Testbed:
         with (self.log_directory / f"{name}.log").open("w") as log:
             self.services[name] = subprocess.Popen(command, stdout=log, stderr=log)
 
-    def kill_server_after_epoch(self, host: Host, epoch: int) -> None:
-        """Runs on its own thread. With --set rebuild_delay_ms, a rebuild follows."""
+    def start_node(self, host: Host, role: str, index: int) -> None:
+        options = f"--config={self.config_path}", f"--id={index}"
+        self.start_service(host, f"{role}-{index}", "epochstore", role, *options)
+
+    def wait_for_epoch(self, host: Host, epoch: int) -> None:
         words = "container", "list", "--json", f"--config={self.config_path}"
         while not any(
             container["committed_epoch"] >= epoch
             for container in json.loads(self.run_cli(host, *words).stdout or "[]")
         ):
             time.sleep(0.2)
+
+    def inject_outage(self, client: Host, server: Host) -> None:
+        """Runs on its own thread. With --set rebuild_delay_ms, a rebuild follows the kill."""
+        self.wait_for_epoch(client, self.arguments.kill_after_epoch)
         time.sleep(self.arguments.nominal_seconds / 8)
         self.services["server-0"].kill()
+        if epoch := self.arguments.return_after_epoch:
+            self.wait_for_epoch(client, epoch)
+            self.start_node(server, "server", 0)
+            self.measure_catch_up(client)
+
+    def measure_catch_up(self, host: Host) -> None:
+        """Keeps the figures of server-0 up to date, until its last fetch."""
+        start_time = time.monotonic()
+        pattern = r'^epochstore_(\w+)_bytes_total\{node="server-0"\} (\S+)'
+        while True:
+            time.sleep(0.25)
+            seconds = time.monotonic() - start_time
+            text = self.run_cli(host, "metrics", f"--config={self.config_path}").stdout
+            counts = {name: float(value) for name, value in re.findall(pattern, text, re.MULTILINE)}
+            fetched_bytes = counts.get("repaired", 0) + counts.get("transferred", 0)
+            if fetched_bytes <= self.catch_up.get("fetched_bytes", 0):
+                continue
+            link_bytes = seconds * self.arguments.server_mbit * BYTES_PER_MEGABIT
+            idle_link_share = fetched_bytes / (link_bytes - counts.get("client_write", 0))
+            self.catch_up = {
+                "seconds": seconds,
+                "fetched_bytes": fetched_bytes,
+                "idle_link_share": idle_link_share,
+            }
 
     def start_cluster(self, coordinators: list[Host], servers: list[Host]) -> None:
         host_file = self.directory / "hosts"
@@ -215,8 +251,7 @@ class Testbed:
         config_option = f"--config={self.config_path}"
         for role, hosts in (("coordinator", coordinators), ("server", servers)):
             for index, host in enumerate(hosts):
-                name = f"{role}-{index}"
-                self.start_service(host, name, "epochstore", role, config_option, f"--id={index}")
+                self.start_node(host, role, index)
         deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
         words = "cluster", "status", "--check", config_option
         while (result := self.run_cli(servers[0], *words)).returncode != 0:
@@ -292,10 +327,12 @@ def measure_checkpoints(arguments: argparse.Namespace, benchmark_options: list[s
         testbed.start_cluster(coordinators, servers)
         if arguments.erasure_code:
             options += [f"--code={arguments.erasure_code}"]
-        if epoch := arguments.kill_after_epoch:
-            target = testbed.kill_server_after_epoch
-            threading.Thread(target=target, args=(clients[0], epoch), daemon=True).start()
+        if arguments.kill_after_epoch:
+            hosts = [clients[0], servers[0]]
+            threading.Thread(target=testbed.inject_outage, args=hosts, daemon=True).start()
         report = testbed.run_benchmark(clients, options)
+        if testbed.catch_up:
+            report["catch_up"] = testbed.catch_up
     if write_rate := report.get("write_bytes_per_second"):
         data_count, parity_count = ERASURE_CODES.get(arguments.erasure_code, (1, COPY_COUNT - 1))
         link_rate = write_rate * (data_count + parity_count) / data_count

@@ -1,5 +1,7 @@
 #include "protocol/packed_map.h"
 
+#include <google/protobuf/util/field_mask_util.h>
+
 #include <algorithm>
 #include <bit>
 #include <functional>
@@ -48,6 +50,16 @@ uint64_t read_bits(std::string_view bytes, uint64_t offset, uint32_t bit_count) 
   return value;
 }
 
+// Copying the groups of a large cluster takes several times as long as packing them.
+wire::ClusterMap copy_without_groups(const wire::ClusterMap& map) {
+  using google::protobuf::util::FieldMaskUtil;
+  google::protobuf::FieldMask mask = FieldMaskUtil::GetFieldMaskForAllFields<wire::ClusterMap>();
+  mask.mutable_paths()->erase(std::ranges::find(mask.paths(), "groups"));
+  wire::ClusterMap copy;
+  FieldMaskUtil::MergeMessageTo(map, mask, {}, &copy);
+  return copy;
+}
+
 }  // namespace
 
 bool are_members_regular(const GroupLayout& layout,
@@ -61,7 +73,7 @@ bool are_members_regular(const GroupLayout& layout,
   return members.size() == layout.get_member_count();
 }
 
-wire::ClusterMap pack_map(wire::ClusterMap map) {
+wire::ClusterMap pack_map(const wire::ClusterMap& map) {
   if (map.has_packed_groups()) return map;
   uint32_t max_server = 1;
   uint64_t min_assignment = UINT64_MAX;
@@ -73,13 +85,14 @@ wire::ClusterMap pack_map(wire::ClusterMap map) {
       max_assignment = std::max(max_assignment, member.assignment());
     }
   }
-  wire::PackedGroups& packed = *map.mutable_packed_groups();
+  wire::ClusterMap result = copy_without_groups(map);
+  wire::PackedGroups& packed = *result.mutable_packed_groups();
   packed.set_group_count(map.groups_size());
   packed.set_server_bit_count(std::bit_width(max_server));
   packed.set_assignment_bit_count(std::bit_width(max_assignment - min_assignment));
   packed.set_min_assignment(min_assignment);
   std::string& bytes = *packed.mutable_members();
-  bytes.resize(get_byte_count(map));
+  bytes.resize(get_byte_count(result));
   for (int id = 0; id < map.groups_size(); ++id) {
     const wire::GroupEntry& group = map.groups(id);
     if (!are_members_regular(get_layout(map, GroupId(id)), group.members())) {
@@ -87,15 +100,14 @@ wire::ClusterMap pack_map(wire::ClusterMap map) {
       *packed.add_irregular_groups() = group;
       continue;
     }
-    for (uint64_t offset = get_bit_offset(map, id); const wire::Member& member : group.members()) {
+    for (uint64_t offset = get_bit_offset(result, id);
+         const wire::Member& member : group.members()) {
       write_bits(bytes, offset, member.server());
       write_bits(bytes, offset + packed.server_bit_count(), member.assignment() - min_assignment);
       offset += get_member_bit_count(packed);
     }
   }
-  // clear_groups() would keep the entries allocated.
-  map.mutable_groups()->DeleteSubrange(0, map.groups_size());
-  return map;
+  return result;
 }
 
 wire::ClusterMap unpack_map(wire::ClusterMap map) {

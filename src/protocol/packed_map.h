@@ -13,7 +13,7 @@ bool are_members_regular(const GroupLayout& layout,
 
 // These move the groups between `groups` and `packed_groups`, and return a map that already has
 // the requested form unchanged.
-wire::ClusterMap pack_map(wire::ClusterMap map);
+wire::ClusterMap pack_map(const wire::ClusterMap& map);
 wire::ClusterMap unpack_map(wire::ClusterMap map);
 
 // Whether `map` is packed and has groups, and each has members whose servers and slots exist. A

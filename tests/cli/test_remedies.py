@@ -150,9 +150,10 @@ class RemedyTest(RackTestCase):
 
     def test_servers_are_full(self):
         self.start_racks(3, 1, 1, "server_capacity_bytes=16000000", "segment_bytes=1048576")
-        self.run_command("container", "create", "large")
-        data = random.Random(1).randbytes(8_000_000)
-        self.run_command("put", "large", "array", stdin=encode_npy("|u1", (len(data),), data))
+        self.run_command("container", "create", "large", "--retain-count", 2)
+        for seed in range(2):
+            data = random.Random(seed).randbytes(5_500_000)
+            self.run_command("put", "large", "array", stdin=encode_npy("|u1", (len(data),), data))
         remedy = self.wait_for_remedy("no_space")
         self.run_remedy(remedy)
         self.assertIn("delete objects or containers", remedy)

@@ -133,3 +133,20 @@ listen_address = "127.0.0.1:\\1"/' site/cluster.toml
     run_isolated_script(output_directory, source)
     nodes = json.loads((output_directory / "status.json").read_text())["nodes"]
     assert [node["address"][:4] for node in nodes if node["state"] != "down"] == ["node"] * 4
+
+
+def test_cluster_up_looks_up_its_hosts_concurrently(output_directory):
+    """One lookup after another would take 123 s."""
+    (output_directory / "name_server.py").write_text(NAME_SERVER_SOURCE)
+    (output_directory / "resolv.conf").write_text("nameserver 127.0.0.2\noptions timeout:30\n")
+    (output_directory / "hosts").write_text("".join(f"node{index}.test\n" for index in range(41)))
+    source = f"""
+        mount --bind resolv.conf /etc/resolv.conf
+        epochstore cluster init --directory site --hosts hosts --data-directory $PWD/drive
+        epochstore cluster up --directory site 2> error || true
+        {sys.executable} name_server.py &
+        until test -e is_bound; do sleep 0.1; done
+        timeout 40 epochstore cluster up --directory site --no-wait
+    """
+    assert "46 nodes run on this host" in run_isolated_script(output_directory, source)
+    assert 'the lookup of host "node0.test" failed' in (output_directory / "error").read_text()

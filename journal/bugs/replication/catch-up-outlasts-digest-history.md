@@ -1,6 +1,6 @@
 # A replica stayed behind while its transfers outlasted the digest history
 
-Status: open
+Status: fixed
 
 - **Found by** a model reviewer of the [promise check](../../measurements/promise-check.md), by reading.
 - **Symptom:** on real processes, an erased server with one group of 40 MB returned behind a link of 50 Mbit/s, while each of 7 to 12 epochs per second
@@ -11,10 +11,10 @@ Status: open
   have them, and installs those commits after the transfer. The same run then took two copies and about 15 s.
 - **Second fix:** the first transfer keeps a backlog too, up to its own size and without fetching. A target that receives the writes
   then needs one copy.
-- **Still open:** a target that misses writes during its first transfer needs a second one. Fetching them at once would make every
-  rebuild copy whole checkpoints, which its transfer may never need.
+- **Third fix:** the first transfer also fetches the writes that its target misses, in the background, until the backlog is as large as the transfer. Fetching
+  without that bound would make a rebuild copy checkpoints that are overwritten before it ends. With it, the waste is at most one transfer and one round of fetches.
 - **Rejected:** a longer history, which enlarges every directive and only moves the limit.
 - **Cost:** the target holds the batches of all epochs of one transfer.
 - **Limits:** a backlog ends if its unretained batches exceed half of the available space, or if the target misses a commit's directives
   or cannot fetch its batches. Another transfer then follows. A server that is slower than the writers cannot catch up.
-- **Test:** `LongTransferTest`, with and without the writes reaching the target. Without them, its check for a single copy is expected to fail.
+- **Test:** `LongTransferTest`, with and without the writes reaching the target. Both need one copy.

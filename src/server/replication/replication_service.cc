@@ -1,5 +1,7 @@
 #include "server/replication/replication_service.h"
 
+#include <algorithm>
+
 #include "protocol/group_layout.h"
 #include "server/replication/salvager.h"
 #include "server/replication/transfer_requests.h"
@@ -150,7 +152,6 @@ Task<Result<Reply>> ReplicationService::handle_read_transfer(
   }
 
   const auto lock = co_await stream->mutex.acquire_permit();
-  const auto permit = co_await transfer_reads_.acquire_permit();
   // A duplicate of part 0 can have opened another stream under the key.
   const auto is_open = [&] { return streams_.contains(key) && streams_.at(key) == stream; };
   if (!is_open()) co_return make_unknown_transfer_error(request.transfer_id());
@@ -159,22 +160,44 @@ Task<Result<Reply>> ReplicationService::handle_read_transfer(
                          request.part_index(), stream->next_part_index);
   }
   ++stream->next_part_index;
-  const Time start_time = context_.runtime.get_time();
-  Result<Reply> reply = co_await read_part(*stream, request);
-  adapt_part_size(*stream, context_.runtime.get_time() - start_time);
-  if (is_open() && (!reply.is_ok() || reply->message.read_transfer_response().is_last())) {
+  if (!stream->prepared_part) stream->prepared_part = co_await read_timed_part(*stream, request);
+  Result<Reply> reply = *std::exchange(stream->prepared_part, std::nullopt);
+  if (!is_open()) co_return reply;
+  if (!reply.is_ok() || reply->message.read_transfer_response().is_last()) {
     streams_.erase(key);
+  } else if (stream->is_coded && (stream->versions || stream->is_query_complete)) {
+    tasks_.spawn(prepare_part(stream, request));
   }
   co_return reply;
 }
 
+// Reads the part after that of `request`. A coded part takes k times as long to fetch as to send,
+// and the target would take that delay for a queue on its link, and shrink its window.
+Task<> ReplicationService::prepare_part(std::shared_ptr<Stream> stream,
+                                        wire::ReadTransferRequest request) {
+  const auto lock = co_await stream->mutex.acquire_permit();
+  const auto prepared_count = std::ranges::count_if(
+      streams_, [](const auto& entry) { return entry.second->prepared_part.has_value(); });
+  // A pipelined request may have taken its turn first.
+  if (stream->next_part_index == request.part_index() + 1 &&
+      prepared_count < kMaxPreparedPartCount) {
+    stream->prepared_part = co_await read_timed_part(*stream, request);
+  }
+}
+
 // A coded part waits for k times its size from other members, on a link and in memory that it
 // shares. Parts of a fixed size would all outlast their targets' deadlines once the source is busy.
-void ReplicationService::adapt_part_size(Stream& stream, Duration part_duration) const {
+Task<Result<Reply>> ReplicationService::read_timed_part(Stream& stream,
+                                                        const wire::ReadTransferRequest& request) {
   constexpr int kMaxShift = 6;
   constexpr int kPartsPerDeadline = 48;
-  const bool is_late = part_duration > context_.timeouts.peer_call / kPartsPerDeadline;
+  const auto permit = co_await transfer_reads_.acquire_permit();
+  const Time start_time = context_.runtime.get_time();
+  Result<Reply> reply = co_await read_part(stream, request);
+  const bool is_late =
+      context_.runtime.get_time() - start_time > context_.timeouts.peer_call / kPartsPerDeadline;
   stream.part_size_shift = std::clamp(stream.part_size_shift + (is_late ? 1 : -1), 0, kMaxShift);
+  co_return reply;
 }
 
 Task<Result<Reply>> ReplicationService::read_part(Stream& stream,

@@ -28,6 +28,7 @@ class ReplicationService {
 
  private:
   static constexpr size_t kMaxConcurrentReadCount = 8;
+  static constexpr int kMaxPreparedPartCount = 16;
 
   // Has either `versions` or `batches`.
   struct Stream {
@@ -40,18 +41,21 @@ class ReplicationService {
     bool is_coded = false;
     int part_size_shift = 4;  // A coded stream's parts have at most `part_bytes` >> this.
     uint64_t next_part_index = 0;
+    std::optional<Result<Reply>> prepared_part;  // The one at `next_part_index`.
     Time last_request_time;
   };
   using StreamKey = std::pair<uint64_t /*connection id*/, uint64_t /*transfer id*/>;
 
   Result<std::unique_ptr<storage::Export>> open_export(const wire::OpenTransferRequest& request);
   Result<Stream*> add_stream(StreamKey key);
-  void adapt_part_size(Stream& stream, Duration part_duration) const;
+  Task<> prepare_part(std::shared_ptr<Stream> stream, wire::ReadTransferRequest request);
+  Task<Result<Reply>> read_timed_part(Stream& stream, const wire::ReadTransferRequest& request);
   Task<Result<Reply>> read_part(Stream& stream, const wire::ReadTransferRequest& request);
 
   ServerContext& context_;
   Semaphore transfer_reads_;
   std::map<StreamKey, std::shared_ptr<Stream>> streams_;
+  TaskScope tasks_;
 };
 
 }  // namespace epochstore::server
