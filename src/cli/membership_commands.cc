@@ -205,6 +205,20 @@ Status empty_servers(AdminClient& admin, const ServerIds& ids, const WaitOptions
       .status();
 }
 
+std::string describe_remaining_coordinators(AdminClient& admin, const NodeSelection& selection) {
+  std::string text;
+  if (selection.hosts.empty() && selection.racks.empty()) return text;
+  for (const cluster::NodeHealth& node : admin.get_health().nodes) {
+    if (node.id.role != Role::kCoordinator || !selection.covers_location(node.host, node.rack))
+      continue;
+    text += fmt::format(
+        "; {0} remains on {1}: keep its data directory until `epochstore coordinator replace {0} "
+        "--address HOST:PORT` has moved it",
+        get_node_name(node.id), node.host);
+  }
+  return text;
+}
+
 Status run_remove(Session& session, const ServerOptions& options) {
   const auto cluster = session.open_local_cluster();
   RETURN_IF_ERROR(cluster);
@@ -220,9 +234,10 @@ Status run_remove(Session& session, const ServerOptions& options) {
   Json result = describe_servers(*ids);
   result.update({{"state", "removed"}, {"is_stopped", is_local}});
   print_result(result, session.use_json(),
-               fmt::format("{} removed{}", format_subject(*ids),
-                           is_local ? " and stopped; the data directories can be deleted"
-                                    : "; stop the processes before deleting the data directories"));
+               fmt::format("{} removed{}{}", format_subject(*ids),
+                           is_local ? " and stopped; the servers' data directories can be deleted"
+                                    : "; stop the servers before deleting their data directories",
+                           describe_remaining_coordinators(admin, options.selection)));
   return {};
 }
 

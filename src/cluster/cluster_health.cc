@@ -40,6 +40,11 @@ void add_node_details(const Config& config, ClusterHealth& health) {
     }
     racks_by_host[node.host].insert(node.rack);
   }
+  // A coordinator stays in its rack when the servers of its host are removed.
+  for (const NodeConfig& server : config.servers) {
+    const auto address = split_address(server.address);
+    if (address.is_ok()) racks_by_host.try_emplace(address->host, std::set{server.failure_domain});
+  }
   for (NodeHealth& node : health.nodes) {
     if (node.id.role != Role::kCoordinator) break;
     for (const auto& [host, racks] : racks_by_host) {

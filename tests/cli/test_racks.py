@@ -35,6 +35,13 @@ class RackTest(RackTestCase):
         self.run_command("cluster", "up")
         self.check_data()
 
+    def test_coordinator_keeps_its_rack_when_the_servers_are_removed(self):
+        self.start_racks(4, 1, 1)
+        output = self.run_command("node", "remove", "--rack", "rack0").decode()
+        self.assertIn("coordinator-0 remains", output)
+        started = self.run_json("node", "start-maintenance", "--duration", "1h", "--rack", "rack0")
+        self.assertEqual(started, {"ids": [], "coordinator_ids": [0]})
+
     def test_maintenance_starts_no_rebuild_and_refuses_a_second_rack(self):
         self.start_racks(4, 1, 2, f"rebuild_delay_ms={REBUILD_DELAY_MS}")
         start = ["node", "start-maintenance", "--duration", "1h"]

@@ -68,7 +68,7 @@ Task<Status> ClusterMonitor::fetch_map(std::optional<Duration> unreachable_timeo
   Response response =
       co_await call(std::move(request), wire::Message::kClusterMap, unreachable_timeout);
   CO_RETURN_IF_ERROR(response);
-  co_return adopt_map(pack_map(std::move(*response->message.mutable_cluster_map())));
+  co_return adopt_map(pack_map(response->message.cluster_map()));
 }
 
 Status ClusterMonitor::adopt_map(wire::ClusterMap map) {

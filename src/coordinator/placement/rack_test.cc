@@ -28,6 +28,7 @@ class RackTest : public ClusterTest, public ::testing::WithParamInterface<Shape>
     if (data_count > 1) creation_fields_ = fmt::format("data_count: {}", data_count);
     start_cluster(rack_count * kRackServerCount, 10 * rack_count * kRackServerCount, rack_count);
     ASSERT_EQ(commit_epoch(1), 3);
+    record_learners();
   }
 
   static Servers list_rack(uint32_t rack, uint32_t server_count = kRackServerCount) {
@@ -59,17 +60,29 @@ class RackTest : public ClusterTest, public ::testing::WithParamInterface<Shape>
     return count;
   }
 
+  // The leader's metrics also count the plans that the log refuses.
+  void record_learners() {
+    const wire::ClusterMap& map = servers_[1]->map;
+    if (std::exchange(map_version_, map.version()) != map.version()) {
+      for (int group = 0; group < map.groups_size(); ++group) {
+        for (const wire::Member& member : map.groups(group).members()) {
+          if (member.is_learner()) learners_.emplace(group, member.server(), member.assignment());
+        }
+      }
+    }
+    timer_ = operator_node_.start_timer(20ms, [this] { record_learners(); });
+  }
+
   // Returns the number of replicas that were copied since the last call.
-  double take_move_count() {
+  size_t take_move_count() {
     wait_until_settled();
-    const double total = sum_metric("rebalance_learners_total") +
-                         sum_metric("rebuild_learners_total") + sum_metric("urgent_learners_total");
-    return total - std::exchange(move_count_, total);
+    return std::exchange(learners_, {}).size();
   }
 
   // `servers` were empty, and must have nearly the mean load now.
   void expect_minimal_fill(const Servers& servers) {
-    const double move_count = take_move_count();
+    const size_t move_count = take_move_count();
+    EXPECT_GE(move_count, count_replicas(servers));
     EXPECT_LE(move_count, kMaxMoveFactor * count_replicas(servers));
     // A rack that has a replica of every group can take no more.
     EXPECT_GE(count_replicas(servers), 0.85 * servers.size() * count_replicas({1}));
@@ -90,7 +103,9 @@ class RackTest : public ClusterTest, public ::testing::WithParamInterface<Shape>
     return servers;
   }
 
-  double move_count_ = 0;
+  uint64_t map_version_ = 0;
+  std::set<std::tuple<int /*group*/, uint32_t /*server*/, uint64_t /*assignment*/>> learners_;
+  std::unique_ptr<Timer> timer_;
 };
 
 TEST_P(RackTest, DrainAndItsReversalMoveTheMinimum) {

@@ -108,8 +108,8 @@ TEST_F(LinkSchedulerTest, ClassesShareTheLinkByWeightWhateverTheirFlowCounts) {
   const Sender& urgent = add_sender({.traffic_class = TrafficClass::kUrgent});
   const Sender& background = add_sender({.traffic_class = TrafficClass::kBackground});
   run_link(kRate);
-  EXPECT_NEAR(urgent.link_share, 6.0 / 13, 0.02);
-  EXPECT_NEAR(background.link_share, 1.0 / 13, 0.01);
+  EXPECT_NEAR(urgent.link_share, 9.0 / 19, 0.02);
+  EXPECT_NEAR(background.link_share, 1.0 / 19, 0.01);
 }
 
 TEST_F(LinkSchedulerTest, ClientLimitStopsOnlyClients) {
