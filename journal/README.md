@@ -41,6 +41,7 @@ entry, or a part of it.
 | [coordinator-recovery](design/coordinator-recovery.md) | recovery with a coordinator missing, and replacement | |
 | [log-identity](design/log-identity.md) | detecting a stale log, and rebuilding it from the servers | |
 | [witnesses](design/witnesses.md) | intersecting quorums for confirming a change and for accepting a log | |
+| [majority-restart](design/majority-restart.md) | resuming with a bare majority of the coordinators, and changing their number | |
 | [log-migration](design/log-migration.md) | old log formats in a frozen copy of the state machine | |
 | [coordinator-liveness](design/coordinator-liveness.md) | three ways in which the coordinators stalled | the leader's handover, by [control-plane](design/control-plane.md) |
 | [control-plane](design/control-plane.md) | gateways, so that overload only queues | |

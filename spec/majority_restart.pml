@@ -1,8 +1,8 @@
 /*
  * A bare majority of the coordinators restarts, while the absent one keeps leading. One coordinator
  * has an old disk, so the restarted log is any earlier state of the leader's, or the log of an
- * earlier leader with an uncommitted entry. One server gets an old disk too. The witnesses change as
- * in witnesses.pml. Raft's terms are left to the tests of src/consensus and to the simulator.
+ * earlier leader with an uncommitted entry. One failure domain gets old disks too. The witnesses
+ * change as in witnesses.pml. Raft's terms are left to src/consensus and the simulator.
  *
  * The restarted log must have every revision that the old leader confirms, before or after the
  * restart. It must not commit an epoch whose abort was reported, and must hold its epochs if it
@@ -51,21 +51,19 @@ bool holds_epochs; /* Until the absent witnesses have accepted the restarted log
 #define IS_RECORD_QUORUM(servers, set) (COUNT((servers & set)) >= RECORD_QUORUM_SIZE(set))
 #define CAN_CONFIRM(servers) (IS_RECORD_QUORUM(servers, OLD_SET) && IS_RECORD_QUORUM(servers, NEW_SET))
 
-#ifdef WITHOUT_LARGER_QUORUM_OF_SMALL_SETS
-#define SHARED_COUNT 1
+/* Servers 2d and 2d + 1 of the large cluster share failure domain d. */
+#define DOMAIN_OF(server) (IS_LARGE_CLUSTER -> 3 << (server & 6) : 1 << server)
+
+#ifdef WITHOUT_DOMAIN_IN_RESTART_QUORUM
+#define LOST_WITH(server) (1 << server)
 #else
-#define SHARED_COUNT 2
+#define LOST_WITH(server) DOMAIN_OF(server)
 #endif
-#define IS_RESTART_QUORUM(servers, set)                                                \
-  (COUNT((servers & set)) >= MAJORITY_SIZE(set) && IS_RECORD_QUORUM(servers, set) && \
-   COUNT((servers & set)) >= COUNT(set) - RECORD_QUORUM_SIZE(set) + SHARED_COUNT)
 
 #ifdef WITHOUT_JOINT_RESTART_QUORUM
-#define CAN_SERVE(servers) IS_RESTART_QUORUM(servers, witnesses[base_revision])
+#define SECOND_SET witnesses[base_revision]
 #else
-#define CAN_SERVE(servers)                                 \
-  (IS_RESTART_QUORUM(servers, witnesses[base_revision]) && \
-   IS_RESTART_QUORUM(servers, next_witnesses[base_revision]))
+#define SECOND_SET next_witnesses[base_revision]
 #endif
 
 #ifdef WITHOUT_RESTART_RECORD
@@ -117,13 +115,32 @@ inline choose_servers(revision) {
   server = 0
 }
 
+inline check_set(set) {
+  has_quorum = has_quorum && COUNT((choice & set)) >= MAJORITY_SIZE(set) && IS_RECORD_QUORUM(choice, set);
+  for (server : 0 .. SERVER_COUNT - 1) {
+    hiding_servers = ~choice & 127 | LOST_WITH(server) & 127;
+    has_quorum = has_quorum && !IS_RECORD_QUORUM(hiding_servers, set)
+  }
+}
+
+inline check_restart_quorum() {
+  d_step {
+    has_quorum = true;
+    check_set(witnesses[base_revision]);
+    check_set(SECOND_SET);
+    server = 0;
+    hiding_servers = 0
+  }
+}
+
 inline start_change(new_set) {
   old_revision < MAX_REVISION && OLD_SET == NEW_SET && OLD_SET != new_set ->
   add_revision(OLD_SET, new_set)
 }
 
 init {
-  byte server, choice;
+  byte server, choice, hiding_servers;
+  bool has_quorum;
   if
   :: witnesses[0] = 63
   :: witnesses[0] = 7
@@ -171,8 +188,9 @@ end:
           fi
        :: has_restarted && !is_serving ->
           choose_servers(base_revision);
+          check_restart_quorum();
           if
-          :: d_step { CAN_SERVE(choice) ->
+          :: d_step { has_quorum ->
                       record_revision(SERVING_REVISION);
                       is_serving = true;
                       holds_epochs = ABSENT_WITNESSES != 0;
@@ -184,10 +202,11 @@ end:
        :: !has_replaced_disk ->
           has_replaced_disk = true;
           select(server : 0 .. SERVER_COUNT - 1);
-          recorded_revisions[server] = 0;
-          server = 0
+          choice = DOMAIN_OF(server);
+          record_revision(0)
        fi;
        choice = 0;
+       has_quorum = false;
        assert(!is_serving || confirmed_revision <= base_revision);
        assert(!has_committed_epoch || abort_revision == 0);
        assert(!is_serving || pin_revision <= base_revision || holds_epochs || has_replaced_disk)

@@ -46,5 +46,5 @@ is made harmless instead of detected. Waiting for all servers would hold epochs 
 - An abort, the release of a pin and a change of the map wait for no witness. A backup that lacks one is refused once any server with it registers.
 - The model omits removals and the choice of the servers, which `WitnessSetTest` and the simulator cover.
 
-**Later steps.** A commit's decision and publication need only its groups' members and the witnesses, which must keep receiving every container. To restart with a bare majority of the coordinators, a leader
-could make a revision at its election and wait for its record. To fence an earlier leader, so many witnesses must record it that the others are no record quorum.
+**Later steps.** A commit's decision and publication need only its groups' members and the witnesses, which must keep receiving every container. A [majority restart](majority-restart.md)
+uses the witnesses to fence the earlier leader.

@@ -38,6 +38,7 @@ struct UpOptions {
 
 struct InitOptions {
   std::string host_file;
+  std::string coordinator_host_file;
   HostLayout layout;
   FormatOptions format;
 };
@@ -87,7 +88,8 @@ Status check_existing_cluster(const Config& config, const UpOptions& options) {
           config.coordinators.size() ||
       (options.format.group_count != 0 && options.format.group_count != config.group_count)) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "{} has {} coordinators and {} groups, which cannot change",
+                      "{} has {} coordinators, which `epochstore coordinator resize` changes, "
+                      "and {} groups, which cannot change",
                       config.path.native(), config.coordinators.size(), config.group_count);
   }
   Settings settings = config.settings;
@@ -146,15 +148,25 @@ Status run_down(Session& session, const NoOptions& /*options*/) {
   return {};
 }
 
-Status run_init(Session& session, const InitOptions& options) {
-  const auto text = read_whole_file(options.host_file, kMaxHostListBytes);
+Result<std::vector<Host>> read_host_list(const std::string& path) {
+  const auto text = read_whole_file(path, kMaxHostListBytes);
   RETURN_IF_ERROR(text);
-  const auto hosts = parse_host_list(*text);
-  if (!hosts.is_ok()) {
-    return make_error(hosts.status().code(), "{}: {}", options.host_file, hosts.status().message());
+  auto hosts = parse_host_list(*text);
+  if (hosts.is_ok()) return hosts;
+  return make_error(hosts.status().code(), "{}: {}", path, hosts.status().message());
+}
+
+Status run_init(Session& session, const InitOptions& options) {
+  const auto hosts = read_host_list(options.host_file);
+  RETURN_IF_ERROR(hosts);
+  HostLayout layout = options.layout;
+  if (!options.coordinator_host_file.empty()) {
+    auto coordinator_hosts = read_host_list(options.coordinator_host_file);
+    RETURN_IF_ERROR(coordinator_hosts);
+    layout.coordinator_hosts = *std::move(coordinator_hosts);
   }
   Config config = generate_config(session.get_directory());
-  RETURN_IF_ERROR(assign_nodes_to_hosts(*hosts, options.layout, config));
+  RETURN_IF_ERROR(assign_nodes_to_hosts(*hosts, layout, config));
   RETURN_IF_ERROR(apply_assignments(options.format, config.settings));
   config.group_count = options.format.group_count != 0
                            ? options.format.group_count
@@ -300,6 +312,8 @@ void add_init_command(CommandTable& table, CLI::App& group) {
   parser.get_option("--directory")->required();
   parser.add_option("--hosts", options.host_file, "File of lines \"HOST [FAILURE_DOMAIN]\"")
       ->required();
+  parser.add_option("--coordinator-hosts", options.coordinator_host_file,
+                    "Likewise, the hosts for coordinators (default: those of --hosts)");
   HostLayout& layout = options.layout;
   add_number(parser, "--servers-per-host", layout.servers_per_host, "One per drive", 1,
              kMaxServerCount)

@@ -96,7 +96,7 @@ inline constexpr uint64_t kMaxTimeoutValue = 4'000'000'000;
 
 void add_cluster_commands(CommandTable& table);
 void add_node_process_commands(CommandTable& table);
-void add_replace_coordinator_command(CommandTable& table, CLI::App& parent);
+void add_coordinator_commands(CommandTable& table, CLI::App& parent);
 void add_membership_commands(CommandTable& table);
 void add_maintenance_commands(CommandTable& table, CLI::App& parent);
 // These extend the groups `node` and `cluster`.

@@ -92,6 +92,7 @@ class NodeProcess {
            .listen_address = address,
            .identity = get_identity(node),
            .generations = list_generations(config),
+           .resize_count = config.coordinator_resize_count,
            .has_local_address =
                node.generation == 0 || cluster::is_local_host(split_address(node.address)->host)});
       CO_RETURN_IF_ERROR(coordinator);
@@ -194,9 +195,10 @@ void add_node_process_commands(CommandTable& table) {
         add_number(parser, "--id", options.node.index, "The node's id in the config", 0, UINT32_MAX)
             ->required();
     if (role == Role::kCoordinator) {
-      add_replace_coordinator_command(table, parser);
-      parser.get_subcommand("replace")->preparse_callback(
-          [id_option](size_t) { id_option->required(false); });
+      add_coordinator_commands(table, parser);
+      for (CLI::App* command : parser.get_subcommands({})) {
+        command->preparse_callback([id_option](size_t) { id_option->required(false); });
+      }
     }
     parser.add_option("--log-level", options.log_level)
         ->check(CLI::IsMember(get_log_levels()))

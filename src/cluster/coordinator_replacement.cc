@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <span>
 #include <thread>
 
 #include "cluster/admin_client.h"
@@ -31,9 +32,11 @@ Status update_location(const NodeConfig& replacement, NodeConfig& node) {
   if (!replacement.address.empty()) {
     const auto address = split_address(replacement.address);
     RETURN_IF_ERROR(address);
+    if (split_address(node.address)->host != address->host) node.failure_domain.clear();
     node.address = replacement.address;
     node.listen_address = inherit_wildcard_address(node, address->port);
   }
+  if (!replacement.failure_domain.empty()) node.failure_domain = replacement.failure_domain;
   if (!replacement.listen_address.empty()) {
     RETURN_IF_ERROR(split_address(replacement.listen_address));
     node.listen_address = replacement.listen_address;
@@ -45,6 +48,11 @@ Status update_location(const NodeConfig& replacement, NodeConfig& node) {
   return {};
 }
 
+size_t count_other_answers(const Responses& responses, uint32_t index) {
+  return std::ranges::count_if(responses, &Result<wire::Message>::is_ok) -
+         (responses[index].is_ok() ? 1 : 0);
+}
+
 // After a power cycle, they may still be starting. Returns the last status of each coordinator.
 Responses wait_for_other_coordinators(AdminClient& admin, uint32_t index) {
   wire::Message request;
@@ -52,9 +60,7 @@ Responses wait_for_other_coordinators(AdminClient& admin, uint32_t index) {
   const auto deadline = std::chrono::steady_clock::now() + kStartTimeout;
   while (true) {
     Responses responses = call_coordinators(admin, request);
-    const auto answer_count = std::ranges::count_if(responses, &Result<wire::Message>::is_ok) -
-                              (responses[index].is_ok() ? 1 : 0);
-    if (std::cmp_greater_equal(answer_count, get_recovery_quorum(responses.size())) ||
+    if (count_other_answers(responses, index) >= get_recovery_quorum(responses.size()) ||
         std::chrono::steady_clock::now() >= deadline) {
       return responses;
     }
@@ -85,6 +91,31 @@ Status check_other_coordinators(const Responses& responses, uint32_t index) {
                     answer_count, fmt::join(failures, "; "));
 }
 
+// The lost coordinators are then replaced one by one, and a survivor's log counts as a backup. They
+// must not be leading on the other side of a partition, where most servers would be.
+bool has_lost_majority(AdminClient& admin, const Responses& responses, uint32_t index) {
+  const size_t answer_count = count_other_answers(responses, index);
+  if (responses[index].is_ok() || answer_count == 0 || answer_count > responses.size() / 2) {
+    return false;
+  }
+  const ClusterHealth health = admin.get_health();
+  const auto servers = std::span(health.nodes).subspan(responses.size());
+  const auto is_up = [](const NodeHealth& node) { return node.status.is_ok(); };
+  return !health.cluster_status.is_ok() &&
+         2 * std::ranges::count_if(servers, is_up) > std::ssize(servers);
+}
+
+// See the recovery rule for an empty log.
+bool can_recover(const Responses& responses, uint32_t index) {
+  size_t log_count = 0;
+  for (uint32_t other = 0; other < responses.size(); ++other) {
+    log_count +=
+        other != index && responses[other].is_ok() && !responses[other]->node_status().has_no_log();
+  }
+  return log_count >= get_recovery_quorum(responses.size()) ||
+         count_other_answers(responses, index) + 1 == responses.size();
+}
+
 // One that cannot store a new term cannot take part in the new coordinator's recovery.
 Status check_other_logs(AdminClient& admin, const Responses& responses, uint32_t index) {
   if (std::ranges::none_of(responses, [](const Result<wire::Message>& response) {
@@ -101,13 +132,28 @@ Status check_other_logs(AdminClient& admin, const Responses& responses, uint32_t
   return check_other_coordinators(usable_responses, index);
 }
 
-Status check_config_is_current(AdminClient& admin) {
+// Returns the number of coordinators that the cluster has, which differs from the config's while a
+// resize is unfinished.
+Result<size_t> check_config_is_current(AdminClient& admin) {
   const Config& config = admin.get_config();
+  size_t coordinator_count = config.coordinators.size();
   wire::Message request;
   request.mutable_replace_coordinators();
   for (const auto& response : call_coordinators(admin, request)) {
     if (!response.is_ok()) continue;
-    for (const auto& entry : response->coordinator_replacements().entries()) {
+    const wire::CoordinatorReplacements& table = response->coordinator_replacements();
+    if (table.resize_count() < config.coordinator_resize_count) {
+      coordinator_count = table.coordinator_count();
+      continue;
+    }
+    if (table.resize_count() > config.coordinator_resize_count ||
+        table.coordinator_count() != config.coordinators.size()) {
+      return make_error(ErrorCode::kConflict,
+                        "{} is outdated or was edited: use the newest config, which has {} "
+                        "coordinators; only `epochstore coordinator resize` changes their number",
+                        config.path.native(), table.coordinator_count());
+    }
+    for (const auto& entry : table.entries()) {
       if (entry.coordinator() < config.coordinators.size() &&
           entry.generation() <= config.coordinators[entry.coordinator()].generation) {
         continue;
@@ -119,23 +165,29 @@ Status check_config_is_current(AdminClient& admin) {
                         entry.address());
     }
   }
-  return {};
+  return coordinator_count;
 }
 
-Status announce_replacement(AdminClient& admin, uint32_t index, const NodeConfig& node) {
+// Waits until `quorum` coordinators have stored the number and the generations of `config`.
+Status announce_config(AdminClient& admin, const Config& config, size_t quorum) {
   wire::Message request;
-  auto& announced = *request.mutable_replace_coordinators()->add_entries();
-  announced.set_coordinator(index);
-  announced.set_generation(node.generation);
-  announced.set_address(node.address);
+  wire::CoordinatorReplacements& table = *request.mutable_replace_coordinators();
+  table.set_coordinator_count(static_cast<uint32_t>(config.coordinators.size()));
+  table.set_resize_count(config.coordinator_resize_count);
+  for (uint32_t index = 0; index < config.coordinators.size(); ++index) {
+    if (config.coordinators[index].generation == 0) continue;
+    wire::CoordinatorReplacements::Entry& entry = *table.add_entries();
+    entry.set_coordinator(index);
+    entry.set_generation(config.coordinators[index].generation);
+    entry.set_address(config.coordinators[index].address);
+  }
   const auto has_stored = [&](const Result<wire::Message>& response) {
     return response.is_ok() &&
-           std::ranges::any_of(response->coordinator_replacements().entries(),
-                               [&](const auto& entry) {
-                                 return entry.SerializeAsString() == announced.SerializeAsString();
-                               });
+           response->coordinator_replacements().resize_count() == table.resize_count() &&
+           std::ranges::equal(response->coordinator_replacements().entries(), table.entries(), {},
+                              &wire::CoordinatorReplacements::Entry::generation,
+                              &wire::CoordinatorReplacements::Entry::generation);
   };
-  const size_t quorum = get_recovery_quorum(admin.get_config().coordinators.size());
   const auto deadline = std::chrono::steady_clock::now() + AdminClient::kCallTimeout;
   while (std::chrono::steady_clock::now() < deadline) {
     const auto stored_count = std::ranges::count_if(call_coordinators(admin, request), has_stored);
@@ -143,15 +195,43 @@ Status announce_replacement(AdminClient& admin, uint32_t index, const NodeConfig
     std::this_thread::sleep_for(kPollInterval);
   }
   return make_error(ErrorCode::kTimeout,
-                    "the config is updated, but fewer than {} coordinators stored generation {}: "
-                    "run the command again",
-                    quorum, node.generation);
+                    "the config is updated, but fewer than {} coordinators stored the change: run "
+                    "the command again",
+                    quorum);
+}
+
+// A change needs no joint configuration if the recovery of the new set includes a member of every
+// majority of the old one. That holds for steps of two, except from three to one.
+Status check_new_count(size_t old_count, size_t new_count, size_t address_count) {
+  if (new_count != old_count + 2 && (new_count + 2 != old_count || new_count == 1)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the cluster has {} coordinators, and cannot change to {}: their number "
+                      "changes by two at a time, and not to 1",
+                      old_count, new_count);
+  }
+  if (address_count == (new_count > old_count ? 2 : 0)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "--address is given {} times; expected once for each added coordinator",
+                    address_count);
+}
+
+// The first `count` coordinators remain.
+Status check_remaining_coordinators(AdminClient& admin, size_t count) {
+  const ClusterHealth health = admin.get_health();
+  RETURN_IF_ERROR(health.cluster_status);
+  for (const NodeHealth& node : std::span(health.nodes).first(count)) {
+    if (node.status.is_ok() && node.status->is_ready() && !node.is_log_lagging) continue;
+    return make_error(ErrorCode::kUnavailable,
+                      "{} is down, recovering or lagging: start or replace it first",
+                      get_node_name(node.id));
+  }
+  return {};
 }
 
 }  // namespace
 
-Result<Config> replace_coordinator(const std::filesystem::path& config_path, uint32_t index,
-                                   const NodeConfig& replacement) {
+Result<Replacement> replace_coordinator(const std::filesystem::path& config_path, uint32_t index,
+                                        const NodeConfig& replacement) {
   const auto lock = lock_directory(config_path.parent_path());
   RETURN_IF_ERROR(lock);
   auto config = load_config(config_path);
@@ -175,11 +255,56 @@ Result<Config> replace_coordinator(const std::filesystem::path& config_path, uin
   RETURN_IF_ERROR(validate_topology(*config));
   const Responses responses = wait_for_other_coordinators(**admin, index);
   RETURN_IF_ERROR(check_config_is_current(**admin));
-  RETURN_IF_ERROR(check_other_coordinators(responses, index));
-  RETURN_IF_ERROR(check_other_logs(**admin, responses, index));
+  if (!has_lost_majority(**admin, responses, index)) {
+    RETURN_IF_ERROR(check_other_coordinators(responses, index));
+    RETURN_IF_ERROR(check_other_logs(**admin, responses, index));
+  }
   // Saving first keeps a repeated command from giving one generation to two hosts.
   RETURN_IF_ERROR(save_config(*config));
-  RETURN_IF_ERROR(announce_replacement(**admin, index, node));
+  RETURN_IF_ERROR(announce_config(
+      **admin, *config,
+      std::min(get_recovery_quorum(responses.size()), count_other_answers(responses, index))));
+  return Replacement{*std::move(config), can_recover(responses, index)};
+}
+
+Result<Config> resize_coordinators(const std::filesystem::path& config_path, size_t count,
+                                   const std::vector<NodeConfig>& added_nodes) {
+  const auto lock = lock_directory(config_path.parent_path());
+  RETURN_IF_ERROR(lock);
+  auto config = load_config(config_path);
+  RETURN_IF_ERROR(config);
+  const auto admin = AdminClient::create(*config);
+  RETURN_IF_ERROR(admin);
+  const Result<size_t> old_count = check_config_is_current(**admin);
+  RETURN_IF_ERROR(old_count);
+  if (*old_count != config->coordinators.size()) {
+    if (count == config->coordinators.size() && count < *old_count) {
+      RETURN_IF_ERROR(announce_config(**admin, *config, count));
+      return config;
+    }
+    return make_error(
+        ErrorCode::kConflict,
+        "the change to {} coordinators is unfinished: start the added ones, or repeat "
+        "the removal",
+        config->coordinators.size());
+  }
+  RETURN_IF_ERROR(check_new_count(*old_count, count, added_nodes.size()));
+  ++config->coordinator_resize_count;
+  config->coordinators.resize(std::min(count, *old_count));
+  for (const NodeConfig& added_node : added_nodes) {
+    const NodeId id{Role::kCoordinator, static_cast<uint32_t>(config->coordinators.size())};
+    // The generation makes the coordinators announce its address.
+    NodeConfig node = config->coordinators.back();
+    node.generation = 1;
+    node.data_directory.replace_filename(get_node_name(id));
+    RETURN_IF_ERROR(update_location(added_node, node));
+    config->coordinators.push_back(std::move(node));
+  }
+  RETURN_IF_ERROR(validate_topology(*config));
+  RETURN_IF_ERROR(check_remaining_coordinators(**admin, std::min(count, *old_count)));
+  RETURN_IF_ERROR(save_config(*config));
+  // An added coordinator announces the change itself, so no recovery waits for it to start.
+  if (count < *old_count) RETURN_IF_ERROR(announce_config(**admin, *config, count));
   return config;
 }
 

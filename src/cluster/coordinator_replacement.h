@@ -6,10 +6,21 @@
 
 namespace epochstore::cluster {
 
+struct Replacement {
+  Config config;
+  bool can_recover = false;  // Otherwise the new coordinator waits for further ones.
+};
+
 // Gives coordinator `index` the location in `replacement` and the next generation, in the config
 // and on the other coordinators, which then refuse its old host. Empty fields of `replacement` keep
-// their values. It needs no leader, and starts no process. Returns the new config.
-Result<Config> replace_coordinator(const std::filesystem::path& config_path, uint32_t index,
-                                   const NodeConfig& replacement);
+// their values. It needs no leader, and starts no process.
+Result<Replacement> replace_coordinator(const std::filesystem::path& config_path, uint32_t index,
+                                        const NodeConfig& replacement);
+
+// Adds `added_nodes`, or removes the last coordinators, so that there are `count`. Empty fields of
+// an added node follow the last coordinator's. It starts no process; an addition takes effect once
+// one of the added coordinators starts. Returns the new config.
+Result<Config> resize_coordinators(const std::filesystem::path& config_path, size_t count,
+                                   const std::vector<NodeConfig>& added_nodes);
 
 }  // namespace epochstore::cluster

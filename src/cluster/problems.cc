@@ -43,8 +43,10 @@ std::string describe_missing_leader(const ClusterHealth& health) {
   if (running_count < majority) cause += fmt::format("; an election needs {}", majority);
   const size_t recovery_count = get_recovery_quorum(coordinator_count) + 1;
   if (ready_count < majority && running_count < recovery_count) {
-    cause +=
-        fmt::format("; a restarted coordinator recovers only once {} are running", recovery_count);
+    cause += fmt::format(
+        "; a restarted coordinator recovers once {} are running, or {} with intact logs that the "
+        "witness servers approve",
+        recovery_count, majority);
   }
   return cause;
 }

@@ -13,6 +13,7 @@
 #include "config/spelling.h"
 #include "config/table_reader.h"
 #include "protocol/quorum.h"
+#include "protocol/rpc/target_index.h"
 #include "runtime/network/address.h"
 
 namespace epochstore {
@@ -74,8 +75,8 @@ Status parse_nodes(const toml::array* tables, bool are_servers, const fs::path& 
       node.data_directory = directory / path;
       node.is_data_directory_absolute = path.is_absolute();
     }
+    node.failure_domain = reader.get_string("failure_domain", are_servers ? kRequired : kOptional);
     if (are_servers) {
-      node.failure_domain = reader.get_string("failure_domain", kRequired);
       node.is_removed = reader.get_flag("removed");
     } else {
       node.generation = reader.get_unsigned("generation", kOptional, UINT32_MAX);
@@ -126,6 +127,8 @@ Status parse_document(const toml::table& document, Config& config) {
   read_hex(reader, "cluster_id", config.credentials.cluster_id);
   config.key_file = read_path(reader, "key_file", directory);
   config.credentials.is_network_trusted = reader.get_flag("trusted_network");
+  config.coordinator_resize_count =
+      reader.get_unsigned("coordinator_resize_count", kOptional, UINT32_MAX);
   config.group_count =
       static_cast<uint32_t>(reader.get_unsigned("group_count", kOptional, kMaxGroupCount));
   const auto* settings = reader.find_value<toml::table>("settings", "a table", kOptional);
@@ -201,6 +204,10 @@ std::string format_config(const Config& config) {
                        {"settings", format_changed_settings(config.settings)},
                        {"coordinators", format_nodes(config.coordinators, directory)}};
   if (config.credentials.is_network_trusted) document.insert("trusted_network", true);
+  if (config.coordinator_resize_count != 0) {
+    document.insert("coordinator_resize_count",
+                    static_cast<int64_t>(config.coordinator_resize_count));
+  }
   if (config.group_count != 0) document.insert("group_count", config.group_count);
   if (!config.servers.empty()) document.insert("servers", format_nodes(config.servers, directory));
   if (const Principal& principal = config.credentials.principal; config.key_file.empty()) {
@@ -299,7 +306,7 @@ Status validate_topology(const Config& config) {
                       "{} holds a container credential: a node needs the cluster key",
                       config.path.native());
   }
-  if (config.coordinators.size() % 2 == 0 || config.coordinators.size() > 7) {
+  if (config.coordinators.size() % 2 == 0 || config.coordinators.size() > kMaxCoordinatorCount) {
     return make_error(ErrorCode::kInvalidArgument, "coordinator count is {}: expected 1, 3, 5 or 7",
                       config.coordinators.size());
   }

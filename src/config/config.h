@@ -24,6 +24,8 @@ struct Config {
   Credentials credentials;
   std::vector<NodeConfig> coordinators;
   std::vector<NodeConfig> servers;  // Indexed by server id. A client's file may have none.
+  uint64_t coordinator_resize_count =
+      0;  // How often `coordinator resize` has changed their number.
   uint32_t group_count = 0;
   Settings settings;
 

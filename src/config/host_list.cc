@@ -40,10 +40,6 @@ NodeConfig make_node(const Host& host, const HostLayout& layout, uint32_t port, 
 }
 
 Status validate_layout(const HostLayout& layout, size_t host_count) {
-  if (layout.coordinator_count > host_count) {
-    return make_error(ErrorCode::kInvalidArgument, "{} coordinators need as many hosts: found {}",
-                      layout.coordinator_count, host_count);
-  }
   if (host_count * layout.servers_per_host > kMaxServerCount) {
     return make_error(ErrorCode::kLimitExceeded, "server count is {}: the limit is {}",
                       host_count * layout.servers_per_host, kMaxServerCount);
@@ -97,14 +93,22 @@ Result<std::vector<Host>> parse_host_list(std::string_view text) {
 Status assign_nodes_to_hosts(const std::vector<Host>& hosts, const HostLayout& layout,
                              Config& config) {
   RETURN_IF_ERROR(validate_layout(layout, hosts.size()));
+  const auto ordered_hosts = interleave_failure_domains(
+      layout.coordinator_hosts.empty() ? hosts : layout.coordinator_hosts);
   size_t coordinator_count = layout.coordinator_count;
   if (coordinator_count == 0) {
-    coordinator_count = std::min<size_t>(5, hosts.size() - (hosts.size() + 1) % 2);
+    coordinator_count = std::min<size_t>(5, ordered_hosts.size() - (ordered_hosts.size() + 1) % 2);
   }
-  const auto ordered_hosts = interleave_failure_domains(hosts);
+  if (coordinator_count > ordered_hosts.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "{} coordinators need as many hosts: found {}",
+                      coordinator_count, ordered_hosts.size());
+  }
   for (size_t index = 0; index < coordinator_count; ++index) {
     config.coordinators.push_back(make_node(*ordered_hosts[index], layout, layout.base_port, 0,
                                             fmt::format("coordinator-{}", index)));
+    if (!layout.coordinator_hosts.empty()) {
+      config.coordinators.back().failure_domain = ordered_hosts[index]->failure_domain;
+    }
   }
   auto servers = make_host_servers(hosts, layout, /*first_id=*/0);
   RETURN_IF_ERROR(servers);

@@ -21,8 +21,9 @@ Result<std::vector<Host>> parse_host_list(std::string_view text);
 
 struct HostLayout {
   uint32_t servers_per_host = 1;
-  uint32_t coordinator_count = 0;  // 0: the largest of 5, 3 and 1 that the hosts allow.
-  uint16_t base_port = 7400;       // A host's coordinator; its servers use the following ports.
+  uint32_t coordinator_count = 0;       // 0: the largest of 5, 3 and 1 that the hosts allow.
+  std::vector<Host> coordinator_hosts;  // Empty: the servers' hosts.
+  uint16_t base_port = 7400;  // A host's coordinator; its servers use the following ports.
   // Parent of the nodes' directories. "{drive}" becomes the server's index on its host.
   std::string data_directory = "/var/lib/epochstore";
   std::string listen_host;  // Empty: each node listens on its own host name.

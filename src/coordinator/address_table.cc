@@ -7,6 +7,7 @@
 #include "epochstore/limits.h"
 #include "protocol/data/catalog.h"
 #include "protocol/disk_frame.h"
+#include "protocol/rpc/target_index.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -24,7 +25,9 @@ bool have_equal_generations(const Replacements& left, const Replacements& right)
   const auto get_key = [](const Replacements::Entry& entry) {
     return std::pair(entry.coordinator(), entry.generation());
   };
-  return std::ranges::equal(left.entries(), right.entries(), {}, get_key, get_key);
+  return left.resize_count() == right.resize_count() &&
+         left.coordinator_count() == right.coordinator_count() &&
+         std::ranges::equal(left.entries(), right.entries(), {}, get_key, get_key);
 }
 
 uint64_t find_generation(const Replacements& table, uint32_t coordinator) {
@@ -43,22 +46,28 @@ CoordinatorAddressTable::CoordinatorAddressTable(Runtime& runtime, Disk& disk,
       own_index_(options.index),
       has_local_address_(options.has_local_address),
       on_stored_(std::move(on_stored)),
+      resize_count_(options.resize_count),
       addresses_(options.cluster.coordinator_addresses),
       generations_(options.generations),
       files_{{{kCopyFileName}, {kFileName}}} {
   generations_.resize(addresses_.size());
+  addresses_.resize(std::max<size_t>(addresses_.size(), kMaxCoordinatorCount));
 }
 
 Task<Status> CoordinatorAddressTable::load_replacements() {
   std::optional<Replacements> newest;
+  std::optional<uint64_t> stored_resize_count;
   for (TableFile& file : files_) {
     const Result<std::optional<Replacements>> loaded = co_await load_file(file);
     CO_RETURN_IF_ERROR(loaded);
     if (!*loaded) continue;
     CO_RETURN_IF_ERROR(apply_replacements(**loaded));
+    stored_resize_count = std::max(stored_resize_count.value_or(0), (*loaded)->resize_count());
     if (!newest || find_generation(**loaded, own_index_) > find_generation(*newest, own_index_))
       newest = *loaded;
   }
+  CO_RETURN_IF_ERROR(
+      check_resize_count(stored_resize_count.value_or(resize_count_), resize_count_));
   // Like an old disk, damaged files are repaired by the peers before recovery can end.
   if (newest || !files_.back().exists) {
     CO_RETURN_IF_ERROR(co_await check_own_generation(newest.value_or(Replacements())));
@@ -103,7 +112,8 @@ Task<Status> CoordinatorAddressTable::check_own_generation(Replacements stored) 
 }
 
 Status CoordinatorAddressTable::merge_replacements(const Replacements& replacements) {
-  const Result<bool> has_changed = apply_replacements(replacements);
+  const Status age = check_resize_count(resize_count_, replacements.resize_count());
+  const Result<bool> has_changed = age.is_ok() ? apply_replacements(replacements) : age;
   if (has_changed.status().code() == ErrorCode::kConflict) stop_with_error(has_changed.status());
   RETURN_IF_ERROR(has_changed);
   if (!*has_changed || is_writing_) return {};
@@ -117,13 +127,40 @@ bool CoordinatorAddressTable::may_receive_consensus(const Replacements& sender_r
   return may_send_consensus() && have_equal_generations(stored_, sender_replacements);
 }
 
-Result<bool> CoordinatorAddressTable::apply_replacements(const Replacements& replacements) {
+// Every remaining coordinator stores each resize. An added one must start without a log.
+Status CoordinatorAddressTable::check_resize_count(uint64_t own_count, uint64_t newer_count) const {
+  if (newer_count <= own_count + 1) return {};
+  return make_error(
+      ErrorCode::kConflict,
+      "coordinator {} has missed {} runs of `epochstore coordinator resize`: start it "
+      "with the newest config on an empty data directory",
+      own_index_, newer_count - own_count);
+}
+
+Status CoordinatorAddressTable::check_replacements(const Replacements& replacements) const {
+  const size_t count = replacements.coordinator_count() != 0 ? replacements.coordinator_count()
+                                                             : generations_.size();
+  if (replacements.resize_count() == resize_count_ && count != generations_.size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the config lists {} coordinators, but the cluster has {}: undo that edit, "
+                      "and run `epochstore coordinator resize {}`",
+                      generations_.size(), count, generations_.size());
+  }
+  if (count > addresses_.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "coordinator_count is {}; expected at most {}",
+                      count, addresses_.size());
+  }
+  if (own_index_ >= count) {
+    return make_error(ErrorCode::kConflict,
+                      "coordinator {} was removed: the cluster has {} coordinators", own_index_,
+                      count);
+  }
   for (const Replacements::Entry& entry : replacements.entries()) {
     RETURN_IF_ERROR(validate_name("address", entry.address()));
-    if (entry.coordinator() >= addresses_.size()) {
+    if (entry.coordinator() >= count) {
       return make_error(ErrorCode::kNotFound,
                         "coordinator {} does not exist: the cluster has {} coordinators",
-                        entry.coordinator(), addresses_.size());
+                        entry.coordinator(), count);
     }
     if (entry.coordinator() == own_index_ && entry.generation() > generations_[own_index_]) {
       return make_error(ErrorCode::kConflict,
@@ -133,7 +170,19 @@ Result<bool> CoordinatorAddressTable::apply_replacements(const Replacements& rep
                         quote_text(entry.address()));
     }
   }
-  bool has_changed = false;
+  return {};
+}
+
+Result<bool> CoordinatorAddressTable::apply_replacements(const Replacements& replacements) {
+  if (replacements.resize_count() < resize_count_) return false;
+  RETURN_IF_ERROR(check_replacements(replacements));
+  bool has_changed = replacements.resize_count() > resize_count_;
+  if (has_changed) {
+    resize_count_ = replacements.resize_count();
+    if (replacements.coordinator_count() != 0)
+      generations_.resize(replacements.coordinator_count());
+    runtime_.log(LogLevel::kInfo, "the cluster now has {} coordinators", generations_.size());
+  }
   for (const Replacements::Entry& entry : replacements.entries()) {
     if (entry.generation() <= generations_[entry.coordinator()]) continue;
     generations_[entry.coordinator()] = entry.generation();
@@ -147,6 +196,8 @@ Result<bool> CoordinatorAddressTable::apply_replacements(const Replacements& rep
 
 Replacements CoordinatorAddressTable::list_replacements() const {
   Replacements replacements;
+  replacements.set_coordinator_count(static_cast<uint32_t>(generations_.size()));
+  replacements.set_resize_count(resize_count_);
   for (uint32_t index = 0; index < generations_.size(); ++index) {
     if (generations_[index] == 0) continue;
     Replacements::Entry& entry = *replacements.add_entries();
@@ -165,7 +216,7 @@ Task<Status> CoordinatorAddressTable::store_replacements() {
     // Every table has the size of the largest, so that a later one needs no new block.
     const size_t size =
         round_up(kDiskFrameHeaderBytes +
-                     std::max(written.ByteSizeLong(), addresses_.size() * kMaxEntryBytes),
+                     std::max(written.ByteSizeLong(), generations_.size() * kMaxEntryBytes),
                  kDiskBlockBytes);
     const Buffer frame = encode_disk_frame(kFileVersion, {}, written, /*checksum_seed=*/0, size);
     for (TableFile& file : files_) {

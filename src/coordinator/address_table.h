@@ -12,22 +12,24 @@
 
 namespace epochstore::coordinator {
 
-// The address and generation of each coordinator. A replacement keeps the coordinator's id and
-// increments its generation. Coordinators exchange Raft messages only while their generations are
-// equal and durable, so every coordinator that helps the new host recover refuses the old one.
+// The number of coordinators, and the address and generation of each. A replacement keeps the
+// coordinator's id and increments its generation. Coordinators exchange Raft messages only while
+// their generations are equal and durable, so every coordinator that helps the new host recover
+// refuses the old one.
 //
 // The table has files of its own, because a replacement must work while the log has no leader. Each
 // start writes two copies, which a change overwrites one after the other, also on a full drive.
-// Tables merge by taking the higher generation of each coordinator.
+// Tables merge by taking the later resize, and then the higher generation of each coordinator.
 class CoordinatorAddressTable {
  public:
   // `on_stored` runs whenever a change has become durable.
   CoordinatorAddressTable(Runtime& runtime, Disk& disk, const CoordinatorOptions& options,
                           Callback<> on_stored);
 
-  // Merges the config and the file. Fails if this coordinator was replaced.
+  // Merges the config and the file. Fails if this coordinator was replaced or removed, or if the
+  // config's number of coordinators was edited.
   Task<Status> load_replacements();
-  // Stops this coordinator if `replacements` replace it.
+  // Stops this coordinator if `replacements` replace or remove it.
   Status merge_replacements(const wire::CoordinatorReplacements& replacements);
 
   const std::string& get_address(uint32_t coordinator) const { return addresses_[coordinator]; }
@@ -45,6 +47,8 @@ class CoordinatorAddressTable {
   // Returns nothing for a missing or damaged file.
   Task<Result<std::optional<wire::CoordinatorReplacements>>> load_file(TableFile& file);
   Task<Status> overwrite_file(TableFile& file, Buffer frame);
+  Status check_resize_count(uint64_t own_count, uint64_t newer_count) const;
+  Status check_replacements(const wire::CoordinatorReplacements& replacements) const;
   // Returns whether anything changed.
   Result<bool> apply_replacements(const wire::CoordinatorReplacements& replacements);
   wire::CoordinatorReplacements list_replacements() const;
@@ -57,9 +61,10 @@ class CoordinatorAddressTable {
   const uint32_t own_index_;
   const bool has_local_address_;
   Callback<> on_stored_;
-  std::vector<std::string> addresses_;
-  std::vector<uint64_t> generations_;
-  std::array<TableFile, 2> files_;  // In the order of writing.
+  uint64_t resize_count_;
+  std::vector<std::string> addresses_;  // Also of removed coordinators.
+  std::vector<uint64_t> generations_;   // One per coordinator.
+  std::array<TableFile, 2> files_;      // In the order of writing.
   wire::CoordinatorReplacements stored_;
   bool is_writing_ = false;
   bool has_failed_ = false;

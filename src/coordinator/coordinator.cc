@@ -27,8 +27,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   ReplicatedCoordinator(Runtime& runtime, Disk& disk, CoordinatorOptions options)
       : runtime_(runtime),
         options_(std::move(options)),
-        address_table_(runtime, disk, options_,
-                       [this] { connections_.set_announcement(describe_replacements()); }),
+        address_table_(runtime, disk, options_, [this] { handle_stored_table(); }),
         peers_(runtime, options_.cluster, address_table_),
         connections_(runtime, options_.cluster.settings, options_.index,
                      {.on_message =
@@ -55,7 +54,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     const ClusterDefinition& cluster = options_.cluster;
     const consensus::LogOptions log_options{
         .voter = options_.index,
-        .voter_count = static_cast<uint32_t>(cluster.coordinator_addresses.size()),
+        .voter_count = coordinator_count_,
         .election_timeout = cluster.settings.election_timeout,
         .snapshot_entry_count = cluster.settings.log_snapshot_entry_count,
         .majority_restart_delay = timeouts_.majority_restart};
@@ -103,6 +102,17 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     } else {
       leader_->handle_request(requester, std::move(message));
     }
+  }
+
+  void handle_stored_table() {
+    const wire::CoordinatorReplacements& table = address_table_.get_stored_replacements();
+    if (!table.entries().empty() || table.resize_count() != 0) {
+      connections_.set_announcement(describe_replacements());
+    }
+    if (coordinator_count_ == table.coordinator_count()) return;
+    coordinator_count_ = table.coordinator_count();
+    continuity_.set_coordinator_count(coordinator_count_);
+    if (log_) log_->change_voter_count(coordinator_count_);
   }
 
   Reply install_log(const wire::InstallLogRequest& part) {
@@ -181,7 +191,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     if (leader_) {
       leader_->describe_log_problems(status);
       status.set_applied_log_index(applied_index_);
-      for (uint32_t voter = 0; voter < options_.cluster.coordinator_addresses.size(); ++voter)
+      for (uint32_t voter = 0; voter < coordinator_count_; ++voter)
         status.add_stored_log_indexes(log_->get_stored_index(voter));
     }
     runtime_.get_metrics().set_gauge("applied_log_index", static_cast<double>(applied_index_));
@@ -300,6 +310,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   VersionedState versioned_state_;
   const StateMachine& state_ = versioned_state_.get_state();
   DeferredDeleter deleter_{runtime_, options_.cluster.settings.heartbeat_interval};
+  uint32_t coordinator_count_ = 0;  // Of the stored address table.
   uint64_t applied_index_ = 0;
   uint32_t cluster_version_ = 0;  // Of the applied state; 0 while it has no map.
   bool has_failed_ = false;

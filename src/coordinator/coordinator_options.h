@@ -15,6 +15,7 @@ struct CoordinatorOptions {
   wire::NodeStatus identity;  // pid, host and data_directory, for status requests.
   // By coordinator; see CoordinatorAddressTable. Missing ones are 0.
   std::vector<uint64_t> generations;
+  uint64_t resize_count = 0;      // See wire::CoordinatorReplacements.
   bool has_local_address = true;  // Whether this coordinator's address belongs to this host.
 };
 

@@ -18,6 +18,7 @@ class LogContinuity {
   LogContinuity(uint32_t index, size_t coordinator_count)
       : index_(index), start_uptimes_ms_(coordinator_count, kUnknownUptime) {}
 
+  void set_coordinator_count(size_t count) { start_uptimes_ms_.resize(count, kUnknownUptime); }
   // Empty unless this coordinator leads.
   void set_election_uptime(std::optional<uint64_t> uptime_ms) { leader_uptime_ms_ = uptime_ms; }
   // See stored::Lineage. Such a restart counts even if most processes have kept running.

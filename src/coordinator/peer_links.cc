@@ -15,7 +15,7 @@ PeerLinks::PeerLinks(Runtime& runtime, const ClusterDefinition& cluster,
     : runtime_(runtime),
       timeouts_(cluster.settings),
       address_table_(address_table),
-      links_(cluster.coordinator_addresses.size()) {
+      links_(std::max<size_t>(cluster.coordinator_addresses.size(), kMaxCoordinatorCount)) {
   for (uint32_t peer = 0; peer < links_.size(); ++peer) {
     const auto connect = [this, peer] {
       links_[peer].address = address_table_.get_address(peer);

@@ -6,6 +6,7 @@ import re
 import signal
 import socket
 import subprocess
+import tomllib
 import unittest
 
 from cli_fixture import EXECUTABLE, REPOSITORY, TIMEOUT_SECONDS, CliTestCase, is_running, wait_until
@@ -146,6 +147,15 @@ class ClusterTest(CliTestCase):
         self.assertEqual(len(self.run_json("node", "format", "--all", "--directory", "site")), 9)
         started = self.run_json("cluster", "up", "--directory", "site")
         self.assertEqual(started["local_node_count"], 9)
+
+    def test_init_spreads_coordinators_over_the_racks_of_their_own_hosts(self):
+        (self.directory / "hosts").write_text("s1 a\ns2 b\ns3 c\n")
+        (self.directory / "heads").write_text("h1 a\nh2 a\nh3 b\nh4 c\n")
+        arguments = ["--directory", "site", "--hosts", "hosts", "--coordinator-hosts", "heads"]
+        self.assertEqual(self.run_json("cluster", "init", *arguments)["server_count"], 3)
+        config = tomllib.loads((self.directory / "site/cluster.toml").read_text())
+        locations = [(node["address"], node["failure_domain"]) for node in config["coordinators"]]
+        self.assertEqual(locations, [("h1:7400", "a"), ("h3:7400", "b"), ("h4:7400", "c")])
 
     def test_invalid_options_create_nothing(self):
         for options, expected in [

@@ -61,8 +61,9 @@ class CoordinatorTest(CliTestCase):
     def test_lost_coordinator_is_replaced_while_there_is_no_leader(self):
         nodes = self.start_cluster_with_data(3, 3)
         old_config = self.copy_config()
+        self.edit_config("[settings]", "[settings]\nlag_timeout_ms = 600000")  # No majority restart.
         self.cycle_power(nodes, "coordinator-2")
-        self.assertIn("recovers only once 3 are running", self.get_status_text())
+        self.assertIn("recovers once 3 are running", self.get_status_text())
         self.assertIn("coordinator replace coordinator-2", self.get_status_text())
 
         replace = ["coordinator", "replace"]
@@ -80,6 +81,59 @@ class CoordinatorTest(CliTestCase):
         self.assertIn("outdated", self.run_command(*replace, 1, *old_config, exit_code=1))
         error = self.run_command("coordinator", "--id", 2, *old_config, exit_code=1)
         self.assertIn("replaced by generation 1", error)
+
+    def test_two_of_three_coordinators_resume_after_a_power_cycle(self):
+        self.cycle_power(self.start_cluster_with_data(3, 3), "coordinator-2")
+        self.check_reads_and_writes()
+
+    def test_two_lost_coordinators_of_three_are_replaced_as_the_status_recommends(self):
+        nodes = self.start_cluster_with_data(3, 3)
+        self.run_command("cluster", "status", "--check")  # Every log has the last commit.
+        lost_names = ("coordinator-0", "coordinator-1")
+        self.kill_nodes(*(nodes[name] for name in lost_names))
+        for name in lost_names:
+            self.assertIn(f"coordinator replace {name} --address", self.get_status_text())
+            location = ["--address", make_other_address(nodes[name]), "--data-directory", name]
+            self.run_command("coordinator", "replace", name, *location)
+        self.check_reads_and_writes()
+
+    def test_number_of_coordinators_changes_online(self):
+        nodes = self.start_cluster_with_data(3, 1)
+        old_config = self.copy_config()
+        resize = ["coordinator", "resize"]
+
+        def list_addresses(*hosts):
+            address = nodes["coordinator-0"]["address"]
+            return [f"--address={address.replace('127.0.0.1', host)}" for host in hosts]
+
+        self.assertIn("two at a time", self.run_command(*resize, 5, exit_code=2))
+        self.assertIn("once for each", self.run_command(*resize, 3, exit_code=2))
+        self.run_command(*resize, 3, *list_addresses("127.0.0.2", "127.0.0.3"))
+        self.check_reads_and_writes()
+        self.assertIn("outdated", self.run_command(*resize, 3, *old_config, exit_code=1))
+        wait_until(lambda: self.run_json("cluster", "status")["healthy"])
+        self.assertIn("not to 1", self.run_command(*resize, 1, exit_code=2))
+        self.run_command(*resize, 5, *list_addresses("127.0.0.4", "127.0.0.5"))
+        wait_until(lambda: self.run_json("cluster", "status")["healthy"])
+
+        nodes = self.get_nodes()
+        self.run_command(*resize, 3)
+        wait_until(lambda: not any(is_running(nodes[f"coordinator-{id}"]["pid"]) for id in (3, 4)))
+        self.check_reads_and_writes()
+        # The servers still have the first config, and its only coordinator.
+        wait_until(lambda: self.run_json("cluster", "status")["healthy"])
+        self.kill_nodes(nodes["coordinator-0"])
+        self.run_command("put", "ocean", "metadata", "third", "3")
+
+    def test_edited_number_of_coordinators_is_refused(self):
+        node = self.start_cluster_with_data(3, 1)["coordinator-0"]
+        self.kill_nodes(node)
+        with (self.directory / "cluster/cluster.toml").open("a") as config:
+            for id in (1, 2):
+                address = node["address"].replace("127.0.0.1", f"127.0.0.{id + 1}")
+                config.write(f'[[coordinators]]\nid = {id}\naddress = "{address}"\n')
+        error = self.run_command("coordinator", "--id", 0, exit_code=2)
+        self.assertIn("epochstore coordinator resize 3", error)
 
     def test_replacement_waits_for_coordinators_that_are_starting(self):
         nodes = self.start_cluster_with_data(3, 3)

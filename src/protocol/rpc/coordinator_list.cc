@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "common/error.h"
+#include "protocol/rpc/target_index.h"
 #include "runtime/network/refusal.h"
 
 namespace epochstore {
@@ -37,8 +38,25 @@ std::unique_ptr<Connection> CoordinatorList::connect_coordinator(size_t index) c
   return runtime_.get_network().connect(addresses_[index]);
 }
 
+void CoordinatorList::set_count(size_t count) {
+  addresses_.resize(std::max(addresses_.size(), count));
+  generations_.assign(addresses_.size(), 0);
+  avoid_until_.resize(addresses_.size(), Time::min());
+  std::erase_if(search_order_, [&](size_t index) { return index >= count; });
+  for (size_t index = search_order_.size(); index < count; ++index) {
+    search_order_.push_back(index);
+    std::swap(search_order_.back(), search_order_[runtime_.generate_random() % (index + 1)]);
+  }
+}
+
 void CoordinatorList::update_addresses(const wire::Message& message) {
-  for (const auto& entry : message.coordinator_replacements().entries()) {
+  const wire::CoordinatorReplacements& table = message.coordinator_replacements();
+  if (table.resize_count() < resize_count_) return;
+  if (table.resize_count() > resize_count_) {
+    resize_count_ = table.resize_count();
+    set_count(std::clamp<size_t>(table.coordinator_count(), 1, kMaxCoordinatorCount));
+  }
+  for (const auto& entry : table.entries()) {
     const size_t index = entry.coordinator();
     if (index >= addresses_.size() || entry.generation() <= generations_[index]) continue;
     addresses_[index] = entry.address();
@@ -49,16 +67,18 @@ void CoordinatorList::update_addresses(const wire::Message& message) {
 }
 
 size_t CoordinatorList::get_successor(size_t index) const {
+  if (index >= get_count()) return get_first();
   const auto next = std::ranges::find(search_order_, index) + 1;
   return next == search_order_.end() ? search_order_.front() : *next;
 }
 
 size_t CoordinatorList::find_next(size_t index) const {
   size_t next = index;
-  do {
+  for (size_t step = 0; step < get_count(); ++step) {
     next = get_successor(next);
-  } while (next != index && is_avoided(next));
-  return is_avoided(next) ? get_successor(index) : next;
+    if (!is_avoided(next)) return next;
+  }
+  return get_successor(index);
 }
 
 void CoordinatorList::avoid_coordinator(size_t index) {
@@ -80,7 +100,7 @@ Status CoordinatorList::record_close(size_t index, const Status& reason) {
   }
   last_failure_ = fmt::format("coordinator {}: {}", index, reason.message());
   refusals_by_index_[index] = last_failure_;
-  if (2 * refusals_by_index_.size() <= addresses_.size()) return {};
+  if (2 * refusals_by_index_.size() <= get_count()) return {};
   refusals_by_index_.clear();
   return {reason.code(), last_failure_};
 }

@@ -13,12 +13,12 @@ class CoordinatorList {
  public:
   CoordinatorList(Runtime& runtime, const ClusterDefinition& cluster);
 
-  size_t get_count() const { return addresses_.size(); }
-  // The configured addresses, or those that were announced after a replacement.
+  size_t get_count() const { return search_order_.size(); }
+  // The configured addresses, or the announced ones. Those of removed coordinators stay at the end.
   const std::vector<std::string>& get_addresses() const { return addresses_; }
   std::optional<size_t> find_index(const std::string& address) const;
   std::unique_ptr<Connection> connect_coordinator(size_t index) const;
-  // Has no effect unless `message` announces replacements.
+  // Has no effect unless `message` announces replacements or a resize.
   void update_addresses(const wire::Message& message);
 
   // The order is random, so that the callers of a failed coordinator spread over all others.
@@ -49,10 +49,13 @@ class CoordinatorList {
  private:
   static constexpr uint32_t kAttemptsPerElection = 24;
 
+  void set_count(size_t count);
+
   Runtime& runtime_;
   const Settings& settings_;
   std::vector<std::string> addresses_;
   std::vector<uint64_t> generations_;  // Of the addresses that coordinators announced; else 0.
+  uint64_t resize_count_ = 0;          // Likewise.
   std::vector<size_t> search_order_;
   std::vector<Time> avoid_until_;
   uint32_t attempt_count_ = 0;

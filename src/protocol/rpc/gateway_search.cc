@@ -40,6 +40,7 @@ PeerConnection& GatewaySearch::get_connection(size_t index) {
           .on_message =
               [this](const Envelope& envelope) {
                 coordinators_.update_addresses(envelope.message);
+                connections_.resize(coordinators_.get_addresses().size());
               },
           .on_close = [this, index](const Status& reason) { handle_close(index, reason); },
           .target_index = kAnyCoordinatorTarget});

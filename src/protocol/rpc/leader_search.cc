@@ -18,12 +18,14 @@ LeaderSearch::LeaderSearch(Runtime& runtime, const ClusterDefinition& cluster, H
       settings_(cluster.settings),
       handlers_(std::move(handlers)),
       coordinators_(runtime, cluster),
-      target_(coordinators_.get_first()),
-      links_(coordinators_.get_count()) {
-  for (size_t index = 0; index < links_.size(); ++index) {
-    links_[index].connection = make_connection(index);
-    request_announcement(index);
-  }
+      target_(coordinators_.get_first()) {
+  add_links();
+}
+
+void LeaderSearch::add_links() {
+  while (links_.size() < coordinators_.get_count())
+    links_.push_back({make_connection(links_.size())});
+  for (size_t index = 0; index < links_.size(); ++index) request_announcement(index);
 }
 
 std::unique_ptr<PeerConnection> LeaderSearch::make_connection(size_t index) {
@@ -73,7 +75,9 @@ void LeaderSearch::leave_stale_leader() {
 }
 
 void LeaderSearch::handle_message(size_t index, Envelope envelope) {
+  const size_t previous_count = coordinators_.get_count();
   coordinators_.update_addresses(envelope.message);
+  if (coordinators_.get_count() > previous_count) add_links();
   if (envelope.message.has_leader_announcement()) {
     handle_announcement(index, envelope.message.leader_announcement());
   } else if (carries_calls(index)) {
@@ -154,7 +158,7 @@ void LeaderSearch::start_move(size_t index, Duration delay) {
 
 void LeaderSearch::request_announcement(size_t index) {
   PeerConnection& connection = *links_[index].connection;
-  if (links_.size() == 1 || connection.has_calls()) return;
+  if (links_.size() == 1 || index >= coordinators_.get_count() || connection.has_calls()) return;
   wire::Message request;
   request.mutable_watch_leader();
   connection.call(std::move(request), {}, [this, index](const Response& response) {

@@ -42,6 +42,7 @@ class LeaderSearch {
   void move_to(size_t index);
   void start_move(size_t index, Duration delay);
 
+  void add_links();
   std::unique_ptr<PeerConnection> make_connection(size_t index);
   void request_announcement(size_t index);
   void handle_announcement(size_t sender, const wire::LeaderAnnouncement& announcement);

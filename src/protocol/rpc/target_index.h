@@ -5,6 +5,8 @@
 // The values of wire::Message::target_index. A server's is its id.
 namespace epochstore {
 
+inline constexpr uint32_t kMaxCoordinatorCount = 7;
+
 // Exceeds all server ids.
 inline constexpr uint32_t kAnyCoordinatorTarget = uint32_t{1} << 31;
 
