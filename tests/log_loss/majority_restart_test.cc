@@ -13,9 +13,9 @@ using testing::StartsWith;
 
 class MajorityRestartTest : public testing::Test, public TestCluster {
  protected:
-  // Server N is in rack N % 3. Coordinator 2 is the absent one.
+  // Server N is in rack N % 4. Coordinator 2 is the absent one.
   explicit MajorityRestartTest(uint32_t server_count = 12)
-      : TestCluster(server_count, /*seed=*/1, /*group_count=*/8, /*domain_count=*/3) {
+      : TestCluster(server_count, /*seed=*/1, /*group_count=*/8, /*domain_count=*/4) {
     EXPECT_EQ(create_container("ocean").to_string(), "ok");
     EXPECT_EQ(commit_epoch(1).to_string(), "ok");
     simulation.run_for(2s);
@@ -42,7 +42,7 @@ class MajorityRestartTest : public testing::Test, public TestCluster {
   }
 
   void set_rack_running(uint32_t rack, bool is_running) {
-    for (uint32_t server = rack; server < server_nodes.size(); server += 3) {
+    for (uint32_t server = rack; server < server_nodes.size(); server += 4) {
       is_running ? start_server(server) : stop_server(server);
     }
   }
@@ -74,7 +74,7 @@ TEST_F(MajorityRestartTest, ResumesWithoutARackAndAbortsTheUndecidedEpoch) {
   ASSERT_TRUE(call_leader(coordinator::make_join(2)).is_ok());
   stop_coordinators();
   stop_servers();
-  for (const uint32_t rack : {0, 1}) set_rack_running(rack, true);
+  for (const uint32_t rack : {0, 1, 2}) set_rack_running(rack, true);
   start_majority();
   EXPECT_EQ(check_snapshot(), "epoch 1");
   EXPECT_EQ(get_epoch(2)->detail(), "a bare majority of the coordinators restarted");
@@ -90,21 +90,24 @@ TEST_F(MajorityRestartTest, ResumesWithoutARackAndAbortsTheUndecidedEpoch) {
 }
 
 TEST_F(MajorityRestartTest, OldDiskWithoutACommitWaitsForTheAbsentCoordinator) {
-  const simulation::DiskImage old_server_disk = server_nodes[1]->get_disk().capture_image();
+  std::map<uint32_t, simulation::DiskImage> old_disks;
+  for (const uint32_t server : {2, 6, 10})
+    old_disks[server] = server_nodes[server]->get_disk().capture_image();
   begin_lost_entries();
-  for (const uint32_t server : {0, 3, 6, 9, 2}) stop_server(server);
+  for (const uint32_t server : {0, 4, 8, 1, 5}) stop_server(server);
   ASSERT_EQ(create_container("ice").to_string(), "ok");
   end_lost_entries();
 
-  // Six witnesses lack the container, one of them because of its old disk.
+  // Eight witnesses lack the container, those of rack 2 because of their old disks.
   stop_servers();
-  server_nodes[1]->get_disk().restore_image(old_server_disk);
-  for (const uint32_t server : {0, 3, 6, 9, 2, 1}) start_server(server);
+  for (const auto& [server, image] : old_disks)
+    server_nodes[server]->get_disk().restore_image(image);
+  for (const uint32_t server : {0, 4, 8, 1, 5, 2, 6, 10}) start_server(server);
   start_majority();
-  EXPECT_THAT(describe_node(0), HasSubstr("without the witness servers 4, 5, 7, 8, 10, 11"));
-  start_server(4);
+  EXPECT_THAT(describe_node(0), HasSubstr("without the witness servers 3, 7, 9, 11"));
+  start_server(3);
   start_majority();
-  EXPECT_THAT(describe_node(0), HasSubstr("which server 4 has applied"));
+  EXPECT_THAT(describe_node(0), HasSubstr("which server 3 has applied"));
   EXPECT_EQ(sum_metric("raft_provisional_recoveries_total"), 0);
 
   start_nodes();
@@ -124,7 +127,7 @@ TEST_F(MajorityRestartTest, ServesOnlyOnceTheWitnessesHaveRecordedTheRestart) {
 // The lost entries have a pin that only rack 0 has recorded.
 TEST_F(MajorityRestartTest, LostPinIsHeldAndItsWitnessesStop) {
   begin_lost_entries();
-  for (const uint32_t rack : {1, 2}) set_rack_running(rack, false);
+  for (const uint32_t rack : {1, 2, 3}) set_rack_running(rack, false);
   const auto client = make_client();
   const auto container = simulation.run_task(client->open_container("ocean"));
   const auto snapshot = simulation.run_task(container->acquire_snapshot({}));
@@ -132,7 +135,7 @@ TEST_F(MajorityRestartTest, LostPinIsHeldAndItsWitnessesStop) {
   end_lost_entries();
 
   set_rack_running(0, false);
-  for (const uint32_t rack : {1, 2}) set_rack_running(rack, true);
+  for (const uint32_t rack : {1, 2, 3}) set_rack_running(rack, true);
   start_majority();
   for (const EpochNumber epoch : {2, 3, 4}) ASSERT_EQ(commit_epoch(epoch).to_string(), "ok");
   EXPECT_EQ(check_snapshot({.epoch = 1}), "epoch 1");

@@ -66,10 +66,25 @@ class MajorityRestartPhase {
     return request;
   }
 
-  Task<> make_changes() {
+  Task<> capture_domain_images() {
+    wire::Message request;
+    request.mutable_get_cluster_map();
+    const Response response = co_await environment_.administrator.call_leader(std::move(request));
+    const auto get_domain = [&](const ClusterNode* server) {
+      return response->message.cluster_map()
+          .servers(static_cast<int>(server->get_index()))
+          .failure_domain();
+    };
     const NodeList servers = environment_.cluster.list_servers();
-    restored_server_ = random_.pick_element(servers);
-    server_image_ = restored_server_->get_node().get_disk().capture_image();
+    const std::string domain = get_domain(random_.pick_element(servers));
+    for (ClusterNode* server : servers) {
+      if (get_domain(server) != domain) continue;
+      server_images_.emplace_back(server, server->get_node().get_disk().capture_image());
+    }
+  }
+
+  Task<> make_changes() {
+    co_await capture_domain_images();
     log_image_ = restored_node_->get_node().get_disk().capture_image();
     if (random_.generate_bool(0.3)) {
       ClusterNode& node = *random_.pick_element(lagging_nodes_);
@@ -118,23 +133,25 @@ class MajorityRestartPhase {
     const Response response = co_await call_leader_once(environment_, std::move(request));
     // A pin is safe if a witness has recorded it and keeps its disk.
     if (response.is_ok() && response->message.pin_info().epoch() != 0 &&
-        co_await count_running_witnesses() >= 2) {
+        co_await count_witness_domains() >= 2) {
       pinned_epochs_.insert(response->message.pin_info().epoch());
     }
   }
 
-  Task<size_t> count_running_witnesses() {
+  Task<size_t> count_witness_domains() {
     wire::Message request;
     request.mutable_get_cluster_status();
     const Response response = co_await call_leader_once(environment_, std::move(request));
     if (!response.is_ok()) co_return 0;
     const auto& servers = response->message.cluster_status().servers();
-    size_t count = 0;
+    std::set<std::string> domains;
     for (int index = 0; index < servers.size(); ++index) {
-      count += servers[index].is_witness() && servers[index].is_up() &&
-               environment_.cluster.get_server(index).get_node().is_alive();
+      if (servers[index].is_witness() && servers[index].is_up() &&
+          environment_.cluster.get_server(index).get_node().is_alive()) {
+        domains.insert(servers[index].entry().failure_domain());
+      }
     }
-    co_return count;
+    co_return domains.size();
   }
 
   // An epoch without data. Its outcome stays unknown if the leader does not answer.
@@ -196,7 +213,7 @@ class MajorityRestartPhase {
     const bool has_old_log = random_.generate_bool(0.8);
     if (has_old_log) restored_node_->get_node().get_disk().restore_image(log_image_);
     // The servers that were down are the likeliest to accept an old log.
-    const double crash_probability = random_.pick_value({0.0, 0.3, 1.0});
+    const double crash_probability = random_.pick_value({0.0, 0.0, 0.3, 1.0});
     for (ClusterNode* server : environment_.cluster.list_servers()) {
       if (has_old_log) server->expect_lost_revision();
       if (server->get_node().is_alive() && random_.generate_bool(crash_probability)) {
@@ -206,9 +223,11 @@ class MajorityRestartPhase {
       }
     }
     if (random_.generate_bool()) {
-      restored_server_->crash(CrashKind::kPowerLoss);
-      restored_server_->get_node().get_disk().restore_image(server_image_);
-      restored_server_->start();
+      for (const auto& [server, image] : server_images_) {
+        server->crash(CrashKind::kPowerLoss);
+        server->get_node().get_disk().restore_image(image);
+        server->start();
+      }
     }
     restored_node_->start();
     for (ClusterNode* node : lagging_nodes_) node->start();
@@ -253,9 +272,8 @@ class MajorityRestartPhase {
   NodeList lagging_nodes_;  // With `restored_node_`, they are the bare majority.
   ClusterNode* restored_node_ = nullptr;
   NodeList absent_nodes_;
-  ClusterNode* restored_server_ = nullptr;
   DiskImage log_image_;
-  DiskImage server_image_;
+  std::vector<std::pair<ClusterNode*, DiskImage>> server_images_;  // Of one failure domain.
 
   uint64_t container_ = 0;
   EpochNumber last_epoch_ = 0;

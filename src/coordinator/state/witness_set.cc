@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/hash.h"
+#include "common/letter_case.h"
 #include "protocol/failure_domains.h"
 
 namespace epochstore::coordinator {
@@ -17,11 +18,6 @@ int get_majority_size(int witness_count) { return witness_count / 2 + 1; }
 int get_record_quorum_size(int witness_count) {
   const int common_count = witness_count >= kMinRedundantWitnessCount ? 2 : 1;
   return witness_count - get_majority_size(witness_count) + common_count;
-}
-
-int get_restart_quorum_size(int witness_count) {
-  const int record_size = get_record_quorum_size(witness_count);
-  return std::max({get_majority_size(witness_count), record_size, witness_count - record_size + 2});
 }
 
 wire::ServerEntry::State get_state(const wire::ClusterMap& map, ServerId server) {
@@ -77,7 +73,28 @@ bool has_record_quorum(const wire::ClusterMap& map, ServerPredicate is_counted) 
 }
 
 bool has_restart_quorum(const wire::ClusterMap& map, ServerPredicate is_counted) {
-  return has_quorum(map, get_restart_quorum_size, is_counted);
+  if (!has_acceptance_quorum(map, is_counted) || !has_record_quorum(map, is_counted)) return false;
+  const auto get_domain = [&](uint32_t id) {
+    return to_lower_case(map.servers(static_cast<int>(id)).failure_domain());
+  };
+  const auto can_hide_revision = [&](const auto& servers) {
+    int absent_count = 0;
+    bool lacks_witness = false;
+    std::map<std::string, int> counts_by_domain;
+    for (const uint32_t id : servers) {
+      if (is_counted(ServerId(id))) {
+        ++counts_by_domain[get_domain(id)];
+      } else {
+        ++absent_count;
+        lacks_witness |= get_state(map, ServerId(id)) != wire::ServerEntry::REMOVED;
+      }
+    }
+    return lacks_witness && std::ranges::any_of(counts_by_domain, [&](const auto& entry) {
+             return absent_count + entry.second >= get_record_quorum_size(servers.size());
+           });
+  };
+  return !can_hide_revision(map.witnesses().servers()) &&
+         !can_hide_revision(map.witnesses().next_servers());
 }
 
 std::vector<uint32_t> select_witnesses(const wire::ClusterMap& map, ServerPredicate is_usable) {

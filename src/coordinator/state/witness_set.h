@@ -27,8 +27,8 @@ bool is_witness(const wire::ClusterMap& map, ServerId server);
 // one of each set. All witnesses that are not removed always form a quorum.
 bool has_acceptance_quorum(const wire::ClusterMap& map, ServerPredicate is_counted);
 bool has_record_quorum(const wire::ClusterMap& map, ServerPredicate is_counted);
-// A quorum of both kinds that shares two servers with every record quorum, in a set of any size.
-// The old disk of a coordinator and that of a server then cannot hide a revision together.
+// A quorum of both kinds that shares servers of two failure domains with every record quorum. The
+// old disks of a coordinator and of one whole domain then cannot hide a revision together.
 bool has_restart_quorum(const wire::ClusterMap& map, ServerPredicate is_counted);
 
 // Returns the largest set that keeps both quorums without any one failure domain, in ascending
