@@ -94,6 +94,7 @@ entry, or a part of it.
 | [erasing-records](design/erasing-records.md) | range tombstones and punches at scale | |
 | [object-ids](design/object-ids.md) | colliding ids, and their migration | |
 | [container-rewrite](design/container-rewrite.md) | `epochstore upgrade`, which ends those ids | |
+| [space-admission](design/space-admission.md) | securing the coordinators' and manifests' space before a request is logged | |
 | [disk-space](design/disk-space.md) | keeping room for the next checkpoint | |
 | [quotas](design/quotas.md) | what a container's quota counts, and where it is checked | |
 | [failed-disks](design/failed-disks.md) | a failed disk under a running server | |

@@ -279,7 +279,6 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 |---|---|
 | open | [`cluster up` resolves host names one at a time, outside its timeout](operations/cluster-up-resolves-names-serially.md) |
 | open | [A server that is cut off from the coordinators accepts a revoked credential](operations/cut-off-server-accepts-revoked-credential.md) |
-| open | [`cluster status` recommends a command that is refused](operations/remedy-refused-after-losing-most-coordinators.md) |
 | fixed | [A blocked log sink stopped a node](operations/blocked-log-stops-commits.md) |
 | fixed | [`put` stored standard input for the value `++`, and `ls` printed different attributes alike](operations/command-line-changes-values.md) |
 | fixed | [A host list drops hosts after a comment, and `node add` replaces a linked config](operations/config-input-loses-hosts-and-links.md) |
@@ -292,6 +291,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [`node add --directory site` formats a local drive for root, and `node format` does not repair it](operations/node-add-formats-for-root.md) |
 | fixed | [`cluster down` did not find the nodes that systemd had started](operations/nodes-lose-identity-lock.md) |
 | fixed | [Nodes did not start below a directory that they could not list](operations/parent-directory-sync-prevents-start.md) |
+| fixed | [`cluster status` recommends a command that is refused](operations/remedy-refused-after-losing-most-coordinators.md) |
 | fixed | [Another host's `--data-directory` is resolved through this host's symbolic links](operations/remote-data-directory-resolved-locally.md) |
 | fixed | [Slow name lookups made `cluster status` report every node down](operations/slow-lookup-reports-nodes-down.md) |
 | fixed | [A client kept its connection to the wrong server after an address swap](operations/swapped-addresses-misdirect-client.md) |
@@ -345,7 +345,6 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | open | [Repair, catch-up and deletion waited for space that only they could free](space/full-disk-blocks-repair.md) |
 | open | [Deleting a container freed nothing once the manifest had outgrown its files](space/manifest-blocks-deletion-on-full-disk.md) |
 | open | [A modified client bypasses its quota](space/modified-client-bypasses-quota.md) |
-| open | [Large write sets pause coordinators on full drives](space/write-sets-pause-full-coordinators.md) |
 | fixed | [A coordinator exits on a full drive and cannot start](space/coordinator-exits-on-full-drive.md) |
 | fixed | [Coordinators still exited on full drives](space/coordinator-reserve-is-exhausted.md) |
 | fixed | [Object declarations bypassed the quota](space/declarations-bypass-quota.md) |
@@ -359,6 +358,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [An epoch that awaited its successor's publication counted against the quota](space/superseded-epoch-exceeds-quota.md) |
 | fixed | [Range tombstones accumulated behind a snapshot, and slowed every read](space/tombstones-accumulate-behind-snapshot.md) |
 | fixed | [A container could exceed its quota while groups moved or copies were deferred](space/used-bytes-errs-low.md) |
+| fixed | [Large write sets pause coordinators on full drives](space/write-sets-pause-full-coordinators.md) |
 
 ## storage
 

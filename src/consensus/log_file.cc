@@ -112,16 +112,16 @@ Task<Status> LogFile::write_record(wire::LogRecord record, BufferList snapshot_s
   co_return status;
 }
 
-uint64_t LogFile::get_headroom_bytes() const {
-  if (!current_ || !spare_) return 0;
-  const uint64_t size = std::min(current_->allocated_bytes, spare_->allocated_bytes);
-  return size - std::min(size, first_frame_bytes_);
+uint64_t LogFile::get_capacity_bytes() const {
+  return current_ && spare_ ? std::min(current_->allocated_bytes, spare_->allocated_bytes) : 0;
 }
 
-wire::SpaceShortage LogFile::get_space_shortage() const {
-  const uint64_t headroom_bytes = get_headroom_bytes();
-  if (!is_drive_full_ || headroom_bytes >= options_.reserve_bytes / 2) return wire::NO_SHORTAGE;
-  return headroom_bytes >= options_.reserve_bytes / 4 ? wire::BELOW_HALF : wire::BELOW_QUARTER;
+uint64_t LogFile::get_required_bytes() const {
+  return first_frame_bytes_ + pending_bytes_ + kMaxGrowthFactor * appended_bytes_;
+}
+
+uint64_t LogFile::get_free_bytes() const {
+  return get_capacity_bytes() - std::min(get_capacity_bytes(), get_required_bytes());
 }
 
 Task<Status> LogFile::find_files() {
@@ -146,13 +146,14 @@ Task<Status> LogFile::replace_file(wire::LogRecord record, BufferList snapshot_s
   if (!has_found_files_) CO_RETURN_IF_ERROR(co_await find_files());
   BufferList message = encode_snapshot_record(record, std::move(snapshot_state));
   const uint64_t frame_size = compute_frame_size(get_total_size(message));
-  record_bytes_ = first_frame_bytes_ = frame_size;
+  first_frame_bytes_ = frame_size;
+  appended_bytes_ = 0;
   reserve_bytes_ = std::max(options_.reserve_bytes, frame_size);
   // Without a reserve the frame may still fit, which its write shows.
   CO_RETURN_IF_ERROR(co_await allocate_reserves());
   // The frames of the file's earlier use must be erased, which takes less time in a shorter file.
   // Erasing a partial last block would extend the file.
-  const uint64_t size = std::min(frame_size + reserve_bytes_,
+  const uint64_t size = std::min(round_up(get_required_bytes() + reserve_bytes_, kDiskBlockBytes),
                                  spare_->allocated_bytes / kDiskBlockBytes * kDiskBlockBytes);
   if (spare_->nonzero_bytes > size) {
     CO_RETURN_IF_ERROR(co_await disk_.resize_file(kSpareFileName, size));
@@ -182,10 +183,10 @@ Task<Status> LogFile::exchange_files() {
 
 Task<Status> LogFile::append_record(wire::LogRecord record) {
   EPOCHSTORE_CHECK(end_offset_ != 0);
-  record_bytes_ += record.ByteSizeLong();
+  appended_bytes_ += record.ByteSizeLong();
   CO_RETURN_IF_ERROR(co_await allocate_reserves());
-  // The caller then compacts the log, well before the state can outgrow the files.
-  if (is_drive_full_ && record_bytes_ - first_frame_bytes_ > get_headroom_bytes() / 8) {
+  // The caller then compacts the log, which replaces the upper bound by the state's size.
+  if (is_drive_full_ && kMaxGrowthFactor * appended_bytes_ > get_free_bytes() / 3) {
     co_return make_error(ErrorCode::kNoSpace, "cannot extend {}", kSpareFileName);
   }
 
@@ -220,8 +221,8 @@ Task<Status> LogFile::allocate_reserves() {
 }
 
 Task<bool> LogFile::allocate_reserve(std::string name, FileSizes& file) {
-  if (file.allocated_bytes >= record_bytes_ + reserve_bytes_ / 4 * 3) co_return true;
-  const uint64_t size = round_up(record_bytes_ + reserve_bytes_, kDiskBlockBytes);
+  if (file.allocated_bytes >= get_required_bytes() + reserve_bytes_) co_return true;
+  const uint64_t size = round_up(get_required_bytes() + reserve_bytes_ / 4 * 5, kDiskBlockBytes);
   const Status status = co_await disk_.allocate_file(name, size);
   if (status.code() == ErrorCode::kNoSpace) co_return false;
   // A file system that cannot preallocate has no reserve. Writes report any other error.

@@ -31,8 +31,11 @@ class LogFile {
   // `snapshot_state` is that snapshot's `state`, which is not copied as a whole.
   // One call at a time. After kNoSpace, the next record must have a snapshot.
   Task<Status> write_record(wire::LogRecord record, BufferList snapshot_state);
-  // As of the last replacement, since only a snapshot shows the size of the state.
-  wire::SpaceShortage get_space_shortage() const;
+  // What the commands of the next snapshot may still add to later ones.
+  void set_pending_bytes(uint64_t byte_count) { pending_bytes_ = byte_count; }
+  // The preallocated bytes that remain if all records so far have had their largest effect.
+  uint64_t get_free_bytes() const;
+  bool is_drive_full() const { return is_drive_full_; }
 
  private:
   struct FileSizes {
@@ -49,8 +52,9 @@ class LogFile {
   Task<Status> allocate_reserves();
   // Returns false if the drive is full.
   Task<bool> allocate_reserve(std::string name, FileSizes& file);
-  // By how much a replacement may exceed the last one without a new block.
-  uint64_t get_headroom_bytes() const;
+  uint64_t get_capacity_bytes() const;
+  // An upper bound of the next replacement.
+  uint64_t get_required_bytes() const;
 
   Disk& disk_;
   const LogOptions& options_;
@@ -60,9 +64,10 @@ class LogFile {
   std::optional<FileSizes> spare_;
   uint64_t end_offset_ = 0;
   uint64_t padded_bytes_ = 0;  // The current file has been written up to this offset.
-  uint64_t record_bytes_ = 0;  // Of the current file's records, without frames and padding.
   uint64_t first_frame_bytes_ = 0;
-  uint64_t reserve_bytes_ = 0;  // By which each file should exceed `record_bytes_`.
+  uint64_t appended_bytes_ = 0;  // Of the current file's later records, without frames and padding.
+  uint64_t pending_bytes_ = 0;
+  uint64_t reserve_bytes_ = 0;  // By which each file should exceed get_required_bytes().
 };
 
 }  // namespace epochstore::consensus

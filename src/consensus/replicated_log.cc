@@ -79,7 +79,7 @@ class RaftLog final : public ReplicatedLog {
       return;
     }
     if (is_awaiting_space_) return;
-    space_reports_[message.sender()] = {message.space_shortage(), runtime_.get_time()};
+    space_reports_[message.sender()] = {message.space(), runtime_.get_time()};
     if (message.has_append()) confirmation_.record_leader_term(message.term());
     if (message.has_probe() || message.has_probe_result()) {
       receive_probe_or_answer(message);
@@ -150,20 +150,24 @@ class RaftLog final : public ReplicatedLog {
 
   bool is_awaiting_space() const override { return is_awaiting_space_; }
 
-  wire::SpaceShortage get_majority_space_shortage() const override {
+  LogSpace get_majority_space() const override {
     const Time min_time =
         runtime_.get_time() - kResponsiveVoterTimeoutFactor * options_.election_timeout;
-    absl::InlinedVector<wire::SpaceShortage, 8> shortages = {file_.get_space_shortage()};
-    for (const SpaceReport& report : space_reports_) {
-      if (report.time >= min_time) shortages.push_back(report.shortage);
+    absl::InlinedVector<uint64_t, 8> free_bytes = {subtract_later_entries(describe_space())};
+    size_t unfilled_count = file_.is_drive_full() ? 0 : 1;
+    for (const auto& [report, time] : space_reports_) {
+      if (time < min_time) continue;
+      free_bytes.push_back(subtract_later_entries(report));
+      unfilled_count += report.is_drive_full() ? 0 : 1;
     }
-    std::ranges::sort(shortages);
-    return shortages[std::min<size_t>(options_.voter_count / 2, shortages.size() - 1)];
+    const size_t quorum = std::min<size_t>(options_.voter_count / 2 + 1, free_bytes.size());
+    std::ranges::sort(free_bytes, std::greater());
+    return {free_bytes[quorum - 1], unfilled_count < quorum};
   }
 
  private:
-  struct SpaceReport {
-    wire::SpaceShortage shortage = wire::NO_SHORTAGE;
+  struct ReceivedSpaceReport {
+    wire::SpaceReport report;
     Time time = Time::min();
   };
 
@@ -197,6 +201,28 @@ class RaftLog final : public ReplicatedLog {
     needs_state_reset_ = true;
     is_intact_ = false;
     start_recovery();
+  }
+
+  wire::SpaceReport describe_space() const {
+    wire::SpaceReport report;
+    report.set_free_bytes(file_.get_free_bytes());
+    report.set_last_index(durable_.position.index);
+    report.set_is_drive_full(file_.is_drive_full());
+    return report;
+  }
+
+  uint64_t subtract_later_entries(const wire::SpaceReport& report) const {
+    uint64_t free_bytes = report.free_bytes();
+    for (uint64_t index = std::max(report.last_index() + 1, state_.first_index);
+         index <= state_.get_last_index() && free_bytes > 0; ++index) {
+      free_bytes -=
+          std::min(free_bytes, kMaxGrowthFactor * state_.get_entry(index).command().size());
+    }
+    return free_bytes;
+  }
+
+  bool has_low_space() const {
+    return file_.is_drive_full() && file_.get_free_bytes() < options_.reserve_bytes / 4 * 3;
   }
 
   uint64_t get_known_commit_index() const {
@@ -427,7 +453,7 @@ class RaftLog final : public ReplicatedLog {
     if (outbox_.size() >= kMaxOutboxMessageCount) return;
     outgoing.message.set_sender(options_.voter);
     outgoing.message.set_voter_count(options_.voter_count);
-    outgoing.message.set_space_shortage(file_.get_space_shortage());
+    *outgoing.message.mutable_space() = describe_space();
     outbox_.push_back(std::move(outgoing));
     schedule_delivery();
   }
@@ -504,7 +530,7 @@ class RaftLog final : public ReplicatedLog {
   // Each write tries to allocate the reserve, so an idle voter writes an empty record.
   void retry_allocation_if_due() {
     const Time now = runtime_.get_time();
-    if (file_.get_space_shortage() == wire::NO_SHORTAGE || now < next_allocation_time_) return;
+    if (!has_low_space() || now < next_allocation_time_) return;
     next_allocation_time_ = now + kSpaceCheckInterval;
     unwritten_index_ = std::min(unwritten_index_, state_.get_last_index() + 1);
     start_writing();
@@ -551,6 +577,7 @@ class RaftLog final : public ReplicatedLog {
     if (applied_index_ < state_.snapshot.index()) {
       applied_index_ = state_.snapshot.index();
       listener_.restore_snapshot(applied_index_, concatenate_buffers(state_.snapshot_state).view());
+      file_.set_pending_bytes(listener_.estimate_pending_growth());
     }
     for (size_t step_bytes = 0; applied_index_ < core_->get_commit_index();) {
       if (step_bytes > options_.max_message_bytes / kApplyStepsPerMessage) {
@@ -586,8 +613,7 @@ class RaftLog final : public ReplicatedLog {
     const uint64_t size_factor =
         std::clamp<uint64_t>(state_.snapshot_bytes >> 20, 1, kMaxSnapshotSizeFactor);
     const bool is_due = is_short_of_space_ || is_snapshot_requested_ ||
-                        (file_.get_space_shortage() != wire::NO_SHORTAGE &&
-                         runtime_.get_time() >= next_space_check_time_) ||
+                        (has_low_space() && runtime_.get_time() >= next_space_check_time_) ||
                         (applied_index_ - state_.snapshot.index()) / factor / size_factor >=
                             std::max<uint64_t>(1, options_.snapshot_entry_count) ||
                         applied_bytes_ / factor > std::max(kCompactionBytes, state_.snapshot_bytes);
@@ -597,6 +623,7 @@ class RaftLog final : public ReplicatedLog {
       return;
     }
     core_->compact_log(applied_index_, listener_.save_snapshot());
+    file_.set_pending_bytes(listener_.estimate_pending_growth());
     applied_bytes_ = 0;
     is_short_of_space_ = false;
     is_snapshot_requested_ = false;
@@ -614,7 +641,7 @@ class RaftLog final : public ReplicatedLog {
   LogListener& listener_;
   LogState state_;
   LogFile file_;
-  std::vector<SpaceReport> space_reports_;  // By voter, from its last message.
+  std::vector<ReceivedSpaceReport> space_reports_;  // By voter, from its last message.
   Time next_allocation_time_ = Time::min();
   Time next_space_check_time_ = Time::min();
   SnapshotReceiver snapshot_receiver_;

@@ -25,6 +25,8 @@ class LogListener {
   virtual void apply_command(uint64_t index, std::string_view command) = 0;
   // The snapshot is the concatenation of the result, which the log keeps without a copy.
   virtual BufferList save_snapshot() = 0;
+  // How much the applied commands may still add to the snapshot, once later ones complete them.
+  virtual uint64_t estimate_pending_growth() const = 0;
   // Replaces the whole state with the one after `index`.
   virtual void restore_snapshot(uint64_t index, std::string_view snapshot) = 0;
   // Returns to the state before the first command.
@@ -44,6 +46,12 @@ class LogListener {
   virtual void send_message(uint32_t voter, std::string message) = 0;
   // While this is false, a voter with an empty log starts no election.
   virtual bool may_create_log() const = 0;
+};
+
+struct LogSpace {
+  // Commands of this many bytes, times kMaxGrowthFactor, fit into preallocated files.
+  uint64_t free_bytes = 0;
+  bool is_drive_full = false;  // Otherwise `free_bytes` grows as the voters store their entries.
 };
 
 // Raft with a durable log, compaction, and recovery from a disk that is older than what the voter
@@ -79,9 +87,8 @@ class ReplicatedLog {
   // Whether the log has outgrown its files on a full drive. The voter then acts as if it were
   // paused, and resumes by itself once the drive has space.
   virtual bool is_awaiting_space() const = 0;
-  // At the leader, the lowest shortage that a majority of responsive voters does not exceed. The
-  // state machine must stop growing before that majority awaits space.
-  virtual wire::SpaceShortage get_majority_space_shortage() const = 0;
+  // At the leader, what a majority of responsive voters has left after all submitted commands.
+  virtual LogSpace get_majority_space() const = 0;
 };
 
 }  // namespace epochstore::consensus

@@ -119,6 +119,7 @@ class VoterGroup {
       EXPECT_NE(std::exchange(is_leader_, is_leader), is_leader);
       submitted_commands_.clear();
     }
+    uint64_t estimate_pending_growth() const override { return 0; }
     void reset_state() override { applied_index_ = state_hash_ = 0; }
     void apply_majority_restart(uint64_t index, uint64_t /*leader_id*/) override {
       group_.restart_indexes.insert(index);

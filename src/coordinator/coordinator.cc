@@ -13,6 +13,7 @@
 #include "coordinator/log_continuity.h"
 #include "coordinator/log_restore/log_installer.h"
 #include "coordinator/peer_links.h"
+#include "coordinator/state/log_space.h"
 #include "coordinator/versioned_state.h"
 #include "protocol/cluster_version.h"
 #include "protocol/problem.h"
@@ -207,7 +208,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     if (log_->is_awaiting_space()) {
       *status.add_problems() = make_problem("no_space", "its drive has no space for its log",
                                             "free space on that drive; it then resumes by itself");
-    } else if (leader_ && log_->get_majority_space_shortage() != consensus::wire::NO_SHORTAGE) {
+    } else if (leader_ && leader_->is_refusing_growth()) {
       *status.add_problems() =
           make_problem("no_space", "refuses new epochs, because the coordinators' drives are full",
                        "free space on those drives, or delete containers, named snapshots or pins");
@@ -239,6 +240,10 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     return has_failed_ ? BufferList() : versioned_state_.encode_snapshot();
   }
 
+  uint64_t estimate_pending_growth() const override {
+    return estimate_commit_growth(state_.get_containers());
+  }
+
   void restore_snapshot(uint64_t index, std::string_view snapshot) override {
     EPOCHSTORE_CHECK(!leader_);
     cluster_version_ = 0;
@@ -251,6 +256,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   void reset_state() override {
     EPOCHSTORE_CHECK(!leader_);
     versioned_state_.reset_state();
+    cluster_version_ = 0;
     applied_index_ = 0;
   }
 

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "coordinator/test_cluster.h"
 
 namespace epochstore::coordinator {
@@ -186,26 +184,31 @@ TEST_F(FullDriveTest, BurstAboveTheReserveDoesNotPauseTheCoordinators) {
   expect_deletion_and_later_commit();
 }
 
-// See journal/bugs/space/write-sets-pause-full-coordinators.md.
-TEST_F(FullDriveTest, KnownIssueWriteSetsAboveTheReserveDoNotPauseTheCoordinators) {
+TEST_F(FullDriveTest, WriteSetsAboveTheReserveDoNotPauseTheCoordinators) {
   constexpr EpochNumber kLastEpoch = 13;
   ASSERT_THAT(call_with_timeout(make_snapshot_creation(1)), is_ok());
   for (EpochNumber epoch = 2; epoch <= kLastEpoch; ++epoch) {
-    wire::Message join = make_join(epoch, 0, /*writer_count=*/2);
-    join.mutable_join_epoch()->mutable_run();
-    ASSERT_THAT(call_with_timeout(std::move(join)), is_ok());
+    for (const uint32_t rank : {0, 1}) {
+      wire::Message join = make_join(epoch, rank, /*writer_count=*/2);
+      join.mutable_join_epoch()->mutable_run();
+      ASSERT_THAT(call_with_timeout(std::move(join)), is_ok());
+    }
   }
   for (uint32_t index = 0; index < kCoordinatorCount; ++index) set_drive_full(index, true);
   std::vector<Completion<Response>> calls;
   for (EpochNumber epoch = 2; epoch <= kLastEpoch; ++epoch) {
     wire::Message finish = make_finish(epoch);
     auto& object = *finish.mutable_finish_epoch()->mutable_key_writes()->add_objects();
-    for (uint64_t part = 1; part <= 30'000; ++part) object.add_parts(part);
+    for (uint64_t part = 1; part <= 30'000; ++part) object.add_parts(epoch << 32 | part);
     calls.push_back(start_call_with_timeout(std::move(finish)));
   }
   simulation_.run_for(5s);
-  const std::string deletion_status = call_with_timeout(make_snapshot_deletion(1)).to_string();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(deletion_status, "ok"), "no coordinator leader");
+  EXPECT_EQ(call_with_timeout(make_snapshot_deletion(1)).to_string(), "ok");
+  // The commits move the sets into the write history, where they take more space.
+  for (EpochNumber epoch = 2; epoch <= kLastEpoch; ++epoch) {
+    ASSERT_THAT(call_with_timeout(make_finish(epoch, 1)), is_ok());
+  }
+  EXPECT_EQ(get_epoch(kLastEpoch, /*wait_for_decision=*/true).state(), wire::EpochInfo::COMMITTED);
 }
 
 TEST_F(FullDriveTest, LaunchAboveTheReserveDoesNotPauseTheCoordinators) {

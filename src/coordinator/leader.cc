@@ -340,6 +340,7 @@ void Leader::record_decision(EpochId id) {
 
 void Leader::step_down(const Status& error) {
   context_.connections.close_relay_links();
+  logged_requests_.fail_waiting_requests(error);
   context_.proposer.fail_all(error);
   queries_.fail_held_requests(error);
   witnesses_.fail_waits(error);

@@ -34,6 +34,7 @@ class Leader {
     verifier_.describe_problems(status);
     if (verifier_.is_log_current()) witnesses_.describe_problems(status);
   }
+  bool is_refusing_growth() const { return context_.proposer.is_refusing_growth(); }
   bool has_lost_most_servers() const { return monitor_.is_majority_down(); }
   void handle_close(ConnectionId connection);
   // Called after each of this leader's entries has applied.

@@ -9,6 +9,15 @@
 namespace epochstore::coordinator {
 namespace {
 
+// A server whose manifest is not full has space for this growth and for a deletion after it. More
+// is admitted once the witnesses have recorded it, in reports that also say whether they are now
+// full.
+constexpr size_t kMaxUnrecordedManifestBytes = size_t{32} << 10;
+constexpr size_t kManifestRecordOverheadBytes = 128;
+
+}  // namespace
+namespace {
+
 // Without its unknown fields, a request of a newer release could have another effect.
 Status check_request(wire::Message& request) {
   RETURN_IF_ERROR(check_request_size(request));
@@ -28,6 +37,36 @@ void LoggedRequestService::propose_request(const Requester& requester, wire::Mes
   if (const Status status = check_request(message); !status.is_ok()) {
     return context_.connections.send_response(requester, status);
   }
+  if (!message.has_create_container() && !message.has_create_named_snapshot()) {
+    return propose_admitted_request(requester, std::move(message), /*manifest_bytes=*/0);
+  }
+  waiting_requests_.emplace_back(requester, std::move(message));
+  admit_waiting_requests();
+}
+
+void LoggedRequestService::admit_waiting_requests() {
+  while (!waiting_requests_.empty() && unrecorded_manifest_bytes_ < kMaxUnrecordedManifestBytes) {
+    auto [requester, message] = std::move(waiting_requests_.front());
+    waiting_requests_.pop_front();
+    if (!context_.connections.is_open(requester.connection)) continue;
+    const size_t manifest_bytes = message.ByteSizeLong() + kManifestRecordOverheadBytes;
+    propose_admitted_request(requester, std::move(message), manifest_bytes);
+  }
+}
+
+void LoggedRequestService::release_manifest_bytes(size_t byte_count) {
+  unrecorded_manifest_bytes_ -= byte_count;
+  if (byte_count != 0) admit_waiting_requests();
+}
+
+void LoggedRequestService::fail_waiting_requests(const Status& error) {
+  for (const auto& [requester, message] : std::exchange(waiting_requests_, {})) {
+    context_.connections.send_response(requester, error);
+  }
+}
+
+void LoggedRequestService::propose_admitted_request(const Requester& requester,
+                                                    wire::Message message, size_t manifest_bytes) {
   const uint64_t id = get_request_traits(message)->container.value_or(0);
   stored::Command command = make_request_command(requester.principal, std::move(message));
   stored::Request& request = *command.mutable_request();
@@ -43,6 +82,8 @@ void LoggedRequestService::propose_request(const Requester& requester, wire::Mes
     plan->record_fallback.reset();
   }
   request.set_has_full_manifests(components_.space.has_full_manifests());
+  plan->manifest_bytes = manifest_bytes;
+  unrecorded_manifest_bytes_ += manifest_bytes;
   context_.proposer.propose_command(
       std::move(command), [this, requester, id, plan = *std::move(plan)](Reply reply) mutable {
         send_response(requester, id, std::move(plan), std::move(reply));
@@ -59,12 +100,14 @@ void LoggedRequestService::send_response(const Requester& requester, uint64_t co
   // An earlier call that timed out may have created the name, and this reply confirms it.
   const bool has_effect = reply.is_ok() || reply.status().code() == ErrorCode::kAlreadyExists;
   if (!plan.record_fallback || !has_effect) {
+    release_manifest_bytes(plan.manifest_bytes);
     return components_.publisher.send_responses(container, {requester}, std::move(reply),
                                                 plan.publication_fallback);
   }
   components_.witnesses.wait_for_record(
-      *plan.record_fallback,
-      [this, requester, container, reply = std::move(reply)](const Status& status) {
+      *plan.record_fallback, [this, requester, container, reply = std::move(reply),
+                              manifest_bytes = plan.manifest_bytes](const Status& status) {
+        release_manifest_bytes(manifest_bytes);
         components_.publisher.send_responses(container, {requester},
                                              status.is_ok() ? reply : Reply(status));
       });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "coordinator/commit/commit_driver.h"
@@ -38,6 +39,7 @@ class LoggedRequestService {
 
   // The request is authorized, and RequestTraits::is_logged.
   void propose_request(const Requester& requester, wire::Message message);
+  void fail_waiting_requests(const Status& error);
 
  private:
   // How one request is answered.
@@ -50,8 +52,13 @@ class LoggedRequestService {
     // Set if the client relies on the effect, and no commit follows that would record it.
     std::optional<WitnessTracker::Fallback> record_fallback;
     CommitPublisher::Fallback publication_fallback = CommitPublisher::Fallback::kNone;
+    size_t manifest_bytes = 0;  // What the request takes of the window for manifest growth.
   };
 
+  void admit_waiting_requests();
+  void release_manifest_bytes(size_t byte_count);
+  void propose_admitted_request(const Requester& requester, wire::Message message,
+                                size_t manifest_bytes);
   // A handler adds the leader's volatile knowledge to `request`. An error refuses the request
   // without a log entry.
   Result<ResponsePlan> prepare_command(const Principal& principal, stored::Request& request);
@@ -69,6 +76,9 @@ class LoggedRequestService {
   LeaderContext& context_;
   const Components components_;
   LayoutProposer layouts_{context_};
+  // New containers and names, which enlarge every server's manifest.
+  std::deque<std::pair<Requester, wire::Message>> waiting_requests_;
+  size_t unrecorded_manifest_bytes_ = 0;
 };
 
 }  // namespace epochstore::coordinator

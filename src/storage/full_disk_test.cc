@@ -242,5 +242,16 @@ TEST_F(FullDiskTest, RewindSparesTheOtherGroupsOfAMergedSegment) {
   }
 }
 
+// The leader then reports the lost batches as no_space, and not as digests that differ.
+TEST(FilledDriveTest, UsageShowsTheFullDriveOnceAFlushHasFailed) {
+  simulation::Simulation simulation(1);
+  const TestStore store(simulation, "store");
+  store.get_disk().get_options().capacity_bytes = store.get_disk().get_used_bytes();
+  const Batch batch = make_put_batch({kContainer, GroupId(0)}, 1, 0, "key", "value");
+  ASSERT_EQ(store->append_batch(batch).to_string(), "ok");
+  ASSERT_EQ(simulation.run_task(store->flush_epoch(kContainer, 1)).code(), ErrorCode::kNoSpace);
+  EXPECT_EQ(store->get_usage().available_bytes, 0);
+}
+
 }  // namespace
 }  // namespace epochstore::storage::testing

@@ -61,7 +61,9 @@ class CoordinatorTest(CliTestCase):
     def test_lost_coordinator_is_replaced_while_there_is_no_leader(self):
         nodes = self.start_cluster_with_data(3, 3)
         old_config = self.copy_config()
-        self.edit_config("[settings]", "[settings]\nlag_timeout_ms = 600000")  # No majority restart.
+        self.edit_config(
+            "[settings]", "[settings]\nlag_timeout_ms = 600000"
+        )  # No majority restart.
         self.cycle_power(nodes, "coordinator-2")
         self.assertIn("recovers once 3 are running", self.get_status_text())
         self.assertIn("coordinator replace coordinator-2", self.get_status_text())

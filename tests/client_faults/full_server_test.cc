@@ -1,6 +1,4 @@
 // Servers whose drives another program has filled.
-#include <gtest/gtest-spi.h>
-
 #include "tests/client_faults/client_fixture.h"
 
 namespace epochstore::client {
@@ -8,8 +6,8 @@ namespace {
 
 class FullServerTest : public ClientFaultsTest {
  protected:
-  void fill_drives(size_t server_count) {
-    start_cluster(3);
+  void fill_drives(size_t server_count, uint32_t cluster_size = 3) {
+    start_cluster(cluster_size);
     call_leader("update_container <container: 1 settings <retain_count: 1>>");
     ASSERT_TRUE(commit_array(1).is_ok());
     simulation_.run_for(10s);
@@ -27,6 +25,15 @@ class FullServerTest : public ClientFaultsTest {
       RETURN_IF_ERROR(run(core_->create_container(make_container_name(index))));
     }
     return {};
+  }
+
+  void create_containers_concurrently() {
+    TaskScope tasks;
+    for (int index = 0; index < kContainerCount; ++index) {
+      tasks.spawn(core_->create_container(make_container_name(index)),
+                  [](const auto& /*result*/) {});
+    }
+    simulation_.run_for(5s);
   }
 
   Status commit_deletion() {
@@ -49,16 +56,23 @@ TEST_F(FullServerTest, NewContainersLeaveSpaceToCommitADeletion) {
   EXPECT_EQ(run(core_->create_container("next")).status().to_string(), "ok");
 }
 
-// See journal/bugs/space/manifest-blocks-deletion-on-full-disk.md.
-TEST_F(FullServerTest, KnownIssueConcurrentNewContainersLeaveSpaceToCommitADeletion) {
+TEST_F(FullServerTest, ConcurrentNewContainersLeaveSpaceToCommitADeletion) {
   fill_drives(3);
-  TaskScope tasks;
-  for (int index = 0; index < kContainerCount; ++index) {
-    tasks.spawn(core_->create_container(make_container_name(index)), [](const auto& /*result*/) {});
+  create_containers_concurrently();
+  EXPECT_EQ(commit_deletion().to_string(), "ok");
+}
+
+// The leader does not wait for their reports, and a commit does not wait for their manifests.
+TEST_F(FullServerTest, FullServersThatAreNoWitnessesCommitADeletionAfterNewContainers) {
+  fill_drives(/*server_count=*/0, /*cluster_size=*/48);
+  const wire::WitnessSet witnesses = call_leader("get_cluster_map <>").cluster_map().witnesses();
+  for (uint32_t server = 0; server < server_nodes_.size(); ++server) {
+    if (std::ranges::count(witnesses.servers(), server) != 0) continue;
+    simulation::SimulatedDisk& disk = server_nodes_[server]->get_disk();
+    disk.get_options().capacity_bytes = disk.get_used_bytes();
   }
-  simulation_.run_for(5s);
-  const std::string deletion_status = commit_deletion().to_string();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(deletion_status, "ok"), "did not return");
+  create_containers_concurrently();
+  EXPECT_EQ(commit_deletion().to_string(), "ok");
 }
 
 TEST_F(FullServerTest, CreatingAnExistingContainerReportsThatItExists) {

@@ -91,7 +91,6 @@ class MajorityRestartPhase {
       node.replace_coordinator();
       co_await environment_.administrator.wait_until_ready(node);
     }
-    // The last rounds are the likeliest to be lost, so they often have too few witnesses.
     const uint64_t round_count = random_.generate_between(1, 3);
     const uint64_t lag_round = random_.generate_below(round_count);
     for (uint64_t round = 0; round < round_count; ++round) {
@@ -106,6 +105,19 @@ class MajorityRestartPhase {
       co_await environment_.controller.sleep_for(random_.generate_duration({}, 2s));
       co_await send_random_request(round);
     }
+    if (random_.generate_bool(0.3)) co_await make_unconfirmed_change(round_count);
+  }
+
+  // Only one server learns of it, and that one misses the restart.
+  Task<> make_unconfirmed_change(uint64_t round) {
+    const NodeList servers = environment_.cluster.list_servers();
+    paused_server_ = random_.pick_element(servers);
+    log_image_ = restored_node_->get_node().get_disk().capture_image();
+    for (ClusterNode* server : servers) {
+      if (server != paused_server_) server->crash(CrashKind::kPowerLoss);
+    }
+    co_await send_random_request(round);
+    paused_server_->get_node().pause();
   }
 
   Task<> force_election() {
@@ -216,6 +228,7 @@ class MajorityRestartPhase {
     const double crash_probability = random_.pick_value({0.0, 0.0, 0.3, 1.0});
     for (ClusterNode* server : environment_.cluster.list_servers()) {
       if (has_old_log) server->expect_lost_revision();
+      if (server == paused_server_) continue;
       if (server->get_node().is_alive() && random_.generate_bool(crash_probability)) {
         server->crash(CrashKind::kPowerLoss);
       } else {
@@ -272,6 +285,7 @@ class MajorityRestartPhase {
   NodeList lagging_nodes_;  // With `restored_node_`, they are the bare majority.
   ClusterNode* restored_node_ = nullptr;
   NodeList absent_nodes_;
+  ClusterNode* paused_server_ = nullptr;
   DiskImage log_image_;
   std::vector<std::pair<ClusterNode*, DiskImage>> server_images_;  // Of one failure domain.
 

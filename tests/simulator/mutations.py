@@ -189,6 +189,40 @@ MUTATIONS: dict[str, list[Edit]] = {
             "void send_messages() {",
         )
     ],
+    "divergence_check": [
+        Edit(_REPLICATED_LOG, "has_diverged(state_, get_known_commit_index(), message)", "false")
+    ],
+    "leader_id": [
+        Edit(
+            "src/consensus/raft_core.cc",
+            "entry.set_leader_id(own_origin_.leader_id);",
+            "entry.set_leader_id(1);",
+        )
+    ],
+    "provisional_vote": [
+        Edit(
+            "src/consensus/raft_core.cc",
+            "is_provisional_ || provisional_vote_term_ == state_.term",
+            "is_provisional_",
+        )
+    ],
+    "restart_quorum": [
+        Edit("src/coordinator/state/witness_set.cc", "return lacks_witness &&", "return false &&")
+    ],
+    "restart_record": [
+        Edit(
+            "src/coordinator/leader/log_verifier.cc",
+            "return witnesses_.has_recorded(server, revision);",
+            "return !is_awaited(server);",
+        )
+    ],
+    "contested_abort": [
+        Edit(
+            "src/coordinator/state/container.cc",
+            "contested_abort_revision_ = context.revision;",
+            "",
+        )
+    ],
     "removal_rule_at_apply": [_SKIP_REMOVAL_WITNESSES],
     "removal_rule": [
         _SKIP_REMOVAL_WITNESSES,

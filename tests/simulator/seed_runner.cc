@@ -67,6 +67,12 @@ class SeedRun {
       run_phase("writing after a power cycle", write_after_power_cycle());
       run_phase("waiting for health", wait_for_health());
     }
+    if (coordinator_count > 1 && environment_.random.generate_bool(0.2)) {
+      for (const size_t count : {coordinator_count + 2, coordinator_count}) {
+        run_phase("writing during a resize", write_during_resize(count));
+        run_phase("waiting for health", wait_for_health());
+      }
+    }
     run_phase("stopping readers", stop_readers(),
               [this] { return environment_.reader_answer_count; });
     if (environment_.random.generate_bool(0.08)) {
@@ -336,6 +342,38 @@ class SeedRun {
     missing_node->get_node().set_wrong_key(false);
     missing_node->start();
     co_return Status();
+  }
+
+  // The change of the coordinators' number aborts no epoch, also if one of them crashes meanwhile.
+  Task<Status> write_during_resize(uint32_t count) {
+    Random& random = environment_.random;
+    SimulatedCluster& cluster = environment_.cluster;
+    const auto wait_briefly = [&] {
+      return environment_.controller.sleep_for(random.generate_duration({}, 300ms));
+    };
+    writing_tasks_->spawn(write_healthy_epochs());
+    co_await wait_briefly();
+    const SimulatedCluster::NodeList old_nodes = cluster.list_coordinators();
+    const auto pick_remaining_node = [&] {
+      return old_nodes[random.generate_below(std::min<size_t>(count, old_nodes.size()))];
+    };
+    for (ClusterNode* node : cluster.resize_coordinators(count)) {
+      node->start();
+      co_await wait_briefly();
+    }
+    if (count < old_nodes.size()) {
+      wire::Message request;
+      request.mutable_replace_coordinators()->set_coordinator_count(count);
+      request.mutable_replace_coordinators()->set_resize_count(cluster.get_resize_count());
+      CO_RETURN_IF_ERROR(
+          co_await environment_.administrator.call_node(*pick_remaining_node(), request));
+    }
+    ClusterNode* crashing_node = pick_remaining_node();
+    crashing_node->crash(CrashKind::kPowerLoss);
+    co_await wait_briefly();
+    crashing_node->start();
+    while (cluster.list_coordinators().size() != count) co_await wait_briefly();
+    co_return co_await finish_writing();
   }
 
   // A leader that reaches only its peers must serve through them, and abort no epoch.

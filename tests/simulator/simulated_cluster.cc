@@ -45,8 +45,7 @@ void ClusterNode::start() {
 }
 
 void ClusterNode::crash(CrashKind kind) {
-  if (should_run_ && !node_.get_stop_error().is_ok() &&
-      !(expects_lost_revision_ && node_.get_stop_error().code() == ErrorCode::kConflict) &&
+  if (should_run_ && !node_.get_stop_error().is_ok() && !is_conflict_expected() &&
       !(expects_disk_errors_ && is_disk_error(node_.get_stop_error()))) {
     history_.report_violation("{} stopped: {}", node_.get_name(),
                               node_.get_stop_error().to_string());
@@ -79,10 +78,21 @@ void ClusterNode::replace_coordinator() {
   start();
 }
 
+void ClusterNode::set_coordinator_count(uint32_t count, uint64_t resize_count) {
+  coordinator_count_ = count;
+  resize_count_ = resize_count;
+}
+
+bool ClusterNode::is_conflict_expected() const {
+  return (expects_lost_revision_ || is_removed()) &&
+         node_.get_stop_error().code() == ErrorCode::kConflict;
+}
+
 void ClusterNode::restart_if_failed() {
   if (!should_run_ || node_.get_stop_error().is_ok()) return;
-  if (expects_lost_revision_ && node_.get_stop_error().code() == ErrorCode::kConflict) {
-    node_.get_metrics().increment("simulator_servers_with_lost_revisions_total");
+  if (is_conflict_expected()) {
+    node_.get_metrics().increment(is_removed() ? "simulator_removed_coordinators_total"
+                                               : "simulator_servers_with_lost_revisions_total");
     return retire();
   }
   const bool is_corrupt = node_.get_stop_error().code() == ErrorCode::kCorruption;
@@ -106,13 +116,19 @@ Task<> ClusterNode::start_service() {
     status = started.status();
     if (started.is_ok()) server_ = *std::move(started);
   } else {
-    std::vector<uint64_t> generations(index_ + 1);
-    generations.back() = generation_;
+    ClusterDefinition cluster = cluster_;
+    std::vector<uint64_t> generations(cluster.coordinator_addresses.size());
+    while (generations.size() < coordinator_count_) {
+      cluster.coordinator_addresses.push_back(fmt::format("coordinator-{}:1", generations.size()));
+      generations.push_back(1);
+    }
+    generations[index_] += generation_;
     auto started = co_await coordinator::Coordinator::start(node_, node_.get_disk(),
-                                                            {.cluster = cluster_,
+                                                            {.cluster = cluster,
                                                              .index = index_,
                                                              .listen_address = get_address(),
-                                                             .generations = generations});
+                                                             .generations = generations,
+                                                             .resize_count = resize_count_});
     status = started.status();
     if (started.is_ok()) coordinator_ = *std::move(started);
   }
@@ -144,6 +160,18 @@ SimulatedCluster::SimulatedCluster(Simulation& simulation, const Scenario& scena
 ClusterNode& SimulatedCluster::add_server() {
   return *servers_.emplace_back(std::make_unique<ClusterNode>(
       simulation_, scenario_, history_, NodeRole::kServer, get_next_server_index()));
+}
+
+SimulatedCluster::NodeList SimulatedCluster::resize_coordinators(uint32_t count) {
+  NodeList added_nodes;
+  for (uint32_t index = coordinators_.size(); index < count; ++index) {
+    coordinators_.push_back(std::make_unique<ClusterNode>(simulation_, scenario_, history_,
+                                                          NodeRole::kCoordinator, index));
+    added_nodes.push_back(coordinators_.back().get());
+  }
+  ++resize_count_;
+  for (const auto& node : coordinators_) node->set_coordinator_count(count, resize_count_);
+  return added_nodes;
 }
 
 SimulatedCluster::NodeList SimulatedCluster::list_servers() const {

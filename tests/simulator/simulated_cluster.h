@@ -29,6 +29,8 @@ class ClusterNode {
   void retire();
   // Starts the next generation of this coordinator, on an empty disk.
   void replace_coordinator();
+  // The config of this coordinator's next starts. It stops once the count excludes it.
+  void set_coordinator_count(uint32_t count, uint64_t resize_count);
   // Called periodically.
   void restart_if_failed();
   // From now on, the node may stop with a disk error.
@@ -42,6 +44,10 @@ class ClusterNode {
   bool is_retired() const { return is_retired_; }
 
  private:
+  bool is_removed() const {
+    return role_ == NodeRole::kCoordinator && index_ >= coordinator_count_;
+  }
+  bool is_conflict_expected() const;
   Task<> start_service();
   Task<> shut_down_server();
 
@@ -57,6 +63,8 @@ class ClusterNode {
   bool expects_disk_errors_ = false;
   bool expects_lost_revision_ = false;
   uint64_t generation_ = 0;
+  size_t coordinator_count_ = cluster_.coordinator_addresses.size();
+  uint64_t resize_count_ = 0;
   std::unique_ptr<coordinator::Coordinator> coordinator_;
   std::unique_ptr<server::Server> server_;
   std::unique_ptr<TaskScope> tasks_;
@@ -72,6 +80,9 @@ class SimulatedCluster {
 
   // Returns a server that is not yet started or registered.
   ClusterNode& add_server();
+  // Updates the config of every coordinator, and returns the added ones, which are not yet started.
+  NodeList resize_coordinators(uint32_t count);
+  uint64_t get_resize_count() const { return resize_count_; }
   uint32_t get_next_server_index() const { return servers_.size(); }
   ClusterNode& get_server(uint32_t index) const { return *servers_.at(index); }
   // These omit retired servers.
@@ -87,6 +98,7 @@ class SimulatedCluster {
   History& history_;
   std::vector<std::unique_ptr<ClusterNode>> coordinators_;
   std::vector<std::unique_ptr<ClusterNode>> servers_;
+  uint64_t resize_count_ = 0;
   TaskScope tasks_;
 };
 

@@ -9,6 +9,9 @@ inode quota, and file systems that count no inodes. An abort for missing batches
 
 **What failed.** Looking for `no_space` errors in the seal reports passed a unit test, but a real server reports none once it has forgotten the lost batches.
 
+**Second fix.** One abort still said that the digests differ. A server measured its space only after it had reported the failed flush, so the leader could decide first; that cause
+is inferred from the code. It now measures before it forgets the batches (`FilledDriveTest`).
+
 **Limits.** Quotas are untested. A block quota, and a file system without `O_TMPFILE`, still show only in aborts.
 
 **Test.** `test_drives_without_inodes_are_reported_as_full` in `tests/system/test_host_faults.py`.

@@ -18,13 +18,12 @@ Status: open
 | An empty epoch hung, since its seal writes the manifest. The model fixer `storage` showed that on full tmpfs drives with 20 new containers. | That write gets the blocks of `RESERVE`. | `EmptyEpochGives*` |
 | A commit needs the manifest before it releases anything, so deleting an object hung while the growth exceeded `RESERVE`. | Servers report a manifest that needs over a quarter of `RESERVE`. If those of two failure domains do, the log refuses new containers and named snapshots. | in `FullServerTest` |
 | The first manifest file preallocated twice its need from the blocks of `RESERVE`, and left too few for the second. | Without `RESERVE`, a file is preallocated only if both fit with that much to spare. | `OneManifestFile*` |
+| Hundreds of concurrent calls arrived before the next reports. | The leader [admits 32 KiB](../../design/space-admission.md) of them at a time. | `FullServerTest.Concurrent*` |
 
 - **Rejected:** a manifest with the old record of the coordinators' state. `cluster rebuild-log` would then retain an epoch without its data.
 - **Cost:** after a restart, scrubs and transfers of a full server [wait for an analysis](../replication/early-holes-damage-replicas.md).
 - **Cost:** on drives without a free block, creating a container or a named snapshot can fail with `no_space`. The refusal needs log format 7 and wire version 6.
-- **Still open:** holes need the file system's support. The growth can still exceed `RESERVE` on a single full server, or if
-  hundreds of concurrent calls arrive before the next reports. Deleting those containers or snapshots then lets commits continue.
-  `FullServerTest.KnownIssueConcurrentNewContainersLeaveSpaceToCommitADeletion` shows the concurrent case. A fix needs a manifest
-  budget that the leader charges for each call before the servers report; that was not built.
+- **Still open:** the growth can exceed `RESERVE` on a single full server, or on full servers that are no witnesses. Commits continue, but without hole punching a released epoch
+  frees nothing there until those containers or snapshots are deleted. `SpaceReserveTest.KnownIssueManifestAboveTheReserveFileNeedsHoles` shows it.
 - **Changed test:** the simulator's readers already accepted `no_space` for a new name on full disks, but only with the earlier message.
   They now accept this refusal of a name too.

@@ -2,6 +2,7 @@
 
 #include "common/error.h"
 #include "common/version.h"
+#include "coordinator/state/log_space.h"
 #include "protocol/cluster_version.h"
 
 namespace epochstore::coordinator {
@@ -10,28 +11,42 @@ namespace {
 // A second entry is replicated while the first is flushed; more would only shrink the batches.
 constexpr size_t kMaxInFlightCount = 2;
 // An entry applies within one loop iteration, which must be far shorter than an election timeout.
-constexpr size_t kTargetBatchBytes = size_t{512} << 10;
-constexpr size_t kMaxBatchCount = 64;
+// Its growth also fits into what the voters keep preallocated above kMinFreeBytesAfterGrowth.
+constexpr size_t kTargetBatchBytes = size_t{256} << 10;
+constexpr size_t kMaxBatchCount = 128;
 constexpr size_t kRequestOverheadBytes = 256;
 constexpr uint64_t kUptimeReplicationIntervalMs = 1000;
-// The entries in flight must not use up the reserve of a full drive before the leader learns of it.
-constexpr size_t kRepeatedStorageWeight = 16;
-constexpr size_t kJoinStorageWeight = 4;
+// Of the voters' preallocated space, what growth leaves for pins, and pins for deletions.
+constexpr uint64_t kMinFreeBytesAfterGrowth = uint64_t{1} << 20;
+constexpr uint64_t kMinFreeBytesAfterPin = kMinFreeBytesAfterGrowth / 2;
 
-// The state keeps the contents of some requests, and also their responses for retries.
-size_t get_storage_weight(const wire::Message& request) {
-  if (request.has_join_epoch()) return kJoinStorageWeight;
-  const bool is_stored_repeatedly = request.has_create_named_snapshot() ||
-                                    request.has_acquire_pin() || request.has_create_container() ||
-                                    request.has_issue_credential();
-  return is_stored_repeatedly ? kRepeatedStorageWeight : 1;
+// A finish cannot be refused. With the set of all objects it can conflict needlessly, but fits.
+void drop_write_sets(wire::FinishEpochRequest& finish) {
+  if (!finish.has_object_writes() && !finish.has_key_writes()) return;
+  finish.clear_object_writes();
+  finish.clear_object_writes_fingerprint();
+  finish.mutable_key_writes()->Clear();
+  finish.mutable_key_writes()->set_has_all_objects(true);
 }
 
-void mark_space_shortage(consensus::wire::SpaceShortage shortage, stored::LogEntry& entry) {
+// Charges each command with its largest growth, and marks the requests that do not fit.
+// After the first refusal of growth, all further growth is refused.
+void limit_growth(uint64_t free_bytes, bool& is_refusing_growth, stored::LogEntry& entry) {
   for (stored::Command& command : *entry.mutable_commands()) {
-    if (!command.has_request()) continue;
-    command.mutable_request()->set_refuses_growth(shortage >= consensus::wire::BELOW_HALF);
-    command.mutable_request()->set_refuses_pins(shortage >= consensus::wire::BELOW_QUARTER);
+    const auto get_growth = [&] { return consensus::kMaxGrowthFactor * command.ByteSizeLong(); };
+    if (command.has_request()) {
+      stored::Request& request = *command.mutable_request();
+      if (request.message().has_finish_epoch() &&
+          free_bytes < get_growth() + kMinFreeBytesAfterPin) {
+        drop_write_sets(*request.mutable_message()->mutable_finish_epoch());
+      }
+      if (is_growth(request.message())) {
+        is_refusing_growth |= free_bytes < get_growth() + kMinFreeBytesAfterGrowth;
+        request.set_refuses_growth(is_refusing_growth);
+      }
+      request.set_refuses_pins(free_bytes < get_growth() + kMinFreeBytesAfterPin);
+    }
+    free_bytes -= std::min(free_bytes, get_growth());
   }
 }
 
@@ -48,8 +63,7 @@ void Proposer::propose_command(stored::Command command, Callback<Reply> on_reply
       if (on_reply) on_reply(refusal);
     };
   }
-  const size_t weight = get_storage_weight(command.request().message());
-  Batch& batch = add_to_batch(command.ByteSizeLong(), weight);
+  Batch& batch = add_to_batch(command.ByteSizeLong());
   *batch.entry.add_commands() = std::move(command);
   batch.reply_callbacks.push_back(std::move(on_reply));
 }
@@ -77,15 +91,23 @@ void Proposer::replicate_uptime() {
   if (batches_.empty() && get_uptime_ms_() >= next_replication_uptime_ms_) add_to_batch(0);
 }
 
-Proposer::Batch& Proposer::add_to_batch(size_t byte_count, size_t weight) {
+Proposer::Batch& Proposer::add_to_batch(size_t byte_count) {
   if (batches_.size() == in_flight_count_ ||
-      batches_.back().weighted_byte_count >= kTargetBatchBytes) {
+      batches_.back().byte_count + byte_count > kTargetBatchBytes) {
     batches_.emplace_back();
   }
   batches_.back().byte_count += byte_count + kRequestOverheadBytes;
-  batches_.back().weighted_byte_count += weight * byte_count + kRequestOverheadBytes;
+  batches_.back().command_bytes += byte_count;
   schedule_submission();
   return batches_.back();
+}
+
+// The margin keeps the refusals from alternating with the compactions, which lower the voters'
+// bound.
+bool Proposer::is_refusing_growth() const {
+  if (!is_refusing_growth_) return false;
+  const consensus::LogSpace space = log_.get_majority_space();
+  return space.is_drive_full && space.free_bytes < kMinFreeBytesAfterGrowth / 4 * 5;
 }
 
 bool Proposer::is_congested() const { return batches_.size() > kMaxInFlightCount + 1; }
@@ -105,8 +127,15 @@ void Proposer::schedule_submission() {
 void Proposer::submit_batches() {
   timer_.reset();
   while (in_flight_count_ < std::min(batches_.size(), kMaxInFlightCount)) {
+    const consensus::LogSpace space = log_.get_majority_space();
+    const bool has_space =
+        space.free_bytes >= kMinFreeBytesAfterGrowth + consensus::kMaxGrowthFactor *
+                                                           batches_[in_flight_count_].command_bytes;
+    // The voters preallocate more, or find their drives full, as they store the entries in flight.
+    if (!has_space && in_flight_count_ > 0) return;
     stored::LogEntry entry = std::move(batches_[in_flight_count_++].entry);
-    mark_space_shortage(log_.get_majority_space_shortage(), entry);
+    is_refusing_growth_ = is_refusing_growth();
+    if (space.is_drive_full) limit_growth(space.free_bytes, is_refusing_growth_, entry);
     entry.set_format_version(kFormatVersion);
     entry.set_leadership(leadership_);
     entry.set_uptime_ms(get_uptime_ms_());

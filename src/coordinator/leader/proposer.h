@@ -10,7 +10,9 @@
 
 namespace epochstore::coordinator {
 
-// Batches the leader's commands into log entries, and routes their results.
+// Batches the leader's commands into log entries, and routes their results. It submits an entry
+// once its growth fits into the voters' preallocated space. On full drives, the requests that do
+// not fit are marked, and the state machine refuses them.
 class Proposer {
  public:
   Proposer(Runtime& runtime, consensus::ReplicatedLog& log, const StateMachine& state,
@@ -42,18 +44,19 @@ class Proposer {
   // A full entry waits, so further requests would only queue.
   bool is_congested() const;
   bool is_overloaded() const;
+  bool is_refusing_growth() const;
 
  private:
   struct Batch {
     stored::LogEntry entry;
-    size_t byte_count = 0;
-    size_t weighted_byte_count = 0;  // Limits the batch.
+    size_t command_bytes = 0;
+    size_t byte_count = 0;  // Also counts an overhead per request.
     std::vector<Callback<Reply>> reply_callbacks;
     std::vector<Callback<Status>> read_callbacks;
   };
 
   Status check_fields(const stored::Command& command) const;
-  Batch& add_to_batch(size_t byte_count, size_t weight = 1);
+  Batch& add_to_batch(size_t byte_count);
   void schedule_submission();
   void submit_batches();
 
@@ -67,6 +70,7 @@ class Proposer {
   uint64_t next_replication_uptime_ms_ = 0;
   std::deque<Batch> batches_;  // The first `in_flight_count_` are submitted.
   size_t in_flight_count_ = 0;
+  bool is_refusing_growth_ = false;  // As of the last entry.
   std::unique_ptr<Timer> timer_;
 };
 

@@ -15,22 +15,33 @@ bool adds_ranks(const wire::JoinEpochRequest& join, const Container& container) 
 }
 
 bool is_refused(const stored::Request& request, const Container* container) {
-  switch (request.message().body_case()) {
-    case wire::Message::kCreateContainer:
-    case wire::Message::kCreateNamedSnapshot:
-    case wire::Message::kIssueCredential:
-      return request.refuses_growth();
-    case wire::Message::kJoinEpoch:
-      return request.refuses_growth() && container &&
-             adds_ranks(request.message().join_epoch(), *container);
-    case wire::Message::kAcquirePin:
-      return request.refuses_pins();
-    default:
-      return false;
-  }
+  const wire::Message& message = request.message();
+  if (message.has_acquire_pin()) return request.refuses_pins();
+  return request.refuses_growth() && is_growth(message) &&
+         (!message.has_join_epoch() || (container && adds_ranks(message.join_epoch(), *container)));
 }
 
 }  // namespace
+
+bool is_growth(const wire::Message& request) {
+  return request.has_create_container() || request.has_create_named_snapshot() ||
+         request.has_issue_credential() || request.has_join_epoch();
+}
+
+uint64_t estimate_commit_growth(const std::map<uint64_t, Container>& containers) {
+  // Encoded sizes in stored::WriteHistory.
+  constexpr uint64_t kPartBytes = 24;
+  constexpr uint64_t kObjectBytes = 48;
+  uint64_t byte_count = 0;
+  for (const auto& [id, container] : containers) {
+    for (const auto& [number, epoch] : container.get_open_epochs()) {
+      for (const auto& [object, parts] : epoch.get_writes().writes.get_objects()) {
+        byte_count += kObjectBytes + kPartBytes * parts.size();
+      }
+    }
+  }
+  return byte_count;
+}
 
 Status check_log_space(const stored::Request& request, const Container* container,
                        bool has_existing_name) {

@@ -41,6 +41,8 @@ uint64_t get_token_key(stored::Request request) {
   request.clear_space_limit();
   request.clear_is_log_unconfirmed();
   request.clear_has_full_manifests();
+  request.clear_refuses_growth();
+  request.clear_refuses_pins();
   request.mutable_message()->clear_route();
   return compute_hash64(request.SerializeAsString());
 }

@@ -165,6 +165,14 @@ TEST_F(SpaceReserveTest, ReleasedEpochFreesSpaceIfTheManifestExceedsTheReserveFi
   EXPECT_TRUE(simulation_.run_task(store_->flush_all()).is_ok());
 }
 
+// See journal/bugs/space/manifest-blocks-deletion-on-full-disk.md.
+TEST_F(SpaceReserveTest, KnownIssueManifestAboveTheReserveFileNeedsHoles) {
+  store_.get_disk().get_options().can_punch_holes = false;
+  release_epoch_after_manifest_growth(200'000);
+  const bool is_freed = store_.get_disk().get_used_bytes() < 3 * kMebibyte;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_freed), "is_freed");
+}
+
 TEST_F(SpaceReserveTest, EmptyEpochGivesTheReserveFileToTheManifest) {
   fill_disk_and_grow_manifest(12'000);
   ASSERT_EQ(simulation_.run_task(store_->force_manifest_write()).code(), ErrorCode::kNoSpace);

@@ -281,6 +281,8 @@ Task<> PendingBatches::finish_segment(EpochKey key, std::unique_ptr<SegmentWrite
   });
   // finish() can fail without suspending, inside a call that still uses the epoch.
   if (!status.is_ok()) co_await context_.runtime.sleep_for({});
+  // The report that lacks these batches then also shows why.
+  if (status.code() == ErrorCode::kNoSpace) co_await context_.space.measure_file_system();
   Segment& segment = *writer->get_segment();
   if (!status.is_ok()) {
     context_.runtime.log(LogLevel::kError, "lost the batches of {}: {}", segment.get_name(),
