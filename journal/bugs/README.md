@@ -277,9 +277,9 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [`cluster up` resolves host names one at a time, outside its timeout](operations/cluster-up-resolves-names-serially.md) |
 | open | [A server that is cut off from the coordinators accepts a revoked credential](operations/cut-off-server-accepts-revoked-credential.md) |
 | fixed | [A blocked log sink stopped a node](operations/blocked-log-stops-commits.md) |
+| fixed | [`cluster up` resolved host names one at a time, outside its timeout](operations/cluster-up-resolves-names-serially.md) |
 | fixed | [`put` stored standard input for the value `++`, and `ls` printed different attributes alike](operations/command-line-changes-values.md) |
 | fixed | [A host list drops hosts after a comment, and `node add` replaces a linked config](operations/config-input-loses-hosts-and-links.md) |
 | fixed | [A drive mounted at `data/NODE` beside the config escapes the check for unmounted drives](operations/default-directory-on-unmounted-drive.md) |
@@ -327,7 +327,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [A replica stayed behind while its transfers outlasted the digest history](replication/catch-up-outlasts-digest-history.md) |
+| fixed | [A replica stayed behind while its transfers outlasted the digest history](replication/catch-up-outlasts-digest-history.md) |
 | fixed | [A replica certified an epoch before its backlog was durable](replication/certificate-precedes-durable-backlog.md) |
 | fixed | [After a clock jump, a stuck third copy left the cluster "healthy"](replication/clock-jump-hides-missing-copy.md) |
 | fixed | [An epoch committed with both copies in one failure domain](replication/copies-in-one-failure-domain.md) |
