@@ -18,7 +18,7 @@ find_package(nanobind CONFIG REQUIRED)
 
 nanobind_add_module(python_core NB_SUPPRESS_WARNINGS NOMINSIZE ${abi_option}
                     native/basic_index.cc native/blocking_call.cc native/commit_future.cc
-                    native/dataset_rules.cc native/files.cc
+                    native/dataset_rules.cc native/files.cc native/key_value_setter.cc
                     native/module.cc ../c/allocation.cc ../../src/archive/dataset_rules.cc
                     ../../src/archive/elements.cc ../../src/archive/netcdf_attributes.cc
                     ../../src/common/memory_reserve.cc)

@@ -113,6 +113,29 @@ def test_signal_handler_cannot_commit_part_of_a_write(container, commit):
     assert container.acquire_snapshot().open_array("array")[...].all()
 
 
+def test_signal_handler_cannot_commit_during_a_put(container):
+    source = """
+        import os, signal
+        container = epochstore.connect(write_buffer_bytes=1 << 16).open_container(container.name)
+        def commit_epoch(*_):
+            input("resume\\n")
+            try:
+                epoch.commit()
+            except epochstore.InvalidArgumentError as error:
+                print(error)
+        signal.signal(signal.SIGALRM, commit_epoch)
+        with container.open_epoch(1) as epoch:
+            table = epoch.require_key_value("table")
+            value = os.urandom(1 << 17)
+            input("pause\\n")
+            signal.setitimer(signal.ITIMER_REAL, 1)
+            for key in "abcd":
+                table[key] = value
+    """
+    assert "cannot commit during one of its updates" in run_with_paused_nodes(container, source)
+    assert list(container.acquire_snapshot().open_key_value("table")) == list("abcd")
+
+
 def test_signal_handler_writes_a_checkpoint_during_a_wait(container):
     source = """
         import signal

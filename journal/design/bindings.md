@@ -47,6 +47,7 @@ reversed and dropped axes to strides there instead of through `reshape` and `fli
 
 A single update once registered an operation with a lock of its own, although the epoch's lock already delays a commit. Without that, a `put` takes 2.4 µs
 of CPU time instead of 4.3 in 0.8.0, on a loaded machine. About 1.0 µs is the native call; the rest is the lock, and the Python code that aborts the epoch after a signal.
+`__setitem__` is now a method of a native base class. No Python code runs after the put, so a `str` and `bytes` need neither.
 
 An index array becomes an index list, unless each of its indexes selects at least 4,096 elements;
 then it becomes one hyperslab per index. That threshold is reasoned, not tuned.

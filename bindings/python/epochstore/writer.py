@@ -204,21 +204,16 @@ def _check_and_order_pairs(
     return items
 
 
-class KeyValueWriter:
+class KeyValueWriter(_core.KeyValueSetter):
     """Puts and deletes keys. Deleting an absent key is not an error."""
 
     def __init__(self, epoch: "Epoch", name: str, handle: _core.KeyValueWriter) -> None:
+        super().__init__(handle)
         self.name = name
         self._epoch = epoch
         self._handle = handle
         self._put = handle.put
         self.attrs = AttributeWriter(epoch, name)
-
-    def __setitem__(self, key: str, value: "ReadableBuffer") -> None:
-        if type(key) is str and type(value) is bytes and key.isascii():  # Saves two calls.
-            self._epoch._apply_update(self._put, key.encode(), value)
-        else:
-            self._epoch._apply_update(self._put, *self._encode_pair(key, value))
 
     def __delitem__(self, key: str) -> None:
         self.delete_keys((key,))
@@ -246,6 +241,10 @@ class KeyValueWriter:
 
     def delete_keys(self, keys: Iterable[str]) -> None:
         self._epoch._apply_update(self._handle.delete_keys, encode_keys(keys))
+
+    def _convert_and_put(self, key: str, value: "ReadableBuffer") -> None:
+        """The base class's __setitem__() calls this unless it gets a `str` and `bytes`."""
+        self._epoch._apply_update(self._put, *self._encode_pair(key, value))
 
     def _encode_pair(self, key: str, value: "ReadableBuffer") -> "tuple[bytes, ReadableBuffer]":
         if isinstance(value, np.ndarray):
@@ -408,7 +407,11 @@ class Epoch:
         while True:
             with self._lock:
                 operations = self._operations.copy()
-                is_nested = self._is_updating or threading.get_ident() in operations.values()
+                is_nested = (
+                    self._is_updating
+                    or threading.get_ident() in operations.values()
+                    or any(setter._epoch is self for setter in _core.list_active_setters())
+                )
                 if not operations and not is_nested:
                     self._finish_updates()
                     return commit()

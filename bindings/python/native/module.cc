@@ -21,6 +21,7 @@
 #include "epochstore/limits.h"
 #include "epochstore/rollback.h"
 #include "files.h"
+#include "key_value_setter.h"
 
 namespace epochstore::python {
 namespace {
@@ -672,6 +673,7 @@ NB_MODULE(_core, module) {
   bind_index(module);
   bind_dataset_rules(module);
   bind_writers(module);
+  bind_key_value_setter(module);
   bind_commit_future(module);
   bind_epoch(module);
   bind_readers(module);
