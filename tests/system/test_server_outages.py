@@ -110,13 +110,18 @@ def test_aborted_checkpoint_awaits_no_name_beyond_the_first_catalog_page(ocean):
         assert checkpointer.wait_for_checkpoint().is_aborted
 
 
-@pytest.mark.xfail(
+LARGE_CATALOG_BUG = pytest.mark.xfail(
     strict=True,
     raises=epochstore.TimeoutError,
     reason="journal/bugs/client/aborted-checkpoint-stops-model.md",
 )
-def test_aborted_checkpoint_opens_an_unknown_array_without_servers(ocean):
+
+
+@pytest.mark.parametrize("object_count", [0, pytest.param(8200, marks=LARGE_CATALOG_BUG)])
+def test_aborted_checkpoint_opens_an_unknown_array_without_servers(ocean, object_count):
     with ocean.open_epoch(ocean.get_next_epoch()) as epoch:
+        for index in range(object_count):
+            epoch.require_key_value(f"a{index}")
         epoch.require_array("unknown", 4)
     container = epochstore.connect(unreachable_timeout=5).open_container(ocean.name)
     with container.start_checkpointer() as checkpointer:

@@ -8,6 +8,7 @@
 #include "client/api/library_thread.h"
 #include "client/api/restart.h"
 #include "client/api/warning.h"
+#include "client/context.h"
 #include "client/session/sessions.h"
 #include "client/session/validation.h"
 #include "common/error.h"
@@ -25,6 +26,23 @@ constexpr int kMaxJoinAttemptCount = 4;
 bool is_retryable_join(const Status& status) {
   return status.code() == ErrorCode::kEpochAborted || status.code() == ErrorCode::kEpochClosed ||
          status.code() == ErrorCode::kConflict;
+}
+
+// During an outage of the servers, a checkpoint can open only the arrays that its client knows. The
+// restart has usually listed them already.
+Task<Status> cache_catalog(const client::RankWriter& writer) {
+  client::Context& context = writer.get_context();
+  const client::ContainerState& container = *writer.get_session()->epoch->container;
+  const client::CatalogVersion version{container.id, container.layout, container.observed_epoch,
+                                       writer.get_epoch()};
+  if (container.catalog.find_object(version.start_name, version.epoch)) co_return Status();
+  const auto page = co_await context.dispatcher.call(context.catalogs.get_listing(version));
+  CO_RETURN_IF_ERROR(page);
+  if (*page == nullptr) co_return Status();
+  client::CatalogPages pages;
+  pages.append_page(*page);
+  container.catalog.add_listing(version.epoch, std::move(pages));
+  co_return Status();
 }
 
 Result<std::string> generate_run_id(const Communicator& communicator) {
@@ -146,6 +164,11 @@ Result<Checkpoint> Checkpointer::State::join_next_epoch(bool incremental) {
                      number != last_outcome.epoch + 1;
   if (!join.independent) join.base_epoch = last_outcome.epoch;
   auto writer = core->client->run(core->container.open_epoch(number, join));
+  if (writer.is_ok() && last_outcome.epoch == 0) {
+    if (Status status = core->client->run(cache_catalog(**writer)); !status.is_ok()) {
+      writer = std::move(status);
+    }
+  }
   const uint8_t priority = writer.is_ok() ? 0 : is_retryable_join(writer.status()) ? 1 : 2;
   RETURN_IF_ERROR(reduce_status(communicator, writer.status(), priority));
   (*writer)->defer_abort_to_commit();
