@@ -49,6 +49,7 @@ entry, or a part of it.
 | [failure-detection](design/failure-detection.md) | false suspicion under load | the detection between servers and the leader, by [server-reports](design/server-reports.md) |
 | [server-reports](design/server-reports.md) | reports on change, probes and leader announcements | |
 | [membership](design/membership.md) | planning rebuilds, drains and rebalances | |
+| [hosts-and-racks](design/hosts-and-racks.md) | minimal moves, maintenance, and the leader's steps in a rack's rebuild | |
 | [layouts](design/layouts.md) | ranges of groups for erasure codes, grown clusters and small containers; slots in placement | |
 | [drive-sizes](design/drive-sizes.md) | placing replicas by the size of the drives | |
 | [member-removal](design/member-removal.md) | removing a member while epochs are open | |
@@ -60,6 +61,7 @@ entry, or a part of it.
 | [catch-up](design/catch-up.md) | one reconciling pass per replica | transfers as the first choice, by [batch-catch-up](design/batch-catch-up.md); the throttle, by [disk-queue](design/disk-queue.md) |
 | [batch-repair](design/batch-repair.md) | streaming a sealed epoch's missing batches | one stream per group, by [batch-catch-up](design/batch-catch-up.md) |
 | [batch-catch-up](design/batch-catch-up.md) | fetching only the missed batches of commits | |
+| [rack-catch-up](design/rack-catch-up.md) | a returning rack beside checkpoints | |
 | [rebuild-under-load](design/rebuild-under-load.md) | a rebuild beside checkpoints | the pauses, by [disk-queue](design/disk-queue.md); discarding later epochs, by [batch-catch-up](design/batch-catch-up.md) |
 | [network-roofline](measurements/network-roofline.md) | the write rate on separate machines in 0.2.0 | its figures, by [flow-control](design/flow-control.md) |
 | [flow-control](design/flow-control.md) | windows that follow the link | its window rules, by [link-scheduler](design/link-scheduler.md) |

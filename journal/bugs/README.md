@@ -23,7 +23,6 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [A failed `import` or clone leaves an empty container (open)](archives/failed-import-leaves-container.md) |
 | fixed | [Two mounts that started together on one directory gave one job the other's container](archives/concurrent-mounts-stack.md) |
 | fixed | [A catch-up or rebuild blocked all commits if disks were slower than links](archives/copies-starve-writers.md) |
 | fixed | [A rollback, clone or import of a partly written array needs more space than its source](archives/copy-of-partly-written-array-exceeds-quota.md) |
@@ -32,6 +31,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [The last process of an export missed damage that keeps a file's size and times](archives/export-silent-damage-between-ranks.md) |
 | fixed | [A repeated export confirmed a copied archive whose manifest and log were not on the disk](archives/export-trusts-copied-manifest.md) |
 | fixed | [A failed `import` deleted the container in which another job waited](archives/failed-import-fails-waiting-import.md) |
+| fixed | [A failed `import` or clone left an empty container](archives/failed-import-leaves-container.md) |
 | fixed | [`container rollback --force` advised `--force`](archives/forced-rollback-advises-force.md) |
 | fixed | [The import of an edited NetCDF export changed which elements are missing](archives/import-unmasks-edited-export.md) |
 | fixed | [Input files crashed the importing process](archives/input-files-crash-import.md) |
@@ -293,6 +293,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [Nodes did not start below a directory that they could not list](operations/parent-directory-sync-prevents-start.md) |
 | fixed | [`cluster status` recommends a command that is refused](operations/remedy-refused-after-losing-most-coordinators.md) |
 | fixed | [Another host's `--data-directory` is resolved through this host's symbolic links](operations/remote-data-directory-resolved-locally.md) |
+| fixed | [The cluster was healthy while a removed server was still a witness](operations/removed-witness-counts-as-healthy.md) |
 | fixed | [Slow name lookups made `cluster status` report every node down](operations/slow-lookup-reports-nodes-down.md) |
 | fixed | [A client kept its connection to the wrong server after an address swap](operations/swapped-addresses-misdirect-client.md) |
 | fixed | [A server accepted a connection that was meant for a coordinator](operations/swapped-roles-stop-cluster.md) |

@@ -3,6 +3,7 @@
 #include "cli/age_rule_text.h"
 #include "cli/node_selection.h"
 #include "cli/output.h"
+#include "cli/server_wait.h"
 
 namespace epochstore::cli {
 namespace {

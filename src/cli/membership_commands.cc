@@ -1,5 +1,6 @@
 #include "cli/node_selection.h"
 #include "cli/output.h"
+#include "cli/server_wait.h"
 #include "config/host_list.h"
 
 namespace epochstore::cli {
@@ -47,10 +48,6 @@ Status set_server_state(AdminClient& admin, const ServerIds& ids, wire::ServerEn
   request.mutable_set_server_state()->mutable_servers()->Add(ids.begin(), ids.end());
   request.mutable_set_server_state()->set_state(state);
   return admin.call_leader(std::move(request)).status();
-}
-
-Result<bool> is_server_empty(const wire::ClusterStatus& status, uint32_t id) {
-  return get_server(status, id).group_count() == 0;
 }
 
 // `id` is kept for the scripts that name one server.
@@ -158,7 +155,7 @@ Status run_drain(Session& session, const ServerOptions& options) {
   RETURN_IF_ERROR(ids);
   const auto is_drained = [](const wire::ClusterStatus& status, uint32_t id) -> Result<bool> {
     if (get_server(status, id).entry().state() != wire::ServerEntry::ACTIVE) {
-      return is_server_empty(status, id);
+      return get_server(status, id).group_count() == 0;
     }
     return make_error(ErrorCode::kConflict, "the drain of server {} was undone", id);
   };
@@ -200,8 +197,11 @@ Status empty_servers(AdminClient& admin, const ServerIds& ids, const WaitOptions
     RETURN_IF_ERROR(set_server_state(admin, down_ids, wire::ServerEntry::REMOVED));
   }
   // Until its groups are rebuilt, a server may hold a needed copy and must remain startable.
+  const auto is_unneeded = [](const wire::ClusterStatus& current, uint32_t id) -> Result<bool> {
+    return get_server(current, id).group_count() == 0 && !get_server(current, id).is_witness();
+  };
   return wait_for_servers(admin, ids, options,
-                          remaining_ids != down_ids ? "draining" : "rebuilding", is_server_empty)
+                          remaining_ids != down_ids ? "draining" : "rebuilding", is_unneeded)
       .status();
 }
 

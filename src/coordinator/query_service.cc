@@ -34,6 +34,18 @@ CommitPublisher::Fallback select_fallback(const Container& container, const Mess
                        : CommitPublisher::Fallback::kPublishedState;
 }
 
+// Until a removed witness is replaced, the others tolerate fewer failures than the groups do.
+void describe_witnesses(const wire::ClusterMap& map, wire::ClusterStatus& status) {
+  for (const ServerId id : list_witnesses(map)) {
+    wire::ClusterStatus::Server& server = *status.mutable_servers(id.value);
+    server.set_is_witness(true);
+    if (server.entry().state() != wire::ServerEntry::REMOVED) continue;
+    *status.add_problems() = make_problem(
+        "witness_removed", fmt::format("server-{} is removed, but is still a witness", id),
+        "wait, and stop no other server: the leader is replacing it");
+  }
+}
+
 void describe_legacy_containers(const StateMachine& state, wire::ClusterStatus& status) {
   std::vector<std::string_view> names;
   for (const auto& [id, container] : state.get_containers()) {
@@ -177,9 +189,7 @@ Reply QueryService::query_cluster(const Principal& principal, const Message& req
       *response.mutable_cluster_status() = monitor_.describe_cluster();
       response.mutable_cluster_status()->set_cluster_version(
           get_cluster_version(context_.get_membership().get_map()));
-      for (const ServerId server : list_witnesses(context_.get_membership().get_map())) {
-        response.mutable_cluster_status()->mutable_servers(server.value)->set_is_witness(true);
-      }
+      describe_witnesses(context_.get_membership().get_map(), *response.mutable_cluster_status());
       for (const auto& [id, container] : context_.state.get_containers()) {
         for (wire::Problem& problem : find_replica_problems(monitor_, container)) {
           *response.mutable_cluster_status()->add_problems() = std::move(problem);

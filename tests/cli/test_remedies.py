@@ -20,6 +20,7 @@ OTHER_TESTS = {
     "rebuild_no_space": "DrainLeavesRoomForTheNextCheckpoint",
     "repair_failed": "FailedRepairIsAProblemWithItsCause",
     "upgrade_required": "test_interrupted_upgrade",
+    "witness_removed": "RemovedWitnessIsAProblemUntilItIsReplaced",
 }
 # No test applies these remedies, which have no command.
 UNTESTED_KINDS = {

@@ -86,6 +86,9 @@ Task<std::string> Administrator::find_health_problem() {
   }
   const auto status = co_await get_cluster_status();
   if (!status.is_ok()) co_return status.status().to_string();
+  for (const wire::Problem& problem : status->problems()) {
+    if (problem.kind() == "witness_removed") co_return problem.cause();
+  }
   if (status->degraded_group_count() + status->replicating_group_count() +
           status->moving_group_count() ==
       0) {

@@ -98,6 +98,9 @@ def describe_state(directory, client):
     undecided_epochs = json.loads((directory / "undecided.json").read_text())
     status = query_tool(directory, "cluster", "status")
     containers = query_tool(directory, "container", "list")
+    for node in status["nodes"]:
+        if node["role"] == "coordinator":
+            node.pop("failure_domain", None)  # It is not stored, and 0.8.0 did not derive it.
     return {
         "placement": status["placement"],
         "nodes": [[node.get(field) for field in NODE_FIELDS] for node in status["nodes"]],

@@ -212,18 +212,14 @@ def test_damaged_archive_is_not_imported(container, output_directory):
     run_cli("import", container.name, output_directory)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/archives/failed-import-leaves-container.md",
-)
 def test_failed_import_leaves_no_container(client, container, output_directory):
     write_field(container)
     run_cli("export", container.name, output_directory)
     flip_bit(next(output_directory.glob("_epochstore/masks/*/*")))
     name = uuid.uuid4().hex
-    run_ranks([["import", name, output_directory]], should_succeed=False)
-    assert name not in client.list_containers()
+    initial_names = client.list_containers()
+    run_cli("import", name, output_directory, exit_code=6)
+    assert client.list_containers() == initial_names
 
 
 def test_failed_import_can_be_repeated(client, container, output_directory):

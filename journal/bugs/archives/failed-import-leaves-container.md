@@ -1,19 +1,16 @@
-# A failed `import` or clone leaves an empty container (open)
+# A failed `import` or clone left an empty container
 
-Status: open
+Status: fixed
 
-Known from the archive guide, which states it.
+**Cause.** The command created the container before it read the data files, and nothing undid that.
 
-**Cause.** The command creates the container before it reads the data files, and nothing undoes that.
+**Fix.** A command without a launch writes to `unfinished-COMMAND-RANDOM`, and renames that after its commit. No other program knows the name, so a failure deletes it.
+If the final name was taken meanwhile, the error names the container that has the data. SIGKILL leaves the empty temporary container, whose name says what it is.
+A launch still creates the container under its final name, because its token and its other ranks refer to it.
 
-**Reverted.** In commit 3999b52 the creating process deleted the container after a failure, unless the log showed a commit, a
+**Reverted.** In commit 3999b52 the creating process deleted the container under its final name, unless the log showed a commit, a
 credential or another run. That [failed other jobs](failed-import-fails-waiting-import.md), which is worse.
 
-**Rejected.** Verifying the archive first: that reads it twice, and covers no other failure. Hiding the container until somebody uses
-it: a job whose first rank has opened it would fail in its later ranks. Only a container that is invisible until its first commit avoids
-that. It would need an expiry for killed imports, and a rule for a name that is taken meanwhile, and was not built.
+**Rejected.** Verifying the archive first: that reads it twice, and covers no other failure.
 
-**Repeating the command works,** with no `--force` and no deletion: after a damaged archive was repaired, after SIGTERM, and after SIGKILL.
-See `test_failed_import_can_be_repeated` and `test_failed_copy_into_a_new_container_can_be_repeated`. Neither needed a change.
-
-**Test.** `test_failed_import_leaves_no_container` in `tests/system/test_archives.py` is expected to fail.
+**Test.** `test_failed_import_leaves_no_container` in `tests/system/test_archives.py`.

@@ -136,14 +136,13 @@ Status select_token(Session& session, const WriteArguments& arguments, SharedWri
   return {};
 }
 
-Result<CommitResult> commit_shared_epoch(Session& session, const WriteArguments& arguments,
+namespace {
+
+Result<CommitResult> commit_to_container(Session& session, const WriteArguments& arguments,
                                          const SharedWrite& write) {
   ProgressBar progress("writing");
   const auto share = prepare_share(arguments.share, progress);
   RETURN_IF_ERROR(share);
-  if (write.replaces_contents && !write.token) {
-    RETURN_IF_ERROR(ensure_container(session, write.container, write.code));
-  }
   const auto container = open_container(session, write.container, write.prunes_pins);
   RETURN_IF_ERROR(container);
   auto launch = join_launch(session, *container,
@@ -155,6 +154,46 @@ Result<CommitResult> commit_shared_epoch(Session& session, const WriteArguments&
                             *share);
   RETURN_IF_ERROR(launch);
   return finish_launch(*container, *launch, *share, write.write_share(launch->ranks, *share));
+}
+
+// No other program opens the container under its temporary name, so a failure can delete it.
+Result<CommitResult> commit_to_new_container(Session& session, const WriteArguments& arguments,
+                                             SharedWrite write) {
+  RETURN_IF_ERROR(validate_name("container name", write.container));
+  const std::string name =
+      std::exchange(write.container,
+                    fmt::format("unfinished-{}-{:016x}", write.command, session.generate_token()));
+  RETURN_IF_ERROR(ensure_container(session, write.container, write.code));
+  const auto container = session.get_container(write.container);
+  RETURN_IF_ERROR(container);
+  auto commit = commit_to_container(session, arguments, write);
+  wire::Message request;
+  if (!commit.is_ok()) {
+    request.mutable_delete_container()->set_container(container->id());
+    request.mutable_delete_container()->set_force(true);
+    std::ignore = session.call_leader(std::move(request));
+    return commit;
+  }
+  request.mutable_update_container()->set_container(container->id());
+  request.mutable_update_container()->set_name(name);
+  const Status status = session.call_leader(std::move(request)).status();
+  if (status.is_ok()) return commit;
+  return make_error(status.code(),
+                    "the data is committed, but renaming container {} to {} failed: {}",
+                    quote_text(write.container), quote_text(name), status.message());
+}
+
+}  // namespace
+
+Result<CommitResult> commit_shared_epoch(Session& session, const WriteArguments& arguments,
+                                         const SharedWrite& write) {
+  if (write.replaces_contents && !write.token) {
+    if (session.get_container(write.container).status().code() == ErrorCode::kNotFound) {
+      return commit_to_new_container(session, arguments, write);
+    }
+    RETURN_IF_ERROR(ensure_container(session, write.container, write.code));
+  }
+  return commit_to_container(session, arguments, write);
 }
 
 }  // namespace epochstore::cli

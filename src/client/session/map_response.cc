@@ -11,10 +11,10 @@ void expand_map_delta(const wire::ClusterMap& known_map, wire::Message& response
   // A concurrent request can have brought a newer map.
   if (const wire::ClusterMapDelta& delta = response.cluster_map_delta();
       delta.version() > map.version()) {
-    map = unpack_map(map);
+    map = unpack_map(std::move(map));
     if (can_apply_map_delta(delta, map)) apply_map_delta(delta, map);
   }
-  *response.mutable_cluster_map() = pack_map(std::move(map));
+  *response.mutable_cluster_map() = pack_map(map);
 }
 
 }  // namespace epochstore::client

@@ -219,9 +219,9 @@ INSTANTIATE_TEST_SUITE_P(Shapes, RackTest, ::testing::Values(Shape{1, 4}, Shape{
                                               info.param.rack_count);
                          });
 
-using MaintenanceQuorumTest = ClusterTest;
+using QuorumTest = ClusterTest;
 
-TEST_F(MaintenanceQuorumTest, KeepsTheWitnessQuorum) {
+TEST_F(QuorumTest, MaintenanceKeepsTheWitnessQuorum) {
   start_cluster(12, 1);
   wire::Message request = parse_text("set_maintenance <duration_ms: 60000>");
   const wire::ClusterMap map = get_map();
@@ -235,7 +235,16 @@ TEST_F(MaintenanceQuorumTest, KeepsTheWitnessQuorum) {
   expect_success(request);
 }
 
-TEST_F(MaintenanceQuorumTest, KeepsTheCoordinatorMajority) {
+TEST_F(QuorumTest, RemovedWitnessIsAProblemUntilItIsReplaced) {
+  start_cluster(4, 1);
+  servers_[0]->stop_process();
+  expect_success(parse_text("set_server_state <servers: 0 state: REMOVED>"));
+  EXPECT_EQ(get_cluster_status().problems().at(0).kind(), "witness_removed");
+  simulation_.run_for(5s);
+  EXPECT_THAT(get_cluster_status().problems(), ::testing::IsEmpty());
+}
+
+TEST_F(QuorumTest, MaintenanceKeepsTheCoordinatorMajority) {
   start_cluster(3, 1);
   const auto request_maintenance = [&](uint32_t index, std::vector<bool> readiness) {
     return call_leader(
