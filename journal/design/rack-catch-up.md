@@ -38,7 +38,9 @@ scripts/benchmark/limited_links.py --servers 20 --server-mbit 40 --writers 96 --
 |---|---|---|---|
 | three copies | 97% | 9.5 | 9.9, 9.8 (+4%) |
 | `--erasure-code 8+2 --nominal-seconds 19` | 87% | 8.8 to 9.4 | 10.7, 10.6 (+19%) |
-ROW2
+| the same again, with more competing work | 88% | 8.8, and 12.4 to 14.3 before the outage | 10.9, 12.2 |
+
+The coded runs miss the target for the slowdown. A checkpoint with the server merely down took 10.3 s in both, so the catch-up's own part is not separable from the noise.
 
 ## Limits
 

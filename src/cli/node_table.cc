@@ -76,7 +76,9 @@ std::string format_summaries(const std::vector<const Json*>& servers, const std:
   }
   const auto values = std::views::values(summaries_by_name);
   std::vector<Summary> summaries(values.begin(), values.end());
-  std::ranges::stable_sort(summaries, std::greater(), &Summary::abnormal_count);
+  std::ranges::sort(summaries, [](const Summary& left, const Summary& right) {
+    return std::tie(right.abnormal_count, left.name) < std::tie(left.abnormal_count, right.name);
+  });
   if (summaries.size() > max_row_count) {
     const size_t kept_count = std::min<size_t>(
         max_row_count - 1, std::ranges::count_if(summaries, &Summary::abnormal_count));
