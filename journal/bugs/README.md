@@ -366,11 +366,11 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | Status | Bug |
 |---|---|
 | open | [The history of one chunk blocked or crashed all its replicas](storage/chunk-history-blocks-event-loop.md) |
-| open | [Reading old rows among 56,000 segments exceeds the memory budget](storage/old-rows-exceed-memory-budget.md) |
 | fixed | [`open_array` brought a deleted array back as zeros](storage/deleted-array-reappears.md) |
 | fixed | [Key lookups aborted servers once the segment locator was full](storage/locator-queues-segment-twice.md) |
 | fixed | [A data directory's lock ended before a killed node's writes](storage/lock-ends-before-pending-write.md) |
 | fixed | [A read through a boolean mask delayed other containers' commits by over 20 s](storage/masked-read-blocks-servers.md) |
+| fixed | [Reading old rows among 56,000 segments exceeded the memory budget](storage/old-rows-exceed-memory-budget.md) |
 | fixed | [Retained epochs that clear an array blocked all its servers](storage/retained-clears-block-all-servers.md) |
 | fixed | [Shrinks that do not contain each other made a read cubic](storage/unnested-shrinks-block-reads.md) |
 

@@ -25,4 +25,4 @@ One run on a busy machine: 56,000 appended rows of 1,300 small chunks, in 30 gro
 | full analysis after a restart | 380 | 110 s of CPU, 3.6 million disk requests |
 | a new client reads 200 old chunks | **1,196** | median 88 ms; 1.2 million probes |
 
-**The last row misses the goal;** see [the open bug](../bugs/storage/old-rows-exceed-memory-budget.md). The changes were not measured one by one.
+**The last row missed the goal;** see [the bug](../bugs/storage/old-rows-exceed-memory-budget.md). The changes were not measured one by one.

@@ -16,11 +16,13 @@ Status: open
 - **Third fix:** no window separates writes that overlap, so a loop that rewrote a few elements millions of times still exceeded the
   budget. A full window now omits the updates that later ones of the same rank and epoch cover. Another rank's update does not count,
   since that rank's own shrink or clear can remove it again.
-- **Still open:** a scan holds all other entries of one key that are wider than 4 KiB or overlap, such as a million columns of one
-  chunk, written one by one. `ChunkHistoryTest.KnownIssueMoreColumnWritesThanFitIntoMemory` shows it. Two designs were rejected unbuilt:
-  - Windows by runs instead of bounds. A record in several windows is never merged, so the chunk would stay slow for good.
-  - Pages by order key. The liveness scan, `verify` and the salvage would each have to resume within a view.
-- **Cost:** the time for a divided chunk grows with the square of its records until they are merged.
+- **Fourth fix:** a scan still held all entries of one key that are wider than 4 KiB or overlap, such as a million columns of one chunk, written one by
+  one. Such a chunk is now divided into pages of order keys. Reads and `verify` continue one overlay. Aggregation judges each page by itself, which can only
+  keep too much, and its merge leaves few records. Windows by runs were rejected unbuilt: 600,000 lists of 100 runs would need over 100 scans.
+- **Still open:** a salvage sends a chunk by ascending offset, so it cannot use pages, and holds those entries until aggregation has merged them.
+  `ChunkHistoryTest.KnownIssueSalvageOfMoreColumnWritesThanFitIntoMemory` shows it.
+- **Cost:** the time for a divided chunk grows with the square of its records until they are merged. While its object has range tombstones they are not, and
+  what only another page hides stays on disk.
   A write whose visible part has over 2^20 runs is not trimmed. A compressed record of over 32,768 runs is decoded on
   the server. The bytes that a snapshot holds in a partly overwritten chunk assume one compression ratio per chunk.
 - **Tests:** `ChunkHistoryTest`, which limits the processor time of each event and the heap, and compares sliced regions with the model;

@@ -12,6 +12,7 @@ namespace {
 // The longest step takes about 0.05 s, or 1 s with a sanitizer.
 constexpr double kMaxStepCpuSeconds = 4;
 constexpr int64_t kMaxHeapGrowthBytes = int64_t{192} << 20;
+constexpr uint32_t kColumnCount = 1'200'000;
 
 std::string make_chunk_key(size_t dimension_count) {
   return encode_chunk_key(Shape(dimension_count));
@@ -26,6 +27,29 @@ std::vector<OwnedRecord> make_single_byte_writes(uint32_t count) {
   records.reserve(count);
   for (uint32_t offset = 0; offset < count; ++offset) records.push_back(make_write(0, offset, "a"));
   return records;
+}
+
+std::vector<OwnedRecord> make_column_writes() {
+  std::vector<OwnedRecord> records;
+  records.reserve(kColumnCount);
+  for (uint32_t column = 0; column < kColumnCount; ++column) {
+    records.push_back({RecordKind::kWrite, kObject, make_chunk_key(2),
+                       encode_strided_region(column, {2, kColumnCount}), "ab"});
+  }
+  return records;
+}
+
+// Returns the size of the first parts of `stream`, which include data.
+Task<Result<size_t>> read_until_data(Export& stream) {
+  constexpr size_t kMinBytes = 4096;
+  size_t byte_count = 0;
+  while (byte_count < kMinBytes) {
+    const Result<Buffer> part = co_await stream.read_part(kMinBytes);
+    CO_RETURN_IF_ERROR(part);
+    if (part->empty()) break;
+    byte_count += part->size();
+  }
+  co_return byte_count;
 }
 
 class ChunkHistoryTest : public AggregationTest {
@@ -163,19 +187,18 @@ TEST_F(ChunkHistoryTest, MoreOverlappingRecordsThanFitIntoMemory) {
   check_chunk(make_chunk_key(1), "xyyd");
 }
 
-// See journal/bugs/storage/chunk-history-blocks-event-loop.md.
-TEST_F(ChunkHistoryTest, KnownIssueMoreColumnWritesThanFitIntoMemory) {
+TEST_F(ChunkHistoryTest, MoreColumnWritesThanFitIntoMemory) {
   if (get_heap_bytes() == 0) GTEST_SKIP() << "a sanitizer replaces the allocator";
-  constexpr uint32_t kColumnCount = 1'200'000;
-  std::vector<OwnedRecord> records;
-  records.reserve(kColumnCount);
-  for (uint32_t column = 0; column < kColumnCount; ++column) {
-    records.push_back({RecordKind::kWrite, kObject, make_chunk_key(2),
-                       encode_strided_region(column, {2, kColumnCount}), "ab"});
-  }
-  commit_records(std::move(records));
-  const std::shared_ptr<View> view = store_->open_view(kReplica, epoch_);
-  EXPECT_NONFATAL_FAILURE(run_bounded_task(view->compute_summary()), "max_heap_bytes");
+  commit_records(make_column_writes());
+  check_chunk(make_chunk_key(2), std::string(kColumnCount, 'a') + std::string(kColumnCount, 'b'));
+}
+
+// See journal/bugs/storage/chunk-history-blocks-event-loop.md.
+TEST_F(ChunkHistoryTest, KnownIssueSalvageOfMoreColumnWritesThanFitIntoMemory) {
+  if (get_heap_bytes() == 0) GTEST_SKIP() << "a sanitizer replaces the allocator";
+  commit_records(make_column_writes());
+  const std::unique_ptr<Export> stream = store_->open_salvage_export(kReplica, {{epoch_}});
+  EXPECT_NONFATAL_FAILURE(run_bounded_task(read_until_data(*stream)), "max_heap_bytes");
 }
 
 TEST_F(ChunkHistoryTest, TransferSendsAllOfManyRecords) {
@@ -332,6 +355,7 @@ TEST_F(ChunkHistoryTest, RegionsOfManyRunsMatchAModel) {
 TEST(WindowedChunkTest, ReadsAndAggregationMatchAStoreWithoutWindows) {
   constexpr uint32_t kChunkBytes = 60'000;
   const std::string key = make_chunk_key(1);
+  double paged_read_count = 0;
   for (uint64_t seed = 1; seed <= 12 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     // Most records then overlap, on both sides of a possible window boundary.
@@ -393,8 +417,10 @@ TEST(WindowedChunkTest, ReadsAndAggregationMatchAStoreWithoutWindows) {
       compare_views(store);
     }
     EXPECT_GT(store.get_metric("storage_windowed_reads_total"), 0);
+    paged_read_count += store.get_metric("storage_paged_reads_total");
     EXPECT_GT(store.get_metric("storage_compactions_total"), 0);
   }
+  EXPECT_GT(paged_read_count, 0);
 }
 
 }  // namespace

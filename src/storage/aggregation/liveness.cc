@@ -40,7 +40,9 @@ LivenessScan::LivenessScan(SegmentReader& reader, WorkSlicer& slicer, const Segm
       cursor_(reader, slicer, segments, make_group_scan(group, AccessPattern::kBackgroundScan)),
       views_(std::move(views)),
       region_cache_(region_cache),
-      held_bytes_(views_.size()) {}
+      held_bytes_(views_.size()) {
+  cursor_.allow_pages();
+}
 
 int LivenessScan::get_view_index(EpochNumber epoch) const {
   const auto view = std::ranges::lower_bound(views_, epoch);
@@ -231,11 +233,13 @@ bool LivenessScan::claim_version(LiveVersion& version) {
       .second;
 }
 
-// Visits the views in which the key can look different from the view before.
+// Visits the views in which the key can look different from the view before. Each page is judged by
+// itself: with all range tombstones known, further versions could only hide more. A merge keeps an
+// order key of its page, and leaves so few versions that a later scan finds the rest.
 Task<> LivenessScan::evaluate_history(LiveKey& key) {
   const auto add_version = [&](LiveVersion version, bool hides_data) {
     const bool is_punch = version.entry->kind == RecordKind::kPunch;
-    const bool is_needed = !is_punch || hides_data || has_lost_keys_;
+    const bool is_needed = !is_punch || hides_data || has_lost_keys_ || cursor_.is_page();
     if (is_needed && !claim_version(version)) return;
     if (is_punch) {
       keep_or_drop_tombstone(std::move(version), is_needed, key);
@@ -248,7 +252,9 @@ Task<> LivenessScan::evaluate_history(LiveKey& key) {
   std::optional<ChunkLiveness> chunk;
   const RunList runs = intersect_runs(get_enclosing_runs(entries), {cursor_.get_window()});
   if (!runs.empty()) {
-    chunk.emplace(versions_.sort_key, object_versions_, runs, slicer_, may_expand_,
+    // The other members may have dropped the fragments of a write that only looks live in its page.
+    chunk.emplace(versions_.sort_key, object_versions_, runs, slicer_,
+                  may_expand_ && !cursor_.is_page(),
                   ChunkLiveness::Visitors{add_version, keep_tombstone});
   }
   const Entry* value = nullptr;

@@ -46,6 +46,7 @@ void ChunkOverlay::add_versions(std::span<const Entry> versions,
                                 std::optional<EpochNumber> first_epoch) {
   versions_ = select_epochs(versions, {0, epoch_});
   first_epoch_ = first_epoch;
+  claimed_regions_.clear();  // They point into the previous versions.
 }
 
 const VisiblePart* ChunkOverlay::run_step() {

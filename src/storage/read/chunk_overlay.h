@@ -34,7 +34,7 @@ class ChunkOverlay {
   ChunkOverlay(std::string_view sort_key, const ObjectRangeTombstones& object_versions,
                EpochNumber epoch, const RunList& runs, ListPositionCache* positions = nullptr);
 
-  // `versions` are older than those added before, and outlive the overlay. The steps end with the
+  // `versions` are older than those added before, and outlive their parts. The steps end with the
   // last of them, or else with the range tombstones of `first_epoch`.
   void add_versions(std::span<const Entry> versions,
                     std::optional<EpochNumber> first_epoch = std::nullopt);

@@ -101,9 +101,13 @@ Task<Status> add_chunk_to_summary(const ReplicaReader& source, WorkSlicer& slice
   assembler.begin_region(enclosing_runs, {source.peers, sort_key, epoch});
   DescriptorSummarizer descriptors(source, summary);
   SegmentReader& reader = source.reader;
+  std::optional<ChunkOverlay> window_overlay;
   while (true) {
-    ChunkOverlay overlay(versions.sort_key, object_versions, epoch,
-                         intersect_runs(enclosing_runs, {cursor.get_window()}));
+    ChunkOverlay& overlay =
+        cursor.is_further_page()
+            ? window_overlay.value()
+            : window_overlay.emplace(sort_key, object_versions, epoch,
+                                     intersect_runs(enclosing_runs, {cursor.get_window()}));
     overlay.add_versions(versions.entries);
     const Entry* last_lost_region = nullptr;
     while (const VisiblePart* const part = overlay.run_step()) {

@@ -272,18 +272,23 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     WindowedCursor cursor(source_.reader, slicer, source_.replica.segments,
                           {sort_key, sort_key, AccessPattern::kScan}, {0, epoch_},
                           {runs.front().offset, runs.back().get_end() - runs.front().offset});
+    cursor.allow_pages();
     ChunkRead read(source_.reader, make_coded_scope(sort_key), make_slicer(), object_versions, runs,
                    fill_value, output, pattern);
     if (omits_lost_bytes) read.omit_lost_bytes();
     KeyVersions versions;
+    std::optional<ChunkOverlay> overlay;
     do {
       CO_RETURN_IF_ERROR(co_await cursor.read_next(versions));
       const RunList window_runs = intersect_runs(runs, {cursor.get_window()});
       if (window_runs.empty()) continue;
-      ChunkOverlay overlay(sort_key, object_versions, epoch_, window_runs);
-      overlay.add_versions(versions.entries);
-      CO_RETURN_IF_ERROR(co_await read.add_parts(overlay, nullptr));
+      if (!cursor.is_further_page())
+        overlay.emplace(sort_key, object_versions, epoch_, window_runs);
+      overlay.value().add_versions(versions.entries);
+      CO_RETURN_IF_ERROR(co_await read.add_parts(*overlay, nullptr));
       CO_RETURN_IF_ERROR(co_await read.copy_parts());
+      if (cursor.is_further_page()) runtime_.get_metrics().increment("storage_paged_reads_total");
+      if (cursor.is_page() && overlay->is_complete()) break;
     } while (!cursor.is_last_window() && !read.has_lost_region());
     const bool is_lost = co_await read.has_loss(sort_key, epoch_);
     if (is_lost) co_return make_loss_error("part of the selection");
@@ -672,6 +677,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     WorkSlicer slicer = make_slicer();
     WindowedCursor cursor(source_.reader, slicer, source_.replica.segments,
                           make_group_scan(source_.id.group, AccessPattern::kScan), {0, epoch_});
+    cursor.allow_pages();
     ViewSummary summary;
     KeyVersions versions;
     ObjectRangeTombstones object_versions;

@@ -9,6 +9,8 @@ namespace {
 // Windows start at multiples of this. A wider update does not count, since division would not help.
 constexpr uint32_t kBucketBytes = 4096;
 constexpr size_t kStepVersionCount = 1024;
+// The order key of every so many updates is a candidate for the boundary of a page.
+constexpr size_t kSampleInterval = 256;
 
 // Returns nothing if `entry` is not a chunk update that can overlap `range`.
 std::optional<RegionBounds> find_bounds(const Entry& entry, Run range) {
@@ -90,14 +92,21 @@ Task<Status> WindowedCursor::plan_windows(KeyVersions& versions) {
   std::vector<size_t> counts(kMaxChunkBytes / kBucketBytes);
   uint32_t begin = chunk_range_.get_end();
   uint32_t end = chunk_range_.offset;
+  size_t update_count = 0;
+  size_t wide_count = 0;
+  bool has_other_versions = false;
+  std::vector<OrderKey> sampled_orders;
   while (true) {
     for (const Entry& entry : versions.entries) {
+      has_other_versions |= !updates_chunk(entry.kind);
       const std::optional<RegionBounds> bounds = find_bounds(entry, chunk_range_);
       if (!bounds) continue;
+      if (++update_count % kSampleInterval == 0) sampled_orders.push_back(entry.order);
       begin = std::min(begin, std::max(bounds->begin, chunk_range_.offset));
       end = std::max(end, std::min(bounds->end, chunk_range_.get_end()));
-      if (bounds->end - bounds->begin > kBucketBytes) continue;
-      ++counts[std::max(bounds->begin, chunk_range_.offset) / kBucketBytes];
+      ++(bounds->end - bounds->begin > kBucketBytes
+             ? wide_count
+             : counts[std::max(bounds->begin, chunk_range_.offset) / kBucketBytes]);
     }
     if (!versions.is_incomplete) break;
     if (slicer_.add_cost(versions.entries.size() * WorkSlicer::kEntryCost / 2)) {
@@ -106,20 +115,41 @@ Task<Status> WindowedCursor::plan_windows(KeyVersions& versions) {
     CO_RETURN_IF_ERROR(co_await cursor_.read_next(versions, kStepVersionCount));
   }
   enclosing_run_ = {begin, std::max(begin, end) - begin};
+  // Other versions belong to the first result, where they would break the order of the pages.
+  if (allows_pages_ && !has_other_versions &&
+      wide_count + std::ranges::max(counts) > max_version_count_) {
+    plan_pages(std::move(sampled_orders));
+    co_return Status();
+  }
 
   uint32_t window_offset = chunk_range_.offset;
   size_t window_count = 0;
   for (uint32_t offset = 0; const size_t count : counts) {
     if (count != 0 && window_count != 0 && window_count + count > max_version_count_) {
-      windows_.push_back({window_offset, offset - window_offset});
+      windows_.push_back({{window_offset, offset - window_offset}});
       window_offset = offset;
       window_count = 0;
     }
     window_count += count;
     offset += kBucketBytes;
   }
-  windows_.push_back({window_offset, chunk_range_.get_end() - window_offset});
+  windows_.push_back({{window_offset, chunk_range_.get_end() - window_offset}});
   co_return Status();
+}
+
+void WindowedCursor::plan_pages(std::vector<OrderKey> sampled_orders) {
+  std::ranges::sort(sampled_orders, std::greater());
+  const size_t page_sample_count = std::max<size_t>(max_version_count_ / kSampleInterval, 1);
+  for (size_t count = page_sample_count; count <= sampled_orders.size();
+       count += page_sample_count) {
+    windows_.push_back({chunk_range_, sampled_orders[count - 1]});
+  }
+  windows_.push_back({chunk_range_});
+}
+
+bool WindowedCursor::is_in_page(const OrderKey& order) const {
+  return order >= windows_[window_index_].min_order &&
+         (!is_further_page() || order < windows_[window_index_ - 1].min_order);
 }
 
 Task<Status> WindowedCursor::read_window(KeyVersions& versions) {
@@ -138,7 +168,8 @@ Task<Status> WindowedCursor::read_window(KeyVersions& versions) {
       if (updates_chunk(entry.kind) ? !find_bounds(entry, get_window()) : !is_first_window()) {
         continue;
       }
-      // No division separates updates that overlap.
+      if (!is_in_page(entry.order)) continue;
+      // No division by offset separates updates that overlap.
       if (versions.entries.size() < max_version_count_ || filter.add_entry(entry)) {
         versions.entries.push_back(entry);
       }

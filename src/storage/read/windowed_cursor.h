@@ -24,21 +24,36 @@ class WindowedCursor {
         chunk_range_(chunk_range),
         cursor_(reader, segments, std::move(range), epochs) {}
 
+  // Offsets do not separate updates that are wide or overlap. After this call, a chunk with too
+  // many of those has one window, which is returned in *pages*: ranges of order keys, highest
+  // first.
+  void allow_pages() { allows_pages_ = true; }
+
   // A window has the chunk updates that overlap it, but can omit those that no view shows there. A
   // key's other versions are in its first one.
   Task<Result<bool>> read_next(KeyVersions& versions);
 
   // These describe the last result.
-  Run get_window() const { return windows_.empty() ? chunk_range_ : windows_[window_index_]; }
+  Run get_window() const { return windows_.empty() ? chunk_range_ : windows_[window_index_].range; }
   bool is_divided() const { return windows_.size() > 1; }
+  bool is_page() const { return is_divided() && windows_.front().min_order != OrderKey(); }
+  // Whether an overlay of the previous result continues with this one.
+  bool is_further_page() const { return is_page() && !is_first_window(); }
   bool is_first_window() const { return window_index_ == 0; }
   bool is_last_window() const { return window_index_ + 1 >= windows_.size(); }
   // If is_divided(): the part of `chunk_range` that contains the updates of all windows.
   Run get_enclosing_run() const { return enclosing_run_; }
 
  private:
+  struct Window {
+    Run range;
+    OrderKey min_order;  // Of a page, which ends below that of the previous one.
+  };
+
   // Reads the rest of the key whose first versions are in `versions`.
   Task<Status> plan_windows(KeyVersions& versions);
+  void plan_pages(std::vector<OrderKey> sampled_orders);
+  bool is_in_page(const OrderKey& order) const;
   Task<Status> read_window(KeyVersions& versions);
 
   SegmentReader& reader_;
@@ -50,8 +65,9 @@ class WindowedCursor {
   const EpochRange epochs_;
   const Run chunk_range_;
   VersionCursor cursor_;
+  bool allows_pages_ = false;
   std::string sort_key_;  // Of `windows_`.
-  std::vector<Run> windows_;
+  std::vector<Window> windows_;
   size_t window_index_ = 0;
   Run enclosing_run_;
 };
