@@ -67,6 +67,7 @@ entry, or a part of it.
 | [flow-control](design/flow-control.md) | windows that follow the link | its window rules, by [link-scheduler](design/link-scheduler.md) |
 | [piece-memory](design/piece-memory.md) | the memory of writes that arrive in pieces | |
 | [link-scheduler](design/link-scheduler.md) | one scheduler for writes, replies and fetches on lossy and slow links | |
+| [fair-shares](design/fair-shares.md) | turns by container, so that a large job does not stall a small one | |
 | [checkpoint-tail](measurements/checkpoint-tail.md) | why a few of 400 servers finished late | |
 | [slow-servers](design/slow-servers.md) | the leader decides which server writers skip | |
 | [relayed-writes](design/relayed-writes.md) | three copies from the client, or one that a server relays | the choice by a setting alone, by [link-scheduler](design/link-scheduler.md) |
