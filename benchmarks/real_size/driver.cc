@@ -54,7 +54,8 @@ class Driver {
     Json report{{"byte_count", byte_count_}};
     RETURN_IF_ERROR(run_phase({Phase::kAllocate}));
     RETURN_IF_ERROR(measure_phase({Phase::kCopyMemory}, report["memcpy"]));
-    RETURN_IF_ERROR(measure_phase({Phase::kSendTcp}, report["tcp"]));
+    RETURN_IF_ERROR(measure_tcp(Phase::kSendTcp, report["tcp"]));
+    RETURN_IF_ERROR(measure_tcp(Phase::kStoreTcp, report["stored_tcp"]));
     RETURN_IF_ERROR(run_phase({Phase::kGenerate}));
     for (uint32_t epoch = 1; epoch <= options_.epoch_count; ++epoch) {
       if (epoch > 1) bench::sleep_seconds(options_.epoch_interval_seconds);
@@ -173,6 +174,14 @@ class Driver {
       total += cost;
     }
     report["cpu_seconds_per_gb"]["total"] = total;
+    return {};
+  }
+
+  Status measure_tcp(Phase phase, Json& report) {
+    RETURN_IF_ERROR(measure_phase({phase}, report));
+    double seconds = 0;
+    for (const Reply& reply : replies_) seconds += reply.receiver_cpu_seconds;
+    report["receiver_cpu_seconds_per_gb"] = seconds / byte_count_ * 1e9;
     return {};
   }
 

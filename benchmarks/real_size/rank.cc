@@ -9,6 +9,7 @@
 #include "benchmarks/checkpoint/run_concurrently.h"
 #include "benchmarks/checkpoint/socket.h"
 #include "benchmarks/real_size/model_state.h"
+#include "common/hash.h"
 #include "epochstore/client.h"
 
 namespace epochstore::rank_benchmark {
@@ -40,7 +41,8 @@ class Rank {
         state_.copy_tiles();
         return {};
       case Phase::kSendTcp:
-        return send_over_loopback();
+      case Phase::kStoreTcp:
+        return send_over_loopback(command.phase == Phase::kStoreTcp, reply);
       case Phase::kGenerate:
         state_.generate_tiles();
         return {};
@@ -69,7 +71,7 @@ class Rank {
             {ModelState::kLevelCount, kSide, kSide}};
   }
 
-  Status send_over_loopback() const {
+  Status send_over_loopback(bool should_store, Reply& reply) const {
     const ScopedDescriptor listener(::socket(AF_INET, SOCK_STREAM, 0));
     sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
     auto* const generic_address = reinterpret_cast<sockaddr*>(&address);
@@ -84,16 +86,29 @@ class Rank {
     const auto receiver = bench::accept_connection(listener, kNoDeadline);
     RETURN_IF_ERROR(receiver);
     // A part of a tile, so that it stays in the CPU cache.
-    std::vector<char> buffer(ModelState::kTileBytes / 5);
+    constexpr size_t kPartBytes = ModelState::kTileBytes / 5;
+    constexpr size_t kStoredPartCount = (size_t{16} << 20) / kPartBytes;
+    std::vector<char> buffer(kPartBytes * (should_store ? kStoredPartCount : 1));
+    size_t buffer_offset = 0;
+    const auto receive_part = [&]() -> Status {
+      buffer_offset = (buffer_offset + kPartBytes) % buffer.size();
+      const std::span part = std::span(buffer).subspan(buffer_offset, kPartBytes);
+      RETURN_IF_ERROR(bench::receive_bytes(*receiver, part, kNoDeadline));
+      if (should_store) std::ignore = compute_hash64({part.data(), part.size()});
+      return {};
+    };
     const auto transfer_tiles = [&](size_t thread_index) -> Status {
+      const double start_cpu_seconds = get_thread_cpu_seconds();
       for (uint64_t field = 0; field < state_.get_field_count(); ++field) {
         const auto* const tile = reinterpret_cast<const char*>(state_.get_tile(field).data());
-        for (size_t offset = 0; offset < ModelState::kTileBytes; offset += buffer.size()) {
+        for (size_t offset = 0; offset < ModelState::kTileBytes; offset += kPartBytes) {
           RETURN_IF_ERROR(thread_index == 0
-                              ? bench::send_bytes(*sender, {tile + offset, buffer.size()})
-                              : bench::receive_bytes(*receiver, buffer, kNoDeadline));
+                              ? bench::send_bytes(*sender, {tile + offset, kPartBytes})
+                              : receive_part());
         }
       }
+      if (thread_index != 0)
+        reply.receiver_cpu_seconds = get_thread_cpu_seconds() - start_cpu_seconds;
       return {};
     };
     return bench::run_concurrently(2, transfer_tiles).status();

@@ -11,6 +11,7 @@ enum class Phase : uint8_t {
   kAllocate,
   kCopyMemory,  // One memcpy of the state.
   kSendTcp,     // The state passes once through a loopback connection.
+  kStoreTcp,    // The same, but into buffers as large as a server's, where it is hashed.
   kGenerate,
   kTouchFreeMemory,
   kOpenContainer,
@@ -29,7 +30,8 @@ struct Command {
 
 struct Reply {
   double blocked_seconds = 0;  // Of kWrite: from open_epoch() until commit_async() has returned.
-  double blocked_cpu_seconds = 0;  // The calling thread's CPU time in that interval.
+  double blocked_cpu_seconds = 0;   // The calling thread's CPU time in that interval.
+  double receiver_cpu_seconds = 0;  // Of kSendTcp and kStoreTcp.
   uint32_t min_copy_count = 0;
   pid_t agent_pid = 0;  // Of kOpenContainer.
 };

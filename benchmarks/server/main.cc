@@ -117,6 +117,7 @@ Status measure_server(SystemRuntime& runtime, Disk& disk, const Config& config,
       {"cpu_seconds_per_gb", cpu_seconds / record_bytes * 1e9},
       {"loop_cpu_seconds_per_gb", loop_seconds / record_bytes * 1e9},
       {"loop_utilization", loop_seconds / seconds},
+      {"piece_count", runtime.get_metrics().get_series("write_pieces_total")},
       {"write_amplification", written_bytes / record_bytes}};
   fmt::print("{}\n", report.dump(2));
   return {};

@@ -26,6 +26,8 @@ RANK_RUNS = {
 RANK_COLUMNS = [
     Column("memcpy GB/s", "memcpy.bytes_per_second", 1e-9),
     Column("TCP GB/s", "tcp.bytes_per_second", 1e-9),
+    Column("stored TCP GB/s", "stored_tcp.bytes_per_second", 1e-9),
+    Column("its receivers s/GB", "stored_tcp.receiver_cpu_seconds_per_gb"),
     Column("write GB/s", "write.bytes_per_second", 1e-9),
     Column("% of TCP/3", "write.roofline_share", 100),
     Column("blocked, memcpys", "write.blocked_memcpy_count"),
@@ -45,6 +47,7 @@ SERVER_COLUMNS = [
     Column("GB/s", "bytes_per_second", 1e-9),
     Column("s/GB", "cpu_seconds_per_gb"),
     Column("loop s/GB", "loop_cpu_seconds_per_gb"),
+    Column("pieces", "piece_count"),
 ]
 
 
