@@ -1,8 +1,8 @@
 #pragma once
 
-#include <algorithm>
+#include <boost/container/deque.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
-#include <deque>
 #include <list>
 
 namespace epochstore::client {
@@ -11,22 +11,26 @@ namespace epochstore::client {
 template <typename T>
 class RoundRobinQueue {
  public:
+  RoundRobinQueue() = default;
+  // A copy's positions would point into the original.
+  RoundRobinQueue(RoundRobinQueue&&) = default;
+  RoundRobinQueue& operator=(RoundRobinQueue&&) = default;
+
   bool empty() const { return queues_.empty(); }
   T& front() { return queues_.front().values.front(); }
 
   void push_back(uint64_t process_id, T value) {
-    auto queue = std::ranges::find(queues_, process_id, &ProcessQueue::process_id);
-    if (queue == queues_.end()) queue = queues_.insert(queue, {process_id});
-    queue->values.push_back(std::move(value));
+    get_values(process_id).push_back(std::move(value));
   }
   // Inserts `value` before those of all processes.
   void push_front(uint64_t process_id, T value) {
-    if (empty()) queues_.push_back({process_id});
-    queues_.front().values.push_front(std::move(value));
+    (empty() ? get_values(process_id) : queues_.front().values).push_front(std::move(value));
   }
   void pop_front() {
     queues_.front().values.pop_front();
-    if (queues_.front().values.empty()) queues_.pop_front();
+    if (!queues_.front().values.empty()) return;
+    positions_.erase(queues_.front().process_id);
+    queues_.pop_front();
   }
   // Moves the queue of `process_id` to the back if it is at the front.
   void end_turn(uint64_t process_id) {
@@ -36,12 +40,26 @@ class RoundRobinQueue {
   }
 
  private:
+  // An agent has one per process and server, mostly with a few values. A std::deque would allocate
+  // 576 bytes for each.
+  using Values =
+      boost::container::deque<T, void,
+                              boost::container::deque_options_t<boost::container::block_size<8>>>;
   struct ProcessQueue {
     uint64_t process_id = 0;
-    std::deque<T> values;  // Not empty.
+    Values values;  // Not empty.
   };
 
+  Values& get_values(uint64_t process_id) {
+    const auto found = positions_.find(process_id);
+    if (found != positions_.end()) return found->second->values;
+    const auto queue = queues_.insert(queues_.end(), ProcessQueue{process_id});
+    positions_.emplace(process_id, queue);
+    return queue->values;
+  }
+
   std::list<ProcessQueue> queues_;
+  boost::unordered_flat_map<uint64_t, typename std::list<ProcessQueue>::iterator> positions_;
 };
 
 }  // namespace epochstore::client
