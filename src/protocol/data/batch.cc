@@ -202,6 +202,11 @@ Result<Batch> decode_batch(const Buffer& bytes) {
 
 Result<std::vector<Batch>> decode_batches(const Buffer& bytes) {
   std::vector<Batch> batches;
+  // The batches of a frame mostly have similar sizes.
+  constexpr size_t kMinTypicalBytes = 256;
+  if (const Result<size_t> size = get_batch_size(bytes.view()); size.is_ok()) {
+    batches.reserve(bytes.size() / std::max(*size, kMinTypicalBytes) + 1);
+  }
   for (size_t offset = 0; offset < bytes.size(); offset += batches.back().bytes.size()) {
     RETURN_IF_ERROR(decode_batch_into(bytes, offset, batches.emplace_back()));
     batches.back().payload = bytes.view();

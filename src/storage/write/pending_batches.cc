@@ -43,8 +43,8 @@ const PendingBatches::Group* PendingBatches::find_group(ReplicaId replica,
                                                         EpochNumber epoch) const {
   const auto position = epochs_.find({replica.container, epoch});
   if (position == epochs_.end()) return nullptr;
-  const auto group = position->second.groups.find(replica.group);
-  return group != position->second.groups.end() ? &group->second : nullptr;
+  const auto* const group = find_or_null(position->second.group_index, replica.group.value);
+  return group != nullptr ? *group : nullptr;
 }
 
 PendingBatches::Group* PendingBatches::find_group(ReplicaId replica, EpochNumber epoch) {
@@ -53,7 +53,9 @@ PendingBatches::Group* PendingBatches::find_group(ReplicaId replica, EpochNumber
 
 PendingBatches::Group& PendingBatches::get_or_add_group(ReplicaId replica, EpochNumber epoch) {
   Epoch& state = epochs_[{replica.container, epoch}];
-  return state.groups.try_emplace(replica.group, state.sessions).first->second;
+  Group& group = state.groups.try_emplace(replica.group, state.sessions).first->second;
+  state.group_index[replica.group.value] = &group;
+  return group;
 }
 
 bool PendingBatches::has_batch(const BatchHeader& header) const {
@@ -99,8 +101,9 @@ Status PendingBatches::append_batch(const Batch& batch) {
   }
 
   if (batch.is_coded()) RETURN_IF_ERROR(table_.assign_slot(replica, batch.slot));
-  context_.last_append_time = context_.runtime.get_time();
   if (group == nullptr) group = &get_or_add_group(replica, header.epoch);
+  // A window is younger than kWindowDelay, so its further batches need not read the clock.
+  if (group->window.get_batches().empty()) context_.last_append_time = context_.runtime.get_time();
   group->appended_bytes += batch.bytes.size();
   const uint64_t peer_bytes = count_batch_peer_bytes(batch);
   group->peer_bytes += peer_bytes;
@@ -485,6 +488,7 @@ void PendingBatches::erase_groups(ReplicaId replica, EpochNumber first, EpochNum
   auto epoch = epochs_.lower_bound({replica.container, first});
   while (epoch != epochs_.end() && epoch->first <= EpochKey{replica.container, last}) {
     if (const auto group = epoch->second.groups.extract(replica.group)) {
+      epoch->second.group_index.erase(replica.group.value);
       take_window(group.mapped());
       for (const auto& [id, part] : group.mapped().parts) remove_pending_group(*part.segment);
       // Installing a segment shows all of a group's batches in it, so later ones need another.

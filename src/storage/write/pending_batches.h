@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <map>
 
@@ -88,6 +89,8 @@ class PendingBatches {
   struct Epoch {
     SessionTable sessions;
     std::map<GroupId, Group> groups;
+    // The same by GroupId::value. Searching the tree costs more than a small record does.
+    boost::unordered_flat_map<uint32_t, Group*> group_index;
     std::unique_ptr<SegmentWriter> writer;
     uint32_t segment_count = 0;
     std::unique_ptr<Timer> close_timer;  // Set while `writer` has packed batches.
