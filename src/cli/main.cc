@@ -7,7 +7,7 @@
 #include "common/version.h"
 #include "runtime/small_block_cache.h"
 
-// The sanitizers replace these themselves. The array, nothrow and sized forms call them.
+// The sanitizers replace these themselves. The array and nothrow forms call them.
 #ifndef EPOCHSTORE_HAS_SANITIZERS
 void* operator new(size_t byte_count) {
   void* const block = epochstore::SmallBlockCache::allocate_block(byte_count);
@@ -15,6 +15,10 @@ void* operator new(size_t byte_count) {
 }
 
 void operator delete(void* block) noexcept { epochstore::SmallBlockCache::free_block(block); }
+
+void operator delete(void* block, size_t byte_count) noexcept {
+  epochstore::SmallBlockCache::free_block(block, byte_count);
+}
 #endif
 
 namespace epochstore::cli {

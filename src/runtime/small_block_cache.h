@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdlib>
 #include <memory>
+#include <utility>
 
 namespace epochstore {
 
@@ -17,48 +18,78 @@ namespace epochstore {
 class SmallBlockCache {
  public:
   static constexpr size_t kMaxCountPerSize = 8192;
-  static constexpr size_t kMaxBytesPerSize = size_t{256} << 10;
 
-  SmallBlockCache() { current_cache = this; }
+  SmallBlockCache() {
+    size_t total_count = 0;
+    for (size_t index = 0; index < kSizeCount; ++index) total_count += get_capacity(index);
+    storage_ = std::make_unique_for_overwrite<void*[]>(total_count);
+    void** blocks = storage_.get();
+    for (size_t index = 0; index < kSizeCount; ++index) {
+      stacks_[index] = {std::exchange(blocks, blocks + get_capacity(index)), 0,
+                        get_capacity(index)};
+    }
+    current_cache = this;
+  }
   SmallBlockCache(const SmallBlockCache&) = delete;
   SmallBlockCache& operator=(const SmallBlockCache&) = delete;
   ~SmallBlockCache() {
     current_cache = nullptr;
-    for (size_t index = 0; index < kSizeCount; ++index) {
-      while (counts_[index] != 0) std::free(stacks_[index][--counts_[index]]);
+    for (Stack& stack : stacks_) {
+      while (stack.count != 0) std::free(stack.blocks[--stack.count]);
     }
   }
 
-  // These two are interchangeable with malloc() and free().
+  // The first two are interchangeable with malloc() and free().
   static void* allocate_block(size_t byte_count) {
-    SmallBlockCache* const cache = current_cache;
-    // The blocks of a stack have at least 16 x its index + 24 bytes, which are the sizes of glibc.
-    const size_t index = (std::max<size_t>(byte_count, 9) - 9) / 16;
-    if (cache == nullptr || index >= kSizeCount || cache->counts_[index] == 0) {
-      return std::malloc(byte_count);
-    }
-    return cache->stacks_[index][--cache->counts_[index]];
+    const size_t index = get_size_index(byte_count);
+    if (index >= kSizeCount) return std::malloc(byte_count);
+    Stack* const stack = find_stack(index);
+    if (stack == nullptr || stack->count == 0) return std::malloc(get_block_bytes(index));
+    return stack->blocks[--stack->count];
   }
 
   static void free_block(void* block) {
-    SmallBlockCache* const cache = current_cache;
-    const size_t byte_count = cache != nullptr ? malloc_usable_size(block) : 0;
-    const size_t index = byte_count >= 24 ? (byte_count - 24) / 16 : kSizeCount;
-    if (index >= kSizeCount || cache->counts_[index] == kMaxCountPerSize ||
-        cache->counts_[index] * byte_count >= kMaxBytesPerSize) {
+    const size_t byte_count = current_cache != nullptr ? malloc_usable_size(block) : 0;
+    if (byte_count < get_block_bytes(0)) return std::free(block);
+    free_block(block, get_block_bytes((byte_count - get_block_bytes(0)) / kSizeStepBytes));
+  }
+
+  // `byte_count` is what allocate_block() got, which saves two loads from the heap.
+  static void free_block(void* block, size_t byte_count) {
+    Stack* const stack = find_stack(get_size_index(byte_count));
+    if (stack == nullptr || block == nullptr || stack->count == stack->capacity)
       return std::free(block);
-    }
-    cache->stacks_[index][cache->counts_[index]++] = block;
+    stack->blocks[stack->count++] = block;
   }
 
  private:
-  static constexpr size_t kSizeCount = 16;
+  static constexpr size_t kSizeCount = 128;
+  static constexpr size_t kSizeStepBytes = 16;
   // Unlike a linked list, it needs no load from a block, which has often left the CPU's cache.
-  using Stack = std::array<void*, kMaxCountPerSize>;
+  struct Stack {
+    void** blocks = nullptr;
+    size_t count = 0;
+    size_t capacity = 0;
+  };
+
+  // The blocks of a stack have at least this size, which is one of glibc's.
+  static size_t get_block_bytes(size_t index) { return kSizeStepBytes * index + 24; }
+  static size_t get_size_index(size_t byte_count) {
+    return (std::max<size_t>(byte_count, 9) - 9) / kSizeStepBytes;
+  }
+  // The larger sizes are mostly coroutine frames. All stacks together hold up to 11 MiB.
+  static size_t get_capacity(size_t index) {
+    const size_t max_bytes = size_t{index < 16 ? 256U : 64U} << 10;
+    return std::min(kMaxCountPerSize, max_bytes / get_block_bytes(index));
+  }
+  static Stack* find_stack(size_t index) {
+    return current_cache != nullptr && index < kSizeCount ? &current_cache->stacks_[index]
+                                                          : nullptr;
+  }
 
   static inline thread_local SmallBlockCache* current_cache = nullptr;
-  std::unique_ptr<Stack[]> stacks_ = std::make_unique_for_overwrite<Stack[]>(kSizeCount);
-  std::array<size_t, kSizeCount> counts_{};
+  std::unique_ptr<void*[]> storage_;
+  std::array<Stack, kSizeCount> stacks_;
 };
 
 }  // namespace epochstore

@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include <map>
 #include <ranges>
-#include <set>
 #include <vector>
 
 namespace epochstore {
@@ -12,15 +12,21 @@ namespace {
 
 RC_GTEST_PROP(SmallBlockCacheTest, BlocksAreDistinctAndLargeEnough, ()) {
   const SmallBlockCache cache;
-  const auto sizes = *rc::gen::container<std::vector<size_t>>(rc::gen::inRange<size_t>(1, 600));
+  const auto sizes = *rc::gen::container<std::vector<size_t>>(rc::gen::inRange<size_t>(0, 2200));
   for (size_t extra_bytes = 0; extra_bytes <= 16; ++extra_bytes) {
-    std::set<void*> blocks;
+    std::map<void*, size_t> blocks;
     for (const size_t size : sizes) {
       void* const block = SmallBlockCache::allocate_block(size + extra_bytes);
-      RC_ASSERT(blocks.insert(block).second);
+      RC_ASSERT(blocks.emplace(block, size + extra_bytes).second);
       RC_ASSERT(malloc_usable_size(block) >= size + extra_bytes);
     }
-    for (void* const block : blocks) SmallBlockCache::free_block(block);
+    for (const auto& [block, size] : blocks) {
+      if (extra_bytes % 2 == 0) {
+        SmallBlockCache::free_block(block);
+      } else {
+        SmallBlockCache::free_block(block, size);
+      }
+    }
   }
 }
 
