@@ -11,6 +11,7 @@
 #include "benchmarks/server/sender.h"
 #include "cluster/local_cluster.h"
 #include "common/temporary_directory.h"
+#include "runtime/cached_operator_new.h"
 #include "runtime/process_limits.h"
 #include "runtime/run_task.h"
 #include "runtime/system_runtime.h"
@@ -136,6 +137,7 @@ Status run_benchmark(const Options& options) {
 
   const Config& config = (*cluster)->get_config();
   retain_freed_memory(config.settings.server_memory_bytes / 4);
+  const SmallBlockCache small_block_cache;
   const auto runtime = SystemRuntime::create({config.credentials, get_node_name(node)});
   RETURN_IF_ERROR(runtime);
   const auto disk = (*runtime)->open_disk(config.servers.at(0).data_directory, get_node_name(node));

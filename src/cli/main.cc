@@ -1,25 +1,10 @@
 #include <iostream>
-#include <new>
 
 #include "cli/archive/commands.h"
 #include "cli/command.h"
 #include "cli/output.h"
 #include "common/version.h"
-#include "runtime/small_block_cache.h"
-
-// The sanitizers replace these themselves. The array and nothrow forms call them.
-#ifndef EPOCHSTORE_HAS_SANITIZERS
-void* operator new(size_t byte_count) {
-  void* const block = epochstore::SmallBlockCache::allocate_block(byte_count);
-  return block != nullptr ? block : throw std::bad_alloc();
-}
-
-void operator delete(void* block) noexcept { epochstore::SmallBlockCache::free_block(block); }
-
-void operator delete(void* block, size_t byte_count) noexcept {
-  epochstore::SmallBlockCache::free_block(block, byte_count);
-}
-#endif
+#include "runtime/cached_operator_new.h"
 
 namespace epochstore::cli {
 namespace {
