@@ -39,6 +39,8 @@ template <typename Memory, typename Data>
 Data* copy_box(std::span<const ChunkPiece::Loop> loops, size_t length, Memory* memory, Data* data) {
   const ChunkPiece::Loop loop = loops.front();
   if (loops.size() == 1) {
+    if (length == 1) return copy_rows<1>(loop, length, memory, data);
+    if (length == 2) return copy_rows<2>(loop, length, memory, data);
     if (length == 4) return copy_rows<4>(loop, length, memory, data);
     if (length == 8) return copy_rows<8>(loop, length, memory, data);
     return copy_rows<0>(loop, length, memory, data);
@@ -57,7 +59,14 @@ void copy_piece(const ChunkPiece& piece, Memory* memory, Data* data) {
     return;
   }
   for (const ChunkPiece::Block& block : piece.blocks) {
-    copy_bytes(memory + block.memory_offset, data + block.data_offset, block.length);
+    Memory* const element = memory + block.memory_offset;
+    if (block.length == 8) {
+      copy_bytes(element, data + block.data_offset, 8);
+    } else if (block.length == 4) {
+      copy_bytes(element, data + block.data_offset, 4);
+    } else {
+      copy_bytes(element, data + block.data_offset, block.length);
+    }
   }
 }
 

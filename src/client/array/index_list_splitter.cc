@@ -1,7 +1,6 @@
 #include "client/array/index_list_splitter.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "common/radix_sort.h"
 #include "protocol/data/record.h"
@@ -22,37 +21,36 @@ IndexListSplitter::IndexListSplitter(const ArraySpec& spec, std::span<const uint
     grid_shape_[dimension] = (spec.shape[dimension] + chunk_length - 1) / chunk_length;
   }
   const bool is_contiguous = memory_stride == spec.element_bytes;
+  size_t run_count = indexes.size();
+  for (size_t position = 1; is_contiguous && position < indexes.size(); ++position) {
+    run_count -= indexes[position] == indexes[position - 1] + 1;
+  }
+  // The border of a chunk divides a few runs.
+  segments_.reserve(run_count + run_count / 8);
   for (size_t position = 0; position < indexes.size();) {
     size_t end = position + 1;
     while (is_contiguous && end < indexes.size() && indexes[end] == indexes[end - 1] + 1) ++end;
     while (position < end) position += add_segment(indexes[position], end - position, position);
   }
-  sort_segments();
+  sort_by_integer_key(segments_, [](const Segment& segment) { return segment.chunk_index; });
 }
 
-// A dense key needs the fewest passes, and one of 64 bits makes them cheaper.
-void IndexListSplitter::sort_segments() {
-  uint64_t chunk_bits = 0;
-  uint32_t offset_bits = 0;
-  for (const Segment& segment : segments_) {
-    chunk_bits |= segment.chunk_index;
-    offset_bits |= segment.run.offset;
-  }
-  const int shift = static_cast<int>(std::bit_width(offset_bits));
-  const auto sort_by_key = [&]<typename Key>() {
-    sort_by_integer_key(segments_, [shift](const Segment& segment) {
-      return Key{segment.chunk_index} << shift | segment.run.offset;
-    });
-  };
-  if (std::countl_zero(chunk_bits) >= shift) {
-    sort_by_key.operator()<uint64_t>();
-  } else {
-    sort_by_key.operator()<unsigned __int128>();
-  }
+// Sorting by offset takes three passes, which for one chunk stay in the CPU's cache.
+bool IndexListSplitter::load_next_chunk() {
+  const std::span rest = std::span(segments_).subspan(loaded_count_);
+  if (rest.empty()) return false;
+  const auto end =
+      std::ranges::upper_bound(rest, rest.front().chunk_index, {}, &Segment::chunk_index);
+  chunk_segments_.assign(rest.begin(), end);
+  sort_by_integer_key(chunk_segments_, [](const Segment& segment) { return segment.run.offset; });
+  loaded_count_ += chunk_segments_.size();
+  next_segment_ = 0;
+  return true;
 }
 
 uint64_t IndexListSplitter::add_segment(uint64_t index, uint64_t count, uint64_t list_position) {
-  Segment segment{.list_position = list_position};
+  Segment& segment = segments_.emplace_back();
+  segment.list_position = list_position;
   // `grid_stride` can wrap around, but only once the remaining coordinates are all 0.
   uint64_t grid_stride = 1;
   uint64_t chunk_stride = spec_.element_bytes;
@@ -74,7 +72,6 @@ uint64_t IndexListSplitter::add_segment(uint64_t index, uint64_t count, uint64_t
     chunk_stride *= chunk_length;
   }
   segment.run.length = static_cast<uint32_t>(count * spec_.element_bytes);
-  segments_.push_back(segment);
   return count;
 }
 
@@ -88,18 +85,17 @@ std::string IndexListSplitter::encode_key(uint64_t chunk_index) const {
 }
 
 bool IndexListSplitter::get_next_piece(ChunkPiece& piece) {
-  if (next_segment_ == segments_.size()) return false;
-  const uint64_t chunk_index = segments_[next_segment_].chunk_index;
-  piece.key = encode_key(chunk_index);
+  if (next_segment_ == chunk_segments_.size() && !load_next_chunk()) return false;
+  piece.key = encode_key(chunk_segments_.front().chunk_index);
   piece.byte_count = 0;
   piece.loops.clear();
   piece.blocks.resize(0);
+  piece.blocks.reserve(std::min(chunk_segments_.size() - next_segment_, kMaxPieceBlockCount));
   runs_.clear();
 
   bool has_overlap = false;
-  for (; next_segment_ < segments_.size() && segments_[next_segment_].chunk_index == chunk_index;
-       ++next_segment_) {
-    const Segment& segment = segments_[next_segment_];
+  for (; next_segment_ < chunk_segments_.size(); ++next_segment_) {
+    const Segment& segment = chunk_segments_[next_segment_];
     if (piece.blocks.size() >= kMaxPieceBlockCount &&
         segment.run.offset >= runs_.back().get_end()) {
       break;
@@ -107,8 +103,8 @@ bool IndexListSplitter::get_next_piece(ChunkPiece& piece) {
     const uint32_t begin = std::max(segment.run.offset, runs_.empty() ? 0 : runs_.back().get_end());
     const uint32_t overlap_bytes = begin - segment.run.offset;
     has_overlap |= overlap_bytes != 0;
-    piece.blocks.push_back({static_cast<int64_t>(segment.list_position) * memory_stride_,
-                            piece.byte_count - overlap_bytes, segment.run.length});
+    piece.blocks.emplace_back(static_cast<int64_t>(segment.list_position) * memory_stride_,
+                              piece.byte_count - overlap_bytes, segment.run.length);
     if (overlap_bytes < segment.run.length) {
       append_run(runs_, begin, segment.run.length - overlap_bytes);
       piece.byte_count += segment.run.length - overlap_bytes;

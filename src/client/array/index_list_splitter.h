@@ -28,15 +28,17 @@ class IndexListSplitter : public SelectionSplitter {
 
   // Adds the longest prefix of `count` consecutive elements that is a segment; returns its length.
   uint64_t add_segment(uint64_t index, uint64_t count, uint64_t list_position);
-  void sort_segments();
+  bool load_next_chunk();
   std::string encode_key(uint64_t chunk_index) const;
 
   const ArraySpec& spec_;
   int64_t memory_stride_;
   Shape grid_shape_;
-  std::vector<Segment> segments_;
-  size_t next_segment_ = 0;
-  RunList runs_;  // Reused between pieces.
+  std::vector<Segment> segments_;        // By chunk, and then in list order.
+  size_t loaded_count_ = 0;              // Of `segments_`.
+  std::vector<Segment> chunk_segments_;  // Of the current chunk, by offset.
+  size_t next_segment_ = 0;              // In `chunk_segments_`.
+  RunList runs_;                         // Reused between pieces.
 };
 
 }  // namespace epochstore::client
