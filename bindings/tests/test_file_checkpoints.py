@@ -18,9 +18,11 @@ from harness import (
     EXECUTABLE,
     REPOSITORY,
     compile_program,
+    kill_server,
     make_python_command,
     pause_nodes,
     run_command,
+    start_cluster,
 )
 from mount_support import mount_snapshot
 
@@ -234,7 +236,7 @@ def test_ranks_divide_a_shared_file(container, output_directory):
     source = """
         import os, pathlib, time
         def count_read_bytes():
-            return int(pathlib.Path("/proc/thread-self/io").read_text().split()[1])
+            return int(pathlib.Path("/proc/self/io").read_text().split()[1])
         with container.start_checkpointer(world) as checkpointer:
             with checkpointer.open_checkpoint() as checkpoint:
                 time.sleep(world.rank * 0.2)
@@ -336,3 +338,18 @@ def test_example_of_the_guide_resumes(container, output_directory):
     for _ in range(2):
         run_command(sys.executable, "-c", source)
     assert restore_files(container, output_directory) == {"state.txt": b"6"}
+
+
+def test_coded_container_holds_and_checks_files(output_directory, monkeypatch):
+    contents = {"small": b"1", "large": np.arange(2**19, dtype=">f8").tobytes()}
+    with start_cluster(output_directory / "cluster", server_count=4) as config_path:
+        monkeypatch.setenv("EPOCHSTORE_CONFIG", str(config_path))
+        monkeypatch.setenv("EPOCHSTORE_TEST_CODED", "1")
+        container = epochstore.connect().create_container("coded", code="2+2")
+        commit_ranks(container, output_directory, [contents, contents])
+        with pytest.raises(epochstore.EpochAbortedError, match='file "large"'):
+            commit_ranks(
+                container, output_directory, [contents, {"large": contents["large"][::-1]}]
+            )
+        with kill_server():
+            assert restore_files(container, output_directory) == contents

@@ -19,6 +19,9 @@ namespace {
 namespace fs = std::filesystem;
 using files::DirectoryScan;
 
+// One thread reads a block while the other compresses the previous one.
+constexpr uint32_t kUploadThreadCount = 2;
+
 Status validate_directory(const fs::path& directory) {
   if (!directory.empty() && directory.native().find('\0') == std::string::npos) return {};
   return make_error(ErrorCode::kInvalidArgument, "directory {:?} is empty or has a NUL",
@@ -68,7 +71,7 @@ class FileAdder {
 
   static Status upload_files(Epoch::State& rank, DirectoryScan& scan) {
     RETURN_IF_ERROR(begin_tree(rank));
-    files::TreeUpload upload({&rank}, scan, {.thread_count = 1});
+    files::TreeUpload upload({&rank}, scan, {.thread_count = kUploadThreadCount});
     RETURN_IF_ERROR(upload.put_blocks());
     return upload.put_entries();
   }
@@ -98,7 +101,8 @@ class FileAdder {
               "the shared files have different names, sizes or times on different ranks"};
     }
     if (scan->tree.empty()) return {};
-    files::TreeUpload upload({&rank_}, *scan, {communicator.rank, communicator.size, 1});
+    files::TreeUpload upload({&rank_}, *scan,
+                             {communicator.rank, communicator.size, kUploadThreadCount});
     Status status = begin_tree(rank_);
     if (status.is_ok()) status = upload.put_blocks();
     RETURN_IF_ERROR(upload.reduce_checksums(communicator, status));  // All ranks have read.

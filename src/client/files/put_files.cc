@@ -15,19 +15,35 @@
 namespace epochstore::files {
 namespace {
 
-// Fails unless the file still has the size and the times of the scan.
-Status read_block(const FileBlock& block, const FileState& state, std::string& buffer) {
-  const std::filesystem::path& path = state.location;
-  const auto file = open_file(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
-  RETURN_IF_ERROR(file);
-  buffer.resize(block.get_size());
-  const auto size = read_at(file->get(), block.get_offset(), buffer, path);
-  RETURN_IF_ERROR(size);
-  struct stat status{};
-  if (::fstat(file->get(), &status) != 0) return make_system_error(errno, "stat " + path.native());
-  if (*size == buffer.size() && compute_file_version(status) == state.version) return {};
-  return make_changed_error(path);
-}
+// Keeps the last file open, since an open() is a request on a network file system, and resets the
+// kernel's read-ahead.
+class BlockReader {
+ public:
+  // Fails unless the file still has the size and the times of the scan. The result is valid until
+  // the next call.
+  Result<std::string_view> read_block(const FileBlock& block, const FileState& state) {
+    const std::filesystem::path& path = state.location;
+    if (std::exchange(state_, &state) != &state) {
+      file_ = open_file(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+    }
+    RETURN_IF_ERROR(file_);
+    buffer_.resize(block.get_size());
+    const auto size = read_at(file_->get(), block.get_offset(), buffer_, path);
+    RETURN_IF_ERROR(size);
+    struct stat status{};
+    if (::fstat(file_->get(), &status) != 0)
+      return make_system_error(errno, "stat " + path.native());
+    if (*size != buffer_.size() || compute_file_version(status) != state.version) {
+      return make_changed_error(path);
+    }
+    return std::string_view(buffer_);
+  }
+
+ private:
+  const FileState* state_ = nullptr;
+  Result<ScopedDescriptor> file_ = ScopedDescriptor();
+  std::string buffer_;
+};
 
 Status put_value(const Epoch::State& rank, std::string_view object_name, std::string_view key,
                  std::string_view value) {
@@ -46,24 +62,28 @@ Status report_progress(const Epoch::State& rank) {
 Result<TreeUpload::Checksums> TreeUpload::read_blocks(bool skips_reliable_files,
                                                       const BlockHandler& handle_block) const {
   Checksums checksums(scan_.tree.size());
-  std::vector<std::string> buffers(ranks_.size());
+  std::vector<BlockReader> readers(share_.thread_count);
+  std::vector<std::recursive_timed_mutex> rank_mutexes(ranks_.size());
   const uint64_t first_task = get_first_task(share_.rank);
   const auto run_task = [&](uint32_t thread_index, uint64_t position) -> Status {
-    const Epoch::State& rank = *ranks_[thread_index];
+    const size_t rank_index = thread_index % ranks_.size();
+    const Epoch::State& rank = *ranks_[rank_index];
     if (rank.object->is_discarding_updates()) return {};
     for (const FileBlock& block : tasks_.list_blocks(first_task + position)) {
       const FileState& state = scan_.states[get_file_index(block)];
       if (skips_reliable_files && state.is_version_reliable) continue;
-      RETURN_IF_ERROR(read_block(block, state, buffers[thread_index]));
-      std::atomic_ref(checksums[get_file_index(block)]) +=
-          block.compute_hash(buffers[thread_index]);
-      RETURN_IF_ERROR(handle_block(rank, block, buffers[thread_index]));
+      const auto bytes = readers[thread_index].read_block(block, state);
+      RETURN_IF_ERROR(bytes);
+      std::atomic_ref(checksums[get_file_index(block)]) += block.compute_hash(*bytes);
+      const auto lock = rank.client->acquire_lock(rank_mutexes[rank_index]);
+      RETURN_IF_ERROR(lock);
+      RETURN_IF_ERROR(handle_block(rank, block, *bytes));
     }
     return {};
   };
   RETURN_IF_ERROR(client::run_tasks(
       {.thread_count = share_.thread_count, .report_progress = share_.report_progress},
-      get_first_task(share_.rank + 1) - first_task, run_task));
+      get_first_task(share_.rank + 1) - first_task, run_task, ranks_.front()->client.get()));
   return checksums;
 }
 

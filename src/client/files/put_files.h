@@ -12,8 +12,9 @@ namespace epochstore::files {
 // This process's share of the upload of one scan. It uses the ranks without their handles' locks.
 class TreeUpload {
  public:
-  // The `share.rank_count` processes have equal scans, and divide their blocks and entries. `ranks`
-  // has one element per thread. The arguments must outlive this object.
+  // The `share.rank_count` processes have equal scans, and divide their blocks and entries. If
+  // there are fewer `ranks` than threads, the threads take turns. The arguments must outlive this
+  // object.
   TreeUpload(std::vector<const Epoch::State*> ranks, DirectoryScan& scan, client::WorkShare share)
       : ranks_(std::move(ranks)), scan_(scan), share_(std::move(share)), tasks_(scan.tree) {}
 
