@@ -78,6 +78,7 @@ entry, or a part of it.
 | [compression](design/compression.md) | the numeric codec against Blosc | |
 | [file-compression](design/file-compression.md) | detecting the word size, byte order, alignment and row length of untyped blocks | |
 | [file-checkpoints](design/file-checkpoints.md) | `add_files` and `restore_files` | |
+| [epoch-history](design/epoch-history.md) | a range of epochs as one lazy dataset | |
 
 ## Storage
 

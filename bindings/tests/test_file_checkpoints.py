@@ -143,7 +143,8 @@ def test_files_of_an_earlier_checkpoint_are_not_restored_as_the_newest(container
         for step in 1, 2:
             with checkpointer.open_checkpoint() as checkpoint:
                 checkpoint.attrs["step"] = step
-                checkpoint.add_files(source, ["state"] if step == 1 else [])
+                if step == 1:
+                    checkpoint.add_files(source)
     with pytest.raises(epochstore.NotFoundError, match="but those of epoch 1"):
         restore_files(container, output_directory)
     assert restore_files(container, output_directory, allow_earlier_epoch=True) == {"state": b"1"}
@@ -256,6 +257,12 @@ def test_ranks_divide_a_shared_file(container, output_directory):
                 except epochstore.ConflictError as error:
                     assert "different names, sizes or times" in str(error)
             assert checkpointer.wait_for_checkpoint().is_aborted
+            with checkpointer.open_checkpoint() as checkpoint:
+                try:
+                    checkpoint.add_files("shared", "a" if world.rank else None, mode="shared")
+                except (TypeError, epochstore.InvalidArgumentError):
+                    pass
+            assert checkpointer.wait_for_checkpoint().is_aborted
     """
     contents = {"a": b"first", "state": b"", "z": b"last"}
     write_files(output_directory / "shared", contents)
@@ -353,3 +360,43 @@ def test_coded_container_holds_and_checks_files(output_directory, monkeypatch):
             )
         with kill_server():
             assert restore_files(container, output_directory) == contents
+
+
+@pytest.mark.parametrize("mode", ["copy", "shared", "move", "unknown"])
+@pytest.mark.parametrize("paths", [[], [None], 5])
+def test_rank_without_valid_paths_aborts_the_checkpoint(container, output_directory, mode, paths):
+    write_files(output_directory, {"state": b"1"})
+    with container.start_checkpointer() as checkpointer:
+        with checkpointer.open_checkpoint() as checkpoint:
+            checkpoint.add_files(output_directory)
+            with pytest.raises((TypeError, ValueError)):
+                checkpoint.add_files(output_directory, paths, mode=mode)
+        assert checkpointer.wait_for_checkpoint().is_aborted
+
+
+def test_import_keeps_files_current_or_outdated(client, container, output_directory):
+    commit_ranks(container, output_directory, [{"state": b"1"}])
+    commit_ranks(container, output_directory, [{}])
+    names = {epoch: uuid.uuid4().hex for epoch in (1, 2)}
+    for epoch, name in names.items():
+        run_command(EXECUTABLE, "export", container.name, output_directory / name, "--epoch", epoch)
+        run_command(EXECUTABLE, "import", name, output_directory / name)
+    assert restore_files(client.open_container(names[1]), output_directory) == {"state": b"1"}
+    with pytest.raises(epochstore.NotFoundError, match="no files of its own"):
+        restore_files(client.open_container(names[2]), output_directory)
+
+
+def test_file_and_directory_under_one_path_abort_the_epoch(container, output_directory):
+    with pytest.raises(epochstore.EpochAbortedError, match='file "a/b"'):
+        commit_ranks(container, output_directory, [{"a/b": b"1"}, *[{"a/b/c": b"1"}] * 8])
+
+
+def test_move_takes_hard_links_and_no_file_that_only_resembles_a_name(container, output_directory):
+    source = write_files(output_directory / "source", {"a[1]": b"1", "a1": b"2"})
+    (source / "latest").hardlink_to(source / "a[1]")
+    with container.start_checkpointer() as checkpointer, checkpointer.open_checkpoint() as epoch:
+        epoch.add_files(source, ["a[1]", "latest"], mode="move")
+    assert read_files(source) == {"a1": b"2"}
+    assert restore_files(container, output_directory) == {"a[1]": b"1", "latest": b"1"}
+    commit_ranks(container, output_directory, [{"a[1]": b"1", "a1": b"2"}])
+    assert restore_files(container, output_directory, "a[1]") == {"a[1]": b"1"}

@@ -193,12 +193,14 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | Status | Bug |
 |---|---|
 | limit | [`put-files` committed a half-written file whose writer no lease revealed](files/put-files-unseen-writer.md) |
+| fixed | [A rank whose `add_files` had no paths committed half a checkpoint](files/add-files-without-paths.md) |
 | fixed | [A concurrent `get-files` hid restored files](files/concurrent-get-files-hides-files.md) |
 | fixed | [`put-files` stored the mixture that a killed `get-files` had left](files/get-files-cleanup-mixes-checkpoints.md) |
 | fixed | [`get-files` did not restore the modes of directories](files/get-files-directory-modes.md) |
 | fixed | [A failed rename in `get-files` left files of two checkpoints](files/get-files-fails-between-renames.md) |
 | fixed | [`get-files` ignored the operator's restart choice](files/get-files-ignores-restart-choice.md) |
 | fixed | [`put-files` stored a killed writer's HDF5 file that had a user block](files/hdf5-user-block.md) |
+| fixed | [An import made the files of an earlier checkpoint current](files/import-makes-stale-files-current.md) |
 | fixed | [An inherited Slurm step let two MPICH launches share an epoch](files/inherited-slurm-step-hides-mpich-address.md) |
 | fixed | [A killed `get-files` left files of two checkpoints](files/killed-get-files-mixes-checkpoints.md) |
 | fixed | [A test's `mpiexec` sometimes failed after its ranks had succeeded](files/mpiexec-fails-at-end-of-input.md) |

@@ -93,19 +93,22 @@ Status create_manifest(const Container& container, const Snapshot& snapshot,
   for (const client::PlannedObject& object : manifest.plan.objects) {
     manifest.format_version =
         std::max(manifest.format_version, find_unpacking_version(object).value_or(1));
+    if (object.write_epoch != manifest.epoch) manifest.outdated_objects.insert(object.name);
   }
   if (refusal.is_ok()) {
     return publish_file(directory, kManifestPath, encode_manifest(manifest),
                         /*should_replace=*/false);
   }
   // A record is valid only with the checksum of the manifest for which it was written.
-  std::vector<std::pair<std::optional<CommitIdentity>, uint64_t>> candidates;
+  // The further candidates are what earlier releases wrote.
+  std::vector<std::tuple<std::optional<CommitIdentity>, uint64_t, std::set<std::string>>>
+      candidates{{commit, manifest.format_version, manifest.outdated_objects}};
   for (uint64_t version = manifest.format_version; version > 0; --version) {
-    candidates.emplace_back(commit, version);
+    candidates.push_back({commit, version, {}});
   }
-  candidates.emplace_back(std::nullopt, 1);
+  candidates.push_back({std::nullopt, 1, {}});
   for (const auto& candidate : candidates) {
-    std::tie(manifest.commit, manifest.format_version) = candidate;
+    std::tie(manifest.commit, manifest.format_version, manifest.outdated_objects) = candidate;
     const std::string text = encode_manifest(manifest);
     const auto recorded = RecordedTasks::read_logs(directory, manifest, {});
     RETURN_IF_ERROR(recorded);

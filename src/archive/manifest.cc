@@ -130,8 +130,12 @@ Result<Manifest> decode_manifest(const std::string& text) try {
   // The checksum covers these flags, but not `format_version`.
   if (snapshot.contains("has_unpacked_arrays")) manifest.format_version = 2;
   if (snapshot.contains("has_unpacked_complex_arrays")) manifest.format_version = 3;
-  for (const Json& object : snapshot.at("objects")) {
-    RETURN_IF_ERROR(manifest.plan.add_object(decode_object(object)));
+  manifest.outdated_objects = snapshot.value("outdated_objects", std::set<std::string>());
+  manifest.plan.source_epoch = manifest.epoch;
+  for (const Json& encoded_object : snapshot.at("objects")) {
+    client::PlannedObject object = decode_object(encoded_object);
+    if (!manifest.outdated_objects.contains(object.name)) object.write_epoch = manifest.epoch;
+    RETURN_IF_ERROR(manifest.plan.add_object(std::move(object)));
   }
   return manifest;
 } catch (const std::exception& error) {
@@ -149,6 +153,7 @@ std::string encode_manifest(Manifest& manifest) {
   if (const auto& commit = manifest.commit) {
     snapshot["commit"] = {{"unix_ms", commit->unix_ms}, {"rebuild_id", commit->rebuild_id}};
   }
+  if (!manifest.outdated_objects.empty()) snapshot["outdated_objects"] = manifest.outdated_objects;
   if (manifest.format_version >= 2) snapshot["has_unpacked_arrays"] = true;
   if (manifest.format_version >= 3) snapshot["has_unpacked_complex_arrays"] = true;
   for (const auto& object : manifest.plan.objects) {

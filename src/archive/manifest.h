@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "client/copy/copy_plan.h"
@@ -33,6 +34,8 @@ struct Manifest {
   std::optional<CommitIdentity> commit;  // Absent up to release 0.4.0.
   // Selects the arrays whose unpacked values Zarr has; see find_unpacking_version().
   uint64_t format_version = 1;
+  // The objects whose write epoch is not `epoch`. Releases before 0.9.0 listed none.
+  std::set<std::string> outdated_objects{};
 };
 
 std::string encode_manifest(Manifest& manifest);

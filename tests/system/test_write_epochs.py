@@ -85,4 +85,4 @@ def test_clone_has_no_epoch_numbers_of_its_source(ocean, output_directory):
     run_command(EXECUTABLE, "import", "imported", output_directory / "archive")
     client = epochstore.connect()
     assert get_write_epochs(client.open_container("clone")) == {"state": 1, "tracer": 0}
-    assert get_write_epochs(client.open_container("imported")) == {"state": 1, "tracer": 1}
+    assert get_write_epochs(client.open_container("imported")) == {"state": 1, "tracer": 0}

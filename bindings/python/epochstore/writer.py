@@ -35,7 +35,7 @@ from ._conversion import (
 from ._dimensions import check_dimension_lengths
 from ._indexing import list_parts, parse_index
 from ._lifetime import CLEANUP_TIMEOUT_SECONDS, register_handle, run_cleanup
-from .errors import InvalidArgumentError, TimeoutError
+from .errors import Error, InvalidArgumentError, TimeoutError
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -355,9 +355,17 @@ class Epoch:
         collective: all ranks see the same files, and each reads a share. "move" only renames them;
         the library uploads them after this rank has finished, and deletes them after the decision.
         """
-        if mode not in _FILE_MODES:
-            raise ValueError(f"mode is {mode!r}; expected one of {_FILE_MODES}")
-        arguments = os.fsencode(directory), encode_paths(paths), _FILE_MODES.index(mode)
+        try:
+            if mode not in _FILE_MODES:
+                raise ValueError(f"mode is {mode!r}; expected one of {_FILE_MODES}")
+            arguments = os.fsencode(directory), encode_paths(paths), _FILE_MODES.index(mode)
+        except BaseException as error:
+            # The library refuses an empty list, aborts, and ends the other ranks' collective call.
+            with self._lock, contextlib.suppress(Error):
+                self._handle.discard_updates(f"add_files() failed with {type(error).__name__}")
+            with contextlib.suppress(Error):
+                self._apply_update(_core.add_files, self._handle, b".", [], int(mode == "shared"))
+            raise
         self._apply_update(_core.add_files, self._handle, *arguments)
 
     def commit(self) -> CommitResult:

@@ -38,7 +38,6 @@ class FileAdder {
     if (mode == FileMode::kShared) co_return add_shared_files(communicator);
     Result<DirectoryScan> scan = scan_files();
     CO_RETURN_IF_ERROR(scan);
-    if (scan->tree.empty()) co_return Status();
     if (mode == FileMode::kCopy) co_return upload_files(rank_, *scan);
     const auto staged_files = files::StagedFiles::create(
         *std::move(scan), session_.epoch->container->id.value, session_.epoch->epoch);
@@ -51,18 +50,31 @@ class FileAdder {
   }
 
  private:
-  // Any rank may be the only one with files. The leader selects a few that delete the previous
-  // tree, since each deletion sends a record to every group.
-  static Status begin_tree(Epoch::State& rank) {
-    if (std::exchange(rank.has_files, true) || rank.object->is_discarding_updates()) return {};
+  // Returns whether this rank sends the records called `name`, which every rank might. The leader
+  // selects a few.
+  static Result<bool> claim_records(const Epoch::State& rank, const std::string& name) {
     client::RankWriter& writer = *rank.object;
-    if (writer.get_session()->writer_count > 1) {
-      const Result<bool> is_selected =
-          rank.client->run(rank.client->get_dispatcher().call(client::claim_records(
-              writer.get_context(), writer.get_session(), compute_hash128(kFileIndexObject))));
+    if (writer.is_discarding_updates()) return false;
+    if (writer.get_session()->writer_count == 1) return true;
+    return rank.client->run(rank.client->get_dispatcher().call(client::claim_records(
+        writer.get_context(), writer.get_session(), compute_hash128("files/" + name))));
+  }
+
+  // A deletion sends a record to every group, and a directory is one key for all ranks.
+  static Status begin_upload(Epoch::State& rank, const DirectoryScan& scan) {
+    if (!std::exchange(rank.has_files, true)) RETURN_IF_ERROR(replace_tree(rank));
+    for (const FileEntry& parent : scan.parents) {
+      const Result<bool> is_selected = claim_records(rank, parent.path);
       RETURN_IF_ERROR(is_selected);
-      if (!*is_selected) return {};
+      if (*is_selected) RETURN_IF_ERROR(files::put_entry(rank, parent));
     }
+    return {};
+  }
+
+  static Status replace_tree(const Epoch::State& rank) {
+    const Result<bool> is_selected = claim_records(rank, "");
+    if (!is_selected.is_ok() || !*is_selected) return is_selected.status();
+    client::RankWriter& writer = *rank.object;
     RETURN_IF_ERROR(files::delete_tree(rank));
     RETURN_IF_ERROR(rank.client->run(writer.require_key_value(kFileIndexObject)));
     return rank.client->run(writer.set_attribute(kFileIndexObject, files::kCheckpointAttribute,
@@ -70,7 +82,7 @@ class FileAdder {
   }
 
   static Status upload_files(Epoch::State& rank, DirectoryScan& scan) {
-    RETURN_IF_ERROR(begin_tree(rank));
+    RETURN_IF_ERROR(begin_upload(rank, scan));
     files::TreeUpload upload({&rank}, scan, {.thread_count = kUploadThreadCount});
     RETURN_IF_ERROR(upload.put_blocks());
     return upload.put_entries();
@@ -82,7 +94,7 @@ class FileAdder {
     auto filter = files::PathFilter::parse(paths_);
     RETURN_IF_ERROR(filter);
     return files::scan_directory(
-        {directory_, *std::move(filter), files::ClosedBy::kWriter, /*omits_directories=*/true},
+        {directory_, *std::move(filter), files::ClosedBy::kWriter, /*separates_parents=*/true},
         [&] {
           session_.epoch->has_progress = true;
           return Status();
@@ -100,10 +112,9 @@ class FileAdder {
       return {ErrorCode::kConflict,
               "the shared files have different names, sizes or times on different ranks"};
     }
-    if (scan->tree.empty()) return {};
     files::TreeUpload upload({&rank_}, *scan,
                              {communicator.rank, communicator.size, kUploadThreadCount});
-    Status status = begin_tree(rank_);
+    Status status = begin_upload(rank_, *scan);
     if (status.is_ok()) status = upload.put_blocks();
     RETURN_IF_ERROR(upload.reduce_checksums(communicator, status));  // All ranks have read.
     return client::share_error(communicator, upload.put_entries());

@@ -43,8 +43,7 @@ struct CopyPlan {
   Attributes attributes;  // Of the container.
   std::vector<PlannedObject> objects;
   uint64_t task_count = 0;
-  // Of a snapshot. Those of an archive are 0, like the write epochs of its objects.
-  ContainerIdentity source_container;
+  ContainerIdentity source_container;  // 0 for an archive.
   EpochNumber source_epoch = 0;
   std::vector<std::string> omissions;  // Describes each lost part that the plan leaves out.
 };

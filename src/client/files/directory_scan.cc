@@ -96,6 +96,16 @@ class DirectoryScanner {
       RETURN_IF_ERROR(add_matches(pattern));
       if (!has_file_) return make_empty_error(pattern);
     }
+    if (options_.separates_parents) {
+      for (const std::string& path : list_implicit_parents(scan_.tree)) {
+        const fs::path location = options_.directory / path;
+        struct stat status{};
+        if (::stat(location.c_str(), &status) != 0) {
+          return make_system_error(errno, "stat " + location.native());
+        }
+        scan_.parents.push_back({path, S_IFDIR | get_permission_bits(status.st_mode)});
+      }
+    }
     return writer_search_.check_no_writer();
   }
 
@@ -113,7 +123,10 @@ class DirectoryScanner {
                                                         : " except for directories");
   }
 
-  Status add_matches(const PathPattern& pattern) {
+  Status add_matches(PathPattern pattern) {
+    if (!pattern.is_literal_path() && does_path_exist(options_.directory / pattern.get_text())) {
+      pattern.make_literal();
+    }
     const std::string_view prefix = pattern.get_prefix();
     if (pattern.is_literal_path()) {
       RETURN_IF_ERROR(visit_path(pattern, pattern.get_text()));
@@ -154,7 +167,7 @@ class DirectoryScanner {
     }
     has_file_ |= !S_ISDIR(status.st_mode);
     if (!paths_.insert(relative_path).second) return {};
-    if (S_ISDIR(status.st_mode) && options_.omits_directories) return {};
+    if (S_ISDIR(status.st_mode) && options_.separates_parents) return {};
     return add_entry(relative_path, status);
   }
 

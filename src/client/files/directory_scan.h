@@ -21,13 +21,13 @@ struct ScanOptions {
   std::filesystem::path directory;
   PathFilter filter;
   ClosedBy closed_by = ClosedBy::kProof;
-  // If all ranks have a directory, its entry would be one key that all of them write.
-  bool omits_directories = false;
+  bool separates_parents = false;  // Puts no directory into the tree; see DirectoryScan::parents.
 };
 
 struct FileState {
   std::filesystem::path location;
-  uint64_t version = 0;  // compute_file_version(), or 0 for a directory.
+  // compute_file_version(), or 0 for a directory, and for a file that was renamed after the scan.
+  uint64_t version = 0;
   // Every later write changes `version`. Otherwise only a second read of the file detects one.
   bool is_version_reliable = false;
 };
@@ -36,6 +36,7 @@ struct DirectoryScan {
   ScanOptions options;
   FileTree tree;
   std::vector<FileState> states;  // One per entry of `tree`.
+  FileTree parents;  // With `separates_parents`: the directories above the entries of `tree`.
 };
 
 // Runs before each entry of a scan, which its error ends.

@@ -26,6 +26,18 @@ FileTotals compute_totals(const FileTree& tree) {
   return totals;
 }
 
+std::set<std::string> list_implicit_parents(const FileTree& tree) {
+  std::set<std::string> parents;
+  for (const FileEntry& entry : tree) {
+    for (size_t end = entry.path.rfind('/');
+         end != std::string::npos && parents.insert(entry.path.substr(0, end)).second;) {
+      end = entry.path.rfind('/', end - 1);
+    }
+  }
+  for (const FileEntry& entry : tree) parents.erase(entry.path);
+  return parents;
+}
+
 uint64_t compute_fingerprint(const FileTree& tree) {
   uint64_t fingerprint = 1;
   for (const FileEntry& entry : tree) {

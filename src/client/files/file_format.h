@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -30,6 +31,8 @@ struct FileTotals {
 };
 
 FileTotals compute_totals(const FileTree& tree);
+// Returns the directories above the entries of `tree` that have no entry in it.
+std::set<std::string> list_implicit_parents(const FileTree& tree);
 uint64_t compute_fingerprint(const FileTree& tree);
 
 struct FileBlock {

@@ -3,7 +3,6 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <set>
 #include <tuple>
 
 #include "common/error.h"
@@ -36,20 +35,6 @@ Status list_matches(const KeyValueReader& index, const PathPattern& pattern, Fil
   }
 }
 
-void add_implicit_directories(FileTree& entries) {
-  std::set<std::string> parents;
-  for (const FileEntry& entry : entries) {
-    for (size_t end = entry.path.rfind('/');
-         end != std::string::npos && parents.insert(entry.path.substr(0, end)).second;) {
-      end = entry.path.rfind('/', end - 1);
-    }
-  }
-  for (const FileEntry& entry : entries) parents.erase(entry.path);
-  for (const std::string& path : parents) {
-    entries.push_back({.path = path, .mode = S_IFDIR | 0777, .is_implicit = true});
-  }
-}
-
 }  // namespace
 
 Result<FileTree> read_file_entries(const Snapshot& snapshot, const PathFilter& filter) {
@@ -58,15 +43,16 @@ Result<FileTree> read_file_entries(const Snapshot& snapshot, const PathFilter& f
   RETURN_IF_ERROR(index);
   std::vector<std::string> keys;
   for (const PathPattern& pattern : filter.includes) {
-    if (pattern.is_literal_path()) keys.push_back(pattern.get_text());
+    if (!pattern.get_text().empty()) keys.push_back(pattern.get_text());
   }
   const auto values = index->get_many(keys);
   RETURN_IF_ERROR(values);
   FileTree entries;
-  for (auto value = values->begin(); const PathPattern& pattern : filter.includes) {
+  for (auto value = values->begin(); PathPattern pattern : filter.includes) {
     const size_t previous_count = entries.size();
-    const std::optional<std::string> found = pattern.is_literal_path() ? *value++ : std::nullopt;
+    const std::optional<std::string> found = pattern.get_text().empty() ? std::nullopt : *value++;
     if (found) {
+      pattern.make_literal();
       auto entry = decode_file_entry({pattern.get_text(), *found});
       RETURN_IF_ERROR(entry);
       entries.push_back(*std::move(entry));
@@ -97,7 +83,9 @@ Status check_current_files(const Snapshot& snapshot, std::string_view option) {
 }
 
 Result<FileTree> merge_trees(FileTree entries) {
-  add_implicit_directories(entries);
+  for (const std::string& path : list_implicit_parents(entries)) {
+    entries.push_back({.path = path, .mode = S_IFDIR | 0777, .is_implicit = true});
+  }
   std::ranges::sort(entries, {},
                     [](const FileEntry& entry) { return std::tie(entry.path, entry.tree_index); });
   FileTree tree;

@@ -34,6 +34,7 @@ Result<PathPattern> PathPattern::parse(std::string_view text) {
     if (component.empty() || component == ".") continue;
     pattern.text_ += (pattern.text_.empty() ? "" : "/") + component.native();
   }
+  pattern.prefix_bytes_ = pattern.text_.find_first_of("*?[");
   if (is_valid) return pattern;
   return make_error(ErrorCode::kInvalidArgument,
                     R"(path {:?} must be relative to the directory, without ".." or NUL)", text);
@@ -50,6 +51,8 @@ bool PathPattern::selects_path(const std::string& path) const {
 
 Result<PathFilter> PathFilter::parse(std::span<const std::string> includes,
                                      std::span<const std::string> excludes) {
+  // It is the result of a search that has found nothing, such as on an unmounted drive.
+  if (includes.empty()) return Status(ErrorCode::kInvalidArgument, "the list of paths is empty");
   PathFilter filter;
   RETURN_IF_ERROR(parse_patterns(includes, filter.includes));
   RETURN_IF_ERROR(parse_patterns(excludes, filter.excludes));

@@ -21,14 +21,15 @@ class PathPattern {
   // Empty for the whole tree.
   const std::string& get_text() const { return text_; }
   // The text up to the first wildcard.
-  std::string_view get_prefix() const {
-    return std::string_view(text_).substr(0, text_.find_first_of("*?["));
-  }
+  std::string_view get_prefix() const { return std::string_view(text_).substr(0, prefix_bytes_); }
+  // For a text that names an existing path, whose wildcards are then ordinary characters.
+  void make_literal() { prefix_bytes_ = text_.size(); }
   bool is_literal_path() const { return !text_.empty() && get_prefix().size() == text_.size(); }
   bool selects_path(const std::string& path) const;
 
  private:
   std::string text_;
+  size_t prefix_bytes_ = 0;
 };
 
 // Selects the paths that one of `includes` selects, and none of `excludes`.

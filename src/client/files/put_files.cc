@@ -33,9 +33,13 @@ class BlockReader {
     struct stat status{};
     if (::fstat(file_->get(), &status) != 0)
       return make_system_error(errno, "stat " + path.native());
-    if (*size != buffer_.size() || compute_file_version(status) != state.version) {
-      return make_changed_error(path);
-    }
+    const FileEntry& entry = *block.file;
+    const bool is_unchanged = *size == buffer_.size() &&
+                              std::cmp_equal(status.st_size, entry.size) &&
+                              status.st_mtim.tv_sec == entry.modification_seconds &&
+                              status.st_mtim.tv_nsec == entry.modification_nanoseconds &&
+                              (state.version == 0 || compute_file_version(status) == state.version);
+    if (!is_unchanged) return make_changed_error(path);
     return std::string_view(buffer_);
   }
 
@@ -144,10 +148,14 @@ Status TreeUpload::reduce_checksums(const Communicator& communicator, const Stat
 
 Status TreeUpload::put_entries() {
   for (size_t index = share_.rank; index < scan_.tree.size(); index += share_.rank_count) {
-    const auto [key, value] = encode_file_entry(scan_.tree[index]);
-    RETURN_IF_ERROR(put_value(*ranks_.front(), kFileIndexObject, key, value));
+    RETURN_IF_ERROR(put_entry(*ranks_.front(), scan_.tree[index]));
   }
   return {};
+}
+
+Status put_entry(const Epoch::State& rank, const FileEntry& entry) {
+  const auto [key, value] = encode_file_entry(entry);
+  return put_value(rank, kFileIndexObject, key, value);
 }
 
 Status delete_tree(const Epoch::State& rank) {

@@ -50,6 +50,7 @@ class TreeUpload {
   Checksums checksums_;  // Of this process's blocks.
 };
 
+Status put_entry(const Epoch::State& rank, const FileEntry& entry);
 // Deletes the files of earlier epochs. One rank's call, before its own upload, suffices.
 Status delete_tree(const Epoch::State& rank);
 

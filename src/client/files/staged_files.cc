@@ -60,15 +60,8 @@ Status StagedFiles::stage_file(FileState& state) {
         error.value(), fmt::format("rename {} to {}", state.location.native(), path.native()));
   }
   original_paths_.push_back(std::exchange(state.location, path));
-  // A rename changes the file's ctime.
-  struct stat status{};
-  if (::lstat(path.c_str(), &status) != 0) return make_system_error(errno, "stat " + path.native());
-  state.version = compute_file_version(status);
-  const FileEntry& entry = scan_.tree[original_paths_.size() - 1];
-  const bool is_unchanged = status.st_mtim.tv_sec == entry.modification_seconds &&
-                            status.st_mtim.tv_nsec == entry.modification_nanoseconds &&
-                            (!S_ISREG(entry.mode) || std::cmp_equal(status.st_size, entry.size));
-  return is_unchanged ? Status() : make_changed_error(original_paths_.back());
+  state.version = 0;  // The rename of this or any other hard link changes the file's ctime.
+  return {};
 }
 
 StagedFiles::~StagedFiles() {
