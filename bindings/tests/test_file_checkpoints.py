@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import signal
 import sys
 import textwrap
 import threading
@@ -23,6 +24,7 @@ from harness import (
     pause_nodes,
     run_command,
     start_cluster,
+    wait_until,
 )
 from mount_support import mount_snapshot
 
@@ -400,3 +402,19 @@ def test_move_takes_hard_links_and_no_file_that_only_resembles_a_name(container,
     assert restore_files(container, output_directory) == {"a[1]": b"1", "latest": b"1"}
     commit_ranks(container, output_directory, [{"a[1]": b"1", "a1": b"2"}])
     assert restore_files(container, output_directory, "a[1]") == {"a[1]": b"1"}
+
+
+def test_signal_ends_an_upload_that_waits_for_servers(container, output_directory):
+    write_files(output_directory, {"state": random.randbytes(2**25)})
+    small_client = epochstore.connect(write_buffer_bytes=2**20)
+
+    def interrupt_blocked_upload():
+        wait_until(lambda: small_client.get_metrics().get("client_write_buffer_waits_total"))
+        os.kill(os.getpid(), signal.SIGINT)
+
+    with small_client.open_container(container.name).start_checkpointer() as checkpointer:
+        with checkpointer.open_checkpoint() as checkpoint, pause_nodes("server"):
+            threading.Thread(target=interrupt_blocked_upload).start()
+            with pytest.raises(KeyboardInterrupt):
+                checkpoint.add_files(output_directory)
+        assert checkpointer.wait_for_checkpoint().is_aborted

@@ -1,13 +1,14 @@
 """Several epochs and groups through the xarray engine."""
 
 import pickle
+import sys
 import uuid
 
 import netCDF4
 import numpy as np
 import pytest
 import xarray
-from harness import list_pins
+from harness import REPOSITORY, list_pins, run_command
 
 import epochstore
 from epochstore.dataset import import_netcdf, write_dataset
@@ -132,3 +133,15 @@ def test_groups_equal_those_of_the_netcdf_engine(container, output_directory):
     with pytest.raises(epochstore.NotFoundError, match="group 'sea'"):
         xarray.open_dataset(container, group="sea")
     assert list_pins(container) == []
+
+
+def test_veros_example_is_a_tree_with_coordinates_and_units(container, output_directory):
+    script = REPOSITORY / "examples/veros/run_acc.py"
+    options = "--step-count", 4, "--checkpoint-interval", 2
+    run_command(sys.executable, script, container.name, *options, cwd=output_directory)
+    with xarray.open_datatree(container, epochs=slice(None)) as tree:
+        assert tree["time"].dt.day.values.tolist() == [2, 3]
+        temperature = tree["averages/temp"]
+        assert temperature.dims == ("epoch", "zt", "yt", "xt")
+        assert (temperature.units, temperature["xt"].units) == ("degC", "degrees_east")
+        assert all(temperature.indexes[name].is_monotonic_increasing for name in temperature.dims)

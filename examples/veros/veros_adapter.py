@@ -2,7 +2,7 @@
 
 The arrays follow the CF conventions, so analysis tools can read them: they have coordinates, units
 and the order (z, y, x). The current time level of a variable has its name; the other two are in the
-groups `taum1` and `taup1`.
+groups `previous` and `next`.
 """
 
 from collections.abc import Iterator
@@ -45,8 +45,8 @@ def split_time_levels(variable: RestartVariable, values: Any) -> dict[str, Any]:
         return {variable.object_name: values}
     levels = {
         "": variable.owner.tau,
-        "taum1/": variable.owner.taum1,
-        "taup1/": variable.owner.taup1,
+        "previous/": variable.owner.taum1,
+        "next/": variable.owner.taup1,
     }
     return {prefix + variable.key: values[..., int(level)] for prefix, level in levels.items()}
 

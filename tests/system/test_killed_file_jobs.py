@@ -15,7 +15,7 @@ import h5py
 import netCDF4
 import numpy as np
 import psutil
-from harness import REPOSITORY, TIMEOUT_SECONDS, run_command, start_process
+from harness import REPOSITORY, TIMEOUT_SECONDS, run_command, start_process, wait_until
 
 MAX_STEP_COUNT = 10**6
 
@@ -40,12 +40,14 @@ def kill_at_random_point(command, directory, generator, start_seconds):
         ranks = [member for member in members if get_name(member) == "tile_model"]
         generator.choice(ranks or [launcher]).kill()
         process.communicate(timeout=TIMEOUT_SECONDS)
+    wait_until(lambda: not any(map(get_name, members)))  # A live rank would refuse the takeover.
     return start_seconds
 
 
 def get_name(process):
+    """Returns None once the process has ended."""
     with contextlib.suppress(psutil.NoSuchProcess):
-        return process.name()
+        return process.name() if process.status() != psutil.STATUS_ZOMBIE else None
 
 
 def check_killed_launches(client, directory, kill_count, make_command, read_state):
