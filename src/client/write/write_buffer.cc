@@ -157,7 +157,10 @@ void WriteBuffer::send_backlog() {
           allocation.memory.slice(static_cast<size_t>(bytes.data() - source.data()), bytes.size());
     }
   }
-  if (!batches.empty()) handlers_.on_send(std::move(batches));
+  if (batches.empty()) return;
+  runtime_.get_metrics().increment("client_backlog_batches_total",
+                                   static_cast<double>(batches.size()));
+  handlers_.on_send(std::move(batches));
 }
 
 void WriteBuffer::abort_backlog(const Status& reason) {
