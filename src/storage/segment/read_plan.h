@@ -47,6 +47,7 @@ struct Extent {
   uint64_t end = 0;
   uint32_t range_index = 0;
   bool is_shared = false;
+  bool is_paged = false;  // A cached read takes the page around it.
 };
 
 struct DiskRead {
@@ -58,8 +59,9 @@ struct DiskRead {
 
 inline constexpr uint64_t kMaxSmallExtentBytes = kDiskBlockBytes;
 
-// In file order. Empty and inline ranges have no extent.
-std::vector<Extent> list_extents(std::span<const PayloadRange> ranges, AccessPattern pattern);
+// In file order. Empty and inline ranges have no extent. `cache_bytes` is the cache's capacity.
+std::vector<Extent> list_extents(std::span<const PayloadRange> ranges, AccessPattern pattern,
+                                 uint64_t cache_bytes);
 // Nearby extents share a read.
 std::vector<DiskRead> coalesce_extents(std::span<const Extent> extents, AccessPattern pattern);
 

@@ -306,7 +306,8 @@ Task<Status> SegmentReader::visit_payloads(std::span<const PayloadRange> ranges,
     }
     ++index;
   }
-  const std::vector<Extent> extents = list_extents(ranges, pattern);
+  const std::vector<Extent> extents =
+      list_extents(ranges, pattern, context_.options.memory_bytes / 4 * 3);
   std::vector<DiskRead> reads;
   for (const DiskRead& read : coalesce_extents(extents, pattern)) {
     if (const CacheValue* value =
