@@ -32,7 +32,7 @@ What failed:
 
 - **Separate requests for degraded items, within one window.** They took 13.9 and 17.7 s, because a waiting degraded request closed the window for the server's own cells.
 - **Leaving the fragments out of the inbound scheduler.** It changed nothing.
-- **Letting an idle parity member steal.** It gained nothing reliably with slow servers, and cost a healthy 4+2 restart 8%.
+- **Letting an idle parity member steal from any owner.** It gained nothing reliably with slow servers, and cost a healthy 4+2 restart 8%.
 - **Leaving an owner after one lost hedge,** as with three copies. At the start of a restart all servers are late: healthy 4+2 restarts took 6.8 to 12.8 s,
   depending on the seed. Cells now leave only at the highest penalty, and take 6.8 to 7.5 s. With 8+2 they take 6.7 s. That costs time if a disk hangs.
 
@@ -56,6 +56,29 @@ Skipping the requests for plain data while no member lacked its fragment gained 
   Only a client that decodes would move fewer bytes, and it would need whole fragments of every record in a chunk.
 - **A healthy 4+2 restart fetches up to 12% more bytes in this test,** whose limit is 15%. At 1 MB/s one reply takes 0.2 s, so the first replies to four hosts can make a live owner
   silent for `suspect_timeout`, and its cells go to other members.
+
+## The restart on 400 machines
+
+With 8+2 and fragments of 4 kB, it took 25.6 s, against 11.3 to 14.8 s with three copies. Every server was busy, with 5.7 million requests of 17 kB, and with 675 GB from the disks for 100 GB.
+
+**The small requests were a symptom of a few slow machines.** A process ran 32 of its 100 reads at a time, and each read needs about 20 servers. So a new read started whenever a slow server
+had answered, and reached each other server as a request of its own. Those servers stayed busy without being the limit. Simulated with 8+2 on 60 servers at 1 MB/s, of which two have CPU for 50% and 40% of that,
+and 90 processes on 3 hosts that read 100 fields. Without slow servers it takes 9.7 s and 6,400 requests. The simulation charges nothing per request.
+
+| Each on top of the one before; two or three seeds | Seconds | Requests |
+|---|---|---|
+| 32 concurrent reads | 13.3 to 13.9 | 13,000 to 20,000 |
+| 128 | 14.7 to 15.8 | 6,700 |
+| an owner steals its cells back | 13.6 to 14.6 | 6,600 |
+| an idle parity member steals from a queue of k times the mean | 13.0 to 13.4 | 6,700 |
+
+- One late request had moved an owner's whole queue to other members for good, so a server at half speed then idled. Stealing back also halves the fetches of a healthy 4+2 restart.
+- With 32 concurrent reads, the parity member's stealing gained nothing on 12, 60 or 150 servers. It costs a healthy restart up to 4%.
+
+**The disk bytes came from pages.** A record of up to 4 KiB was read with its 36 KiB page. A page has records of one group and of any field, which a restart needs long after the cache has dropped it.
+In a segment that exceeds the cache, records above 1 KiB are now read alone, and a cut one is cached as a copy until it is used up. With 40 real servers, 2 GB and the same ratio of data to memory, the disks supply 6.9 instead of 15.6 GB,
+and the servers use 35 instead of 41 to 44 s of CPU (three copies: 10 s). The 600,000 disk reads remain, about one per fragment: a server would have to reorder seconds of writes to make neighbours adjacent.
+The rest of the profile is flat. Records of the real size have fragments of 240 kB, and none of these costs.
 
 ## A rule that the model corrected
 

@@ -16,7 +16,9 @@ namespace {
 
 // So few keys give a preferred server about one each, and gain more from sharing requests.
 constexpr size_t kMaxSpreadKeyCount = 32;
-constexpr size_t kMaxConcurrentReadCount = 32;
+// A read that starts only after another has ended is paced by the slowest server, and then reaches
+// each of the others in a request of its own. ItemReader limits the bytes.
+constexpr size_t kMaxConcurrentReadCount = 128;
 
 Task<Status> release_pin(Context& context, ContainerId container, uint64_t pin,
                          std::optional<Duration> unreachable_timeout) {

@@ -215,6 +215,13 @@ TEST_P(CodedRestartTest, OneServerIsDown) {
   EXPECT_GT(run_restart(kServerCount - 1), GetParam().min_degraded_share);
 }
 
+TEST_P(CodedRestartTest, SlowOwnersKeepServingTheirCells) {
+  limit_processor(0, 0.5);
+  limit_processor(1, 0.2);
+  EXPECT_GT(run_restart(kServerCount - 1.3), 0.38);
+  EXPECT_GT(simulation_.sum_metrics()["client_read_stolen_items_total"], 0);
+}
+
 // Each degraded item can also wait for such a server, which then has to be avoided too.
 TEST_P(CodedRestartTest, AServerThatOnlyAnswersPingsStallsNoOther) {
   server_nodes_[0]->get_disk().get_options().failure = simulation::DiskFailure::kHung;

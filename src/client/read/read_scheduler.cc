@@ -136,7 +136,7 @@ void ReadScheduler::dispatch_items() {
     for (const ServerId server : servers) {
       servers_[server.value].is_changed = false;
       for (const Route route : {Route{server, false}, Route{server, true}}) {
-        if (route.is_degraded && (should_steal || !servers_[server.value].degraded_queue)) continue;
+        if (route.is_degraded && !servers_[server.value].degraded_queue) continue;
         for (Items items; !(items = take_items(route, should_steal)).empty();) {
           send_request(route, std::move(items), RequestKind::kOrdinary);
         }
@@ -176,17 +176,27 @@ void ReadScheduler::queue_item(const ItemPointer& item, Time now) {
   servers_[item->queue_server->value].queued_bytes += item->get_cost();
   selector_.add_outstanding_bytes(*item->queue_server, item->get_cost());
   mark_changed(*item->queue_server);
-  if (item->cell_slots) return;
+  queued_bytes_ += item->get_cost();
   for (const auto& [server, is_learner, slot] : selector_.get_members(item->get_request().group)) {
     if (server == item->queue_server || is_learner) continue;
-    servers_[server.value].stealable_items.push_back(/*process_id=*/0, item);
+    if (const auto& cells = item->cell_slots;
+        cells && slot != cells->owner && slot != cells->first_parity)
+      continue;
+    get_queue(get_route(server, *item)).stealable_items.push_back(/*process_id=*/0, item);
     mark_changed(server);
   }
+}
+
+// Whether the other servers would still finish first if they decoded this one's cells.
+bool ReadScheduler::has_outsized_queue(ServerId server, const Item& item) const {
+  return servers_[server.value].queued_bytes * servers_.size() >=
+         queued_bytes_ * item.get_request().cells.grid.data_count;
 }
 
 void ReadScheduler::dequeue_item(Item& item) {
   if (!item.queue_server) return;
   servers_[item.queue_server->value].queued_bytes -= item.get_cost();
+  queued_bytes_ -= item.get_cost();
   selector_.remove_outstanding_bytes(*item.queue_server, item.get_cost());
   item.queue_server.reset();
 }
@@ -220,7 +230,7 @@ ReadScheduler::Items ReadScheduler::take_items(Route route, bool should_steal) {
   const ServerId server = route.server;
   ServerState& state = servers_[server.value];
   ReadWindow& window = get_queue(route).window;
-  auto& queue = should_steal ? state.stealable_items : get_queue(route).own_items;
+  auto& queue = should_steal ? get_queue(route).stealable_items : get_queue(route).own_items;
   if (queue.empty()) return {};
   const Time now = runtime_.get_time();
   // Other clients may have begun to use the server.
@@ -228,7 +238,10 @@ ReadScheduler::Items ReadScheduler::take_items(Route route, bool should_steal) {
     window.reset_size();
   }
   // A bypassed server has the items that no other can serve, whose timeouts must start.
-  const bool can_send = is_bypassed(server) ? !should_steal : window.is_open();
+  const bool can_steal = !is_bypassed(server) && state.stuck_request_count == 0 &&
+                         (!route.is_degraded || state.queued_bytes == 0);
+  const bool can_send =
+      should_steal ? can_steal && window.is_open() : is_bypassed(server) || window.is_open();
   Items items;
   for (size_t byte_count = 0; !queue.empty(); queue.pop_front()) {
     Item& item = *queue.front();
@@ -238,9 +251,12 @@ ReadScheduler::Items ReadScheduler::take_items(Route route, bool should_steal) {
       continue;
     }
     // A stolen record is read from two disks if its neighbours use the preferred replica.
-    if (should_steal && can_send && now < item.queue_time + latency_.get_hedge_delay()) {
-      start_steal_timer(server, item.queue_time + latency_.get_hedge_delay() - now);
-      break;
+    if (should_steal && can_send) {
+      if (const Time steal_time = item.queue_time + latency_.get_hedge_delay(); now < steal_time) {
+        start_steal_timer(server, steal_time - now);
+        break;
+      }
+      if (route.is_degraded && !has_outsized_queue(*item.queue_server, item)) continue;
     }
     byte_count += item.get_window_cost(route);
     if (items.empty()

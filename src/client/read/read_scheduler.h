@@ -31,7 +31,9 @@ class TickingClock;
 // The preferred replica of an item with a CellFilter is the owner of those cells. At any other
 // member the item is *degraded*: it costs k fragments, and waits for that member's peers. Degraded
 // items therefore have a queue and a window of their own, and their delay is no evidence against
-// their server. Cells are not stolen, and are hedged later. See journal/design/coded-reads.md.
+// their server. Cells are hedged later. Their first parity member steals them only from a queue
+// that is far longer than the others, and their owner steals them back. See
+// journal/design/coded-reads.md.
 class ReadScheduler {
  public:
   ReadScheduler(Runtime& runtime, const Settings& settings, ClusterMonitor& monitor,
@@ -60,6 +62,7 @@ class ReadScheduler {
   struct Queue {
     // It keeps the entries of items that have left it, until those reach the front.
     RoundRobinQueue<ItemPointer> own_items;
+    RoundRobinQueue<ItemPointer> stealable_items;  // Like `own_items`, but the oldest is first.
     ReadWindow window;
   };
   // Names a Queue.
@@ -71,9 +74,8 @@ class ReadScheduler {
   };
   struct ServerState {
     Queue queue;
-    std::unique_ptr<Queue> degraded_queue;         // Null until it is needed.
-    RoundRobinQueue<ItemPointer> stealable_items;  // Like `own_items`, but the oldest is first.
-    size_t queued_bytes = 0;                       // Of the `own_items` of both.
+    std::unique_ptr<Queue> degraded_queue;  // Null until it is needed.
+    size_t queued_bytes = 0;                // Of the `own_items` of both.
     Time response_time;
     // The latest `send_time` of a request that it has answered, and that was not degraded.
     Time answered_send_time;
@@ -95,6 +97,7 @@ class ReadScheduler {
   std::optional<ServerId> choose_replica(const Item& item, ReplicaPolicy policy,
                                          ReplicaSelector::Predicate is_avoided, Time now);
   bool is_bypassed(ServerId server) { return links_.get_link(server).is_bypassed(); }
+  bool has_outsized_queue(ServerId server, const Item& item) const;
   // Returns the items of the next request, or none.
   Items take_items(Route route, bool should_steal);
   void start_steal_timer(ServerId server, Duration delay);
@@ -128,6 +131,7 @@ class ReadScheduler {
   ReplicaSelector selector_;
 
   std::deque<ServerState> servers_;
+  size_t queued_bytes_ = 0;  // Of all servers.
   Items unassigned_items_;
   std::vector<ServerId> changed_servers_;
   std::unique_ptr<Timer> dispatch_timer_;
