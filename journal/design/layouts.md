@@ -21,7 +21,7 @@ All 120 runs then had equal hashes: 40 seeds each of the default, `membership` a
 | a layout of its own for each small container | The map, and every scan of it, would grow with the containers. A range of an existing layout adds nothing. |
 | a list of groups instead of a range | Consecutive groups are already on different servers, since placement takes the least loaded ones. A range is three numbers. |
 | placing the groups in the state machine | Any later change to the placement would need a new log format. The logged result has 188 kB on 3,200 servers. |
-| layouts in map deltas | A delta has no packed form, and would be several times the size of the whole packed map. No delta spans a new layout. |
+| layouts in map deltas | A delta has no packed form, and would be several times the size of the whole packed map. So a client gets the packed map, and a server a delta with only its own new groups. Servers first got the packed map too: on 3,200 of them that was 1.3 GB, and the leader lost its leadership. |
 | an absent layout in a container meaning the first one | Every reader of a container would need the map. Only the upgrade and `rebuild-log` fill it in. |
 | balancing all layouts together | A checkpoint loads one layout, so its replicas must be even by themselves. |
 | dividing a server's free space among the layouts by their bytes | It needs no accounting per layout. But a layout of 8 groups would then need a 24th of the cluster's data free on one server. |

@@ -82,7 +82,11 @@ class TestServer {
   void apply_directive(const Envelope& envelope) {
     const wire::Directive& directive = envelope.message.directive();
     if (directive.has_map()) map = unpack_map(directive.map());
+    for (const wire::GroupLayout& layout : directive.map_delta().added_layouts()) {
+      while (count_groups(map) < decode_layout(layout).get_end_group()) map.add_groups();
+    }
     if (directive.has_map_delta()) apply_map_delta(directive.map_delta(), map);
+    map.clear_packed_groups();
     if (!directive.containers().empty()) {
       wire::ContainerDirective entry = directive.containers(0);
       if (entry.omits_groups()) *entry.mutable_groups() = container.groups();

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/packed_map.h"
+
 namespace epochstore {
 namespace {
 
@@ -46,15 +48,38 @@ TEST(MapDeltaTest, HasNoDeltaFromAnUnrecordedVersion) {
   for (const uint64_t version : {0, 2, 4, 6}) EXPECT_FALSE(tracker.can_make_delta(version));
 }
 
-TEST(MapDeltaTest, HasNoDeltaAcrossANewLayout) {
-  std::vector<wire::ClusterMap> maps = make_map_versions();
+TEST(MapDeltaTest, DeltaAcrossOneNewLayoutOmitsItsUnchangedGroups) {
+  wire::ClusterMap map = make_map_versions().front();
+  wire::ClusterMap server_map = pack_map(map);
+  const uint32_t first_group = count_groups(map);
   MapChangeTracker tracker;
-  for (wire::ClusterMap& map : maps) {
-    if (map.version() >= 10) map.add_groups()->add_members();
+  const auto publish_map = [&] {
+    map.set_version(map.version() + 1);
     tracker.record_map(map);
-  }
-  EXPECT_FALSE(tracker.can_make_delta(9));
-  EXPECT_TRUE(tracker.can_make_delta(10));
+  };
+  const auto add_layout = [&] {
+    *map.add_added_layouts() = encode_layout({count_groups(map), 3, 2});
+    for (int count = 0; count < 3; ++count) map.add_groups()->add_members();
+    publish_map();
+  };
+  tracker.record_map(map);
+  add_layout();
+  map.mutable_groups(static_cast<int>(first_group) + 1)->add_members();
+  publish_map();
+  ASSERT_TRUE(tracker.can_make_delta(1) && tracker.spans_new_layout(1));
+  EXPECT_FALSE(tracker.spans_new_layout(2));
+  wire::ClusterMapDelta delta = tracker.make_delta(1);
+  ASSERT_EQ(delta.groups_size(), 1);
+  EXPECT_EQ(delta.groups(0).id(), first_group + 1);
+  EXPECT_FALSE(can_apply_map_delta(delta, make_map_versions().front()));
+  ASSERT_TRUE(can_apply_map_delta(delta, server_map));
+  delta.clear_groups();
+  apply_map_delta(delta, server_map);
+  EXPECT_EQ(list_layouts(server_map), list_layouts(map));
+  EXPECT_EQ(count_groups(server_map), count_groups(map));
+  add_layout();
+  EXPECT_FALSE(tracker.can_make_delta(1));
+  EXPECT_TRUE(tracker.can_make_delta(2));
 }
 
 TEST(MapDeltaTest, RefusesIdsOutsideTheMap) {

@@ -110,7 +110,7 @@ std::vector<std::string> ServerSessions::encode_complete_directive(
 wire::Message ServerSessions::make_map_response(const wire::GetClusterMapRequest& request) {
   const uint64_t known_version = request.known_version();
   wire::Message message;
-  if (map_changes_.can_make_delta(known_version)) {
+  if (map_changes_.can_make_delta(known_version) && !map_changes_.spans_new_layout(known_version)) {
     add_encoded_field(message, wire::Message::kClusterMapDeltaFieldNumber,
                       encode_map_delta(known_version));
   } else {
@@ -137,6 +137,20 @@ const std::string& ServerSessions::encode_map_delta(uint64_t base_version) {
   }
   context_.increment_metric("sent_map_deltas_total");
   return encoded_delta_;
+}
+
+// A parser merges the result into the delta that precedes it.
+std::string ServerSessions::encode_new_groups(ServerId server, uint64_t base_version) const {
+  if (!map_changes_.spans_new_layout(base_version)) return {};
+  const Membership& membership = context_.get_membership();
+  wire::ClusterMapDelta delta;
+  for (const GroupId id : membership.get_groups_of(server)) {
+    if (!membership.get_layouts().back().contains_group(id)) continue;
+    wire::ClusterMapDelta::Group& group = *delta.add_groups();
+    group.set_id(id.value);
+    *group.mutable_entry() = membership.get_group(id);
+  }
+  return delta.SerializeAsString();
 }
 
 void ServerSessions::publish_changes(const Changes& changes, bool has_map_changed) {
@@ -325,8 +339,9 @@ std::vector<std::string> ServerSessions::encode_directive(ServerId server, Sessi
   directive.set_next_credential(context_.state.get_next_credential());
   if (session.map_version != context_.get_membership().get_map().version()) {
     if (!is_complete && map_changes_.can_make_delta(session.map_version)) {
-      add_encoded_field(directive, wire::Directive::kMapDeltaFieldNumber,
-                        encode_map_delta(session.map_version));
+      add_encoded_field(
+          directive, wire::Directive::kMapDeltaFieldNumber,
+          encode_map_delta(session.map_version) + encode_new_groups(server, session.map_version));
     } else {
       add_encoded_field(directive, wire::Directive::kMapFieldNumber,
                         encode_map(/*is_packed=*/true));

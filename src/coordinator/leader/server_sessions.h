@@ -109,6 +109,7 @@ class ServerSessions {
   std::map<uint64_t, wire::ContainerDirective> take_snapshot_pages(Session& session) const;
   const std::string& encode_map(bool is_packed);
   const std::string& encode_map_delta(uint64_t base_version);
+  std::string encode_new_groups(ServerId server, uint64_t base_version) const;
 
   LeaderContext& context_;
   ServerMonitor& monitor_;

@@ -66,6 +66,20 @@ TEST_F(LayoutTest, FirstCodedContainerAddsALayoutThatLaterOnesShare) {
   EXPECT_EQ(status.layouts(1).container_count(), 2);
 }
 
+TEST_F(LayoutTest, ServersGetOnlyTheirOwnGroupsOfANewLayout) {
+  start_cluster(12, /*group_count=*/8);
+  const GroupLayout layout = *create_container("coded", "data_count: 2");
+  wait_until_settled();
+  const wire::ClusterMap map = get_map();
+  for (uint32_t id = 0; const auto& server : servers_) {
+    for (const GroupId group : layout.get_group_ids()) {
+      const bool is_member = find_member(map.groups(group.value), ServerId(id)) != nullptr;
+      EXPECT_EQ(server->map.groups(group.value).members_size(), is_member ? 4 : 0);
+    }
+    ++id;
+  }
+}
+
 TEST_F(LayoutTest, ConcurrentCreationsAddOneLayout) {
   start_cluster(6, 8);
   std::vector<Completion<Response>> calls;
