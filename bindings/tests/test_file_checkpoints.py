@@ -353,7 +353,6 @@ def test_coded_container_holds_and_checks_files(output_directory, monkeypatch):
     contents = {"small": b"1", "large": np.arange(2**19, dtype=">f8").tobytes()}
     with start_cluster(output_directory / "cluster", server_count=4) as config_path:
         monkeypatch.setenv("EPOCHSTORE_CONFIG", str(config_path))
-        monkeypatch.setenv("EPOCHSTORE_TEST_CODED", "1")
         container = epochstore.connect().create_container("coded", code="2+2")
         commit_ranks(container, output_directory, [contents, contents])
         with pytest.raises(epochstore.EpochAbortedError, match='file "large"'):

@@ -47,7 +47,7 @@ recovered: nine damaged servers had 5,256 transfers time out in 500 s, and compl
 24 servers with 25 Mbit/s links, 96 ranks, and two retained epochs. One run each, on a machine with a load average near 200; the links were the limit.
 
 ```
-EPOCHSTORE_TEST_CODED=1 scripts/benchmark/limited_links.py --servers 24 --server-mbit 25 --nominal-seconds 16 --writers 96 --writer-processes 12 \
+scripts/benchmark/limited_links.py --servers 24 --server-mbit 25 --nominal-seconds 16 --writers 96 --writer-processes 12 \
     --readers 4 --epochs 7 --kill-after-epoch 3 --erasure-code 8+2 --set rebuild_delay_ms=1000 --output report.json
 ```
 

@@ -41,7 +41,6 @@ class ClientFaultsTest : public testing::Test {
     for (uint32_t index = 0; index < server_count; ++index) start_server(index);
     simulation_.run_for(3s);
     core_.emplace(client_node_, cluster_, CoreOptions{kWriteBufferBytes, unreachable_timeout});
-    ::setenv("EPOCHSTORE_TEST_CODED", "1", /*replace=*/1);
     container_ = *run(core_->create_container("test", container_options_));
     if (container_options_.code) simulation_.run_for(1s);  // The servers learn of its layout.
   }

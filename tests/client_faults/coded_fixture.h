@@ -8,7 +8,6 @@ namespace epochstore::client {
 class CodedClusterTest : public ClientFaultsTest {
  protected:
   void start_coded_cluster(uint32_t server_count, ContainerOptions options = {}) {
-    ::setenv("EPOCHSTORE_TEST_CODED", "1", /*replace=*/1);
     start_cluster(server_count, /*unreachable_timeout=*/30s);
     options.code = "4+2";
     container_ = *run(core_->create_container("coded", options));

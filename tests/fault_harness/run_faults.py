@@ -131,7 +131,6 @@ def run_job(deployment: Deployment, injector: FaultInjector) -> None:
 
 def main() -> int:
     options = parse_options()
-    os.environ["EPOCHSTORE_TEST_CODED"] = "1"
     uses_namespaces = not options.no_partitions and can_create_namespaces()
     if not uses_namespaces:
         print("Skipping partitions and membership changes: only root can create their namespaces.")

@@ -1,7 +1,6 @@
 """Relaunches models and restart tools among recovery commands, and checks the history."""
 
 import argparse
-import os
 import signal
 import sys
 import tempfile
@@ -242,7 +241,6 @@ def run_episodes(driver: LaunchDriver, episode_count: int) -> None:
 
 def main() -> int:
     options = parse_options()
-    os.environ["EPOCHSTORE_TEST_CODED"] = "1"
     directory = Path(tempfile.mkdtemp(prefix="epochstore-launches-"))
     log_message(f"seed {options.seed} in {directory}")
     deployment = Deployment(options, directory, uses_namespaces=False)

@@ -9,7 +9,6 @@ using namespace std::chrono_literals;
 class ErasureCodeTest : public LinkFixture {
  protected:
   void start_coded_cluster(std::string code, uint64_t epoch_bytes, uint32_t slow_server_count = 0) {
-    ::setenv("EPOCHSTORE_TEST_CODED", "1", /*replace=*/1);
     container_options_.code = std::move(code);
     start_cluster({.server_count = kServerCount,
                    .writer_count = 12,

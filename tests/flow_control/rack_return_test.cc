@@ -44,7 +44,6 @@ class RackReturnTest : public LinkFixture, public testing::WithParamInterface<Ou
 };
 
 TEST_P(RackReturnTest, CatchUpUsesTheIdleLinkTimeAndBarelySlowsCheckpoints) {
-  ::setenv("EPOCHSTORE_TEST_CODED", "1", /*replace=*/1);
   container_options_.code = GetParam().code;
   container_options_.retain_count = kRetainCount;
   start_cluster({.server_count = 20,

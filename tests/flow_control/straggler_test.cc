@@ -10,7 +10,6 @@ class StragglerTest : public LinkFixture, public testing::WithParamInterface<con
  protected:
   // The links need `link_seconds` for an epoch at their nominal rate.
   void start_hosts(LinkShape shape, uint32_t host_count, double link_seconds) {
-    ::setenv("EPOCHSTORE_TEST_CODED", "1", /*replace=*/1);
     container_options_.code = GetParam();
     const double redundancy = container_options_.code == "8+2" ? 1.33 : 3;
     shape.server_count = host_count * shape.servers_per_host;

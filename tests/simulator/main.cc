@@ -121,7 +121,6 @@ void define_options(CLI::App& application, Options& options) {
 int main(int argc, char** argv) {
   namespace simulation = epochstore::simulation;
   CLI::App application("Runs EpochStore's client, server and coordinator under simulated faults");
-  ::setenv("EPOCHSTORE_TEST_CODED", "1", /*overwrite=*/1);
   simulation::Options options;
   simulation::define_options(application, options);
   CLI11_PARSE(application, argc, argv);

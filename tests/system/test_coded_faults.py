@@ -138,7 +138,6 @@ class CodedCluster:
 def start_coded_cluster(output_directory, monkeypatch):
     directory = output_directory / "cluster"
     monkeypatch.setenv("EPOCHSTORE_CONFIG", str(directory / "cluster.toml"))
-    monkeypatch.setenv("EPOCHSTORE_TEST_CODED", "1")
     yield lambda code, spare_count=0, group_count=4: CodedCluster(
         directory, code, spare_count, group_count
     )

@@ -12,7 +12,6 @@ MEBIBYTE = 1 << 20
 @pytest.fixture
 def config_path(output_directory, monkeypatch):
     with start_cluster(output_directory / "cluster", server_count=4) as path:
-        monkeypatch.setenv("EPOCHSTORE_TEST_CODED", "1")
         monkeypatch.setenv("EPOCHSTORE_AGENT", "on")
         monkeypatch.setenv("SLURM_JOB_ID", str(output_directory))  # Isolates the host budget.
         yield path

@@ -21,7 +21,6 @@ VALUES = np.random.default_rng(1).integers(0, 256, (1024, 4096), dtype=np.uint8)
 def cluster_client(output_directory, monkeypatch):
     with start_cluster(output_directory / "cluster", server_count=6) as config_path:
         monkeypatch.setenv("EPOCHSTORE_CONFIG", str(config_path))
-        monkeypatch.setenv("EPOCHSTORE_TEST_CODED", "1")
         yield epochstore.connect(config_path)
 
 

@@ -41,7 +41,6 @@ def read_arrays(container):
 def wide_client(output_directory, monkeypatch):
     with start_cluster(output_directory / "cluster", server_count=10) as config_path:
         monkeypatch.setenv("EPOCHSTORE_CONFIG", str(config_path))
-        monkeypatch.setenv("EPOCHSTORE_TEST_CODED", "1")
         yield epochstore.connect(config_path)
         epochstore._lifetime._close_handles()
 

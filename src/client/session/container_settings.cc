@@ -1,7 +1,5 @@
 #include "client/session/container_settings.h"
 
-#include <cstdlib>
-
 #include "client/session/validation.h"
 #include "protocol/coding/erasure_code.h"
 #include "protocol/data/catalog.h"
@@ -47,12 +45,6 @@ Result<uint32_t> parse_code(std::string_view code) {
   if (data_count > kMaxDataCount) {
     return make_error(ErrorCode::kInvalidArgument, "code is {}; expected one of {} to {}",
                       quote_text(code), format_code(1), format_code(kMaxDataCount));
-  }
-  const char* const test_switch = std::getenv("EPOCHSTORE_TEST_CODED");
-  if (data_count > 1 && (test_switch == nullptr || std::string_view(test_switch) != "1")) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "code {} is not released yet; tests enable it with EPOCHSTORE_TEST_CODED=1",
-                      code);
   }
   return data_count;
 }
