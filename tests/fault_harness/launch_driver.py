@@ -326,14 +326,17 @@ class LaunchDriver:
     def lose_epochs(self) -> Iterator[None]:
         """One server misses the epochs of the block, and then two others lose their disks."""
         self.deployment.wait_until_healthy()
-        servers = self.random.sample(self.deployment.list_processes("server"), 3)
+        servers = self.deployment.list_processes("server")
+        servers = self.random.sample(servers, len(servers))
         self.stop_nodes(servers[:1])
         last_kept_epoch = max(self.contents)
         yield
         epochs = [epoch for epoch in self.contents if epoch > last_kept_epoch]
         self.history.record_event("epoch_loss", epochs=epochs)
         self.lost_contents |= {epoch: {"lost_objects": ["all"]} for epoch in epochs}
-        self.erase_nodes(servers[1:])
+        # The others have cached the fragments that audits decoded, and a salvage would use them.
+        self.stop_nodes(servers[3:])
+        self.erase_nodes(servers[1:3])
         for server in servers:
             server.start()
         self.deployment.wait_for_problem("data_lost")
