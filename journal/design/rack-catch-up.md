@@ -25,6 +25,21 @@ Change 1 acts only on the columns for batches, and change 2 only on the last. Th
 - **5. The leader names the groups that a commit lacks.** A server used to make all catch-up of a container urgent once a seal was 0.5 s old, whatever it waited for. This has a test
   but no timing.
 
+## Harder shapes miss the target
+
+Simulated, with two missed epochs and checkpoints of about 4 s.
+
+| Shape | Idle link time used | Slowdown |
+|---|---|---|
+| 8+2 in ten racks, where every other server is a source | 86% | +20%; back to back, +15 to 20% |
+| three copies in three racks | 95% | +16% |
+| four servers per link, three copies | 98 → 97% | **+110 → +31%** |
+| four servers per link, 8+2 | 94 → 92% | +30 → +17% |
+
+The arrows show change 6. The servers of a host get unequal shares of its link, so one finished its writes early, and its catch-up then took most of the link from the others. For `lag_timeout`
+after its last grant, a server that shares its link now keeps only a tenth of its share of the window in background transit. Smaller parts during its own writes too gave +27% and +19%, and were not kept.
+The rest is the weight and the parts that were already requested; the latter should matter less in longer checkpoints, which was not measured.
+
 ## Real processes
 
 One run per row on a machine with a load average near 80. Each rack is one server, which misses two epochs.
@@ -46,7 +61,7 @@ The coded runs miss the target for the slowdown. A checkpoint with the server me
 
 - A fetch or transfer continues although later commits release its epochs. A transfer that starts afterwards would bring less, but it can also be a full copy. This matters only if
   the catch-up outlasts `retain_count` checkpoints.
-- With ten racks and 8+2, the other servers must receive and send almost as much as the returning ones.
+- A server that was paused for a whole epoch keeps its session, so it still fetches urgently, and can double one checkpoint's time.
 
 ## A commit pause of 27 s
 

@@ -46,6 +46,7 @@ struct ServerContext {
   storage::Store& store;
   const Settings settings;
   const ServerId id;
+  const size_t link_server_count = 1;  // The servers that share this one's link, itself included.
   const Limits limits{settings};
   const Timeouts timeouts{settings};
   ClusterState cluster{id};
@@ -66,6 +67,7 @@ struct ServerContext {
   // Bounds the buffered bytes plus each class's bytes in transit, and thereby the flush at seal.
   // WriteCredit adapts it to the disk's rate.
   size_t max_unflushed_bytes = limits.write_bytes;
+  std::optional<Time> last_grant_time;  // Of write credit.
   uint64_t progress_counter = 0;
   uint64_t awaited_log_index = 0;   // Until `cluster` has reached it, each tick sends a heartbeat.
   uint64_t client_write_bytes = 0;  // Since the process started.
@@ -80,10 +82,23 @@ struct ServerContext {
   void update_inbound_limits() {
     const size_t free_bytes =
         max_unflushed_bytes - std::min(max_unflushed_bytes, store.get_buffered_bytes());
-    using enum TrafficClass;
-    for (const TrafficClass traffic_class : {kClient, kUrgent, kBackground}) {
-      inbound_link.set_transit_limit(traffic_class, free_bytes);
+    inbound_link.set_transit_limit(TrafficClass::kClient, free_bytes);
+    inbound_link.set_transit_limit(TrafficClass::kUrgent, free_bytes);
+    inbound_link.set_transit_limit(TrafficClass::kBackground,
+                                   std::min(free_bytes, get_max_background_bytes()));
+  }
+
+  // The scheduler's weights protect only this server's writes. When those end, the other servers of
+  // the host may still be receiving the same checkpoint. A small part of the window adds little to
+  // their queue, and yet nearly fills a link that has none.
+  size_t get_max_background_bytes() const {
+    constexpr size_t kWindowDivisor = 10;
+    if (link_server_count == 1 || inbound_link.has_client_transfers() || !last_grant_time ||
+        runtime.get_time() - *last_grant_time >= settings.lag_timeout) {
+      return SIZE_MAX;
     }
+    return std::max(LinkScheduler::kMinTransferBytes,
+                    inbound_link.get_window_bytes() / (kWindowDivisor * link_server_count));
   }
 
   // Returns false if `timeout` passes first. A true result is returned in the loop step that

@@ -18,13 +18,26 @@
 namespace epochstore::server {
 namespace {
 
+// Servers on a loopback address have no link.
+size_t count_link_servers(const ServerOptions& options) {
+  const std::vector<ServerLocation>& servers = options.cluster.initial_servers;
+  if (options.id.value >= servers.size()) return 1;
+  const std::string& address = servers[options.id.value].address;
+  const std::string host_prefix = address.substr(0, address.rfind(':')) + ':';
+  if (host_prefix.starts_with("127.")) return 1;
+  return std::max<size_t>(1, std::ranges::count_if(servers, [&](const ServerLocation& server) {
+                            return !server.is_removed && server.address.starts_with(host_prefix);
+                          }));
+}
+
 // Connects the components that run on an open store.
 class ServerCore {
  public:
   ServerCore(Runtime& runtime, DiskMonitor& disk, storage::Store& store, ServerOptions options)
       : options_(std::move(options)),
         disk_(disk),
-        context_{runtime, store, options_.cluster.settings, options_.id},
+        context_{runtime, store, options_.cluster.settings, options_.id,
+                 count_link_servers(options_)},
         peers_(context_),
         reconciler_(context_, fetches_, [this](ContainerId id) { schedule_update(id); }),
         sealer_(context_, fetches_, reconciler_.get_catch_up(), [this] { schedule_report(); }),

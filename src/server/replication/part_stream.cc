@@ -45,12 +45,14 @@ Task<> PartStream::request_parts() {
   while (!unsent_requests_.empty()) {
     const size_t window_bytes = link.get_window_bytes();
     const size_t share_bytes = std::max(kMinPartBytes, window_bytes / scheduler_.stream_count_);
+    const bool is_urgent = options_.is_urgent();
+    context_.update_inbound_limits();
     // A short stream reserves little, so that many of them fit the window.
     const size_t byte_count =
         std::min({context_.limits.part_bytes, window_bytes / kPipelineDepth, share_bytes,
+                  is_urgent ? SIZE_MAX : context_.get_max_background_bytes(),
                   std::max({LinkScheduler::kMaxUnscheduledBytes, options_.expected_bytes,
                             4 * received_bytes_})});
-    const bool is_urgent = options_.is_urgent();
     LinkScheduler::Permit permit = co_await link.acquire_permit(
         flow_, is_urgent ? TrafficClass::kUrgent : TrafficClass::kBackground, byte_count);
     Callback<Response> on_response = std::move(unsent_requests_.front());

@@ -51,6 +51,7 @@ Task<Result<wire::WriteCreditResponse>> WriteCredit::grant_credit(
     sender->update_rate(context_.runtime.get_time());
   }
   LinkScheduler::Permit permit = co_await turn;
+  context_.last_grant_time = context_.runtime.get_time();
   // The request has waited one turn for each of the sender's requests.
   sender->turn_duration = (context_.runtime.get_time() - request_time) / sender->link_waiter_count;
   --sender->link_waiter_count;
