@@ -26,3 +26,5 @@ A finish that does not fit is widened to all objects. An abort would lose the ch
 A manifest that is not reported full has room for 32 KiB and a deletion. A creation already waits for the witnesses' records, whose reports carry that flag, so a window of 32 KiB suffices.
 Waiting for all servers would admit only about 150 containers in three seconds. So servers that are no witnesses still report late.
 **Wrong guess:** that this would block deletions too. A commit waits only for the witnesses' manifests.
+
+Writers wait up to 5 s for a full server that is freeing space, but the repair at a seal did not. With deferred replication and back-to-back epochs, that aborted an epoch in 1 of 2,000 seeds. It now waits too.

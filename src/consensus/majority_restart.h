@@ -84,10 +84,10 @@ inline bool has_diverged(const LogState& log, uint64_t commit_index,
     return true;
   }
   uint64_t index = append.previous_index();
-  return conflicts(index, {append.previous_term(), append.previous_leader_id()}) ||
-         std::ranges::any_of(append.entries(), [&](const wire::Entry& entry) {
-           return conflicts(++index, {entry.term(), entry.leader_id()});
-         });
+  if (conflicts(index, {append.previous_term(), append.previous_leader_id()})) return true;
+  return std::ranges::any_of(append.entries(), [&](const wire::Entry& entry) {
+    return conflicts(++index, {entry.term(), entry.leader_id()});
+  });
 }
 
 }  // namespace epochstore::consensus

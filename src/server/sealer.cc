@@ -271,7 +271,11 @@ Task<> Sealer::repair_group(SealPointer seal, GroupId group, ServerId source) {
     state.failed_sources.insert(source);
   }
   if (!outcome.store_status.is_ok()) {
-    state.store_status = outcome.store_status;
+    // The leader aborts the epoch once two members report no space.
+    const bool expects_space = outcome.store_status.code() == ErrorCode::kNoSpace &&
+                               context_.store.get_usage().has_background_work &&
+                               space_wait_.should_retry(seal->container, seal->epoch, now);
+    if (!expects_space) state.store_status = outcome.store_status;
     state.retry_times[source] = now + context_.settings.suspect_timeout;
   } else if (!outcome.source_status.is_ok()) {
     context_.increment_metric("failed_repair_sources_total");

@@ -8,6 +8,7 @@
 
 #include "server/replication/batch_fetcher.h"
 #include "server/replication/catch_up.h"
+#include "server/write/space_wait.h"
 
 namespace epochstore::server {
 
@@ -97,6 +98,7 @@ class Sealer {
   ServerContext& context_;
   const CatchUp& catch_up_;
   BatchFetcher fetcher_;
+  SpaceWait space_wait_;
   Callback<> on_report_;
   std::map<ContainerId, std::map<EpochNumber, SealPointer>> seals_;
   TaskScope tasks_;

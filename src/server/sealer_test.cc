@@ -117,13 +117,16 @@ TEST_F(SealerTest, FailedFlushIsNotReportedAsDurableAndIsRepaired) {
   EXPECT_TRUE(wait_for_certificate(2, 1));
 }
 
-TEST_F(SealerTest, FullReplicaReportsNoSpace) {
+// The store has background work, since it keeps trying to write its manifest.
+TEST_F(SealerTest, FullReplicaReportsNoSpaceAfterWaitingForFreedSpace) {
   write_to_servers({0}, make_put(1, "key", "value"));
   get_node(2).get_disk().get_options().capacity_bytes = 0;
   simulation.run_for(5s);
   seal_epoch(1);
   order_repair(0, {0}, 1);
   simulation.run_for(1s);
+  EXPECT_FALSE(get_report(2, 1).has_error());
+  simulation.run_for(5s);
   EXPECT_EQ(decode_error(get_report(2, 1).error()).code(), ErrorCode::kNoSpace);
 }
 

@@ -389,7 +389,7 @@ class FaultInjector:
         self.wait_for_recovery()
 
     def cycle_power_without_coordinator(self) -> None:
-        """Four of five coordinators must commit by themselves; two of three need a replacement."""
+        """The other coordinators must commit by themselves."""
         deployment = self.deployment
         deployment.wait_until_healthy()
         missing = deployment.find_leader() or deployment.list_processes("coordinator")[0]
@@ -401,7 +401,7 @@ class FaultInjector:
             node.kill()
             if node is not missing:
                 node.start()
-        if deployment.options.coordinators >= 5:
+        if deployment.options.coordinators > 1:
             deployment.wait_for_progress()
         if deployment.network.uses_namespaces:
             deployment.replace_coordinator(missing)

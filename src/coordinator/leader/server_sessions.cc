@@ -167,7 +167,7 @@ void ServerSessions::publish_changes(const Changes& changes, bool has_map_change
   }
   // A reader may use any server, and must not depend on the coordinators once it has its pin.
   for (const auto* ids : {&changes.broadcast_containers, &changes.pinned_containers}) {
-    for (const uint64_t container : *ids) broadcast_change(container);
+    broadcast_changes(*ids);
   }
   for (const uint64_t container : changes.snapshot_containers) {
     for (const ServerId server : list_session_servers()) {
@@ -205,12 +205,17 @@ void ServerSessions::record_change(uint64_t id) {
   publish_releases(*container);
 }
 
-void ServerSessions::broadcast_change(uint64_t container) {
-  ContainerChanges* changes = find_or_null(containers_, container);
-  if (!changes || std::exchange(changes->is_broadcast, true)) return;
+// One pass over the servers, since a majority restart aborts the epochs of all containers at once.
+void ServerSessions::broadcast_changes(const std::set<uint64_t>& containers) {
+  uint64_t change_number = 0;
+  for (const uint64_t container : containers) {
+    ContainerChanges* changes = find_or_null(containers_, container);
+    if (!changes || std::exchange(changes->is_broadcast, true)) continue;
+    change_number = std::max(change_number, changes->change_number);
+  }
+  if (change_number == 0) return;
   for (const ServerId server : list_session_servers()) {
-    const Session& session = *sessions_[server];
-    if (session.change_count < changes->change_number) request_directive(server);
+    if (sessions_[server]->change_count < change_number) request_directive(server);
   }
 }
 
@@ -226,7 +231,7 @@ void ServerSessions::publish_releases(const Container& container) {
 
 void ServerSessions::publish_container(uint64_t container) {
   record_change(container);
-  broadcast_change(container);
+  broadcast_changes({container});
 }
 
 void ServerSessions::publish_container(uint64_t container, const ServerMask& servers) {

@@ -95,7 +95,7 @@ class ServerSessions {
   const Session* find_session(ServerId server) const;
   std::vector<ServerId> list_session_servers() const;
   void record_change(uint64_t container);
-  void broadcast_change(uint64_t container);
+  void broadcast_changes(const std::set<uint64_t>& containers);
   void publish_releases(const Container& container);
   void schedule_directives();
   void send_directives();

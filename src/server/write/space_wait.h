@@ -9,7 +9,8 @@
 namespace epochstore::server {
 
 // A checkpoint can start before aggregation has freed the epoch that the previous commit released.
-// While a full store has background work, writers therefore retry, for a limited time per epoch.
+// While a full store has background work, writers and repairs therefore retry, for a limited time
+// per epoch.
 class SpaceWait {
  public:
   // Call for each batch that the store has refused.
