@@ -133,6 +133,7 @@ std::vector<ContainerId> ClusterState::apply_directive(const wire::Directive& di
 void ClusterState::apply_map(const wire::ClusterMap& map) {
   const uint32_t group_count = count_groups(map);
   assignments_.clear();
+  slots_.clear();
   for (const GroupId group : list_ids<GroupId>(group_count)) {
     update_group(group, map.has_packed_groups() ? unpack_group(map, group.value)
                                                 : map.groups(static_cast<int>(group.value)));
@@ -153,8 +154,10 @@ void ClusterState::update_group(GroupId group, const wire::GroupEntry& entry) {
   const auto member = std::ranges::find(entry.members(), self_.value, &wire::Member::server);
   if (member != entry.members().end()) {
     assignments_[group] = member->assignment();
+    slots_[group.value] = member->slot();
   } else {
     assignments_.erase(group);
+    slots_.erase(group.value);
   }
   if (is_member(group) || groups_.contains(group)) groups_[group] = entry;
 }
@@ -170,9 +173,8 @@ const ContainerState* ClusterState::find_container(ContainerId container) const 
 }
 
 std::optional<uint32_t> ClusterState::find_slot(GroupId group) const {
-  if (!is_member(group)) return std::nullopt;
-  const auto& members = get_group(group).members();
-  return std::ranges::find(members, self_.value, &wire::Member::server)->slot();
+  const uint32_t* const slot = find_or_null(slots_, group.value);
+  return slot != nullptr ? std::optional(*slot) : std::nullopt;
 }
 
 std::optional<uint32_t> ClusterState::find_coded_slot(GroupId group) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <ranges>
 #include <set>
@@ -85,7 +86,7 @@ class ClusterState {
   bool is_deleted(ContainerId container) const;
   // Checks that `principal` may read `container`. Writes also need an access other than kReadOnly.
   Status check_container_access(const Principal& principal, ContainerId container) const;
-  bool is_member(GroupId group) const { return assignments_.contains(group); }
+  bool is_member(GroupId group) const { return slots_.contains(group.value); }
   // Empty unless is_member().
   std::optional<uint32_t> find_slot(GroupId group) const;
   // The same, but also empty in a group of full copies.
@@ -120,6 +121,8 @@ class ClusterState {
   // A group that the server has left remains, since a task can still be copying it.
   std::map<GroupId, wire::GroupEntry> groups_;
   std::map<GroupId, uint64_t> assignments_;
+  // This server's slot in each of those groups, by GroupId::value. Every batch looks it up.
+  boost::unordered_flat_map<uint32_t, uint32_t> slots_;
   std::map<ContainerId, ContainerState> containers_;
   // Deletion drops data, so it is inferred from absence only in a complete directive.
   uint64_t next_container_at_complete_directive_ = 0;
