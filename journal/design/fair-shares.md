@@ -17,6 +17,17 @@ large one takes at most twice its time alone.
 - **Turns at the piece memory were not enough.** The large job's 32 writes share its part of the link, and all end after 10 s. Until then nothing is freed.
 - **A credit request names its container.** The server does not infer it from earlier frames. A run would be the better unit, but servers know no runs.
 
+`FairRestartTest` does the same for restarts. The small job takes 1.4 s alone.
+
+| Seconds beside the large job | Records of 64 KiB | Records of 2 MiB |
+|---|---|---|
+| before | 8.6 | 8.9 |
+| containers take turns at the link | 2.1 | 4.0 |
+| and at the memory for replies | 2.1 | **3.6**; a reply is not divided, and takes the link for 0.17 s |
+
+With real TCP, six servers at 100 Mbit/s and the namespaces of `limited_links.py`, the checkpoint of 2 processes took 2.3 s alone. Beside 48 processes on 12 hosts it took
+34.5 s before, and now 3.5 to 3.8 s in nine of ten epochs and **4.9 s** in one. The large job's 40.4 s became 41.5 with two small epochs beside it.
+
 ## Rejected without a measurement
 
 - **Dividing each connection's weight by its job's connection count.** That needs no second level, but the first requests of a starting job all have the same
@@ -26,4 +37,4 @@ large one takes at most twice its time alone.
 ## Limits
 
 A job with several containers has several shares, if separate hosts write them. Jobs that start together have equal shares until the small one ends, which
-is slightly above twice its time. Replies to reads and the relays between two servers still take turns by connection. No real link was measured.
+is slightly above twice its time. The relays between two servers share one connection, in order.

@@ -1,4 +1,4 @@
-// The checkpoint of a job of two processes beside that of a job of 48.
+// The checkpoint and the restart of a job of two processes beside that of a job of 48.
 #include "flow_control/link_fixture.h"
 
 namespace epochstore::client {
@@ -36,6 +36,28 @@ INSTANTIATE_TEST_SUITE_P(Limits, FairShareTest,
                                          FairShareCase{"LinksAndRecordsInPieces", 2 << 20},
                                          FairShareCase{"Disks", 64 << 10, 100}),
                          [](const auto& test) { return test.param.name; });
+
+class FairRestartTest : public LinkFixture, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(FairRestartTest, SmallJobKeepsItsShare) {
+  constexpr uint64_t kRankBytes = 24 << 20;
+  start_cluster({.server_count = 3,
+                 .writer_count = 2,
+                 .writer_host_count = 1,
+                 .epoch_bytes = 2 * kRankBytes,
+                 .chunk_bytes = GetParam()});
+  run_checkpoint();
+  const double alone_seconds = run_restart();
+  start_large_job(48, kRankBytes / 4);
+  start_large_restart(kRankBytes / 4);
+  simulation_.run_for(std::chrono::seconds(1));
+  const double seconds = run_restart();
+  fmt::print("{:.2f} s alone, {:.2f} s beside the large job\n", alone_seconds, seconds);
+  // Replies are not divided, and one of 2 MiB takes the link for an eighth of `alone_seconds`.
+  EXPECT_LE(seconds, (GetParam() < 1 << 20 ? 2 : 3) * alone_seconds);
+}
+
+INSTANTIATE_TEST_SUITE_P(RecordBytes, FairRestartTest, testing::Values(64 << 10, 2 << 20));
 
 }  // namespace
 }  // namespace epochstore::client

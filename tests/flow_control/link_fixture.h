@@ -122,7 +122,16 @@ class LinkFixture : public testing::Test {
       ClientCore& core = cores_.emplace_back(*other_job_nodes_.back(), cluster_, CoreOptions());
       const ContainerClient container = *simulation_.run_task(
           rank == 0 ? core.create_container("large") : core.open_container("large"));
+      large_job_containers_.push_back(container);
       tasks_.spawn(write_other_job(container, rank_bytes, rank, rank_count));
+    }
+  }
+
+  // Waits for the checkpoint of start_large_job(), and lets each of its processes read a part.
+  void start_large_restart(uint64_t rank_bytes) {
+    ASSERT_TRUE(simulation_.run_until([this] { return tasks_.get_task_count() == 0; }));
+    for (uint32_t rank = 0; const ContainerClient& container : large_job_containers_) {
+      tasks_.spawn(read_other_job(container, rank_bytes, rank++));
     }
   }
 
@@ -278,6 +287,15 @@ class LinkFixture : public testing::Test {
     EXPECT_EQ((co_await writer->commit()).status().to_string(), "ok");
   }
 
+  Task<> read_other_job(ContainerClient container, uint64_t byte_count, uint32_t rank) {
+    const auto snapshot = *co_await container.acquire_snapshot({});
+    const ReadableObject array = *co_await snapshot->open_array("array");
+    std::string bytes(byte_count, '\0');
+    const Selection selection = Hyperslab{{rank * byte_count}, {byte_count}};
+    const MutableMemoryView destination{bytes.data(), bytes.size()};
+    EXPECT_EQ((co_await snapshot->read(array, selection, destination)).to_string(), "ok");
+  }
+
   // What every rank writes in `epoch`; incompressible.
   const std::string& get_payload(EpochNumber epoch) {
     std::string& payload = payloads_[epoch];
@@ -326,6 +344,7 @@ class LinkFixture : public testing::Test {
   std::vector<std::unique_ptr<server::Server>> servers_;
   std::deque<ClientCore> cores_;
   std::vector<ContainerClient> containers_;
+  std::vector<ContainerClient> large_job_containers_;
   std::map<EpochNumber, std::string> payloads_;
   EpochNumber epoch_ = 0;
   uint32_t min_copy_count_ = 0;

@@ -39,7 +39,7 @@ Task<Result<Reply>> FragmentService::handle_read(InboundConnection& connection,
   const Result<ReadCost> cost = validate_request(request);
   CO_RETURN_IF_ERROR(cost);
   Result<ReadMemory::Reservation> reservation =
-      co_await memory_.reserve_response(connection, *cost);
+      co_await memory_.reserve_response(connection, ContainerId(request.container()), *cost);
   CO_RETURN_IF_ERROR(reservation);
   auto work_permit = co_await memory_.reserve_work(*reservation, cost->work_bytes);
 
@@ -64,7 +64,8 @@ Task<Result<Reply>> FragmentService::handle_read(InboundConnection& connection,
     reply.payload.push_back(*std::move(result));
   }
   context_.increment_metric("served_fragment_bytes_total", get_total_size(reply.payload));
-  co_await replies_.wait_for_turn(connection, get_total_size(reply.payload), /*read_id=*/0,
+  co_await replies_.wait_for_turn(connection, replica.container, get_total_size(reply.payload),
+                                  /*read_id=*/0,
                                   static_cast<TrafficClass>(request.traffic_class()));
   memory_.hold_until_sent(connection, *std::move(reservation), reply);
   co_return reply;

@@ -23,6 +23,7 @@ ReadMemory::ReadMemory(ServerContext& context, size_t budget_bytes, std::string_
       work_(context.runtime, budget_bytes) {}
 
 Task<Result<ReadMemory::Reservation>> ReadMemory::reserve_response(InboundConnection& connection,
+                                                                   ContainerId container,
                                                                    ReadCost cost) {
   if (const auto queue = queues_.find(connection.id); queue != queues_.end()) {
     release_sent_responses(queue->second);
@@ -37,11 +38,21 @@ Task<Result<ReadMemory::Reservation>> ReadMemory::reserve_response(InboundConnec
     permits.push_back(co_await small_reads_.acquire_permit(cost.response_bytes + cost.work_bytes));
   } else {
     const Semaphore::Permit turn = co_await connection.read_admission.acquire_permit();
+    const std::shared_ptr<Semaphore> admission = get_admission(container);
+    const Semaphore::Permit container_turn = co_await admission->acquire_permit();
     if (connection.is_closed()) co_return make_closed_error();
     permits.push_back(co_await responses_.acquire_permit(cost.response_bytes));
   }
   if (connection.is_closed()) co_return make_closed_error();
   co_return reservation;
+}
+
+std::shared_ptr<Semaphore> ReadMemory::get_admission(ContainerId container) {
+  std::erase_if(admissions_, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<Semaphore> admission = admissions_[container].lock();
+  if (!admission)
+    admissions_[container] = admission = std::make_shared<Semaphore>(context_.runtime, 1);
+  return admission;
 }
 
 Task<std::optional<Semaphore::Permit>> ReadMemory::reserve_work(const Reservation& reservation,

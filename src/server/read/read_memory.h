@@ -30,8 +30,10 @@ class ReadMemory {
   // `gauge_name` is a literal, under which the unsent bytes are reported.
   ReadMemory(ServerContext& context, size_t budget_bytes, std::string_view gauge_name);
 
-  // Connections take turns, and small reads do not wait for large ones of other connections.
-  Task<Result<Reservation>> reserve_response(InboundConnection& connection, ReadCost cost);
+  // Containers take turns, and so do the connections of each. Small reads do not wait for large
+  // ones of other connections.
+  Task<Result<Reservation>> reserve_response(InboundConnection& connection, ContainerId container,
+                                             ReadCost cost);
   // For one step of an admitted read. The caller releases it before it waits for other memory.
   Task<std::optional<Semaphore::Permit>> reserve_work(const Reservation& reservation,
                                                       size_t byte_count);
@@ -54,6 +56,7 @@ class ReadMemory {
     Time progress_time;
   };
 
+  std::shared_ptr<Semaphore> get_admission(ContainerId container);
   void release_sent_responses(SendQueue& queue) const;
   void schedule_poll(Duration delay);
   void poll_queues();
@@ -67,6 +70,8 @@ class ReadMemory {
   // These two are acquired while one of the above is held; a second permit of it could deadlock.
   Semaphore large_values_;
   Semaphore work_;
+  // Each is held by the container's one read that waits for `responses_`.
+  std::map<ContainerId, std::weak_ptr<Semaphore>> admissions_;
   std::map<uint64_t /*connection id*/, SendQueue> queues_;
   Duration poll_delay_{};
   std::unique_ptr<Timer> poll_timer_;

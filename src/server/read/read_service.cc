@@ -249,7 +249,8 @@ Task<Result<Reply>> ReadService::handle_read(InboundConnection& connection,
   Reply reply;
   if (!connection.is_read_cancelled(request.read_id())) {
     reply = co_await read_items(request, *costs, *scope);
-    co_await replies_.wait_for_turn(connection, get_total_size(reply.payload), request.read_id());
+    co_await replies_.wait_for_turn(connection, ContainerId(request.view().container()),
+                                    get_total_size(reply.payload), request.read_id());
   }
   if (connection.is_read_cancelled(request.read_id())) {
     context_.increment_metric("cancelled_reads_total");
@@ -470,7 +471,8 @@ Task<Result<Reply>> ReadService::handle_list(InboundConnection& connection,
         Page<KeyValuePair>{std::move(page->entries), std::move(page->next_start_key)});
   }
   Reply reply = encode_page(merge_key_pages(std::move(pages)), omitted_values, limit);
-  co_await replies_.wait_for_turn(connection, get_total_size(reply.payload));
+  co_await replies_.wait_for_turn(connection, ContainerId(request.view().container()),
+                                  get_total_size(reply.payload));
   memory_.hold_until_sent(connection, std::move(scope->reservation), reply);
   co_return reply;
 }
@@ -515,7 +517,8 @@ Task<Result<ReadService::ReadScope>> ReadService::admit_request(InboundConnectio
                          std::ranges::max(keys).group, group_count);
   }
 
-  Result<ReadMemory::Reservation> reservation = co_await memory_.reserve_response(connection, cost);
+  Result<ReadMemory::Reservation> reservation =
+      co_await memory_.reserve_response(connection, ContainerId(view.container()), cost);
   CO_RETURN_IF_ERROR(reservation);
   ReadScope scope{connection, *std::move(reservation)};
   CO_RETURN_IF_ERROR(open_views(view, keys, scope));

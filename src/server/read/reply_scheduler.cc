@@ -2,9 +2,11 @@
 
 namespace epochstore::server {
 
-Task<> ReplyScheduler::wait_for_turn(InboundConnection& connection, size_t byte_count,
-                                     uint64_t read_id, TrafficClass traffic_class) {
+Task<> ReplyScheduler::wait_for_turn(InboundConnection& connection, ContainerId container,
+                                     size_t byte_count, uint64_t read_id,
+                                     TrafficClass traffic_class) {
   if (byte_count <= LinkScheduler::kMaxUnscheduledBytes || link_.try_bypass(byte_count)) co_return;
+  connection.reply_flow.set_job(container.value);
   LinkScheduler::Permit permit =
       co_await link_.acquire_permit(connection.reply_flow, traffic_class, byte_count);
   if (connection.is_read_cancelled(read_id)) co_return;

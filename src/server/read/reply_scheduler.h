@@ -13,9 +13,9 @@ class ReplyScheduler {
       : runtime_(context.runtime), link_(context.outbound_link) {}
 
   // The caller sends its reply of `byte_count` in the loop step in which this returns, unless the
-  // read with `read_id` is cancelled by then.
-  Task<> wait_for_turn(InboundConnection& connection, size_t byte_count, uint64_t read_id = 0,
-                       TrafficClass traffic_class = TrafficClass::kClient);
+  // read with `read_id` is cancelled by then. The reply counts against the share of `container`.
+  Task<> wait_for_turn(InboundConnection& connection, ContainerId container, size_t byte_count,
+                       uint64_t read_id = 0, TrafficClass traffic_class = TrafficClass::kClient);
   // Of the replies that wait for their turn.
   size_t get_queued_bytes() const { return link_.get_queued_bytes(); }
 
