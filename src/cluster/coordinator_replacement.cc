@@ -203,6 +203,12 @@ Status announce_config(AdminClient& admin, const Config& config, size_t quorum) 
 // A change needs no joint configuration if the recovery of the new set includes a member of every
 // majority of the old one. That holds for steps of two, except from three to one.
 Status check_new_count(size_t old_count, size_t new_count, size_t address_count) {
+  if (new_count == old_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the cluster already has {} coordinators: if an added one does not run, run "
+                      "`epochstore node format` for it and start it",
+                      old_count);
+  }
   if (new_count != old_count + 2 && (new_count + 2 != old_count || new_count == 1)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the cluster has {} coordinators, and cannot change to {}: their number "

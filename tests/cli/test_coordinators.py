@@ -114,6 +114,7 @@ class CoordinatorTest(CliTestCase):
         self.check_reads_and_writes()
         self.assertIn("outdated", self.run_command(*resize, 3, *old_config, exit_code=1))
         wait_until(lambda: self.run_json("cluster", "status")["healthy"])
+        self.assertIn("already has 3", self.run_command(*resize, 3, exit_code=2))
         self.assertIn("not to 1", self.run_command(*resize, 1, exit_code=2))
         self.run_command(*resize, 5, *list_addresses("127.0.0.4", "127.0.0.5"))
         wait_until(lambda: self.run_json("cluster", "status")["healthy"])
