@@ -156,6 +156,7 @@ entry, or a part of it.
 | [portable-build](design/portable-build.md) | building for glibc 2.28, and testing under Slurm | |
 | [encryption](design/encryption.md) | TLS 1.3 with pre-shared keys, and what it costs | |
 | [key-rotation](design/key-rotation.md) | replacing the cluster key under running jobs | |
+| [access-control](design/access-control.md) | snapshot locks, kinds of credentials, and the audit log | |
 | [upgrades](design/upgrades.md) | a format fingerprint in the handshake; rolling upgrades with gates and recorded formats | |
 
 ## Checks

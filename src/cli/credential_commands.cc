@@ -1,16 +1,19 @@
 #include <fcntl.h>
 #include <fmt/ranges.h>
 
+#include "cli/access_text.h"
 #include "cli/command.h"
 #include "cli/key_commands.h"
 #include "cli/output.h"
+#include "cli/time_text.h"
 #include "common/file.h"
 
 namespace epochstore::cli {
 namespace {
 
 struct IssueOptions {
-  std::string container;
+  std::vector<std::string> containers;
+  std::optional<std::string> lifetime;
   std::string access = "read-only";
   std::string label;
   std::string output_path;
@@ -18,23 +21,43 @@ struct IssueOptions {
 
 struct CredentialOptions {
   uint64_t id = 0;
+  std::optional<std::string> lifetime;
   std::string output_path;
 };
 
-Json describe_credential(const wire::CredentialInfo& credential, Json container_name) {
+using ContainerNames = std::map<uint64_t, std::string>;
+
+Access get_access(const wire::CredentialInfo& credential) {
+  if (credential.is_monitor()) return Access::kMonitor;
+  return credential.can_write() ? Access::kReadWrite : Access::kReadOnly;
+}
+
+// `names` lacks a container that has just been deleted.
+Json describe_credential(const wire::CredentialInfo& credential, const ContainerNames& names) {
+  Json containers = Json::array();
+  for (const uint64_t id : credential.containers()) {
+    if (names.contains(id)) containers.push_back(names.at(id));
+  }
+  const uint64_t expiry_unix_ms = credential.expiry_unix_ms();
   return {{"id", credential.id()},
-          {"container", std::move(container_name)},
-          {"access", credential.can_write() ? "read-write" : "read-only"},
+          {"container", containers.size() == 1 ? containers[0] : Json()},
+          {"containers", containers},
+          {"access", format_access(get_access(credential))},
           {"label", credential.label()},
-          {"is_revoked", credential.is_revoked()}};
+          {"is_revoked", credential.is_revoked()},
+          {"expiry", expiry_unix_ms != 0 ? Json(format_unix_time(expiry_unix_ms)) : Json()},
+          {"is_expired", credential.is_expired()}};
+}
+
+Result<uint64_t> parse_lifetime(const std::string& text) {
+  return text == "none" ? Result(uint64_t{0}) : parse_duration_option("--lifetime", text);
 }
 
 Config make_client_config(const Config& cluster_config, const wire::CredentialInfo& credential,
                           const std::filesystem::path& path) {
-  const Principal principal{
-      .access = credential.can_write() ? Access::kReadWrite : Access::kReadOnly,
-      .container = ContainerId(credential.container()),
-      .credential_id = credential.id()};
+  const Principal principal{.access = get_access(credential),
+                            .container = ContainerId(credential.container()),
+                            .credential_id = credential.id()};
   Config config{.path = path,
                 .credentials = derive_credentials(cluster_config.credentials, principal),
                 .settings = cluster_config.settings};
@@ -47,12 +70,28 @@ Config make_client_config(const Config& cluster_config, const wire::CredentialIn
 Status issue_credential(Session& session, const IssueOptions& options) {
   const auto admin = session.get_admin_client();
   RETURN_IF_ERROR(admin);
-  const auto container = session.get_container(options.container);
-  RETURN_IF_ERROR(container);
-  RETURN_IF_ERROR(check_new_key_is_distributed(**admin));
+  if (options.containers.empty() != (options.access == "monitor")) {
+    return {ErrorCode::kInvalidArgument,
+            "expected either container names, or --access monitor without any"};
+  }
+  const Result<uint64_t> lifetime_ms = parse_lifetime(options.lifetime.value_or("none"));
+  RETURN_IF_ERROR(lifetime_ms);
   wire::Message request;
   auto& body = *request.mutable_issue_credential();
-  body.set_container(container->id());
+  ContainerNames names;
+  for (const std::string& name : options.containers) {
+    const auto container = session.get_container(name);
+    RETURN_IF_ERROR(container);
+    names[container->id()] = name;
+    if (body.container() == 0) {
+      body.set_container(container->id());
+    } else {
+      body.add_other_containers(container->id());
+    }
+  }
+  RETURN_IF_ERROR(check_new_key_is_distributed(**admin));
+  body.set_lifetime_ms(*lifetime_ms);
+  body.set_is_monitor(options.access == "monitor");
   body.set_can_write(options.access == "read-write");
   body.set_label(options.label);
   body.set_key_id(compute_key_id((*admin)->get_config().credentials.secret));
@@ -61,7 +100,7 @@ Status issue_credential(Session& session, const IssueOptions& options) {
   const wire::CredentialInfo& credential = response->credential_info();
   RETURN_IF_ERROR(
       save_config(make_client_config((*admin)->get_config(), credential, options.output_path)));
-  print_result(describe_credential(credential, options.container), session.use_json(),
+  print_result(describe_credential(credential, names), session.use_json(),
                fmt::format("wrote {} credential {} to {}", options.access, credential.id(),
                            options.output_path));
   return {};
@@ -96,6 +135,11 @@ Status run_renew(Session& session, const CredentialOptions& options) {
   RETURN_IF_ERROR(check_new_key_is_distributed(**admin));
   wire::Message request;
   request.mutable_renew_credential()->set_credential(options.id);
+  if (options.lifetime) {
+    const Result<uint64_t> lifetime_ms = parse_lifetime(*options.lifetime);
+    RETURN_IF_ERROR(lifetime_ms);
+    request.mutable_renew_credential()->set_lifetime_ms(*lifetime_ms);
+  }
   const auto response = session.call_leader(request);
   RETURN_IF_ERROR(response);
   RETURN_IF_ERROR(
@@ -115,11 +159,12 @@ Status run_list(Session& session, const CredentialOptions& /*options*/) {
   RETURN_IF_ERROR(response);
   const auto containers = session.list_containers();
   RETURN_IF_ERROR(containers);
-  std::map<uint64_t, Json> names;  // A deleted container's name is null.
+  ContainerNames names;
   for (const auto& container : *containers) names[container.id()] = container.name();
-  ListPrinter printer({"id", "container", "access", "is_revoked", "label"}, session.use_json());
+  ListPrinter printer({"id", "containers", "access", "is_revoked", "expiry", "label"},
+                      session.use_json());
   for (const auto& credential : response->credential_list().credentials()) {
-    printer.add_record(describe_credential(credential, names[credential.container()]));
+    printer.add_record(describe_credential(credential, names));
   }
   printer.finish_list();
   return {};
@@ -168,13 +213,16 @@ Status run_revoke(Session& session, const CredentialOptions& options) {
 }  // namespace
 
 void add_credential_commands(CommandTable& table) {
-  CLI::App& group = table.add_group("credential", "Manage per-container credentials");
-  auto [parser, options] = table.add_json_command(
-      group, "issue", "Write a self-contained client config for one container", run_issue);
-  parser.add_option("container", options.container, "Container name")->required();
+  CLI::App& group =
+      table.add_group("credential", "Manage the credentials of users, jobs and monitors");
+  auto [parser, options] =
+      table.add_json_command(group, "issue", "Write a self-contained client config", run_issue);
+  parser.add_option("containers", options.containers, "Container names; none for a monitor");
+  parser.add_option("--lifetime", options.lifetime,
+                    "Time until it expires, such as 90d (default: none)");
   parser.add_option("--output", options.output_path, "New file, with mode 0600")->required();
   parser.add_option("--access", options.access)
-      ->check(CLI::IsMember({"read-only", "read-write"}))
+      ->check(CLI::IsMember({"read-only", "read-write", "monitor"}))
       ->capture_default_str();
   parser.add_option("--label", options.label, "Who holds it");
   table.add_json_command(group, "list", "List the credentials", run_list);
@@ -185,6 +233,8 @@ void add_credential_commands(CommandTable& table) {
   renew.parser
       .add_option("--output", renew.options.output_path, "The credential's file, or a new one")
       ->required();
+  renew.parser.add_option("--lifetime", renew.options.lifetime,
+                          "New time until it expires, such as 90d, or none");
   const auto revoke = table.add_json_command(group, "revoke", "Revoke a credential", run_revoke);
   add_number(revoke.parser, "id", revoke.options.id, "From `credential list`", 1, UINT64_MAX)
       ->required();

@@ -27,7 +27,7 @@ Result<cluster::AdminClient*> get_operator_client(Session& session) {
   RETURN_IF_ERROR(admin);
   if (!(*admin)->get_config().key_file.empty()) return admin;
   return make_error(ErrorCode::kPermissionDenied,
-                    "{} holds a container credential: this command needs the cluster key",
+                    "{} holds a credential: this command needs the cluster key",
                     (*admin)->get_config().path.native());
 }
 
@@ -74,7 +74,8 @@ Result<std::vector<uint64_t>> list_stale_credentials(Session& session, const Con
   const uint64_t key_id = compute_key_id(config.credentials.secret);
   std::vector<uint64_t> ids;
   for (const auto& credential : response->credential_list().credentials()) {
-    if (!credential.is_revoked() && credential.key_id() != key_id) ids.push_back(credential.id());
+    if (credential.is_revoked() || credential.is_expired()) continue;
+    if (credential.key_id() != key_id) ids.push_back(credential.id());
   }
   return ids;
 }

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <map>
 
+#include "cli/audit_file.h"
 #include "cli/command.h"
 #include "cluster/data_directories.h"
 #include "cluster/host_aliases.h"
@@ -85,6 +86,8 @@ class NodeProcess {
       CO_RETURN_IF_ERROR(server);
       server_ = *std::move(server);
     } else {
+      CO_RETURN_IF_ERROR(
+          audit_file_.emplace(node.data_directory, get_node_name(id)).start_thread());
       auto coordinator = co_await coordinator::Coordinator::start(
           runtime_, disk_,
           {.cluster = config.get_cluster_definition(),
@@ -94,7 +97,8 @@ class NodeProcess {
            .generations = list_generations(config),
            .resize_count = config.coordinator_resize_count,
            .has_local_address =
-               node.generation == 0 || cluster::is_local_host(split_address(node.address)->host)});
+               node.generation == 0 || cluster::is_local_host(split_address(node.address)->host),
+           .audit_sink = &*audit_file_});
       CO_RETURN_IF_ERROR(coordinator);
       coordinator_ = *std::move(coordinator);
     }
@@ -117,6 +121,7 @@ class NodeProcess {
 
   SystemRuntime& runtime_;
   Disk& disk_;
+  std::optional<AuditFile> audit_file_;
   std::unique_ptr<server::Server> server_;
   std::unique_ptr<coordinator::Coordinator> coordinator_;
   bool is_shutting_down_ = false;

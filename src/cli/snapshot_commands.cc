@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "cli/output.h"
+#include "cli/time_text.h"
 #include "epochstore/limits.h"
 #include "protocol/process_liveness.h"
 
@@ -10,6 +11,7 @@ struct SnapshotArguments {
   std::string container;
   std::string name;  // Of a named snapshot, or the id of a pin.
   std::optional<uint64_t> epoch;
+  std::optional<std::string> duration;
 };
 
 struct ScanArguments {
@@ -19,6 +21,13 @@ struct ScanArguments {
 
 // A string, since many JSON readers round integers above 2^53.
 std::string format_pin_id(const wire::PinInfo& pin) { return fmt::format("{:016x}", pin.pin()); }
+
+// Null unless the snapshot is locked, by this host's clock.
+Json describe_lock(const wire::PinInfo& pin) {
+  const uint64_t expiry_unix_ms = pin.lock_expiry_unix_ms();
+  if (expiry_unix_ms == UINT64_MAX) return "unlock";
+  return get_age_seconds(expiry_unix_ms) > 0 ? Json() : Json(format_unix_time(expiry_unix_ms));
+}
 
 Json describe_pin(const std::string& container_name, const wire::PinInfo& pin) {
   const auto unless_named = [&](Json value) { return pin.pin() != 0 ? std::move(value) : Json(); };
@@ -33,7 +42,10 @@ Json describe_pin(const std::string& container_name, const wire::PinInfo& pin) {
                                        ? unless_named(get_age_seconds(pin.last_contact_unix_ms()))
                                        : Json()},
           {"time_to_live_ms", pin.time_to_live_ms() != 0 ? Json(pin.time_to_live_ms()) : Json()},
-          {"held_bytes", pin.held_bytes()}};
+          {"held_bytes", pin.held_bytes()},
+          {"creator_credential",
+           pin.creator_credential() != 0 ? Json(pin.creator_credential()) : Json()},
+          {"locked_until", describe_lock(pin)}};
 }
 
 Status release_pin(Session& session, uint64_t container_id, const wire::PinInfo& pin) {
@@ -56,7 +68,7 @@ Status scan_pins(Session& session, const ScanArguments& arguments,
   const auto containers = session.select_containers(arguments.container);
   RETURN_IF_ERROR(containers);
   ListPrinter printer({"container", "epoch", "name", "pin", "host", "pid", "age_seconds",
-                       "last_contact_seconds", "held_bytes"},
+                       "last_contact_seconds", "held_bytes", "locked_until"},
                       session.use_json());
   for (const auto& container : *containers) {
     const auto pins = session.list_pins(container.id());
@@ -116,6 +128,41 @@ Status run_delete(Session& session, const SnapshotArguments& arguments) {
   return {};
 }
 
+Status run_lock(Session& session, const SnapshotArguments& arguments) {
+  const auto container = session.get_container(arguments.container);
+  RETURN_IF_ERROR(container);
+  wire::Message request;
+  auto& body = *request.mutable_lock_named_snapshot();
+  body.set_container(container->id());
+  body.set_name(arguments.name);
+  if (arguments.duration) {
+    const Result<uint64_t> duration_ms = parse_duration_option("--duration", *arguments.duration);
+    RETURN_IF_ERROR(duration_ms);
+    body.set_duration_ms(*duration_ms);
+  }
+  const auto response = session.call_leader(std::move(request));
+  RETURN_IF_ERROR(response);
+  const wire::PinInfo& snapshot = response->pin_info();
+  print_result(describe_pin(arguments.container, snapshot), session.use_json(),
+               fmt::format("locked snapshot {} until {}", escape_text(arguments.name),
+                           arguments.duration ? format_unix_time(snapshot.lock_expiry_unix_ms())
+                                              : "`epochstore snapshot unlock`"));
+  return {};
+}
+
+Status run_unlock(Session& session, const SnapshotArguments& arguments) {
+  const auto container = session.get_container(arguments.container);
+  RETURN_IF_ERROR(container);
+  wire::Message request;
+  request.mutable_unlock_named_snapshot()->set_container(container->id());
+  request.mutable_unlock_named_snapshot()->set_name(arguments.name);
+  const auto response = session.call_leader(std::move(request));
+  RETURN_IF_ERROR(response);
+  print_result(describe_pin(arguments.container, response->pin_info()), session.use_json(),
+               fmt::format("unlocked snapshot {}", escape_text(arguments.name)));
+  return {};
+}
+
 Status run_release(Session& session, const SnapshotArguments& arguments) {
   const auto container = session.get_container(arguments.container);
   RETURN_IF_ERROR(container);
@@ -139,6 +186,9 @@ void add_snapshot_commands(CommandTable& table) {
   const auto list = table.add_json_command(group, "list", "List snapshots and pins", run_list);
   const auto create = table.add_json_command(group, "create", "Name an epoch", run_create);
   const auto remove = table.add_json_command(group, "delete", "Delete a name", run_delete);
+  const auto lock = table.add_json_command(
+      group, "lock", "Forbid the deletion of a named snapshot and its container", run_lock);
+  const auto unlock = table.add_json_command(group, "unlock", "End a lock", run_unlock);
   const auto release = table.add_json_command(
       group, "release", "Release a reader's pin, even if the reader is alive", run_release);
   const auto prune = table.add_json_command(
@@ -146,14 +196,16 @@ void add_snapshot_commands(CommandTable& table) {
   for (const auto& command : {list, prune}) {
     command.parser.add_option("container", command.options.container, "Default: all containers");
   }
-  for (const auto& command : {create, remove, release}) {
+  for (const auto& command : {create, remove, lock, unlock, release}) {
     command.parser.add_option("container", command.options.container, "Container name")->required();
   }
-  for (const auto& command : {create, remove}) {
+  for (const auto& command : {create, remove, lock, unlock}) {
     command.parser.add_option("name", command.options.name, "Snapshot name")->required();
   }
   add_number(create.parser, "--epoch", create.options.epoch,
              "A retained epoch (default: the highest committed one)", 0, kMaxEpoch);
+  lock.parser.add_option("--duration", lock.options.duration,
+                         "Such as 30d (default: until `snapshot unlock`)");
   release.parser.add_option("pin", release.options.name, "From `snapshot list`")->required();
   prune.parser.add_flag("--dry-run", prune.options.is_dry_run, "Only list those pins");
 }

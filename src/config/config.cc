@@ -107,10 +107,10 @@ Status parse_settings(const toml::table& table, bool is_credential_file, Setting
 
 Status parse_credential(const toml::table& table, Credentials& credentials) {
   TableReader reader(table);
-  credentials.principal = {
-      .access = reader.get_flag("can_write") ? Access::kReadWrite : Access::kReadOnly,
-      .container = ContainerId(reader.get_unsigned("container_id", kRequired)),
-      .credential_id = reader.get_unsigned("id", kRequired)};
+  const Access access = reader.get_flag("can_write") ? Access::kReadWrite : Access::kReadOnly;
+  credentials.principal = {.access = reader.get_flag("is_monitor") ? Access::kMonitor : access,
+                           .container = ContainerId(reader.get_unsigned("container_id", kRequired)),
+                           .credential_id = reader.get_unsigned("id", kRequired)};
   read_hex(reader, "secret", credentials.secret);
   return reader.get_final_status();
 }
@@ -216,6 +216,8 @@ std::string format_config(const Config& config) {
                                 {"container_id", static_cast<int64_t>(principal.container.value)},
                                 {"can_write", principal.access == Access::kReadWrite},
                                 {"secret", encode_hex(config.credentials.secret)}});
+    if (principal.access == Access::kMonitor)
+      document["credential"].as_table()->insert("is_monitor", true);
   } else {
     document.insert("key_file", format_path(config.key_file, directory));
   }
@@ -303,8 +305,7 @@ void set_data_directory(const fs::path& path, NodeConfig& node) {
 Status validate_topology(const Config& config) {
   if (config.credentials.principal.access != Access::kCluster) {
     return make_error(ErrorCode::kPermissionDenied,
-                      "{} holds a container credential: a node needs the cluster key",
-                      config.path.native());
+                      "{} holds a credential: a node needs the cluster key", config.path.native());
   }
   if (config.coordinators.size() % 2 == 0 || config.coordinators.size() > kMaxCoordinatorCount) {
     return make_error(ErrorCode::kInvalidArgument, "coordinator count is {}: expected 1, 3, 5 or 7",

@@ -3,6 +3,7 @@
 #include "common/error.h"
 #include "common/lookup.h"
 #include "common/version.h"
+#include "protocol/audit.h"
 #include "protocol/rpc/target_index.h"
 
 namespace epochstore::coordinator {
@@ -91,9 +92,9 @@ void ConnectionTable::receive_relayed_message(RelayLink& link,
   ConnectionId& id = link.connections[entry.connection()];
   if (id == 0) id = next_id_++;
   const auto access =
-      static_cast<Access>(std::min(entry.access(), static_cast<uint32_t>(Access::kReadOnly)));
+      static_cast<Access>(std::min(entry.access(), static_cast<uint32_t>(Access::kMonitor)));
   const Principal principal{access, ContainerId(entry.container()), entry.credential(),
-                            entry.protocol_version()};
+                            entry.protocol_version(), decode_address(entry.peer_address())};
   relayed_connections_.try_emplace(id, &link, entry.connection(), principal);
   wire::Message message;
   if (!message.ParseFromString(entry.message())) close_connection(id);

@@ -2,6 +2,7 @@
 
 #include "common/error.h"
 #include "consensus/replicated_log.h"
+#include "coordinator/audit_log.h"
 #include "coordinator/connection_table.h"
 #include "coordinator/creation_guard.h"
 #include "coordinator/deferred_deleter.h"
@@ -157,8 +158,15 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   // Sends the refusal if it is not.
   bool is_authorized(const Requester& requester, const wire::Message& message) {
     const Status status = state_.authorize_request(requester.principal, message);
-    if (status.is_ok()) return true;
+    if (status.is_ok()) {
+      if (get_permission(message).is_audited && !get_request_traits(message)->is_logged) {
+        audit_.record_request(requester.principal, message);
+      }
+      return true;
+    }
     runtime_.get_metrics().increment("refused_requests_total");
+    audit_.record_denial(requester.principal, message.body_case(),
+                         state_.find_container_name(message), status);
     connections_.send_response(requester, status);
     return false;
   }
@@ -189,6 +197,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
       creation_.describe_missing_log(status);
     status.set_previous_version_connection_count(connections_.count_previous_version_connections());
     describe_space_shortage(status);
+    audit_.describe_problem(status);
     if (leader_) {
       leader_->describe_log_problems(status);
       status.set_applied_log_index(applied_index_);
@@ -222,6 +231,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     const Status status = replies.is_ok() ? update_cluster_version() : replies.status();
     if (!status.is_ok()) return stop_with_error(status, "log entry", index);
     applied_index_ = index;
+    for (const wire::AuditRecord& record : changes.audit_records) audit_.record_change(record);
     if (leader_) leader_->handle_entry(*std::move(replies), changes);
     if (std::exchange(has_submitted_upgrade_, false)) change_leadership(true);
     if (!changes.closed_epochs.empty()) deleter_.add_object(std::move(changes.closed_epochs));
@@ -250,6 +260,8 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     Status status = versioned_state_.restore_snapshot(snapshot);
     if (status.is_ok()) status = update_cluster_version();
     if (!status.is_ok()) return stop_with_error(status, "the snapshot at log index", index);
+    for (const auto& record : state_.get_audit_history().get_records())
+      audit_.record_change(record);
     applied_index_ = index;
   }
 
@@ -285,8 +297,9 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     continuity_.update_leader_uptime(*log_);
     const bool has_no_predecessor = !has_known_leader_;
     announce_leader(options_.index);
-    leader_ = std::make_unique<Leader>(runtime_, options_.cluster, state_, applied_index_,
-                                       connections_, *log_, continuity_, has_no_predecessor);
+    leader_ =
+        std::make_unique<Leader>(runtime_, options_.cluster, state_, applied_index_, connections_,
+                                 audit_, *log_, continuity_, has_no_predecessor);
   }
 
   bool may_create_log() const override { return creation_.may_create_log(); }
@@ -315,6 +328,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   LogContinuity continuity_{options_.index, options_.cluster.coordinator_addresses.size()};
   VersionedState versioned_state_;
   const StateMachine& state_ = versioned_state_.get_state();
+  AuditLog audit_{runtime_, state_, options_.audit_sink};
   DeferredDeleter deleter_{runtime_, options_.cluster.settings.heartbeat_interval};
   uint32_t coordinator_count_ = 0;  // Of the stored address table.
   uint64_t applied_index_ = 0;

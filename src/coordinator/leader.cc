@@ -26,13 +26,15 @@ size_t estimate_registration_cost(const StateMachine& state,
                                   const wire::RegisterServerRequest& request) {
   constexpr size_t kSessionCost = 8;
   constexpr size_t kMapGroupsPerUnit = 512;
+  constexpr size_t kCredentialsPerUnit = 8;
   const wire::ClusterMap& map = state.get_membership().get_map();
   const size_t map_cost =
       request.map_version() == map.version() ? 0 : map.groups_size() / kMapGroupsPerUnit;
   const size_t container_count = state.get_containers().size();
   const size_t groups_cost =
       container_count - std::min<size_t>(container_count, request.groups_tokens_size());
-  return kSessionCost + map_cost + container_count + groups_cost;
+  return kSessionCost + map_cost + container_count + groups_cost +
+         state.get_credentials().size() / kCredentialsPerUnit;
 }
 
 wire::Message make_empty_response() {
@@ -44,7 +46,7 @@ wire::Message make_empty_response() {
 }  // namespace
 
 Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMachine& state,
-               const uint64_t& applied_index, ConnectionTable& connections,
+               const uint64_t& applied_index, ConnectionTable& connections, AuditLog& audit,
                consensus::ReplicatedLog& log, const LogContinuity& continuity,
                bool has_no_predecessor)
     : context_{runtime,
@@ -52,6 +54,7 @@ Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMa
                state,
                applied_index,
                connections,
+               audit,
                Proposer(
                    runtime, log, state, [this] { return context_.get_uptime_ms(); },
                    [this](uint64_t uptime_ms) {
@@ -276,6 +279,7 @@ void Leader::handle_report(ConnectionId connection, wire::ServerReport& report) 
   monitor_.record_report(*server, report,
                          [&](uint64_t container) { pruner_.note_progress(container, *server); });
   witnesses_.record_report(*server, report);
+  for (const auto& denial : report.denials()) context_.audit.record_server_denial(*server, denial);
   for (wire::SealReport& seal : *report.mutable_seals()) {
     catalogs_.record_report(seal);
     commits_.handle_report(*server, std::move(seal));
@@ -299,8 +303,8 @@ void Leader::handle_entry(std::vector<Reply> replies, const Changes& changes) {
   const uint64_t map_version = context_.get_membership().get_map().version();
   const bool has_map_changed = std::exchange(map_version_, map_version) != map_version;
   monitor_.handle_changes(changes);
-  for (const uint64_t credential : changes.revoked_credentials) {
-    context_.connections.close_connections_of(credential);
+  for (const auto* credentials : {&changes.revoked_credentials, &changes.expired_credentials}) {
+    for (const uint64_t id : *credentials) context_.connections.close_connections_of(id);
   }
   publisher_.handle_changes(changes);
   queries_.handle_changes(changes);
@@ -385,6 +389,11 @@ void Leader::handle_tick() {
   contacts_.handle_tick(!verifier_.is_log_current() ||
                         monitor_.get_silence_of_all_servers() > context_.timeouts.isolation ||
                         is_waiting_for_gateway);
+  // Any entry expires the credential.
+  if (context_.runtime.get_unix_milliseconds() >=
+      context_.state.get_next_credential_expiry_unix_ms()) {
+    context_.proposer.replicate_uptime();
+  }
   verifier_.handle_tick();
   update_outage(context_.get_uptime_ms());
   witnesses_.handle_tick();

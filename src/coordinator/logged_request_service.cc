@@ -68,6 +68,7 @@ void LoggedRequestService::fail_waiting_requests(const Status& error) {
 void LoggedRequestService::propose_admitted_request(const Requester& requester,
                                                     wire::Message message, size_t manifest_bytes) {
   const uint64_t id = get_request_traits(message)->container.value_or(0);
+  const uint32_t type = message.body_case();
   stored::Command command = make_request_command(requester.principal, std::move(message));
   stored::Request& request = *command.mutable_request();
   Result<ResponsePlan> plan = prepare_command(requester.principal, request);
@@ -85,7 +86,13 @@ void LoggedRequestService::propose_admitted_request(const Requester& requester,
   plan->manifest_bytes = manifest_bytes;
   unrecorded_manifest_bytes_ += manifest_bytes;
   context_.proposer.propose_command(
-      std::move(command), [this, requester, id, plan = *std::move(plan)](Reply reply) mutable {
+      std::move(command),
+      [this, requester, id, type, plan = *std::move(plan)](Reply reply) mutable {
+        if (!reply.is_ok()) {
+          const Container* target = find_or_null(context_.state.get_containers(), id);
+          context_.audit.record_denial(requester.principal, type, target ? target->get_name() : "",
+                                       reply.status());
+        }
         send_response(requester, id, std::move(plan), std::move(reply));
       });
 }
@@ -145,11 +152,14 @@ Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_command
       RETURN_IF_ERROR(layouts_.propose_missing_layout(request.message().create_container()));
       return ResponsePlan{.record_fallback = WitnessTracker::Fallback::kTimeout};
     case Message::kFinalizeUpgrade:
+    case Message::kLockNamedSnapshot:
     case Message::kReplaceOriginal:
     case Message::kIssueCredential:
+    case Message::kRenewCredential:
     case Message::kRevokeCredential:
       return ResponsePlan{.record_fallback = WitnessTracker::Fallback::kTimeout};
     // These free space, so they must not depend on drives that can write.
+    case Message::kUnlockNamedSnapshot:
     case Message::kDeleteNamedSnapshot:
     case Message::kDeleteContainer:
       return ResponsePlan{.record_fallback = WitnessTracker::Fallback::kSuccess};

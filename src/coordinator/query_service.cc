@@ -109,6 +109,8 @@ void QueryService::handle_request(const Requester& requester, Message request) {
   context_.proposer.order_read([this, requester, request = std::move(request)](Status status) {
     if (status.is_ok()) status = context_.state.authorize_request(requester.principal, request);
     if (!status.is_ok()) {
+      context_.audit.record_denial(requester.principal, request.body_case(),
+                                   context_.state.find_container_name(request), status);
       context_.connections.send_response(requester, status);
     } else if (context_.connections.is_open(requester.connection)) {
       answer_request(requester, request);
@@ -200,9 +202,7 @@ Reply QueryService::query_cluster(const Principal& principal, const Message& req
     case Message::kListContainers: {
       wire::ContainerList& list = *response.mutable_container_list();
       for (const auto& [id, container] : context_.state.get_containers()) {
-        if (principal.access != Access::kCluster &&
-            context_.state.get_container_id(principal) != id)
-          continue;
+        if (!context_.state.covers_container(principal, id)) continue;
         *list.add_containers() = container.describe_container();
       }
       return response;

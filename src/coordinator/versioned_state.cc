@@ -61,6 +61,11 @@ Result<StateMachine> convert_snapshot(migration::OldLogState& old_state, uint64_
   snapshot.mutable_calls()->clear_callers();
   add_initial_witnesses(*snapshot.mutable_map());
   add_unpublished_commits(snapshot);
+  for (wire::CredentialInfo& credential : *snapshot.mutable_credentials()) {
+    credential.add_containers(credential.container());
+    if (credential.is_revoked()) credential.add_end_epochs(credential.revocation_epoch());
+    credential.clear_revocation_epoch();
+  }
   const std::set<uint64_t> undecided_ids = old_state.list_containers_with_lost_names();
   for (stored::Container& container : *snapshot.mutable_containers()) {
     mark_obsolete_epochs(container);

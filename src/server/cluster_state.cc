@@ -13,6 +13,7 @@ namespace {
 
 ContainerState decode_container(const wire::ContainerDirective& directive) {
   ContainerState state;
+  state.name = directive.info().name();
   state.original_id = ContainerId(directive.info().original_id());
   state.layout = decode_layout(directive.info().layout());
   state.highest_committed_epoch = directive.highest_committed_epoch();
@@ -111,6 +112,7 @@ std::vector<ContainerId> ClusterState::apply_directive(const wire::Directive& di
     for (const auto& container : directive.containers()) ids.emplace(container.container());
     std::erase_if(containers_, [&](const auto& entry) { return !ids.contains(entry.first); });
     deleted_since_complete_directive_.clear();
+    credentials_.clear();
     next_container_at_complete_directive_ = directive.next_container();
   }
   std::vector<ContainerId> changed_containers;
@@ -123,6 +125,8 @@ std::vector<ContainerId> ClusterState::apply_directive(const wire::Directive& di
     deleted_since_complete_directive_.insert(container);
   }
   min_credential_ = directive.min_credential();
+  next_credential_ = directive.next_credential();
+  for (const auto& credential : directive.credentials()) credentials_[credential.id()] = credential;
   revoked_.insert(directive.revoked_credentials().begin(), directive.revoked_credentials().end());
   if (!directive.keeps_suspected_servers()) {
     suspected_ = {directive.suspected_servers().begin(), directive.suspected_servers().end()};
@@ -186,20 +190,46 @@ bool ClusterState::is_peer(GroupId group, ServerId server) const {
          std::ranges::count(get_group(group).members(), server.value, &wire::Member::server) != 0;
 }
 
+CredentialCheck ClusterState::make_check(const Principal& principal) const {
+  return {principal, find_or_null(credentials_, principal.credential_id), [this](uint64_t id) {
+            const ContainerState* container = find_container(ContainerId(id));
+            return container ? &container->name : nullptr;
+          }};
+}
+
+Status ClusterState::check_request(const Principal& principal, const wire::Message& request,
+                                   uint64_t unix_ms) const {
+  if (principal.access == Access::kCluster) return {};
+  const uint64_t id = principal.credential_id;
+  const CredentialCheck check = make_check(principal);
+  if (id < min_credential_ || revoked_.contains(id)) return check.make_denial("is revoked");
+  RETURN_IF_ERROR(check.check_permission(request));
+  if (check.credential) {
+    const uint64_t expiry_unix_ms = check.credential->expiry_unix_ms();
+    if (expiry_unix_ms != 0 && unix_ms >= expiry_unix_ms) return check.make_denial("has expired");
+  } else if (principal.container.value == 0 && principal.access != Access::kMonitor) {
+    if (id < next_credential_) return check.make_denial("has no container left");
+    return make_error(ErrorCode::kUnavailable, "server {} does not know credential {} yet", self_,
+                      id);
+  }
+  return {};
+}
+
 Status ClusterState::check_container_access(const Principal& principal,
                                             ContainerId container) const {
-  if (principal.access == Access::kCluster || principal.container == container) return {};
+  if (principal.access == Access::kCluster) return {};
+  const CredentialCheck check = make_check(principal);
+  const auto is_covered = [&](ContainerId id) {
+    if (principal.container.value != 0) return id == principal.container;
+    return check.credential && std::ranges::count(check.credential->containers(), id.value) != 0;
+  };
   const ContainerState* state = find_container(container);
-  if (state != nullptr && state->original_id.value != 0 &&
-      state->original_id == principal.container) {
-    return {};
-  }
+  if (is_covered(container) || (state != nullptr && is_covered(state->original_id))) return {};
   if (state == nullptr && !is_deleted(container)) {
     return make_error(ErrorCode::kUnavailable, "server {} does not know container {} yet", self_,
                       container);
   }
-  return make_error(ErrorCode::kPermissionDenied, "credential {} is for container {}, not {}",
-                    principal.credential_id, principal.container, container);
+  return check.make_container_denial();
 }
 
 bool ClusterState::is_deleted(ContainerId container) const {

@@ -8,6 +8,7 @@
 
 #include "common/identifiers.h"
 #include "protocol/group_layout.h"
+#include "protocol/permissions.h"
 #include "protocol/schema/control_service.pb.h"
 #include "runtime/network/network.h"
 #include "storage/store.h"
@@ -22,6 +23,7 @@ using storage::ReplicaId;
 
 // The last ContainerDirective, indexed for lookup.
 struct ContainerState {
+  std::string name;
   ContainerId original_id;  // See wire::ContainerInfo.
   GroupLayout layout{0, 0};
   EpochNumber highest_committed_epoch = 0;
@@ -84,7 +86,9 @@ class ClusterState {
   // Null for a container that is deleted or not yet known.
   const ContainerState* find_container(ContainerId container) const;
   bool is_deleted(ContainerId container) const;
-  // Checks that `principal` may read `container`. Writes also need an access other than kReadOnly.
+  // The first ignores the container, which only the services can find in a request.
+  Status check_request(const Principal& principal, const wire::Message& request,
+                       uint64_t unix_ms) const;
   Status check_container_access(const Principal& principal, ContainerId container) const;
   bool is_member(GroupId group) const { return slots_.contains(group.value); }
   // Empty unless is_member().
@@ -96,9 +100,6 @@ class ClusterState {
   bool is_assigned(ReplicaId replica) const {
     return is_member(replica.group) && !is_deleted(replica.container);
   }
-  bool is_revoked(uint64_t credential_id) const {
-    return credential_id < min_credential_ || revoked_.contains(credential_id);
-  }
   void revoke_credential(uint64_t credential_id) { revoked_.insert(credential_id); }
   bool is_suspected(ServerId server) const { return suspected_.contains(server.value); }
   // The data of such a server counts as lost.
@@ -108,6 +109,7 @@ class ClusterState {
   }
 
  private:
+  CredentialCheck make_check(const Principal& principal) const;
   void apply_map(const wire::ClusterMap& map);
   void apply_delta(wire::ClusterMapDelta delta);
   void update_group(GroupId group, const wire::GroupEntry& entry);
@@ -128,6 +130,8 @@ class ClusterState {
   uint64_t next_container_at_complete_directive_ = 0;
   std::set<uint64_t> deleted_since_complete_directive_;
   uint64_t min_credential_ = 0;
+  uint64_t next_credential_ = 0;
+  std::map<uint64_t, wire::CredentialInfo> credentials_;
   std::set<uint64_t> revoked_;
   std::set<uint32_t> suspected_;
 };

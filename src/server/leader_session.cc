@@ -246,11 +246,11 @@ void LeaderSession::send_report(bool is_tick) {
       report.is_heartbeat() ||
       (is_tick && now - periodic_report_time_ >= context_.timeouts.busy_report_interval &&
        get_counters(report) != sent_counters_);
-  const bool has_news = report.requests_directive() || !report.seals().empty() ||
-                        !report.containers().empty() || report.recorded_revision() != 0 ||
-                        report.map_version() != sent_map_version_ ||
-                        report.disk_error() != sent_disk_error_ ||
-                        is_significant_change(sent_capacity_bytes_, report.capacity_bytes());
+  const bool has_news =
+      report.requests_directive() || !report.seals().empty() || !report.denials().empty() ||
+      !report.containers().empty() || report.recorded_revision() != 0 ||
+      report.map_version() != sent_map_version_ || report.disk_error() != sent_disk_error_ ||
+      is_significant_change(sent_capacity_bytes_, report.capacity_bytes());
   if (!std::exchange(is_report_requested_, false) && !is_first && !is_periodic && !has_news) return;
   sent_map_version_ = report.map_version();
   sent_disk_error_ = report.disk_error();

@@ -7,6 +7,7 @@ namespace {
 constexpr size_t kRequestOverheadBytes = 2048;
 // Above what a client that respects credit can have outstanding.
 constexpr size_t kMaxBacklogBytes = kMaxFramePayloadBytes;
+constexpr size_t kMaxQueuedDenialCount = 256;  // While there is no leader.
 
 }  // namespace
 
@@ -37,7 +38,12 @@ void RequestRouter::accept_connection(std::unique_ptr<Connection> transport) {
   handlers.on_message = [this, id](Envelope request) {
     // The only one-way message reports a writer's retransmissions.
     if (request.message.request_id() == 0) {
-      if (check_permission(connections_.at(id)->principal, wire::Message::kWrite).is_ok()) {
+      wire::Message write;
+      write.mutable_write();
+      if (context_.cluster
+              .check_request(connections_.at(id)->principal, write,
+                             context_.runtime.get_unix_milliseconds())
+              .is_ok()) {
         writes_.record_retransmissions(id, request.message.retransmitted_bytes());
       }
       return;
@@ -73,6 +79,7 @@ Task<> RequestRouter::serve_request(std::shared_ptr<InboundConnection> connectio
   connection->backlog_bytes += request_bytes;
   Result<Reply> reply = co_await execute_request(*connection, request);
   connection->backlog_bytes -= request_bytes;
+  if (!reply.is_ok()) record_denial(connection->principal, request.message, reply.status());
 
   if (connection->is_closed()) co_return;
   if (reply.is_ok()) {
@@ -95,7 +102,8 @@ Task<Result<Reply>> RequestRouter::execute_request(InboundConnection& connection
     }
     if (connection.is_closed()) co_return make_closed_error();
   }
-  CO_RETURN_IF_ERROR(check_permission(connection.principal, message.body_case()));
+  CO_RETURN_IF_ERROR(context_.cluster.check_request(connection.principal, message,
+                                                    context_.runtime.get_unix_milliseconds()));
 
   switch (message.body_case()) {
     case wire::Message::kWrite:
@@ -144,22 +152,18 @@ Task<Result<Reply>> RequestRouter::execute_request(InboundConnection& connection
   }
 }
 
-// The services check the container, which only they can find in a request.
-Status RequestRouter::check_permission(const Principal& principal,
-                                       wire::Message::BodyCase body) const {
-  if (principal.access == Access::kCluster) return {};
-  const bool is_read = body == wire::Message::kRead || body == wire::Message::kList ||
-                       body == wire::Message::kVerify;
-  const bool is_write = body == wire::Message::kWrite || body == wire::Message::kWriteCredit;
-  std::string_view reason = is_write ? "is read-only" : "is not the cluster key";
-  if (context_.cluster.is_revoked(principal.credential_id)) {
-    reason = "was revoked";
-  } else if (is_read || (is_write && principal.access == Access::kReadWrite)) {
-    return {};
-  }
+void RequestRouter::record_denial(const Principal& principal, const wire::Message& request,
+                                  const Status& error) {
+  if (error.code() != ErrorCode::kPermissionDenied) return;
   context_.increment_metric("denied_requests_total");
-  return make_error(ErrorCode::kPermissionDenied, "credential {} {}", principal.credential_id,
-                    reason);
+  wire::AuditRecord record =
+      make_audit_record(principal, request.body_case(), context_.runtime.get_unix_milliseconds());
+  record.set_denial(error.message());
+  denial_limiter_.add_denial(std::move(record));
+}
+
+void RequestRouter::queue_denial(wire::AuditRecord record) {
+  if (denials_.size() < kMaxQueuedDenialCount) denials_.push_back(std::move(record));
 }
 
 }  // namespace epochstore::server

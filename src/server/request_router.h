@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "protocol/audit.h"
 #include "server/coding/fragment_service.h"
 #include "server/read/read_service.h"
 #include "server/replication/replication_service.h"
@@ -33,6 +34,8 @@ class RequestRouter {
   // Called every heartbeat_interval.
   void handle_tick();
   const WriteService& get_write_service() const { return writes_; }
+  // For the leader's audit log.
+  std::vector<wire::AuditRecord> take_denials() { return std::exchange(denials_, {}); }
   size_t get_connection_count() const { return connections_.size(); }
 
  private:
@@ -40,7 +43,8 @@ class RequestRouter {
   void close_connection(uint64_t connection_id);
   Task<> serve_request(std::shared_ptr<InboundConnection> connection, Envelope request);
   Task<Result<Reply>> execute_request(InboundConnection& connection, Envelope& request);
-  Status check_permission(const Principal& principal, wire::Message::BodyCase body) const;
+  void record_denial(const Principal& principal, const wire::Message& request, const Status& error);
+  void queue_denial(wire::AuditRecord record);
 
   ServerContext& context_;
   std::function<wire::NodeStatus()> get_node_status_;
@@ -51,6 +55,10 @@ class RequestRouter {
   // Clients also learn of a failure from the leader, so pings get only 2% of the core.
   PingPacer ping_pacer_{std::chrono::milliseconds(1)};
   std::map<uint64_t, std::shared_ptr<InboundConnection>> connections_;
+  std::vector<wire::AuditRecord> denials_;
+  // After a revocation, all servers deny the same job, and report it to one leader.
+  DenialLimiter denial_limiter_{context_.runtime, /*max_count=*/4,
+                                std::bind_front(&RequestRouter::queue_denial, this)};
   uint64_t next_connection_id_ = 0;
   std::unique_ptr<Listener> listener_;
   TaskScope tasks_;

@@ -84,6 +84,24 @@ TEST_F(RequestRouterTest, KnownIssueRevocationAppliesAtAServerThatOnlyTheHolderR
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "value"), "value");
 }
 
+TEST_F(RequestRouterTest, CredentialExpiresAtAServerThatIsCutOffFromTheCoordinators) {
+  commit_put(1, "key", "value");
+  wire::CredentialInfo& credential = *coordinator.state.add_credentials();
+  credential.set_id(5);
+  credential.add_containers(kContainer.value);
+  credential.set_expiry_unix_ms(coordinator_node.get_unix_milliseconds() + 60'000);
+  publish_state();
+  simulation.isolate_node(coordinator_node);
+  const auto read_key = [&](uint64_t credential_id) {
+    const auto holder = connect_client(0, {Access::kReadOnly, ContainerId(), credential_id});
+    return describe_value(simulation.run_task(start_call(*holder, make_get(1, "key"))));
+  };
+  EXPECT_EQ(read_key(5), "value");
+  EXPECT_EQ(read_key(6), "<unavailable>");  // The server cannot know its containers or expiry.
+  simulation.run_for(std::chrono::minutes(1));
+  EXPECT_EQ(read_key(5), "<permission_denied>");
+}
+
 TEST_F(RequestRouterTest, InvalidRequestsGetErrorsAndChangeNothing) {
   commit_put(1, "key", "value");
   std::vector<wire::Message> requests(6);

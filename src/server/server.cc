@@ -204,6 +204,7 @@ class ServerCore {
     if (std::exchange(has_unreported_revision_, false) || is_first) {
       report.set_recorded_revision(recorded_revision_);
     }
+    for (auto& denial : router_.take_denials()) *report.add_denials() = std::move(denial);
     report.set_disk_error(disk_.get_failure());
   }
 

@@ -12,6 +12,7 @@ from rack_fixture import RackTestCase
 
 # These tests cause the problem and apply its remedy with fixtures of their own.
 OTHER_TESTS = {
+    "audit_log_failed": "test_every_coordinator_logs_each_change_once_through_failovers",
     "coordinator_lagging": "test_status_names_a_coordinator_whose_disk_hangs",
     "held_epoch_limit": "RefusesHeldEpochsThatLeaveNoRoomForTheNextCheckpoint",
     "log_mismatch": "test_restored_backup_is_refused_and_the_log_is_rebuilt",

@@ -54,6 +54,7 @@ const std::set<std::string> kFieldsThatDiffer = {
     "containers.retention.hold_epochs",
     "containers.superseded_commits",
     // Lost.
+    "audit_records",
     "credentials",
     "maintenance",
     "containers.outcomes.recent",
@@ -87,6 +88,8 @@ const std::set<std::string> kUnpopulatedFields = {
     "map.witnesses.next_servers",
     "containers.histories.digests",
     "containers.histories.missed",
+    // Set only by a credential.
+    "containers.retention.named_snapshots.creator_credential",
     // Set only by a loss, an upgrade or a refused log.
     "containers.info.last_legacy_epoch",
     "containers.info.original_id",
@@ -172,6 +175,7 @@ class RebuiltFieldsTest : public testing::Test, public TestCluster {
       if (epoch == 2) ASSERT_TRUE(name_snapshot("second").is_ok());
       simulation.run_for(2s);
     }
+    expect_success(parse_text("lock_named_snapshot <container: 1 name: 'second'>"));
     expect_success(coordinator::make_release(7));
     expect_success(coordinator::make_join(9));
     expect_success(coordinator::make_abort(9));

@@ -62,9 +62,13 @@ def list_releases():
     return [release["version"] for release in get_status()["versions"]["releases"]]
 
 
-def count_marks():
+def sum_metric(name):
     lines = run_command(EXECUTABLE, "metrics").splitlines()
-    return sum(float(line.split()[-1]) for line in lines if line.startswith("epochstore_marks"))
+    return sum(float(line.split()[-1]) for line in lines if line.startswith(f"epochstore_{name}"))
+
+
+def count_marks():
+    return sum_metric("marks_total")
 
 
 def list_agent_executables(config_path):
@@ -176,7 +180,9 @@ def test_finalization_needs_every_node_and_then_excludes_the_old_release(directo
         stop_node(name)
         assert name in run_command(*finalize, should_succeed=False)
         run_command(NEXT_EXECUTABLE, "cluster", "up")
+    compaction_count = sum_metric("raft_compactions_total")
     assert "now uses" in run_command(*finalize)
+    wait_until(lambda: sum_metric("raft_compactions_total") >= compaction_count + 3)
 
     for role in ["server", "coordinator"]:
         stop_node(f"{role}-1")

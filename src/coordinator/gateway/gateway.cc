@@ -2,6 +2,7 @@
 
 #include "common/error.h"
 #include "common/lookup.h"
+#include "protocol/audit.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -114,6 +115,7 @@ void Gateway::add_to_batch(ConnectionId connection, const Session& session, std:
   entry.set_access(static_cast<uint32_t>(session.principal.access));
   entry.set_container(session.principal.container.value);
   entry.set_credential(session.principal.credential_id);
+  entry.set_peer_address(encode_address(session.principal.address));
   entry.set_protocol_version(session.principal.protocol_version);
   entry.set_message(std::move(encoded));
   link_.add_entry(std::move(entry));

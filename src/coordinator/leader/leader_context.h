@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/audit_log.h"
 #include "coordinator/connection_table.h"
 #include "coordinator/leader/proposer.h"
 #include "coordinator/leader/timer_set.h"
@@ -18,6 +19,7 @@ struct LeaderContext {
   const StateMachine& state;
   const uint64_t& applied_index;
   ConnectionTable& connections;
+  AuditLog& audit;
   Proposer proposer;
   const Timeouts timeouts{settings};
   ActiveClock clock{runtime, timeouts.leader_tick_interval};

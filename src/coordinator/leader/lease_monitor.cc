@@ -64,7 +64,7 @@ void LeaseMonitor::record_heartbeat(const Principal& principal,
   for (const auto& entry : heartbeat.epochs()) {
     const bool may_write = principal.access == Access::kCluster ||
                            (principal.access == Access::kReadWrite &&
-                            context_.state.get_container_id(principal) == entry.container());
+                            context_.state.covers_container(principal, entry.container()));
     const EpochId id{entry.container(), entry.epoch()};
     const OpenEpoch* epoch = context_.state.find_open_epoch(id);
     if (!may_write || !entry.has_progress() || !epoch) continue;

@@ -28,6 +28,17 @@ void add_encoded_field(google::protobuf::Message& message, int field_number,
       ->assign(encoded);
 }
 
+// A label only words a denial, and 65,536 whole ones would not fit in a directive.
+wire::CredentialInfo describe_for_server(const wire::CredentialInfo& credential) {
+  constexpr size_t kMaxLabelBytes = 64;
+  wire::CredentialInfo info;
+  info.set_id(credential.id());
+  info.set_label(credential.label().substr(0, kMaxLabelBytes));
+  *info.mutable_containers() = credential.containers();
+  info.set_expiry_unix_ms(credential.expiry_unix_ms());
+  return info;
+}
+
 }  // namespace
 
 ServerSessions::Session* ServerSessions::find_session(ServerId server) {
@@ -103,6 +114,7 @@ std::vector<std::string> ServerSessions::encode_complete_directive(
   }
   for (const auto& [id, credential] : context_.state.get_credentials()) {
     if (credential.is_revoked()) session.revoked_credentials.push_back(id);
+    session.changed_credentials.push_back(id);
   }
   return encode_directive(server, session, /*is_complete=*/true);
 }
@@ -179,10 +191,12 @@ void ServerSessions::publish_changes(const Changes& changes, bool has_map_change
       publish_container(id, server);
     }
   }
-  if (!has_map_changed && changes.revoked_credentials.empty()) return;
+  if (!has_map_changed && changes.revoked_credentials.empty() && changes.credentials.empty())
+    return;
   for (const ServerId server : list_session_servers()) {
     Session& session = *sessions_[server];
     std::ranges::copy(changes.revoked_credentials, std::back_inserter(session.revoked_credentials));
+    std::ranges::copy(changes.credentials, std::back_inserter(session.changed_credentials));
     request_directive(server);
   }
 }
@@ -357,6 +371,10 @@ std::vector<std::string> ServerSessions::encode_directive(ServerId server, Sessi
   session.revision = directive.revision().number();
   for (const uint64_t id : std::exchange(session.revoked_credentials, {})) {
     directive.add_revoked_credentials(id);
+  }
+  for (const uint64_t id : std::exchange(session.changed_credentials, {})) {
+    const wire::CredentialInfo* credential = find_or_null(context_.state.get_credentials(), id);
+    if (credential) *directive.add_credentials() = describe_for_server(*credential);
   }
   if (std::exchange(session.suspicion_change_count, suspicion_change_count_) ==
           suspicion_change_count_ &&

@@ -72,6 +72,7 @@ class ServerSessions {
     // By container, the first snapshot name that the server still needs; empty if it needs all.
     std::map<uint64_t, std::string> snapshot_cursors;
     std::vector<uint64_t> revoked_credentials;
+    std::vector<uint64_t> changed_credentials;
     // By container, the wire::ContainerDirective::groups_token that the server has. Never iterated.
     boost::unordered_flat_map<uint64_t, uint64_t> groups_tokens;
     bool needs_report = false;

@@ -268,6 +268,9 @@ Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
   revision.set_number(log.log_index);
   revision.set_leadership(leadership);
   revision.set_majority_restart_count(newest.revision().majority_restart_count());
+  // The sequence numbers of the audit log continue above those of the lost log.
+  wire::AuditRecord& audit_record = *snapshot.add_audit_records();
+  audit_record.set_sequence(log.log_index);
   // The lost log may have applied any call that began under it.
   snapshot.mutable_calls()->set_call_count(log.log_index * kCallsPerIndex);
   snapshot.mutable_calls()->set_min_call_count(snapshot.calls().call_count());

@@ -460,12 +460,13 @@ Status Container::drop_digests(const stored::DropDigests& command) {
   return {};
 }
 
-Status Container::check_deletion(bool force) const {
+Status Container::check_deletion(bool force, uint64_t unix_ms) const {
+  const auto& snapshots = retention_.get_named_snapshots();
+  for (const auto& [name, snapshot] : snapshots) RETURN_IF_ERROR(check_lock(snapshot, unix_ms));
   if (const size_t pin_count = retention_.get_pins().size(); pin_count > 0) {
     return make_error(ErrorCode::kConflict, "container {} has {} pins; release them first",
                       quote_text(get_name()), pin_count);
   }
-  const auto& snapshots = retention_.get_named_snapshots();
   if (force || (snapshots.empty() && open_epochs_.empty())) return {};
   std::vector<std::string> uses;
   if (!snapshots.empty()) {

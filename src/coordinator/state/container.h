@@ -14,6 +14,7 @@
 #include "coordinator/state/retention.h"
 #include "coordinator/state/run_table.h"
 #include "coordinator/state/write_history.h"
+#include "protocol/permissions.h"
 #include "runtime/network/network.h"
 
 namespace epochstore::coordinator {
@@ -51,6 +52,9 @@ struct Changes {
   std::vector<AppliedCommit> commits;
   std::vector<OpenEpoch> closed_epochs;  // Their state, so that the caller chooses when to free it.
   std::vector<uint64_t> revoked_credentials;
+  std::vector<uint64_t> expired_credentials;
+  std::vector<uint64_t> credentials;  // Issued, or given another lifetime.
+  std::vector<wire::AuditRecord> audit_records;
   bool has_pin_change = false;  // A pin was added or renewed.
 };
 
@@ -122,10 +126,16 @@ class Container {
   Status release_pin(const wire::ReleasePinRequest& request, ApplyContext& context);
   Result<wire::PinInfo> create_named_snapshot(const wire::CreateNamedSnapshotRequest& request,
                                               ApplyContext& context);
-  Status delete_named_snapshot(const std::string& name, ApplyContext& context);
+  Status delete_named_snapshot(const std::string& name, const CredentialCheck& requester,
+                               ApplyContext& context);
+  // Unlocks it without `duration_ms`; see wire::LockNamedSnapshotRequest.
+  Result<wire::PinInfo> set_snapshot_lock(const std::string& name,
+                                          std::optional<uint64_t> duration_ms,
+                                          ApplyContext& context);
 
-  // Pins always prevent a deletion; named snapshots and open epochs do so without `force`.
-  Status check_deletion(bool force) const;
+  // Pins and locks always prevent a deletion; named snapshots and open epochs do so without
+  // `force`.
+  Status check_deletion(bool force, uint64_t unix_ms) const;
   wire::ContainerInfo describe_container() const;
   void add_commit_times(wire::ContainerInfo& info) const;
   // Updates an earlier description to the published state, and keeps its optional fields.
@@ -216,6 +226,8 @@ class Container {
   void close_epoch(wire::EpochInfo info, wire::EpochInfo::State state, ApplyContext& context);
   // Call while the decided epoch is still in open_epochs_.
   void record_profile(const wire::EpochInfo& decision, const ApplyContext& context);
+  Result<wire::PinInfo> get_named_snapshot(const std::string& name) const;
+  Status check_lock(const wire::PinInfo& snapshot, uint64_t unix_ms) const;
   Status check_epoch_is_retained(EpochNumber epoch) const;
   // These two fail with kNoSpace if the request exceeds the leader's space limit.
   Status admit_held_epoch(EpochNumber epoch, bool is_pin, const ApplyContext& context);

@@ -100,6 +100,7 @@ Result<wire::PinInfo> Container::create_named_snapshot(
   snapshot.set_name(request.name());
   snapshot.set_epoch(request.has_epoch() ? request.epoch() : get_visible_epoch());
   snapshot.set_acquire_unix_ms(context.unix_ms);
+  snapshot.set_creator_credential(context.principal.credential_id);
   RETURN_IF_ERROR(check_epoch_is_retained(snapshot.epoch()));
   RETURN_IF_ERROR(admit_held_epoch(snapshot.epoch(), /*is_pin=*/false, context));
   retention_.add_named_snapshot(snapshot);
@@ -108,14 +109,55 @@ Result<wire::PinInfo> Container::create_named_snapshot(
   return snapshot;
 }
 
-Status Container::delete_named_snapshot(const std::string& name, ApplyContext& context) {
+Result<wire::PinInfo> Container::get_named_snapshot(const std::string& name) const {
   RETURN_IF_ERROR(validate_name("snapshot name", name));
-  if (!retention_.delete_named_snapshot(name)) {
-    return make_error(ErrorCode::kNotFound, "snapshot {} does not exist", quote_text(name));
+  if (const auto* snapshot = find_or_null(retention_.get_named_snapshots(), name)) return *snapshot;
+  return make_error(ErrorCode::kNotFound, "snapshot {} does not exist", quote_text(name));
+}
+
+Status Container::check_lock(const wire::PinInfo& snapshot, uint64_t unix_ms) const {
+  const uint64_t expiry_unix_ms = snapshot.lock_expiry_unix_ms();
+  if (unix_ms >= expiry_unix_ms) return {};
+  return make_error(
+      ErrorCode::kPermissionDenied,
+      "snapshot {} of container {} is locked{}; `epochstore snapshot unlock` needs the cluster key",
+      quote_text(snapshot.name()), quote_text(get_name()),
+      expiry_unix_ms == UINT64_MAX
+          ? ""
+          : fmt::format(" for another {} s", (expiry_unix_ms - unix_ms + 999) / 1000));
+}
+
+Status Container::delete_named_snapshot(const std::string& name, const CredentialCheck& requester,
+                                        ApplyContext& context) {
+  const Result<wire::PinInfo> snapshot = get_named_snapshot(name);
+  RETURN_IF_ERROR(snapshot);
+  if (context.principal.access != Access::kCluster &&
+      context.principal.credential_id != snapshot->creator_credential()) {
+    return requester.make_denial(
+        fmt::format("did not create snapshot {}, and so cannot delete it", quote_text(name)));
   }
+  RETURN_IF_ERROR(check_lock(*snapshot, context.unix_ms));
+  retention_.delete_named_snapshot(name);
   context.changes.broadcast_container(get_id());
   context.changes.snapshot_containers.insert(get_id());
   return {};
+}
+
+Result<wire::PinInfo> Container::set_snapshot_lock(const std::string& name,
+                                                   std::optional<uint64_t> duration_ms,
+                                                   ApplyContext& context) {
+  RETURN_IF_ERROR(validate_duration("duration_ms", duration_ms.value_or(0)));
+  Result<wire::PinInfo> snapshot = get_named_snapshot(name);
+  RETURN_IF_ERROR(snapshot);
+  snapshot->clear_lock_expiry_unix_ms();
+  if (duration_ms) {
+    snapshot->set_lock_expiry_unix_ms(*duration_ms == 0 ? UINT64_MAX
+                                                        : context.unix_ms + *duration_ms);
+  }
+  retention_.add_named_snapshot(*snapshot);
+  context.changes.broadcast_container(get_id());
+  context.changes.snapshot_containers.insert(get_id());
+  return snapshot;
 }
 
 void Container::note_retention_change(const Retention::Summary& previous,

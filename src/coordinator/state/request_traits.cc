@@ -3,15 +3,13 @@
 namespace epochstore::coordinator {
 
 std::optional<RequestTraits> get_request_traits(const wire::Message& request) {
-  using enum Access;
   using Message = wire::Message;
-  const auto describe_read = [](Access access, std::optional<uint64_t> container = {}) {
-    return RequestTraits{access, false, container};
+  const auto describe_read = [](std::optional<uint64_t> container = {}) {
+    return RequestTraits{false, container};
   };
-  const auto describe_write = [&](Access access, std::optional<uint64_t> container = {},
-                                  uint64_t token = 0) {
+  const auto describe_write = [&](std::optional<uint64_t> container = {}, uint64_t token = 0) {
     // The call table frees a response when its call ends, whereas a token would keep it.
-    return RequestTraits{access, true, container, request.call().has_position() ? 0 : token};
+    return RequestTraits{true, container, request.call().has_position() ? 0 : token};
   };
   switch (request.body_case()) {
     case Message::kConsensus:
@@ -24,78 +22,78 @@ std::optional<RequestTraits> get_request_traits(const wire::Message& request) {
     case Message::kRelayRequests:
     case Message::kGetClusterStatus:
     case Message::kListCredentials:
-      return describe_read(kCluster);
     case Message::kGetClusterMap:
     case Message::kListContainers:
     case Message::kHeartbeat:
     case Message::kGetLogPosition:
-      return describe_read(kReadOnly);
-    case Message::kEndCalls:
-      return describe_write(kReadOnly);
+      return describe_read();
     case Message::kGetContainer:
-      if (request.get_container().container() == 0) return describe_read(kReadOnly);
-      return describe_read(kReadOnly, request.get_container().container());
+      if (request.get_container().container() == 0) return describe_read();
+      return describe_read(request.get_container().container());
     case Message::kGetEpoch:
-      return describe_read(kReadOnly, request.get_epoch().container());
+      return describe_read(request.get_epoch().container());
     case Message::kListEpochs:
-      return describe_read(kReadOnly, request.list_epochs().container());
+      return describe_read(request.list_epochs().container());
     case Message::kWaitForEpoch:
-      return describe_read(kReadOnly, request.wait_for_epoch().container());
+      return describe_read(request.wait_for_epoch().container());
     case Message::kListPins:
-      return describe_read(kReadOnly, request.list_pins().container());
+      return describe_read(request.list_pins().container());
     case Message::kClaimDeclarations:
-      return describe_read(kReadWrite, request.claim_declarations().container());
+      return describe_read(request.claim_declarations().container());
     case Message::kAcquirePin:
-      return describe_write(kReadOnly, request.acquire_pin().container());
+      return describe_write(request.acquire_pin().container());
     case Message::kReleasePin:
-      return describe_write(kReadOnly, request.release_pin().container());
+      return describe_write(request.release_pin().container());
     case Message::kRenewPin:
-      return describe_write(kReadOnly, request.renew_pin().container());
+      return describe_write(request.renew_pin().container());
     case Message::kPrunePins:
-      return describe_write(kReadOnly, request.prune_pins().container());
+      return describe_write(request.prune_pins().container());
     case Message::kTakeOver:
-      return describe_write(kReadWrite, request.take_over().container());
+      return describe_write(request.take_over().container());
     case Message::kEndRun:
-      return describe_write(kReadWrite, request.end_run().container());
+      return describe_write(request.end_run().container());
     case Message::kJoinEpoch:
-      return describe_write(kReadWrite, request.join_epoch().container());
+      return describe_write(request.join_epoch().container());
     case Message::kFinishEpoch:
-      return describe_write(kReadWrite, request.finish_epoch().container());
+      return describe_write(request.finish_epoch().container());
     case Message::kRecordNameDigest:
-      return describe_write(kReadWrite, request.record_name_digest().container());
+      return describe_write(request.record_name_digest().container());
     case Message::kCheckConflict:
-      return describe_write(kReadWrite, request.check_conflict().container());
+      return describe_write(request.check_conflict().container());
     case Message::kAbortEpoch:
-      return describe_write(request.abort_epoch().has_rank() ? kReadWrite : kCluster,
-                            request.abort_epoch().container());
+      return describe_write(request.abort_epoch().container());
     case Message::kCreateNamedSnapshot:
-      return describe_write(kReadWrite, request.create_named_snapshot().container(),
+      return describe_write(request.create_named_snapshot().container(),
                             request.create_named_snapshot().token());
     case Message::kDeleteNamedSnapshot:
-      return describe_write(kReadWrite, request.delete_named_snapshot().container(),
+      return describe_write(request.delete_named_snapshot().container(),
                             request.delete_named_snapshot().token());
+    case Message::kLockNamedSnapshot:
+      return describe_write(request.lock_named_snapshot().container());
+    case Message::kUnlockNamedSnapshot:
+      return describe_write(request.unlock_named_snapshot().container());
     case Message::kUpdateContainer:
-      return describe_write(kCluster, request.update_container().container(),
+      return describe_write(request.update_container().container(),
                             request.update_container().token());
     case Message::kDeleteContainer:
-      return describe_write(kCluster, request.delete_container().container(),
+      return describe_write(request.delete_container().container(),
                             request.delete_container().token());
     case Message::kReplaceOriginal:
-      return describe_write(kCluster, request.replace_original().container());
+      return describe_write(request.replace_original().container());
     case Message::kIssueCredential:
-      return describe_write(kCluster, request.issue_credential().container(),
-                            request.issue_credential().token());
+      return describe_write({}, request.issue_credential().token());
     case Message::kCreateContainer:
-      return describe_write(kCluster, {}, request.create_container().token());
+      return describe_write({}, request.create_container().token());
     case Message::kAddLayout:
     case Message::kAddServer:
     case Message::kSetMaintenance:
     case Message::kSetServerState:
     case Message::kSetPlacement:
+    case Message::kEndCalls:
     case Message::kFinalizeUpgrade:
     case Message::kRenewCredential:
     case Message::kRevokeCredential:
-      return describe_write(kCluster);
+      return describe_write();
     default:
       return std::nullopt;
   }

@@ -3,13 +3,11 @@
 #include <optional>
 
 #include "protocol/schema/message.pb.h"
-#include "runtime/network/network.h"
 
 namespace epochstore::coordinator {
 
-// How the coordinator authorizes and orders one request.
+// How the coordinator orders one request. protocol/permissions.h says who may send it.
 struct RequestTraits {
-  Access required_access = Access::kCluster;  // The weakest access that suffices.
   bool is_logged = false;
   std::optional<uint64_t> container;  // The container that it names by id.
   uint64_t token = 0;

@@ -7,8 +7,8 @@
 #include "common/lookup.h"
 #include "coordinator/state/container_layout.h"
 #include "coordinator/state/log_space.h"
-#include "coordinator/state/request_traits.h"
 #include "coordinator/state/validation.h"
+#include "protocol/audit.h"
 #include "protocol/data/catalog.h"
 #include "protocol/encoded_field.h"
 
@@ -18,7 +18,7 @@ namespace {
 using wire::Message;
 
 constexpr size_t kMaxContainerCount = 1 << 14;
-constexpr size_t kMaxCredentialCount = 1 << 16;
+constexpr size_t kMaxAuditedResponseBytes = 1024;
 
 Reply make_reply(const Status& status) {
   RETURN_IF_ERROR(status);
@@ -39,21 +39,13 @@ Reply make_reply(Result<Body> body, Body* (Message::*get_mutable_body)()) {
 uint64_t get_token_key(stored::Request request) {
   // These differ between the retries of one call.
   request.clear_space_limit();
+  request.clear_peer_address();
   request.clear_is_log_unconfirmed();
   request.clear_has_full_manifests();
   request.clear_refuses_growth();
   request.clear_refuses_pins();
   request.mutable_message()->clear_route();
   return compute_hash64(request.SerializeAsString());
-}
-
-// An epoch can commit after its writer's credential is revoked, so the writer may still learn the
-// decision, or abort the epoch if it cannot finish.
-bool is_permitted_after_revocation(const wire::CredentialInfo& credential, const Message& request) {
-  if (!credential.can_write()) return false;
-  if (request.has_abort_epoch())
-    return request.abort_epoch().epoch() < credential.revocation_epoch();
-  return request.has_get_epoch() && request.get_epoch().epoch() < credential.revocation_epoch();
 }
 
 }  // namespace
@@ -65,6 +57,7 @@ stored::Command make_request_command(const Principal& principal, Message request
   body.set_access(static_cast<uint32_t>(principal.access));
   body.set_container(principal.container.value);
   body.set_credential(principal.credential_id);
+  if (get_permission(request).is_audited) body.set_peer_address(encode_address(principal.address));
   *body.mutable_message() = std::move(request);
   return command;
 }
@@ -82,7 +75,8 @@ Result<StateMachine> StateMachine::restore_snapshot(std::string_view snapshot) {
   }
   StateMachine state;
   state.lineage_ = Lineage(saved.lineage());
-  state.min_credential_ = saved.min_credential();
+  state.credentials_ = CredentialTable(saved);
+  state.audit_history_ = AuditHistory(saved);
   state.membership_ = Membership(saved);
   state.maintenance_ = MaintenanceTable(saved.maintenance());
   state.run_directory_ = RunDirectory(saved);
@@ -92,11 +86,8 @@ Result<StateMachine> StateMachine::restore_snapshot(std::string_view snapshot) {
     state.container_ids_.emplace(container.info().name(), container.info().id());
   }
   state.next_container_ = saved.next_container();
-  for (const auto& credential : saved.credentials())
-    state.credentials_[credential.id()] = credential;
   state.uptime_ms_ = saved.uptime_ms();
   state.set_outage_ms(saved.outage_ms());
-  state.next_credential_ = saved.next_credential();
   state.route_fence_.restore_entries(saved);
   state.calls_ = CallTable(saved.calls());
   for (const auto& result : saved.token_results()) {
@@ -109,16 +100,15 @@ BufferList StateMachine::encode_snapshot() const {
   stored::Snapshot saved;
   saved.set_format_version(kFormatVersion);
   *saved.mutable_lineage() = lineage_.save_state();
-  saved.set_min_credential(min_credential_);
+  credentials_.save_state(saved);
+  audit_history_.save_state(saved);
   membership_.save_state(saved);
   *saved.mutable_maintenance() = maintenance_.save_state();
   run_directory_.save_state(saved);
   *saved.mutable_timers() = timers_;
   saved.set_next_container(next_container_);
-  for (const auto& [id, credential] : credentials_) *saved.add_credentials() = credential;
   saved.set_uptime_ms(uptime_ms_);
   saved.set_outage_ms(outage_ms_);
-  saved.set_next_credential(next_credential_);
   route_fence_.save_entries(saved);
   *saved.mutable_calls() = calls_.save_state();
   for (const uint64_t key : token_results_.get_keys()) {
@@ -142,7 +132,8 @@ std::vector<Reply> StateMachine::apply_entry(const stored::LogEntry& entry, Chan
   advance_uptime(entry.uptime_ms());
   set_outage_ms(entry.outage_ms());
   const uint64_t previous_map_version = membership_.get_map().version();
-  const uint64_t previous_next_credential = next_credential_;
+  // Servers compare the expiry with their own clocks, so this needs no revision.
+  credentials_.expire_credentials(entry.unix_ms(), containers_, changes);
   std::vector<Reply> replies;
   replies.reserve(entry.commands_size());
   for (const stored::Command& command : entry.commands()) {
@@ -155,7 +146,7 @@ std::vector<Reply> StateMachine::apply_entry(const stored::LogEntry& entry, Chan
   });
   if (!changes.containers.empty() || !changes.trimmed_containers.empty() ||
       !changes.revoked_credentials.empty() || get_revision().log_id() == 0 ||
-      next_credential_ != previous_next_credential || (has_map_change && assigns_roles)) {
+      !changes.credentials.empty() || (has_map_change && assigns_roles)) {
     lineage_.add_revision(entry.leadership());
   } else if (changes.has_pin_change || has_map_change) {
     // An unconfirmed backup can also change a server's entry. That revision counts like a pin's, so
@@ -293,42 +284,35 @@ Status StateMachine::authorize_request(const Principal& principal, const Message
                       static_cast<int>(request.body_case()));
   }
   if (principal.access == Access::kCluster) return {};
-  const auto refuse_request = [&](std::string_view reason) {
-    return make_error(ErrorCode::kPermissionDenied, "credential {} {}", principal.credential_id,
-                      reason);
-  };
-  if (principal.credential_id < min_credential_) {
-    return refuse_request("was issued before the coordinators' log was rebuilt");
+  RETURN_IF_ERROR(credentials_.check_request(principal, request, containers_));
+  if (principal.access == Access::kMonitor ||
+      (!traits->container && !request.has_get_container())) {
+    return {};
   }
-  const wire::CredentialInfo* credential = find_or_null(credentials_, principal.credential_id);
-  if (credential && credential->is_revoked() &&
-      !is_permitted_after_revocation(*credential, request)) {
-    return refuse_request("is revoked");
+  const uint64_t* id = traits->container
+                           ? &*traits->container
+                           : find_or_null(container_ids_, request.get_container().name());
+  if (id && covers_container(principal, *id)) return {};
+  // The job of a credential with several containers must learn of the deletion of one.
+  if (id && principal.container.value == 0 && !containers_.contains(*id)) {
+    return get_container(*id).status();
   }
-  if (traits->required_access == Access::kCluster) {
-    return refuse_request("does not permit this request, which needs the cluster key");
-  }
-  if (traits->required_access == Access::kReadWrite && principal.access != Access::kReadWrite) {
-    return refuse_request("is read-only");
-  }
-  const uint64_t id = get_container_id(principal);
-  const Container* container = find_or_null(containers_, id);
-  // Deleting a container forgets its revocations, so it must end all of its credentials.
-  if (!container && id < next_container_) return get_container(id).status();
-  const bool names_other_container =
-      traits->container ? *traits->container != id
-                        : request.has_get_container() && container &&
-                              request.get_container().name() != container->get_name();
-  if (!names_other_container) return {};
-  return refuse_request(fmt::format("is valid only for container {}", id));
+  return credentials_.make_check(principal, containers_).make_container_denial();
 }
 
-uint64_t StateMachine::get_container_id(const Principal& principal) const {
-  const uint64_t id = principal.container.value;
-  const wire::CredentialInfo* credential = find_or_null(credentials_, principal.credential_id);
-  if (!credential || credential->container() == id) return id;
-  const Container* copy = find_or_null(containers_, credential->container());
-  return copy && id != 0 && copy->get_info().original_id() == id ? copy->get_id() : id;
+std::string StateMachine::find_container_name(const Message& request) const {
+  const uint64_t id = get_request_traits(request)
+                          .value_or(RequestTraits())
+                          .container.value_or(request.issue_credential().container());
+  if (const Container* container = find_or_null(containers_, id)) return container->get_name();
+  return (request.has_get_container() ? request.get_container().name()
+                                      : request.create_container().name())
+      .substr(0, kMaxNameBytes);
+}
+
+std::string StateMachine::find_credential_label(uint64_t id) const {
+  const wire::CredentialInfo* credential = find_or_null(get_credentials(), id);
+  return credential ? credential->label() : "";
 }
 
 bool StateMachine::creates_existing_name(const Message& request) const {
@@ -341,11 +325,10 @@ bool StateMachine::creates_existing_name(const Message& request) const {
 }
 
 Reply StateMachine::apply_request(const stored::Request& request, ApplyContext& context) {
-  if (request.access() != static_cast<uint32_t>(Access::kCluster)) {
-    const bool can_write = request.access() == static_cast<uint32_t>(Access::kReadWrite);
-    context.principal = {can_write ? Access::kReadWrite : Access::kReadOnly,
-                         ContainerId(request.container()), request.credential()};
-  }
+  context.principal = {.access = static_cast<Access>(request.access()),
+                       .container = ContainerId(request.container()),
+                       .credential_id = request.credential(),
+                       .address = decode_address(request.peer_address())};
   context.is_log_unconfirmed = request.is_log_unconfirmed();
   if (request.has_deferral()) context.deferral = &request.deferral();
   if (request.has_space_limit()) context.space_limit = &request.space_limit();
@@ -361,9 +344,7 @@ Reply StateMachine::apply_request(const stored::Request& request, ApplyContext& 
   const Status space = check_log_space(
       request, traits.container ? find_or_null(containers_, *traits.container) : nullptr,
       creates_existing_name(request.message()));
-  Reply reply = !space.is_ok()     ? Reply(space)
-                : traits.container ? apply_container_request(request.message(), context)
-                                   : apply_cluster_request(request, context);
+  Reply reply = space.is_ok() ? apply_admitted_request(request, traits, context) : space;
   if (traits.token != 0 && reply.is_ok())
     token_results_.insert_entry(get_token_key(request), *reply);
   // The epoch itself records a successful join, and its response can be large.
@@ -371,6 +352,30 @@ Reply StateMachine::apply_request(const stored::Request& request, ApplyContext& 
       !(reply.is_ok() && reply->has_join_epoch_response())) {
     calls_.record_result(request.message().call().sequence(), reply);
   }
+  return reply;
+}
+
+Reply StateMachine::apply_admitted_request(const stored::Request& command,
+                                           const RequestTraits& traits, ApplyContext& context) {
+  const Message& request = command.message();
+  const bool is_audited = get_permission(request).is_audited;
+  // The request may delete the container.
+  std::string container_name = is_audited ? find_container_name(request) : "";
+  Reply reply = traits.container ? apply_container_request(request, context)
+                                 : apply_cluster_request(command, context);
+  if (!is_audited || !reply.is_ok()) return reply;
+  wire::AuditRecord record =
+      make_audit_record(context.principal, request.body_case(), context.unix_ms);
+  record.set_credential_label(find_credential_label(context.principal.credential_id));
+  record.set_container_name(std::move(container_name));
+  Message body = request;
+  body.clear_call();
+  body.clear_route();
+  record.set_request(body.SerializeAsString());
+  if (!reply->has_container_info() && reply->ByteSizeLong() <= kMaxAuditedResponseBytes) {
+    record.set_response(reply->SerializeAsString());
+  }
+  context.changes.audit_records.push_back(audit_history_.add_record(std::move(record)));
   return reply;
 }
 
@@ -434,11 +439,16 @@ Reply StateMachine::apply_cluster_request(const stored::Request& command, ApplyC
     case Message::kFinalizeUpgrade:
       return make_reply(
           membership_.finalize_upgrade(request.finalize_upgrade().protocol_version()));
+    case Message::kIssueCredential:
+      return make_reply(
+          credentials_.issue_credential(request.issue_credential(), containers_, context),
+          &Message::mutable_credential_info);
     case Message::kRenewCredential:
-      return make_reply(renew_credential(request.renew_credential()),
+      return make_reply(credentials_.renew_credential(request.renew_credential(), context),
                         &Message::mutable_credential_info);
     case Message::kRevokeCredential:
-      return make_reply(revoke_credential(request.revoke_credential().credential(), context));
+      return make_reply(credentials_.revoke_credential(request.revoke_credential().credential(),
+                                                       containers_, context.changes));
     default:
       return Status(ErrorCode::kInvalidArgument, "the request is not a command");
   }
@@ -487,19 +497,27 @@ Reply StateMachine::apply_container_request(const Message& request, ApplyContext
       return make_reply(container.create_named_snapshot(request.create_named_snapshot(), context),
                         &Message::mutable_pin_info);
     case Message::kDeleteNamedSnapshot:
+      return make_reply(container.delete_named_snapshot(
+          request.delete_named_snapshot().name(),
+          credentials_.make_check(context.principal, containers_), context));
+    case Message::kLockNamedSnapshot:
       return make_reply(
-          container.delete_named_snapshot(request.delete_named_snapshot().name(), context));
+          container.set_snapshot_lock(request.lock_named_snapshot().name(),
+                                      request.lock_named_snapshot().duration_ms(), context),
+          &Message::mutable_pin_info);
+    case Message::kUnlockNamedSnapshot:
+      return make_reply(container.set_snapshot_lock(request.unlock_named_snapshot().name(),
+                                                    std::nullopt, context),
+                        &Message::mutable_pin_info);
     case Message::kUpdateContainer:
       RETURN_IF_ERROR(update_container(container, request.update_container(), context));
       return make_reply(Result(container.describe_container()), &Message::mutable_container_info);
     case Message::kDeleteContainer:
-      RETURN_IF_ERROR(container.check_deletion(request.delete_container().force()));
+      RETURN_IF_ERROR(
+          container.check_deletion(request.delete_container().force(), context.unix_ms));
       return make_reply(delete_container(container, context));
     case Message::kReplaceOriginal:
       return make_reply(replace_original(container, context));
-    case Message::kIssueCredential:
-      return make_reply(issue_credential(request.issue_credential()),
-                        &Message::mutable_credential_info);
     default:
       return Status(ErrorCode::kInvalidArgument, "the request is not a command");
   }
@@ -554,7 +572,7 @@ Status StateMachine::delete_container(const Container& container, ApplyContext& 
     context.changes.decided_epochs.push_back({id, number});
   }
   context.changes.broadcast_container(id);
-  std::erase_if(credentials_, [id](const auto& entry) { return entry.second.container() == id; });
+  credentials_.erase_container(id);
   container_ids_.erase(container.get_name());
   run_directory_.erase_container(id);
   containers_.erase(id);
@@ -572,9 +590,7 @@ Status StateMachine::replace_original(Container& copy, ApplyContext& context) {
   const std::string copy_name = copy.get_name();
   RETURN_IF_ERROR(copy.adopt_control_state(**original));
   const uint64_t original_id = (*original)->get_id();
-  for (auto& [id, credential] : credentials_) {
-    if (credential.container() == original_id) credential.set_container(copy.get_id());
-  }
+  credentials_.replace_container(original_id, copy.get_id());
   container_ids_.erase(copy_name);
   container_ids_[copy.get_name()] = copy.get_id();
   run_directory_.erase_container(original_id);
@@ -583,45 +599,6 @@ Status StateMachine::replace_original(Container& copy, ApplyContext& context) {
   context.changes.broadcast_container(original_id);
   context.changes.broadcast_container(copy.get_id());
   context.changes.snapshot_containers.insert(copy.get_id());
-  return {};
-}
-
-Result<wire::CredentialInfo> StateMachine::issue_credential(
-    const wire::IssueCredentialRequest& request) {
-  if (!request.label().empty()) RETURN_IF_ERROR(validate_name("label", request.label()));
-  if (credentials_.size() >= kMaxCredentialCount) {
-    return make_error(ErrorCode::kLimitExceeded, "the cluster has {} credentials, the limit",
-                      kMaxCredentialCount);
-  }
-  wire::CredentialInfo& credential = credentials_[next_credential_];
-  credential.set_id(next_credential_++);
-  credential.set_container(request.container());
-  credential.set_can_write(request.can_write());
-  credential.set_label(request.label());
-  credential.set_key_id(request.key_id());
-  return credential;
-}
-
-Result<wire::CredentialInfo> StateMachine::renew_credential(
-    const wire::RenewCredentialRequest& request) {
-  const uint64_t id = request.credential();
-  wire::CredentialInfo* credential = find_or_null(credentials_, id);
-  if (!credential) return make_error(ErrorCode::kNotFound, "credential {} does not exist", id);
-  if (credential->is_revoked()) {
-    return make_error(ErrorCode::kPermissionDenied, "credential {} is revoked", id);
-  }
-  if (request.has_key_id()) credential->set_key_id(request.key_id());
-  return *credential;
-}
-
-Status StateMachine::revoke_credential(uint64_t id, ApplyContext& context) {
-  wire::CredentialInfo* credential = find_or_null(credentials_, id);
-  if (!credential) return make_error(ErrorCode::kNotFound, "credential {} does not exist", id);
-  if (credential->is_revoked()) return {};
-  context.changes.revoked_credentials.push_back(id);
-  credential->set_revocation_epoch(
-      containers_.at(credential->container()).describe_container().next_epoch());
-  credential->set_is_revoked(true);
   return {};
 }
 

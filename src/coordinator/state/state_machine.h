@@ -6,11 +6,14 @@
 #include <vector>
 
 #include "common/bounded_map.h"
+#include "coordinator/state/audit_history.h"
 #include "coordinator/state/call_table.h"
 #include "coordinator/state/container.h"
+#include "coordinator/state/credential_table.h"
 #include "coordinator/state/lineage.h"
 #include "coordinator/state/maintenance_table.h"
 #include "coordinator/state/membership.h"
+#include "coordinator/state/request_traits.h"
 #include "coordinator/state/route_fence.h"
 #include "coordinator/state/run_directory.h"
 
@@ -47,8 +50,14 @@ class StateMachine {
 
   // Checks that `principal` may send `request`.
   Status authorize_request(const Principal& principal, const wire::Message& request) const;
-  // The container of a credential. Its file names the original, if an upgrade has replaced that.
-  uint64_t get_container_id(const Principal& principal) const;
+  bool covers_container(const Principal& principal, uint64_t container) const {
+    return principal.access == Access::kCluster ||
+           credentials_.covers_container(principal, container, containers_);
+  }
+  // The name of the container that `request` concerns, or empty.
+  std::string find_container_name(const wire::Message& request) const;
+  // Empty for an unknown credential.
+  std::string find_credential_label(uint64_t id) const;
   // Whether the witness has installed the group's last write in every container.
   bool is_complete(GroupId group, const stored::Witness& witness) const;
 
@@ -68,10 +77,16 @@ class StateMachine {
   const Lineage& get_lineage() const { return lineage_; }
   const wire::LogRevision& get_revision() const { return lineage_.get_revision(); }
   wire::LogPosition get_position() const;
-  uint64_t get_min_credential() const { return min_credential_; }
-  uint64_t get_next_credential() const { return next_credential_; }
+  uint64_t get_min_credential() const { return credentials_.get_min_id(); }
+  uint64_t get_next_credential() const { return credentials_.get_next_id(); }
+  uint64_t get_next_credential_expiry_unix_ms() const {
+    return credentials_.get_next_expiry_unix_ms();
+  }
   uint64_t get_next_container() const { return next_container_; }
-  const std::map<uint64_t, wire::CredentialInfo>& get_credentials() const { return credentials_; }
+  const std::map<uint64_t, wire::CredentialInfo>& get_credentials() const {
+    return credentials_.get_credentials();
+  }
+  const AuditHistory& get_audit_history() const { return audit_history_; }
 
  private:
   static constexpr size_t kTokenResultCount = 4096;
@@ -80,6 +95,9 @@ class StateMachine {
   Reply apply_request(const stored::Request& request, ApplyContext& context);
   // Returns the reply to a request whose call must not apply.
   std::optional<Reply> admit_call(const wire::Message& request, const ApplyContext& context);
+  // Also adds the audit record.
+  Reply apply_admitted_request(const stored::Request& command, const RequestTraits& traits,
+                               ApplyContext& context);
   Reply apply_cluster_request(const stored::Request& command, ApplyContext& context);
   Reply apply_container_request(const wire::Message& request, ApplyContext& context);
   Status register_server(const stored::RegisterServer& command);
@@ -93,9 +111,6 @@ class StateMachine {
                           ApplyContext& context);
   Status delete_container(const Container& container, ApplyContext& context);
   Status replace_original(Container& copy, ApplyContext& context);
-  Result<wire::CredentialInfo> issue_credential(const wire::IssueCredentialRequest& request);
-  Result<wire::CredentialInfo> renew_credential(const wire::RenewCredentialRequest& request);
-  Status revoke_credential(uint64_t id, ApplyContext& context);
 
   Lineage lineage_;
   Membership membership_;
@@ -105,9 +120,8 @@ class StateMachine {
   std::map<uint64_t, Container> containers_;
   std::map<std::string, uint64_t> container_ids_;
   uint64_t next_container_ = 1;
-  std::map<uint64_t, wire::CredentialInfo> credentials_;  // Of the existing containers.
-  uint64_t min_credential_ = 0;
-  uint64_t next_credential_ = 1;
+  CredentialTable credentials_;
+  AuditHistory audit_history_;
   uint64_t uptime_ms_ = 0;
   uint64_t outage_ms_ = 0;
   BoundedMap<wire::Message, kTokenResultCount> token_results_;

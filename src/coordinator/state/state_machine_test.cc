@@ -548,6 +548,32 @@ TEST_F(StateMachineTest, RevokedWriterLearnsOnlyTheDecisionsOfEarlierEpochs) {
       is_ok());
 }
 
+TEST_F(StateMachineTest, ExpiredWriterLearnsOnlyTheDecisionsOfEarlierEpochs) {
+  expect_success(parse_text("create_container <name: 'ice'>"));
+  const Reply issued = apply_request(parse_text(
+      "issue_credential <container: 2 other_containers: 1 can_write: true lifetime_ms: 1000>"));
+  const Principal writer{Access::kReadWrite, ContainerId(), 1};
+  EXPECT_THAT(apply_request(make_join(1), writer), is_ok());
+  const auto apply_entry_at = [&](uint64_t unix_ms) {
+    state_ = *StateMachine::restore_snapshot(save_snapshot(state_));
+    stored::LogEntry entry;
+    entry.set_unix_ms(unix_ms);
+    entry.set_leadership(1);
+    Changes changes;
+    state_.apply_entry(entry, changes);
+  };
+  const auto authorize = [&](const char* text) {
+    return state_.authorize_request(writer, parse_text("{}", text));
+  };
+  apply_entry_at(issued->credential_info().expiry_unix_ms() - 1);
+  EXPECT_THAT(authorize("get_epoch <container: 2 epoch: 1>"), is_ok());
+  apply_entry_at(issued->credential_info().expiry_unix_ms());
+  expect_refusal(make_finish(1), kPermissionDenied, writer);
+  EXPECT_THAT(authorize("get_epoch <container: 1 epoch: 1>"), is_ok());
+  EXPECT_THAT(authorize("get_epoch <container: 1 epoch: 2>"), has_code(kPermissionDenied));
+  EXPECT_THAT(authorize("get_epoch <container: 2 epoch: 1>"), has_code(kPermissionDenied));
+}
+
 TEST_F(StateMachineTest, TokensMakeRetriesIdempotentAndIdsAreNotReused) {
   const wire::Message first = parse_text("create_container <name: 'ocean' token: 1>");
   EXPECT_EQ(apply_request(first)->container_info().id(), 1);

@@ -105,4 +105,11 @@ Status validate_acquire(const wire::AcquirePinRequest& request) {
   return validate_identity(request.holder());
 }
 
+Status validate_duration(std::string_view name, uint64_t milliseconds) {
+  constexpr uint64_t kMaxMilliseconds = uint64_t{36'500} * 86'400'000;
+  if (milliseconds <= kMaxMilliseconds) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{} is {}; the limit is {} (36500 days)", name,
+                    milliseconds, kMaxMilliseconds);
+}
+
 }  // namespace epochstore::coordinator

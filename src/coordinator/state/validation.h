@@ -14,4 +14,7 @@ Status validate_takeover(const wire::TakeOverRequest& request);
 Status validate_renewal(const wire::RenewPinRequest& request);
 Status validate_acquire(const wire::AcquirePinRequest& request);
 
+// For the lifetime of a credential or a lock.
+Status validate_duration(std::string_view name, uint64_t milliseconds);
+
 }  // namespace epochstore::coordinator

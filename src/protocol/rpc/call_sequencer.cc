@@ -40,6 +40,7 @@ bool needs_log_position(const wire::Message& request) {
     case Message::kFinalizeUpgrade:
     case Message::kIssueCredential:
     case Message::kJoinEpoch:
+    case Message::kLockNamedSnapshot:
     case Message::kPrunePins:
     case Message::kRecordNameDigest:
     case Message::kRenewCredential:
@@ -50,6 +51,7 @@ bool needs_log_position(const wire::Message& request) {
     case Message::kSetPlacement:
     case Message::kSetServerState:
     case Message::kTakeOver:
+    case Message::kUnlockNamedSnapshot:
     case Message::kUpdateContainer:
       return true;
     default:

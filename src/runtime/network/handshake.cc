@@ -119,7 +119,7 @@ Status Handshake::answer_initiator() {
   ByteReader reader(initiator_greeting_);
   RETURN_IF_ERROR(read_preamble(reader));
   const auto access = reader.read_fixed<uint8_t>();
-  if (access > static_cast<uint8_t>(Access::kReadOnly)) {
+  if (access > static_cast<uint8_t>(Access::kMonitor)) {
     return make_error(ErrorCode::kPermissionDenied, "the peer claims unknown access {}", access);
   }
   principal_.access = static_cast<Access>(access);

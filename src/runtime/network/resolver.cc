@@ -46,6 +46,17 @@ Result<SocketAddresses> look_up_host(const std::string& host, int flags) {
 
 }  // namespace
 
+std::array<uint8_t, 16> SocketAddress::get_ip_address() const {
+  std::array<uint8_t, 16> bytes{};
+  if (storage.ss_family == AF_INET6) {
+    std::memcpy(bytes.data(), &reinterpret_cast<const sockaddr_in6&>(storage).sin6_addr, 16);
+  } else if (storage.ss_family == AF_INET) {
+    bytes[10] = bytes[11] = 0xff;
+    std::memcpy(&bytes[12], &reinterpret_cast<const sockaddr_in&>(storage).sin_addr, 4);
+  }
+  return bytes;
+}
+
 bool SocketAddress::is_loopback() const {
   if (storage.ss_family == AF_INET) {
     const in_addr address = reinterpret_cast<const sockaddr_in&>(storage).sin_addr;

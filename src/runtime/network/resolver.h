@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <array>
 #include <atomic>
 #include <map>
 #include <optional>
@@ -15,6 +16,7 @@ namespace epochstore {
 
 struct SocketAddress {
   const sockaddr* get_sockaddr() const { return reinterpret_cast<const sockaddr*>(&storage); }
+  std::array<uint8_t, 16> get_ip_address() const;  // IPv6, or IPv4-mapped.
   bool is_loopback() const;
 
   sockaddr_storage storage{};

@@ -43,10 +43,11 @@ size_t count_readable_bytes(const ScopedDescriptor& descriptor) {
   return ioctl(descriptor.get(), FIONREAD, &byte_count) == 0 ? static_cast<size_t>(byte_count) : 0;
 }
 
-bool has_loopback_peer(int descriptor) {
+// Has no address family after a failure.
+SocketAddress get_peer_address(int descriptor) {
   SocketAddress peer{.size = sizeof peer.storage};
-  return getpeername(descriptor, reinterpret_cast<sockaddr*>(&peer.storage), &peer.size) == 0 &&
-         peer.is_loopback();
+  getpeername(descriptor, reinterpret_cast<sockaddr*>(&peer.storage), &peer.size);
+  return peer;
 }
 
 }  // namespace
@@ -146,11 +147,13 @@ void TcpSocket::finish_connecting() {
 }
 
 void TcpSocket::start_handshake() {
+  const SocketAddress peer = get_peer_address(descriptor_.get());
+  principal_.address = peer.get_ip_address();
   const Credentials& credentials = context_.key_ring.get_credentials();
-  const Protection min_protection =
-      !context_.encrypts_loopback && has_loopback_peer(descriptor_.get()) ? Protection::kNone
-      : credentials.is_network_trusted                                    ? Protection::kHeaders
-                                                                          : Protection::kAll;
+  const Protection min_protection = !context_.encrypts_loopback && peer.is_loopback()
+                                        ? Protection::kNone
+                                    : credentials.is_network_trusted ? Protection::kHeaders
+                                                                     : Protection::kAll;
   handshake_ = std::make_unique<Handshake>(role_, credentials, min_protection,
                                            [this] { return context_.key_ring.reload_secrets(); });
 }
@@ -225,7 +228,9 @@ void TcpSocket::advance_handshake(std::string_view input) {
     fail(status);
   }
   if (is_closed_ || !handshake_->is_complete()) return;
+  const IpAddress address = principal_.address;
   principal_ = handshake_->get_principal();
+  principal_.address = address;
   secret_use_ = context_.key_ring.add_use({handshake_->get_secret(), [this] {
                                              fail({ErrorCode::kUnavailable, "its key was retired"});
                                            }});
