@@ -22,7 +22,8 @@ Its load was 50 to 400, so **no rate was measured**, and equal runs differ by 10
 | 12 servers, before the last change: three copies; 4+2; 8+2 | 0.38; 0.52; 0.53 | 0.47; 0.57; 0.60 | 0.63; 0.76; 0.87 | 1.48; 1.85; 2.00 |
 
 Those runs shared a busy Intel machine. On an idle 32-core EPYC, three alternating runs with ranks of 1 GB showed **no gain in CPU time**:
-2.64 to 2.92 s/GB, against 2.68 to 2.76 for 0.8.0. The rate rose from 6.6–6.9 to 7.7–8.1 GB/s. The difference between the machines is unexplained.
+2.64 to 2.92 s/GB, against 2.68 to 2.76 for 0.8.0. The rate rose from 6.6–6.9 to 7.7–8.1 GB/s. That machine is bound by its
+[memory bandwidth](../measurements/memory-bandwidth.md).
 
 **Even the ratio of 0.69 misses the goal.** The rest is the kernel's copy out of tmpfs (0.33), which a drive's DMA would replace, sending (0.2), receiving (0.12), first
 touches of shared pages (0.1, and less for larger ranks), one hash (0.07), decoding (0.15) and the copy to the array (0.17). Only zero-copy networking would remove much of that.

@@ -166,3 +166,26 @@ lengthen them (100 and 104 ms before, 87 to 104 after, without readers).
 
 Not built: packing and encoding on a second thread, which could take 2.3 s/GB off the event loop once a disk is faster than
 that loop; and caching pages when they are written, which helps only while an epoch fits the cache.
+
+## One batch per server
+
+The goal was 6 s/GB for `keys` and `scatter`, by sending each server one batch instead of one per group. **It was not built, because batches are not where most of the time goes.**
+These profiles are of eight servers on tmpfs and two epochs of 500 MB, on a fully loaded machine. They leave out the threads that write to tmpfs.
+
+| Event loops, s/GB | Records per batch | Total | Functions that run once per batch | Aggregation |
+|---|---|---|---|---|
+| `keys`, 2,000 ranks | 12 | 12.7 | about 1.5 | about 3 |
+| `keys`, 20,000 ranks, as in the main job | 1.2 | 23.8 | about 7 | about 3 |
+| `keys`, 2,000 ranks and 1,536 groups per server | 1 | 38.9 | about 20 | about 3 |
+
+A batch per server could thus save an eighth of the first row. It would not remove the cost of the others either: the digests and repairs need a hash and a key for each rank and group, because no
+two servers have the same groups. That cost was mostly searches of trees and allocation, which these changes lower without a new format:
+
+| Change | Gain by itself, in concurrent runs |
+|---|---|
+| a hash table of an epoch's groups, one reading of the clock per window, and one allocation for a frame's batches | second row: 17.1 to 16.2 |
+| `SmallBlockCache` up to 2 KiB instead of 264 bytes, with sized deallocation | second row: the allocator 1.5 to 0.9. A checkpoint and restart of 4,000 ranks with 8+2: the allocator 4.0 to 1.5 s, the servers 30.2 to 27.3 |
+| a hash table of the server's slots | its callers had 5% of the event loops with 8+2; not measured afterwards |
+
+What stands in the way: each replica parses, packs, sorts and indexes every record, and each analysis decodes its entry again. No function has over 7% of the first row. Only blocks that the rank sorts and
+indexes, and a proof that an epoch replaces a whole table, would halve that.
