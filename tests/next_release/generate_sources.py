@@ -16,6 +16,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "scripts"))
 import formats
 
 VERSION = formats.get_protocol_version(formats.REPOSITORY)
+UNGATED_EPOCH = 777_777_777  # The command after its decision lacks the gate, as if by mistake.
 
 # Each text is inserted after the first occurrence of its anchor.
 INSERTIONS = [
@@ -44,7 +45,8 @@ INSERTIONS = [
     (
         "src/coordinator/leader.cc",
         "void Leader::record_decision(EpochId id) {",
-        f"""if (get_cluster_version(context_.get_membership().get_map()) >= {VERSION + 1}) {{
+        f"""if (get_cluster_version(context_.get_membership().get_map()) >= {VERSION + 1} ||
+            id.epoch == {UNGATED_EPOCH}) {{
           stored::Command command;
           command.mutable_mark();
           context_.proposer.propose_command(std::move(command), [this](const Reply& reply) {{

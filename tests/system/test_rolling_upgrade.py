@@ -127,6 +127,8 @@ def test_jobs_run_through_an_upgrade_a_downgrade_and_a_finalization(directory):
         run_command(NEXT_EXECUTABLE, "cluster", "finalize-upgrade")
         assert get_status()["versions"]["cluster_version"] == old_version + 1
         run_command(NEXT_EXECUTABLE, "mark")
+        audit_path = directory / "data/coordinator-0/audit.log"  # The request has no audit code.
+        wait_until(lambda: '"action":"mark_cluster"' in audit_path.read_text())
         wait_until(count_marks)
         assert "clients of the previous release" in run_command(EXECUTABLE, "cluster", "status")
         run_command(NEXT_EXECUTABLE, "cluster", "restart")
@@ -191,6 +193,17 @@ def test_finalization_needs_every_node_and_then_excludes_the_old_release(directo
         run_command(NEXT_EXECUTABLE, "cluster", "up")
     with container.acquire_snapshot() as snapshot:
         assert snapshot.attrs["title"] == "kept"
+
+
+def test_leader_refuses_a_log_command_that_lacks_its_gate(directory):
+    run_command(NEXT_EXECUTABLE, "cluster", "restart")
+    container = epochstore.connect().create_container("ocean")
+    for number in [777_777_777, 777_777_778]:  # See tests/next_release/generate_sources.py.
+        with container.open_epoch(number) as epoch:
+            epoch.attrs["number"] = number
+    message = "lacks its gate: epochstore.coordinator.stored.Command.mark"
+    wait_until(lambda: any(message in log.read_text() for log in directory.glob("**/coord*.log")))
+    assert count_marks() == 0
 
 
 def test_rebuilt_log_stays_finalized(directory):
