@@ -61,7 +61,7 @@ Three alternating runs of `scripts/benchmark/real_size.py` at commit e551c03b, o
 
 Every target is missed, and **the servers of eight ranks use a quarter more CPU**, although they hash once. On the Intel machine, the quietest pair of runs also showed that
 (1.11 → 1.35 s per user GB), and a *lower* rate: 6.6 → 4.7 GB/s, or 4.8 for both with 32 servers. A server's profile there is the kernel's copy (32%) and the hash (19%). We suspect that a frame which
-takes several turns is hashed outside the cache, that deeper pipelines let the kernel's buffers leave it, and that a turn delays grants, of which a server has only 16 MiB. All three were wrong:
+takes several turns is hashed outside the cache, that deeper pipelines let the kernel's buffers leave it, and that a turn delays grants, of which a server has only 16 MiB. Smaller windows did not help:
 the machine's [memory bandwidth](../measurements/memory-bandwidth.md) is the limit, and the threads wait for it.
 
 ## What failed

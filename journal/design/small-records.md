@@ -187,5 +187,5 @@ two servers have the same groups. That cost was mostly searches of trees and all
 | `SmallBlockCache` up to 2 KiB instead of 264 bytes, with sized deallocation | second row: the allocator 1.5 to 0.9. A checkpoint and restart of 4,000 ranks with 8+2: the allocator 4.0 to 1.5 s, the servers 30.2 to 27.3 |
 | a hash table of the server's slots | its callers had 5% of the event loops with 8+2; not measured afterwards |
 
-What stands in the way: each replica parses, packs, sorts and indexes every record, and each analysis decodes its entry again. No function has over 7% of the first row. Only blocks that the rank sorts and
+On an idle machine and its disk, the first row's command now takes 10.1 s/GB in all threads, and `scatter` 11.8. What stands in the way: each replica parses, packs, sorts and indexes every record, and each analysis decodes its entry again. No function has over 7% of the first row. Only blocks that the rank sorts and
 indexes, and a proof that an epoch replaces a whole table, would halve that.

@@ -3,7 +3,7 @@
 **Question.** After the [network threads](../design/network-threads.md), the servers of eight ranks took 0.9 CPU seconds per stored GB, against 0.7 in 0.8.0 and a target of 0.35.
 A restart [stayed](../design/restart-copies.md) at 8 GB/s, against a target of 14.
 
-## The threads are the regression, and they only add waiting
+## The threads are the regression
 
 Single runs on an idle virtual machine with 32 AMD EPYC cores, with eight ranks of 1 GB and one change each.
 
@@ -30,6 +30,27 @@ total rate. That points to a shared resource, and the rates of four workloads na
 
 **Every row runs at the machine's rate of memory writes.** A stalled thread counts as CPU time, so more threads raise the seconds per GB without more work. This is inferred from the
 rates, since the machine has no performance counters.
+
+A later series on the idle machine varied the load. *Stored TCP* is plain TCP into 16 MiB of buffers with one hash, which writes each byte twice.
+
+| Ranks | `memcpy`, GB/s | Stored TCP, GB/s; its receivers, s/GB | Write, GB/s; servers, s per stored GB | Restart, GB/s; all roles, s/GB |
+|---|---|---|---|---|
+| 1 | 10.5 | 3.4; 0.20 | 2.9; 0.52 | 3.5; 1.33 |
+| 2 | 15.6 | 6.4; 0.23 | 3.7; 0.64 | 5.6; 1.48 |
+| 8 | 32.5 | 16.5; 0.31 | 3.9; 0.97 | 9.2; 2.26 |
+
+Stored TCP meets the same limit, and a third of it is 5.5 GB/s before any rank has done its work. **Bandwidth explains the rates, but not all of the CPU time:** those eight receivers take
+0.31 s/GB at that limit, and the servers' 40 threads three times as much. How much of that a better schedule could save is open.
+
+## One server with 1,600 connections
+
+| Bytes; frames per connection | GB/s | s/GB; on the event loop |
+|---|---|---|
+| 20 GB; 12 | 3.9 | 0.48; 0.19 |
+| 100 GB; 60. The main job has about 90. | 5.65 | 0.44; 0.15 |
+
+The event loop is the limit. The short run has 8,400 pieces beside 19,000 frames, because each connection starts with small pieces. A fifth of the loop's time sends grants and
+acknowledgements, which on loopback includes the peer's TCP input.
 
 ## What stands in the way
 
