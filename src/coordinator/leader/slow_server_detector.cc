@@ -163,8 +163,9 @@ void SlowServerDetector::update_median() {
 }
 
 // While the others are busy, a late server delays nobody, and may yet end with them if its share is
-// smaller.
+// smaller. Unless the others have been saturated, their rate is that of bursts, and too inexact.
 void SlowServerDetector::add_straggler_verdicts() {
+  if (!is_median_saturated_) return;
   const auto session_count =
       std::ranges::count_if(servers_, [](const Server& server) { return server.host != nullptr; });
   if (2 * std::ranges::count_if(servers_, &Server::is_drained) <= session_count) return;
