@@ -43,6 +43,11 @@ An abort waits for no witness, so the restart aborts all undecided epochs. But B
 The table of generations already keeps voters with different tables apart, so it also holds the count. Raft's joint consensus is not needed, since recovery asks for more than a majority.
 That argument is reasoning, `ResizeTest` and the simulator; no model has checked it. It fails from three voters to one, where the two others could continue.
 
+## Cost
+
+Real processes serve again about 10 s after the power cycle. In one simulated run with 3,200 scripted servers, 1,100 groups and 200 containers with an open epoch each, the longest step took 25 ms of CPU time,
+at the approval's replay of the log. The step that aborted the 200 epochs took 7 ms.
+
 ## Limits
 
 - A restart aborts a running checkpoint, also if only one coordinator restarted.
