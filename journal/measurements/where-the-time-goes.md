@@ -67,3 +67,7 @@ Adding the layout also deposed the leader once. The cost per packet is an artifa
 | With a code, skipping the wrong member costs far more than waiting. | The leader states the order of skipping. |
 | A coded restart is bound by the servers' CPU: 30 million disk requests read 675 GB, for 5.7 million requests of 17 kB. Three copies need 6.6 million, 200 GB and 1 million. | Give each server less to do: [coded-reads.md](../design/coded-reads.md). |
 | A coded catch-up used a third of the returning links, and slowed the writers by 40%. | [catch-up.md](../design/catch-up.md) |
+
+## After those changes
+
+The simulator cannot show whether real slow machines get their verdict in time, or what the restart costs one core. So the same shape ran again.
