@@ -22,6 +22,8 @@ Change 1 acts only on the columns for batches, and change 2 only on the last. Th
 - **Change 1.** Every batch fetch was urgent, so that a short pause or a deferred copy costs no further commit its third copy. The server now knows an outage by the commits that it
   learns of when it opens a session. Thresholds on the missing bytes were rejected: a deferred copy misses all of a group, and a rack can fail at any point of a checkpoint.
 - **Change 4.** A coded part waits for k times its bytes at the source. The target counted that as a queue on its own link, and kept its smallest window. We first blamed the choice of sources.
+- **Change 2 overloaded small servers.** In seed 7209 of the `coded` profile, eight damaged servers with 64 KiB of memory had 3,700 transfers time out, and never recovered. A timeout now halves
+  the number of concurrent transfers, and each success adds one. The seed then had 435 timeouts, and recovered in 300 s. Denying repeated transfers the extra concurrency did not help, nor did undoing change 4.
 - **5. The leader names the groups that a commit lacks.** A server used to make all catch-up of a container urgent once a seal was 0.5 s old, whatever it waited for. This has a test
   but no timing.
 

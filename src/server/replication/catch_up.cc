@@ -72,7 +72,10 @@ void CatchUp::update_backlog(ReplicaId replica, bool lacks_space) {
 
 void CatchUp::handle_tick() {
   clock_.handle_tick();
-  if (jobs_.empty()) opened_count_ = opened_bytes_ = 0;
+  if (jobs_.empty()) {
+    opened_count_ = opened_bytes_ = 0;
+    max_transfer_count_.reset();
+  }
   needs_ranking_ = true;
   start_transfers();
   has_failing_learner_ = std::ranges::any_of(
@@ -168,6 +171,7 @@ void CatchUp::start_transfers() {
     if (job == jobs_.end() || !context_.cluster.is_assigned(replica)) continue;
     const bool is_urgent_job = job->second.is_urgent;
     if (count_used_slots() >= (is_urgent_job ? kSlotCount : kBackgroundSlotCount)) return;
+    if (!is_below_transfer_limit(is_urgent_job)) return;
     // A transfer keeps segments alive on both servers. While clients write, concurrent large
     // transfers would only share the same remaining bandwidth, so they run one at a time.
     if (!is_urgent_job && context_.inbound_link.has_client_transfers() &&
@@ -175,6 +179,25 @@ void CatchUp::start_transfers() {
       return;
     }
     tasks_.spawn(run_transfer(replica));
+  }
+}
+
+// An urgent transfer never waits for a background one.
+bool CatchUp::is_below_transfer_limit(bool is_urgent_job) const {
+  const auto is_counted = [&](const auto& entry) {
+    return !is_urgent_job || jobs_.at(entry.first).is_urgent;
+  };
+  return !max_transfer_count_ ||
+         std::cmp_less(std::ranges::count_if(running_jobs_, is_counted), *max_transfer_count_);
+}
+
+// Coded transfers compete at every member of their groups, and a timeout discards their progress.
+// Without a decrease, overloaded sources would finish none of them.
+void CatchUp::update_transfer_limit(ReplicaId replica, ServerId source, const Status& status) {
+  if (status.is_ok() && max_transfer_count_) ++*max_transfer_count_;
+  if (status.code() == ErrorCode::kTimeout && !context_.cluster.is_suspected(source) &&
+      context_.cluster.find_coded_slot(replica.group)) {
+    max_transfer_count_ = std::max<size_t>(running_jobs_.size() / 2, 1);
   }
 }
 
@@ -244,6 +267,7 @@ Task<Status> CatchUp::copy_from_any_source(ReplicaId replica) {
     job.source = source;
     const Status status = co_await copy_replica(replica, source);
     job.source.reset();
+    update_transfer_limit(replica, source, status);
     running_jobs_.at(replica).reset();
     if (status.is_ok() || !context_.cluster.is_assigned(replica)) co_return status;
     context_.increment_metric("failed_transfers_total");

@@ -84,6 +84,8 @@ class CatchUp {
   int count_peer_copies(GroupId group) const;
   std::vector<ServerId> list_sources(GroupId group);
 
+  bool is_below_transfer_limit(bool is_urgent_job) const;
+  void update_transfer_limit(ReplicaId replica, ServerId source, const Status& status);
   void record_repair_error(ReplicaId replica, const Status& status);
   Task<> run_fetch(ReplicaId replica);
   Task<> run_transfer(ReplicaId replica);
@@ -118,7 +120,8 @@ class CatchUp {
   std::map<ReplicaId, uint32_t> finished_transfer_counts_;  // Since the replica was last current.
   // The remaining bytes of each running job; known while its transfer is open.
   std::map<ReplicaId, std::optional<uint64_t>> running_jobs_;
-  std::vector<ReplicaId> ranked_jobs_;  // The most urgent one last. May name finished jobs.
+  std::vector<ReplicaId> ranked_jobs_;        // The most urgent one last. May name finished jobs.
+  std::optional<size_t> max_transfer_count_;  // Set once a coded transfer has timed out.
   bool needs_ranking_ = false;
   bool has_failing_learner_ = false;  // As of the last tick.
   ActiveClock clock_{context_.runtime, context_.settings.heartbeat_interval};
