@@ -71,13 +71,23 @@ The last step had gained nothing [on an Intel machine](coded-writes.md#the-encod
 
 The backlog costs 3 to 10% of the rate. The targets of 3 `memcpy` times, 6.6 GB/s and 10 GB/s with 8+2 are missed.
 
-**What stands in the way** is memory bandwidth, which the ranks here share with the agent and all servers. A rank takes 1.0 s/GB on that machine and 0.25 alone.
+The gain grows as the link gets slower. With loopback limited by `tc`, ocean state, and single runs at a load average of 80 to 100:
+
+| Link; state per rank | Checkpoint, s | Blocked, s: first checkpoint; with the backlog | The model thread's CPU time in the latter, s |
+|---|---|---|---|
+| 34 Gbit/s; 2 GB | 8.1 to 8.7 | 8.6; 2.4 | 0.88 |
+| 8 Gbit/s; 0.5 GB | 8.5 | 6.7; 0.5 | 0.23 |
+
+The first row took 49 s in all. On the idle machine, the same command had not ended after 150 s, and the cause is unknown.
+
+**What stands in the way** is [memory bandwidth](../measurements/memory-bandwidth.md), which the ranks here share with the agent and all servers. A rank takes 1.0 s/GB on that machine and 0.25 alone.
 Random bits, which are only copied and hashed, block for longer than ocean state. In the agent's profile, the kernel's copy takes 28%, new socket pages 10% and the release of spin locks, probably in wake-ups, 12%;
 no function of ours reaches 1%. Only zero-copy sends could remove those, and loopback cannot measure them.
 
-| Not built | Why |
+| Not chosen | Why |
 |---|---|
 | raw records in the backlog, compressed by the library thread | The run with random bits is its lower bound, and is no better. It also needs 1.45 times the memory, and MPI binds that thread to the model's core. |
+| non-temporal stores for each block and for the backlog's copy | In single runs on the idle machine, ocean state was blocked for 2.04 s instead of 1.95. Only random bits gained: 1.48 s instead of 2.02, and 13 to 20% of the rank's CPU time. |
 | pausing the drain while the model writes | It would probably meet the target here, but only by removing the traffic of servers that a real host does not run. Real links would idle meanwhile. |
 | keeping the backlog's pages until the next checkpoint | It avoids the faults of a hypervisor that takes free pages back, but the job's resident memory would stay high. |
 
