@@ -238,6 +238,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| open | [Every source of a coded salvage fetches every record](losses/coded-salvage-repeats-fetches.md) |
 | limit | [A rollback or discard after a loss left records under names that it did not know](losses/unnamed-records-remain.md) |
 | fixed | [A verification kept reading after its caller had disconnected](losses/abandoned-verification-continues.md) |
 | fixed | [Damage in different aggregated epochs is declared lost](losses/aggregated-epochs-declared-lost.md) |

@@ -73,3 +73,16 @@ checkpoint's link bytes (calculated), so every link gives the rebuild its full s
 The simulator's final comparison also timed out in two seeds, because it made all members decode at once with 64 KiB of memory. It now probes one coded replica at a time, with the same timeout.
 In one of the first five runs of the fault harness, a transfer's source marked itself damaged beside a failed disk. That build still asked the peers for bytes that a compacted
 write of the source held, which gives the same message and has since been fixed.
+
+## The release gate
+
+The real clusters ran with encryption forced. A power cut shuts down the ext4 file systems of the nodes, on loop devices.
+
+| Check | Runs | Result |
+|---|---|---|
+| simulator, `--profile coded` | 1,600 new seeds | One [slow salvage](../bugs/losses/coded-salvage-repeats-fetches.md); no loss or wrong answer. |
+| `run_faults.py --episodes 14 --power-cuts 8` | 2+2, 4+2 and 8+2; 125 faults | No violation. |
+| `run_launches.py --code` | 2+2 and 8+2 with 20 random episodes; 4+2 with the fixed ones | No violation. |
+
+One run of 8+2 launches first waited in vain for `data_lost` after three servers had lost an epoch's fragments: a salvage had recovered every value exactly.
+The driver's audit had just decoded those fragments, and a salvage reads the fragment cache. The driver now restarts the other servers too, and the same seed passes.

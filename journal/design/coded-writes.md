@@ -86,7 +86,8 @@ Without slow servers the times are 6.8 and 5.8 s. One slow server adds 1% to 8+2
 - Of the rest, 4 s are the time until the leader's verdict, during which the slow links carry batches that nobody needs. The verdict ends when a server is idle, so each checkpoint pays this.
 - **With several slow servers, 8+2 can be slower than three copies.** Only a spare member for a slow one's slot could avoid that.
 - With 40 links of 10 Mbit/s and epochs without a pause, two to four slow servers delayed commits by 20 to 190 s, with three copies too. Calls to their peers timed out on links of 2.5 Mbit/s,
-  so a replica that a commit needed could not catch up.
+  so a replica that a commit needed could not catch up. A slow server's urgent catch-up also starves its writes, and below about 10 Mbit/s the link's window no longer limits its queue.
+  A window that followed the delivery rate made the delays longer, and was dropped.
 
 The verdict used to count eight samples, each of which ends at a report. Once reports came at irregular intervals, it took 6.7 s instead of `slow_server_timeout`.
 It now sums the samples' durations, and periodic reports are regular again. The table predates that change.
