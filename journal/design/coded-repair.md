@@ -62,6 +62,10 @@ scripts/benchmark/limited_links.py --servers 24 --server-mbit 25 --nominal-secon
 The targets are 10% for a killed server, and 15% and 20% for a rebuild, on 400 servers. The rebuild misses them here. One lost server of 24 makes the sources fetch 42% or 75% of a
 checkpoint's link bytes (calculated), so every link gives the rebuild its full seventh, which alone adds 17%. On 400 servers the same share is below 5%; that is not measured.
 
+At fcbb97f5, with [more concurrent transfers](rack-catch-up.md) and a load average near 95, the same command is worse: the slowest checkpoint takes +24% with 4+2, and +39% and +55% in two runs with 8+2.
+The rebuild ends within two checkpoints, in which a server receives 29 MB instead of 21, far above the background weight of a tenth. The servers counted 12,166 overdue transfers,
+which no longer count against the link's window; that this lets the fragment fetches pass is an inference.
+
 ## What the fault tests found
 
 | Finding | Seeds, of 1,200 | Cause |

@@ -64,6 +64,14 @@ CPU seconds per GB of one thread, with 1 GB of state and a ring of 128 MiB; the 
 The last two groups of rows shared the machine with each other and with compilers, and their commits took up to 0.5 s. Whether that also explains their read latencies is not known.
 With ocean state, 8+2 can gain at most 2.15 at this record size: a fragment of 2 kB has about 150 bytes of headers, and parity is as long as the longest fragment.
 
+At fcbb97f5 the ocean runs were repeated twice, one layout at a time, at a load average near 95. The high read latencies did not recur, and their cause remains unknown.
+
+| Ocean state | Three copies | 4+2 | 8+2 |
+|---|---|---|---|
+| median checkpoint, s; speed-up | 8.44, 8.56 | 4.41, 4.44; 1.91, 1.93 | 3.90, 4.23; 2.16, 2.02 |
+| median commit, s | 0.04, 0.17 | 0.07, 0.11 | 0.12, 0.38 |
+| read p99, ms | 121, 188 | 153, 174 | 135, 212 |
+
 The servers' CPU time per batch was a feared limit, and is not one. With unlimited links, tmpfs and the same ranks, servers used 4.2, 3.3 and 3.8 CPU seconds per user GB for the three layouts,
 although they handle 2 and 3.3 times as many batches. The profile of 8+2 is flat: copies take 13% and the decoding of descriptors 3%.
 
