@@ -121,7 +121,9 @@ class Encoder : WordVector<Word> {
     constexpr auto kHighBits = static_cast<Word>(Word{0x1f} << (kWordBits - 6));
     size_t probe_count = 0;
     size_t similar_count = 0;
+#ifdef __clang__
 #pragma clang loop vectorize(disable)  // Gather instructions are slower than single loads.
+#endif
     for (size_t index = 0; index + element_lag_ < count_; index += get_probe_step()) {
       const Word different_bits = (get_word(index) ^ get_word(index + element_lag_)) & kHighBits;
       similar_count += different_bits == 0;
@@ -155,7 +157,7 @@ class Encoder : WordVector<Word> {
       const Vector vector = load_vector(group + index * sizeof(Word));
       Base::store_vector(kept + index, vector);
       group_bits |= vector;
-      matches |= std::bit_cast<Vector>(vector == repeated_word);
+      matches |= __builtin_bit_cast(Vector, vector == repeated_word);
     }
     if (Base::unite_lanes(matches) != 0) return false;
     used_bits |= group_bits;
