@@ -59,9 +59,21 @@ scripts/benchmark/limited_links.py --servers 20 --server-mbit 40 --writers 96 --
 
 The coded runs miss the target for the slowdown. A checkpoint with the server merely down took 10.3 s in both, so the catch-up's own part is not separable from the noise.
 
+## A coded rebuild beside back-to-back checkpoints
+
+- **It nearly stopped once its epochs were released.** The source tried to load each freed record, and waited for the dead member each time. On 24 simulated servers no transfer had ended after five
+  checkpoints. After its first omitted record, a transfer now checks that a record is live before it loads it, and the third checkpoint has all copies (`CodedRebuildTest`).
+- **Change 4 makes it slow the checkpoints more.** These are single concurrent runs of the command in [coded-repair.md](coded-repair.md), at a load average of 58, before the fix above. Healthy checkpoints took 7.9 s.
+
+| A source prepares the next part | Slowest checkpoint, s | All copies restored by the fourth checkpoint |
+|---|---|---|
+| always (kept, for a returning rack) | 10.6 | yes |
+| unless it receives writes | 10.1 | no |
+| never | 9.3 | no |
+
 ## Limits
 
-- A fetch or transfer continues although later commits release its epochs. A transfer that starts afterwards would bring less, but it can also be a full copy. This matters only if
+- A fetch, or a transfer of full copies, continues although later commits release its epochs. A transfer that starts afterwards would bring less, but it can also be a full copy. This matters only if
   the catch-up outlasts `retain_count` checkpoints.
 - A server that was paused for a whole epoch keeps its session, so it still fetches urgently, and can double one checkpoint's time.
 

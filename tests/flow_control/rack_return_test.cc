@@ -114,6 +114,24 @@ TEST_F(HostReturnTest, ServerWhoseWritesHaveEndedLeavesTheSharedLinkToTheOthers)
   EXPECT_EQ(run_checkpoint().min_copy_count, 3);
 }
 
+using CodedRebuildTest = LinkFixture;
+
+TEST_F(CodedRebuildTest, EndsSoonAfterLaterCheckpointsHaveReleasedItsEpochs) {
+  container_options_.code = "8+2";
+  container_options_.retain_count = 2;
+  cluster_.settings.rebuild_delay = 1s;
+  start_cluster({.server_count = 24,
+                 .writer_count = 12,
+                 .server_mbit = 25,
+                 .epoch_bytes = 250'000'000,
+                 .chunk_bytes = 25'000});
+  run_checkpoint();
+  run_checkpoint();
+  const auto timer = client_nodes_[0]->start_timer(1s, [this] { cut_server_power(0); });
+  for (int count = 0; count < 3; ++count) run_checkpoint();
+  EXPECT_EQ(run_checkpoint().min_copy_count, 3);
+}
+
 using ErasedServerTest = LinkFixture;
 
 // The groups that both servers share have one copy, so the commit waits for their transfers.

@@ -76,6 +76,13 @@ Task<Result<bool>> EntryConverter::convert_entry(EntryList& list, size_t index,
   Entry& entry = list.entries[index];
   const Result<Descriptor> descriptor = decode_descriptor(entry);
   CO_RETURN_IF_ERROR(descriptor);
+  // An epoch has been released meanwhile. A load of each of its freed records would ask every
+  // member, and wait for one that is down.
+  if (has_omitted_entry_) {
+    const Result<bool> is_live =
+        co_await keep_live_bytes(list, index, pattern, /*should_expand=*/false);
+    if (!is_live.is_ok() || !*is_live) co_return is_live;
+  }
   const uint32_t target_index = get_target_index(list.sort_keys[index], *descriptor);
   Result<Buffer> fragment = Buffer();
   {
@@ -85,7 +92,8 @@ Task<Result<bool>> EntryConverter::convert_entry(EntryList& list, size_t index,
     fragment = co_await load.load_fragment(target_index);
   }
   if (fragment.status().code() == ErrorCode::kCorruption) co_return fragment.status();
-  if (!fragment.is_ok()) co_return co_await keep_live_bytes(list, index, pattern);
+  if (!fragment.is_ok())
+    co_return co_await keep_live_bytes(list, index, pattern, /*should_expand=*/true);
   entry = make_fragment_entry(entry, *descriptor, target_index,
                               list.buffers.emplace_back(*fragment).view());
   add_checksums(entry, list.buffers);
@@ -95,7 +103,7 @@ Task<Result<bool>> EntryConverter::convert_entry(EntryList& list, size_t index,
 // Searches the replica as it is now, since the view can be later than the export. The result can
 // include bytes that a later write hides, but never lacks one that the view shows.
 Task<Result<bool>> EntryConverter::keep_live_bytes(EntryList& list, size_t index,
-                                                   AccessPattern pattern) {
+                                                   AccessPattern pattern, bool should_expand) {
   Entry& entry = list.entries[index];
   const std::string& sort_key = list.sort_keys[index];
   const EpochNumber view = find_view_(entry.order.epoch);
@@ -112,6 +120,8 @@ Task<Result<bool>> EntryConverter::keep_live_bytes(EntryList& list, size_t index
   }
   const std::vector<VisiblePart> parts =
       co_await find_live_parts(entry, versions, ObjectRangeTombstones(std::move(object_key)), view);
+  if (!parts.empty() && !should_expand) co_return true;
+  has_omitted_entry_ |= parts.empty();
   runtime_.get_metrics().increment(parts.empty() ? "storage_omitted_coded_records_total"
                                                  : "storage_expanded_transfer_records_total");
   if (parts.empty()) co_return false;

@@ -41,7 +41,8 @@ class EntryConverter {
   // Both return false if the entry is to be omitted. `payload` is null if it has not been read.
   Task<Result<bool>> convert_entry(EntryList& list, size_t index, const Buffer* payload,
                                    AccessPattern pattern);
-  Task<Result<bool>> keep_live_bytes(EntryList& list, size_t index, AccessPattern pattern);
+  Task<Result<bool>> keep_live_bytes(EntryList& list, size_t index, AccessPattern pattern,
+                                     bool should_expand);
   // The parts point into `versions`.
   Task<std::vector<VisiblePart>> find_live_parts(const Entry& record, const KeyVersions& versions,
                                                  ObjectRangeTombstones object_versions,
@@ -52,6 +53,7 @@ class EntryConverter {
   const uint32_t target_slot_;
   const ViewFinder find_view_;
   WorkSlicer slicer_{runtime_};
+  bool has_omitted_entry_ = false;
 };
 
 }  // namespace epochstore::storage
