@@ -70,6 +70,10 @@ The coded runs miss the target for the slowdown. A checkpoint with the server me
 | always (kept, for a returning rack) | 10.6 | yes |
 | unless it receives writes | 10.1 | no |
 | never | 9.3 | no |
+| with the fix above, unless it has granted credit within 0.5 s | 10.3; 11.9 against 9.7 with 4+2 | by the third |
+
+The last variant gained little, and lowered a returning rack's simulated share of the idle link to 84%, so it was not kept. **The target of 20% is missed.** A part's fragments load up to k other links,
+and no sender knows how much background traffic a receiver has from all the others.
 
 ## Limits
 
