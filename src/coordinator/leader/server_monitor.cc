@@ -69,8 +69,7 @@ void ServerMonitor::handle_tick() {
     ++active_count;
     down_count += is_down;
   }
-  skip_order_.update(suspected_servers_, slow_server_detector_.get_slow_servers(),
-                     [this](ServerId server) { return is_catching_up(server); });
+  update_skip_order();
   if (down_count > std::max<size_t>(kMinCopyCount, active_count / 10)) {
     widespread_suspicion_end_time_ = context_.get_time() + context_.settings.lag_timeout;
   }
@@ -82,6 +81,21 @@ void ServerMonitor::handle_tick() {
       static_cast<double>(std::exchange(window_transferred_bytes_, 0)) / window.count();
   record_learner_waits(context_.get_time() - window_start_time_);
   window_start_time_ = context_.get_time();
+}
+
+void ServerMonitor::update_skip_order() {
+  const std::vector<ServerId>& slow_servers = slow_server_detector_.get_slow_servers();
+  const auto has_open_epoch = [](const auto& entry) {
+    return !entry.second.get_open_epochs().empty();
+  };
+  skip_order_.update(
+      {.suspected_servers = suspected_servers_,
+       .slow_servers = slow_servers,
+       .has_open_epoch = (!suspected_servers_.empty() || !slow_servers.empty()) &&
+                         std::ranges::any_of(context_.state.get_containers(), has_open_epoch),
+       .is_very_slow =
+           [this](ServerId server) { return slow_server_detector_.is_very_slow(server); },
+       .is_catching_up = [this](ServerId server) { return is_catching_up(server); }});
 }
 
 // A replica that cannot catch up must not keep writers from skipping other servers for ever.

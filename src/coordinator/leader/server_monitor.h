@@ -158,6 +158,7 @@ class ServerMonitor {
   // Zero if this leader has seen the server work, or an outage of most servers.
   Duration get_inherited_down_duration(ServerId server) const;
   void record_suspicion(ServerId server) const;
+  void update_skip_order();
   bool is_catching_up(ServerId server) const;
   void record_learner_waits(Duration elapsed);
   MemberMask find_lagging_members(GroupId group, ReplicaTracker::Lag max_lag,

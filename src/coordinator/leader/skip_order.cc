@@ -2,21 +2,26 @@
 
 namespace epochstore::coordinator {
 
-void SkipOrder::update(std::span<const ServerId> suspected_servers,
-                       std::span<const ServerId> slow_servers,
-                       absl::FunctionRef<bool(ServerId)> is_catching_up) {
-  for (const std::span<const ServerId> servers : {suspected_servers, slow_servers}) {
+void SkipOrder::update(const Observation& observation) {
+  for (const auto servers : {observation.suspected_servers, observation.slow_servers}) {
     const uint32_t order = last_order_ + 1;
     for (const ServerId server : servers) {
       const auto [entry, is_new] = entries_.try_emplace(server, Entry{order});
-      entry->second.is_skipped_since_commit = true;
+      entry->second.is_skipped_since_commit |= observation.has_open_epoch;
+      entry->second.is_skippable = true;
       if (is_new) last_order_ = order;
     }
   }
-  std::erase_if(entries_, [&](const auto& entry) {
-    return !entry.second.is_skipped_since_commit && !is_catching_up(entry.first);
-  });
-  slow_servers_.assign(slow_servers.begin(), slow_servers.end());
+  for (const ServerId server : observation.slow_servers) {
+    if (observation.is_very_slow(server)) entries_.at(server).order = kVerySlowOrder;
+  }
+  for (auto entry = entries_.begin(); entry != entries_.end();) {
+    const bool may_lack_batches = std::exchange(entry->second.is_skippable, false) ||
+                                  entry->second.is_skipped_since_commit ||
+                                  observation.is_catching_up(entry->first);
+    entry = may_lack_batches ? std::next(entry) : entries_.erase(entry);
+  }
+  slow_servers_.assign(observation.slow_servers.begin(), observation.slow_servers.end());
 }
 
 void SkipOrder::handle_commit() {

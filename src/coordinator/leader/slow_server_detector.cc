@@ -1,6 +1,7 @@
 #include "coordinator/leader/slow_server_detector.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace epochstore::coordinator {
 namespace {
@@ -11,8 +12,13 @@ constexpr double kLateRateFraction = 0.9;
 // A third copy may lengthen a checkpoint by 5%, or by this fraction of the timeout.
 constexpr double kToleratedRateFraction = 0.95;
 constexpr double kToleratedDelayFraction = 0.25;
+// Bounds what one sample deducts from a delay, since the median can be arbitrarily low.
+constexpr double kMaxRateFraction = 2;
+// Below this fraction, waiting for a server costs more than repairing another member.
+constexpr double kVerySlowRateFraction = 1.0 / 3;
 // Servers with this fraction of the evidence get their verdict together with the first one.
 constexpr double kCohortFraction = 0.75;
+constexpr double kSampleWeight = 0.4;
 constexpr double kSaturatedTimeFraction = 0.9;
 // From this fraction on, the rate during the backlog bounds what a server can be expected to take.
 constexpr double kMinBacklogTimeFraction = 0.25;
@@ -61,6 +67,8 @@ void SlowServerDetector::record_load(ServerId id, const wire::InboundLoad& load)
   host.sample_rate += rate - std::exchange(server.sample_rate, rate);
   const double host_rate = std::max(host.sample_rate, 0.0) / static_cast<double>(host.server_count);
   server.rate.add_sample(rate, backlog_fraction);
+  if (is_saturated)
+    server.saturated_rate = std::lerp(server.saturated_rate.value_or(rate), rate, kSampleWeight);
   host.rate_per_server.add_sample(host_rate, backlog_fraction);
   host.was_saturated |= is_saturated;
   const bool is_median_due = ++new_sample_count_ > servers_.size() / kMedianUpdatesPerInterval;
@@ -76,7 +84,7 @@ void SlowServerDetector::record_load(ServerId id, const wire::InboundLoad& load)
   server.is_drained =
       !server.has_backlog || (!is_saturated && rate >= kSlowRateFraction * backlog_fraction *
                                                            peak_median_bytes_per_second_);
-  update_delay(server, elapsed, is_saturated ? rate_fraction : 1);
+  update_delay(server, elapsed, is_saturated ? std::min(rate_fraction, kMaxRateFraction) : 1);
   update_verdict(
       id, elapsed,
       is_saturated && (is_slow(id) ? rate_fraction < kLateRateFraction
@@ -95,6 +103,11 @@ void SlowServerDetector::end_session(ServerId id) {
 
 bool SlowServerDetector::is_slow(ServerId server) const {
   return std::ranges::count(slow_servers_, server) != 0;
+}
+
+bool SlowServerDetector::is_very_slow(ServerId server) const {
+  return is_slow(server) && servers_[server].saturated_rate.value_or(0) <
+                                kVerySlowRateFraction * median_bytes_per_second_;
 }
 
 Duration SlowServerDetector::estimate_transfer_time(ServerId server, uint64_t batch_count) const {

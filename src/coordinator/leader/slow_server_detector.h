@@ -32,6 +32,8 @@ class SlowServerDetector {
   void end_session(ServerId id);
 
   bool is_slow(ServerId server) const;
+  // It is slow, and its recent samples have less than a third of the median's rate.
+  bool is_very_slow(ServerId server) const;
   const std::vector<ServerId>& get_slow_servers() const { return slow_servers_; }
   // The time in which the server would receive that many batches of the recent mean size. Zero if
   // its rate is unknown, because most servers were never saturated.
@@ -58,6 +60,7 @@ class SlowServerDetector {
     std::optional<wire::InboundLoad> sample_start;
     double sample_rate = 0;
     KnownRate rate;
+    std::optional<double> saturated_rate;  // The moving average of its saturated samples.
     Duration contrary_duration{};
     bool has_backlog = false;
     bool is_drained = false;  // It had no backlog at the end of its last sample.

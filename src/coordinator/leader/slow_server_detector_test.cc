@@ -96,6 +96,22 @@ TEST_F(SlowServerDetectorTest, ALateServerIsSlowOnlyOnceTheOthersHaveFinished) {
   EXPECT_THAT(detector_.get_slow_servers(), ElementsAre(ServerId(0)));
 }
 
+TEST_F(SlowServerDetectorTest, AVerdictLastsBelowNinetyPercentAndHasTwoDegrees) {
+  report_loads(5s, {250, 100}, {1000, 100});
+  EXPECT_TRUE(detector_.is_very_slow(ServerId(0)));
+  report_loads(10s, {800, 100}, {1000, 100});
+  EXPECT_TRUE(detector_.is_slow(ServerId(0)));
+  EXPECT_FALSE(detector_.is_very_slow(ServerId(0)));
+}
+
+TEST_F(SlowServerDetectorTest, AStragglerNeedsADelayAndASaturatedMedian) {
+  report_loads(10s, {750, 100}, {1000, 0});
+  report_loads(1s, {0, 0}, {1000, 100});
+  report_loads(5s, {880, 100}, {1000, 100});
+  report_loads(2s, {880, 100}, {0, 0});
+  EXPECT_THAT(detector_.get_slow_servers(), IsEmpty());
+}
+
 TEST_F(SlowServerDetectorTest, AShortStallOrAnEndedBacklogIsNoEvidence) {
   report_loads(3s, {0, 100}, {1000, 100});
   report_loads(7s, {1000, 100}, {1000, 100});
