@@ -83,6 +83,13 @@ TEST_F(BacklogBudgetTest, ProbeFindsTheVersion1CgroupThatAContainerHasMounted) {
   EXPECT_EQ(read_available_bytes(), 1230);
 }
 
+TEST_F(BacklogBudgetTest, ProbeFindsAMemoryControllerThatSharesItsHierarchy) {
+  write_file("proc/self/cgroup", "4:cpuset,memory:/job\n");
+  write_file("sys/fs/cgroup/cpuset,memory/job/memory.limit_in_bytes", "10000\n");
+  write_file("sys/fs/cgroup/cpuset,memory/job/memory.usage_in_bytes", "9000\n");
+  EXPECT_EQ(read_available_bytes(), 1000);
+}
+
 TEST_F(BacklogBudgetTest, StrictOvercommitLeavesNothing) {
   write_file("proc/sys/vm/overcommit_memory", "0\n");
   EXPECT_EQ(read_available_bytes(), 100 * kGibibyte);

@@ -63,14 +63,18 @@ MemoryProbe::MemoryProbe(fs::path root) : root_(std::move(root)) {
     const std::string_view line(range.begin(), range.end());
     const std::string_view path = line.substr(line.find('/') + 1);
     if (line.starts_with("0::/")) add_limited_cgroups(root_ / "sys/fs/cgroup", path, kVersion2);
-    if (line.find(":memory:/") != std::string_view::npos) {
-      add_limited_cgroups(root_ / "sys/fs/cgroup/memory", path, kVersion1);
+    // Controllers that share a hierarchy are separated by commas, as in its mount point's name.
+    const std::string_view fields = line.substr(line.find(':') + 1);
+    const std::string controllers(fields.substr(0, fields.find(':')));
+    if (("," + controllers + ",").find(",memory,") != std::string::npos) {
+      add_limited_cgroups(root_ / "sys/fs/cgroup" / controllers, path, kVersion1);
     }
   }
   // Slurm may enforce a request by polling, or by a cgroup that a container hides.
   const bool has_hidden_limit =
       cgroups_.empty() && (!read_environment_variable("SLURM_MEM_PER_NODE").empty() ||
-                           !read_environment_variable("SLURM_MEM_PER_CPU").empty());
+                           !read_environment_variable("SLURM_MEM_PER_CPU").empty() ||
+                           !read_environment_variable("SLURM_MEM_PER_GPU").empty());
   // The other limits make an allocation fail at once, before any poll could free memory.
   has_unmeasured_limit_ =
       has_hidden_limit || has_resource_limit(RLIMIT_AS) || has_resource_limit(RLIMIT_DATA) ||
