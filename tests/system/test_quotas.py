@@ -31,9 +31,10 @@ def test_quota_aborts_the_epoch_that_exceeds_it(
     for name in "abc":
         commit_array(limited, name)
     wait_for_usage(limited, 3 * MEGABYTE)
+    # A heartbeat can report the excess before the finish does.
     expected_error = (
         rf'quota_exceeded: container "{limited.name}" has quota_bytes 3500000 and '
-        r"used_bytes 30\d{5}, and epoch 4 adds 10\d{5} bytes"
+        r"used_bytes 30\d{5}, and epoch 4 adds (10|at least (10|[5-9]))\d{5} bytes"
     )
     with pytest.raises(epochstore.EpochAbortedError, match=expected_error):
         commit_array(limited, "d")
