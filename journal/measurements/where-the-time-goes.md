@@ -71,3 +71,37 @@ Adding the layout also deposed the leader once. The cost per packet is an artifa
 ## After those changes
 
 The simulator cannot show whether real slow machines get their verdict in time, or what the restart costs one core. So the same shape ran again.
+It had commit 28574d79 and **other machines, which were worse:** plain TCP needed 18.8 s instead of 16.9, and up to 23 servers were slow in one epoch. Again no run had a wrong byte, an abort or an election.
+Catch-up and repair traffic now sets the servers' 90%, so the clients' times show the end of the writes.
+
+| Phase | Time; limit, s | Servers finished: 50%, 90%, last, s | Clients, s | Servers until the 90%: link; CPU; disk; waiting | Commit, s | Why the last ones were last |
+|---|---|---|---|---|---|---|
+| 8+2, epoch 1 | 19.0; 12.5 | 14.8, 18.3, 18.9 | 14.9, 15.0, 15.2 | 64%; 2%; 0; 34% | 1.6 | 11 slow machines. The last verdicts came at 15.5 s, and the last rank finished 2 s later. |
+| 8+2, epoch 2 | 21.4; 12.5 | 14.3, 20.7, 21.2 | 14.2, 14.4, 14.5 | 60%; 2%; 0; 38% | 2.8 | 11 further verdicts, while the earlier ones caught up |
+| 8+2, epoch 3 | 20.9; 12.5 | 14.2, 20.3, 20.8 | 14.1, 14.3, 14.5 | 62%; 2%; 0; 36% | 1.2 | a healthy server whose link also carried its catch-up, 45% more bytes |
+| 8+2, restart | 32.7; 10 | 25.4, 26.8, 32.6 | 24.9, 25.5, 26.1 | 18%; **41%**; 0; 40% | | slower machines, at 99% CPU |
+| three copies, without readers | 35.9; 30 | 31.0, 32.3, 35.7 | 31.5, 31.7, 31.9 | 89%; 2%; 0; 9% | 1.9 | slower machines |
+| 8+2, before the fault | 21.0; 12.5 | 14.5, 20.1, 20.9 | 15.0, 15.1, 16.4 | 59%; 2%; 0; 39% | 2.0 | slower machines |
+| a rack loses power at the peak | 29.9; 12.5 | 13.9, 24.9, 29.4 | 14.2, 14.4, 14.7 | 46%; 2%; 0; 53% | 6.2 | slow machines cannot be skipped without that slot, and some were still catching up |
+| the rack returns after 7 s of this epoch | 21.5; 12.5 | 21.2, 21.3, 21.4 | 15.5, 15.9, 16.1 | 61%; 6%; 0; 32% | 2.3 | slower machines |
+| it catches up | 25.6; 12.5 | 25.1, 25.3, 25.4 | 15.4, 15.8, 16.1 | 57%; 8%; 0; 36% | 0.6 | the same |
+| it finishes | 31.9; 12.5 | 16.2, 29.7, 31.6 | 16.1, 16.5, 16.8 | 45%; 2%; 0; 52% | 5.4 | slow machines that could not be skipped; the cause of the long commit was not examined |
+
+Reads beside 8+2 had a median of 0.044 s and a slowest 1% above 0.31 s. Every commit had k+1 slots or two copies in some groups.
+
+| Change | Before → after, on different machines |
+|---|---|
+| verdicts for stragglers | three copies: 42.3 → 35.9 s. 8+2: 19.6 to 25.6 → 19.0 to 21.4 s, **far less than the simulator's 19.0 → 15.7**. |
+| the order of skipping, and catch-up in the background | the worst epoch after the return: 60.3 → 31.9 s. The writers' sending: +40% → +8 to +13%. The catch-up: 115 → 70 to 85 s. |
+| larger requests and reads without whole pages | The coded restart had 1.0 instead of 5.7 million requests, and read 522 instead of 675 GB. **It did not get faster:** it made 41 million disk requests instead of 30, with the same 8 s of CPU per server. |
+
+The run with 3,200 servers was not repeated.
+
+### What stands in the way
+
+A healthy 8+2 checkpoint takes 1.5 to 1.7 times the limit, and about as long as plain TCP on these machines. With a rack down or returning it takes up to 2.6 times, and a coded restart 3.3 times.
+
+1. **The tail is still 5 to 7 s.** Writers finish 2 s after the verdict: up to 1 s for the heartbeat, 0.5 s for the scan of their batches, and the groups with two slow members. The commit then waits 1.2 to 2.8 s for the slow servers' seals and repairs.
+2. **Back-to-back epochs pay for the previous tail,** since a skipped server catches up during the next one. With 15 minutes between checkpoints that does not happen, but it was not measured.
+3. **With a rack down, 8+2 has no member left to skip,** so the slowest of 360 machines sets the time. Only a third parity fragment, or a substitute for a slot within an epoch, removes that.
+4. **A coded restart reads every fragment of about 4 kB with its own disk request,** and some twice. That cost is per record, so it should vanish with the target's records of megabytes, and remain for models with small tiles.
