@@ -207,7 +207,7 @@ TEST_P(CodedRestartTest, FillsTheLinksWithFewRequests) {
   Metrics::Values metrics = simulation_.sum_metrics();
   EXPECT_LT(metrics["client_read_requests_total"], kProcessCount * kFieldCount * 5 / 4);
   EXPECT_LT(metrics["client_read_bytes_total"] + metrics["fetched_fragment_bytes_total"],
-            1.15 * kFieldCount * kFieldBytes);
+            1.1 * kFieldCount * kFieldBytes);
 }
 
 TEST_P(CodedRestartTest, OneServerIsDown) {

@@ -56,12 +56,12 @@ TEST_P(StragglerTest, WritersWaitForASlowHostWhereAnotherMemberCatchesUp) {
   EXPECT_LT(run_and_print_checkpoint().commit_seconds, 1.5);
 }
 
-// Waiting for the slow host in their common groups takes a minute.
+// Waiting for the slow host in their common groups takes 11.7 s, or 19.5 s with the code.
 TEST_P(StragglerTest, AVerySlowHostIsSkippedAlthoughAnotherMemberLacksBatches) {
   start_hosts({.host_rate_percents = {100, 10}}, 10, 8);
   const auto pause = client_nodes_[0]->start_timer(200ms, [this] { server_nodes_[0]->pause(); });
   const auto resume = client_nodes_[0]->start_timer(2s, [this] { server_nodes_[0]->resume(); });
-  EXPECT_LT(run_and_print_checkpoint().seconds, 20);
+  EXPECT_LT(run_and_print_checkpoint().seconds, 11.2);
 }
 
 TEST_P(StragglerTest, ServersThatShareALinkAreNotSlow) {
