@@ -59,6 +59,19 @@ tests:
             exp_annotations:
               summary: No coordinator leads, so no epoch can commit.
               runbook: docs/guides/runbook.md#lost-coordinator
+  - interval: 1m
+    input_series:
+      - series: 'epochstore_node_up{node="coordinator-0",rack="r1"}'
+        values: 1 0x5
+    alert_rule_test:
+      - {eval_time: 2m, alertname: EpochStoreCoordinatorDown, exp_alerts: []}
+      - eval_time: 3m
+        alertname: EpochStoreCoordinatorDown
+        exp_alerts:
+          - exp_labels: {severity: warning, node: coordinator-0, rack: r1}
+            exp_annotations:
+              summary: coordinator-0 is down.
+              runbook: docs/guides/runbook.md#lost-coordinator
   # A rack with a coordinator fails, and is rebuilt after 40 minutes.
   - interval: 1m
     input_series:
