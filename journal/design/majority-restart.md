@@ -52,5 +52,4 @@ at the approval's replay of the log. The step that aborted the 200 epochs took 7
 
 - A restart aborts a running checkpoint, also if only one coordinator restarted.
 - A server with a lost revision exits, although it may differ only by a pin.
-- Until it reaches a leader, such a server still answers reads of an unpublished commit of the lost entries. A wrong answer needs a job that commits the same number again, and a reader that reaches
-  this suspected server while no coordinator does. A restored backup has the same gap.
+- Until it reaches a leader, such a server still answers reads, but [only of published commits](../bugs/log-recovery/cut-off-server-serves-lost-commit.md).

@@ -17,6 +17,9 @@ ContainerState decode_container(const wire::ContainerDirective& directive) {
   state.original_id = ContainerId(directive.info().original_id());
   state.layout = decode_layout(directive.info().layout());
   state.highest_committed_epoch = directive.highest_committed_epoch();
+  if (const auto& epochs = directive.info().open_epochs(); !epochs.empty()) {
+    state.first_unpublished_epoch = epochs[0];
+  }
   state.retained_epochs.assign(directive.retained_epochs().begin(),
                                directive.retained_epochs().end());
   state.uncharged_epochs.assign(directive.uncharged_epochs().begin(),
@@ -41,6 +44,12 @@ bool ContainerState::is_aborted(EpochNumber epoch) const {
 
 bool ContainerState::is_retained(EpochNumber epoch) const {
   return std::ranges::binary_search(retained_epochs, epoch);
+}
+
+EpochNumber ContainerState::get_published_epoch() const {
+  if (!first_unpublished_epoch) return highest_committed_epoch;
+  const auto next = std::ranges::lower_bound(retained_epochs, *first_unpublished_epoch);
+  return next == retained_epochs.begin() ? 0 : *std::prev(next);
 }
 
 const wire::GroupHistory& ContainerState::get_history(GroupId group) const {

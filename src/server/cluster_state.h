@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <optional>
 #include <ranges>
 #include <set>
 #include <vector>
@@ -27,6 +28,8 @@ struct ContainerState {
   ContainerId original_id;  // See wire::ContainerInfo.
   GroupLayout layout{0, 0};
   EpochNumber highest_committed_epoch = 0;
+  // The log can still lose the commits from this one on, and then reuse their epoch numbers.
+  std::optional<EpochNumber> first_unpublished_epoch;
   std::vector<EpochNumber> retained_epochs;           // Ascending.
   std::vector<EpochNumber> uncharged_epochs;          // See wire::ContainerDirective.
   std::map<EpochNumber, EpochNumber> aborted_ranges;  // From the first epoch to the last.
@@ -38,6 +41,8 @@ struct ContainerState {
 
   bool is_aborted(EpochNumber epoch) const;
   bool is_retained(EpochNumber epoch) const;
+  // The newest retained epoch whose commit is published, or 0.
+  EpochNumber get_published_epoch() const;
   // Empty for a group that was never written.
   const wire::GroupHistory& get_history(GroupId group) const;
 };

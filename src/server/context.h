@@ -113,6 +113,21 @@ struct ServerContext {
     co_return true;
   }
 
+  // Waits until the known commits up to `epoch` are published. A peer must not copy any other,
+  // since its own log may have reused the epoch number.
+  Task<Status> wait_for_publication(ContainerId container, EpochNumber epoch) {
+    const auto is_published = [&] {
+      const ContainerState* state = cluster.find_container(container);
+      return !state || !state->first_unpublished_epoch || epoch < *state->first_unpublished_epoch;
+    };
+    if (is_published()) co_return Status();
+    request_directive();
+    if (co_await wait_until(is_published, timeouts.commit_notice)) co_return Status();
+    co_return make_error(ErrorCode::kUnavailable,
+                         "server {} has not seen the publication of epoch {} of container {}", id,
+                         epoch, container);
+  }
+
   // Whether the replica holds every committed write up to `epoch`. `container` describes
   // `replica.container`.
   bool is_replica_complete(const ContainerState& container, ReplicaId replica,

@@ -121,7 +121,7 @@ Task<Result<Reply>> RequestRouter::execute_request(InboundConnection& connection
     case wire::Message::kCountBatches:
       co_return replication_.handle_count_batches(message.count_batches());
     case wire::Message::kOpenTransfer:
-      co_return replication_.handle_open_transfer(connection, message.open_transfer());
+      co_return co_await replication_.handle_open_transfer(connection, message.open_transfer());
     case wire::Message::kReadTransfer:
       co_return co_await replication_.handle_read_transfer(connection, message.read_transfer());
     case wire::Message::kGetInventory: {

@@ -197,6 +197,7 @@ void StateRecorder::record_container(wire::ContainerDirective container) {
   container.clear_has_earlier_snapshots();
   container.clear_has_later_snapshots();
   container.clear_seals();
+  if (container.has_info()) container.mutable_info()->clear_open_epochs();
   for (wire::GroupHistory& history : *container.mutable_groups()) {
     drop_digests_through(store_.get_replica_state({id, GroupId(history.group())}).installed_through,
                          history);

@@ -160,6 +160,116 @@ TEST_F(MajorityRestartTest, AbortOfAnInheritedSealedEpochWaitsForTheWitnesses) {
   EXPECT_EQ(get_epoch(3)->state(), wire::EpochInfo::ABORTED);
 }
 
+// Rack 0 installs a commit of epoch 2 that the log then loses. Afterwards it reaches clients and
+// servers, but no coordinator.
+class LostCommitTest : public MajorityRestartTest {
+ protected:
+  void install_unpublished_commit() {
+    const double commit_count = count_commits();
+    const auto writer = make_client();
+    TaskScope tasks;
+    tasks.spawn(write_epoch(*writer, 2, 0, kChunkCount),
+                [](const Status& status) { ADD_FAILURE() << status.to_string(); });
+    ASSERT_TRUE(simulation.run_until([&] { return count_commits() > commit_count; }));
+    for (const uint32_t rack : {1, 2, 3}) set_rack_running(rack, false);
+    simulation.run_for(500ms);
+    for (const uint32_t server : {0, 4, 8}) {
+      for (const auto* coordinator : coordinator_nodes) {
+        simulation.get_network().block_link(server_nodes[server]->get_host(),
+                                            coordinator->get_host());
+        simulation.get_network().block_link(coordinator->get_host(),
+                                            server_nodes[server]->get_host());
+      }
+    }
+  }
+
+  void expect_contents_of_reused_epoch() {
+    ASSERT_EQ(check_snapshot(), "epoch 1");
+    // A write to a group that still has batches of the lost commit would abort the epoch.
+    const auto client = make_client();
+    const auto container = simulation.run_task(client->open_container("ocean"));
+    const auto writer = simulation.run_task(container->open_epoch(2, {.run_id = "run"}));
+    ASSERT_EQ(simulation.run_task((*writer)->commit()).status().to_string(), "ok");
+
+    // The reader's first requests can be answered only by rack 0.
+    const auto snapshot = simulation.run_task(container->acquire_snapshot({}));
+    const auto array = simulation.run_task((*snapshot)->open_array("temperature"));
+    ASSERT_EQ((*snapshot)->get_epoch(), 2);
+    std::string bytes(kChunkCount * kChunkBytes, '?');
+    const Selection selection = Hyperslab{{0}, {bytes.size()}};
+    const MutableMemoryView target{bytes.data(), bytes.size()};
+    std::optional<Status> status;
+    TaskScope tasks;
+    for (const uint32_t rack : {1, 2, 3}) set_rack_running(rack, false);
+    tasks.spawn((*snapshot)->read(*array, selection, target),
+                [&](const Status& result) { status = result; });
+    simulation.run_for(3s);
+    for (const uint32_t rack : {1, 2, 3}) set_rack_running(rack, true);
+    ASSERT_TRUE(simulation.run_until([&] { return status.has_value(); }));
+    EXPECT_EQ(status.value_or(Status()).to_string(), "ok");
+    EXPECT_TRUE(bytes == expected_contents[1]) << "epoch 2 has the lost commit's contents";
+    for (const uint32_t server : {0, 4, 8}) {
+      EXPECT_EQ(verify_view(server, "epoch: 2").status().code(), ErrorCode::kUnavailable);
+    }
+  }
+
+  Response verify_view(uint32_t server, std::string_view view, uint32_t group = 0) {
+    return call_node(*server_nodes[server],
+                     parse_text("verify <view <container: 1 {}> group: {}>", view, group));
+  }
+};
+
+TEST_F(LostCommitTest, ReaderGetsTheReusedEpochAfterAMajorityRestart) {
+  begin_lost_entries();
+  install_unpublished_commit();
+  end_lost_entries();
+  for (const uint32_t rack : {1, 2, 3}) set_rack_running(rack, true);
+  start_majority();
+  expect_contents_of_reused_epoch();
+}
+
+TEST_F(LostCommitTest, ReaderGetsTheReusedEpochAfterARestore) {
+  const Images backup = copy_logs();
+  install_unpublished_commit();
+  replace_logs(backup);
+  start_nodes();
+  simulation.run_for(10s);
+  expect_contents_of_reused_epoch();
+}
+
+TEST_F(LostCommitTest, PeerCopiesNoUnpublishedCommit) {
+  install_unpublished_commit();
+  uint32_t group = 0;
+  while (!verify_view(0, "epoch: 1", group).is_ok()) ASSERT_LT(++group, definition.group_count);
+  wire::Message plain_read =
+      parse_text("read_fragments <container: 1 group: {} plain_read <epoch: 2>>", group);
+  plain_read.mutable_read_fragments()->mutable_plain_read()->set_region(encode_region({{0, 1}}));
+  for (const wire::Message& request :
+       {parse_text("open_transfer <container: 1 group: {}>", group), plain_read}) {
+    EXPECT_THAT(call_node(*server_nodes[0], request).status().to_string(),
+                HasSubstr("has not seen the publication of epoch 2"));
+  }
+}
+
+// Writers look up the catalog with is_lower_bound.
+TEST_F(LostCommitTest, LowerBoundReadGetsThePublishedEpoch) {
+  const auto list_digests = [this](std::string_view view) {
+    std::vector<std::string> digests;
+    for (const uint32_t server : {0, 4, 8}) {
+      for (uint32_t group = 0; group < definition.group_count; ++group) {
+        const Response response = verify_view(server, view, group);
+        if (!response.is_ok()) continue;  // The server is no member of the group.
+        digests.push_back(response->message.verify_response().view_digest().ShortDebugString());
+      }
+    }
+    return digests;
+  };
+  const std::vector<std::string> expected_digests = list_digests("epoch: 1");
+  ASSERT_FALSE(expected_digests.empty());
+  install_unpublished_commit();
+  EXPECT_EQ(list_digests("epoch: 1 is_lower_bound: true"), expected_digests);
+}
+
 class ThreeWitnessRestartTest : public MajorityRestartTest {
  protected:
   ThreeWitnessRestartTest() : MajorityRestartTest(/*server_count=*/3) {}

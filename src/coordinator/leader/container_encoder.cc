@@ -26,6 +26,10 @@ wire::ContainerDirective make_shared_fields(const Container& container, bool is_
     *fields.add_aborted_epochs() = std::move(range);
   }
   *fields.mutable_info() = container.get_info();
+  // As in a client's ContainerInfo, an epoch is open until its commit is published.
+  for (const stored::UnpublishedCommit& commit : container.get_unpublished_commits()) {
+    fields.mutable_info()->add_open_epochs(commit.epoch());
+  }
   *fields.mutable_total() = encode_digest(container.get_total_digest());
   for (auto& range : outcomes.list_committed_ranges(kRecordedCommitRangeCount)) {
     *fields.add_committed_epochs() = std::move(range);

@@ -174,7 +174,8 @@ void ServerSessions::publish_changes(const Changes& changes, bool has_map_change
                                                                                    servers.end());
     request_directives(servers);
   }
-  for (const auto* ids : {&changes.containers, &changes.trimmed_containers}) {
+  // The trimmed containers are among the published ones.
+  for (const auto* ids : {&changes.containers, &changes.published_containers}) {
     for (const uint64_t container : *ids) record_change(container);
   }
   // A reader may use any server, and must not depend on the coordinators once it has its pin.

@@ -100,6 +100,7 @@ bool FragmentService::has_retained_view(ReplicaId replica, EpochNumber epoch) co
 
 Task<Result<storage::FragmentList>> FragmentService::read_plain_data(
     ReplicaId replica, const wire::ReadFragmentsRequest::PlainRead& read) {
+  CO_RETURN_IF_ERROR(co_await context_.wait_for_publication(replica.container, read.epoch()));
   if (!has_retained_view(replica, read.epoch())) {
     const ContainerState* const container = context_.cluster.find_container(replica.container);
     if (read.skips_lagging_members() && container != nullptr &&

@@ -527,15 +527,15 @@ Task<Result<ReadService::ReadScope>> ReadService::admit_request(InboundConnectio
 
 Task<Status> ReadService::wait_for_commit(const wire::ReadView& view) {
   const ContainerId id(view.container());
-  const auto is_decided = [&] {
+  const auto is_published = [&] {
     const ContainerState* container = context_.cluster.find_container(id);
-    return container != nullptr ? container->highest_committed_epoch >= view.epoch()
+    return container != nullptr ? container->get_published_epoch() >= view.epoch()
                                 : context_.cluster.is_deleted(id);
   };
-  if (is_decided()) co_return Status();
+  if (is_published()) co_return Status();
   context_.increment_metric("reads_waiting_for_commit_total");
   context_.request_directive();
-  if (co_await context_.wait_until(is_decided, context_.timeouts.commit_notice)) {
+  if (co_await context_.wait_until(is_published, context_.timeouts.commit_notice)) {
     co_return Status();
   }
   co_return make_error(ErrorCode::kUnavailable,
@@ -552,8 +552,9 @@ Status ReadService::open_views(const wire::ReadView& view, const std::vector<Vie
   if (container == nullptr) {
     return make_error(ErrorCode::kNotFound, "container {} does not exist", id);
   }
-  const EpochNumber epoch =
-      view.is_lower_bound() ? container->highest_committed_epoch : view.epoch();
+  const EpochNumber epoch = view.is_lower_bound()
+                                ? std::max(view.epoch(), container->get_published_epoch())
+                                : view.epoch();
   if (epoch != 0 && !container->is_retained(epoch)) {
     context_.increment_metric("reads_of_released_epochs_total");
     return make_error(ErrorCode::kSnapshotReleased, "epoch {} of container {} is not retained",

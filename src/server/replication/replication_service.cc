@@ -106,15 +106,22 @@ Result<std::unique_ptr<storage::Export>> ReplicationService::open_export(
                                     can_omit ? request.own_after_epoch() : kMaxEpoch, target);
 }
 
-Result<Reply> ReplicationService::handle_open_transfer(const InboundConnection& connection,
-                                                       const wire::OpenTransferRequest& request) {
+Task<Result<Reply>> ReplicationService::handle_open_transfer(
+    const InboundConnection& connection, const wire::OpenTransferRequest& request) {
   auto source = open_export(request);
-  RETURN_IF_ERROR(source);
+  CO_RETURN_IF_ERROR(source);
+  // The export is fixed first, so that further commits do not prolong the wait.
+  const ContainerId id(request.container());
+  if (const ContainerState* container = context_.cluster.find_container(id)) {
+    CO_RETURN_IF_ERROR(
+        co_await context_.wait_for_publication(id, container->highest_committed_epoch));
+  }
+  if (connection.is_closed()) co_return make_closed_error();
   // Random, so that a target which reconnects after this server restarted cannot continue
   // another transfer under the same id.
   const uint64_t transfer_id = context_.runtime.generate_random();
   const Result<Stream*> stream = add_stream({connection.id, transfer_id});
-  RETURN_IF_ERROR(stream);
+  CO_RETURN_IF_ERROR(stream);
   (*stream)->is_coded = request.has_slot();
   const storage::Export& versions = *((*stream)->versions = *std::move(source));
 
@@ -127,7 +134,7 @@ Result<Reply> ReplicationService::handle_open_transfer(const InboundConnection& 
   response.set_tombstone_horizon(range.tombstone_horizon);
   response.set_estimated_bytes(versions.get_estimated_bytes());
   response.set_omitted_after_epoch(range.omitted_after_epoch);
-  return reply;
+  co_return reply;
 }
 
 Task<Result<Reply>> ReplicationService::handle_read_transfer(

@@ -14,8 +14,8 @@ class ReplicationService {
       : context_(context), transfer_reads_(context.runtime, kMaxConcurrentReadCount) {}
 
   Result<Reply> handle_count_batches(const wire::CountBatchesRequest& request) const;
-  Result<Reply> handle_open_transfer(const InboundConnection& connection,
-                                     const wire::OpenTransferRequest& request);
+  Task<Result<Reply>> handle_open_transfer(const InboundConnection& connection,
+                                           const wire::OpenTransferRequest& request);
   Task<Result<Reply>> handle_read_transfer(const InboundConnection& connection,
                                            const wire::ReadTransferRequest& request);
 
