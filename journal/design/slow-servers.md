@@ -59,6 +59,7 @@ full redundancy no earlier with three copies, and the epoch would be uncommitted
 | one threshold of 90% at any time | A server with a slower link and a smaller share would lose its copy although it delays nobody. |
 | the new rule also if the median host was never saturated | A writer with a small buffer sends bursts, whose rate then counted as the median's. `BusyServerIsNotSkipped` failed. |
 | the order of skipping without exceptions | A server that had been suspected while no epoch was open, or had missed a few batches, made writers wait for a very slow one: 60 s instead of 20 to 32. |
+| a delay that sums the ratios of single samples | With records of 2 MiB and loss, the median swung between 0 and eight times the link rate, and a healthy server got a verdict. The delay now compares sums of bytes. |
 | only the rule for drained servers | It needs no hosts, but the verdict for a server at a quarter of the rate would come 1.5 s after the others have finished. |
 | sending a straggler's remaining batches to a server outside the group | This alone would keep the full redundancy. Certificates, reads and repairs would all need a second location for a slot. |
 | more frequent heartbeats near the end | It would save up to 1 s, but 6,000 hosts would send 24,000 a second while the leader seals. |

@@ -470,8 +470,9 @@ void BatchSender::mark_blocking_servers() {
 bool BatchSender::has_impaired_server() {
   for (uint32_t index = 0; index < queues_.size(); ++index) {
     const ServerQueue& queue = queues_[index];
+    const ServerId server(index);
     if (!queue.retries.empty() ||
-        (queue.has_work() && links_.get_link(ServerId(index)).is_bypassed())) {
+        (queue.has_work() && (links_.get_link(server).is_bypassed() || monitor_.is_slow(server)))) {
       return true;
     }
   }

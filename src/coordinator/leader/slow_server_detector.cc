@@ -12,8 +12,6 @@ constexpr double kLateRateFraction = 0.9;
 // A third copy may lengthen a checkpoint by 5%, or by this fraction of the timeout.
 constexpr double kToleratedRateFraction = 0.95;
 constexpr double kToleratedDelayFraction = 0.25;
-// Bounds what one sample deducts from a delay, since the median can be arbitrarily low.
-constexpr double kMaxRateFraction = 2;
 // Below this fraction, waiting for a server costs more than repairing another member.
 constexpr double kVerySlowRateFraction = 1.0 / 3;
 // Servers with this fraction of the evidence get their verdict together with the first one.
@@ -35,6 +33,19 @@ void SlowServerDetector::KnownRate::add_sample(double rate, double backlog_fract
   if (backlog_fraction >= kMinBacklogTimeFraction) {
     bytes_per_second = std::min(rate / backlog_fraction, bytes_per_second);
   }
+}
+
+void SlowServerDetector::Backlog::add_sample(Duration sample_duration, double rate,
+                                             double median_rate) {
+  duration += sample_duration;
+  if (rate < kLateRateFraction * median_rate) late_duration += sample_duration;
+  const double seconds = std::chrono::duration<double>(sample_duration).count();
+  byte_count += rate * seconds;
+  median_byte_count += median_rate * seconds;
+}
+
+std::chrono::duration<double> SlowServerDetector::Backlog::get_delay() const {
+  return duration * (kToleratedRateFraction - byte_count / std::max(median_byte_count, 1.0));
 }
 
 void SlowServerDetector::start_session(ServerId id, const std::string& host_name) {
@@ -84,7 +95,11 @@ void SlowServerDetector::record_load(ServerId id, const wire::InboundLoad& load)
   server.is_drained =
       !server.has_backlog || (!is_saturated && rate >= kSlowRateFraction * backlog_fraction *
                                                            peak_median_bytes_per_second_);
-  update_delay(server, elapsed, is_saturated ? std::min(rate_fraction, kMaxRateFraction) : 1);
+  if (!server.has_backlog) {
+    server.backlog = {};
+  } else if (is_saturated) {
+    server.backlog.add_sample(elapsed, std::max(rate, host_rate), median_bytes_per_second_);
+  }
   update_verdict(
       id, elapsed,
       is_saturated && (is_slow(id) ? rate_fraction < kLateRateFraction
@@ -119,15 +134,6 @@ Duration SlowServerDetector::estimate_transfer_time(ServerId server, uint64_t ba
       std::min(byte_count / std::max(rate, 1.0), kMaxEstimateSeconds)));
 }
 
-void SlowServerDetector::update_delay(Server& server, Duration sample_duration,
-                                      double rate_fraction) {
-  server.delay += std::chrono::duration_cast<Duration>(sample_duration *
-                                                       (kToleratedRateFraction - rate_fraction));
-  if (rate_fraction < kLateRateFraction) server.late_duration += sample_duration;
-  if (!server.has_backlog || server.delay < Duration::zero())
-    server.delay = server.late_duration = {};
-}
-
 void SlowServerDetector::update_verdict(ServerId id, Duration sample_duration,
                                         bool is_sample_slow) {
   // A sample ends at a report, so irregular reports make it longer than the sample interval. The
@@ -137,14 +143,16 @@ void SlowServerDetector::update_verdict(ServerId id, Duration sample_duration,
       is_sample_slow == is_slow(id)
           ? Duration::zero()
           : server.contrary_duration + std::min(sample_duration, 2 * get_sample_interval());
-  if (server.contrary_duration < timeout_) return;
+  // Otherwise, reports that come slightly early would cost a whole further sample.
+  if (server.contrary_duration < timeout_ - get_sample_interval() / 4) return;
   if (is_sample_slow) {
     // Writers divide the common groups only of servers whose verdicts they learn together.
     add_verdicts([this](const Server& other) {
       return other.contrary_duration >= kCohortFraction * timeout_;
     });
   } else {
-    server.contrary_duration = server.delay = server.late_duration = {};
+    server.contrary_duration = {};
+    server.backlog = {};
     std::erase(slow_servers_, id);
   }
 }
@@ -183,7 +191,8 @@ void SlowServerDetector::add_straggler_verdicts() {
       std::ranges::count_if(servers_, [](const Server& server) { return server.host != nullptr; });
   if (2 * std::ranges::count_if(servers_, &Server::is_drained) <= session_count) return;
   add_verdicts([this](const Server& server) {
-    return server.late_duration >= timeout_ && server.delay >= kToleratedDelayFraction * timeout_;
+    return server.backlog.late_duration >= timeout_ &&
+           server.backlog.get_delay() >= kToleratedDelayFraction * timeout_;
   });
 }
 

@@ -55,6 +55,18 @@ class SlowServerDetector {
     KnownRate rate_per_server;
     bool was_saturated = false;
   };
+  // Sums over the saturated samples of a server's current backlog. Large batches arrive in bursts,
+  // so the ratios of single samples would be mostly noise.
+  struct Backlog {
+    Duration duration{};
+    Duration late_duration{};
+    double byte_count = 0;
+    double median_byte_count = 0;
+
+    void add_sample(Duration sample_duration, double rate, double median_rate);
+    // How much longer than tolerated the server has taken for its bytes.
+    std::chrono::duration<double> get_delay() const;
+  };
   struct Server {
     Host* host = nullptr;  // Null without a session.
     std::optional<wire::InboundLoad> sample_start;
@@ -64,14 +76,10 @@ class SlowServerDetector {
     Duration contrary_duration{};
     bool has_backlog = false;
     bool is_drained = false;  // It had no backlog at the end of its last sample.
-    // In the current backlog: the time below the median's rate, and the time that this has cost.
-    Duration late_duration{};
-    Duration delay{};
+    Backlog backlog;
   };
 
   Duration get_sample_interval() const { return timeout_ / kSampleCount; }
-  // `rate_fraction` is the sample's rate over the median's.
-  static void update_delay(Server& server, Duration sample_duration, double rate_fraction);
   void update_verdict(ServerId id, Duration sample_duration, bool is_sample_slow);
   // Adds the verdict for every server that satisfies `predicate`.
   void add_verdicts(const std::function<bool(const Server&)>& predicate);
