@@ -359,6 +359,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [Pins could fill the disks, because the forecast omitted the index copies](space/forecast-omits-index-copies.md) |
 | fixed | [The status was healthy while drives without inodes aborted every checkpoint](space/healthy-status-without-inodes.md) |
 | fixed | [A launch could pause coordinators on full drives](space/launch-pauses-full-coordinators.md) |
+| fixed | [A server reported nearly 2^64 live bytes](space/live-bytes-wrap-around.md) |
 | fixed | [Each quota check scanned all groups, and two suspected stalls](space/quota-checks-scan-all-groups.md) |
 | fixed | [An epoch that awaited its successor's publication counted against the quota](space/superseded-epoch-exceeds-quota.md) |
 | fixed | [Range tombstones accumulated behind a snapshot, and slowed every read](space/tombstones-accumulate-behind-snapshot.md) |

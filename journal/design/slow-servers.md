@@ -48,6 +48,7 @@ those machines had no verdict, but it is not known whether they had such a tail.
 |---|---|---|
 | 1 to 2% of the machines ran at 50 to 80% of the rate, above the threshold or not below it in eight successive samples. Everyone waited 5 to 12 s for them. | A server that has been below 90% for the timeout in all, and is 1 s behind, is slow once most servers have drained. | two of 30 hosts at 70 and 75%, where the links need 13: 18.0 → 15.6; 19.0 → 15.7 |
 | | The sample in which a backlog ends counts as drained, since an idle server reports only once a second. | 15.6 → 14.7; no change |
+| | Writers scan their batches at once after a verdict, and an early report no longer delays it by a sample. | 14.7 → 14.2; 15.7 → 15.4 |
 | Writers skipped a slow member although another one of the group was catching up, or had been skipped earlier. The commit then waited 27 s for repairs, which cost 8 times their bytes. | The leader states the order in which servers were first skipped. | a returning server and one at 60%: no change; 32.5 → 18.2, and the commit 15.1 → 0.1 |
 | Eight servers divide their host's link unequally. On 3,200 servers, that and saturated processors gave 788 verdicts. | The reference is the median *host*, and a server's rate counts as at least its host's mean. | ten hosts: one verdict → none |
 

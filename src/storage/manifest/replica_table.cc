@@ -114,7 +114,8 @@ void ReplicaTable::update_byte_counts(InstalledSegment& installed) {
   sum.stored_bytes += bytes.stored_bytes - previous.stored_bytes;
   sum.logical_bytes += bytes.logical_bytes - previous.logical_bytes;
   sum.unpadded_bytes += bytes.unpadded_bytes - previous.unpadded_bytes;
-  if (previous.stored_bytes != 0) sum.revision = next_generation_++;
+  // A new sum must not repeat the revision of one that was erased with its last segment.
+  if (previous.stored_bytes != 0 || sum.revision == 0) sum.revision = next_generation_++;
 }
 
 void ReplicaTable::remove_reference(const Segment& segment) {
