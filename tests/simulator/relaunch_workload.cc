@@ -149,6 +149,8 @@ Task<Status> RelaunchWorkload::write_epochs(Job& job, EpochOptions options) {
     co_await node.sleep_for(random_.generate_duration({}, 100ms));
     const Result<EpochNumber> epoch = co_await container->get_next_epoch();
     CO_RETURN_IF_ERROR(epoch);
+    // The number is offered again if all joins were refused, so their conditions no longer apply.
+    records_.erase({*epoch, options.run_id});
     options.independent = random_.generate_bool(0.2);
     options.is_separate_run = random_.generate_bool(0.1);
     if (options.writer_count == 2) second.process->spawn(run_second_rank(second, *epoch, options));
