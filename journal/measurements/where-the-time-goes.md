@@ -105,3 +105,15 @@ A healthy 8+2 checkpoint takes 1.5 to 1.7 times the limit, and about as long as 
 2. **Back-to-back epochs pay for the previous tail,** since a skipped server catches up during the next one. With 15 minutes between checkpoints that does not happen, but it was not measured.
 3. **With a rack down, 8+2 has no member left to skip,** so the slowest of 360 machines sets the time. Only a third parity fragment, or a substitute for a slot within an epoch, removes that.
 4. **A coded restart reads every fragment of about 4 kB with its own disk request,** and some twice. That cost is per record, so it should vanish with the target's records of megabytes, and remain for models with small tiles.
+
+## One machine, against 0.8.0
+
+Three alternating runs of `limited_links.py --fields 100 --epochs 2` on an idle 32-core EPYC, with 12 servers at 200 Mbit/s:
+
+| | 0.8.0, three copies | 1bd6a451, three copies | 1bd6a451, 8+2 |
+|---|---|---|---|
+| checkpoint, s | 10.7 | 10.8 | 5.01 to 5.02 |
+| restart, s | 3.49 to 3.59 | 3.51 to 3.70 | 3.91 to 4.07 |
+| read p99, ms | 76 to 93 | **103 to 156** | 116 to 145 |
+
+The three-way read p99 was 86 to 103 ms at 25d03332. The cause of its rise was not examined.

@@ -10,3 +10,4 @@ Status: open
 - **Tried:** a salvage after three failed sources, instead of all nine. 509 transfers still timed out, and the salvages ended no sooner.
 - **A fix** would let one source send the intact keys, and ask the others only for the keys that it cannot read.
 - **Test:** only the seed, which other changes will invalidate.
+- **Again** in 1 of 600 new seeds: 7300245 at 1bd6a451 has the same code, memory and phase, and 1,615 transfers that timed out. Whether it recovers with a higher limit was not checked.
