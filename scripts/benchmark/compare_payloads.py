@@ -21,11 +21,14 @@ PAYLOADS = ["random", "ocean", "restart"]
 SYSTEMS = {
     "epochstore": "",
     "epochstore-deferred": "--replication deferred",
+    "epochstore-4+2": "--erasure-code 4+2",
+    "epochstore-8+2": "--erasure-code 8+2",
     "ceph-rank-objects": "--system ceph --rank-objects",
     "ceph-blosc-lz4": "--system ceph --rank-objects --blosc lz4",
     "ceph-blosc-zstd": "--system ceph --rank-objects --blosc zstd",
     "ceph-blosc-zstd-2+1": "--system ceph --rank-objects --blosc zstd --erasure-code 2+1",
     "ceph-blosc-zstd-4+2": "--system ceph --rank-objects --blosc zstd --erasure-code 4+2",
+    "ceph-blosc-zstd-8+2": "--system ceph --rank-objects --blosc zstd --erasure-code 8+2",
 }
 
 
