@@ -1,4 +1,4 @@
-// The access patterns. docs/reference/benchmark.md describes them.
+// The access patterns. README.md in this directory describes them.
 #include <algorithm>
 #include <array>
 #include <bit>

@@ -68,8 +68,7 @@ std::optional<double> find_percentile(std::vector<double> values, double fractio
 
 // Returns the median, minimum and maximum, which are null without values.
 Json summarize_values(const std::vector<double>& values);
-// docs/reference/benchmark.md defines the fields. Those that a failed run did not measure are null
-// or absent.
+// README.md defines the fields. Those that a failed run did not measure are null or absent.
 Json build_report(const CheckpointOptions& options, const Measurements& measurements);
 // Prints `report` as JSON, or its scalar fields as aligned text.
 void print_report(const Json& report, bool as_json);

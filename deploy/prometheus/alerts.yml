@@ -31,7 +31,7 @@ groups:
           severity: critical
         annotations:
           summary: "No coordinator leads, so no epoch can commit."
-          runbook: docs/guides/runbook.md#lost-coordinator
+          runbook: docs/guides/runbook/coordinators.md#lost-coordinator
       # The rules for nodes raise one alert per rack, and none for nodes in maintenance.
       - record: epochstore:node_down
         expr: (epochstore_node_up == 0) unless (epochstore_node_in_maintenance == 1)
@@ -47,7 +47,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $value }} servers of {{ $labels.rack }} are down."
-          runbook: docs/guides/runbook.md#lost-server
+          runbook: docs/guides/runbook/servers.md#lost-server
       - alert: EpochStoreCoordinatorDown
         expr: >-
           epochstore:node_down{node=~"coordinator-.*"}
@@ -57,7 +57,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $labels.node }} is down."
-          runbook: docs/guides/runbook.md#lost-coordinator
+          runbook: docs/guides/runbook/coordinators.md#lost-coordinator
       - alert: EpochStoreServersAwaitRepair
         expr: count by (instance) (epochstore:node_down and (epochstore_node_groups == 0))
         for: 1h
@@ -65,7 +65,7 @@ groups:
           severity: info
         annotations:
           summary: "{{ $value }} servers are down, and their replicas have been rebuilt."
-          runbook: docs/guides/runbook.md#lost-server
+          runbook: docs/guides/runbook/servers.md#lost-server
       - alert: EpochStoreNodeNotReady
         expr: >-
           count by (instance, rack)
@@ -75,7 +75,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $value }} nodes of {{ $labels.rack }} run but have not finished recovery."
-          runbook: docs/guides/runbook.md#lost-coordinator
+          runbook: docs/guides/runbook/coordinators.md#lost-coordinator
       - alert: EpochStoreGroupsUnavailable
         expr: epochstore_cluster_unavailable_groups > 0
         for: 1m
@@ -83,7 +83,7 @@ groups:
           severity: critical
         annotations:
           summary: "{{ $value }} groups have no complete replica up."
-          runbook: docs/guides/runbook.md#lost-server
+          runbook: docs/guides/runbook/servers.md#lost-server
       - alert: EpochStoreGroupsDegraded
         expr: >-
           epochstore_cluster_degraded_groups > 0
@@ -93,7 +93,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $value }} groups have fewer than three complete replicas."
-          runbook: docs/guides/runbook.md#lost-server
+          runbook: docs/guides/runbook/servers.md#lost-server
       - alert: EpochStoreEpochStalled
         expr: epochstore_container_oldest_open_epoch_age_seconds > 300
         for: 1m
@@ -101,14 +101,14 @@ groups:
           severity: warning
         annotations:
           summary: "An epoch of {{ $labels.container }} has been open for more than 5 minutes."
-          runbook: docs/guides/runbook.md#stalled-epoch
+          runbook: docs/guides/runbook/epochs.md#stalled-epoch
       - alert: EpochStoreEpochAborted
         expr: epochstore_container_last_abort_age_seconds < 1800
         labels:
           severity: warning
         annotations:
           summary: "An epoch of {{ $labels.container }} was aborted within the last 30 minutes."
-          runbook: docs/guides/runbook.md#aborted-epoch
+          runbook: docs/guides/runbook/epochs.md#aborted-epoch
       - alert: EpochStoreCheckpointOverdue
         expr: >-
           epochstore_container_committed_epoch_age_seconds > 2700
@@ -118,7 +118,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $labels.container }} has committed nothing for 45 minutes."
-          runbook: docs/guides/runbook.md#stalled-epoch
+          runbook: docs/guides/runbook/epochs.md#stalled-epoch
       - alert: EpochStoreDiskNearlyFull
         expr: >-
           count by (instance, rack) (epochstore_node_available_bytes
@@ -128,7 +128,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $value }} servers of {{ $labels.rack }} have less than 15% of their space left."
-          runbook: docs/guides/runbook.md#full-disk
+          runbook: docs/guides/runbook/space.md#full-disk
       - alert: EpochStoreQuotaNearlyUsed
         expr: >-
           (epochstore_container_used_bytes + epochstore_container_last_commit_stored_bytes)
@@ -146,4 +146,4 @@ groups:
           severity: warning
         annotations:
           summary: "A pin on {{ $labels.container }} is more than a day old."
-          runbook: docs/guides/runbook.md#leaked-pin
+          runbook: docs/guides/runbook/space.md#leaked-pin

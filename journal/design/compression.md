@@ -97,7 +97,7 @@ Ocean state at commit 528a09d, with `EPOCHSTORE_HOST_BUFFER_BYTES`, while eight 
 
 Under that load the default buffer blocked as long as the budget of 75%, so that row overstates the budget's effect.
 
-At 52ba9e3, four ranks of 0.5 GB with a budget of 75% were [blocked for 2 to 8%](../../docs/reference/compression.md#blocked-time), which meets the
+At 52ba9e3, four ranks of 0.5 GB with a budget of 75% were [blocked for 2 to 8%](../measurements/earlier-manual-figures.md#blocked-time), which meets the
 target. The rows for 50% and 25% match the guide's formula with 15/16 of the budget, which predicts 31% and 66%. With the default
 buffer, 600 ranks of 0.8 MB were blocked for 4% at e9b5c9c.
 

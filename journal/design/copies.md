@@ -45,7 +45,7 @@ following cases, which have only CPU seconds from the loaded one:
 
 ## Second measurement
 
-[docs/guides/archives.md](../../docs/guides/archives.md#figures) has the rates, from an idle machine.
+[The figures of 0.8.0](../measurements/earlier-manual-figures.md#copy-rates-at-commit-0952377) have the rates, from an idle machine.
 
 **Export's 60% belongs to the shared disk.** The servers read from the disk that the export writes. The array API, reading while
 other threads write as many bytes to plain files, gets no more: export had 95, 96 and 101% of that rate. Into memory it has 75 to 85% of

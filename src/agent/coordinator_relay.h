@@ -14,8 +14,10 @@
 namespace epochstore::agent {
 
 // Sends the coordinator requests of a host's processes over one connection, in bursts, and combines
-// those that can share a request; see "Sessions" in docs/reference/agent.md. It has no identity of
-// its own and answers nothing from a cache. Used on one loop, except where noted.
+// those that can share a request: heartbeats, the finishes of one epoch, the waits for one
+// decision, and equal queries that are not yet sent. It has no identity of its own, answers nothing
+// from a cache, and sends no heartbeat by itself, so it cannot hide a paused rank. Used on one
+// loop, except where noted.
 class CoordinatorRelay {
  public:
   using CallId = uint64_t;

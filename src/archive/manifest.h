@@ -7,8 +7,8 @@
 
 #include "client/copy/copy_plan.h"
 
-// The exact metadata of an archive; docs/guides/archives.md describes the format. The Zarr metadata
-// is derived from it, and an import does not read that.
+// The exact metadata of an archive; README.md describes the format. The Zarr metadata is derived
+// from it, and an import does not read that.
 namespace epochstore::archive {
 
 inline constexpr std::string_view kPrivateDirectory = "_epochstore";

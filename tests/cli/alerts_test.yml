@@ -16,7 +16,7 @@ tests:
           - exp_labels: {severity: warning, container: ocean}
             exp_annotations:
               summary: An epoch of ocean was aborted within the last 30 minutes.
-              runbook: docs/guides/runbook.md#aborted-epoch
+              runbook: docs/guides/runbook/epochs.md#aborted-epoch
   - interval: 1m
     input_series:
       - series: 'up{job="epochstore"}'
@@ -58,7 +58,7 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: No coordinator leads, so no epoch can commit.
-              runbook: docs/guides/runbook.md#lost-coordinator
+              runbook: docs/guides/runbook/coordinators.md#lost-coordinator
   - interval: 1m
     input_series:
       - series: 'epochstore_node_up{node="coordinator-0",rack="r1"}'
@@ -71,7 +71,7 @@ tests:
           - exp_labels: {severity: warning, node: coordinator-0, rack: r1}
             exp_annotations:
               summary: coordinator-0 is down.
-              runbook: docs/guides/runbook.md#lost-coordinator
+              runbook: docs/guides/runbook/coordinators.md#lost-coordinator
   # A rack with a coordinator fails, and is rebuilt after 40 minutes.
   - interval: 1m
     input_series:
@@ -95,7 +95,7 @@ tests:
           - exp_labels: {severity: warning, rack: r1}
             exp_annotations:
               summary: 2 servers of r1 are down.
-              runbook: docs/guides/runbook.md#lost-server
+              runbook: docs/guides/runbook/servers.md#lost-server
       - {eval_time: 35m, alertname: EpochStoreCoordinatorDown, exp_alerts: []}
       - {eval_time: 35m, alertname: EpochStoreGroupsDegraded, exp_alerts: []}
       - {eval_time: 50m, alertname: EpochStoreServerDown, exp_alerts: []}
@@ -106,14 +106,14 @@ tests:
           - exp_labels: {severity: warning, node: coordinator-0, rack: r1}
             exp_annotations:
               summary: coordinator-0 is down.
-              runbook: docs/guides/runbook.md#lost-coordinator
+              runbook: docs/guides/runbook/coordinators.md#lost-coordinator
       - eval_time: 105m
         alertname: EpochStoreServersAwaitRepair
         exp_alerts:
           - exp_labels: {severity: info}
             exp_annotations:
               summary: 2 servers are down, and their replicas have been rebuilt.
-              runbook: docs/guides/runbook.md#lost-server
+              runbook: docs/guides/runbook/servers.md#lost-server
   # A rack stays down after a maintenance of 35 minutes.
   - interval: 1m
     input_series:
@@ -139,7 +139,7 @@ tests:
           - exp_labels: {severity: warning, rack: r1}
             exp_annotations:
               summary: 1 servers of r1 are down.
-              runbook: docs/guides/runbook.md#lost-server
+              runbook: docs/guides/runbook/servers.md#lost-server
   - interval: 1m
     input_series:
       - series: 'epochstore_node_ready{node="server-0",rack="r1"}'
@@ -152,7 +152,7 @@ tests:
           - exp_labels: {severity: warning, rack: r1}
             exp_annotations:
               summary: 1 nodes of r1 run but have not finished recovery.
-              runbook: docs/guides/runbook.md#lost-coordinator
+              runbook: docs/guides/runbook/coordinators.md#lost-coordinator
   - interval: 1m
     input_series:
       - series: 'epochstore_cluster_unavailable_groups'
@@ -165,7 +165,7 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: 4 groups have no complete replica up.
-              runbook: docs/guides/runbook.md#lost-server
+              runbook: docs/guides/runbook/servers.md#lost-server
   - interval: 1m
     input_series:
       - series: 'epochstore_cluster_degraded_groups'
@@ -178,7 +178,7 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: 4 groups have fewer than three complete replicas.
-              runbook: docs/guides/runbook.md#lost-server
+              runbook: docs/guides/runbook/servers.md#lost-server
   - interval: 1m
     input_series:
       - series: 'epochstore_container_oldest_open_epoch_age_seconds{container="ocean"}'
@@ -191,7 +191,7 @@ tests:
           - exp_labels: {severity: warning, container: ocean}
             exp_annotations:
               summary: An epoch of ocean has been open for more than 5 minutes.
-              runbook: docs/guides/runbook.md#stalled-epoch
+              runbook: docs/guides/runbook/epochs.md#stalled-epoch
   - interval: 1m
     input_series:
       - series: 'epochstore_container_committed_epoch_age_seconds{container="ocean"}'
@@ -205,7 +205,7 @@ tests:
           - exp_labels: {severity: warning, container: ocean}
             exp_annotations:
               summary: ocean has committed nothing for 45 minutes.
-              runbook: docs/guides/runbook.md#stalled-epoch
+              runbook: docs/guides/runbook/epochs.md#stalled-epoch
   - interval: 1m
     input_series:
       - series: 'epochstore_node_available_bytes{node="server-0",rack="r1"}'
@@ -220,7 +220,7 @@ tests:
           - exp_labels: {severity: warning, rack: r1}
             exp_annotations:
               summary: 1 servers of r1 have less than 15% of their space left.
-              runbook: docs/guides/runbook.md#full-disk
+              runbook: docs/guides/runbook/space.md#full-disk
   - interval: 1m
     input_series:
       - series: 'epochstore_container_oldest_pin_age_seconds{container="ocean"}'
@@ -233,7 +233,7 @@ tests:
           - exp_labels: {severity: warning, container: ocean}
             exp_annotations:
               summary: A pin on ocean is more than a day old.
-              runbook: docs/guides/runbook.md#leaked-pin
+              runbook: docs/guides/runbook/space.md#leaked-pin
   - interval: 1m
     input_series:
       - series: 'epochstore_container_used_bytes{container="ocean"}'

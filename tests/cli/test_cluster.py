@@ -171,7 +171,10 @@ class ClusterTest(CliTestCase):
 
     def test_operator_guide(self):
         guide = (REPOSITORY / "docs/guides/operators.md").read_text()
-        runbook = (REPOSITORY / "docs/guides/runbook.md").read_text()
+        # The rebuild of the coordinators' log comes last, since it invalidates the credentials.
+        pages = sorted((REPOSITORY / "docs/guides/runbook").iterdir())
+        pages.sort(key=lambda page: page.stem == "coordinators")
+        runbook = "".join(page.read_text() for page in pages)
         # The runbook's examples use the guide's cluster.
         guide = guide.replace("## Stopping\n", runbook)
         script = "".join(re.findall(r"^```sh\n(.*?)^```$", guide, re.MULTILINE | re.DOTALL))

@@ -40,7 +40,7 @@ class MonitoringTest(CliTestCase):
         self.assertEqual(writer.wait(TIMEOUT_SECONDS), 1)
 
     def test_guide_finds_a_slow_rank_and_a_slow_server(self):
-        guide = (REPOSITORY / "docs/guides/runbook.md").read_text()
+        guide = (REPOSITORY / "docs/guides/runbook/epochs.md").read_text()
         section = guide.split("\n## Slow checkpoint\n")[1].split("\n## ")[0]
         [example] = re.findall(r"^```sh\n(.*?)^```$", section, re.MULTILINE | re.DOTALL)
         self.start_cluster(server_count=5)

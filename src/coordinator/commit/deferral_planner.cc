@@ -1,3 +1,12 @@
+// The first join of a deferred epoch logs one deferred member per group. Writers skip it unless
+// another member is unreachable, slow or departing, and the seal repairs only the groups with fewer
+// than two copies. After the commit, the deferred members fetch their batches from both peers. The
+// leader then logs that the epoch is replicated, which releases the previous replicated one.
+//
+// A server that is down or slow is deferred in all its groups, and a group whose members are
+// changing defers none. A member that lacks the previous epoch is not deferred, so the backlog is
+// one epoch. The epoch is immediate if a member that is up and not slow is late with a copy.
+
 #include "coordinator/commit/deferral_planner.h"
 
 #include <algorithm>
