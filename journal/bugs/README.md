@@ -232,6 +232,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A restored log hid a commit that had returned](log-recovery/restored-log-hides-returned-commit.md) |
 | fixed | [A restored coordinator log was served](log-recovery/restored-log-is-served.md) |
 | fixed | [A leader with a stale log aborted a committed epoch](log-recovery/stale-leader-aborts-committed-epoch.md) |
+| fixed | [A transfer from a cut-off server lacked a retained epoch](log-recovery/transfer-lacks-retained-epoch.md) |
 | fixed | [An unconfirmed backup moved replicas, and a rebuild then lost a confirmed name](log-recovery/unconfirmed-backup-moves-replicas.md) |
 | fixed | [After a first start of 0.9.0 on a stale log, a server refuses the current log](log-recovery/upgrade-of-stale-log-makes-revision.md) |
 

@@ -173,6 +173,10 @@ class LostCommitTest : public MajorityRestartTest {
     ASSERT_TRUE(simulation.run_until([&] { return count_commits() > commit_count; }));
     for (const uint32_t rack : {1, 2, 3}) set_rack_running(rack, false);
     simulation.run_for(500ms);
+    block_coordinator_links();
+  }
+
+  void block_coordinator_links() {
     for (const uint32_t server : {0, 4, 8}) {
       for (const auto* coordinator : coordinator_nodes) {
         simulation.get_network().block_link(server_nodes[server]->get_host(),
@@ -217,6 +221,18 @@ class LostCommitTest : public MajorityRestartTest {
     return call_node(*server_nodes[server],
                      parse_text("verify <view <container: 1 {}> group: {}>", view, group));
   }
+
+  std::vector<std::string> list_view_digests(uint32_t rack, std::string_view view) {
+    std::vector<std::string> digests;
+    for (uint32_t server = rack; server < server_nodes.size(); server += 4) {
+      for (uint32_t group = 0; group < definition.group_count; ++group) {
+        const Response response = verify_view(server, view, group);
+        if (!response.is_ok()) continue;  // The server is no member of the group.
+        digests.push_back(response->message.verify_response().view_digest().ShortDebugString());
+      }
+    }
+    return digests;
+  }
 };
 
 TEST_F(LostCommitTest, ReaderGetsTheReusedEpochAfterAMajorityRestart) {
@@ -253,21 +269,40 @@ TEST_F(LostCommitTest, PeerCopiesNoUnpublishedCommit) {
 
 // Writers look up the catalog with is_lower_bound.
 TEST_F(LostCommitTest, LowerBoundReadGetsThePublishedEpoch) {
-  const auto list_digests = [this](std::string_view view) {
-    std::vector<std::string> digests;
-    for (const uint32_t server : {0, 4, 8}) {
-      for (uint32_t group = 0; group < definition.group_count; ++group) {
-        const Response response = verify_view(server, view, group);
-        if (!response.is_ok()) continue;  // The server is no member of the group.
-        digests.push_back(response->message.verify_response().view_digest().ShortDebugString());
-      }
-    }
-    return digests;
-  };
-  const std::vector<std::string> expected_digests = list_digests("epoch: 1");
+  const auto expected_digests = list_view_digests(/*rack=*/0, "epoch: 1");
   ASSERT_FALSE(expected_digests.empty());
   install_unpublished_commit();
-  EXPECT_EQ(list_digests("epoch: 1 is_lower_bound: true"), expected_digests);
+  EXPECT_EQ(list_view_digests(/*rack=*/0, "epoch: 1 is_lower_bound: true"), expected_digests);
+}
+
+// Rack 0 has freed epoch 1 after a deletion of its named snapshot, which the log then loses.
+TEST_F(LostCommitTest, ServerInstallsNoTransferThatLacksARetainedEpoch) {
+  ASSERT_EQ(name_snapshot("spinup").to_string(), "ok");
+  for (const EpochNumber epoch : {2, 3, 4}) ASSERT_EQ(commit_epoch(epoch).to_string(), "ok");
+  simulation.run_for(2s);
+  const auto expected_digests = list_view_digests(/*rack=*/1, "epoch: 1");
+  ASSERT_FALSE(expected_digests.empty());
+  const Images backup = copy_logs();
+  const auto client = make_client();
+  const auto container = simulation.run_task(client->open_container("ocean"));
+  for (const uint32_t rack : {1, 2, 3}) set_rack_running(rack, false);
+  ASSERT_EQ(simulation.run_task(container->delete_named_snapshot("spinup")).to_string(), "ok");
+  simulation.run_for(5s);
+  block_coordinator_links();
+  replace_logs(backup);
+  start_nodes();
+  ASSERT_EQ(commit_epoch(5, /*first_chunk=*/0, /*chunk_count=*/0).to_string(), "ok");
+
+  // Rack 1 restarts on empty disks, and rack 0 is its only source.
+  for (const uint32_t rack : {1, 2, 3}) set_rack_running(rack, false);
+  for (const uint32_t server : {1, 5, 9}) server_nodes[server]->get_disk().restore_image({});
+  set_rack_running(1, true);
+  simulation.run_for(10s);
+  start_nodes();
+  simulation.run_for(20s);
+  EXPECT_EQ(list_view_digests(/*rack=*/1, "epoch: 1"), expected_digests);
+  set_rack_running(0, false);
+  EXPECT_EQ(check_snapshot({.epoch = 1}), "epoch 1");
 }
 
 class ThreeWitnessRestartTest : public MajorityRestartTest {

@@ -348,8 +348,8 @@ MUTATIONS: dict[str, list[Edit]] = {
     "retained_set_before_transfer": [
         Edit(
             "src/server/replication/catch_up.cc",
-            "context_.cluster.get_log_index() >= log_index",
-            "true",
+            "CO_RETURN_IF_ERROR(co_await check_source_views(replica.container, *last_part));",
+            "",
         )
     ],
     "retained_check_on_reads": [

@@ -306,7 +306,7 @@ Task<Status> CatchUp::salvage_replica(ReplicaId replica) {
   // The copy has the views that this server knew to be retained, so it needs no newer directive.
   wire::OpenTransferResponse transfer;
   transfer.set_through_epoch(copy->through_epoch);
-  CO_RETURN_IF_ERROR(co_await install_transfer(replica, transfer, /*log_index=*/0, *copy->import));
+  CO_RETURN_IF_ERROR(co_await install_transfer(replica, transfer, *copy->import));
   context_.increment_metric("salvaged_replicas_total");
   context_.runtime.log(
       LogLevel::kWarning,
@@ -478,18 +478,20 @@ Task<Status> CatchUp::complete_transfer(ReplicaId replica, ServerId source,
       {transfer.after_epoch(), transfer.through_epoch(), transfer.tombstone_horizon(),
        transfer.omitted_after_epoch(), slot},
       jobs_.at(replica).own_commits);
-  const Result<uint64_t> log_index =
+  const Result<wire::ReadTransferResponse> last_part =
       co_await receive_parts(replica, source, transfer.transfer_id(), *target);
-  if (!log_index.is_ok()) {
+  if (!last_part.is_ok()) {
     std::ignore = peers_.call_peer(source, make_transfer_cancellation(transfer.transfer_id()),
                                    PeerClient::FailurePolicy::kFailFast);
-    co_return log_index.status();
+    co_return last_part.status();
   }
-  co_return co_await install_transfer(replica, transfer, *log_index, *target);
+  CO_RETURN_IF_ERROR(co_await check_source_views(replica.container, *last_part));
+  co_return co_await install_transfer(replica, transfer, *target);
 }
 
-Task<Result<uint64_t>> CatchUp::receive_parts(ReplicaId replica, ServerId source,
-                                              uint64_t transfer_id, storage::Import& target) {
+Task<Result<wire::ReadTransferResponse>> CatchUp::receive_parts(ReplicaId replica, ServerId source,
+                                                                uint64_t transfer_id,
+                                                                storage::Import& target) {
   PartStream stream(scheduler_, {source, transfer_id, PeerClient::FailurePolicy::kTolerateStall,
                                  [this, replica] { return jobs_.at(replica).is_urgent; },
                                  [transfer_id](uint64_t part_index, size_t max_bytes) {
@@ -500,7 +502,7 @@ Task<Result<uint64_t>> CatchUp::receive_parts(ReplicaId replica, ServerId source
     Response response = co_await stream.read_part();
     CO_RETURN_IF_ERROR(response);
     const wire::ReadTransferResponse& part = response->message.read_transfer_response();
-    if (part.is_last()) co_return part.log_index();
+    if (part.is_last()) co_return part;
     CO_RETURN_IF_ERROR(co_await add_part(replica, std::move(response->payload), target));
   }
   co_return make_removed_error(replica);
@@ -520,10 +522,10 @@ Task<Status> CatchUp::add_part(ReplicaId replica, Buffer part, storage::Import& 
   co_return Status();
 }
 
-Task<Status> CatchUp::install_transfer(ReplicaId replica,
-                                       const wire::OpenTransferResponse& transfer,
-                                       uint64_t log_index, storage::Import& target) {
-  // With an older retained set this server would serve views that the source has merged away.
+// This server must not serve a view that the source has merged away.
+Task<Status> CatchUp::check_source_views(ContainerId id,
+                                         const wire::ReadTransferResponse& last_part) {
+  const uint64_t log_index = last_part.log_index();
   context_.awaited_log_index = std::max(context_.awaited_log_index, log_index);
   const auto is_current = [&] { return context_.cluster.get_log_index() >= log_index; };
   if (!is_current()) context_.increment_metric("transfers_waiting_for_directive_total");
@@ -531,6 +533,22 @@ Task<Status> CatchUp::install_transfer(ReplicaId replica,
     co_return make_error(ErrorCode::kUnavailable, "no directive with log_index {} arrived",
                          log_index);
   }
+  // Log indexes are not comparable if the log has lost entries that either server has applied.
+  const auto& source_epochs = last_part.retained_epochs();
+  const EpochNumber last_epoch = source_epochs.empty() ? kMaxEpoch : *source_epochs.rbegin();
+  const ContainerState* const container = context_.cluster.find_container(id);
+  if (container == nullptr) co_return Status();
+  for (const EpochNumber epoch : container->retained_epochs) {
+    if (epoch > last_epoch || std::ranges::binary_search(source_epochs, epoch)) continue;
+    co_return make_error(ErrorCode::kUnavailable, "the source has released the retained epoch {}",
+                         epoch);
+  }
+  co_return Status();
+}
+
+Task<Status> CatchUp::install_transfer(ReplicaId replica,
+                                       const wire::OpenTransferResponse& transfer,
+                                       storage::Import& target) {
   if (!context_.cluster.is_assigned(replica)) co_return make_removed_error(replica);
   for (Status status = co_await target.install(); !status.is_ok();) {
     const storage::ReplicaState state = context_.store.get_replica_state(replica);

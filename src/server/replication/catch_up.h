@@ -100,12 +100,14 @@ class CatchUp {
   Task<Status> complete_transfer(ReplicaId replica, ServerId source,
                                  const wire::OpenTransferResponse& transfer,
                                  std::optional<uint32_t> slot);
-  // Returns the log index of the last part.
-  Task<Result<uint64_t>> receive_parts(ReplicaId replica, ServerId source, uint64_t transfer_id,
-                                       storage::Import& target);
+  // Returns the last part.
+  Task<Result<wire::ReadTransferResponse>> receive_parts(ReplicaId replica, ServerId source,
+                                                         uint64_t transfer_id,
+                                                         storage::Import& target);
+  Task<Status> check_source_views(ContainerId id, const wire::ReadTransferResponse& last_part);
   Task<Status> add_part(ReplicaId replica, Buffer part, storage::Import& target);
   Task<Status> install_transfer(ReplicaId replica, const wire::OpenTransferResponse& transfer,
-                                uint64_t log_index, storage::Import& target);
+                                storage::Import& target);
 
   ServerContext& context_;
   FetchScheduler& scheduler_;

@@ -122,6 +122,7 @@ Task<Result<Reply>> ReplicationService::handle_open_transfer(
   const uint64_t transfer_id = context_.runtime.generate_random();
   const Result<Stream*> stream = add_stream({connection.id, transfer_id});
   CO_RETURN_IF_ERROR(stream);
+  (*stream)->container = id;
   (*stream)->is_coded = request.has_slot();
   const storage::Export& versions = *((*stream)->versions = *std::move(source));
 
@@ -223,8 +224,15 @@ Task<Result<Reply>> ReplicationService::read_part(Stream& stream,
     Result<Buffer> part = co_await stream.versions->read_part(get_max_bytes());
     CO_RETURN_IF_ERROR(part);
     response.set_is_last(part->empty());
-    if (part->empty()) response.set_log_index(context_.cluster.get_log_index());
-    if (!part->empty()) reply.payload.push_back(*std::move(part));
+    if (!part->empty()) {
+      reply.payload.push_back(*std::move(part));
+      co_return reply;
+    }
+    response.set_log_index(context_.cluster.get_log_index());
+    if (const ContainerState* container = context_.cluster.find_container(stream.container)) {
+      response.mutable_retained_epochs()->Add(container->retained_epochs.begin(),
+                                              container->retained_epochs.end());
+    }
     co_return reply;
   }
   if (!stream.is_query_complete) {
