@@ -150,7 +150,7 @@ Task<Status> RelaunchWorkload::write_epochs(Job& job, EpochOptions options) {
     const Result<EpochNumber> epoch = co_await container->get_next_epoch();
     CO_RETURN_IF_ERROR(epoch);
     // The number is offered again if all joins were refused, so their conditions no longer apply.
-    records_.erase({*epoch, options.run_id});
+    if (EpochRecord& record = records_[{*epoch, options.run_id}]; !record.has_joined) record = {};
     options.independent = random_.generate_bool(0.2);
     options.is_separate_run = random_.generate_bool(0.1);
     if (options.writer_count == 2) second.process->spawn(run_second_rank(second, *epoch, options));
@@ -194,6 +194,7 @@ Task<Status> RelaunchWorkload::write_rank(Rank& rank, EpochNumber epoch, EpochOp
   record.base_epoch = std::min(record.base_epoch, options.base_epoch.value_or(kMaxEpoch));
   const auto writer = co_await container->open_epoch(epoch, options);
   CO_RETURN_IF_ERROR(writer);
+  record.has_joined = true;
   if (options.overwrite) {
     record.max_read_epoch = std::min(record.max_read_epoch, container->get_observed_epoch());
   }

@@ -39,6 +39,7 @@ class RelaunchWorkload {
     EpochNumber min_read_epoch = kMaxEpoch;
     EpochNumber max_read_epoch = kMaxEpoch;
     EpochNumber base_epoch = kMaxEpoch;
+    bool has_joined = false;  // Of any rank.
     std::set<uint32_t> cells;
     wire::EpochInfo outcome;
   };
