@@ -110,3 +110,15 @@ Three runs each of `limited_links.py --fields 100` at 25d03332, on a 32-core EPY
 | commit, ms | 44 to 58 | 82 to 97 | 64 to 75 |
 | read p99, ms | 86 to 103 | 110 to 113 | 127 to 145 |
 | restart, s | 3.52 to 3.63 | 3.72 to 3.84 | 3.85 to 4.07 |
+
+## The overhead of small records
+
+With checkpoints of half the test shape's size, 8+2 gains only 1.85 instead of 2.15. These are the bytes that 12 servers received from 120 ranks with 100 fields:
+
+| Mean record | Per user byte | Parity, ideally 0.25 | Headers and descriptors |
+|---|---|---|---|
+| 10.8 kB | 1.44 | 0.31 | 0.13 |
+| 24.6 kB, the test shape | 1.32 | 0.27 | 0.06 |
+
+The headers are about 145 bytes per record and slot. The first guess was the records below 1 KiB, which go whole to all ten members. Coding them from 256 bytes on saved only 0.3%, and was dropped.
+Shorter descriptors could save about 2% at the test shape, and nothing at the real size, so the format stays.

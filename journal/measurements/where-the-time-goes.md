@@ -106,6 +106,14 @@ A healthy 8+2 checkpoint takes 1.5 to 1.7 times the limit, and about as long as 
 3. **With a rack down, 8+2 has no member left to skip,** so the slowest of 360 machines sets the time. Only a third parity fragment, or a substitute for a slot within an epoch, removes that.
 4. **A coded restart reads every fragment of about 4 kB with its own disk request,** and some twice. That cost is per record, so it should vanish with the target's records of megabytes, and remain for models with small tiles.
 
+## Questions for the last runs
+
+The simulator has twice promised more than real slow machines gave, so these need the same shape again:
+
+1. How much of the tail remains after the later changes to verdicts and commits, with epochs back to back and with idle time between them?
+2. Is the coded restart still bound by one core per server?
+3. Does the final code keep every byte through a rack's power loss and return, and does a run on 3,200 servers finish?
+
 ## One machine, against 0.8.0
 
 Three alternating runs of `limited_links.py --fields 100 --epochs 2` on an idle 32-core EPYC, with 12 servers at 200 Mbit/s:
