@@ -19,8 +19,8 @@ from harness import EXECUTABLE, run_command, wait_until
 
 import epochstore
 
-PROXY_HOST = "10.77.0.1"
-NODE_HOST = "10.77.0.2"
+PROXY_HOST = "192.0.2.1"
+NODE_HOST = "192.0.2.2"
 PORTS = range(7400, 7404)
 PROTECTION_OFFSET = 40  # In both greetings.
 CONTAINER_NAME = "secret-container"
