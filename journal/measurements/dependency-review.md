@@ -80,6 +80,33 @@ Two mismatches were left, because each can at worst damage one replica, which ch
   the successor's start and its own write of the same block. Holding the lock through the ring would
   make every quick restart fail with "locked".
 
+## ISA-L, OpenSSL, libfuse and HDF5
+
+A model tester read every call of these four libraries at `4ab146de`. The sources were the headers and release notes of ISA-L 2.31.1, the manual pages and
+code of OpenSSL 3.5, `fuse_lowlevel.c` of libfuse 3.14.0, and the documentation in the headers of HDF5 1.14. No fault was found.
+
+| Dependency | Behaviour | How the code meets it |
+|---|---|---|
+| ISA-L | a Vandermonde matrix can have singular submatrices, and `gf_invert_matrix()` destroys its input | a Cauchy matrix, of which a copy is inverted |
+| ISA-L | in 2.31, the format of the tables depends on whether the processor has GFNI | the tables have the larger size, are never stored, and come from the same dispatcher as the encoder |
+| ISA-L | some functions need aligned buffers or a minimum length; `ec_encode_data()` documents neither | **Run:** its six x86 variants equal the base one for k from 2 to 8, one or two outputs and every length up to the stripe's 2,048 bytes, with read-only sources and an inaccessible page before or after each buffer (344,064 cases) |
+| OpenSSL | `SSL_get_error()` needs an empty error queue on its thread | every failure clears the queue, and the library exports no OpenSSL symbol, so an application has another queue |
+| OpenSSL | it owns the session that a pre-shared-key callback returns, and can call that twice | each call creates a session |
+| OpenSSL | a handshake continues without the key if the server does not accept it | no certificate is trusted, and `SSL_session_reused()` must hold |
+| OpenSSL | `SSL_key_update()` needs completed writes, and sends with the next one | a write never needs a retry; the record and the update add 49 of the 64 reserved bytes |
+| OpenSSL | `CRYPTO_set_mem_functions()` must precede every allocation | it is the first call, and its blocks suit the default `free()` |
+| libfuse | `fuse_session_receive_buf()` allocates with `malloc()`, and returns 0 after an unmount | the loop frees the buffer, and continues only after `EAGAIN` or `EINTR` |
+| libfuse | a reply frees its request, and any thread may send it | whoever removes a read from the table replies, and only listed reads are polled for interrupts |
+| libfuse | `fuse_reply_iov()` adds one part for the header | from `IOV_MAX` parts on, they are joined |
+| HDF5 | this build is not thread-safe, and `H5dont_atexit()` must be the first call | one function uses the library, once per mount |
+| HDF5 | a file stays open while any of its objects is | the committed types close first, so the reopened file is the only one |
+| HDF5 | a contiguous dataset is allocated at its first write, and has no offset before | one element is written; `HADDR_UNDEF` is an error, and empty datasets are skipped |
+
+A suspicion that was wrong: the mount answers `EINTR` to a stalled read whose process has a signal, which could turn a page fault into `SIGBUS`. With a timer signal every 0.2 s and
+all servers paused for 4 s, a mapped file returned the right byte, also with `MADV_RANDOM`.
+
+Not changed: the receiver of a key update fetches a key derivation function without the guard against `fork()`. That happens once per 8 million records.
+
 ## Structure
 
 Checked against the layers in `docs/internals/architecture.md`, with a clone detector and a search for
