@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "agent/worker_thread.h"
-#include "client/agent/agent_limits.h"
+#include "client/host/agent_limits.h"
 #include "runtime/event_loop.h"
 
 namespace epochstore::agent {

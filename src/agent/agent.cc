@@ -10,7 +10,7 @@
 
 #include "agent/acceptor.h"
 #include "client/agent/agent_launcher.h"
-#include "client/agent/agent_options.h"
+#include "client/host/agent_options.h"
 #include "common/system_calls.h"
 #include "config/key_file.h"
 #include "runtime/process_limits.h"

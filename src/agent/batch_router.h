@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "agent/worker_group.h"
-#include "client/cluster_context.h"
+#include "client/cluster/cluster_context.h"
 
 namespace epochstore::agent {
 

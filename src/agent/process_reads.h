@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "client/agent/local_channel.h"
-#include "client/cluster_context.h"
+#include "client/cluster/cluster_context.h"
 
 namespace epochstore::agent {
 

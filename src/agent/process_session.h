@@ -6,7 +6,7 @@
 #include "agent/process_reads.h"
 #include "agent/relay_client.h"
 #include "client/agent/local_channel.h"
-#include "client/cluster_context.h"
+#include "client/cluster/cluster_context.h"
 
 namespace epochstore::agent {
 

@@ -7,10 +7,10 @@
 #include "cli/command.h"
 #include "cli/data_access.h"
 #include "cli/loss_survey.h"
-#include "client/api/library_thread.h"
 #include "client/container_replacer.h"
 #include "client/copy/copy_plan.h"
 #include "client/copy/work_share.h"
+#include "client/library/library_thread.h"
 
 namespace epochstore::cli {
 namespace {

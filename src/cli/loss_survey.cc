@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "client/read/lost_names.h"
+#include "client/cluster/lost_names.h"
 #include "common/coding.h"
 #include "common/lookup.h"
 #include "migration/containers/object_ids.h"

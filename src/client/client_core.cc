@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "client/context.h"
+#include "client/pin_pruning.h"
 #include "client/session/container_settings.h"
-#include "client/session/pin_pruning.h"
 #include "client/session/validation.h"
 #include "protocol/container_record.h"
 #include "protocol/data/catalog.h"

@@ -5,10 +5,10 @@
 #include <set>
 
 #include "client/array/object_metadata.h"
+#include "client/cluster/key_lister.h"
+#include "client/cluster/lost_names.h"
+#include "client/cluster/readable_keys.h"
 #include "client/context.h"
-#include "client/read/key_lister.h"
-#include "client/read/lost_names.h"
-#include "client/read/readable_keys.h"
 #include "client/session/active_run.h"
 #include "common/error.h"
 #include "protocol/data/catalog.h"

@@ -29,7 +29,7 @@ class ContainerReplacer {
   Task<Status> check_no_lower_open_epoch();
   // Returns the contents of the highest committed epoch. Lost data is no error.
   Task<Result<ContainerContents>> list_committed_contents();
-  // Declares that this epoch deletes or replaces all of those `contents`; see read/lost_names.h.
+  // Declares that this epoch deletes or replaces all of those `contents`; see cluster/lost_names.h.
   // After a loss, it erases the records of all other object ids, so no other epoch may commit
   // first.
   Task<Status> record_replacement(const ContainerContents& contents);

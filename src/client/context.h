@@ -1,10 +1,10 @@
 #pragma once
 
-#include "client/cluster_context.h"
+#include "client/cluster/cluster_context.h"
+#include "client/epoch/container_registry.h"
+#include "client/epoch/epoch_tracker.h"
+#include "client/epoch/write_buffer.h"
 #include "client/session/cleanup_tasks.h"
-#include "client/session/container_registry.h"
-#include "client/write/epoch_tracker.h"
-#include "client/write/write_buffer.h"
 
 namespace epochstore::client {
 

@@ -7,9 +7,9 @@
 #include <string_view>
 #include <vector>
 
+#include "client/declarations.h"
+#include "client/epoch/rank_writes.h"
 #include "client/session/catalog_cache.h"
-#include "client/write/declarations.h"
-#include "client/write/rank_writes.h"
 #include "common/identifiers.h"
 #include "common/task.h"
 

@@ -5,8 +5,8 @@
 
 #include "client/array/selection.h"
 #include "client/context.h"
+#include "client/epoch/rank_buffer.h"
 #include "client/session/validation.h"
-#include "client/write/rank_buffer.h"
 #include "common/memory_reserve.h"
 #include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"

@@ -7,9 +7,9 @@
 #include <string>
 #include <string_view>
 
+#include "client/epoch/rank_writes.h"
 #include "client/rank_catalog.h"
 #include "client/session/container_identity.h"
-#include "client/write/rank_writes.h"
 #include "common/identifiers.h"
 #include "common/task.h"
 #include "epochstore/status.h"

@@ -5,8 +5,8 @@
 
 #include "client/array/object_metadata.h"
 #include "client/context.h"
+#include "client/epoch/rank_buffer.h"
 #include "client/rank_writer.h"
-#include "client/write/rank_buffer.h"
 #include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"
 

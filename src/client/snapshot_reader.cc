@@ -4,9 +4,9 @@
 
 #include "client/array/object_metadata.h"
 #include "client/array/selection.h"
+#include "client/cluster/key_lister.h"
+#include "client/cluster/lost_names.h"
 #include "client/context.h"
-#include "client/read/key_lister.h"
-#include "client/read/lost_names.h"
 #include "client/session/validation.h"
 #include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"

@@ -10,8 +10,8 @@
 #include <type_traits>
 #include <vector>
 
-#include "client/read/catalog_reader.h"
-#include "client/read/readable_keys.h"
+#include "client/cluster/catalog_reader.h"
+#include "client/cluster/readable_keys.h"
 #include "client/session/container_identity.h"
 #include "common/identifiers.h"
 #include "common/task.h"

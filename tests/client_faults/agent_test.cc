@@ -1,7 +1,7 @@
 // Coordinator sessions through a production agent.
 #include <ranges>
 
-#include "client/session/sessions.h"
+#include "client/epoch/sessions.h"
 #include "client_faults/client_fixture.h"
 #include "protocol/timeouts.h"
 #include "simulated_agent/agent_host.h"

@@ -1,5 +1,5 @@
 // Epochs that exceed the write buffer, and wait in the backlog.
-#include "client/write/backlog_budget.h"
+#include "client/host/backlog_budget.h"
 #include "tests/client_faults/client_fixture.h"
 
 namespace epochstore::client {

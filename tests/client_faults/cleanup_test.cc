@@ -1,6 +1,6 @@
 // What a client completes before it shuts down.
+#include "client/epoch/container_registry.h"
 #include "client/session/cleanup_tasks.h"
-#include "client/session/container_registry.h"
 #include "tests/client_faults/client_fixture.h"
 
 namespace epochstore::client {

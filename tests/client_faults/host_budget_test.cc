@@ -1,8 +1,8 @@
 // How long a process waits for a host budget that another process has filled.
 #include <random>
 
+#include "client/epoch/write_buffer.h"
 #include "client/write/batch_memory.h"
-#include "client/write/write_buffer.h"
 #include "tests/client_faults/client_fixture.h"
 
 namespace epochstore::client {

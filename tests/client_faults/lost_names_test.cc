@@ -1,5 +1,5 @@
 // Names that a lost epoch created, after a replacement by an earlier release.
-#include "client/read/lost_names.h"
+#include "client/cluster/lost_names.h"
 
 #include "common/coding.h"
 #include "tests/client_faults/client_fixture.h"

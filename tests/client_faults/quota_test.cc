@@ -1,5 +1,5 @@
 // Quotas with slow coordinators, and with a client that misreports its size.
-#include "client/session/sessions.h"
+#include "client/epoch/sessions.h"
 #include "tests/client_faults/client_fixture.h"
 
 namespace epochstore::client {

@@ -1,5 +1,5 @@
 // Conflicts and the restart epoch, as clients see them.
-#include "client/write/epoch_tracker.h"
+#include "client/epoch/epoch_tracker.h"
 #include "tests/client_faults/client_fixture.h"
 
 namespace epochstore::client {

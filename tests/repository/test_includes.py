@@ -3,6 +3,7 @@
 import re
 import unittest
 from pathlib import Path
+from posixpath import dirname
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 
@@ -29,17 +30,31 @@ SOLE_INCLUDERS = {
 # The only sets of components that may depend on each other. A component is a source file and its
 # header.
 ALLOWED_CYCLES = [
-    # A listing uses the transport, and DirectTransport implements list_catalog() as a listing.
+    # The listings run on a ClusterContext, which owns their caches.
     [
-        "client/cluster_context",
-        "client/read/catalog_reader",
-        "client/read/catalog_verifier",
-        "client/read/key_lister",
-        "client/read/lost_names",
-        "client/session/direct_transport",
+        "client/cluster/catalog_reader",
+        "client/cluster/catalog_verifier",
+        "client/cluster/cluster_context",
+        "client/cluster/key_lister",
+        "client/cluster/lost_names",
     ],
     # A RankBuffer allocates from the WriteBuffer, which flushes RankBuffers to bound their memory.
-    ["client/write/rank_buffer", "client/write/write_buffer"],
+    ["client/epoch/rank_buffer", "client/epoch/write_buffer"],
+]
+# The directories of client/, lowest first. Each includes only earlier ones.
+CLIENT_DIRECTORIES = [
+    f"client/{name}".rstrip("/")
+    for name in (
+        *("array", "host", "session", "read", "write", "transport", "agent", "cluster", "epoch"),
+        *("", "library", "copy", "files", "api"),
+    )
+]
+# The only sets of subdirectories of one module that may depend on each other.
+ALLOWED_DIRECTORY_CYCLES = [
+    # A record's checks cover its compressed or coded payload, whose decoders fill regions.
+    ["protocol/coding", "protocol/compression", "protocol/data"],
+    # Reads and exports load other servers' fragments, and those servers find them with a read.
+    ["storage/coding", "storage/manifest", "storage/read", "storage/write"],
 ]
 TEST_FILE_PATTERN = re.compile(r"test_.*|.*_(test|fuzzer)")
 INCLUDE_PATTERN = re.compile(r'^\s*(?:#\s*include|import)\s*(["<])([^">]+)', re.MULTILINE)
@@ -67,16 +82,29 @@ def find_forbidden_includes(module: str, source: str) -> list[str]:
     return forbidden_includes
 
 
-def find_cycles(sources: dict[str, str]) -> list[list[str]]:
-    """Returns each set of two or more components that depend on each other, directly or not."""
+def read_sources() -> dict[str, str]:
+    return {
+        str(path.relative_to(REPOSITORY / "src")): path.read_text("utf-8")
+        for path in (REPOSITORY / "src").rglob("*")
+        if path.suffix in {".h", ".cc"} and not TEST_FILE_PATTERN.fullmatch(path.stem)
+    }
+
+
+def list_edges(sources: dict[str, str], get_node) -> dict[str, set[str]]:
+    """Maps each node, which `get_node` derives from a path, to the nodes that it includes."""
     edges: dict[str, set[str]] = {}
     for path, source in sources.items():
         headers = [header for _, header in INCLUDE_PATTERN.findall(source) if header in sources]
-        edges.setdefault(path.rpartition(".")[0], set()).update(name[:-2] for name in headers)
+        edges.setdefault(get_node(path), set()).update(map(get_node, headers))
+    return edges
+
+
+def find_cycles(edges: dict[str, set[str]], nodes: set[str]) -> list[list[str]]:
+    """Returns each set of two or more `nodes` that depend on each other, directly or not."""
     dependencies = {}
-    for start in (name for name in edges if f"{name}.cc" in sources):
+    for start in nodes:
         reached, frontier = {start}, {start}
-        while frontier := set().union(*(edges[name] for name in frontier)) - reached:
+        while frontier := set().union(*(edges.get(name, ()) for name in frontier)) - reached:
             reached |= frontier
         dependencies[start] = reached
     cycles = {
@@ -84,6 +112,17 @@ def find_cycles(sources: dict[str, str]) -> list[list[str]]:
         for name, reached in dependencies.items()
     }
     return sorted(list(cycle) for cycle in cycles if len(cycle) > 1)
+
+
+def find_component_cycles(sources: dict[str, str]) -> list[list[str]]:
+    edges = list_edges(sources, lambda path: path.rpartition(".")[0])
+    return find_cycles(edges, {name for name in edges if f"{name}.cc" in sources})
+
+
+def find_subdirectory_cycles(sources: dict[str, str]) -> list[list[str]]:
+    """Ignores a module's own directory, which has both shared headers and what joins its parts."""
+    edges = {name: used for name, used in list_edges(sources, dirname).items() if "/" in name}
+    return find_cycles(edges, set(edges))
 
 
 class IncludeTest(unittest.TestCase):
@@ -104,17 +143,28 @@ class IncludeTest(unittest.TestCase):
         self.assertFalse(violations, "\n".join(violations))
 
     def test_components_have_no_other_cycles(self):
-        sources = {
-            str(path.relative_to(REPOSITORY / "src")): path.read_text("utf-8")
-            for path in (REPOSITORY / "src").rglob("*")
-            if path.suffix in {".h", ".cc"} and not TEST_FILE_PATTERN.fullmatch(path.stem)
-        }
-        self.assertEqual(find_cycles(sources), ALLOWED_CYCLES)
+        self.assertEqual(find_component_cycles(read_sources()), ALLOWED_CYCLES)
+
+    def test_subdirectories_have_no_other_cycles(self):
+        self.assertEqual(find_subdirectory_cycles(read_sources()), ALLOWED_DIRECTORY_CYCLES)
+
+    def test_client_directories_include_only_lower_ones(self):
+        edges = list_edges(read_sources(), dirname)
+        directories = {name for name in edges if get_module(name) == "client"}
+        self.assertEqual(directories, set(CLIENT_DIRECTORIES))
+        for index, name in enumerate(CLIENT_DIRECTORIES):
+            self.assertFalse(edges[name] & set(CLIENT_DIRECTORIES[index + 1 :]), name)
+
+    def test_cycle_of_subdirectories_is_reported(self):
+        includes = {"m/a/x.cc": "m/b/y.h", "m/b/z.cc": "m/a/w.h", "m/c/v.cc": "m/a/w.h"}
+        sources = {path: f'#include "{header}"' for path, header in includes.items()}
+        sources |= {"m/a/w.h": "", "m/b/y.h": ""}
+        self.assertEqual(find_subdirectory_cycles(sources), [["m/a", "m/b"]])
 
     def test_cycle_through_a_header_without_source_is_reported(self):
         includes = {"a.cc": "link.h", "link.h": "b.h", "b.cc": "a.h", "c.cc": "a.h"}
         sources = {path: f'#include "{header}"' for path, header in includes.items()}
-        self.assertEqual(find_cycles({"a.h": "", "b.h": "", **sources}), [["a", "b"]])
+        self.assertEqual(find_component_cycles({"a.h": "", "b.h": "", **sources}), [["a", "b"]])
 
     def test_forbidden_includes_are_reported(self):
         allowed = ["client/context.h", "protocol/settings.h", "epochstore/types.h"]

@@ -1,6 +1,6 @@
 #include "simulator/client_process.h"
 
-#include "client/write/backlog_budget.h"
+#include "client/host/backlog_budget.h"
 
 namespace epochstore::simulation {
 namespace {

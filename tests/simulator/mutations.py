@@ -560,20 +560,20 @@ MUTATIONS: dict[str, list[Edit]] = {
         Edit("src/protocol/data/catalog.cc", "committed && change->expects_no_object", "false")
     ],
     "remains_of_lost_name": [
-        Edit("src/client/read/lost_names.cc", "reader.read_varint() != 1", "false")
+        Edit("src/client/cluster/lost_names.cc", "reader.read_varint() != 1", "false")
     ],
     "name_change_of_existing_object": [
         Edit("src/server/sealer.cc", "(previous || is_lost ? hash : 0)", "(is_lost ? hash : 0)")
     ],
     "loss_after_assumed_name": [
-        Edit("src/client/read/catalog_verifier.cc", "digest->first_assumed_epoch() != 0", "false")
+        Edit("src/client/cluster/catalog_verifier.cc", "digest->first_assumed_epoch() != 0", "false")
     ],
     "creation_before_loss": [
         Edit("src/storage/salvage/salvage_merger.cc", "*absent_at >= gaps.last_epoch", "true")
     ],
     "later_loss_of_names": [
         Edit(
-            "src/client/read/lost_names.cc",
+            "src/client/cluster/lost_names.cc",
             "catalog.min_lost_name_epoch = epoch;",
             "catalog.min_lost_name_epoch = epoch + 1000;",
         )

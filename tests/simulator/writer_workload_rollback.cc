@@ -1,6 +1,6 @@
 // The epochs of WriterWorkload that are rollbacks or clones. They run the production copy code.
 #include "client/copy/copy.h"
-#include "client/session/sessions.h"
+#include "client/epoch/sessions.h"
 #include "simulator/writer_workload.h"
 
 namespace epochstore::simulation {

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <string_view>
 
-#include "client/agent/agent_options.h"
+#include "client/host/agent_options.h"
 #include "epochstore/status.h"
 
 namespace epochstore::client {

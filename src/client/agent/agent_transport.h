@@ -7,7 +7,7 @@
 #include "client/agent/agent_connection.h"
 #include "client/agent/agent_reads.h"
 #include "client/session/cluster_monitor.h"
-#include "client/session/server_transport.h"
+#include "client/transport/server_transport.h"
 
 namespace epochstore::client {
 

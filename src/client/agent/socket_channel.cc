@@ -7,7 +7,7 @@
 #include <cstring>
 #include <mutex>
 
-#include "client/agent/shared_memory.h"
+#include "client/host/shared_memory.h"
 #include "common/coding.h"
 #include "common/error.h"
 #include "common/system_calls.h"

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "client/agent/local_channel.h"
-#include "client/agent/shared_pool.h"
+#include "client/host/shared_pool.h"
 #include "runtime/event_loop.h"
 #include "runtime/network/frame_codec.h"
 #include "runtime/system_runtime.h"

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/agent/agent_connector.h"
-#include "client/agent/agent_options.h"
+#include "client/host/agent_options.h"
 #include "client/session/core_options.h"
 #include "client/write/batch_memory.h"
 #include "common/file.h"

@@ -4,12 +4,12 @@
 #include <array>
 #include <random>
 
-#include "client/api/collective.h"
-#include "client/api/library_thread.h"
 #include "client/api/restart.h"
 #include "client/api/warning.h"
 #include "client/context.h"
-#include "client/session/sessions.h"
+#include "client/epoch/sessions.h"
+#include "client/library/collective.h"
+#include "client/library/library_thread.h"
 #include "client/session/validation.h"
 #include "common/error.h"
 

@@ -2,8 +2,8 @@
 
 #include <fmt/ranges.h>
 
-#include "client/api/library_thread.h"
 #include "client/api/restart.h"
+#include "client/library/library_thread.h"
 
 namespace epochstore {
 namespace {

@@ -1,7 +1,7 @@
 #include "client/api/collective_copy.h"
 
-#include "client/api/collective.h"
 #include "client/api/warning.h"
+#include "client/library/collective.h"
 #include "common/error.h"
 
 namespace epochstore::client {

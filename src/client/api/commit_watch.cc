@@ -7,7 +7,7 @@
 #include <mutex>
 #include <set>
 
-#include "client/api/library_thread.h"
+#include "client/library/library_thread.h"
 #include "common/file.h"
 #include "protocol/data/catalog.h"
 

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "client/session/sessions.h"
+#include "client/epoch/sessions.h"
 #include "epochstore/client.h"
 
 namespace epochstore::client {

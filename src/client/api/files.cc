@@ -3,14 +3,14 @@
 
 #include <array>
 
-#include "client/api/collective.h"
-#include "client/api/library_thread.h"
 #include "client/context.h"
+#include "client/declarations.h"
 #include "client/files/file_reader.h"
 #include "client/files/get_files.h"
 #include "client/files/put_files.h"
 #include "client/files/staged_files.h"
-#include "client/write/declarations.h"
+#include "client/library/collective.h"
+#include "client/library/library_thread.h"
 #include "common/memory_reserve.h"
 
 namespace epochstore {

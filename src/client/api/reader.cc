@@ -1,6 +1,6 @@
 #include "epochstore/reader.h"
 
-#include "client/api/library_thread.h"
+#include "client/library/library_thread.h"
 #include "protocol/data/catalog.h"
 
 namespace epochstore {

@@ -2,10 +2,10 @@
 
 #include <array>
 
-#include "client/api/collective.h"
 #include "client/api/collective_copy.h"
-#include "client/api/library_thread.h"
 #include "client/api/warning.h"
+#include "client/library/collective.h"
+#include "client/library/library_thread.h"
 #include "common/error.h"
 
 namespace epochstore::client {

@@ -4,10 +4,10 @@
 #include <random>
 #include <tuple>
 
-#include "client/api/collective.h"
 #include "client/api/collective_copy.h"
-#include "client/api/library_thread.h"
 #include "client/api/restart.h"
+#include "client/library/collective.h"
+#include "client/library/library_thread.h"
 #include "common/error.h"
 
 namespace epochstore {

@@ -1,8 +1,8 @@
 #include "epochstore/writer.h"
 
 #include "client/api/commit_watch.h"
-#include "client/api/library_thread.h"
-#include "client/write/epoch_tracker.h"
+#include "client/epoch/epoch_tracker.h"
+#include "client/library/library_thread.h"
 #include "common/memory_reserve.h"
 
 namespace epochstore {

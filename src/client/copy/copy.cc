@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "client/api/library_thread.h"
-#include "client/session/sessions.h"
+#include "client/epoch/sessions.h"
+#include "client/library/library_thread.h"
 #include "common/error.h"
 
 namespace epochstore::client {

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <functional>
 
-#include "client/api/library_thread.h"
 #include "client/array/object_metadata.h"
 #include "client/copy/block.h"
+#include "client/library/library_thread.h"
 #include "common/error.h"
 #include "protocol/data/catalog.h"
 

@@ -9,8 +9,8 @@
 #include <list>
 #include <tuple>
 
-#include "client/api/library_thread.h"
-#include "client/session/sessions.h"
+#include "client/epoch/sessions.h"
+#include "client/library/library_thread.h"
 #include "common/error.h"
 #include "runtime/thread.h"
 

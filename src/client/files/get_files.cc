@@ -14,11 +14,11 @@
 #include <thread>
 #include <tuple>
 
-#include "client/api/library_thread.h"
 #include "client/files/fetch_locks.h"
 #include "client/files/file_reader.h"
 #include "client/files/temporary_files.h"
 #include "client/files/tree_writer.h"
+#include "client/library/library_thread.h"
 #include "common/error.h"
 #include "common/file_io.h"
 

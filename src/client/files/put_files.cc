@@ -6,9 +6,9 @@
 #include <atomic>
 #include <cerrno>
 
-#include "client/api/collective.h"
-#include "client/api/library_thread.h"
-#include "client/session/sessions.h"
+#include "client/epoch/sessions.h"
+#include "client/library/collective.h"
+#include "client/library/library_thread.h"
 #include "common/error.h"
 #include "common/file_io.h"
 

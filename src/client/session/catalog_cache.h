@@ -18,7 +18,7 @@ namespace epochstore::client {
 struct ObjectState {
   bool exists = false;
   std::optional<ArraySpec> array;  // Empty for a key-value object.
-  // It does not exist, but a lost epoch may have left data under its name; see read/lost_names.h.
+  // It does not exist, but a lost epoch may have left data under its name; see cluster/lost_names.h.
   bool may_have_remains = false;
   EpochNumber absent_at = 0;  // See wire::CatalogValue. Also for a name that does not exist.
   // See wire::CatalogValue. Outdated in a CatalogCache, whose entries outlive their epoch.

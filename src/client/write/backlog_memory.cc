@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "client/agent/shared_memory.h"
+#include "client/host/shared_memory.h"
 
 namespace epochstore::client {
 namespace {

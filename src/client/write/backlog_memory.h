@@ -5,8 +5,8 @@
 #include <mutex>
 #include <optional>
 
+#include "client/host/backlog_budget.h"
 #include "client/session/dispatcher.h"
-#include "client/write/backlog_budget.h"
 #include "common/buffer_pool.h"
 
 namespace epochstore::client {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/agent/agent_limits.h"
+#include "client/host/agent_limits.h"
 #include "common/error.h"
 #include "runtime/process_limits.h"
 

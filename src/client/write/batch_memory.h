@@ -4,9 +4,9 @@
 #include <memory>
 #include <mutex>
 
-#include "client/agent/agent_options.h"
-#include "client/agent/shared_pool.h"
-#include "client/write/host_budget.h"
+#include "client/host/agent_options.h"
+#include "client/host/host_budget.h"
+#include "client/host/shared_pool.h"
 
 namespace epochstore::client {
 

@@ -1,7 +1,7 @@
 #include "migration/containers/container_copy.h"
 
-#include "client/api/library_thread.h"
 #include "client/context.h"
+#include "client/library/library_thread.h"
 #include "common/error.h"
 #include "migration/containers/epoch_copy.h"
 

@@ -2,8 +2,8 @@
 
 #include <functional>
 
+#include "client/cluster/lost_names.h"
 #include "client/copy/copy_plan.h"
-#include "client/read/lost_names.h"
 #include "common/coding.h"
 #include "common/error.h"
 #include "common/lookup.h"

@@ -84,7 +84,7 @@ class EpochView {
   const GroupLayout layout_;
   client::SnapshotReader snapshot_;
   Catalog catalog_;
-  EpochNumber min_lost_name_epoch_ = 1;  // See client/read/lost_names.h.
+  EpochNumber min_lost_name_epoch_ = 1;  // See client/cluster/lost_names.h.
   // The ids that hold both keys and attributes, with the group of the attributes.
   std::map<ObjectId, GroupId> shared_ids_;
   std::set<std::string> mixed_names_;  // They share a data id, so all their data counts as lost.
