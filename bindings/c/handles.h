@@ -1,12 +1,12 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <thread>
 #include <vector>
 
+#include "common/mutex.h"
 #include "epochstore/client.h"
 #include "epochstore/epochstore.h"
 
@@ -45,10 +45,11 @@ struct epochstore_epoch {
   std::map<std::string, epochstore_key_value_writer> key_values;
 };
 
+// The readers are immutable, so their use needs no lock.
 struct epochstore_snapshot {
   epochstore::Snapshot snapshot;
-  std::mutex mutex;  // Guards the maps; readers are immutable.
-  std::map<std::thread::id, std::vector<epochstore::ArrayRead>> queued_reads;
-  std::map<std::string, epochstore_array_reader> arrays;
-  std::map<std::string, epochstore_key_value_reader> key_values;
+  epochstore::Mutex mutex;
+  std::map<std::thread::id, std::vector<epochstore::ArrayRead>> queued_reads ABSL_GUARDED_BY(mutex);
+  std::map<std::string, epochstore_array_reader> arrays ABSL_GUARDED_BY(mutex);
+  std::map<std::string, epochstore_key_value_reader> key_values ABSL_GUARDED_BY(mutex);
 };

@@ -144,7 +144,7 @@ epochstore_status epochstore_open_array(epochstore_snapshot* snapshot, const cha
     RETURN_IF_NULL(reader);
     const Result<ArrayReader> opened = snapshot->snapshot.open_array(name);
     RETURN_IF_ERROR(opened);
-    const std::lock_guard lock(snapshot->mutex);
+    const MutexLock lock(snapshot->mutex);
     *reader = &snapshot->arrays
                    .try_emplace(name,
                                 epochstore_array_reader{
@@ -180,7 +180,7 @@ epochstore_status epochstore_queue_read(const epochstore_array_reader* reader,
   return run_call([&]() -> Status {
     Result<ArrayRead> read = to_array_read(reader, selection, data, byte_count, strides);
     RETURN_IF_ERROR(read);
-    const std::lock_guard lock(reader->snapshot->mutex);
+    const MutexLock lock(reader->snapshot->mutex);
     reader->snapshot->queued_reads[std::this_thread::get_id()].push_back(*std::move(read));
     return {};
   });
@@ -189,7 +189,7 @@ epochstore_status epochstore_queue_read(const epochstore_array_reader* reader,
 epochstore_status epochstore_run_queued_reads(epochstore_snapshot* snapshot) {
   return run_call([&]() -> Status {
     RETURN_IF_NULL(snapshot);
-    std::unique_lock lock(snapshot->mutex);
+    MutexLock lock(snapshot->mutex);
     const auto reads = snapshot->queued_reads.extract(std::this_thread::get_id());
     lock.unlock();
     return reads ? snapshot->snapshot.read_many(reads.mapped()) : Status();
@@ -204,7 +204,7 @@ epochstore_status epochstore_open_key_value(epochstore_snapshot* snapshot, const
     RETURN_IF_NULL(reader);
     const Result<KeyValueReader> opened = snapshot->snapshot.open_key_value(name);
     RETURN_IF_ERROR(opened);
-    const std::lock_guard lock(snapshot->mutex);
+    const MutexLock lock(snapshot->mutex);
     *reader =
         &snapshot->key_values.try_emplace(name, epochstore_key_value_reader{*opened}).first->second;
     return {};

@@ -124,7 +124,7 @@ Status TaskLogWriter::add_record(uint64_t task_index, const TaskRecord& record, 
                                  std::span<const fs::path> paths) {
   std::string bytes = encode_record(task_index, kVersionKind, version);
   bytes += encode_record(task_index, static_cast<uint32_t>(record.coverage), record.checksum);
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   pending_records_ += bytes;
   for (const fs::path& path : paths) {
     // The empty path is its own parent.
@@ -142,8 +142,8 @@ Status TaskLogWriter::add_record(uint64_t task_index, const TaskRecord& record, 
 }
 
 Status TaskLogWriter::flush_records() {
-  const std::scoped_lock flush_lock(flush_mutex_);
-  std::unique_lock lock(mutex_);
+  const MutexLock flush_lock(flush_mutex_);
+  MutexLock lock(mutex_);
   const std::string records = std::exchange(pending_records_, {});
   const std::set<fs::path> directories = std::exchange(pending_directories_, {});
   lock.unlock();

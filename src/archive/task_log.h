@@ -3,7 +3,6 @@
 #include <chrono>
 #include <filesystem>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <set>
 #include <span>
@@ -13,6 +12,7 @@
 #include "client/copy/block.h"
 #include "client/copy/work_share.h"
 #include "common/file.h"
+#include "common/mutex.h"
 
 // Each exporting process appends a record to its own log for every task whose files are durable.
 // Together, the logs tell an export what remains, and an import what each file must contain.
@@ -76,13 +76,15 @@ class TaskLogWriter {
   const std::filesystem::path directory_;
   const ScopedDescriptor log_;
   const uint64_t manifest_checksum_;
-  std::mutex flush_mutex_;
-  Status flush_status_;  // Guarded by flush_mutex_. A later fsync() would not repeat an error.
-  std::mutex mutex_;     // Guards the following fields.
-  std::string pending_records_;
-  std::set<std::filesystem::path> pending_directories_;  // Relative to directory_.
-  std::chrono::steady_clock::time_point flush_time_ = std::chrono::steady_clock::now();
-  bool is_flushing_ = false;
+  Mutex flush_mutex_;
+  Status flush_status_ ABSL_GUARDED_BY(flush_mutex_);  // A later fsync() would not repeat an error.
+  Mutex mutex_;
+  std::string pending_records_ ABSL_GUARDED_BY(mutex_);
+  // Relative to directory_.
+  std::set<std::filesystem::path> pending_directories_ ABSL_GUARDED_BY(mutex_);
+  std::chrono::steady_clock::time_point flush_time_ ABSL_GUARDED_BY(mutex_) =
+      std::chrono::steady_clock::now();
+  bool is_flushing_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace epochstore::archive

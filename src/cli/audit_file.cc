@@ -3,13 +3,13 @@
 #include <fcntl.h>
 
 #include <condition_variable>
-#include <mutex>
 #include <sstream>
 #include <vector>
 
 #include "cli/audit_line.h"
 #include "common/error.h"
 #include "common/file.h"
+#include "common/mutex.h"
 #include "runtime/thread.h"
 
 namespace epochstore::cli {
@@ -60,17 +60,18 @@ Status append_durably(const std::filesystem::path& path, std::string lines) {
 struct AuditFile::Writer {
   const std::filesystem::path directory;
   const std::string node_name;
-  std::mutex mutex;  // Guards the members below.
+  Mutex mutex;
   std::condition_variable state_changed;
-  std::vector<wire::AuditRecord> queue;  // A record stays until it is durable.
-  Status failure;
-  bool is_stopping = false;
+  std::vector<wire::AuditRecord> queue
+      ABSL_GUARDED_BY(mutex);  // A record stays until it is durable.
+  Status failure ABSL_GUARDED_BY(mutex);
+  bool is_stopping ABSL_GUARDED_BY(mutex) = false;
 
   void run_thread() {
     Cursor cursor = load_cursor(directory / "audit.cursor");
-    std::unique_lock lock(mutex);
+    MutexLock lock(mutex);
     while (true) {
-      state_changed.wait(lock, [this] { return is_stopping || !queue.empty(); });
+      while (!is_stopping && queue.empty()) state_changed.wait(lock.get_native_lock());
       if (queue.empty()) return;
       const std::vector<wire::AuditRecord> records = queue;
       lock.unlock();
@@ -79,8 +80,10 @@ struct AuditFile::Writer {
       failure = std::move(status);
       if (failure.is_ok()) queue.erase(queue.begin(), queue.begin() + std::ssize(records));
       state_changed.notify_all();
+      const auto should_stop = [this]()
+                                   ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) { return is_stopping; };
       if (!failure.is_ok() &&
-          state_changed.wait_for(lock, kRetryDelay, [this] { return is_stopping; }))
+          state_changed.wait_for(lock.get_native_lock(), kRetryDelay, should_stop))
         return;
     }
   }
@@ -110,11 +113,13 @@ AuditFile::AuditFile(const std::filesystem::path& directory, std::string node_na
     : writer_(new Writer{directory, std::move(node_name)}) {}
 
 AuditFile::~AuditFile() {
-  std::unique_lock lock(writer_->mutex);
+  MutexLock lock(writer_->mutex);
   writer_->is_stopping = true;
   writer_->state_changed.notify_all();
-  writer_->state_changed.wait_for(
-      lock, kExitTimeout, [this] { return writer_->queue.empty() || !writer_->failure.is_ok(); });
+  const auto is_done = [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(writer_->mutex) {
+    return writer_->queue.empty() || !writer_->failure.is_ok();
+  };
+  writer_->state_changed.wait_for(lock.get_native_lock(), kExitTimeout, is_done);
 }
 
 Status AuditFile::start_thread() {
@@ -125,13 +130,13 @@ Status AuditFile::start_thread() {
 }
 
 void AuditFile::write_record(wire::AuditRecord record) {
-  const std::scoped_lock lock(writer_->mutex);
+  const MutexLock lock(writer_->mutex);
   if (writer_->queue.size() < kMaxQueuedCount) writer_->queue.push_back(std::move(record));
   writer_->state_changed.notify_all();
 }
 
 Status AuditFile::get_failure() const {
-  const std::scoped_lock lock(writer_->mutex);
+  const MutexLock lock(writer_->mutex);
   return writer_->failure;
 }
 

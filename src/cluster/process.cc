@@ -178,7 +178,7 @@ ProcessSpawner::ProcessSpawner(bool kill_with_parent) : kill_with_parent_(kill_w
 
 ProcessSpawner::~ProcessSpawner() {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     is_stopping_ = true;
   }
   changed_.notify_all();
@@ -193,9 +193,9 @@ ProcessSpawner::~ProcessSpawner() {
 // A Thread blocks all signals, so the parent's handlers cannot run in a child that shares its
 // memory.
 void ProcessSpawner::run_jobs() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   while (true) {
-    changed_.wait(lock, [this] { return is_stopping_ || job_; });
+    while (!is_stopping_ && !job_) changed_.wait(lock.get_native_lock());
     if (is_stopping_) return;
     std::exchange(job_, {})();
     changed_.notify_all();
@@ -225,10 +225,10 @@ Status ProcessSpawner::spawn_process(const SpawnRequest& request) {
       .required_parent = kill_with_parent_ ? ::getpid() : 0};
 
   Result<pid_t> pid = -1;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   job_ = [&] { pid = start_child(context); };
   changed_.notify_all();
-  changed_.wait(lock, [this] { return !job_; });
+  while (job_) changed_.wait(lock.get_native_lock());
   RETURN_IF_ERROR(pid);
   children_.push_back(*pid);
   *report_output = ScopedDescriptor();

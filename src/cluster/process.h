@@ -7,12 +7,12 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "common/file.h"
+#include "common/mutex.h"
 #include "runtime/thread.h"
 
 // A spawned process holds a POSIX record lock on its lock file from before exec until it exits.
@@ -78,10 +78,10 @@ class ProcessSpawner {
 
   const bool kill_with_parent_;
   std::vector<pid_t> children_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable changed_;
-  std::function<void()> job_;  // Guarded by mutex_.
-  bool is_stopping_ = false;   // Guarded by mutex_.
+  std::function<void()> job_ ABSL_GUARDED_BY(mutex_);
+  bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
   std::unique_ptr<Thread> thread_ = std::make_unique<Thread>();
 };
 

@@ -6,12 +6,13 @@
 #include <cstdint>
 #include <map>
 #include <memory_resource>
-#include <mutex>
 #include <set>
 #include <utility>
 
 #if __has_include(<sanitizer/asan_interface.h>)
 #include <sanitizer/asan_interface.h>
+
+#include "common/mutex.h"
 #else
 #define ASAN_POISON_MEMORY_REGION(address, size)
 #define ASAN_UNPOISON_MEMORY_REGION(address, size)
@@ -55,7 +56,7 @@ class BufferPool::Arena {
 
   // Returns null if no free extent has `size` bytes.
   char* allocate_extent(size_t size) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (mapping_ == nullptr) map_memory();
     const auto best_fit = extents_by_size_.lower_bound({size, 0});
     if (best_fit == extents_by_size_.end()) return nullptr;
@@ -70,7 +71,7 @@ class BufferPool::Arena {
 
   // Returns null unless the page after `resident_end_` will soon be needed, and is free.
   char* allocate_next_page() {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     const size_t headroom_bytes = get_headroom_bytes(recent_end_);
     if (headroom_bytes == 0 || recent_end_ + headroom_bytes <= resident_end_) return nullptr;
     const size_t start = std::max(resident_end_, round_up(recent_end_, kHugePageBytes));
@@ -89,7 +90,7 @@ class BufferPool::Arena {
 
   void free_extent(char* address, size_t size) {
     ASAN_POISON_MEMORY_REGION(address, size);
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     auto offset = static_cast<size_t>(address - base_);
     if (const auto next = extents_by_offset_.find(offset + size);
         next != extents_by_offset_.end()) {
@@ -109,7 +110,7 @@ class BufferPool::Arena {
   }
 
   void release_idle_memory() {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     const size_t retained_end = recent_end_ + get_headroom_bytes(recent_end_);
     recent_end_ = 0;
     const size_t touched_end = round_up(touched_end_, kHugePageBytes);
@@ -122,19 +123,19 @@ class BufferPool::Arena {
   }
 
   void release_shared_memory() {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     for (const auto& [offset, size] : extents_by_offset_)
       madvise(base_ + offset, size, MADV_REMOVE);
   }
 
   size_t get_allocated_bytes() {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     return base_ != nullptr ? capacity_bytes_ - free_bytes_ : 0;
   }
 
  private:
   // After a failure, such as a limit on address space, the arena stays empty.
-  void map_memory() {
+  void map_memory() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     if (capacity_bytes_ == 0) return;
     mapping_ = mmap(nullptr, capacity_bytes_ + kHugePageBytes, PROT_READ | PROT_WRITE,
                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
@@ -147,13 +148,13 @@ class BufferPool::Arena {
     add_free_extent(0, capacity_bytes_);
   }
 
-  void add_free_extent(size_t offset, size_t size) {
+  void add_free_extent(size_t offset, size_t size) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     extents_by_offset_.emplace(offset, size);
     extents_by_size_.emplace(size, offset);
     free_bytes_ += size;
   }
 
-  void remove_free_extent(size_t offset, size_t size) {
+  void remove_free_extent(size_t offset, size_t size) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     extents_by_offset_.erase(offset);
     extents_by_size_.erase({size, offset});
     free_bytes_ -= size;
@@ -161,17 +162,18 @@ class BufferPool::Arena {
 
   const size_t capacity_bytes_;
   const Buffer shared_memory_;  // If it is empty, the arena maps its own.
-  std::mutex mutex_;
-  void* mapping_ = nullptr;
-  char* base_ = nullptr;  // The first huge page boundary in `mapping_`.
+  Mutex mutex_;
+  void* mapping_ ABSL_GUARDED_BY(mutex_) = nullptr;
+  char* base_ ABSL_GUARDED_BY(mutex_) = nullptr;  // The first huge page boundary in `mapping_`.
   std::pmr::unsynchronized_pool_resource node_memory_;
   // The free extents: from offset to size, and as pairs of size and offset.
-  std::pmr::map<size_t, size_t> extents_by_offset_{&node_memory_};
-  std::pmr::set<std::pair<size_t, size_t>> extents_by_size_{&node_memory_};
-  size_t free_bytes_ = 0;
-  size_t touched_end_ = 0;   // Of all allocations.
-  size_t recent_end_ = 0;    // Of the allocations since release_idle_memory().
-  size_t resident_end_ = 0;  // The pages below it need no prefault.
+  std::pmr::map<size_t, size_t> extents_by_offset_ ABSL_GUARDED_BY(mutex_){&node_memory_};
+  std::pmr::set<std::pair<size_t, size_t>> extents_by_size_ ABSL_GUARDED_BY(mutex_){&node_memory_};
+  size_t free_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t touched_end_ ABSL_GUARDED_BY(mutex_) = 0;  // Of all allocations.
+  size_t recent_end_ ABSL_GUARDED_BY(mutex_) =
+      0;  // Of the allocations since release_idle_memory().
+  size_t resident_end_ ABSL_GUARDED_BY(mutex_) = 0;  // The pages below it need no prefault.
 };
 
 struct BufferPool::ExtentDeleter {

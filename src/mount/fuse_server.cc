@@ -14,6 +14,7 @@
 
 #include "common/error.h"
 #include "common/file.h"
+#include "common/mutex.h"
 #include "runtime/thread.h"
 
 namespace epochstore::mount {
@@ -95,7 +96,7 @@ class SessionServer final : public FuseServer {
   }
 
   void end_interrupted_reads() {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     std::erase_if(pending_reads_, [now = Clock::now()](const auto& entry) {
       const auto& [request, start_time] = entry.second;
       if (now - start_time < kStalledReadDuration || fuse_req_interrupted(request) == 0)
@@ -147,14 +148,14 @@ class SessionServer final : public FuseServer {
 
   void start_read(fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
                   fuse_file_info* /*file*/) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     const uint64_t read_id = next_read_id_++;
     pending_reads_[read_id] = {request, Clock::now()};
     lock.unlock();
     read_threads_->submit_job([=, this] {
       const auto buffers =
           read_file(tree_.get_node(inode), static_cast<uint64_t>(offset), size, cache_);
-      std::unique_lock reply_lock(mutex_);
+      MutexLock reply_lock(mutex_);
       if (pending_reads_.erase(read_id) == 0) return;
       reply_lock.unlock();
       reply_to_read(request, inode, buffers);
@@ -179,7 +180,7 @@ class SessionServer final : public FuseServer {
 
   // EIO does not name the cause. A reader can retry for ever, so each cause is reported once.
   void report_failed_read(fuse_ino_t inode, const Status& status) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!reported_errors_.emplace(inode, status.code()).second) return;
     warn_(fmt::format("cannot read {:?}: {}", tree_.get_path(inode), status.to_string()));
   }
@@ -213,11 +214,12 @@ class SessionServer final : public FuseServer {
   const ScopedDescriptor stop_event_{::eventfd(0, EFD_CLOEXEC)};
   ReadCache cache_;
   fuse_session* session_ = nullptr;
-  std::mutex mutex_;  // Guards the next three members.
-  uint64_t next_read_id_ = 0;
+  Mutex mutex_;
+  uint64_t next_read_id_ ABSL_GUARDED_BY(mutex_) = 0;
   // Whoever removes a read replies to it.
-  std::map<uint64_t, std::pair<fuse_req_t, Clock::time_point>> pending_reads_;
-  std::set<std::pair<fuse_ino_t, ErrorCode>> reported_errors_;
+  std::map<uint64_t, std::pair<fuse_req_t, Clock::time_point>> pending_reads_
+      ABSL_GUARDED_BY(mutex_);
+  std::set<std::pair<fuse_ino_t, ErrorCode>> reported_errors_ ABSL_GUARDED_BY(mutex_);
   std::unique_ptr<ThreadPool> read_threads_ = std::make_unique<ThreadPool>(kReadThreadCount);
   std::optional<Thread> request_thread_;
 };

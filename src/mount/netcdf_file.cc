@@ -8,6 +8,7 @@
 #include "archive/zarr_metadata.h"
 #include "client/copy/work_share.h"
 #include "common/error.h"
+#include "common/mutex.h"
 #include "mount/hdf5_image.h"
 #include "mount/netcdf_mapping.h"
 
@@ -75,7 +76,7 @@ class FlatArray {
  private:
   // On first use, since a tool reads few of a container's arrays.
   Result<ArrayReader> open_reader() {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (reader_) return *reader_;
     auto reader = snapshot_.open_array(name_);
     if (reader.is_ok()) reader = reader->override_fill_value(placeholder_);
@@ -86,8 +87,8 @@ class FlatArray {
   const Snapshot snapshot_;
   const std::string name_;
   const std::string placeholder_;
-  std::mutex mutex_;
-  std::optional<ArrayReader> reader_;  // Guarded by mutex_.
+  Mutex mutex_;
+  std::optional<ArrayReader> reader_ ABSL_GUARDED_BY(mutex_);
 };
 
 Status scan_array(const Snapshot& snapshot, const PlannedObject& array,

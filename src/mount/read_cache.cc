@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "common/mutex.h"
 
 namespace epochstore::mount {
 namespace {
@@ -31,7 +32,7 @@ struct ReadCache::Block {
 
   // The first caller fetches, so a reader never waits for a queued prefetch.
   const Status& fetch_once() {
-    const std::scoped_lock lock(mutex);
+    const MutexLock lock(mutex);
     if (!bytes) {
       const size_t size = end_offset - begin_offset;
       bytes = std::make_unique_for_overwrite<char[]>(size);
@@ -43,7 +44,7 @@ struct ReadCache::Block {
   const ByteSource& source;
   const uint64_t begin_offset;
   const uint64_t end_offset;
-  std::mutex mutex;  // The members below are constant after fetch_once().
+  Mutex mutex;  // The members below are constant after fetch_once().
   std::unique_ptr<char[]> bytes;
   Status status;
 };
@@ -90,7 +91,7 @@ Status ReadCache::read_range(const ByteSource& source, uint64_t offset, uint64_t
   std::shared_ptr<Block> own_block;
   std::vector<std::weak_ptr<Block>> prefetched_blocks;
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     Stream& stream = select_stream(source, offset);
     if (end_offset > stream.end_offset)
       own_block = append_block(stream, round_up(source, end_offset));
@@ -121,7 +122,7 @@ Status ReadCache::read_range(const ByteSource& source, uint64_t offset, uint64_t
     const uint64_t part_end = std::min(end_offset, block->end_offset);
     if (!block->fetch_once().is_ok()) {
       {
-        const std::scoped_lock lock(mutex_);
+        const MutexLock lock(mutex_);
         streams_.remove_if(
             [&](const Stream& stream) { return std::ranges::count(stream.blocks, block) > 0; });
       }

@@ -4,11 +4,11 @@
 #include <functional>
 #include <list>
 #include <memory>
-#include <mutex>
 #include <span>
 #include <string_view>
 #include <vector>
 
+#include "common/mutex.h"
 #include "epochstore/status.h"
 #include "runtime/thread_pool.h"
 
@@ -48,15 +48,15 @@ class ReadCache {
     uint64_t fetched_bytes = 0;
   };
 
-  // These three need `mutex_`.
-  Stream& select_stream(const ByteSource& source, uint64_t offset);
+  Stream& select_stream(const ByteSource& source, uint64_t offset)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   static std::shared_ptr<Block> append_block(Stream& stream, uint64_t end_offset);
-  void evict_streams();
+  void evict_streams() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   static constexpr size_t kPrefetchThreadCount = 16;
 
-  std::mutex mutex_;
-  std::list<Stream> streams_;  // The most recently read one is first.
+  Mutex mutex_;
+  std::list<Stream> streams_ ABSL_GUARDED_BY(mutex_);  // The most recently read one is first.
   ThreadPool prefetch_threads_{kPrefetchThreadCount};
 };
 

@@ -94,7 +94,7 @@ void EventLoop::stop() {
 }
 
 void EventLoop::post(Callback<> callback) {
-  const std::scoped_lock lock(posted_mutex_);
+  const MutexLock lock(posted_mutex_);
   if (posted_callbacks_.empty()) wake();
   posted_callbacks_.push_back(std::move(callback));
 }
@@ -199,7 +199,7 @@ void EventLoop::run_posted_callbacks() {
 }
 
 std::vector<Callback<>> EventLoop::take_posted_callbacks() {
-  const std::scoped_lock lock(posted_mutex_);
+  const MutexLock lock(posted_mutex_);
   return std::exchange(posted_callbacks_, {});
 }
 

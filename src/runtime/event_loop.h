@@ -6,12 +6,12 @@
 #include <atomic>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "common/file.h"
+#include "common/mutex.h"
 #include "runtime/runtime.h"
 
 namespace epochstore {
@@ -91,8 +91,8 @@ class EventLoop {
   Duration sampled_cpu_time_{};
   bool is_handling_events_ = false;
   std::atomic<bool> is_stopping_ = false;
-  std::mutex posted_mutex_;
-  std::vector<Callback<>> posted_callbacks_;  // Guarded by posted_mutex_.
+  Mutex posted_mutex_;
+  std::vector<Callback<>> posted_callbacks_ ABSL_GUARDED_BY(posted_mutex_);
 };
 
 }  // namespace epochstore

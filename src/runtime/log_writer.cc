@@ -55,7 +55,7 @@ LogWriter& LogWriter::get_standard_error_writer() {
 }
 
 void LogWriter::write_line(std::string line) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (dropped_line_count_ != 0 || queued_bytes_ >= kMaxQueuedBytes) {
     ++dropped_line_count_;
     return;
@@ -68,7 +68,7 @@ void LogWriter::write_line(std::string line) {
   if (Thread thread; thread.start([self = shared_from_this()] { self->run_thread(); }).is_ok()) {
     return thread.detach();
   }
-  drain_queue(lock);
+  drain_queue(lock.get_native_lock());
   has_thread_ = false;
 }
 
@@ -98,9 +98,10 @@ void LogWriter::drain_queue(std::unique_lock<std::mutex>& lock) {
 }
 
 void LogWriter::run_thread() {
-  std::unique_lock lock(mutex_);
-  while (has_lines_.wait_for(lock, kThreadIdleTimeout, [this] { return !lines_.empty(); })) {
-    drain_queue(lock);
+  MutexLock lock(mutex_);
+  const auto has_line = [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return !lines_.empty(); };
+  while (has_lines_.wait_for(lock.get_native_lock(), kThreadIdleTimeout, has_line)) {
+    drain_queue(lock.get_native_lock());
   }
   has_thread_ = false;
 }

@@ -7,6 +7,8 @@
 #include <mutex>
 #include <string>
 
+#include "common/mutex.h"
+
 namespace epochstore {
 
 // Writes log lines on a thread, so that a blocked pipe, terminal or disk does not stop the event
@@ -26,17 +28,18 @@ class LogWriter : public std::enable_shared_from_this<LogWriter> {
   void flush_lines() const;
 
  private:
-  void drain_queue(std::unique_lock<std::mutex>& lock);
+  // Releases `lock`, which holds `mutex_`, during each write.
+  void drain_queue(std::unique_lock<std::mutex>& lock) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void run_thread();
 
   const int descriptor_;
   std::atomic<bool> is_flushed_ = true;
-  std::mutex mutex_;  // Guards the members below.
+  Mutex mutex_;
   std::condition_variable has_lines_;
-  std::deque<std::string> lines_;
-  size_t queued_bytes_ = 0;
-  size_t dropped_line_count_ = 0;
-  bool has_thread_ = false;
+  std::deque<std::string> lines_ ABSL_GUARDED_BY(mutex_);
+  size_t queued_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t dropped_line_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool has_thread_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace epochstore

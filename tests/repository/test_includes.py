@@ -155,6 +155,11 @@ class IncludeTest(unittest.TestCase):
         for index, name in enumerate(CLIENT_DIRECTORIES):
             self.assertFalse(edges[name] & set(CLIENT_DIRECTORIES[index + 1 :]), name)
 
+    def test_mutexes_have_annotations(self):
+        """Clang's thread-safety analysis checks a Mutex, but not a std::mutex."""
+        paths = [path for path, source in read_sources().items() if "std::mutex " in source]
+        self.assertEqual(paths, ["common/mutex.h"])
+
     def test_cycle_of_subdirectories_is_reported(self):
         includes = {"m/a/x.cc": "m/b/y.h", "m/b/z.cc": "m/a/w.h", "m/c/v.cc": "m/a/w.h"}
         sources = {path: f'#include "{header}"' for path, header in includes.items()}

@@ -2,11 +2,11 @@
 
 #include <condition_variable>
 #include <memory>
-#include <mutex>
 #include <unordered_map>
 #include <vector>
 
 #include "blocking_call.h"
+#include "common/mutex.h"
 
 namespace epochstore::python {
 namespace {
@@ -20,7 +20,7 @@ class CommitQueue {
     const uint64_t id = next_id_++;
     items_.emplace(id, std::move(item));
     future.call_when_ready([ready = ready_, id](const Result<CommitResult>&) {
-      const std::scoped_lock lock(ready->mutex);
+      const MutexLock lock(ready->mutex);
       ready->ids.push_back(id);
       ready->on_change.notify_one();
     });
@@ -30,8 +30,11 @@ class CommitQueue {
   nb::list take_ready_items() {
     constexpr auto kMaxWait = std::chrono::milliseconds(500);
     const std::vector<uint64_t> ids = call_blocking([&] {
-      std::unique_lock lock(ready_->mutex);
-      ready_->on_change.wait_for(lock, kMaxWait, [&] { return !ready_->ids.empty(); });
+      MutexLock lock(ready_->mutex);
+      const auto has_id = [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(ready_->mutex) {
+        return !ready_->ids.empty();
+      };
+      ready_->on_change.wait_for(lock.get_native_lock(), kMaxWait, has_id);
       return Result(std::exchange(ready_->ids, {}));
     });
     nb::list items;
@@ -44,9 +47,9 @@ class CommitQueue {
  private:
   // Shared with the library's threads, which never take the GIL.
   struct ReadyIds {
-    std::mutex mutex;
+    Mutex mutex;
     std::condition_variable on_change;
-    std::vector<uint64_t> ids;
+    std::vector<uint64_t> ids ABSL_GUARDED_BY(mutex);
   };
 
   std::shared_ptr<ReadyIds> ready_ = std::make_shared<ReadyIds>();

@@ -5,11 +5,11 @@
 #include <array>
 #include <cerrno>
 #include <cstring>
-#include <mutex>
 
 #include "client/host/shared_memory.h"
 #include "common/coding.h"
 #include "common/error.h"
+#include "common/mutex.h"
 #include "common/system_calls.h"
 #include "protocol/rpc/channel.h"
 
@@ -42,8 +42,8 @@ std::vector<ScopedDescriptor> take_descriptors(msghdr& header) {
 }  // namespace
 
 struct SocketChannel::Releases {
-  std::mutex mutex;
-  std::vector<uint64_t> offsets;
+  Mutex mutex;
+  std::vector<uint64_t> offsets ABSL_GUARDED_BY(mutex);
 };
 
 SocketChannel::SocketChannel(SystemRuntime& runtime, ScopedDescriptor socket,
@@ -127,7 +127,7 @@ void SocketChannel::send_message(wire::AgentMessage message, BufferList buffers)
     }
   }
   {
-    const std::scoped_lock lock(releases_->mutex);
+    const MutexLock lock(releases_->mutex);
     message.mutable_released_offsets()->Add(releases_->offsets.begin(), releases_->offsets.end());
     releases_->offsets.clear();
   }
@@ -271,7 +271,7 @@ Status SocketChannel::handle_frame(const Frame& frame) {
 Buffer SocketChannel::borrow_extent(uint64_t offset, uint64_t byte_count) {
   start_release_timer();
   auto release = [mapping = peer_memory_, releases = releases_, offset](char* /*address*/) {
-    const std::scoped_lock lock(releases->mutex);
+    const MutexLock lock(releases->mutex);
     releases->offsets.push_back(offset);
   };
   return {std::shared_ptr<char>(peer_memory_.data() + offset, std::move(release)), byte_count};
@@ -283,7 +283,7 @@ void SocketChannel::start_release_timer() {
   release_timer_ = runtime_.start_timer(kReleaseDelay, [this] {
     release_timer_.reset();
     const bool holds_extent = releases_.use_count() > 1;
-    std::unique_lock lock(releases_->mutex);
+    MutexLock lock(releases_->mutex);
     const bool has_release = !releases_->offsets.empty();
     lock.unlock();
     if (has_release) send_message({}, {});

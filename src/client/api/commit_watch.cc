@@ -9,6 +9,7 @@
 
 #include "client/library/library_thread.h"
 #include "common/file.h"
+#include "common/mutex.h"
 #include "protocol/data/catalog.h"
 
 namespace epochstore::client {
@@ -52,8 +53,8 @@ struct CommitWatch::State {
 namespace {
 
 struct Registry {
-  std::mutex mutex;
-  std::set<std::shared_ptr<CommitWatch::State>> watches;
+  Mutex mutex;
+  std::set<std::shared_ptr<CommitWatch::State>> watches ABSL_GUARDED_BY(mutex);
 };
 
 void report_at_exit();
@@ -73,12 +74,12 @@ Registry& get_registry() {
 
 void report_at_exit() {
   Registry& registry = get_registry();
-  std::unique_lock lock(registry.mutex);
+  MutexLock lock(registry.mutex);
   const auto watches = registry.watches;
   lock.unlock();
   for (const auto& watch : watches) {
     watch->wait_for_outcome();
-    const std::lock_guard report_lock(registry.mutex);
+    const MutexLock report_lock(registry.mutex);
     watch->report_unobserved_failure();
   }
 }
@@ -88,8 +89,9 @@ void report_at_exit() {
 CommitWatch::CommitWatch(const std::shared_ptr<Client::State>& client,
                          std::shared_ptr<RankSession> rank)
     : state_(std::make_shared<State>(client, std::move(rank))) {
-  const std::lock_guard lock(get_registry().mutex);
-  get_registry().watches.insert(state_);
+  Registry& registry = get_registry();
+  const MutexLock lock(registry.mutex);
+  registry.watches.insert(state_);
 }
 
 CommitWatch::~CommitWatch() {
@@ -98,9 +100,10 @@ CommitWatch::~CommitWatch() {
     return;
   }
   // Under the lock, so that a concurrent exit() waits for the report.
-  const std::lock_guard lock(get_registry().mutex);
+  Registry& registry = get_registry();
+  const MutexLock lock(registry.mutex);
   state_->report_unobserved_failure();
-  get_registry().watches.erase(state_);
+  registry.watches.erase(state_);
 }
 
 Future<Result<CommitResult>> CommitWatch::make_future(const std::shared_ptr<CommitWatch>& watch) {

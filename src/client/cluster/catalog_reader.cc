@@ -102,7 +102,7 @@ Task<Result<ObjectState>> CatalogReader::find_object(ClusterContext& context,
                                                      Dispatcher& dispatcher, CatalogCache& cache,
                                                      CatalogVersion version, std::string_view name,
                                                      uint32_t rank_count) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (std::exchange(version_, version) != version) {
     lookup_count_ = 0;
     pages_ = {};
@@ -122,7 +122,7 @@ Task<Result<ObjectState>> CatalogReader::find_object(ClusterContext& context,
     page_version.start_name = *start_name;
     const auto page = co_await dispatcher.call(context.catalogs.get_listing(page_version));
     CO_RETURN_IF_ERROR(page);
-    const std::scoped_lock page_lock(mutex_);
+    const MutexLock page_lock(mutex_);
     // Another thread may have added this page, or have moved to another version.
     if (*page && version_ == version && pages_.get_page_count() == page_count) {
       lookup_count_ = 0;

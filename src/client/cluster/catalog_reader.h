@@ -2,12 +2,12 @@
 
 #include <deque>
 #include <memory>
-#include <mutex>
 #include <string_view>
 
 #include "client/session/catalog_cache.h"
 #include "client/session/dispatcher.h"
 #include "common/identifiers.h"
+#include "common/mutex.h"
 #include "common/task.h"
 
 namespace epochstore::client {
@@ -54,10 +54,10 @@ class CatalogReader {
                                         std::string_view name, uint32_t rank_count = 1);
 
  private:
-  std::mutex mutex_;
-  std::optional<CatalogVersion> version_;  // Of the next two fields.
-  size_t lookup_count_ = 0;                // Since the last page.
-  CatalogPages pages_;
+  Mutex mutex_;
+  std::optional<CatalogVersion> version_ ABSL_GUARDED_BY(mutex_);  // Of the next two fields.
+  size_t lookup_count_ ABSL_GUARDED_BY(mutex_) = 0;                // Since the last page.
+  CatalogPages pages_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace epochstore::client

@@ -5,21 +5,21 @@
 namespace epochstore::client {
 
 std::optional<ObjectState> EpochCatalog::find_declared(std::string_view name) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto declaration = declarations_.find(name);
   if (declaration == declarations_.end()) return std::nullopt;
   return declaration->second.get_state();
 }
 
 ObjectStates EpochCatalog::list_declared() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   ObjectStates states;
   for (const auto& [name, declaration] : declarations_) states[name] = declaration.get_state();
   return states;
 }
 
 std::optional<std::string> EpochCatalog::find_name(uint64_t object_hash) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const auto& [name, declaration] : declarations_) {
     if (WriteSet::hash_object(name) == object_hash) return name;
   }
@@ -28,7 +28,7 @@ std::optional<std::string> EpochCatalog::find_name(uint64_t object_hash) const {
 
 void EpochCatalog::add_user(std::string_view name, const std::optional<ArraySpec>& array,
                             EpochNumber absent_at) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   Declaration& declaration = declarations_[std::string(name)];
   ++declaration.user_count;
   declaration.array = array;
@@ -36,28 +36,28 @@ void EpochCatalog::add_user(std::string_view name, const std::optional<ArraySpec
 }
 
 void EpochCatalog::update_spec(std::string_view name, const std::optional<ArraySpec>& array) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   declarations_[std::string(name)].array = array;
 }
 
 void EpochCatalog::record_deletion(std::string_view name, bool was_user) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   declarations_[std::string(name)].user_count -= was_user ? 1 : 0;
 }
 
 void EpochCatalog::record_final_spec(std::string_view name, const std::optional<ArraySpec>& array) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   final_states_[std::string(name)] = {
       .exists = true, .array = array, .absent_at = declarations_[std::string(name)].absent_at};
 }
 
 ObjectStates EpochCatalog::take_final_states() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return std::exchange(final_states_, {});
 }
 
 bool EpochCatalog::claim_record(std::string identity) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return claimed_records_.insert(std::move(identity)).second;
 }
 

@@ -1,13 +1,13 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 #include <optional>
 #include <set>
 #include <string>
 #include <string_view>
 
 #include "client/session/catalog_cache.h"
+#include "common/mutex.h"
 #include "epochstore/types.h"
 
 namespace epochstore::client {
@@ -45,10 +45,10 @@ class EpochCatalog {
     }
   };
 
-  mutable std::mutex mutex_;
-  std::map<std::string, Declaration, std::less<>> declarations_;
-  ObjectStates final_states_;
-  std::set<std::string> claimed_records_;
+  mutable Mutex mutex_;
+  std::map<std::string, Declaration, std::less<>> declarations_ ABSL_GUARDED_BY(mutex_);
+  ObjectStates final_states_ ABSL_GUARDED_BY(mutex_);
+  std::set<std::string> claimed_records_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace epochstore::client

@@ -68,7 +68,6 @@ void RankBuffer::add_record(GroupId group, Record record, const PayloadOptions& 
                             PayloadSource source) {
   // Reading first keeps the cache line shared between writer threads.
   if (std::atomic<bool>& flag = session_->epoch->has_progress; !flag) flag = true;
-  // Only the rank's own task adds records, so the sequence needs no lock.
   record.order.sequence = record_count_++;
   const size_t other_bytes = record.key.size() + record.region.size();
   const bool is_small = other_bytes + options.byte_count < kLargeRecordBytes;
@@ -108,7 +107,7 @@ void RankBuffer::submit_encoded(GroupId group, const RecordEncoder& encoder,
   const bool needs_copy = memory.bytes.empty();
   if (needs_copy) memory = buffer_.allocate_batches(used_bytes);
 
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const Batch built = encoder.build_batch(take_batch_header(group), encoding.slice(0, used_bytes));
   digest_.add_hash(built.hash);
   if (needs_copy) std::copy_n(encoding.data(), used_bytes, memory.bytes.data());
@@ -146,7 +145,7 @@ void RankBuffer::stage_encoded(GroupId group, const RecordEncoder& encoder) {
 
 void RankBuffer::stage_record(StagedEntry entry, const Record& record, size_t payload_bytes,
                               absl::FunctionRef<void(char*)> fill_payload) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const size_t previous_bytes = staged_bytes_;
   fill_payload(append_staged(entry, record, payload_bytes));
   if (staged_bytes_ == previous_bytes) return;
@@ -184,7 +183,7 @@ char* RankBuffer::append_staged(StagedEntry entry, const Record& record, size_t 
 }
 
 Digest RankBuffer::flush() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   flush_staged();
   return digest_;
 }

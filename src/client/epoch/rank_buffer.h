@@ -2,12 +2,12 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <span>
 #include <vector>
 
 #include "client/epoch/write_buffer.h"
 #include "client/write/record_encoder.h"
+#include "common/mutex.h"
 
 namespace epochstore::client {
 
@@ -67,28 +67,30 @@ class RankBuffer : public std::enable_shared_from_this<RankBuffer> {
   void stage_record(StagedEntry entry, const Record& record, size_t payload_bytes,
                     absl::FunctionRef<void(char*)> fill_payload);
   // Returns the address of the payload.
-  char* append_staged(StagedEntry entry, const Record& record, size_t payload_bytes);
+  char* append_staged(StagedEntry entry, const Record& record, size_t payload_bytes)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // A partial flush cannot be resumed, and may run for another rank's call.
-  void flush_staged() noexcept;
+  void flush_staged() noexcept ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Encodes and submits a prefix of `entries`, which are sorted by class; returns its length.
-  size_t submit_staged(Entries entries);
+  size_t submit_staged(Entries entries) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns a batch or a bundle of `entries`, which have one class.
-  OutgoingBatch build_staged_batch(Entries entries, const Buffer& storage);
-  BatchHeader take_batch_header(GroupId group);
-  void release_staged();
+  OutgoingBatch build_staged_batch(Entries entries, const Buffer& storage)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  BatchHeader take_batch_header(GroupId group) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void release_staged() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   WriteBuffer& buffer_;
   const std::shared_ptr<RankSession> session_;
-  std::mutex mutex_;
-  std::vector<Buffer> blocks_;
-  size_t last_block_used_bytes_ = 0;
-  std::vector<StagedEntry> entries_;
-  size_t staged_bytes_ = 0;  // As charged to the write buffer.
-  uint64_t ticket_ = 0;      // 0 while nothing is staged.
-  uint64_t record_count_ = 0;
+  uint64_t record_count_ = 0;  // Belongs to the thread that adds records.
+  Mutex mutex_;
+  std::vector<Buffer> blocks_ ABSL_GUARDED_BY(mutex_);
+  size_t last_block_used_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::vector<StagedEntry> entries_ ABSL_GUARDED_BY(mutex_);
+  size_t staged_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // As charged to the write buffer.
+  uint64_t ticket_ ABSL_GUARDED_BY(mutex_) = 0;      // 0 while nothing is staged.
   // Per group, in pages, because a rank may write to a few of 10,000 groups or to all of them.
-  std::map<uint32_t, std::vector<uint32_t>> batch_counts_;
-  Digest digest_;
+  std::map<uint32_t, std::vector<uint32_t>> batch_counts_ ABSL_GUARDED_BY(mutex_);
+  Digest digest_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace epochstore::client

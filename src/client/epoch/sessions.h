@@ -5,7 +5,6 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -16,6 +15,7 @@
 #include "client/session/caller_state.h"
 #include "client/write/outgoing_batch.h"
 #include "common/identifiers.h"
+#include "common/mutex.h"
 #include "common/task.h"
 #include "protocol/data/digest.h"
 #include "protocol/data/placement.h"
@@ -65,8 +65,8 @@ struct EpochSession : BatchEpoch {
   std::atomic<bool> has_progress = false;               // Since the last heartbeat.
   // Calls that wait for servers: for a catalog lookup, or for buffer space that any epoch holds.
   std::atomic<size_t> server_wait_count = 0;
-  std::atomic<size_t> buffered_bytes =
-      0;  // Of all batches so far, as the write buffer counts them.
+  // Of all batches so far, as the write buffer counts them.
+  std::atomic<size_t> buffered_bytes = 0;
 
   // The remaining fields belong to the loop.
   wire::EpochOrigin origin;
@@ -91,7 +91,7 @@ class DependencyList {
  public:
   // Returns false if `session` is already in the list.
   bool add_epoch(const std::shared_ptr<EpochSession>& session) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     const auto matches = std::ranges::equal_range(sessions_, session->epoch, {},
                                                   [](const auto& entry) { return entry->epoch; });
     if (std::ranges::find(matches, session) != matches.end()) return false;
@@ -100,13 +100,13 @@ class DependencyList {
   }
   // In ascending order.
   std::vector<std::shared_ptr<EpochSession>> list_epochs() const {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     return sessions_;
   }
 
  private:
-  mutable std::mutex mutex_;
-  std::vector<std::shared_ptr<EpochSession>> sessions_;
+  mutable Mutex mutex_;
+  std::vector<std::shared_ptr<EpochSession>> sessions_ ABSL_GUARDED_BY(mutex_);
 };
 
 struct RankSession {

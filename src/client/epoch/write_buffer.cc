@@ -61,7 +61,7 @@ void WriteBuffer::announce_record(size_t field_bytes) {
   if (host_budget_ == nullptr) return;
   const size_t charged_bytes = compute_record_charge(field_bytes);
   if (charged_bytes <= max_charge_bytes_) return;
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (charged_bytes > max_charge_bytes_) max_charge_bytes_ = charged_bytes;
 }
 
@@ -100,7 +100,7 @@ void WriteBuffer::submit_batches(std::shared_ptr<RankSession> rank,
   for (OutgoingBatch& batch : batches) batch.allocation = allocation;
   if (!memory.is_in_backlog) batch_bytes_ += charged_bytes;
 
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (charged_bytes > max_charge_bytes_) max_charge_bytes_ = charged_bytes;
   const size_t previous_bytes = submitted_bytes_;
   submitted_bytes_ += charged_bytes;
@@ -118,7 +118,7 @@ void WriteBuffer::submit_batches(std::shared_ptr<RankSession> rank,
 }
 
 void WriteBuffer::forward_batches() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   std::vector<OutgoingBatch> batches = std::exchange(submitted_batches_, {});
   submitted_bytes_ = 0;
   lock.unlock();
@@ -266,13 +266,13 @@ bool WriteBuffer::check_overcommit_timeout() {
 
 uint64_t WriteBuffer::add_rank(std::weak_ptr<RankBuffer> rank) {
   if (host_budget_ != nullptr) dispatcher_.post([this] { report_to_budget(); });
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   staging_ranks_.emplace(next_ticket_, std::move(rank));
   return next_ticket_++;
 }
 
 void WriteBuffer::remove_rank(uint64_t ticket) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   staging_ranks_.erase(ticket);
 }
 
@@ -284,7 +284,7 @@ void WriteBuffer::limit_staged_bytes() {
 
 void WriteBuffer::flush_oldest_ranks(size_t max_staged_bytes) {
   while (staged_bytes_ > max_staged_bytes) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     if (staging_ranks_.empty()) return;
     const auto oldest = staging_ranks_.extract(staging_ranks_.begin());
     lock.unlock();

@@ -4,7 +4,6 @@
 #include <deque>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <vector>
@@ -14,6 +13,7 @@
 #include "client/session/dispatcher.h"
 #include "client/write/backlog_memory.h"
 #include "client/write/outgoing_batch.h"
+#include "common/mutex.h"
 
 namespace epochstore::client {
 
@@ -99,14 +99,14 @@ class WriteBuffer {
   BacklogMemory backlog_memory_;
   std::atomic<size_t> staged_bytes_ = 0;
   std::atomic<size_t> batch_bytes_ = 0;  // Without the backlog.
-  std::atomic<size_t> max_charge_bytes_ =
-      0;  // Of one submission or announced record, since the buffer was empty.
+  // Of one submission or announced record, since the buffer was empty.
+  std::atomic<size_t> max_charge_bytes_ = 0;
 
-  std::mutex mutex_;  // Acquired after a RankBuffer's. Guards the next four fields.
-  std::vector<OutgoingBatch> submitted_batches_;
-  size_t submitted_bytes_ = 0;
-  std::map<uint64_t, std::weak_ptr<RankBuffer>> staging_ranks_;
-  uint64_t next_ticket_ = 1;
+  Mutex mutex_;  // Acquired after a RankBuffer's.
+  std::vector<OutgoingBatch> submitted_batches_ ABSL_GUARDED_BY(mutex_);
+  size_t submitted_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::map<uint64_t, std::weak_ptr<RankBuffer>> staging_ranks_ ABSL_GUARDED_BY(mutex_);
+  uint64_t next_ticket_ ABSL_GUARDED_BY(mutex_) = 1;
 
   std::deque<OutgoingBatch> backlog_;
   bool has_waiters_ = false;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/error.h"
+#include "common/mutex.h"
 
 namespace epochstore::client {
 namespace {
@@ -16,10 +17,12 @@ constexpr size_t kPartCount = 32;
 
 struct ProcessBudgets {
   const pid_t pid = ::getpid();
-  std::mutex mutex;               // Acquired before that of a HostBudget.
-  std::set<HostBudget*> members;  // If there are any, at least one holds a share.
-  std::set<HostBudget*> writers;
-  HostBudget* placeholder = nullptr;  // Holds a share although its client has not written.
+  Mutex mutex;  // Acquired before that of a HostBudget.
+  std::set<HostBudget*> members
+      ABSL_GUARDED_BY(mutex);  // If there are any, at least one holds a share.
+  std::set<HostBudget*> writers ABSL_GUARDED_BY(mutex);
+  // Holds a share although its client has not written.
+  HostBudget* placeholder ABSL_GUARDED_BY(mutex) = nullptr;
 };
 
 // A forked child gets new state, since its copy of the mutex may be locked.
@@ -39,7 +42,7 @@ Result<std::unique_ptr<HostBudget>> HostBudget::create(Runtime& runtime, size_t 
   RETURN_IF_ERROR(table);
   auto budget = std::make_unique<HostBudget>(runtime, budget_bytes, job, *std::move(table));
   ProcessBudgets& budgets = get_process_budgets();
-  const std::scoped_lock lock(budgets.mutex);
+  const MutexLock lock(budgets.mutex);
   budgets.members.insert(budget.get());
   if (budgets.placeholder == nullptr && budgets.writers.empty()) budgets.placeholder = budget.get();
   budget->set_active(budgets.placeholder == budget.get());
@@ -58,7 +61,7 @@ HostBudget::HostBudget(Runtime& runtime, size_t budget_bytes, const JobEnvironme
 
 HostBudget::~HostBudget() {
   ProcessBudgets& budgets = get_process_budgets();
-  const std::scoped_lock lock(budgets.mutex);
+  const MutexLock lock(budgets.mutex);
   budgets.writers.erase(this);
   budgets.members.erase(this);
   if (budgets.placeholder == this) budgets.placeholder = nullptr;
@@ -69,7 +72,7 @@ HostBudget::~HostBudget() {
 
 void HostBudget::claim_share() {
   ProcessBudgets& budgets = get_process_budgets();
-  const std::scoped_lock lock(budgets.mutex);
+  const MutexLock lock(budgets.mutex);
   if (!budgets.writers.insert(this).second) return;
   HostBudget* const placeholder = std::exchange(budgets.placeholder, nullptr);
   if (placeholder != nullptr && placeholder != this) placeholder->set_active(false);
@@ -77,7 +80,7 @@ void HostBudget::claim_share() {
 }
 
 void HostBudget::set_active(bool is_active) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   is_active_ = is_active;
   update_slot();
 }
@@ -97,7 +100,7 @@ size_t HostBudget::compute_table_bytes() const {
 }
 
 bool HostBudget::check_full(size_t used_bytes, size_t free_bytes, size_t record_bytes) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   reported_bytes_ = used_bytes + free_bytes;
   is_active_ |= reported_bytes_ + record_bytes != 0;
   update_slot();
@@ -114,7 +117,7 @@ bool HostBudget::check_full(size_t used_bytes, size_t free_bytes, size_t record_
 }
 
 bool HostBudget::has_reserve_space(size_t used_bytes, size_t record_bytes) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return is_within_reserve(used_bytes, record_bytes, table_->get_usage().process_count);
 }
 
@@ -124,7 +127,7 @@ bool HostBudget::is_within_reserve(size_t used_bytes, size_t record_bytes, uint3
 }
 
 bool HostBudget::is_overcommitted() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const uint32_t process_count = table_->get_usage().process_count;
   return are_reserves_occupied(update_reserved_bytes(0, process_count), process_count);
 }
@@ -145,7 +148,7 @@ void HostBudget::record_heartbeat() { table_->record_heartbeat(); }
 Status HostBudget::validate_record_size(size_t record_bytes) const {
   if (record_bytes <= get_share_bytes()) return {};
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     table_->reclaim_slots();
   }
   const size_t share_bytes = get_share_bytes();
@@ -158,7 +161,7 @@ Status HostBudget::validate_record_size(size_t record_bytes) const {
 }
 
 size_t HostBudget::get_share_bytes() const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return compute_table_bytes() / table_->get_usage().process_count;
 }
 
@@ -169,7 +172,7 @@ bool HostBudget::poll_waiters() {
 
 void HostBudget::handle_wait() {
   // Threads share the file lock with which a slot is reclaimed.
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   table_->record_wait();
   table_->reclaim_slots_periodically();
   const uint32_t rank_count = table_->get_rank_count();
@@ -186,7 +189,7 @@ Status HostBudget::move_to_table(ScopedDescriptor descriptor) {
   if (table_->is_same_table(descriptor.get())) return {};
   auto table = BudgetTable::join_descriptor(std::move(descriptor));
   RETURN_IF_ERROR(table);
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   (*table)->add_rank(local_rank_);
   table_ = *std::move(table);
   update_slot();

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 
 #include "client/host/budget_table.h"
 #include "client/host/job_environment.h"
+#include "common/mutex.h"
 #include "runtime/runtime.h"
 
 namespace epochstore::client {
@@ -52,23 +52,26 @@ class HostBudget {
 
  private:
   void set_active(bool is_active);
-  // These five need `mutex_`.
-  void update_slot();
+  void update_slot() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // The part of the budget that the table's processes share.
-  size_t compute_table_bytes() const;
+  size_t compute_table_bytes() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Records a record's size, and returns the bytes that the budget reserves for each process.
-  size_t update_reserved_bytes(size_t record_bytes, uint32_t process_count);
-  bool is_within_reserve(size_t used_bytes, size_t record_bytes, uint32_t process_count);
-  bool are_reserves_occupied(size_t reserved_bytes, uint32_t process_count) const;
+  size_t update_reserved_bytes(size_t record_bytes, uint32_t process_count)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool is_within_reserve(size_t used_bytes, size_t record_bytes, uint32_t process_count)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool are_reserves_occupied(size_t reserved_bytes, uint32_t process_count) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Runtime& runtime_;
   const size_t budget_bytes_;
   const uint32_t isolated_rank_count_;  // 0 if the budget is not divided.
   const uint32_t local_rank_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
+  // Only the loop replaces it, and so may use it without `mutex_`.
   std::unique_ptr<BudgetTable> table_;
-  bool is_active_ = true;
-  size_t reported_bytes_ = 0;
+  bool is_active_ ABSL_GUARDED_BY(mutex_) = true;
+  size_t reported_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t last_wait_count_ = 0;
 };
 

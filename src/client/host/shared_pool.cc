@@ -30,7 +30,7 @@ std::optional<uint64_t> SharedPool::find_offset(const Buffer& buffer) const {
 }
 
 void SharedPool::enable_huge_pages(size_t start_offset) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   first_huge_page_index_ = start_offset / kHugePageBytes;
 }
 
@@ -45,7 +45,7 @@ Buffer SharedPool::allocate(size_t size) {
 // MADV_COLLAPSE, from Linux 6.1, ignores `shmem_enabled`, which most hosts set to `never`. It needs
 // one small page in each huge one, and keeps their contents.
 void SharedPool::create_huge_pages(size_t first_index, size_t end_index) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   first_index = std::max(first_index, first_huge_page_index_);
   end_index = std::min(end_index, is_huge_page_.size());
   while (first_index < end_index && is_huge_page_[first_index]) ++first_index;
@@ -59,7 +59,7 @@ void SharedPool::create_huge_pages(size_t first_index, size_t end_index) {
 }
 
 void SharedPool::release_free_memory() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   pool_.release_shared_memory();
   is_huge_page_.assign(is_huge_page_.size(), false);
 }

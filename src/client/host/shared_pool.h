@@ -1,11 +1,11 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "client/host/shared_memory.h"
 #include "common/file.h"
+#include "common/mutex.h"
 #include "runtime/runtime.h"
 
 namespace epochstore::client {
@@ -46,9 +46,10 @@ class SharedPool {
   ScopedDescriptor descriptor_;
   const Buffer memory_;
   BufferPool pool_;
-  std::mutex mutex_;  // Guards the next two fields.
-  size_t first_huge_page_index_ = SIZE_MAX;
-  std::vector<bool> is_huge_page_ = std::vector<bool>(memory_.size() / kHugePageBytes);
+  Mutex mutex_;
+  size_t first_huge_page_index_ ABSL_GUARDED_BY(mutex_) = SIZE_MAX;
+  std::vector<bool> is_huge_page_ ABSL_GUARDED_BY(mutex_) = std::vector<bool>(memory_.size() /
+                                                                              kHugePageBytes);
   bool was_used_ = false;  // Since the timer started.
   std::unique_ptr<Timer> idle_timer_;
 };

@@ -11,6 +11,7 @@
 #include "client/host/process_identity.h"
 #include "client/session/validation.h"
 #include "common/memory_reserve.h"
+#include "common/mutex.h"
 #include "config/config.h"
 #include "protocol/process_liveness.h"
 #include "runtime/system_runtime.h"
@@ -55,12 +56,14 @@ class BlockingCall : public std::enable_shared_from_this<BlockingCall> {
 
   // Returns nothing if the task still runs at `deadline`.
   std::optional<Status> wait_until(std::optional<Time> deadline) {
-    std::unique_lock lock(mutex_);
-    const auto has_ended = [this] { return result_.has_value(); };
+    MutexLock lock(mutex_);
+    const auto has_ended = [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+      return result_.has_value();
+    };
     if (deadline) {
-      on_end_.wait_until(lock, *deadline, has_ended);
+      on_end_.wait_until(lock.get_native_lock(), *deadline, has_ended);
     } else {
-      on_end_.wait(lock, has_ended);
+      on_end_.wait(lock.get_native_lock(), has_ended);
     }
     return result_;
   }
@@ -73,15 +76,15 @@ class BlockingCall : public std::enable_shared_from_this<BlockingCall> {
   }
 
   void set_result(Status result) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     if (!result_) result_ = std::move(result);
     lock.unlock();
     on_end_.notify_one();
   }
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable on_end_;
-  std::optional<Status> result_;
+  std::optional<Status> result_ ABSL_GUARDED_BY(mutex_);
   std::optional<TaskScope> scope_;
 };
 

@@ -55,11 +55,17 @@ std::optional<ObjectState> CatalogPages::find_object(std::string_view name) cons
 
 std::optional<ObjectState> CatalogCache::find_object(std::string_view name,
                                                      EpochNumber min_epoch) const {
-  return search_contents(current_, name, min_epoch);
+  const MutexLock lock(mutex_);
+  if (min_epoch <= last_unchanged_epoch_) min_epoch = std::min(min_epoch, first_unchanged_epoch_);
+  if (min_epoch == 0) return ObjectState();
+  const auto entry = current_.entries.find(name);
+  if (entry != current_.entries.end() && entry->second.epoch >= min_epoch)
+    return entry->second.state;
+  return current_.listing_epoch >= min_epoch ? current_.listing.find_object(name) : std::nullopt;
 }
 
 std::optional<ObjectState> CatalogCache::find_last_known(std::string_view name) const {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::optional<ObjectState> listed = current_.listing.find_object(name);
   const auto entry = current_.entries.find(name);
   if (entry == current_.entries.end() || (listed && entry->second.epoch < current_.listing_epoch)) {
@@ -68,20 +74,8 @@ std::optional<ObjectState> CatalogCache::find_last_known(std::string_view name) 
   return entry->second.state;
 }
 
-std::optional<ObjectState> CatalogCache::search_contents(const Contents& contents,
-                                                         std::string_view name,
-                                                         EpochNumber min_epoch) const {
-  const std::scoped_lock lock(mutex_);
-  if (min_epoch <= last_unchanged_epoch_) min_epoch = std::min(min_epoch, first_unchanged_epoch_);
-  if (min_epoch == 0) return ObjectState();
-  const auto entry = contents.entries.find(name);
-  if (entry != contents.entries.end() && entry->second.epoch >= min_epoch)
-    return entry->second.state;
-  return contents.listing_epoch >= min_epoch ? contents.listing.find_object(name) : std::nullopt;
-}
-
 void CatalogCache::add_object(std::string_view name, EpochNumber epoch, ObjectState state) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (auto& entries = current_.entries;
       entries.size() == kMaxEntryCount && !entries.contains(name)) {
     // Evictions cycle through the names, so that every unused entry eventually leaves.
@@ -93,26 +87,26 @@ void CatalogCache::add_object(std::string_view name, EpochNumber epoch, ObjectSt
 }
 
 void CatalogCache::add_listing(EpochNumber epoch, CatalogPages listing) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (epoch < current_.listing_epoch) return;
   current_.listing_epoch = epoch;
   current_.listing = std::move(listing);
 }
 
 void CatalogCache::set_unchanged_range(EpochNumber first_epoch, EpochNumber last_epoch) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (last_epoch <= last_unchanged_epoch_) return;
   if (first_epoch > last_unchanged_epoch_) first_unchanged_epoch_ = first_epoch;
   last_unchanged_epoch_ = last_epoch;
 }
 
 void CatalogCache::limit_unchanged_range(EpochNumber first_epoch) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   first_unchanged_epoch_ = std::max(first_unchanged_epoch_, first_epoch);
 }
 
 void CatalogCache::clear_entries() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   Contents previous = std::exchange(cleared_, std::exchange(current_, {}));
   if (previous.entries.size() <= kMaxEntryCount) cleared_.entries.merge(previous.entries);
   if (previous.listing_epoch > cleared_.listing_epoch) {
@@ -123,7 +117,8 @@ void CatalogCache::clear_entries() {
 
 void CatalogCache::move_entries_to(CatalogCache& target) {
   clear_entries();
-  const std::scoped_lock lock(mutex_, target.mutex_);
+  const MutexLock lock(mutex_);
+  const MutexLock target_lock(target.mutex_);
   target.current_ = cleared_;
   target.first_unchanged_epoch_ = first_unchanged_epoch_;
   target.last_unchanged_epoch_ = last_unchanged_epoch_;

@@ -2,13 +2,13 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "common/identifiers.h"
+#include "common/mutex.h"
 #include "epochstore/status.h"
 #include "epochstore/types.h"
 #include "protocol/group_layout.h"
@@ -18,7 +18,8 @@ namespace epochstore::client {
 struct ObjectState {
   bool exists = false;
   std::optional<ArraySpec> array;  // Empty for a key-value object.
-  // It does not exist, but a lost epoch may have left data under its name; see cluster/lost_names.h.
+  // It does not exist, but a lost epoch may have left data under its name; see
+  // cluster/lost_names.h.
   bool may_have_remains = false;
   EpochNumber absent_at = 0;  // See wire::CatalogValue. Also for a name that does not exist.
   // See wire::CatalogValue. Outdated in a CatalogCache, whose entries outlive their epoch.
@@ -97,15 +98,12 @@ class CatalogCache {
     EpochNumber listing_epoch = 0;
   };
 
-  std::optional<ObjectState> search_contents(const Contents& contents, std::string_view name,
-                                             EpochNumber min_epoch) const;
-
-  mutable std::mutex mutex_;
-  Contents current_;
-  Contents cleared_;
-  std::string last_evicted_name_;
-  EpochNumber first_unchanged_epoch_ = 0;
-  EpochNumber last_unchanged_epoch_ = 0;
+  mutable Mutex mutex_;
+  Contents current_ ABSL_GUARDED_BY(mutex_);
+  Contents cleared_ ABSL_GUARDED_BY(mutex_);
+  std::string last_evicted_name_ ABSL_GUARDED_BY(mutex_);
+  EpochNumber first_unchanged_epoch_ ABSL_GUARDED_BY(mutex_) = 0;
+  EpochNumber last_unchanged_epoch_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace epochstore::client

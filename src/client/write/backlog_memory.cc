@@ -25,14 +25,14 @@ BacklogMemory::BacklogMemory(Runtime& runtime, Dispatcher& dispatcher,
       handlers_(std::move(handlers)) {}
 
 void BacklogMemory::raise_capacity(size_t byte_count) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (is_disabled_) return;
   capacity_bytes_ = std::max(capacity_bytes_, byte_count);
   has_space_ = true;
 }
 
 Buffer BacklogMemory::try_allocate(size_t size) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!has_space_) return {};
   if (Buffer buffer = allocate_from_mapping(size); !buffer.empty()) return buffer;
   if (try_add_mapping(size)) return allocate_from_mapping(size);
@@ -71,7 +71,7 @@ bool BacklogMemory::try_add_mapping(size_t min_bytes) {
 }
 
 void BacklogMemory::poll_budget() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (pool_ && (is_disabled_ || pool_->get_allocated_bytes() == 0)) {
     pool_.reset();
     mapping_ = {};

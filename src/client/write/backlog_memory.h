@@ -2,12 +2,12 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <optional>
 
 #include "client/host/backlog_budget.h"
 #include "client/session/dispatcher.h"
 #include "common/buffer_pool.h"
+#include "common/mutex.h"
 
 namespace epochstore::client {
 
@@ -33,27 +33,26 @@ class BacklogMemory {
   Buffer try_allocate(size_t size);
 
  private:
-  // These two need `mutex_`.
-  Buffer allocate_from_mapping(size_t size);
-  bool try_add_mapping(size_t min_bytes);
+  Buffer allocate_from_mapping(size_t size) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool try_add_mapping(size_t min_bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void poll_budget();
 
   Runtime& runtime_;
   Dispatcher& dispatcher_;
-  const std::shared_ptr<BacklogBudget> budget_;
+  const std::shared_ptr<BacklogBudget> budget_ ABSL_GUARDED_BY(mutex_);
   Handlers handlers_;
   std::atomic<bool> has_space_ = false;
   // A mapping can outlive this object.
   const std::shared_ptr<std::atomic<size_t>> mapped_bytes_ =
       std::make_shared<std::atomic<size_t>>();
 
-  std::mutex mutex_;  // Guards `budget_` and the next six fields.
-  size_t capacity_bytes_ = 0;
-  size_t refused_mapped_bytes_ = 0;  // The mapped bytes at the last refusal.
-  bool is_disabled_ = budget_ == nullptr;
-  bool is_polling_ = false;
-  Buffer mapping_;                  // The newest one.
-  std::optional<BufferPool> pool_;  // In `mapping_`.
+  Mutex mutex_;
+  size_t capacity_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t refused_mapped_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // As of the last refusal.
+  bool is_disabled_ ABSL_GUARDED_BY(mutex_) = budget_ == nullptr;
+  bool is_polling_ ABSL_GUARDED_BY(mutex_) = false;
+  Buffer mapping_ ABSL_GUARDED_BY(mutex_);                  // The newest one.
+  std::optional<BufferPool> pool_ ABSL_GUARDED_BY(mutex_);  // In `mapping_`.
 
   std::unique_ptr<Timer> poll_timer_;
 };

@@ -55,7 +55,7 @@ Result<std::shared_ptr<BatchMemory>> BatchMemory::create(Runtime& runtime,
 
 bool BatchMemory::is_budget_full(size_t used_bytes, size_t record_bytes) {
   if (!budget_) return false;
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   // Small records are charged by the block, so most of them need no look at the other processes.
   if (used_bytes == used_bytes_ && record_bytes == record_bytes_ && !is_full_) return false;
   is_writing_ |= used_bytes > used_bytes_;
@@ -82,7 +82,7 @@ void BatchMemory::handle_freed_batches() {
 void BatchMemory::handle_wait() {
   if (!budget_) return;
   budget_->handle_wait();
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   is_writing_ = true;
   const size_t reusable_bytes = budget_->is_overcommitted() ? 0 : record_bytes_;
   if (report_usage() > reusable_bytes && is_full_) pool_->release_free_memory();
@@ -93,7 +93,7 @@ void BatchMemory::handle_wait() {
 void BatchMemory::start_trim_timer(int interval_count) {
   trim_timer_ = runtime_.start_timer(interval_count * kBudgetPollInterval, [this] {
     trim_timer_.reset();
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     const bool is_writing = std::exchange(is_writing_, false);
     if (budget_->poll_waiters() && !is_writing) pool_->release_free_memory();
     if (report_usage() != 0 || used_bytes_ != 0) {

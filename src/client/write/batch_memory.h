@@ -2,11 +2,11 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 
 #include "client/host/agent_options.h"
 #include "client/host/host_budget.h"
 #include "client/host/shared_pool.h"
+#include "common/mutex.h"
 
 namespace epochstore::client {
 
@@ -40,8 +40,8 @@ class BatchMemory {
 
  private:
   BatchMemory(Runtime& runtime, size_t requested_bytes, size_t max_pool_bytes);
-  // Needs `mutex_`. Returns the pool's free bytes.
-  size_t report_usage();
+  // Returns the pool's free bytes.
+  size_t report_usage() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void start_trim_timer(int interval_count);
 
   Runtime& runtime_;
@@ -52,11 +52,13 @@ class BatchMemory {
   std::atomic<SharedPool*> published_pool_ = nullptr;
   std::unique_ptr<HostBudget> budget_;
 
-  std::mutex mutex_;  // Guards the next four fields: the state of the last is_budget_full().
-  size_t used_bytes_ = 0;
-  size_t record_bytes_ = 0;
-  bool is_full_ = false;
-  bool is_writing_ = false;  // A writer has added bytes or waited since the trim timer started.
+  Mutex mutex_;
+  // The state of the last is_budget_full().
+  size_t used_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t record_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool is_full_ ABSL_GUARDED_BY(mutex_) = false;
+  // A writer has added bytes or waited since the trim timer started.
+  bool is_writing_ ABSL_GUARDED_BY(mutex_) = false;
   std::unique_ptr<Timer> trim_timer_;
 };
 
