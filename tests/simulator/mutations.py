@@ -218,7 +218,7 @@ MUTATIONS: dict[str, list[Edit]] = {
     ],
     "contested_abort": [
         Edit(
-            "src/coordinator/state/container.cc",
+            "src/coordinator/state/epoch_table.cc",
             "contested_abort_revision_ = context.revision;",
             "",
         )
@@ -279,7 +279,7 @@ MUTATIONS: dict[str, list[Edit]] = {
         )
     ],
     "dependency_check": [
-        Edit("src/coordinator/state/container.cc", "} epoch.add_dependency(dependency);", "}")
+        Edit("src/coordinator/state/epoch_table.cc", "} epoch.add_dependency(dependency);", "}")
     ],
     "catalog_check": [
         Edit("src/server/sealer.cc", "report.set_catalog_conflict(state.verdict->conflict);", "")
@@ -411,8 +411,8 @@ MUTATIONS: dict[str, list[Edit]] = {
     ],
     "closed_epoch_check": [
         Edit(
-            "src/coordinator/state/container.cc",
-            "request.epoch(); if (epoch <= get_committed_epoch()) {",
+            "src/coordinator/state/epoch_table.cc",
+            "request.epoch(); if (epoch <= container.highest_committed_epoch()) {",
             "request.epoch(); if (false) {",
         )
     ],
@@ -524,22 +524,22 @@ MUTATIONS: dict[str, list[Edit]] = {
     ],
     "epoch_lost_in_log_rebuild": [
         Edit(
-            "src/coordinator/state/container_runs.cc",
+            "src/coordinator/state/epoch_table.cc",
             "is_lost = epoch > rebuild.highest_committed_epoch();",
             "is_lost = false;",
         )
     ],
     "epoch_lost_in_log_backup": [
         Edit(
-            "src/coordinator/state/container_runs.cc",
+            "src/coordinator/state/epoch_table.cc",
             "current.open_unix_ms() != origin.open_unix_ms();",
             "false;",
         )
     ],
     "lost_dependency": [
         Edit(
-            "src/coordinator/state/container.cc",
-            "if (describe_lost_epoch(dependency, origin))",
+            "src/coordinator/state/epoch_table.cc",
+            "if (describe_lost_epoch(dependency, origin, container))",
             "if (false)",
         )
     ],
@@ -566,7 +566,9 @@ MUTATIONS: dict[str, list[Edit]] = {
         Edit("src/server/sealer.cc", "(previous || is_lost ? hash : 0)", "(is_lost ? hash : 0)")
     ],
     "loss_after_assumed_name": [
-        Edit("src/client/cluster/catalog_verifier.cc", "digest->first_assumed_epoch() != 0", "false")
+        Edit(
+            "src/client/cluster/catalog_verifier.cc", "digest->first_assumed_epoch() != 0", "false"
+        )
     ],
     "creation_before_loss": [
         Edit("src/storage/salvage/salvage_merger.cc", "*absent_at >= gaps.last_epoch", "true")

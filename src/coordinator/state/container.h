@@ -1,16 +1,11 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
-#include "coordinator/state/certificates.h"
+#include "coordinator/state/epoch_table.h"
 #include "coordinator/state/group_histories.h"
-#include "coordinator/state/membership.h"
-#include "coordinator/state/open_epoch.h"
-#include "coordinator/state/outcomes.h"
-#include "coordinator/state/profile_history.h"
 #include "coordinator/state/retention.h"
 #include "coordinator/state/run_table.h"
 #include "coordinator/state/write_history.h"
@@ -19,61 +14,8 @@
 
 namespace epochstore::coordinator {
 
-struct EpochId {
-  uint64_t container = 0;
-  EpochNumber epoch = 0;
-
-  auto operator<=>(const EpochId&) const = default;
-};
-
-struct AppliedCommit {
-  EpochId id;
-  EpochNumber base_epoch = 0;
-  CommitCopies copies;
-};
-
-// What applying log entries changed, for the leader to act on.
-struct Changes {
-  // Every server has to learn of this change at once.
-  void broadcast_container(uint64_t id) {
-    containers.insert(id);
-    broadcast_containers.insert(id);
-  }
-
-  std::set<uint64_t> containers;  // Deleted, or their directives differ other than by a seal.
-  std::set<ServerId> servers;     // They joined or left a group, or became witnesses.
-  std::set<uint64_t> broadcast_containers;  // A subset of `containers`.
-  std::set<uint64_t> pinned_containers;     // They have a new pin.
-  std::set<uint64_t> snapshot_containers;   // Those of `containers` whose named snapshots changed.
-  std::set<uint64_t> published_containers;
-  std::set<uint64_t> trimmed_containers;  // Their publication released epochs.
-  std::vector<EpochId> sealed_epochs;
-  std::vector<EpochId> decided_epochs;
-  std::vector<AppliedCommit> commits;
-  std::vector<OpenEpoch> closed_epochs;  // Their state, so that the caller chooses when to free it.
-  std::vector<uint64_t> revoked_credentials;
-  std::vector<uint64_t> expired_credentials;
-  std::vector<uint64_t> credentials;  // Issued, or given another lifetime.
-  std::vector<wire::AuditRecord> audit_records;
-  bool has_pin_change = false;  // A pin was added or renewed.
-};
-
-struct ApplyContext {
-  uint64_t unix_ms = 0;
-  uint64_t uptime_ms = 0;   // See stored::LogEntry.
-  uint64_t outage_ms = 0;   // Likewise.
-  uint64_t leadership = 0;  // Likewise.
-  uint64_t revision = 0;    // The number of the one that the entry makes, if it makes one.
-  Principal principal;
-  bool is_log_unconfirmed = false;  // See stored::Request.
-  const stored::Observation* observation = nullptr;
-  const stored::SpaceLimit* space_limit = nullptr;
-  const wire::Deferral* deferral = nullptr;
-  const Membership& membership;
-  Changes& changes;
-};
-
-// The replicated state of one container. A method that returns an error changes nothing, except
+// The replicated state of one container. It applies each request to its tables of epochs, pins (in
+// Retention) and runs. A method that returns an error changes nothing, except
 // that a join or commit whose dependency has not committed, or a request that finds a conflict,
 // aborts its epoch.
 class Container {
@@ -91,7 +33,7 @@ class Container {
   Status adopt_control_state(const Container& original);
 
   Status check_takeover(const wire::TakeOverRequest& request) const {
-    return runs_.check_takeover(request, open_epochs_);
+    return runs_.check_takeover(request, get_open_epochs());
   }
   Result<wire::TakeOverResponse> take_over(const wire::TakeOverRequest& request,
                                            ApplyContext& context);
@@ -109,7 +51,9 @@ class Container {
   Result<wire::EpochInfo> abort_epoch(const wire::AbortEpochRequest& request,
                                       ApplyContext& context);
   Status abort_epoch(const stored::AbortEpoch& command, ApplyContext& context);
-  void abort_open_epochs(std::string_view reason, ApplyContext& context);
+  void abort_open_epochs(std::string_view reason, ApplyContext& context) {
+    epochs_.abort_open_epochs(reason, context);
+  }
   Status commit_epoch(const stored::CommitEpoch& command, ApplyContext& context);
   Status drop_digests(const stored::DropDigests& command);
   Status record_replication(const stored::RecordReplication& command, ApplyContext& context);
@@ -140,28 +84,31 @@ class Container {
   void add_commit_times(wire::ContainerInfo& info) const;
   // Updates an earlier description to the published state, and keeps its optional fields.
   void refresh_description(wire::ContainerInfo& info) const;
-  wire::EpochInfo describe_epoch(EpochNumber epoch) const;
+  wire::EpochInfo describe_epoch(EpochNumber epoch) const { return epochs_.describe_epoch(epoch); }
   // These rewrite a current description as if the commits above get_visible_epoch() were undecided.
   void hide_unpublished_commits(wire::ContainerInfo& info) const;
   void hide_unpublished_commits(wire::EpochInfo& info) const;
-  // An undecided epoch's profile extends to `unix_ms`, and has no servers.
-  std::optional<wire::EpochProfile> describe_profile(EpochNumber epoch, uint64_t unix_ms) const;
-  // Returns an abort if this log has lost the epoch that a client joined, UNKNOWN if the commit of
-  // that number may be another epoch's, and otherwise nothing.
-  // The state must be current, since a follower may not have applied the join yet.
+  // See EpochTable for these two.
+  std::optional<wire::EpochProfile> describe_profile(EpochNumber epoch, uint64_t unix_ms) const {
+    return epochs_.describe_profile(epoch, unix_ms);
+  }
   std::optional<wire::EpochInfo> describe_lost_epoch(EpochNumber epoch,
-                                                     const wire::EpochOrigin& origin) const;
+                                                     const wire::EpochOrigin& origin) const {
+    return epochs_.describe_lost_epoch(epoch, origin, info_);
+  }
 
   uint64_t get_id() const { return info_.id(); }
   const std::string& get_name() const { return info_.name(); }
   GroupLayout get_layout() const { return decode_layout(info_.layout()); }
   const wire::ContainerSettings& get_settings() const { return info_.settings(); }
   EpochNumber get_committed_epoch() const { return info_.highest_committed_epoch(); }
-  const std::map<EpochNumber, OpenEpoch>& get_open_epochs() const { return open_epochs_; }
+  const std::map<EpochNumber, OpenEpoch>& get_open_epochs() const {
+    return epochs_.get_open_epochs();
+  }
   uint64_t get_commit_unix_ms() const { return info_.commit_unix_ms(); }
   const RunTable& get_runs() const { return runs_; }
-  const Outcomes& get_outcomes() const { return outcomes_; }
-  const wire::EpochTotals& get_epoch_totals() const { return profiles_.get_totals(); }
+  const Outcomes& get_outcomes() const { return epochs_.get_outcomes(); }
+  const wire::EpochTotals& get_epoch_totals() const { return epochs_.get_totals(); }
   const Retention& get_retention() const { return retention_; }
   const GroupHistories& get_histories() const { return histories_; }
   // Without the epoch lists of describe_container().
@@ -176,7 +123,7 @@ class Container {
     return unpublished_commits_;
   }
   // See stored::Container.
-  uint64_t get_contested_abort_revision() const { return contested_abort_revision_; }
+  uint64_t get_contested_abort_revision() const { return epochs_.get_contested_abort_revision(); }
   // Of the decision of the first commit above get_visible_epoch(); 0 if the log has forgotten it.
   std::optional<uint64_t> find_hidden_commit_uptime_ms() const;
   // The retained set once all commits are published. Ascending.
@@ -189,12 +136,6 @@ class Container {
   }
 
  private:
-  bool has_forgotten_origin(EpochNumber epoch, const wire::EpochOrigin& origin) const;
-  void record_opening(uint64_t leadership);
-  Status check_epoch_is_joinable(const wire::JoinEpochRequest& request) const;
-  void advance_next_epoch(EpochNumber used_epoch);
-  Status add_dependencies(const wire::JoinEpochRequest& request, ApplyContext& context);
-  Status add_late_dependencies(const wire::FinishEpochRequest& request, ApplyContext& context);
   EpochNumber get_default_read_epoch(const OpenEpoch& epoch) const;
   bool may_conflict(const OpenEpoch& epoch) const;  // See wire::JoinEpochResponse.
   // Names the run of the committed `epoch`, for the message of a conflict.
@@ -219,13 +160,6 @@ class Container {
   void retain_until_publication(EpochNumber epoch);
   // The commits above get_visible_epoch(), ascending.
   std::vector<EpochNumber> list_hidden_epochs() const;
-  Status make_aborted_error(EpochNumber epoch) const;
-  Status abort_for_dependency(EpochNumber epoch, EpochNumber dependency, ApplyContext& context);
-  // Aborts the epoch of `info`, whose detail and ranks give the cause, and its dependents.
-  void abort_with_dependents(wire::EpochInfo info, ApplyContext& context);
-  void close_epoch(wire::EpochInfo info, wire::EpochInfo::State state, ApplyContext& context);
-  // Call while the decided epoch is still in open_epochs_.
-  void record_profile(const wire::EpochInfo& decision, const ApplyContext& context);
   Result<wire::PinInfo> get_named_snapshot(const std::string& name) const;
   Status check_lock(const wire::PinInfo& snapshot, uint64_t unix_ms) const;
   Status check_epoch_is_retained(EpochNumber epoch) const;
@@ -236,17 +170,13 @@ class Container {
   void note_retention_change(const Retention::Summary& previous, ApplyContext& context) const;
 
   wire::ContainerInfo info_;
-  std::map<EpochNumber, OpenEpoch> open_epochs_;
-  Outcomes outcomes_;
-  ProfileHistory profiles_;
+  EpochTable epochs_;
   Retention retention_;
   WriteHistory write_history_;
   RunTable runs_;
-  std::vector<wire::OpeningPosition> opening_positions_;  // See stored::Container.
   GroupHistories histories_;
   Digest total_digest_;
   EpochNumber published_epoch_ = 0;
-  uint64_t contested_abort_revision_ = 0;
   std::vector<stored::SupersededCommit> superseded_commits_;  // See stored::Container.
   std::vector<stored::UnpublishedCommit> unpublished_commits_;
 };

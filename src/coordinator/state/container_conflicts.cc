@@ -1,6 +1,5 @@
 // How a container applies the conflict check of write_history.h to its epochs.
 #include "common/error.h"
-#include "common/lookup.h"
 #include "coordinator/state/container.h"
 #include "protocol/data/catalog.h"
 
@@ -17,7 +16,7 @@ bool Container::may_conflict(const OpenEpoch& epoch) const {
 }
 
 std::string Container::describe_author(EpochNumber epoch, const OpenEpoch& conflicting) const {
-  const std::string run_id = outcomes_.describe_epoch(epoch).run_id();
+  const std::string run_id = get_outcomes().describe_epoch(epoch).run_id();
   if (run_id == conflicting.get_run_id()) return fmt::format("epoch {}, a separate run,", epoch);
   return fmt::format("epoch {} of {}", epoch,
                      run_id.empty() ? "another run" : "run " + quote_text(run_id));
@@ -49,8 +48,8 @@ Status Container::abort_on_conflict(const OpenEpoch& epoch, const WriteSet& writ
   *info.mutable_conflict() = std::move(conflict.item);
   info.set_detail(std::move(detail));
   const EpochNumber number = info.epoch();
-  abort_with_dependents(std::move(info), context);
-  return make_aborted_error(number);
+  epochs_.abort_with_dependents(std::move(info), context);
+  return epochs_.make_aborted_error(number);
 }
 
 Status Container::abort_on_conflict(const OpenEpoch& epoch, ApplyContext& context) {
@@ -59,10 +58,10 @@ Status Container::abort_on_conflict(const OpenEpoch& epoch, ApplyContext& contex
 }
 
 Status Container::check_conflict(const wire::CheckConflictRequest& request, ApplyContext& context) {
-  const OpenEpoch* epoch = find_or_null(open_epochs_, request.epoch());
+  const OpenEpoch* epoch = epochs_.find_open_epoch(request.epoch());
   if (!epoch) {
-    if (outcomes_.get_state(request.epoch()) == wire::EpochInfo::ABORTED) {
-      return make_aborted_error(request.epoch());
+    if (get_outcomes().get_state(request.epoch()) == wire::EpochInfo::ABORTED) {
+      return epochs_.make_aborted_error(request.epoch());
     }
     return make_error(ErrorCode::kEpochClosed, "epoch {} is not open", request.epoch());
   }

@@ -17,7 +17,7 @@ Status Container::check_epoch_is_retained(EpochNumber epoch) const {
                       get_visible_epoch());
   }
   if (retention_.is_retained(epoch)) return {};
-  if (outcomes_.get_state(epoch) == wire::EpochInfo::ABORTED) {
+  if (get_outcomes().get_state(epoch) == wire::EpochInfo::ABORTED) {
     return make_error(ErrorCode::kNotFound, "epoch {} is not committed: it was aborted", epoch);
   }
   return make_error(

@@ -36,7 +36,7 @@ std::vector<EpochNumber> Container::list_hidden_epochs() const {
 
 std::optional<uint64_t> Container::find_hidden_commit_uptime_ms() const {
   if (superseded_commits_.empty()) return std::nullopt;
-  return outcomes_.describe_epoch(list_hidden_epochs().front()).decision_uptime_ms();
+  return get_outcomes().describe_epoch(list_hidden_epochs().front()).decision_uptime_ms();
 }
 
 std::vector<EpochNumber> Container::list_epochs_retained_after_publication() const {
@@ -58,7 +58,7 @@ Status Container::record_publication(const stored::RecordPublication& command,
   published_epoch_ = std::max(published_epoch_, std::min(command.epoch(), get_committed_epoch()));
   std::erase_if(unpublished_commits_, [this](const auto& commit) {
     if (commit.epoch() > published_epoch_) return false;
-    if (commit.revision() >= contested_abort_revision_) contested_abort_revision_ = 0;
+    epochs_.record_published_revision(commit.revision());
     return true;
   });
   const Retention::Summary previous = retention_.get_summary();

@@ -1,10 +1,9 @@
-// How a container keeps runs apart: the takeover, the restart choice, and the identity of an epoch.
+// How a container keeps runs apart: the takeover, and the restart choice.
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
 
 #include "common/error.h"
-#include "common/lookup.h"
 #include "coordinator/state/container.h"
 #include "coordinator/state/validation.h"
 #include "protocol/container_record.h"
@@ -20,58 +19,12 @@ Status Container::check_rebuild_id(uint64_t rebuild_id) const {
                     quote_text(get_name()));
 }
 
-std::optional<wire::EpochInfo> Container::describe_lost_epoch(
-    EpochNumber epoch, const wire::EpochOrigin& origin) const {
-  // The first rebuild after the join has kept only the epochs up to its highest committed one.
-  uint64_t previous_id = 0;
-  bool is_lost = origin.rebuild_id() != get_rebuild_id(info_);
-  for (const wire::LogRebuild& rebuild : info_.rebuilds()) {
-    if (std::exchange(previous_id, rebuild.id()) != origin.rebuild_id()) continue;
-    is_lost = epoch > rebuild.highest_committed_epoch();
-  }
-  // A backup can lack the join, since servers do not record joins.
-  const OpenEpoch* open = find_or_null(open_epochs_, epoch);
-  const wire::EpochInfo current = open ? open->describe_epoch() : outcomes_.describe_epoch(epoch);
-  is_lost |= current.state() == wire::EpochInfo::UNKNOWN && epoch > get_committed_epoch();
-  is_lost |= current.open_unix_ms() != 0 && origin.open_unix_ms() != 0 &&
-             current.open_unix_ms() != origin.open_unix_ms();
-  if (!is_lost && !has_forgotten_origin(epoch, origin)) return std::nullopt;
-  wire::EpochInfo info;
-  info.set_epoch(epoch);
-  if (!is_lost) return info;
-  info.set_state(wire::EpochInfo::ABORTED);
-  info.set_detail("the coordinators lost their log before it committed");
-  return info;
-}
-
-bool Container::has_forgotten_origin(EpochNumber epoch, const wire::EpochOrigin& origin) const {
-  // A rebuild forgets all opening times, and LogRebuild tells which commits it has kept.
-  return origin.open_unix_ms() != 0 && origin.rebuild_id() == get_rebuild_id(info_) &&
-         outcomes_.get_state(epoch) == wire::EpochInfo::COMMITTED &&
-         outcomes_.describe_epoch(epoch).open_unix_ms() == 0 &&
-         std::ranges::none_of(opening_positions_, [&](const wire::OpeningPosition& position) {
-           return position.leadership() == origin.opening_position().leadership() &&
-                  position.epoch_count() >= origin.opening_position().epoch_count();
-         });
-}
-
-void Container::record_opening(uint64_t leadership) {
-  constexpr size_t kMaxLeadershipCount = 64;
-  if (opening_positions_.empty() || opening_positions_.back().leadership() != leadership) {
-    opening_positions_.emplace_back().set_leadership(leadership);
-  }
-  opening_positions_.back().set_epoch_count(opening_positions_.back().epoch_count() + 1);
-  if (opening_positions_.size() > kMaxLeadershipCount) {
-    opening_positions_.erase(opening_positions_.begin());
-  }
-}
-
 Status Container::check_join(const wire::JoinEpochRequest& request) const {
   RETURN_IF_ERROR(validate_join(request));
   RETURN_IF_ERROR(check_rebuild_id(request.rebuild_id()));
   RETURN_IF_ERROR(runs_.check_not_fenced(request));
-  RETURN_IF_ERROR(check_epoch_is_joinable(request));
-  return open_epochs_.contains(request.epoch()) ? Status() : runs_.check_new_epoch(request);
+  RETURN_IF_ERROR(epochs_.check_join(request, info_));
+  return get_open_epochs().contains(request.epoch()) ? Status() : runs_.check_new_epoch(request);
 }
 
 void Container::record_writes(const OpenEpoch& epoch, const stored::CommitEpoch& command) {
@@ -142,15 +95,15 @@ Result<wire::TakeOverResponse> Container::take_over(const wire::TakeOverRequest&
   response.set_writer_timeout_ms(request.writer_timeout_ms() != 0
                                      ? request.writer_timeout_ms()
                                      : get_settings().writer_timeout_ms());
-  runs_.record_takeover(request, open_epochs_, std::move(response),
+  runs_.record_takeover(request, get_open_epochs(), std::move(response),
                         context.principal.credential_id);
-  while (!open_epochs_.empty()) {
-    wire::EpochInfo info = open_epochs_.begin()->second.describe_epoch();
+  while (!get_open_epochs().empty()) {
+    wire::EpochInfo info = get_open_epochs().begin()->second.describe_epoch();
     info.set_is_fenced(true);
     info.set_detail(fmt::format("run {} (pid {} on host {}) took the container over",
                                 quote_text(request.run_id()), request.process().pid(),
                                 quote_text(request.process().host())));
-    close_epoch(std::move(info), wire::EpochInfo::ABORTED, context);
+    epochs_.close_epoch(std::move(info), wire::EpochInfo::ABORTED, context);
   }
   // Servers then refuse a restored log that lacks the takeover.
   context.changes.broadcast_container(get_id());
