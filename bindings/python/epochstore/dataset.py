@@ -50,6 +50,9 @@ def write_dataset(
     Each variable replaces the object of its name. Other objects and container attributes stay.
     Floating-point values are rounded to the precision that a variable's `encoding` declares (a
     `scale_factor` or a narrower floating-point `dtype`); any other change of a value is refused.
+    An object array of numbers gets the dtype that represents all of them. `None` reads as NaN, also
+    in text. Stored bounds that inherit the units of a replaced time coordinate get those units as
+    their own; in an Epoch of several ranks, the call is refused instead.
 
     Given a Container instead of an Epoch, the call commits the container's next epoch, and the
     workers of an active `distributed.Client` write the blocks that they compute. `read_epoch` and
@@ -99,7 +102,11 @@ def _find_dask_client(schema: Schema) -> Any:
 def import_netcdf(epoch: Epoch, path: str | os.PathLike[str]) -> None:
     """Writes the raw variables and attributes of all groups of the NetCDF file `path`.
 
-    Each variable replaces the object of its name; `sst` in the group `/ocean` is `ocean/sst`.
+    Each variable replaces the object of its name; `sst` in the group `/ocean` is `ocean/sst`. A
+    `char` variable becomes an `S1` array with all of its dimensions. Elements that the file does
+    not store get the variable's NetCDF fill value. The NetCDF library's own attributes, such as
+    `_NCProperties`, are omitted. What export_netcdf() needs to reproduce the file is kept in
+    attributes whose names start with `_epochstore/`, which `attrs` does not list.
     """
     from ._netcdf.reader import open_netcdf  # write_dataset() works without the netCDF4 package.
 
@@ -128,7 +135,9 @@ def export_netcdf(
 ) -> None:
     """Writes `snapshot`, except the objects in `drop_variables`, to the NetCDF file `path`.
 
-    An existing file is replaced only once the new one is complete.
+    An existing file is replaced only once the new one is complete. An `S<n>` array that is not text
+    becomes `char`, with the additional dimension `string<n>` if n > 1. An imported missing-value
+    marker of another type is converted once its variable's values or marker have changed.
     """
     from ._netcdf.writer import write_netcdf
 

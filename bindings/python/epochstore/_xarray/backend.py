@@ -68,6 +68,12 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
     `time_to_live` are passed to acquire_snapshot(), and `config_path` to connect(). `epochs`, an
     inclusive slice or a sequence of numbers, opens several along the dimension `epoch`. `group`
     opens only the arrays `GROUP/NAME`.
+
+    With `epochs`, a dimension coordinate gets the dimension `epoch` only if the first and the last
+    epoch differ in it. An integer `scale_factor` is widened where unpacking in its type would lose
+    values. NetCDF's default fill value in an imported time is missing, and a number that cannot be
+    decoded fails only the reads that select it. Bounds inherit the units of the time that names
+    them; of several, one in the same group has precedence, and then a coordinate variable.
     """
 
     supports_groups = True
