@@ -14,6 +14,23 @@ PROMTOOL = REPOSITORY / "build/dependencies/promtool"  # From install_dependenci
 ALERTS = REPOSITORY / "deploy/prometheus/alerts.yml"
 ALERT_TESTS = REPOSITORY / "tests/cli/alerts_test.yml"
 PHASES = ["join", "write", "queue", "certify"]
+# Rank 2 starts late, and server-3 is paused.
+SLOW_CHECKPOINT_SCRIPT = r"""
+epochstore container create slow
+mkdir restart && head -c 30M /dev/urandom > restart/state
+token=$(epochstore launch slow)
+put_rank() {
+  epochstore put-files slow restart --shared --assume-closed --threads 1 --launch "$token" \
+    --rank-count 3 --rank "$1"
+}
+put_rank 0 & put_rank 1 &
+until epochstore epoch show slow 1 2>&1 | grep -q '^joined_count: *2'; do sleep 1; done
+server_pid=$(epochstore cluster status | awk '$1 == "server-3" { print $5 }')
+kill -STOP "$server_pid" && sleep 2
+put_rank 2
+wait && kill -CONT "$server_pid"
+epochstore epoch show slow 1
+"""
 
 
 def list_dashboard_queries() -> list[str]:
@@ -42,15 +59,18 @@ class MonitoringTest(CliTestCase):
     def test_guide_finds_a_slow_rank_and_a_slow_server(self):
         guide = (REPOSITORY / "docs/guides/runbook/epochs.md").read_text()
         section = guide.split("\n## Slow checkpoint\n")[1].split("\n## ")[0]
-        [example] = re.findall(r"^```sh\n(.*?)^```$", section, re.MULTILINE | re.DOTALL)
+        [excerpt] = re.findall(r"^```text\n(.*?)^```$", section, re.MULTILINE | re.DOTALL)
         self.start_cluster(server_count=5)
         text = subprocess.check_output(
-            ["bash", "-euc", example],
+            ["bash", "-euc", SLOW_CHECKPOINT_SCRIPT],
             cwd=self.directory,
             env=dict(self.environment, PATH=f"{EXECUTABLE.parent}:{os.environ['PATH']}"),
             text=True,
             timeout=TIMEOUT_SECONDS,
         )
+        field_names = set(re.findall(r"^\w+:|\b[A-Z_]{3,}\b", excerpt, re.MULTILINE))
+        self.assertIn("slowest_servers:", field_names)
+        self.assertLessEqual(field_names, set(text.split()))
         self.assertRegex(text, r"last_joined_rank:\nRANK .*\n2 ")
         self.assertRegex(text, r"slowest_servers:\nSERVER .*\nserver-3 ")
         epoch = self.run_json("epoch", "show", "slow", 1)

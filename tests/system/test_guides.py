@@ -35,22 +35,35 @@ def test_guides(client, install_prefix, output_directory):
     mpiexec = Path(sys.executable).with_name("mpiexec")
     source = read_examples("modellers.md", "python")
     run_command(mpiexec, "-n", 3, sys.executable, "-c", source, cwd=output_directory)
-    rank_by_row = np.repeat([0, 1, 2], 20)
-    assert_array_equal(container.acquire_snapshot().open_array("salinity")[:, 0], 35 + rank_by_row)
+    expected = np.repeat([1, 2, 3], 20)
+    assert_array_equal(container.acquire_snapshot().open_array("temperature")[:, 0], expected)
+    new_container = client.create_container("new-model")
+    for _ in range(2):
+        run_command(sys.executable, "-c", source.replace("ocean", new_container.name))
+    assert_array_equal(new_container.acquire_snapshot().open_array("temperature")[...], 2)
 
     environment["PATH"] = f"{EXECUTABLE.parent}{os.pathsep}{os.environ['PATH']}"
     options = {"cwd": output_directory, "env": environment}
     listing = run_command("bash", "-ec", read_examples("analysts.md", "sh"), **options)
     assert "temperature" in listing
+    assert container.list_named_snapshots() == {"paper": 3}
     # The analyst has no cluster key.
     environment["EPOCHSTORE_CONFIG"] = config_path = str(output_directory / "ocean.toml")
     issue_options = ["--access", "read-only", "--label", "alice", "--output", config_path]
     run_command(EXECUTABLE, "credential", "issue", "ocean", *issue_options)
     run_command(sys.executable, "-c", read_examples("analysts.md", "python"), **options)
     with client.open_container("results").acquire_snapshot() as snapshot:
-        assert snapshot.epoch == 3
-        assert_array_equal(snapshot.open_array("zonal_mean")[:], rank_by_row)
-        assert_array_equal(snapshot.open_array("anomaly")[:, 0], rank_by_row - 1)
+        assert snapshot.epoch == 4
+        assert_array_equal(snapshot.open_array("zonal_mean")[:], expected)
+        assert_array_equal(snapshot.open_array("anomaly")[:, 0], 2 * (expected - 2))
+
+
+def test_fortran_excerpt_is_from_the_tested_example():
+    excerpt = read_examples("restart-files.md", "fortran")
+    statements = {line.partition("!")[0].strip() for line in excerpt.splitlines()}
+    example = (REPOSITORY / "examples/fortran_files/tile_model.f90").read_text()
+    assert len(statements) > 1
+    assert statements <= {line.strip() for line in example.splitlines()}
 
 
 SRUN = """#!/bin/bash
