@@ -27,7 +27,7 @@ void SegmentCache::Reservation::set_size(uint64_t byte_count) {
   if (byte_count == byte_count_) return;
   cache_.reserved_bytes_ += byte_count - std::exchange(byte_count_, byte_count);
   cache_.capacity_bytes_ = cache_.max_capacity_bytes_ -
-                           std::min(cache_.reserved_bytes_, cache_.max_capacity_bytes_ / 8 * 7);
+                           std::min(cache_.reserved_bytes_, cache_.get_max_reserved_bytes());
   cache_.evict_excess();
 }
 

@@ -56,7 +56,10 @@ class SegmentCache {
   // use each byte once, whereas repeated reads pass that sum and keep the value.
   void count_used_bytes(const CacheKey& key, uint64_t byte_count);
   void erase_segment(uint64_t segment_id);
+  uint64_t get_capacity_bytes() const { return capacity_bytes_; }
   uint64_t get_reserved_bytes() const { return reserved_bytes_; }
+  // Larger reservations lower the capacity no further.
+  uint64_t get_max_reserved_bytes() const { return max_capacity_bytes_ / 8 * 7; }
 
   // Memory outside the cache that lowers its capacity, down to an eighth. The cache outlives it.
   class Reservation {

@@ -256,7 +256,7 @@ Status SegmentReader::visit_read(std::span<const PayloadRange> ranges, const Dis
         get_pieces(range, data.view(), range.entry->payload_offset - read.begin);
     if (range.should_verify && !has_valid_checksums(range, pieces)) {
       // The error may be transient, and must not outlast its cause in the cache.
-      if (read.cache_kind) cache_.erase_segment(extent.segment->info.id());
+      if (read.cache_kind) forget_segment(extent.segment->info.id());
       return report_corruption(*extent.segment, extent.begin, "payload checksum mismatch");
     }
     RETURN_IF_ERROR(visit_range(range, extent.range_index, pieces, data, visit));
@@ -264,6 +264,24 @@ Status SegmentReader::visit_read(std::span<const PayloadRange> ranges, const Dis
     cache_.count_used_bytes(get_read_key(read), range.get_used_bytes());
     ++shared_read_count_;
   }
+  return {};
+}
+
+Status SegmentReader::visit_read_ahead(std::span<const PayloadRange> ranges,
+                                       std::vector<Extent>& extents, PayloadVisitor visit) {
+  size_t remaining_count = 0;
+  for (const Extent& extent : extents) {
+    const PayloadRange& range = ranges[extent.range_index];
+    const Buffer payload = read_ahead_.take_payload(range);
+    const std::string_view pieces = payload.empty() ? "" : get_pieces(range, payload.view(), 0);
+    // After a mismatch, a new disk read decides whether the error is permanent.
+    if (payload.empty() || (range.should_verify && !has_valid_checksums(range, pieces))) {
+      extents[remaining_count++] = extent;
+    } else {
+      RETURN_IF_ERROR(visit_range(range, extent.range_index, pieces, payload, visit));
+    }
+  }
+  extents.resize(remaining_count);
   return {};
 }
 
@@ -306,8 +324,11 @@ Task<Status> SegmentReader::visit_payloads(std::span<const PayloadRange> ranges,
     }
     ++index;
   }
-  const std::vector<Extent> extents =
-      list_extents(ranges, pattern, context_.options.memory_bytes / 4 * 3);
+  std::vector<Extent> extents = list_extents(ranges, pattern, cache_.get_capacity_bytes());
+  if (pattern == AccessPattern::kSharedRead && !read_ahead_.is_idle()) {
+    if (read_ahead_.start_loads(ranges)) co_await read_ahead_.wait_for_loads(ranges);
+    CO_RETURN_IF_ERROR(visit_read_ahead(ranges, extents, visit));
+  }
   std::vector<DiskRead> reads;
   for (const DiskRead& read : coalesce_extents(extents, pattern)) {
     if (const CacheValue* value =
@@ -316,6 +337,8 @@ Task<Status> SegmentReader::visit_payloads(std::span<const PayloadRange> ranges,
       CO_RETURN_IF_ERROR(visit_read(ranges, read, Buffer(value->bytes), visit));
     } else {
       reads.push_back(read);
+      if (pattern != AccessPattern::kSharedRead) continue;
+      read_ahead_.record_miss(*ranges[read.extents[0].range_index].entry);
     }
   }
   if (reads.empty()) co_return Status();

@@ -9,6 +9,7 @@
 #include <span>
 
 #include "runtime/semaphore.h"
+#include "storage/segment/fragment_read_ahead.h"
 #include "storage/segment/read_plan.h"
 
 namespace epochstore::storage {
@@ -30,6 +31,9 @@ class SegmentReader {
   Task<Result<BufferList>> read_blocks(const Segment& segment, const IndexDirectory& directory,
                                        int first_index, int end_index,
                                        IoClass io_class = IoClass::kRead);
+  // Reads unverified bytes, past the cache.
+  Task<Result<Buffer>> read_exactly(const Segment& segment, uint64_t offset, size_t size,
+                                    IoClass io_class);
   // Returns the index copy of `segment`, for the functions above; see Segment::is_index_copy().
   Task<Result<std::shared_ptr<Segment>>> open_index_copy(const Segment& segment);
   // Visits the non-empty ranges in any order. Nearby ranges share a disk read, and the reads run
@@ -70,7 +74,10 @@ class SegmentReader {
   uint64_t get_reservable_bytes() const {
     return subtract_saturating(context_.options.memory_bytes / 2, cache_.get_reserved_bytes());
   }
-  void forget_segment(uint64_t segment_id) { cache_.erase_segment(segment_id); }
+  void forget_segment(uint64_t segment_id) {
+    cache_.erase_segment(segment_id);
+    read_ahead_.forget_segment(segment_id);
+  }
 
  private:
   struct CacheRequest {
@@ -88,10 +95,11 @@ class SegmentReader {
                      const Buffer& source, PayloadVisitor visit);
   Status visit_read(std::span<const PayloadRange> ranges, const DiskRead& read, const Buffer& data,
                     PayloadVisitor visit);
+  // Visits the extents whose payloads were read ahead, and erases them from `extents`.
+  Status visit_read_ahead(std::span<const PayloadRange> ranges, std::vector<Extent>& extents,
+                          PayloadVisitor visit);
   Task<Status> run_reads(std::span<const PayloadRange> ranges, std::span<const DiskRead>& reads,
                          IoClass io_class, PayloadVisitor visit);
-  Task<Result<Buffer>> read_exactly(const Segment& segment, uint64_t offset, size_t size,
-                                    IoClass io_class);
   Status report_corruption(const Segment& segment, uint64_t offset, std::string_view cause) const;
 
   StoreContext& context_;
@@ -104,6 +112,7 @@ class SegmentReader {
       {{context_.runtime, context_.options.memory_bytes / 16},
        {context_.runtime, context_.options.memory_bytes / 16}}};
   Semaphore listing_memory_{context_.runtime, context_.options.memory_bytes / 4};
+  FragmentReadAhead read_ahead_{context_, *this, cache_};
   TaskScope tasks_;
 };
 

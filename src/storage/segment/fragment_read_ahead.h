@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+
+#include "storage/segment/read_plan.h"
+
+namespace epochstore::storage {
+
+class SegmentReader;
+
+// A restart reads every data fragment of a coded epoch from its owner, in an order that is
+// unrelated to the file's. If the fragments are small, one disk request for each costs more CPU
+// than the rest of the read. So while a segment is read at a high rate, a miss reads the whole
+// *span* of neighbouring data fragments. Each is kept until clients have read all its bytes.
+// Nothing is evicted: without free memory, a miss reads only its own fragment. See
+// journal/design/coded-read-ahead.md.
+class FragmentReadAhead {
+ public:
+  // `cache` outlives it, and gives up the memory that it uses.
+  FragmentReadAhead(StoreContext& context, SegmentReader& reader, SegmentCache& cache);
+  ~FragmentReadAhead();
+
+  bool is_idle() const { return segments_.empty(); }
+  // Counts a disk read for a client. Enough of them start the read-ahead of the entry's segment.
+  void record_miss(const Entry& entry);
+  // Starts to load the spans of `ranges`, and returns whether one is still being loaded.
+  bool start_loads(std::span<const PayloadRange> ranges);
+  Task<> wait_for_loads(std::span<const PayloadRange> ranges);
+  // Counts the bytes of `range` as read. Returns its entry's unverified payload, or an empty
+  // buffer.
+  Buffer take_payload(const PayloadRange& range);
+  void forget_segment(uint64_t segment_id) { segments_.erase(segment_id); }
+
+ private:
+  struct Fragment;
+  struct Span;
+  struct SegmentState;
+
+  // Both are null unless the entry is read ahead.
+  std::pair<SegmentState*, Fragment*> find_fragment(const Entry& entry);
+  uint64_t get_free_bytes() const;
+  Task<> list_fragments(std::shared_ptr<SegmentState> state,
+                        std::shared_ptr<const Segment> segment);
+  Task<> load_span(std::shared_ptr<SegmentState> state, std::shared_ptr<const Segment> segment,
+                   Span& span);
+  void end_interval();
+
+  StoreContext& context_;
+  SegmentReader& reader_;
+  SegmentCache& cache_;
+  double& hit_count_;
+  uint64_t loading_bytes_ = 0;
+  uint64_t index_bytes_ = 0;  // Of the segments that are read ahead. It must stay in the cache.
+  std::map<uint64_t, std::shared_ptr<SegmentState>> segments_;  // By id.
+  std::unique_ptr<Timer> interval_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace epochstore::storage
