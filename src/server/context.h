@@ -68,6 +68,7 @@ struct ServerContext {
   // WriteCredit adapts it to the disk's rate.
   size_t max_unflushed_bytes = limits.write_bytes;
   std::optional<Time> last_grant_time;  // Of write credit.
+  bool is_disk_hung = false;
   uint64_t progress_counter = 0;
   uint64_t awaited_log_index = 0;   // Until `cluster` has reached it, each tick sends a heartbeat.
   uint64_t client_write_bytes = 0;  // Since the process started.

@@ -52,9 +52,13 @@ void DiskMonitor::record_error(const Status& error) {
   last_error_time_ = time_;
 }
 
+bool DiskMonitor::is_hung() const {
+  return !running_counts_.empty() &&
+         time_ - running_counts_.begin()->first > timeouts_.disk_operation;
+}
+
 std::string DiskMonitor::describe_failure() const {
-  if (!running_counts_.empty() &&
-      time_ - running_counts_.begin()->first > timeouts_.disk_operation) {
+  if (is_hung()) {
     return fmt::format("an operation has not completed in {} ms",
                        to_milliseconds(timeouts_.disk_operation));
   }

@@ -22,6 +22,8 @@ class DiskMonitor final : public Disk {
   void handle_tick();
   // Empty unless the disk has failed.
   const std::string& get_failure() const { return failure_; }
+  // Whether an operation has been running for longer than Timeouts::disk_operation.
+  bool is_hung() const;
 
   Completion<Status> create_file(const std::string& name) override;
   Completion<Status> write_file(const std::string& name, uint64_t offset, BufferList data) override;

@@ -217,6 +217,7 @@ class ServerCore {
 
   void handle_tick() {
     disk_.handle_tick();
+    context_.is_disk_hung = disk_.is_hung();
     if (session_) session_->handle_tick();
     peers_.check_timeouts();
     reconciler_.get_catch_up().handle_tick();

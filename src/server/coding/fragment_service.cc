@@ -38,6 +38,12 @@ Task<Result<Reply>> FragmentService::handle_read(InboundConnection& connection,
                                                  const wire::ReadFragmentsRequest& request) {
   const Result<ReadCost> cost = validate_request(request);
   CO_RETURN_IF_ERROR(cost);
+  // The peer would wait for as long as the target of its transfer waits for it, and so never get to
+  // use the other members.
+  if (context_.is_disk_hung) {
+    co_return make_error(ErrorCode::kUnavailable, "the disk of server {} does not respond",
+                         context_.id);
+  }
   Result<ReadMemory::Reservation> reservation =
       co_await memory_.reserve_response(connection, ContainerId(request.container()), *cost);
   CO_RETURN_IF_ERROR(reservation);

@@ -84,7 +84,10 @@ Result<std::unique_ptr<storage::Export>> ReplicationService::open_export(
   const Result<std::optional<uint32_t>> slot = decode_slot(context_.cluster, request);
   RETURN_IF_ERROR(slot);
   if (const auto& epochs = request.salvage_epochs(); !epochs.empty()) {
-    return open_salvage_stream(context_, replica, {epochs.begin(), epochs.end()}, *slot);
+    return open_salvage_stream(context_, replica,
+                               {.epochs = {epochs.begin(), epochs.end()},
+                                .target_slot = *slot,
+                                .omits_coded_keys = request.omits_coded_keys()});
   }
   // A damaged replica qualifies: its export fails if it touches the damage.
   const storage::ReplicaState state = context_.store.get_replica_state(replica);

@@ -53,8 +53,8 @@ wire::LossReport encode_loss(GroupId group, const storage::SalvageLoss& loss) {
 
 Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& context,
                                                              ReplicaId replica,
-                                                             std::vector<EpochNumber> epochs,
-                                                             std::optional<uint32_t> target_slot) {
+                                                             storage::SalvageRequest request) {
+  const std::vector<EpochNumber>& epochs = request.epochs;
   if (epochs.empty() || epochs.front() == 0 ||
       std::ranges::adjacent_find(epochs, std::greater_equal()) != epochs.end()) {
     return Status(ErrorCode::kInvalidArgument, "salvage_epochs must be positive and ascending");
@@ -71,8 +71,7 @@ Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& cont
                       replica.group, replica.container);
   }
   const wire::GroupHistory& history = container->get_history(replica.group);
-  storage::SalvageRequest request{std::move(epochs), history.digest_floor()};
-  request.target_slot = target_slot;
+  request.digest_floor = history.digest_floor();
   for (const auto& commit : history.digests()) {
     request.commit_digests[commit.epoch()] = decode_digest(commit.digest());
   }
@@ -87,14 +86,26 @@ Task<Result<Salvager::Copy>> Salvager::salvage_replica(ReplicaId replica) {
   Attempt attempt{replica};
   if (MissingData* const missing = find_or_null(context_.missing_data, replica)) {
     attempt.acceptance = std::exchange(missing->acceptance, {});
+  } else if (context_.cluster.find_coded_slot(replica.group)) {
+    // Each source would fetch k fragments of every record, although one of them usually suffices.
+    Attempt short_attempt{.replica = replica, .omits_coded_keys = true};
+    Result<Copy> copy = co_await run_attempt(short_attempt);
+    if (!short_attempt.needs_omitted_key) co_return copy;
+    context_.increment_metric("repeated_salvages_total");
   }
+  co_return co_await run_attempt(attempt);
+}
+
+Task<Result<Salvager::Copy>> Salvager::run_attempt(Attempt& attempt) {
+  const ReplicaId replica = attempt.replica;
   const ContainerState* container = context_.cluster.find_container(replica.container);
   if (container == nullptr) {
     co_return make_error(ErrorCode::kNotFound, "container {} does not exist", replica.container);
   }
   const std::vector<EpochNumber> epochs = list_distinct_views(*container, replica.group);
   const std::optional<uint32_t> slot = context_.cluster.find_coded_slot(replica.group);
-  auto local_stream = open_salvage_stream(context_, replica, epochs, slot);
+  auto local_stream =
+      open_salvage_stream(context_, replica, {.epochs = epochs, .target_slot = slot});
   CO_RETURN_IF_ERROR(local_stream);
   attempt.local_stream = *std::move(local_stream);
   wire::Message request;
@@ -102,6 +113,7 @@ Task<Result<Salvager::Copy>> Salvager::salvage_replica(ReplicaId replica) {
   request.mutable_open_transfer()->set_group(replica.group.value);
   request.mutable_open_transfer()->mutable_salvage_epochs()->Add(epochs.begin(), epochs.end());
   if (slot) request.mutable_open_transfer()->set_slot(*slot);
+  request.mutable_open_transfer()->set_omits_coded_keys(attempt.omits_coded_keys);
   co_await open_streams(attempt, request);
 
   TaskScope tasks;
@@ -212,6 +224,7 @@ Task<Result<Salvager::Copy>> Salvager::merge_streams(Attempt& attempt) {
   // The whole extent of a loss matters only once every member has answered.
   while (loss.extents.empty() || attempt.awaited_servers.empty()) {
     const Result<Buffer> part = co_await merger.read_part(part_bytes);
+    attempt.needs_omitted_key = merger.needs_omitted_key();
     CO_RETURN_IF_ERROR(part);
     if (part->empty()) break;
     if (!loss.extents.empty() && !acceptance) copy.import.reset();

@@ -37,8 +37,11 @@ class Salvager {
     size_t input_bytes = 0;  // Read since the last part was imported.
     std::optional<Semaphore::Permit> large_input_permit;
     std::optional<wire::AcceptLossRequest> acceptance;
+    bool omits_coded_keys = false;  // In the peers' streams.
+    bool needs_omitted_key = false;
   };
 
+  Task<Result<Copy>> run_attempt(Attempt& attempt);
   Task<> open_streams(Attempt& attempt, const wire::Message& request);
   Task<Result<Buffer>> read_part(Stream& stream);
   // Runs `read`. Only one attempt at a time may hold the copies of a large value.
@@ -55,10 +58,10 @@ class Salvager {
   std::set<ServerId> failed_sources_;
 };
 
-// Opens this server's salvage stream, if its replica still has the views at `epochs`.
+// Opens this server's salvage stream, if its replica still has the views at `request.epochs`. It
+// fills in the request's history.
 Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& context,
                                                              ReplicaId replica,
-                                                             std::vector<EpochNumber> epochs,
-                                                             std::optional<uint32_t> target_slot);
+                                                             storage::SalvageRequest request);
 
 }  // namespace epochstore::server

@@ -37,6 +37,9 @@ struct SalvageRequest {
   // Of a replica below `digest_floor`: the first commit that it lacks, or 0 if that is unknown.
   EpochNumber first_missed_epoch = 0;
   std::optional<uint32_t> target_slot;  // In a coded group, that of the member that merges.
+  // The stream only names the keys that it could send as fragments, which saves fetching k
+  // fragments of each record. The member that merges takes them from its own stream.
+  bool omits_coded_keys = false;
 };
 
 // The source of a transfer; it keeps its segments alive.

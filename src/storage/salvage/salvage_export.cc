@@ -43,6 +43,7 @@ class SalvageExport final : public Export {
         source_(std::move(source)),
         epochs_(request.epochs),
         target_slot_(request.target_slot),
+        omits_coded_keys_(request.omits_coded_keys),
         gap_finder_(source_, pending, request) {
     EPOCHSTORE_CHECK(!epochs_.empty() && std::ranges::is_sorted(epochs_));
   }
@@ -191,9 +192,14 @@ class SalvageExport final : public Export {
       record_changes(versions_.entries);
     }
     track_object(versions_, object_versions_);
-    if (!target_slot_ || is_divided_ || !gaps_.empty()) co_return Status();
-    if (co_await add_stored_key(source_, versions_, object_versions_, epochs_.back(), *target_slot_,
-                                part_)) {
+    if (!target_slot_ || is_divided_ || !gaps_.empty() ||
+        !can_keep_key_coded(versions_, object_versions_, epochs_.back())) {
+      co_return Status();
+    }
+    if (omits_coded_keys_) {
+      add_record({.kind = RecordKind::kLostValue}, {1, epochs_.back()}, SalvageTag::kOmittedKey);
+      changed_ranges_.clear();
+    } else if (co_await add_stored_key(source_, versions_, epochs_.back(), *target_slot_, part_)) {
       changed_ranges_.clear();
     }
     co_return Status();
@@ -474,6 +480,7 @@ class SalvageExport final : public Export {
       source_.replica.state.slot ? AccessPattern::kLookup : AccessPattern::kScan;
   const std::vector<EpochNumber> epochs_;
   const std::optional<uint32_t> target_slot_;
+  const bool omits_coded_keys_;
   GapFinder gap_finder_;
   TransferPartBuilder part_;
   bool is_finished_ = false;

@@ -131,6 +131,7 @@ Task<Status> SalvageMerger::read_gaps() {
     }
     for (auto& [epoch, gaps] : source.gaps) gaps.ranges = unite_ranges(std::move(gaps.ranges));
   }
+  first_source_lacks_keys_ = !sources_.front().gaps.empty();
   for (const auto& [epoch, first_gaps] : sources_.front().gaps) {
     GapSet common{find_lost_ranges(epoch), first_gaps.last_epoch};
     for (Source& source : sources_) {
@@ -196,7 +197,10 @@ Task<Result<bool>> SalvageMerger::read_change() {
     chunk_sequence_ = kFirstChunkSequence;
     has_counted_lost_key_ = false;
   }
-  if (sort_key != sort_key_) stored_key_source_ = epoch == 0 ? lowest : nullptr;
+  if (sort_key != sort_key_) {
+    stored_key_source_ = epoch == 0 ? lowest : nullptr;
+    is_key_omitted_ = first_source_lacks_data_ = false;
+  }
   sort_key_ = sort_key;
   epoch_ = epoch;
   for (Source& source : sources_) {
@@ -205,9 +209,16 @@ Task<Result<bool>> SalvageMerger::read_change() {
       Record record = source.records.back().record;
       const bool is_tentative = (record.order.rank & kTentativeFlag) != 0;
       record.order.rank &= ~kTentativeFlag;
+      if (&source == &sources_.front()) {
+        first_source_lacks_data_ |=
+            record.kind == RecordKind::kLostValue || record.kind == RecordKind::kLostRegion;
+        first_source_lacks_keys_ |= record.kind == RecordKind::kLostKeys;
+      }
       if (stored_key_source_ != nullptr) {
         if (&source == stored_key_source_)
           part_.add_record(sort_key_, source.records.back().record);
+      } else if (has_tag(record, SalvageTag::kOmittedKey)) {
+        is_key_omitted_ = true;
       } else if (has_tag(record, SalvageTag::kValuePart)) {
         add_value_part(record);
       } else {
@@ -217,6 +228,10 @@ Task<Result<bool>> SalvageMerger::read_change() {
       source.records.pop_back();
       CO_RETURN_IF_ERROR(co_await load_records(source));
     }
+  }
+  if (needs_omitted_key()) {
+    co_return make_error(ErrorCode::kUnavailable, "the salvage of group {} needs an omitted key",
+                         group_);
   }
   co_return true;
 }

@@ -57,6 +57,11 @@ class SalvageMerger {
   Task<Result<Buffer>> read_part(size_t max_bytes);
   // Covers the parts returned so far.
   const SalvageLoss& get_loss() const { return loss_; }
+  // Whether read_part() has failed because a source omits a key that the first source cannot supply
+  // by itself. The salvage must then start again, without SalvageRequest::omits_coded_keys.
+  bool needs_omitted_key() const {
+    return is_key_omitted_ && (first_source_lacks_data_ || first_source_lacks_keys_);
+  }
 
  private:
   struct GapSet {
@@ -121,6 +126,9 @@ class SalvageMerger {
   Gaps common_gaps_;
   std::string sort_key_;
   const Source* stored_key_source_ = nullptr;  // The one whose kStored records `sort_key_` keeps.
+  bool is_key_omitted_ = false;           // By some source, and no other has it as kStored records.
+  bool first_source_lacks_data_ = false;  // Of `sort_key_`.
+  bool first_source_lacks_keys_ = false;  // It has a gap, or has accepted the loss of a key range.
   EpochNumber epoch_ = 0;
   // These two span the windows of `sort_key_` and `epoch_`.
   uint64_t chunk_sequence_ = 0;

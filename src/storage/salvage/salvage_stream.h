@@ -36,6 +36,8 @@ enum class SalvageTag : uint8_t {
   kValuePart = 3,
   // A kLostValue for kEraseKey records whose effect depends on the records in a gap.
   kUnknownErasure = 4,
+  // A kLostValue in place of all records of a key; see SalvageRequest::omits_coded_keys.
+  kOmittedKey = 5,
 };
 
 // Is added to the tag of a tentative record.

@@ -16,21 +16,6 @@ bool is_erasable_in_own_epoch(const Entry& entry, const ObjectRangeTombstones& o
          (!erasures.empty() && erasures.front().order > entry.order);
 }
 
-bool can_keep_entries(std::span<const Entry> entries,
-                      const ObjectRangeTombstones& object_versions) {
-  uint64_t byte_count = 0;
-  for (const Entry& entry : entries) {
-    // Another copy can have the data whose loss this one has accepted.
-    if (entry.kind == RecordKind::kLostRegion || entry.kind == RecordKind::kLostValue ||
-        is_erasable_in_own_epoch(entry, object_versions)) {
-      return false;
-    }
-    byte_count += entry.payload_bytes;
-  }
-  return byte_count <= kMaxStoredKeyBytes && object_versions.get_losses().empty() &&
-         std::ranges::any_of(entries, &Entry::is_coded);
-}
-
 // Gives `entry` an inline payload, which points into the result.
 Task<Result<Buffer>> load_payload(ReplicaReader& source, std::string_view sort_key,
                                   uint32_t target_slot, Entry& entry) {
@@ -53,11 +38,25 @@ Task<Result<Buffer>> load_payload(ReplicaReader& source, std::string_view sort_k
 
 }  // namespace
 
+bool can_keep_key_coded(const KeyVersions& versions, const ObjectRangeTombstones& object_versions,
+                        EpochNumber last_epoch) {
+  const std::span<const Entry> entries = select_epochs(versions.entries, {1, last_epoch});
+  uint64_t byte_count = 0;
+  for (const Entry& entry : entries) {
+    // Another copy can have the data whose loss this one has accepted.
+    if (entry.kind == RecordKind::kLostRegion || entry.kind == RecordKind::kLostValue ||
+        is_erasable_in_own_epoch(entry, object_versions)) {
+      return false;
+    }
+    byte_count += entry.payload_bytes;
+  }
+  return !versions.get_key().empty() && byte_count <= kMaxStoredKeyBytes &&
+         object_versions.get_losses().empty() && std::ranges::any_of(entries, &Entry::is_coded);
+}
+
 Task<bool> add_stored_key(ReplicaReader& source, const KeyVersions& versions,
-                          const ObjectRangeTombstones& object_versions, EpochNumber last_epoch,
-                          uint32_t target_slot, TransferPartBuilder& part) {
+                          EpochNumber last_epoch, uint32_t target_slot, TransferPartBuilder& part) {
   const std::span<const Entry> selected = select_epochs(versions.entries, {1, last_epoch});
-  if (versions.get_key().empty() || !can_keep_entries(selected, object_versions)) co_return false;
   std::vector<Entry> entries(selected.begin(), selected.end());
   std::vector<Task<Result<Buffer>>> loads;
   loads.reserve(entries.size());
