@@ -184,6 +184,7 @@ entry, or a part of it.
 | [ceph-comparison](measurements/ceph-comparison.md) | how the benchmark uses RADOS | |
 | [disk-roofline](measurements/disk-roofline.md) | what limits the virtual disk | |
 | [memory-bandwidth](measurements/memory-bandwidth.md) | what bounds the real-size writes and restarts on one machine | |
+| [scale-simulator](measurements/scale-simulator.md) | simulated launches and commits of up to 40,000 processes | |
 | [earlier-manual-figures](measurements/earlier-manual-figures.md) | copy rates, blocked time and deferred replication before 0.9.0 | |
 | [benchmark-cost](measurements/benchmark-cost.md) | the cost of generating and verifying the payload | |
 | [fix-costs](measurements/fix-costs.md) | version 0.5.0 against 0.4.0 | |

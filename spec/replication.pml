@@ -3,7 +3,7 @@
  *
  * Each action is one step of a server's event loop or one applied log entry. Message delay appears
  * as stale state on the receiving side. Defining WITHOUT_<SAFEGUARD> removes one safeguard, after
- * which the search must find a violation. docs/internals/replication.md lists the model's limits.
+ * which the search must find a violation. spec/README.md lists the model's limits.
  */
 #define SERVER_COUNT 3
 

@@ -52,4 +52,4 @@ three alternating runs of two epochs each. Every run had three copies and no vio
 
 Relaying is 2.5 times as fast where client links are the limit, and otherwise gains nothing and costs the servers half as
 much CPU again. The main job has far more client hosts than servers, so direct is the default. A client now
-also [relays by itself](../../docs/internals/replication.md#relayed-writes) when it finds that its own link is the limit.
+also [relays by itself](../../docs/internals/flow-control.md#relayed-writes) when it finds that its own link is the limit.

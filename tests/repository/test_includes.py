@@ -1,4 +1,4 @@
-"""Enforces the rules of docs/internals/architecture.md#source-layout on the includes in src/."""
+"""Enforces the rules of docs/internals/source-layout.md on the includes in src/."""
 
 import re
 import unittest
