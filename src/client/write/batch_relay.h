@@ -1,5 +1,5 @@
 // The delivery of a batch through one member of its group, the relay, to other members. See
-// "Relayed writes" in docs/internals/replication.md.
+// "Relayed writes" in docs/internals/flow-control.md.
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -11,6 +11,11 @@
 //        kMixed, per 64 words a mode (1) and, if that is kMixed, a bitmap of the kept words (8)
 //        then, if any word is kept: rotation (1), kMaxLagCount varint lags, the base word, a bit
 //        width per vector, the full vectors of the lanes' bit streams, and each lane's last bytes
+//
+// Each kept word is rotated right, and the base is subtracted. For each lag that is not 0, every
+// word then has the word that many positions before it subtracted. Arithmetic wraps, and the
+// results are zigzag-coded. They form vectors of 64 bytes, and word i of every vector is appended,
+// low bits first, to the bit stream of lane i. The streams are interleaved word by word.
 namespace epochstore {
 namespace {
 

@@ -6,7 +6,7 @@
 #include <string_view>
 
 // A lossless codec for one block of numbers: it omits a repeated value, takes integer differences
-// of neighbours, and bit-packs them. docs/internals/storage-format.md describes the encoding, and
+// of neighbours, and bit-packs them. element_codec.cc describes the encoding, and
 // journal/design/compression.md the reasons. Every instruction set produces the same bytes.
 namespace epochstore {
 

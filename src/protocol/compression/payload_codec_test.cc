@@ -199,7 +199,7 @@ TEST_F(PayloadCodecTest, EveryWordFormatRestoresEveryByte) {
   EXPECT_GT(encoded_count, 500);
 }
 
-// The bytes follow docs/internals/storage-format.md, not the encoder.
+// The bytes follow the format at the top of element_codec.cc, not the encoder.
 TEST_F(PayloadCodecTest, DecodesTheDocumentedFormat) {
   std::string encoded{4, 2};  // 4-byte words with a mask.
   append_fixed(encoded, uint32_t{7});

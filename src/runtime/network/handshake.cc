@@ -6,6 +6,15 @@
 #include "common/error.h"
 #include "runtime/network/frame_codec.h"
 
+// Later versions must keep the sizes of the greetings and the layout of the preamble. An acceptor
+// that refuses a preamble still sends its own, so that the initiator can name the cause.
+//
+// initiator: preamble, principal, zeros
+// acceptor:  preamble, the ids of the one or two secrets that it accepts (8 bytes each), zeros
+// preamble:  kMagic (8), protocol version (4), cluster id (16), build version (8, padded with NUL),
+//            format fingerprint (4), minimum protection (1), the previous version's fingerprint (4)
+// principal: access (1), container id (8), credential id (8). The container id is 0 unless the
+//            credential has one container and no expiry; a node then needs the log's record of it.
 namespace epochstore {
 namespace {
 
