@@ -5,14 +5,7 @@
 #include <stdio.h>
 #include <string.h>
 
-#define CHECK(condition) check_condition(condition, __LINE__)
-#define CHECK_OK(call) CHECK((call) == EPOCHSTORE_OK)
-
-static void check_condition(bool condition, int line) {
-  if (condition) return;
-  fprintf(stderr, "line %d failed; last error: %s\n", line, epochstore_get_error_message());
-  MPI_Abort(MPI_COMM_WORLD, 1);
-}
+#include "mpi_check.h"
 
 static void put_step(epochstore_epoch* epoch, int rank, int step) {
   const char key = (char)('0' + rank);

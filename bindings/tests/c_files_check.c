@@ -5,14 +5,7 @@
 #include <stdio.h>
 #include <unistd.h>
 
-#define CHECK(condition) check_condition(condition, __LINE__)
-#define CHECK_OK(call) CHECK((call) == EPOCHSTORE_OK)
-
-static void check_condition(bool condition, int line) {
-  if (condition) return;
-  fprintf(stderr, "line %d failed; last error: %s\n", line, epochstore_get_error_message());
-  MPI_Abort(MPI_COMM_WORLD, 1);
-}
+#include "mpi_check.h"
 
 static void write_file(const char* path, uint64_t value) {
   FILE* const file = fopen(path, "w");

@@ -163,17 +163,7 @@ TEST_F(ClientFaultsTest, WaitForBufferSpaceOfAnotherEpochIsNotAStall) {
   EXPECT_TRUE(run(waiting_rank->commit()).is_ok());
 }
 
-class MembershipFaultsTest : public ClientFaultsTest {
- protected:
-  void restart_server_on_empty_disk(uint32_t index) {
-    SimulatedNode& node = *server_nodes_[index];
-    node.crash(simulation::CrashKind::kPowerLoss);
-    servers_[index].reset();
-    node.get_disk().restore_image({});
-    node.restart();
-    start_server(index);
-  }
-};
+using MembershipFaultsTest = ClientFaultsTest;
 
 TEST_F(MembershipFaultsTest, BatchIsRelayedAfterADepartureEndsItsQuorum) {
   cluster_.settings.suspect_timeout = 4s;  // The departure precedes the skip of a silent server.

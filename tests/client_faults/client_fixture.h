@@ -57,6 +57,15 @@ class ClientFaultsTest : public testing::Test {
         coordinator_node_, coordinator_node_.get_disk(), {cluster_, 0, "coordinator:1"}));
   }
 
+  void restart_server_on_empty_disk(uint32_t index) {
+    SimulatedNode& node = *server_nodes_[index];
+    node.crash(simulation::CrashKind::kPowerLoss);
+    servers_[index].reset();
+    node.get_disk().restore_image({});
+    node.restart();
+    start_server(index);
+  }
+
   void start_server(uint32_t index) {
     SimulatedNode& node = *server_nodes_[index];
     servers_[index] = *run(server::Server::start(

@@ -20,12 +20,7 @@ class CodedRepairTest : public CodedClusterTest {
   }
 
   void erase_server(uint32_t index) {
-    SimulatedNode& node = *server_nodes_[index];
-    node.crash(simulation::CrashKind::kPowerLoss);
-    servers_[index].reset();
-    node.get_disk().restore_image({});
-    node.restart();
-    start_server(index);
+    restart_server_on_empty_disk(index);
     simulation_.run_for(1s);
   }
 

@@ -90,6 +90,20 @@ class PublicationTest : public testing::Test, public TestCluster {
     EXPECT_THAT(check_snapshot({.epoch = 1}), StartsWith("snapshot_released"));
   }
 
+  // Commits epoch 2 while server 2 is down, and stops all nodes.
+  void restore_backup_without_publication() {
+    stop_server(2);
+    ASSERT_TRUE(name_snapshot("first").is_ok());  // The publication then makes no revision.
+    start_epoch(2);
+    ASSERT_TRUE(simulation.run_until([&] { return count_commits() == 2; }));
+    set_latency(1, 100ms);
+    simulation.run_for(100ms);
+    const Images backup = copy_logs();
+    ASSERT_TRUE(simulation.run_until([&] { return outcome_ == "ok"; }));
+    replace_logs(backup);
+    stop_servers();
+  }
+
   client::ClientCore writer_{simulation.add_node("job"), definition, {.unreachable_timeout = 1h}};
   const std::unique_ptr<client::ClientCore> client_ = make_client();
   const client::ContainerClient container_ =
@@ -173,16 +187,7 @@ TEST_F(PublicationTest, LaterLeadersServeThePublishedEpoch) {
 }
 
 TEST_F(PublicationTest, BackupThatLacksOnlyAPublicationHidesNoCommit) {
-  stop_server(2);
-  ASSERT_TRUE(name_snapshot("first").is_ok());  // The publication then makes no revision.
-  start_epoch(2);
-  ASSERT_TRUE(simulation.run_until([&] { return count_commits() == 2; }));
-  set_latency(1, 100ms);
-  simulation.run_for(100ms);
-  const Images backup = copy_logs();
-  ASSERT_TRUE(simulation.run_until([&] { return outcome_ == "ok"; }));
-  replace_logs(backup);
-  stop_servers();
+  ASSERT_NO_FATAL_FAILURE(restore_backup_without_publication());
   for (const uint32_t server : {1, 2}) start_server(server);
   set_latency(2, 1s);
   start_coordinators();
@@ -266,16 +271,7 @@ TEST_F(PublicationTest, KnownIssueRestartOfAllCoordinatorsDoesNotDelayOpenContai
 
 // The running nodes cannot tell this history from that of the previous test.
 TEST_F(PublicationTest, BackupThatLacksAPublicationHidesNoCommitWhileADriveHasFailed) {
-  stop_server(2);
-  ASSERT_TRUE(name_snapshot("first").is_ok());  // The publication then makes no revision.
-  start_epoch(2);
-  ASSERT_TRUE(simulation.run_until([&] { return count_commits() == 2; }));
-  set_latency(1, 100ms);
-  simulation.run_for(100ms);
-  const Images backup = copy_logs();
-  ASSERT_TRUE(simulation.run_until([&] { return outcome_ == "ok"; }));
-  replace_logs(backup);
-  stop_servers();
+  ASSERT_NO_FATAL_FAILURE(restore_backup_without_publication());
   server_nodes[2]->get_disk().get_options().failure = DiskFailure::kMountedReadOnly;
   for (const uint32_t server : {0, 2}) start_server(server);
   start_coordinators();
