@@ -21,6 +21,6 @@ run_command() {
 export EPOCHSTORE_CONFIG=$directory/cluster.toml
 run_command epochstore cluster up --directory "$directory" --servers 6 --coordinators 3
 run_command epochstore-bench checkpoint --config "$EPOCHSTORE_CONFIG" --pattern tiles \
-  --writers 200 --readers 8 --epochs 5 --epoch-bytes 100000000
+  --writers 200 --readers 8 --epochs 5 --epoch-bytes 100MB
 run_command epochstore cluster status
 printf '\n200 ranks committed 5 checkpoints beside 8 readers, and every byte read was correct.\n\n'

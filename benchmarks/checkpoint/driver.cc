@@ -14,6 +14,7 @@
 #include "benchmarks/checkpoint/supervisor.h"
 #include "benchmarks/checkpoint/verifier.h"
 #include "benchmarks/checkpoint/worker_group.h"
+#include "cli/output.h"
 #include "common/error.h"
 #include "runtime/process_limits.h"
 
@@ -205,8 +206,9 @@ class Driver {
                                                         last_epoch_, outcome->min_copy_count));
     }
     if (!options_.should_print_json) {
-      fmt::print(stderr, "epoch {} committed: {} bytes in {:.3f} s, {} copies\n", last_epoch_,
-                 outcome->written_bytes, end_time - start_time, outcome->min_copy_count);
+      fmt::print(stderr, "epoch {} committed: {} in {:.3f} s, {} copies\n", last_epoch_,
+                 cli::format_bytes(static_cast<double>(outcome->written_bytes)),
+                 end_time - start_time, outcome->min_copy_count);
     }
     if (has_fault) RETURN_IF_ERROR(deployment_.end_fault());
     sleep_seconds(options_.epoch_interval_seconds);
@@ -377,7 +379,12 @@ int run_checkpoint_benchmark(const CheckpointOptions& options, const Backend& ba
   if (!status.is_ok()) measurements.details["error"] = status.to_string();
   const bool has_violation = measurements.reads.violation_count() != 0;
   workers->release_exit(status.is_ok() && !has_violation);
-  print_report(build_report(options, measurements), options.should_print_json);
+  const Json report = build_report(options, measurements);
+  if (options.should_print_json) {
+    print_report(report, /*as_json=*/true);
+  } else {
+    print_summary(report);
+  }
   if (!status.is_ok()) return print_error(status);
   return has_violation ? kViolationExitCode : 0;
 }

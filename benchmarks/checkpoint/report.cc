@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "benchmarks/checkpoint/checkpoint_profile.h"
+#include "cli/output.h"
 
 namespace epochstore::bench {
 namespace {
@@ -274,6 +275,14 @@ void print_fields(const Json& object, const std::string& prefix) {
   }
 }
 
+std::string format_rate(double bytes_per_second) {
+  return cli::format_bytes(bytes_per_second) + "/s";
+}
+
+std::string format_latency(double seconds) {
+  return seconds < 1 ? fmt::format("{:.1f} ms", seconds * 1000) : fmt::format("{:.2f} s", seconds);
+}
+
 }  // namespace
 
 Json summarize_values(const std::vector<double>& values) {
@@ -329,6 +338,28 @@ void print_report(const Json& report, bool as_json) {
     fmt::print("{}\n", report.dump(-1, ' ', false, Json::error_handler_t::replace));
   } else {
     print_fields(report, "");
+  }
+}
+
+void print_summary(const Json& report) {
+  const auto print_figure = [&](std::string_view label, const char* path, auto format_value) {
+    const Json value = report.value(Json::json_pointer(path), Json());
+    if (!value.is_number() || !std::isfinite(value.get<double>())) return;  // Not measured.
+    fmt::print("{:<28}{}\n", label, format_value(value.get<double>()));
+  };
+  print_figure("checkpoint time, median", "/checkpoint_seconds/median", format_latency);
+  print_figure("write rate", "/write_bytes_per_second", format_rate);
+  print_figure("commit time, median", "/commit_seconds/median", format_latency);
+  print_figure("read latency, p99", "/read_p99_seconds", format_latency);
+  print_figure("restart rate", "/restart_bytes_per_second", format_rate);
+  print_figure("time added by the fault", "/fault/added_seconds", format_latency);
+  print_figure("data read and verified", "/verified_bytes", cli::format_bytes);
+  fmt::print("{} epochs committed, {} aborted, {} violations; --json prints all figures\n",
+             report["committed_epoch_count"].dump(), report["aborted_epoch_count"].dump(),
+             report["violation_count"].dump());
+  for (const char* field : {"abort_reasons", "violations"}) {
+    for (const Json& line : report[field])
+      fmt::print("{}\n", cli::escape_message(line.get<std::string>()));
   }
 }
 

@@ -72,5 +72,7 @@ Json summarize_values(const std::vector<double>& values);
 Json build_report(const CheckpointOptions& options, const Measurements& measurements);
 // Prints `report` as JSON, or its scalar fields as aligned text.
 void print_report(const Json& report, bool as_json);
+// Prints the main figures of a result of build_report(), with units, and its violations.
+void print_summary(const Json& report);
 
 }  // namespace epochstore::bench

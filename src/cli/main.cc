@@ -1,6 +1,7 @@
 #include <iostream>
 
 #include "cli/archive/commands.h"
+#include "cli/argument_help.h"
 #include "cli/command.h"
 #include "cli/output.h"
 #include "common/version.h"
@@ -46,6 +47,7 @@ void unescape_terminator(CLI::App& parser) {
 }
 
 void parse_arguments(CLI::App& root, int argument_count, char** arguments) {
+  accept_units(root);
   unescape_terminator(root);
   std::vector<std::string> reversed_arguments;
   for (int index = argument_count - 1; index > 0; --index) {
@@ -88,7 +90,8 @@ Status run_command_line(int argument_count, char** arguments) {
     root.exit(request);
     return {};
   } catch (const CLI::ParseError& error) {
-    return make_error(ErrorCode::kInvalidArgument, "{} (see --help)", error.what());
+    return make_error(ErrorCode::kInvalidArgument, "{} (see --help)",
+                      describe_unknown_command(root).value_or(error.what()));
   }
   RETURN_IF_ERROR(table.run_selected_command());
   if (std::cout.flush()) return {};

@@ -179,6 +179,18 @@ class DriverTest(BenchTestCase):
                 report = self.wait_for_report(process, expected_exit_code=1)
                 self.assertGreater(report["violation_count"], 0)
 
+    def test_summary_has_units_and_the_violations(self):
+        options = {**DEFAULTS, "epoch_bytes": "6MB", "timeout_seconds": "2min"}
+        process = self.start_command("checkpoint", "--corrupt-write", **options)
+        output, progress = process.communicate(timeout=600)
+        self.assertEqual(process.returncode, 1, progress)
+        self.assertRegex(progress, r"epoch 5 committed: [\d.]+ MB in")
+        figures, _, violations = output.partition(" violations; --json prints all figures\n")
+        self.assertRegex(figures, r"write rate +[\d.]+ [kMG]B/s\n")
+        self.assertRegex(figures, r"5 epochs committed, 0 aborted, [1-9]\d*$")
+        self.assertLessEqual(len(figures.splitlines()), 8)
+        self.assertTrue(violations)
+
     def test_epoch_interval_is_excluded_from_checkpoints_and_their_reads(self):
         report = self.run_verified_checkpoint(
             epochs=12, epoch_interval_seconds=0.2, hot_positions=2

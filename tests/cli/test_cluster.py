@@ -169,6 +169,32 @@ class ClusterTest(CliTestCase):
             self.assertIn(expected, error)
         self.assertEqual(list(self.directory.iterdir()), [])
 
+    def test_mistyped_command_gets_a_suggestion(self):
+        for arguments, expected in [
+            (["contaner", "list"], 'unknown command "contaner"; did you mean `container`?'),
+            (["--config", "x", "container", "lsit"], "did you mean `list`?"),
+            (["coordinator", "replce", 1], "did you mean `replace`?"),
+            (["epoch", "frobnicate"], "expected one of: list, show, abort"),
+            (["container"], "A subcommand is required"),
+            (["container", "list", "extra"], "not expected: extra"),
+        ]:
+            self.assertIn(expected, self.run_command(*arguments, exit_code=2))
+
+    def test_options_take_units(self):
+        self.start_cluster()
+        for option, text, field, expected in [
+            ("--quota-bytes", "010GB", "quota_bytes", 10**10),
+            ("--quota-bytes", "3TiB", "quota_bytes", 3 << 40),
+            ("--writer-timeout-ms", "30s", "writer_timeout_ms", 30_000),
+            ("--epoch-timeout-ms", "40d", "epoch_timeout_ms", 40 * 86_400_000),
+        ]:
+            container = self.run_json("container", "create", text, option, text)
+            self.assertEqual((container["name"], container[field]), (text, expected))
+        self.run_command("cluster", "up", "--directory", "cluster", "--timeout-seconds", "2min")
+        for text, expected in [("1500ms", "not an integer"), ("2m", "d, h, min, s or ms")]:
+            error = self.run_command("cluster", "up", "--timeout-seconds", text, exit_code=2)
+            self.assertIn(expected, error)
+
     def test_operator_guide(self):
         guide = (REPOSITORY / "docs/guides/operators.md").read_text()
         # The rebuild of the coordinators' log comes last, since it invalidates the credentials.

@@ -161,8 +161,10 @@ def test_setting_and_showing_the_quota(container: epochstore.Container) -> None:
     series = f'epochstore_container_quota_bytes{{container="{container.name}"}} 5000000000000\n'
     assert series in run_command(EXECUTABLE, "metrics")
 
-    for text in ["0", "-1", "1.5", "1T", str(2**62 + 1)]:
+    for text in ["0", "-1", "1.5", "0GB", "5000PB", str(2**62 + 1)]:
         assert "is not an integer from 1 to" in set_quota(text, should_succeed=False)
+    for text in ["1T", "1Gb", "1.5TB", "20000PB"]:
+        assert "is not a whole number of kB" in set_quota(text, should_succeed=False)
     for value in [0, -1, 2**62 + 1, 2**64]:
         with pytest.raises(epochstore.Error, match="quota_bytes"):
             container.set_quota(value)

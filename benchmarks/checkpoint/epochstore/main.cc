@@ -8,6 +8,7 @@
 #include "benchmarks/checkpoint/report.h"
 #include "benchmarks/checkpoint/roofline.h"
 #include "benchmarks/checkpoint/supervisor.h"
+#include "cli/argument_help.h"
 
 namespace epochstore::bench {
 namespace {
@@ -68,6 +69,7 @@ int run_main(int argument_count, char** arguments) {
   CLI::App& sink = *application.add_subcommand(
       "link-sink", "Receive the traffic of checkpoint --link-sink-port, until terminated");
   sink.add_option("--listen", sink_address, "HOST:PORT")->required();
+  cli::accept_units(application);
   CLI11_PARSE(application, argument_count, arguments);
   if (sink.parsed()) return print_error(run_link_sink(sink_address));
   if (ensemble.parsed()) return run_ensemble_command(ensemble_options);
