@@ -338,6 +338,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [After a clock jump, a stuck third copy left the cluster "healthy"](replication/clock-jump-hides-missing-copy.md) |
 | fixed | [An epoch committed with both copies in one failure domain](replication/copies-in-one-failure-domain.md) |
 | fixed | [Holes that preceded the manifest damaged all replicas after a restart](replication/early-holes-damage-replicas.md) |
+| fixed | [The slot of a coded group was never rebuilt while its server's disk hung](replication/hung-disk-stalls-coded-rebuild.md) |
 | fixed | [Catch-up of large values timed out repeatedly on a slow link](replication/large-values-time-out-in-catch-up.md) |
 | fixed | [A late copy of a request ran after its caller had the answer](replication/late-request-copies.md) |
 | fixed | [Members that had answered `unavailable` got no relay](replication/no-relay-after-unavailable.md) |
