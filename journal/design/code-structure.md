@@ -14,8 +14,47 @@ Two remain, and `tests/repository/test_includes.py` lists them:
 
 | Cycle | Option | Why not |
 |---|---|---|
-| listings and `DirectTransport` | a third context struct, of references, for the listings | The dependency is real: the transport's `list_catalog` is a listing, which uses the transport. The struct would hide it, at 15 call sites. |
+| listings and `ClusterContext` | a third context struct, of references, for the listings | The dependency is real: the context owns the caches of the listings, which run on it. The struct would hide it, at 15 call sites. |
 | `WriteBuffer` and `RankBuffer` | an interface with `flush()` | The two share one lock order and the byte counts, and would still have to be read together. |
+
+## Directories
+
+The test of components did not see that eleven pairs of the client's directories included each other. Most causes were files in the wrong
+directory: `session/` held both the lowest types and `sessions.h`, which needs the listings, and `write/` both the senders and the
+epoch's buffers. Moving 28 components into five new directories, or into `client/` itself, left one real cycle, which a callback in
+`DirectTransport` removed. The client now has 14 layers, which the test lists.
+
+In the other modules the test only rejects cycles between subdirectories, since a module's own directory has both its shared headers and
+the class that joins its parts. Two such cycles remain, in `protocol/` and `storage/`. Both come from erasure coding: a read loads fragments
+from other servers, which find them with a read. No move of files removes that.
+
+## Tables of a container
+
+`EpochTable` took the open epochs, outcomes, profiles and opening positions out of `Container`, beside the existing `PinTable` and
+`RunTable`. `Container` still spans seven source files, because a commit changes the epochs, the retention, the write history and the runs
+at once. A further table for unpublished commits was considered and not built: each of its methods needs the retention and the container's record.
+
+The trace hashes of 24 simulator seeds, six of each profile, were equal before and after this split, the moves and the lock annotations.
+
+## Lock annotations
+
+Every `std::mutex` in `src/` and the bindings became an annotated `Mutex`, and `common/mutex.h` makes a violation a compile error. The
+analysis found no unlocked access. These stay unchecked:
+
+| State | Why |
+|---|---|
+| the handles of `Epoch` and `Checkpointer` | their recursive locks are acquired interruptibly, and returned in a `Result` |
+| `HostBudget::table_`, a block of the mount's cache | one thread may read it without the lock, or it is constant after its first use |
+| `Future` | a public header cannot include Abseil |
+
+`absl::Mutex` has annotations of its own, but would add a linked library and its global state to processes that fork.
+Clang 19 refused `ABSL_PT_GUARDED_BY` on one `shared_ptr` member, so that pointer itself is guarded.
+
+## Duplicates
+
+A search for runs of six equal lines that 0.9.0 added found 162 pairs. About 100 involve the frozen state machine, which is a copy by
+design, and most others only have the same shape. Three were real, all in tests. The product's only dead code was the request tokens: the
+state machine ignored them whenever a request had a call identity, as all have.
 
 ## Typed ids
 
@@ -44,3 +83,6 @@ group ids in a server's record during `rebuild-log`. It is now an error.
 It had 42,000 words. About 4,500 were tuning constants of heuristics, which the code states with their reasons, lists of options that
 `--help` prints, and rules that two pages stated. The rest are formats, limits, methods and user-visible behaviour, so the manual stays
 above the 23,700 words of 0.2.0, which had fewer features.
+
+For 0.9.0 the internal pages went from 20,100 to 11,200 words. The byte layouts were the largest part: nearly all already stood in
+comments beside their encoders, so the pages now name those files. The rest were thresholds of heuristics, and special cases that the code explains.
