@@ -52,7 +52,7 @@ Clang 19 refused `ABSL_PT_GUARDED_BY` on one `shared_ptr` member, so that pointe
 
 ## Duplicates
 
-A search for runs of six equal lines that 0.9.0 added found 162 pairs. About 100 involve the frozen state machine, which is a copy by
+A search for runs of six equal lines that 0.9.0 added found 162 pairs. About 85 involve the frozen state machine, which is a copy by
 design, and most others only have the same shape. Three were real, all in tests. The product's only dead code was the request tokens: the
 state machine ignored them whenever a request had a call identity, as all have.
 

@@ -4,6 +4,7 @@ if(EPOCHSTORE_SANITIZERS)
 endif()
 
 epochstore_generate_schemas(generated_sources)
+# Each StoreModelTest needs a shard of its own, and starts before the simulator.
 epochstore_add_module(storage DEPENDS epochstore_protocol GENERATED_SOURCES ${generated_sources}
                       TEST_DEPENDS epochstore_simulated_runtime DETERMINISTIC
-                      TEST_COST 10 TEST_SHARD_COUNT 4 TEST_FILTER ${test_filter})
+                      TEST_COST 120 TEST_SHARD_COUNT 12 TEST_FILTER ${test_filter})

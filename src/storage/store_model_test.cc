@@ -500,9 +500,13 @@ TEST(StoreModelTest, MatchesModelWithoutFaults) {
 }
 
 TEST(StoreModelTest, MatchesModelWithLongHistory) {
-  for (const bool is_coded : {false, true}) {
-    run_scenarios({}, {"storage_partial_analyses_total"}, is_coded, /*extra_retain_count=*/12);
-  }
+  run_scenarios({}, {"storage_partial_analyses_total"}, /*is_coded=*/false,
+                /*extra_retain_count=*/12);
+}
+
+TEST(StoreModelTest, CodedGroupMatchesModelWithLongHistory) {
+  run_scenarios({}, {"storage_partial_analyses_total"}, /*is_coded=*/true,
+                /*extra_retain_count=*/12);
 }
 
 TEST(StoreModelTest, MatchesModelAcrossCrashes) {

@@ -31,8 +31,11 @@ epochstore_add_test(simulator_sparse DETERMINISTIC COST 100
   COMMAND epochstore-simulator --profile sparse ${sparse_arguments})
 epochstore_add_test(simulator_coded DETERMINISTIC COST 100
   COMMAND epochstore-simulator --profile coded ${coded_arguments})
+# Each uses all processors. Claiming three quarters runs one at a time, without waiting for the last
+# of the long single-threaded tests.
+math(EXPR claimed_count "${processor_count} - ${processor_count} / 4")
 set_tests_properties(simulator simulator_membership simulator_sparse simulator_coded
-                     PROPERTIES PROCESSORS ${processor_count})
+                     PROPERTIES PROCESSORS ${claimed_count})
 
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 epochstore_add_test(mutation_patterns DETERMINISTIC RELEASE_ONLY
