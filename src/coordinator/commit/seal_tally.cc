@@ -29,14 +29,18 @@ SealTally::SealTally(const Membership& membership, std::span<const GroupId> grou
   size_t replica_count = 0;
   for (const GroupId group : groups) replica_count += membership.get_replicas(group).size();
   replicas_.reserve(replica_count);  // The groups point into it.
+  replica_servers_.reserve(replica_count);
   groups_.reserve(groups.size());
   for (const GroupId group : groups) {
     const size_t offset = replicas_.size();
     for (const Membership::Replica& replica : membership.get_replicas(group)) {
       replicas_.push_back({replica.server, replica.domain, replica.assignment, replica.slot});
+      replica_servers_.push_back(replica.server);
     }
-    groups_.push_back(
-        {group, membership.get_layout(group).data_count, std::span(replicas_).subspan(offset)});
+    groups_.push_back({.id = group,
+                       .data_count = membership.get_layout(group).data_count,
+                       .replicas = std::span(replicas_).subspan(offset),
+                       .is_stable = membership.is_stable(group)});
   }
 }
 
@@ -53,23 +57,21 @@ std::pair<SealTally::Group*, SealTally::Replica*> SealTally::find_replica(GroupI
                                                                           ServerId server) {
   const Group* group = find_group(id);
   if (!group) return {};
-  const auto replica = std::ranges::find(group->replicas, server, &Replica::server);
-  if (replica == group->replicas.end()) return {};
-  return {&groups_[group - groups_.data()], &*replica};
+  const auto servers =
+      std::span(replica_servers_)
+          .subspan(group->replicas.data() - replicas_.data(), group->replicas.size());
+  const auto member = std::ranges::find(servers, server);
+  if (member == servers.end()) return {};
+  return {&groups_[group - groups_.data()], &group->replicas[member - servers.begin()]};
 }
 
-// A server's groups are scattered over megabytes, and waiting for each in turn took an eighth of
+// A server's replicas are scattered over megabytes, and waiting for each in turn took an eighth of
 // the leader's time.
-void SealTally::prefetch_groups(std::span<const uint32_t> groups) const {
-  if (groups_.empty()) return;
-  const size_t member_count = groups_.front().replicas.size();
+void SealTally::prefetch_replicas(std::span<const uint32_t> groups, ServerId server) {
   for (const uint32_t group : groups) {
-    const size_t index = group - groups_.front().id.value;
-    if (index >= groups_.size()) continue;
-    __builtin_prefetch(&groups_[index]);
-    const size_t end_index = std::min((index + 1) * member_count, replicas_.size());
-    for (size_t replica = index * member_count; replica < end_index; ++replica) {
-      __builtin_prefetch(&replicas_[replica]);
+    if (const Replica* replica = find_replica(GroupId(group), server).second) {
+      __builtin_prefetch(replica);
+      __builtin_prefetch(&replica->is_excluded_from_wait);
     }
   }
 }
@@ -78,7 +80,7 @@ void SealTally::add_report(ServerId server, SealReportPointer report, bool may_c
                            BehindPredicate is_behind) {
   reports_[server] = std::move(report);
   const auto& groups = reports_[server]->plain_groups().digests().groups();
-  prefetch_groups({groups.data(), static_cast<size_t>(groups.size())});
+  prefetch_replicas({groups.data(), static_cast<size_t>(groups.size())}, server);
   visit_seal_entries(*reports_[server], [&](const SealEntry& entry) {
     const auto [group, replica] = find_replica(entry.group, server);
     if (!replica || replica->assignment != entry.assignment) return;
@@ -108,13 +110,24 @@ void SealTally::remove_report(ServerId server) {
 }
 
 void SealTally::replace_replica(Group& group, Replica& replica, const Replica& replacement) {
+  // Nearly every report only confirms the candidate. In a stable group, each member has its own
+  // failure domain and slot, so that changes no total of another member.
+  if (group.is_stable && !replica.has_report && !replacement.details &&
+      group.is_copy(replacement)) {
+    replica = replacement;
+    if (group.is_empty()) return;
+    --awaited_counts_[replica.server];
+    under_replicated_group_count_ -=
+        ++group.copy_member_count == group.data_count + kMinCopyCount - 1;
+    return;
+  }
   update_totals(group, -1);
   replica = replacement;
   group.candidate = std::ranges::max_element(group.replicas, {}, &Replica::digest)->digest;
   update_totals(group, 1);
 }
 
-void SealTally::update_totals(const Group& group, int sign) {
+void SealTally::update_totals(Group& group, int sign) {
   if (group.is_empty()) return;
   sum_ += sign > 0 ? group.candidate : negate_digest(group.candidate);
   const CopySet copies = group.collect_candidate_copies();
@@ -130,6 +143,7 @@ void SealTally::update_totals(const Group& group, int sign) {
   };
   for (const Replica& replica : group.replicas) {
     if (group.is_copy(replica)) {
+      group.copy_member_count += sign;
       if (replica.has_catalog_conflict()) update_set(conflicting_groups_);
       continue;
     }

@@ -48,6 +48,8 @@ class SealTally {
     // The reported digest with the most batches. Replicas hold subsets of what the ranks sent, so
     // the candidates add up to the ranks' sum only if each is the whole of its group.
     Digest candidate;
+    bool is_stable = false;          // See Membership::is_stable().
+    uint32_t copy_member_count = 0;  // Replicas for which is_copy() holds; 0 in an empty group.
 
     bool is_empty() const { return candidate.batch_count == 0; }
     bool is_copy(const Replica& replica) const {
@@ -102,14 +104,16 @@ class SealTally {
  private:
   // Returns nulls unless the server is a member of that group, and the tally covers it.
   std::pair<Group*, Replica*> find_replica(GroupId group, ServerId server);
-  void prefetch_groups(std::span<const uint32_t> groups) const;
+  void prefetch_replicas(std::span<const uint32_t> groups, ServerId server);
   void replace_replica(Group& group, Replica& replica, const Replica& replacement);
   // Adds the group's share to the totals if `sign` is 1, and removes it if -1.
-  void update_totals(const Group& group, int sign);
+  void update_totals(Group& group, int sign);
 
   const Membership& membership_;
   const uint64_t map_version_;
   std::vector<Replica> replicas_;
+  std::vector<ServerId>
+      replica_servers_;  // Parallel to `replicas_`, and small enough to be cached.
   std::vector<Group> groups_;
   IdVector<ServerId, SealReportPointer> reports_;
   Digest sum_;
