@@ -37,7 +37,8 @@ void LoggedRequestService::propose_request(const Requester& requester, wire::Mes
   if (const Status status = check_request(message); !status.is_ok()) {
     return context_.connections.send_response(requester, status);
   }
-  if (!message.has_create_container() && !message.has_create_named_snapshot()) {
+  if (!message.has_create_container() && !message.has_create_named_snapshot() &&
+      !message.has_add_layout()) {
     return propose_admitted_request(requester, std::move(message), /*manifest_bytes=*/0);
   }
   waiting_requests_.emplace_back(requester, std::move(message));
@@ -45,10 +46,26 @@ void LoggedRequestService::propose_request(const Requester& requester, wire::Mes
 }
 
 void LoggedRequestService::admit_waiting_requests() {
-  while (!waiting_requests_.empty() && unrecorded_manifest_bytes_ < kMaxUnrecordedManifestBytes) {
+  while (!waiting_requests_.empty() && !placement_timer_ &&
+         unrecorded_manifest_bytes_ < kMaxUnrecordedManifestBytes) {
+    if (!context_.connections.is_open(waiting_requests_.front().first.connection)) {
+      waiting_requests_.pop_front();
+      continue;
+    }
+    const Result<bool> has_layout = layouts_.prepare_layout(waiting_requests_.front().second);
+    if (has_layout.is_ok() && !*has_layout) {
+      placement_timer_ = context_.runtime.start_timer({}, [this] {
+        placement_timer_.reset();
+        admit_waiting_requests();
+      });
+      return;
+    }
     auto [requester, message] = std::move(waiting_requests_.front());
     waiting_requests_.pop_front();
-    if (!context_.connections.is_open(requester.connection)) continue;
+    if (!has_layout.is_ok()) {
+      context_.connections.send_response(requester, has_layout.status());
+      continue;
+    }
     const size_t manifest_bytes = message.ByteSizeLong() + kManifestRecordOverheadBytes;
     propose_admitted_request(requester, std::move(message), manifest_bytes);
   }
@@ -145,12 +162,7 @@ Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_command
       request.set_maintenance_version(context_.state.get_maintenance().get_version());
       return ResponsePlan{};
     case Message::kAddLayout:
-      RETURN_IF_ERROR(
-          layouts_.propose_requested_layout(*request.mutable_message()->mutable_add_layout()));
-      return ResponsePlan{.record_fallback = WitnessTracker::Fallback::kTimeout};
     case Message::kCreateContainer:
-      RETURN_IF_ERROR(layouts_.propose_missing_layout(request.message().create_container()));
-      return ResponsePlan{.record_fallback = WitnessTracker::Fallback::kTimeout};
     case Message::kFinalizeUpgrade:
     case Message::kLockNamedSnapshot:
     case Message::kReplaceOriginal:

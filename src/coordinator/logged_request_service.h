@@ -76,9 +76,10 @@ class LoggedRequestService {
   LeaderContext& context_;
   const Components components_;
   LayoutProposer layouts_{context_};
-  // New containers and names, which enlarge every server's manifest.
+  // New layouts, containers and names, which enlarge every server's manifest.
   std::deque<std::pair<Requester, wire::Message>> waiting_requests_;
   size_t unrecorded_manifest_bytes_ = 0;
+  std::unique_ptr<Timer> placement_timer_;  // While the first of them waits for its layout.
 };
 
 }  // namespace epochstore::coordinator

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <utility>
 
 #include "coordinator/leader/leader_context.h"
+#include "coordinator/placement/server_loads.h"
 
 namespace epochstore::coordinator {
 
@@ -13,19 +15,25 @@ class LayoutProposer {
  public:
   explicit LayoutProposer(LeaderContext& context) : context_(context) {}
 
-  // Fills in the default `group_count`.
-  Status propose_requested_layout(wire::AddLayoutRequest& request);
-  // Does nothing if the map has a layout with the container's code.
-  Status propose_missing_layout(const wire::CreateContainerRequest& request);
+  // Takes one bounded step towards the layout that `request` needs. Returns whether that layout
+  // exists or is proposed, or none is needed; otherwise the caller repeats the call in a later loop
+  // iteration. Fills in the default `group_count` of a wire::AddLayoutRequest.
+  Result<bool> prepare_layout(wire::Message& request);
 
  private:
+  using LayoutSize = std::pair<uint32_t /*data count*/, uint32_t /*group count*/>;
+
   uint32_t compute_default_group_count(uint32_t data_count) const;
-  Status propose_layout(uint32_t data_count, uint32_t group_count);
+  Result<bool> prepare_requested_layout(wire::AddLayoutRequest& request);
+  Result<bool> prepare_missing_layout(const wire::CreateContainerRequest& request);
+  Result<bool> continue_placement(uint32_t data_count, uint32_t group_count);
+  void propose_layout(const GroupLayout& layout, const std::vector<wire::GroupEntry>& groups);
 
   LeaderContext& context_;
-  // The data counts and group counts that have not applied. All ranks of a job may create their
-  // container at once.
-  std::set<std::pair<uint32_t, uint32_t>> proposed_layouts_;
+  std::optional<GroupPlacer> placer_;
+  LayoutSize placer_size_;
+  // Those that have not applied. All ranks of a job may create their container at once.
+  std::set<LayoutSize> proposed_layouts_;
 };
 
 }  // namespace epochstore::coordinator

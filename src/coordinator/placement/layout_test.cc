@@ -1,4 +1,5 @@
 // Layouts in the map, and the commits, moves and rebuilds of coded groups.
+#include "coordinator/placement/server_loads.h"
 #include "coordinator/test_cluster.h"
 
 namespace epochstore::coordinator {
@@ -89,6 +90,26 @@ TEST_F(LayoutTest, ConcurrentCreationsAddOneLayout) {
   }
   for (auto& call : calls) EXPECT_THAT(simulation_.run_task(std::move(call)), is_ok());
   EXPECT_EQ(get_map().added_layouts_size(), 1);
+}
+
+// Each of these layouts has more replicas than one step places.
+TEST_F(LayoutTest, LargeLayoutsArePlacedInTurn) {
+  start_cluster(12, 8);
+  auto addition = start_call(*client_, parse_text("add_layout <data_count: 1 group_count: 1000>"));
+  EXPECT_EQ(*create_container("coded", "data_count: 4 group_count: 500"),
+            GroupLayout(1008, 500, 4));
+  EXPECT_THAT(simulation_.run_task(std::move(addition)), is_ok());
+  EXPECT_THAT(count_replicas({8, 1000}), Each(250));
+  EXPECT_THAT(count_replicas({1008, 500, 4}), Each(250));
+}
+
+TEST(GroupPlacerTest, DetectsAChangedServer) {
+  wire::ClusterMap map = *make_initial_map(make_cluster(6, 8));
+  const GroupPlacer placer(map, IdVector<ServerId, double>(6, 1), {8, 10});
+  map.mutable_servers(0)->set_address("moved");
+  EXPECT_TRUE(placer.has_same_servers(map));
+  map.mutable_servers(0)->set_state(wire::ServerEntry::DRAINING);
+  EXPECT_FALSE(placer.has_same_servers(map));
 }
 
 TEST_F(LayoutTest, RefusedCreationLeavesNoLayout) {

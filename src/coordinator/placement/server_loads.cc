@@ -17,6 +17,12 @@ void add_active_candidates(const wire::ClusterMap& map, ServerLoads& loads) {
   }
 }
 
+wire::ClusterMap copy_servers(const wire::ClusterMap& map) {
+  wire::ClusterMap copy;
+  *copy.mutable_servers() = map.servers();
+  return copy;
+}
+
 }  // namespace
 
 ServerLoads::ServerLoads(const wire::ClusterMap& map, IdVector<ServerId, double> weights)
@@ -192,34 +198,56 @@ void balance_map(const IdVector<ServerId, double>& weights, wire::ClusterMap& ma
   }
 }
 
-Result<std::vector<wire::GroupEntry>> place_groups(const wire::ClusterMap& map,
-                                                   const IdVector<ServerId, double>& weights,
-                                                   const GroupLayout& layout) {
-  wire::ClusterMap placed;
-  *placed.mutable_servers() = map.servers();
-  ServerLoads loads(placed, weights);
-  add_active_candidates(placed, loads);
-  for (uint32_t index = 0; index < layout.group_count; ++index) {
-    wire::GroupEntry& group = *placed.add_groups();
+GroupPlacer::GroupPlacer(const wire::ClusterMap& map, IdVector<ServerId, double> weights,
+                         const GroupLayout& layout)
+    : weights_(std::move(weights)),
+      layout_(layout),
+      placed_(copy_servers(map)),
+      loads_(placed_, weights_) {
+  add_active_candidates(placed_, loads_);
+}
+
+Status GroupPlacer::place_next_groups(uint32_t max_count) {
+  for (uint32_t count = 0; count < max_count && !is_finished(); ++count) {
+    wire::GroupEntry& group = *placed_.add_groups();
     std::vector<ServerId> peers;
-    while (group.members_size() < layout.get_member_count()) {
-      const auto server = loads.choose_server(group, peers);
+    while (group.members_size() < layout_.get_member_count()) {
+      const auto server = loads_.choose_server(group, peers);
       if (!server) {
         return make_error(ErrorCode::kInvalidArgument,
                           "the servers span {} failure domains, and {} are required", peers.size(),
-                          layout.get_member_count());
+                          layout_.get_member_count());
       }
-      const uint32_t slot = layout.get_slot(group.members_size());
+      const uint32_t slot = layout_.get_slot(group.members_size());
       wire::Member& member = *group.add_members();
       member.set_server(server->value);
       member.set_slot(slot);
       peers.push_back(*server);
-      loads.add_replicas(*server, 1);
+      loads_.add_replicas(*server, 1);
     }
   }
-  balance_map(weights, placed);
-  return std::vector(std::make_move_iterator(placed.mutable_groups()->begin()),
-                     std::make_move_iterator(placed.mutable_groups()->end()));
+  return {};
+}
+
+bool GroupPlacer::has_same_servers(const wire::ClusterMap& map) const {
+  return std::ranges::equal(
+      map.servers(), placed_.servers(), [](const auto& left, const auto& right) {
+        return left.state() == right.state() && left.failure_domain() == right.failure_domain();
+      });
+}
+
+std::vector<wire::GroupEntry> GroupPlacer::take_groups() {
+  balance_map(weights_, placed_);
+  return {std::make_move_iterator(placed_.mutable_groups()->begin()),
+          std::make_move_iterator(placed_.mutable_groups()->end())};
+}
+
+Result<std::vector<wire::GroupEntry>> place_groups(const wire::ClusterMap& map,
+                                                   const IdVector<ServerId, double>& weights,
+                                                   const GroupLayout& layout) {
+  GroupPlacer placer(map, weights, layout);
+  RETURN_IF_ERROR(placer.place_next_groups(layout.group_count));
+  return placer.take_groups();
 }
 
 Result<wire::ClusterMap> make_initial_map(const ClusterDefinition& cluster) {

@@ -84,8 +84,30 @@ class ServerLoads {
 // layout.
 void balance_map(const IdVector<ServerId, double>& weights, wire::ClusterMap& map);
 
-// Returns the groups of `layout` on the active servers of `map`, with `assignment` 0. A group's
+// Places the groups of `layout` on the active servers of `map`, with `assignment` 0. A group's
 // members are in distinct failure domains, and the loads are as even as the domains' sizes allow.
+class GroupPlacer {
+ public:
+  GroupPlacer(const wire::ClusterMap& map, IdVector<ServerId, double> weights,
+              const GroupLayout& layout);
+  GroupPlacer(const GroupPlacer&) = delete;
+
+  // Places up to `max_count` further groups.
+  Status place_next_groups(uint32_t max_count);
+  bool is_finished() const { return count_groups(placed_) == layout_.group_count; }
+  // Whether the servers of `map` have the states and failure domains that the placement assumed.
+  bool has_same_servers(const wire::ClusterMap& map) const;
+  // is_finished() holds.
+  std::vector<wire::GroupEntry> take_groups();
+
+ private:
+  const IdVector<ServerId, double> weights_;
+  const GroupLayout layout_;
+  wire::ClusterMap placed_;  // Has only the servers and the new groups.
+  ServerLoads loads_;
+};
+
+// Runs a GroupPlacer to its end.
 Result<std::vector<wire::GroupEntry>> place_groups(const wire::ClusterMap& map,
                                                    const IdVector<ServerId, double>& weights,
                                                    const GroupLayout& layout);
