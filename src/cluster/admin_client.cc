@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <span>
 #include <thread>
 
 #include "cluster/outages.h"
@@ -15,6 +16,7 @@ namespace {
 // A follower's flush may take longer than an answer from its event loop.
 constexpr int kReplicationTimeoutFactor = 2;
 constexpr auto kReplicationPollInterval = std::chrono::milliseconds(5);
+constexpr size_t kNodesPerBatch = 64;
 
 double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -56,34 +58,34 @@ class LookupSet {
   std::shared_ptr<State> state_;
 };
 
-// Calls in progress on the connections of one call_nodes().
+// Calls in progress on the connections of one call_nodes(). They start in batches, one per loop
+// iteration, and each node's timeout starts with its batch. The handshakes with thousands of nodes
+// take this thread seconds, which must not count as the nodes' delay.
 class CallSet {
  public:
   // `lookups` has the finished lookup of each call.
   CallSet(SystemRuntime& runtime, const Settings& settings, std::vector<NodeCall> calls,
-          const LookupSet& lookups)
-      : runtime_(runtime), results_(calls.size(), Status()), remaining_count_(calls.size()) {
-    for (size_t index = 0; index < calls.size(); ++index) {
+          const LookupSet& lookups, std::optional<Duration> timeout)
+      : runtime_(runtime),
+        settings_(settings),
+        timeout_(timeout),
+        calls_(std::move(calls)),
+        results_(calls_.size(), Status()) {
+    std::map<std::string_view, size_t> node_indexes;
+    for (size_t index = 0; index < calls_.size(); ++index) {
       if (!lookups.get_result(index).is_ok()) {
         results_[index] = lookups.get_result(index);
-        --remaining_count_;
         continue;
       }
-      auto& channel = channels_[calls[index].address];
-      if (!channel) {
-        channel =
-            std::make_unique<Channel>(runtime, runtime.get_network().connect(calls[index].address),
-                                      settings, Channel::Handlers{});
-      }
-      channel->call(std::move(calls[index].request), {}, [this, index](Response response) {
-        results_[index] = std::move(response);
-        if (--remaining_count_ == 0) runtime_.stop();
-      });
+      const auto [entry, is_new] = node_indexes.try_emplace(calls_[index].address, nodes_.size());
+      if (is_new) nodes_.push_back({calls_[index].address});
+      nodes_[entry->second].call_indexes.push_back(index);
+      ++remaining_count_;
     }
   }
 
-  std::vector<Response> wait_for_results(std::optional<Duration> timeout) {
-    schedule_timeout_check(timeout);
+  std::vector<Response> wait_for_results() {
+    start_batch(nodes_);
     while (remaining_count_ != 0) {
       if (const Status status = runtime_.run(); !status.is_ok()) return {results_.size(), status};
     }
@@ -91,23 +93,53 @@ class CallSet {
   }
 
  private:
-  void schedule_timeout_check(std::optional<Duration> timeout) {
-    timer_ = runtime_.start_timer(timeout.value_or(std::chrono::seconds(1)), [this, timeout] {
-      for (auto& [address, channel] : channels_) {
-        if (channel->is_closed()) continue;
-        if (!timeout && channel->get_silence() < AdminClient::kCallTimeout) continue;
-        channel->close(make_error(ErrorCode::kTimeout, "{} did not answer within {} s", address,
-                                  to_seconds(timeout.value_or(AdminClient::kCallTimeout))));
+  struct Node {
+    std::string address;
+    std::vector<size_t> call_indexes;
+    std::unique_ptr<Channel> channel;
+    std::unique_ptr<Timer> timer;
+  };
+
+  void start_batch(std::span<Node> remaining_nodes) {
+    const size_t count = std::min(remaining_nodes.size(), kNodesPerBatch);
+    for (Node& node : remaining_nodes.first(count)) start_calls(node);
+    if (count == remaining_nodes.size()) return;
+    batch_timer_ = runtime_.start_timer(
+        {}, [this, next_nodes = remaining_nodes.subspan(count)] { start_batch(next_nodes); });
+  }
+
+  void start_calls(Node& node) {
+    node.channel = std::make_unique<Channel>(runtime_, runtime_.get_network().connect(node.address),
+                                             settings_, Channel::Handlers{});
+    for (const size_t index : node.call_indexes) {
+      node.channel->call(std::move(calls_[index].request), {}, [this, index](Response response) {
+        results_[index] = std::move(response);
+        if (--remaining_count_ == 0) runtime_.stop();
+      });
+    }
+    schedule_timeout_check(node);
+  }
+
+  void schedule_timeout_check(Node& node) {
+    node.timer = runtime_.start_timer(timeout_.value_or(std::chrono::seconds(1)), [this, &node] {
+      if (node.channel->is_closed()) return;
+      if (!timeout_ && node.channel->get_silence() < AdminClient::kCallTimeout) {
+        return schedule_timeout_check(node);
       }
-      schedule_timeout_check(timeout);
+      node.channel->close(make_error(ErrorCode::kTimeout, "{} did not answer within {} s",
+                                     node.address,
+                                     to_seconds(timeout_.value_or(AdminClient::kCallTimeout))));
     });
   }
 
   SystemRuntime& runtime_;
+  const Settings& settings_;
+  const std::optional<Duration> timeout_;
+  std::vector<NodeCall> calls_;
   std::vector<Response> results_;
-  size_t remaining_count_;
-  std::map<std::string, std::unique_ptr<Channel>> channels_;
-  std::unique_ptr<Timer> timer_;
+  size_t remaining_count_ = 0;
+  std::vector<Node> nodes_;
+  std::unique_ptr<Timer> batch_timer_;
 };
 
 // The cluster map is authoritative for servers; the config substitutes while there is no leader.
@@ -225,7 +257,8 @@ std::vector<Response> AdminClient::exchange_with_nodes(std::vector<NodeCall> cal
   while (!lookups.is_finished()) {
     if (const Status status = runtime_->run(); !status.is_ok()) return {calls.size(), status};
   }
-  return CallSet(*runtime_, config_.settings, std::move(calls), lookups).wait_for_results(timeout);
+  return CallSet(*runtime_, config_.settings, std::move(calls), lookups, timeout)
+      .wait_for_results();
 }
 
 Result<wire::ClusterStatus> AdminClient::get_cluster_status(Duration timeout) {
