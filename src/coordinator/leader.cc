@@ -25,7 +25,7 @@ bool may_use_unconfirmed_log(const wire::Message& request) {
 size_t estimate_registration_cost(const StateMachine& state,
                                   const wire::RegisterServerRequest& request) {
   constexpr size_t kSessionCost = 8;
-  constexpr size_t kMapGroupsPerUnit = 512;
+  constexpr size_t kMapGroupsPerUnit = 128;
   constexpr size_t kCredentialsPerUnit = 8;
   const wire::ClusterMap& map = state.get_membership().get_map();
   const size_t map_cost =
