@@ -25,5 +25,17 @@ TEST_F(RegistrationTest, LateRegistrationOfADeadProcessDoesNotReplaceTheLiveOne)
   EXPECT_THAT(simulation_.run_task(std::move(live)), is_ok());
 }
 
+TEST_F(RegistrationTest, FollowerWithoutALeaderRefusesToRelayAndKeepsTheConnection) {
+  start_cluster(3, 1);
+  const uint32_t leader = find_leader();
+  const auto channel = connect_coordinator((leader + 1) % kCoordinatorCount);
+  for (const uint32_t offset : {0, 2}) stop_coordinator((leader + offset) % kCoordinatorCount);
+  simulation_.run_for(std::chrono::seconds(5));
+  EXPECT_THAT(call_coordinator(*channel, parse_text("register_server <server: 0 start_nonce: 1>")),
+              has_code(ErrorCode::kNotLeader));
+  simulation_.run_for(std::chrono::seconds(5));
+  EXPECT_FALSE(channel->is_closed());
+}
+
 }  // namespace
 }  // namespace epochstore::coordinator

@@ -84,8 +84,12 @@ void Gateway::relay_message(const Requester& requester, const wire::Message& mes
 void Gateway::relay_server_message(const Requester& requester, Session& session,
                                    const wire::Message& message) {
   if (!link_.is_established() || link_.is_congested()) {
-    connections_.close_connection(requester.connection);
-    return;
+    if (session.is_server || !message.has_register_server()) {
+      return connections_.close_connection(requester.connection);
+    }
+    // All servers try this during a slow election, which their new handshakes would prolong.
+    connections_.send_response(requester, Status(ErrorCode::kNotLeader, ""));
+    return handle_close(requester.connection);
   }
   if (message.has_register_server())
     runtime_.get_metrics().increment("relayed_registrations_total");

@@ -106,8 +106,8 @@ void LeaderSearch::handle_close(size_t index, const Status& reason) {
 }
 
 void LeaderSearch::follow_hint(const Status& redirect) {
-  // A follower has no session, so its connection can stay.
-  if (!relayed_leader_ && !links_[target_].connection->has_calls()) is_target_used_ = false;
+  // After a refusal the connection has no session, so it can stay.
+  if (!links_[target_].connection->has_calls()) is_target_used_ = false;
   if (is_target_announced_ && !relayed_leader_) {
     start_move(target_, {});
     return;

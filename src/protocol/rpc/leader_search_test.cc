@@ -65,7 +65,7 @@ class LeaderSearchTest : public ::testing::TestWithParam<int> {
         simulation_.schedule(2ms, [&channel, request_id] {
           channel->respond_with_error(request_id, {ErrorCode::kNotLeader, ""});
         });
-      } else if (late_refuser_) {
+      } else if (late_refuser_ || (!can_relay_ && !request.message.requires_leader())) {
         channel->respond_with_error(request_id, {ErrorCode::kNotLeader, ""});
       } else if (leader != index && request.message.requires_leader()) {
         channel->respond_with_error(
@@ -122,6 +122,7 @@ class LeaderSearchTest : public ::testing::TestWithParam<int> {
   // Nobody leads until this one wins an election, while its refusal of the next registration is in
   // transit.
   std::optional<uint32_t> late_refuser_;
+  bool can_relay_ = true;
   std::optional<uint32_t> answering_coordinator_;
   int registration_count_ = 0;
   Status refusal_;
@@ -188,6 +189,17 @@ TEST_P(LeaderSearchTest, FailoverOpensNoConnection) {
   coordinators_[0].node->crash(simulation::CrashKind::kProcess);
   coordinators_[0].listener.reset();
   simulation_.run_for(500ms);
+  elect_leader(next_leader_);
+  ASSERT_TRUE(wait_for_registration(next_leader_, 20ms));
+  EXPECT_EQ(channels_.size(), connection_count);
+}
+
+TEST_P(LeaderSearchTest, RefusedRelayDuringASlowElectionOpensNoConnection) {
+  const size_t connection_count = channels_.size();
+  coordinators_[0].node->crash(simulation::CrashKind::kProcess);
+  coordinators_[0].listener.reset();
+  can_relay_ = false;
+  simulation_.run_for(10s);
   elect_leader(next_leader_);
   ASSERT_TRUE(wait_for_registration(next_leader_, 20ms));
   EXPECT_EQ(channels_.size(), connection_count);
