@@ -33,8 +33,11 @@ uint64_t get_byte_count(const wire::ClusterMap& map) {
 
 // The bits at `offset` are zero.
 void write_bits(std::string& bytes, uint64_t offset, uint64_t value) {
-  for (; value != 0; value >>= 1, ++offset) {
-    bytes[offset / 8] = static_cast<char>(bytes[offset / 8] | (value & 1) << offset % 8);
+  while (value != 0) {
+    bytes[offset / 8] = static_cast<char>(bytes[offset / 8] | value << offset % 8);
+    const uint64_t length = 8 - offset % 8;
+    value >>= length;
+    offset += length;
   }
 }
 
