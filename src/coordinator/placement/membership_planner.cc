@@ -18,6 +18,8 @@ constexpr size_t kMaxAddedContainerReplicaCount = size_t{1} << 16;
 constexpr size_t kMinAdditionLimit = 256;
 
 using Members = std::vector<const wire::Member*>;
+// The sort keys of a group's members, each ending with the member's index.
+using Ranking = std::vector<std::tuple<bool, bool, bool, bool, uint64_t, int>>;
 
 bool is_departing(const wire::Member& member) { return member.departure_version() != 0; }
 
@@ -226,7 +228,7 @@ class Planner {
                !servers_[ServerId(member.server())].is_leaving && !is_abandoned(group, member);
       });
     };
-    std::vector<std::tuple<bool, bool, bool, bool, uint64_t, int>> ranking;
+    Ranking ranking;
     for (int index = 0; index < members.size(); ++index) {
       const wire::Member& member = members[index];
       const Server& server = servers_[ServerId(member.server())];
@@ -234,13 +236,23 @@ class Planner {
       if (is_abandoned(group, member)) continue;
       ranking.emplace_back(server.is_leaving,
                            is_departing(member) || is_being_replaced(ServerId(member.server())),
-                           !is_caught_up(group, member), !server.is_up, member.assignment(), index);
+                           /*is_lagging=*/false, !server.is_up, member.assignment(), index);
     }
+    // A member's lag can take a visit to every container, and matters only if one is left out.
+    Members kept = select_members(group, ranking);
+    if (kept.size() == ranking.size()) return kept;
+    for (auto& [is_leaving, is_replaced, is_lagging, is_down, assignment, index] : ranking) {
+      is_lagging = !is_caught_up(group, members[index]);
+    }
+    return select_members(group, std::move(ranking));
+  }
+
+  Members select_members(GroupId group, Ranking ranking) const {
     std::ranges::sort(ranking);
     const GroupLayout& layout = membership_.get_layout(group);
     Members kept;
     for (const auto& rank : ranking) {
-      const wire::Member& member = members[std::get<int>(rank)];
+      const wire::Member& member = membership_.get_group(group).members(std::get<int>(rank));
       const auto is_in_conflict = [&](const wire::Member* other) {
         return get_domain(*other) == get_domain(member) ||
                (layout.is_coded() && other->slot() == member.slot());
@@ -414,8 +426,13 @@ class Planner {
     if (!surplus) return;
     if (oldest_open_version_ < surplus->departure_version()) return;
 
-    std::erase_if(kept, [&](const wire::Member* member) { return !is_caught_up(group, *member); });
-    if (count_copies(group, kept) < required_count) return;
+    // A lagging learner is found quickly, and usually decides.
+    for (const bool is_learner : {true, false}) {
+      std::erase_if(kept, [&](const wire::Member* member) {
+        return member->is_learner() == is_learner && !is_caught_up(group, *member);
+      });
+      if (count_copies(group, kept) < required_count) return;
+    }
     if (!is_departing(*surplus)) {
       if (!is_removed_and_down(ServerId(surplus->server()))) add_departure(group, *surplus, false);
       return;
