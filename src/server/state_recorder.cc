@@ -128,8 +128,9 @@ void StateRecorder::record_directive(const wire::Directive& directive) {
   wire::ClusterRecord revision;
   copy_revision(directive, revision);
   store_.set_metadata(kRevisionKey, revision.SerializeAsString());
-  if (has_map_change(directive)) {
-    record_map();
+  if (!directive.leaderships().empty()) *record_.mutable_leaderships() = directive.leaderships();
+  if (has_map_change(directive)) record_map();
+  if (has_map_change(directive) || !directive.leaderships().empty()) {
     store_.set_metadata(kClusterKey, record_.SerializeAsString());
   }
 

@@ -222,6 +222,14 @@ class LostCommitTest : public MajorityRestartTest {
                      parse_text("verify <view <container: 1 {}> group: {}>", view, group));
   }
 
+  void erase_rack(uint32_t rack) {
+    set_rack_running(rack, false);
+    for (uint32_t server = rack; server < server_nodes.size(); server += 4) {
+      server_nodes[server]->get_disk().restore_image({});
+    }
+    set_rack_running(rack, true);
+  }
+
   std::vector<std::string> list_view_digests(uint32_t rack, std::string_view view) {
     std::vector<std::string> digests;
     for (uint32_t server = rack; server < server_nodes.size(); server += 4) {
@@ -294,15 +302,76 @@ TEST_F(LostCommitTest, ServerInstallsNoTransferThatLacksARetainedEpoch) {
   ASSERT_EQ(commit_epoch(5, /*first_chunk=*/0, /*chunk_count=*/0).to_string(), "ok");
 
   // Rack 1 restarts on empty disks, and rack 0 is its only source.
-  for (const uint32_t rack : {1, 2, 3}) set_rack_running(rack, false);
-  for (const uint32_t server : {1, 5, 9}) server_nodes[server]->get_disk().restore_image({});
-  set_rack_running(1, true);
+  for (const uint32_t rack : {2, 3}) set_rack_running(rack, false);
+  erase_rack(1);
   simulation.run_for(10s);
   start_nodes();
   simulation.run_for(20s);
   EXPECT_EQ(list_view_digests(/*rack=*/1, "epoch: 1"), expected_digests);
   set_rack_running(0, false);
   EXPECT_EQ(check_snapshot({.epoch = 1}), "epoch 1");
+}
+
+// The log that replaced the lost entries is lost too, and is rebuilt while rack 0 has them.
+class LostCommitRebuildTest : public LostCommitTest {
+ protected:
+  void reuse_epoch_after_restore() {
+    const Images backup = copy_logs();
+    install_unpublished_commit();
+    set_rack_running(0, false);
+    simulation.get_network().unblock_all_links();
+    replace_logs(backup);
+    for (const uint32_t rack : {1, 2, 3}) set_rack_running(rack, true);
+    start_coordinators();
+    simulation.run_for(10s);
+    const auto client = make_client();
+    const auto container = simulation.run_task(client->open_container("ocean"));
+    const auto writer = simulation.run_task(container->open_epoch(2, {.run_id = "run"}));
+    ASSERT_EQ(simulation.run_task((*writer)->commit()).status().to_string(), "ok");
+    ASSERT_EQ(commit_epoch(3, 0, /*chunk_count=*/1).to_string(), "ok");
+    simulation.run_for(2s);
+    replace_logs({});
+    start_coordinators();
+  }
+
+  // The servers of rack 0 may also refuse to answer.
+  void expect_equal_replicas() {
+    simulation.run_for(10s);
+    for (uint32_t group = 0; group < definition.group_count; ++group) {
+      std::set<std::string> digests;
+      for (uint32_t server = 0; server < server_nodes.size(); ++server) {
+        const Response response = verify_view(server, "epoch: 3", group);
+        if (!response.is_ok()) continue;
+        digests.insert(response->message.verify_response().view_digest().ShortDebugString());
+      }
+      EXPECT_EQ(digests.size(), 1) << "group " << group;
+    }
+  }
+};
+
+TEST_F(LostCommitRebuildTest, ServerThatAnswersTheRebuildServesNoLostCommit) {
+  ASSERT_NO_FATAL_FAILURE(reuse_epoch_after_restore());
+  set_rack_running(0, true);
+  EXPECT_THAT(rebuild_log().status().to_string(),
+              testing::AllOf(StartsWith("conflict"), HasSubstr("servers 0, 4, 8"),
+                             HasSubstr("servers 1, 2, 3, 5, 6, 7, 9, 10, 11")));
+  erase_rack(0);
+  const Result<coordinator::RebuiltLog> log = rebuild_log();
+  EXPECT_THAT(log->undecided, testing::IsEmpty());
+  ASSERT_EQ(install_log(*log).to_string(), "ok");
+  expect_equal_replicas();
+  EXPECT_EQ(check_snapshot(), "epoch 3");
+}
+
+TEST_F(LostCommitRebuildTest, ServerThatReturnsAfterTheRebuildServesNoLostCommit) {
+  ASSERT_NO_FATAL_FAILURE(reuse_epoch_after_restore());
+  ASSERT_EQ(install_log(*rebuild_log()).to_string(), "ok");
+  set_rack_running(0, true);
+  expect_equal_replicas();
+  EXPECT_THAT(describe_problems(*server_nodes[0]), StartsWith("log_mismatch"));
+  erase_rack(0);
+  expect_equal_replicas();
+  EXPECT_EQ(check_snapshot(), "epoch 3");
 }
 
 class ThreeWitnessRestartTest : public MajorityRestartTest {

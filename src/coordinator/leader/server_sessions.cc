@@ -370,6 +370,13 @@ std::vector<std::string> ServerSessions::encode_directive(ServerId server, Sessi
   session.map_version = context_.get_membership().get_map().version();
   session.directive_time = context_.get_time();
   session.revision = directive.revision().number();
+  const uint64_t leadership = directive.revision().leadership();
+  if (std::exchange(session.leadership, leadership) != leadership || is_complete) {
+    constexpr int kRecordedLeadershipCount = 64;  // About 1 kB.
+    const auto leaderships =
+        context_.state.get_lineage().list_leaderships(kRecordedLeadershipCount);
+    directive.mutable_leaderships()->Add(leaderships.begin(), leaderships.end());
+  }
   for (const uint64_t id : std::exchange(session.revoked_credentials, {})) {
     directive.add_revoked_credentials(id);
   }

@@ -66,6 +66,7 @@ class ServerSessions {
     // These four are the values of the last directive.
     Duration directive_time{};
     uint64_t revision = 0;
+    uint64_t leadership = 0;  // Of `revision`.
     uint64_t change_count = 0;
     uint64_t suspicion_change_count = 0;
     std::set<uint64_t> changed_containers;  // Besides those of `changed_containers_`.

@@ -8,6 +8,7 @@
 #include "common/lookup.h"
 #include "coordinator/log_restore/container_rebuild.h"
 #include "coordinator/log_restore/group_rebuild.h"
+#include "coordinator/log_restore/lineage_rebuild.h"
 #include "coordinator/state/state_machine.h"
 #include "coordinator/state/witness_set.h"
 #include "protocol/container_record.h"
@@ -226,12 +227,15 @@ Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
                                const ConfirmedCommits& commits, uint64_t leadership) {
   const Result<Inventories> sorted = sort_inventories(inventories);
   RETURN_IF_ERROR(sorted);
+  const Result<stored::Lineage> recorded_lineage = rebuild_lineage(*sorted);
+  RETURN_IF_ERROR(recorded_lineage);
   RETURN_IF_ERROR(check_common_history(*sorted));
   const wire::ClusterRecord& newest = sorted->front()->cluster();
 
   RebuiltLog log;
   stored::Snapshot& snapshot = log.snapshot;
   snapshot.set_format_version(kFormatVersion);
+  *snapshot.mutable_lineage() = *recorded_lineage;
   wire::ClusterMap& map = *snapshot.mutable_map();
   map.set_version(newest.map_version() + kSkippedIdCount);
   map.set_placement(newest.placement());
@@ -260,9 +264,7 @@ Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
   // The lineage admits a returning server unless it has seen a revision that no inventory had.
   log.log_index = (newest.revision().number() / kIndexesPerLog + 1) * kIndexesPerLog;
   stored::Lineage& lineage = *snapshot.mutable_lineage();
-  lineage.set_log_id(newest.revision().log_id());
   lineage.set_rebuild_number(log.log_index);
-  lineage.set_forgotten_through(newest.revision().number());
   wire::LogRevision& revision = *lineage.add_last_revisions();
   revision.set_log_id(lineage.log_id());
   revision.set_number(log.log_index);

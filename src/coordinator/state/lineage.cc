@@ -5,6 +5,14 @@
 #include "common/error.h"
 
 namespace epochstore::coordinator {
+namespace {
+
+// Of the last revision that changed more than pins; 0 if it is unknown.
+uint64_t get_base_leadership(const wire::LogRevision& revision) {
+  return revision.pin_revision_count() == 0 ? revision.leadership() : revision.base_leadership();
+}
+
+}  // namespace
 
 void Lineage::add_revision(uint64_t leadership, bool changes_only_pins) {
   EPOCHSTORE_CHECK(leadership != 0);
@@ -12,6 +20,7 @@ void Lineage::add_revision(uint64_t leadership, bool changes_only_pins) {
   const uint64_t number = get_revision().number() + 1;
   const uint64_t pin_count = changes_only_pins ? get_revision().pin_revision_count() + 1 : 0;
   const uint64_t restart_count = get_revision().majority_restart_count();
+  const uint64_t base_leadership = changes_only_pins ? get_base_leadership(get_revision()) : 0;
   auto& revisions = *state_.mutable_last_revisions();
   if (get_revision().leadership() != leadership) revisions.Add();
   wire::LogRevision& revision = *revisions.rbegin();
@@ -19,6 +28,7 @@ void Lineage::add_revision(uint64_t leadership, bool changes_only_pins) {
   revision.set_number(number);
   revision.set_leadership(leadership);
   revision.set_pin_revision_count(pin_count);
+  revision.set_base_leadership(base_leadership);
   revision.set_majority_restart_count(restart_count);
   if (revisions.size() <= kMaxLeadershipCount) return;
   state_.set_forgotten_through(revisions[0].number());
@@ -48,6 +58,19 @@ const wire::LogRevision& Lineage::get_revision() const {
   return revisions.empty() ? wire::LogRevision::default_instance() : *revisions.rbegin();
 }
 
+std::vector<wire::Leadership> Lineage::list_leaderships(int max_count) const {
+  const auto& revisions = state_.last_revisions();
+  std::vector<wire::Leadership> leaderships;
+  for (int index = std::max(revisions.size() - max_count, 0); index < revisions.size(); ++index) {
+    wire::Leadership& leadership = leaderships.emplace_back();
+    leadership.set_id(revisions[index].leadership());
+    leadership.set_first_number(
+        (index == 0 ? state_.forgotten_through() : revisions[index - 1].number()) + 1);
+    leadership.set_last_number(revisions[index].number());
+  }
+  return leaderships;
+}
+
 Status Lineage::check_registration(const wire::RegisterServerRequest& request) const {
   const wire::LogRevision& revision = request.revision();
   if (revision.log_id() == 0) return {};
@@ -71,9 +94,15 @@ Status Lineage::check_registration(const wire::RegisterServerRequest& request) c
   }
   if (number <= state_.forgotten_through()) return {};
   const auto& revisions = state_.last_revisions();
-  const auto last =
-      std::ranges::lower_bound(revisions, revision.number(), {}, &wire::LogRevision::number);
-  if (last != revisions.end() && last->leadership() == revision.leadership()) return {};
+  const bool precedes_rebuild = revision.number() < state_.rebuild_number();
+  const uint64_t leadership =
+      precedes_rebuild ? get_base_leadership(revision) : revision.leadership();
+  const auto last = std::ranges::lower_bound(
+      revisions, precedes_rebuild ? number : revision.number(), {}, &wire::LogRevision::number);
+  if (last != revisions.end() && (last->leadership() == leadership ||
+                                  (leadership == 0 && last->number() < state_.rebuild_number()))) {
+    return {};
+  }
   if (revision.majority_restart_count() < get_revision().majority_restart_count() &&
       get_unconfirmed_restart_revision() == 0) {
     return make_error(ErrorCode::kConflict,

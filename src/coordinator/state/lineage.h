@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "coordinator/state/stored.pb.h"
 #include "epochstore/status.h"
 
@@ -19,6 +21,8 @@ class Lineage {
   // The first revision's `leadership` also becomes the log's id.
   void add_revision(uint64_t leadership, bool changes_only_pins = false);
   const wire::LogRevision& get_revision() const;
+  // Returns the last `max_count`, oldest first.
+  std::vector<wire::Leadership> list_leaderships(int max_count) const;
   // Makes a revision, which a restart quorum must record before the log serves.
   void add_majority_restart(uint64_t leadership, uint64_t uptime_ms);
   // Returns whether that restart was the unconfirmed one.

@@ -45,6 +45,24 @@ TEST(LineageTest, AdmitsExactlyItsOwnRevisions) {
   }
 }
 
+TEST(LineageTest, RebuiltLogChecksTheLastRevisionThatChangedMoreThanPins) {
+  Lineage original;
+  original.add_revision(1);
+  Lineage fork = original;
+  original.add_revision(2);
+  fork.add_revision(3);
+  stored::Lineage state = original.save_state();
+  state.set_rebuild_number(100);
+  state.add_last_revisions()->set_number(100);
+  const Lineage rebuilt(state);
+  for (const uint64_t leadership : {4, 5}) {
+    original.add_revision(leadership, /*changes_only_pins=*/true);
+    fork.add_revision(leadership, /*changes_only_pins=*/true);
+    EXPECT_TRUE(is_admitted(rebuilt, original.get_revision()));
+    EXPECT_FALSE(is_admitted(rebuilt, fork.get_revision()));
+  }
+}
+
 TEST(LineageTest, ForgetsOldLeadershipsButAdmitsTheirRevisions) {
   Lineage lineage;
   lineage.add_revision(1);
