@@ -86,7 +86,8 @@ class Epoch {
   // order of their names. Changes by other ranks of this epoch are not included.
   Result<std::vector<ObjectInfo>> list_objects();
   // Whether this is an aborted Checkpoint, whose updates succeed without effect. If no server
-  // answers, require_array() then assumes the defaults for an array that the client does not know.
+  // answers, require_array() then assumes the defaults for an array that the client does not know,
+  // and open_array() and list_objects() return the client's last known state.
   bool is_discarding_updates() const;
   // Aborts a Checkpoint without ending this rank's updates, and returns true. Any other epoch, or a
   // finished rank, is left unchanged.

@@ -184,19 +184,29 @@ Task<Result<std::vector<ObjectInfo>>> RankCatalog::list_objects() {
   const EpochNumber min_epoch = rank_.epoch->container->observed_epoch;
   auto states = co_await list_committed_objects(context_, *rank_.epoch, min_epoch);
   CO_RETURN_IF_ERROR(states);
+  co_return apply_undecided_changes(*std::move(states), min_epoch);
+}
 
+std::optional<std::vector<ObjectInfo>> RankCatalog::list_last_known_objects() const {
+  std::optional<ObjectStates> states = rank_.epoch->catalog_at_abort.list_last_known();
+  if (!states) return std::nullopt;
+  return apply_undecided_changes(*std::move(states), rank_.epoch->container->observed_epoch);
+}
+
+std::vector<ObjectInfo> RankCatalog::apply_undecided_changes(ObjectStates states,
+                                                             EpochNumber min_epoch) const {
   for (const auto& dependency : rank_.dependencies.list_epochs()) {
     if (dependency->epoch <= min_epoch) continue;
-    for (const auto& [name, state] : dependency->catalog.list_declared()) (*states)[name] = state;
+    for (const auto& [name, state] : dependency->catalog.list_declared()) states[name] = state;
   }
   for (const auto& [name, entry] : entries_) {
-    (*states)[name] = entry.object ? ObjectState{true, entry.object->array} : ObjectState();
+    states[name] = entry.object ? ObjectState{true, entry.object->array} : ObjectState();
   }
   std::vector<ObjectInfo> objects;
-  for (auto& [name, state] : *states) {
+  for (auto& [name, state] : states) {
     if (state.exists) objects.push_back({name, std::move(state.array)});
   }
-  co_return objects;
+  return objects;
 }
 
 }  // namespace epochstore::client

@@ -83,8 +83,13 @@ class RankCatalog {
   Task<Status> check_for_loss_markers(std::string name);
   // Returns the objects that exist if this epoch commits, as far as this rank knows.
   Task<Result<std::vector<ObjectInfo>>> list_objects();
+  // The same for an aborted epoch, from the cache alone, which may be outdated or have no listing.
+  std::optional<std::vector<ObjectInfo>> list_last_known_objects() const;
 
  private:
+  // `states` is the catalog at `min_epoch` or later.
+  std::vector<ObjectInfo> apply_undecided_changes(ObjectStates states, EpochNumber min_epoch) const;
+
   Context& context_;
   RankSession& rank_;
   std::map<std::string, Entry, std::less<>> entries_;

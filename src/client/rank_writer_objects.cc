@@ -167,8 +167,16 @@ Task<Result<RankWriter::Object>> RankWriter::open_array(std::string_view name) {
 
 Task<Result<std::vector<ObjectInfo>>> RankWriter::list_objects() {
   if (!is_writable()) co_return co_await get_closed_error();
+  if (has_lookup_timed_out_ && is_discarding_updates()) {
+    if (auto known = catalog_.list_last_known_objects()) co_return *std::move(known);
+  }
   auto objects = co_await catalog_.list_objects();
   if (!is_writable()) co_return co_await get_closed_error();
+  if (objects.status().code() == ErrorCode::kTimeout) {
+    CO_RETURN_IF_ERROR(co_await discard_updates_on_timeout(objects.status()));
+    has_lookup_timed_out_ = true;
+    if (auto known = catalog_.list_last_known_objects()) co_return *std::move(known);
+  }
   co_return objects;
 }
 

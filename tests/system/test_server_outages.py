@@ -93,11 +93,11 @@ def test_checkpoint_opens_its_own_array_without_servers_after_a_catalog_change(o
 
 
 def test_aborted_checkpoint_awaits_no_name_beyond_the_first_catalog_page(ocean):
-    with ocean.open_epoch(ocean.get_next_epoch()) as epoch:
-        for index in range(8200):
-            epoch.require_key_value(f"a{index}")
     container = epochstore.connect(unreachable_timeout=30).open_container(ocean.name)
     with container.start_checkpointer() as checkpointer:
+        with checkpointer.open_checkpoint() as epoch:  # A first checkpoint would list all pages.
+            for index in range(8200):
+                epoch.require_key_value(f"a{index}")
         epoch = checkpointer.open_checkpoint()
         for index in range(4):  # The fourth lookup lists the first page.
             epoch.require_array(f"b{index}", 4)
@@ -110,14 +110,7 @@ def test_aborted_checkpoint_awaits_no_name_beyond_the_first_catalog_page(ocean):
         assert checkpointer.wait_for_checkpoint().is_aborted
 
 
-LARGE_CATALOG_BUG = pytest.mark.xfail(
-    strict=True,
-    raises=epochstore.TimeoutError,
-    reason="journal/bugs/client/aborted-checkpoint-stops-model.md",
-)
-
-
-@pytest.mark.parametrize("object_count", [0, pytest.param(8200, marks=LARGE_CATALOG_BUG)])
+@pytest.mark.parametrize("object_count", [0, 8200])
 def test_aborted_checkpoint_opens_an_unknown_array_without_servers(ocean, object_count):
     with ocean.open_epoch(ocean.get_next_epoch()) as epoch:
         for index in range(object_count):
@@ -125,9 +118,45 @@ def test_aborted_checkpoint_opens_an_unknown_array_without_servers(ocean, object
         epoch.require_array("unknown", 4)
     container = epochstore.connect(unreachable_timeout=5).open_container(ocean.name)
     with container.start_checkpointer() as checkpointer:
+        with checkpointer.open_checkpoint() as epoch:
+            epoch.require_key_value("b")
         epoch = checkpointer.open_checkpoint()
+        for index in range(4):  # The fourth lookup replaces the listing with a newer first page.
+            epoch.require_key_value(f"c{index}")
+        with pause_nodes("server"), epoch:
+            assert epoch.open_array("unknown").shape == (4,)
+        checkpointer.wait_for_checkpoint()
+
+
+@pytest.mark.parametrize("stored_names", [[], ["stored"]])
+def test_checkpoint_lists_its_objects_without_servers(ocean, stored_names):
+    for name in stored_names:
+        with ocean.open_epoch(ocean.get_next_epoch()) as epoch:
+            epoch.require_array(name, 4)
+    container = epochstore.connect(unreachable_timeout=5).open_container(ocean.name)
+    with container.start_checkpointer() as checkpointer:
+        with checkpointer.open_checkpoint() as epoch:
+            epoch.require_array("committed", 4)
+        epoch = checkpointer.open_checkpoint()
+        epoch.require_array("own", 4)
+        with pause_nodes("server"), epoch:
+            names = [name for name, _ in epoch._handle.list_arrays()]  # Epoch::list_objects()
+        assert names == ["committed", "own", *stored_names]
+        assert checkpointer.wait_for_checkpoint().is_aborted
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=epochstore.TimeoutError,
+    reason="journal/bugs/client/aborted-checkpoint-stops-model.md",
+)
+def test_first_checkpoint_opens_an_array_if_the_outage_precedes_its_listing(ocean):
+    with ocean.open_epoch(ocean.get_next_epoch()) as epoch:
+        epoch.require_array("unknown", 4)
+    container = epochstore.connect(unreachable_timeout=5).open_container(ocean.name)
+    with container.start_checkpointer() as checkpointer:
         try:
-            with pause_nodes("server"), epoch:
+            with pause_nodes("server"), checkpointer.open_checkpoint() as epoch:
                 assert epoch.open_array("unknown").shape == (4,)
         finally:
             checkpointer.wait_for_checkpoint()

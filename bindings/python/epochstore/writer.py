@@ -456,11 +456,13 @@ class Epoch:
     def _read_stored_state(self, read: Callable[[], _Result]) -> _Result | None:
         """Returns None in a checkpoint that has aborted, or that a timeout of `read` aborts."""
         try:
-            return None if self._handle.is_discarding_updates() else read()
+            result = None if self._handle.is_discarding_updates() else read()
         except TimeoutError as error:
             if not self._handle.discard_updates(f"timeout: {error}"):
                 raise
-        return None
+            return None
+        # A listing that times out aborts the checkpoint, and returns the last known objects.
+        return None if self._handle.is_discarding_updates() else result
 
     def _run_operation(
         self, operation: str, function: Callable[[], object], has_changes: object = True

@@ -1,6 +1,6 @@
 # `require_array` failed in a checkpoint that a server outage had aborted
 
-Status: open
+Status: limit
 
 - **Found by** the model tester `analysts`.
 - **Symptom:** the call blocked for `unreachable_timeout` and raised an error, although the remaining writes should succeed without effect.
@@ -10,8 +10,10 @@ Status: open
 - **Second fix:** `write_dataset` and `import_netcdf` listed the catalog and read stored arrays, to check a dataset against them. An aborted
   checkpoint skips those checks.
 - **Third fix:** a launch's first checkpoint lists the first page of the catalog, unless the restart has, so `open_array` knows the arrays of earlier launches.
-- **Limit:** calls whose result is stored state still need servers: `Epoch::list_objects()` in C++, and `open_array` of an array that the client does not
-  know: one beyond the first 8,192 objects, one that another process has since created, or any if the outage began before that listing. Any result without servers would be a wrong answer, so they fail with `timeout`. A lookup that began before the abort still waits for its timeout.
-- **Cost:** at most one listing per launch and agent, which delays the first checkpoint by a few seconds during an outage.
-- **Tests:** `test_updates_of_an_aborted_checkpoint_need_no_server` and `test_dataset_of_a_checkpoint_succeeds_without_servers` in
-  `tests/system/test_server_outages.py`. `test_aborted_checkpoint_opens_an_unknown_array_without_servers` is expected to fail with 8,200 objects.
+- **Fourth fix:** that listing continues up to 65,536 objects, and the last complete one is kept when a newer first page replaces it.
+  `Epoch::list_objects()` aborts the checkpoint on a timeout, and returns the last known objects, as `open_array` returns the last known shape.
+- **Rejected:** a new listing at each checkpoint whose catalog has changed. A model that appends changes it every time, and each agent would ask half of the servers.
+- **Limit:** only servers know an array that the client has never seen: one beyond those objects, one that another process has since created, or any if the outage began before
+  the listing. `open_array` then fails with `timeout`, as does `list_objects()` without a complete listing. A lookup that began before the abort still waits for its timeout.
+- **Cost:** at most one listing per launch and agent, which delays the first checkpoint by a few seconds during an outage. Each process keeps its pages.
+- **Tests:** `tests/system/test_server_outages.py`. `test_first_checkpoint_opens_an_array_if_the_outage_precedes_its_listing` is expected to fail.

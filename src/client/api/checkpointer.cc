@@ -21,6 +21,7 @@ using client::reduce_status;
 using client::share_error;
 
 constexpr int kMaxJoinAttemptCount = 4;
+constexpr size_t kMaxCachedPageCount = 8;  // As many objects as the cache keeps of lookups.
 
 // Another epoch number can succeed: the epoch aborted during the joins, or another run took it.
 bool is_retryable_join(const Status& status) {
@@ -33,15 +34,23 @@ bool is_retryable_join(const Status& status) {
 Task<Status> cache_catalog(const client::RankWriter& writer) {
   client::Context& context = writer.get_context();
   const client::ContainerState& container = *writer.get_session()->epoch->container;
-  const client::CatalogVersion version{container.id, container.layout, container.observed_epoch,
-                                       writer.get_epoch()};
-  if (container.catalog.find_object(version.start_name, version.epoch)) co_return Status();
-  const auto page = co_await context.dispatcher.call(context.catalogs.get_listing(version));
-  CO_RETURN_IF_ERROR(page);
-  if (*page == nullptr) co_return Status();
+  client::CatalogVersion version{container.id, container.layout, container.observed_epoch,
+                                 writer.get_epoch()};
+  if (container.catalog.has_complete_listing() &&
+      container.catalog.find_object("", version.epoch)) {
+    co_return Status();
+  }
   client::CatalogPages pages;
-  pages.append_page(*page);
-  container.catalog.add_listing(version.epoch, std::move(pages));
+  if (version.epoch == 0) pages.append_page(std::make_shared<Page<KeyValuePair>>());
+  while (const std::optional<std::string> start_name = pages.find_next_start()) {
+    version.start_name = *start_name;
+    const auto page = co_await context.dispatcher.call(context.catalogs.get_listing(version));
+    CO_RETURN_IF_ERROR(page);
+    if (*page == nullptr) break;
+    pages.append_page(*page);
+    if (pages.get_page_count() == kMaxCachedPageCount) break;
+  }
+  if (pages.get_page_count() != 0) container.catalog.add_listing(version.epoch, std::move(pages));
   co_return Status();
 }
 

@@ -68,10 +68,29 @@ std::optional<ObjectState> CatalogCache::find_last_known(std::string_view name) 
   const MutexLock lock(mutex_);
   std::optional<ObjectState> listed = current_.listing.find_object(name);
   const auto entry = current_.entries.find(name);
-  if (entry == current_.entries.end() || (listed && entry->second.epoch < current_.listing_epoch)) {
-    return listed;
+  if (entry == current_.entries.end()) return listed ? listed : complete_listing_.find_object(name);
+  return listed && entry->second.epoch < current_.listing_epoch ? listed : entry->second.state;
+}
+
+std::optional<ObjectStates> CatalogCache::list_last_known() const {
+  if (!has_complete_listing()) return std::nullopt;
+  ObjectStates states;
+  {
+    const MutexLock lock(mutex_);
+    for (const CatalogPages* listing : {&complete_listing_, &current_.listing}) {
+      for (const CatalogListing& page : listing->get_pages()) {
+        for (const KeyValuePair& entry : page->entries) states.try_emplace(entry.key);
+      }
+    }
+    for (const auto& [name, entry] : current_.entries) states.try_emplace(name);
   }
-  return entry->second.state;
+  for (auto& [name, state] : states) state = find_last_known(name).value_or(ObjectState());
+  return states;
+}
+
+bool CatalogCache::has_complete_listing() const {
+  const MutexLock lock(mutex_);
+  return complete_listing_.is_complete();
 }
 
 void CatalogCache::add_object(std::string_view name, EpochNumber epoch, ObjectState state) {
@@ -90,6 +109,7 @@ void CatalogCache::add_listing(EpochNumber epoch, CatalogPages listing) {
   const MutexLock lock(mutex_);
   if (epoch < current_.listing_epoch) return;
   current_.listing_epoch = epoch;
+  if (listing.is_complete()) complete_listing_ = listing;
   current_.listing = std::move(listing);
 }
 
@@ -120,6 +140,7 @@ void CatalogCache::move_entries_to(CatalogCache& target) {
   const MutexLock lock(mutex_);
   const MutexLock target_lock(target.mutex_);
   target.current_ = cleared_;
+  target.complete_listing_ = complete_listing_;
   target.first_unchanged_epoch_ = first_unchanged_epoch_;
   target.last_unchanged_epoch_ = last_unchanged_epoch_;
 }

@@ -58,6 +58,8 @@ class CatalogPages {
   size_t get_page_count() const { return pages_.size(); }
   // Returns the start of the next page, or nothing if there is none or a loss prevents its use.
   std::optional<std::string> find_next_start() const;
+  bool is_complete() const { return !pages_.empty() && !pages_.back()->next_start_key; }
+  const std::vector<CatalogListing>& get_pages() const { return pages_; }
   void append_page(CatalogListing page) { pages_.push_back(std::move(page)); }
   // See find_listed_object().
   std::optional<ObjectState> find_object(std::string_view name) const;
@@ -74,6 +76,10 @@ class CatalogCache {
   std::optional<ObjectState> find_object(std::string_view name, EpochNumber min_epoch) const;
   // Returns the newest state that is known, which a later epoch may have changed.
   std::optional<ObjectState> find_last_known(std::string_view name) const;
+  // The same for all objects. Returns nothing unless has_complete_listing().
+  std::optional<ObjectStates> list_last_known() const;
+  // Whether add_listing() has received all pages of some epoch's catalog.
+  bool has_complete_listing() const;
 
   void add_object(std::string_view name, EpochNumber epoch, ObjectState state);
   void add_listing(EpochNumber epoch, CatalogPages listing);
@@ -101,6 +107,7 @@ class CatalogCache {
   mutable Mutex mutex_;
   Contents current_ ABSL_GUARDED_BY(mutex_);
   Contents cleared_ ABSL_GUARDED_BY(mutex_);
+  CatalogPages complete_listing_ ABSL_GUARDED_BY(mutex_);  // The last one, however old.
   std::string last_evicted_name_ ABSL_GUARDED_BY(mutex_);
   EpochNumber first_unchanged_epoch_ ABSL_GUARDED_BY(mutex_) = 0;
   EpochNumber last_unchanged_epoch_ ABSL_GUARDED_BY(mutex_) = 0;
