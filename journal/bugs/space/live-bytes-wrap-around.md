@@ -6,4 +6,4 @@ Status: fixed
 - **Symptom:** until its next analysis, a server's estimate of a container's live bytes was too low, or wrapped around. A quota could then abort an epoch.
 - **Cause:** the estimate subtracts a cached count of dead bytes, which is valid for one revision of the container's segments. After the last segment was removed, the revision started at 0 again.
 - **Fix:** each new sum gets a new revision.
-- **Test:** none of its own. With a temporary check for the underflow, one of 100 `sparse` seeds failed before the fix, and none after it. A first guess, segments without replicas, changed nothing.
+- **Test:** `ManifestLogTest.SumOfSegmentBytesRepeatsNoRevisionAfterItsLastSegment`. With a temporary check for the underflow, one of 100 `sparse` seeds failed before the fix, and none after it. A first guess, segments without replicas, changed nothing.

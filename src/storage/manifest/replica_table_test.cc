@@ -120,6 +120,17 @@ class ManifestLogTest : public ::testing::TestWithParam<int> {
   int update_count_ = 0;
 };
 
+// The aggregator caches its count of dead bytes under the revision.
+TEST_P(ManifestLogTest, SumOfSegmentBytesRepeatsNoRevisionAfterItsLastSegment) {
+  const ReplicaId id{kContainer, GroupId(0)};
+  table_.add_segments(id, {make_segment()});
+  const uint64_t revision = table_.get_segment_bytes(kContainer).revision;
+  table_.drop_replica(id);
+  EXPECT_NE(table_.get_segment_bytes(kContainer).revision, revision);
+  table_.add_segments(id, {make_segment()});
+  EXPECT_NE(table_.get_segment_bytes(kContainer).revision, revision);
+}
+
 TEST_P(ManifestLogTest, EditsReproduceTheTableAcrossFailedWrites) {
   while (update_count_ < 200) {
     if (draw_number(25) == 0) {
