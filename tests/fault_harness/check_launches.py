@@ -16,7 +16,8 @@ Usage: check_launches.py DIRECTORY    Exits with 1 if there is a violation.
     tool_failure    a process of a tool failed or hung, although all its ranks ran
     outcome         what one rank was told about its `epoch`
     damage          every copy of the value with this `tag` is about to be damaged
-    epoch_loss      servers are about to lose these `epochs`, which the driver does not read again
+    epoch_loss      servers are about to lose these `epochs`, which the driver does not read again;
+                    the container may be coded (`is_coded`)
     choice          the operator has chosen to restart from `epoch`, at this `committed_epoch`
     log_loss        the coordinators have lost their disks
     read            the contents of a committed `epoch`; the driver reads each at least once
@@ -167,7 +168,7 @@ class LaunchChecker:
         """A coded container keeps the names of a lost epoch, so its other objects stay readable."""
         tags = {event["tag"] for event in self.events["damage"] if event["time"] < read["time"]}
         for loss in self.events["epoch_loss"]:
-            for epoch in loss["epochs"]:
+            for epoch in loss["epochs"] if loss["is_coded"] else []:
                 if loss["time"] < read["time"] and epoch <= read["epoch"] <= max(loss["epochs"]):
                     tags.update(self.authors.get(epoch, {}).get("written_tags", []))
         return tags

@@ -332,7 +332,8 @@ class LaunchDriver:
         last_kept_epoch = max(self.contents)
         yield
         epochs = [epoch for epoch in self.contents if epoch > last_kept_epoch]
-        self.history.record_event("epoch_loss", epochs=epochs)
+        is_coded = self.deployment.options.code != "1+2"
+        self.history.record_event("epoch_loss", epochs=epochs, is_coded=is_coded)
         self.lost_contents |= {epoch: {"lost_objects": ["all"]} for epoch in epochs}
         # The others have cached the fragments that audits decoded, and a salvage would use them.
         self.stop_nodes(servers[3:])

@@ -112,6 +112,13 @@ class LaunchCheckerTest(unittest.TestCase):
                 events[label] |= fields
                 self.assertIn(promise, find_broken_promises(events))
 
+    def test_excuses_objects_of_a_lost_epoch_only_in_a_coded_container(self) -> None:
+        for is_coded, broken_promises in (True, set()), (False, {promises.LOSS}):
+            events = make_history()
+            events["checkpoint 3"]["written_tags"] = ["a.2", "a.mean"]
+            events["damage 3"] = {"type": "epoch_loss", "epochs": [3], "is_coded": is_coded}
+            self.assertEqual(find_broken_promises(events), broken_promises)
+
     def test_reports_a_listing_that_violates_the_policy(self) -> None:
         events = {"policy": {"type": "policy", "retain_count": 2, "rule": (1, 10)}} | make_history()
         for label in "a", "b", "c":
