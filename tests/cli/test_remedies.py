@@ -17,7 +17,7 @@ OTHER_TESTS = {
     "held_epoch_limit": "RefusesHeldEpochsThatLeaveNoRoomForTheNextCheckpoint",
     "log_mismatch": "test_restored_backup_is_refused_and_the_log_is_rebuilt",
     "log_stale": "test_restored_backup_is_refused_and_the_log_is_rebuilt",
-    "move_stuck": "StuckLearnerIsReportedAndDoesNotBlockARebuild",
+    "move_stuck": "RemovalOfAStuckLearnerEndsItsProblem",
     "rebuild_no_space": "DrainLeavesRoomForTheNextCheckpoint",
     "repair_failed": "FailedRepairIsAProblemWithItsCause",
     "upgrade_required": "test_interrupted_upgrade",
@@ -25,7 +25,6 @@ OTHER_TESTS = {
 }
 # No test applies these remedies, which have no command.
 UNTESTED_KINDS = {
-    "replicas_damaged",
     "server_not_reporting",
     "too_few_failure_domains",
 }
@@ -149,6 +148,27 @@ class RemedyTest(RackTestCase):
         self.run_remedy(self.wait_for_remedy("data_lost"), CONTAINER="ocean")
         wait_until(lambda: self.run_json("cluster", "status")["healthy"])
         self.run_command("put", "ocean", "table", "lost", "value")
+
+    def test_one_copy_is_damaged(self):
+        self.start_racks(4, 1, 2, "lag_timeout_ms=600000", "rebuild_delay_ms=600000")
+        value = random.Random(1).randbytes(100_000)
+        self.run_command("put", "ocean", "table", "large", stdin=value)
+        self.run_command("verify", "ocean")
+        segments = {
+            node["id"]: path
+            for node in self.list_servers()
+            for path in Path(node["data_directory"]).glob("*.segment")
+            if value[:100] in path.read_bytes()
+        }
+        damaged_server, *peers = segments
+        for server in segments:  # Without its peers, the repair cannot precede the status.
+            self.kill_nodes(name=f"server-{server}")
+        segments[damaged_server].unlink()
+        self.start_nodes("server", [damaged_server])
+        self.assertIn("the servers repair it", self.wait_for_remedy("replicas_damaged"))
+        self.start_nodes("server", peers)
+        self.check_recovery()
+        self.run_command("verify", "ocean")
 
     def test_servers_are_full(self):
         self.start_racks(3, 1, 1, "server_capacity_bytes=16000000", "segment_bytes=1048576")

@@ -62,6 +62,25 @@ TEST_F(MembershipTest, ReplacesALostServerAfterTheDelayAndUsesItWhenItReturns) {
   EXPECT_LE(get_map().version(), 16);
 }
 
+// The two states are those that `epochstore node remove` sets.
+TEST_F(MembershipTest, RemovalOfAStuckLearnerEndsItsProblem) {
+  start_cluster(4, 40);
+  EXPECT_EQ(commit_epoch(1), 3);
+  expect_success(parse_text("add_server <address: 'server-4' failure_domain: 'new-rack'>"));
+  start_server();
+  servers_[4]->can_transfer = false;
+  simulation_.run_for(40s);
+  EXPECT_THAT(get_cluster_status().problems().at(0).remedy(),
+              ::testing::HasSubstr("`epochstore node remove 4`"));
+
+  set_server_state(4, "DRAINING");
+  simulation_.run_for(10s);
+  EXPECT_THAT(list_loads(), ElementsAre(30, 30, 30, 30, 0));
+  set_server_state(4, "REMOVED");
+  simulation_.run_for(10s);
+  EXPECT_THAT(get_cluster_status().problems(), ::testing::IsEmpty());
+}
+
 TEST_F(MembershipTest, StuckLearnerIsReportedAndDoesNotBlockARebuild) {
   start_cluster(4, 40);
   EXPECT_EQ(commit_epoch(1), 3);
