@@ -1,6 +1,7 @@
 #include "client/write/batch_sender.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "client/write/batch_relay.h"
 #include "common/error.h"
@@ -80,7 +81,12 @@ void BatchSender::send_batches(std::vector<OutgoingBatch> batches) {
     }
   }
   send_all_queued();
-  if (!tick_timer_) start_tick_timer();
+  if (tick_timer_) return;
+  // A writer with a small buffer also has no pending batch now and then.
+  if (now - tick_time_ >= settings_.heartbeat_interval) {
+    for (ServerQueue& queue : queues_) queue.is_skipped = false;
+  }
+  start_tick_timer();
 }
 
 void BatchSender::apply_map_change() {
@@ -244,12 +250,13 @@ bool BatchSender::has_queued_bytes(ServerId server, size_t byte_count) {
   });
 }
 
-void BatchSender::send_write(ServerId server, size_t max_bytes) {
+std::vector<PendingPointer> BatchSender::fill_frame(ServerId server, size_t max_bytes,
+                                                    size_t min_count, wire::WriteRequest& request,
+                                                    BufferList& payload) {
   ServerQueue& queue = queues_[server.value];
   const bool should_relay = settings_.should_relay_writes || relay_policy_.should_relay();
   std::vector<PendingPointer> batches;
   std::vector<PendingPointer> large_batches;
-  BufferList payload;
   BufferList large_payload;
   size_t byte_count = 0;
   for (; !queue.batches.empty(); queue.batches.pop_front()) {
@@ -258,7 +265,9 @@ void BatchSender::send_write(ServerId server, size_t max_bytes) {
     BatchTarget* const target = pending->find_target(server, Delivery::kQueued);
     if (target == nullptr) continue;
     Buffer encoding = pending->get_encoding(*target);
-    if (byte_count != 0 && byte_count + encoding.size() > max_bytes) break;
+    if (batches.size() + large_batches.size() >= min_count &&
+        byte_count + encoding.size() > max_bytes)
+      break;
     target->delivery = Delivery::kSent;
     if (should_relay) {
       choose_relay(*pending, *target, runtime_.get_time(),
@@ -272,19 +281,48 @@ void BatchSender::send_write(ServerId server, size_t max_bytes) {
   // A server writes a long run of large batches to disk without copying it.
   std::ranges::move(large_payload, std::back_inserter(payload));
   std::ranges::move(large_batches, std::back_inserter(batches));
-
-  wire::WriteRequest request;
   add_relays(server, batches, payload, request);
+  return batches;
+}
+
+// The frames that all writers have prepared for one server can take it seconds. So the grant of a
+// lagging server goes to the batches that are needed most when it arrives.
+void BatchSender::refill_frame(ServerId server, std::vector<PendingPointer>& batches,
+                               wire::WriteRequest& request, BufferList& payload) {
+  if (!is_lagging({server}) || !request.relays().empty()) return;
+  std::deque<PendingPointer>& queue = queues_[server.value].batches;
+  const bool has_awaited_batch =
+      has_queued_bytes(server, 1) &&
+      is_awaited(*queue.front(), *queue.front()->find_target(server, Delivery::kQueued));
+  for (const PendingPointer& pending : batches | std::views::reverse) {
+    BatchTarget* const target = pending->find_target(server, Delivery::kSent);
+    if (target == nullptr) continue;
+    target->delivery = Delivery::kQueued;
+    const bool can_wait = has_awaited_batch && !is_awaited(*pending, *target);
+    queue.insert(can_wait ? queue.end() : queue.begin(), pending);
+  }
+  const size_t granted_bytes = get_total_size(std::exchange(payload, {}));
+  batches = fill_frame(server, granted_bytes, /*min_count=*/0, request, payload);
+}
+
+void BatchSender::send_write(ServerId server, size_t max_bytes) {
+  wire::WriteRequest request;
+  BufferList payload;
+  std::vector<PendingPointer> batches =
+      fill_frame(server, max_bytes, /*min_count=*/1, request, payload);
   ++frame_count_;
   sent_byte_count_ += static_cast<double>(get_total_size(payload));
   const ContainerId container = batches.front()->batch.epoch->container_id;
   const auto contents = std::make_shared<std::vector<PendingPointer>>(std::move(batches));
-  queue.window->send_write(
+  queues_[server.value].window->send_write(
       container, std::move(request), std::move(payload),
       [this, server, contents](const Response& response) {
         handle_write_response(server, *contents, response);
       },
-      [contents] { return std::ranges::all_of(*contents, &PendingBatch::is_done); });
+      [contents] { return std::ranges::all_of(*contents, &PendingBatch::is_done); },
+      [this, server, contents](wire::WriteRequest& sent_request, BufferList& sent_payload) {
+        refill_frame(server, *contents, sent_request, sent_payload);
+      });
 }
 
 void BatchSender::handle_write_response(ServerId server, const std::vector<PendingPointer>& batches,
@@ -380,23 +418,28 @@ bool BatchSender::can_skip(const PendingBatch& pending, const BatchTarget& targe
     return other.delivery == Delivery::kAcknowledged &&
            is_preferred_to(other, target, pending.batch.group);
   };
-  return is_lagging(target) && pending.count_copies(is_preferred_copy) >= kMinCopyCount;
+  return (queues_[target.server.value].is_skipped || is_stalled(target.server)) &&
+         pending.count_copies(is_preferred_copy) >= kMinCopyCount;
+}
+
+bool BatchSender::is_awaited(const PendingBatch& pending, const BatchTarget& lagging_member) {
+  return pending.count_copies([&](const BatchTarget& other) {
+    return (other.delivery == Delivery::kAcknowledged || !is_unreachable(other)) &&
+           is_preferred_to(other, lagging_member, pending.batch.group);
+  }) < kMinCopyCount;
 }
 
 // A batch that waits for one lagging member stays queued for the others, and would take their links
 // from the batches that wait for them. See journal/design/coded-writes.md.
 void BatchSender::prioritize_awaited_batches(ServerId lagging_server) {
-  const auto is_awaited = [&](const PendingPointer& pending) {
+  const auto has_priority = [&](const PendingPointer& pending) {
     const BatchTarget* const target = pending->find_target(lagging_server, Delivery::kQueued);
-    return target != nullptr && pending->count_copies([&](const BatchTarget& other) {
-      return (other.delivery == Delivery::kAcknowledged || !is_unreachable(other)) &&
-             is_preferred_to(other, *target, pending->batch.group);
-    }) < kMinCopyCount;
+    return target != nullptr && is_awaited(*pending, *target);
   };
   std::deque<PendingPointer>& batches = queues_[lagging_server.value].batches;
   std::vector<PendingPointer> other_batches;
   std::ranges::partition_copy(std::exchange(batches, {}), std::back_inserter(batches),
-                              std::back_inserter(other_batches), is_awaited);
+                              std::back_inserter(other_batches), has_priority);
   std::ranges::move(other_batches, std::back_inserter(batches));
 }
 
@@ -467,6 +510,24 @@ void BatchSender::mark_blocking_servers() {
   }
 }
 
+// While most servers are busy, a slow one delays nobody. It may still recover or become necessary,
+// and a skipped batch then needs a repair. Full write buffers also leave most servers idle, which
+// must not recur, so the mark lasts while the slow server has work.
+void BatchSender::mark_skipped_servers() {
+  size_t healthy_count = 0;
+  size_t busy_count = 0;
+  for (uint32_t index = 0; index < queues_.size(); ++index) {
+    if (!queues_[index].window || is_impaired({ServerId(index)})) continue;
+    ++healthy_count;
+    busy_count += queues_[index].has_work();
+  }
+  for (uint32_t index = 0; index < queues_.size(); ++index) {
+    ServerQueue& queue = queues_[index];
+    queue.is_skipped = monitor_.is_slow(ServerId(index)) && queue.has_work() &&
+                       (queue.is_skipped || 2 * busy_count <= healthy_count);
+  }
+}
+
 bool BatchSender::has_impaired_server() {
   for (uint32_t index = 0; index < queues_.size(); ++index) {
     const ServerQueue& queue = queues_[index];
@@ -509,8 +570,10 @@ void BatchSender::scan_batches() {
 void BatchSender::handle_tick() {
   tick_timer_.reset();
   ++tick_count_;
+  tick_time_ = runtime_.get_time();
   clock_.handle_tick();
   mark_blocking_servers();
+  mark_skipped_servers();
   scan_batches();
   for (uint32_t index = 0; index < queues_.size(); ++index) {
     const ServerId server(index);

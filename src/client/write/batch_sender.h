@@ -31,6 +31,7 @@ class BatchSender {
     std::vector<PendingPointer> retries;   // Join `batches` at the next tick.
     std::unique_ptr<CreditWindow> window;  // Null before the first write.
     bool is_blocking = false;  // Silent, and the writer has had nothing else to wait for.
+    bool is_skipped = false;   // Slow, and the writer has finished with most other servers.
     Time lagging_until;
 
     bool has_unacknowledged_frames() const { return window && window->has_unacknowledged_frames(); }
@@ -51,6 +52,11 @@ class BatchSender {
   bool has_queued_bytes(ServerId server, size_t byte_count);
   // Passes a prefix of the queue to the window: at most `max_bytes`, or one batch.
   void send_write(ServerId server, size_t max_bytes);
+  // Takes batches from the front of the queue: at most `max_bytes`, but at least `min_count`.
+  std::vector<PendingPointer> fill_frame(ServerId server, size_t max_bytes, size_t min_count,
+                                         wire::WriteRequest& request, BufferList& payload);
+  void refill_frame(ServerId server, std::vector<PendingPointer>& batches,
+                    wire::WriteRequest& request, BufferList& payload);
   void handle_write_response(ServerId server, const std::vector<PendingPointer>& batches,
                              const Response& response);
   void record_failure(ServerId server, const PendingPointer& pending, const Status& error);
@@ -74,6 +80,7 @@ class BatchSender {
   bool is_preferred_to(const BatchTarget& member, const BatchTarget& lagging_member,
                        GroupId group) const;
   bool can_skip(const PendingBatch& pending, const BatchTarget& target);
+  bool is_awaited(const PendingBatch& pending, const BatchTarget& lagging_member);
   void prioritize_awaited_batches(ServerId lagging_server);
   bool has_current_map(const PendingBatch& pending) const;
   void evaluate_batch(PendingBatch& pending);
@@ -82,6 +89,7 @@ class BatchSender {
   void start_tick_timer();
   void handle_tick();
   void mark_blocking_servers();
+  void mark_skipped_servers();
   bool has_impaired_server();
   void scan_batches();
   void check_deadlines(PendingBatch& pending, Time now);
@@ -100,6 +108,7 @@ class BatchSender {
   std::vector<ServerQueue> queues_;  // Indexed by server id.
   ServerDomains domains_;
   uint64_t tick_count_ = 0;
+  Time tick_time_ = runtime_.get_time();
   ActiveClock clock_{runtime_, timeouts_.write_tick_interval};
   std::unique_ptr<Timer> tick_timer_;
   double& frame_count_;

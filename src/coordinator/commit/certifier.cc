@@ -15,6 +15,8 @@ namespace {
 constexpr size_t kMaxListedServerCount = 8;
 // A third copy may lengthen a checkpoint by this fraction.
 constexpr int kThirdCopyTimeDivisor = 20;
+// A slow server's report is often late, and rarely has all batches.
+constexpr int kSlowServerTimeDivisor = 4;
 
 Duration compute_third_copy_timeout(const LeaderContext& context, EpochId id) {
   const uint64_t open_ms = context.state.find_open_epoch(id)->describe_epoch().open_unix_ms();
@@ -102,6 +104,7 @@ bool Certifier::has_suspicion_changed(ServerId server) const {
 }
 
 std::set<ServerId> Certifier::plan_repairs(bool include_unchanged) {
+  record_skipped_servers();
   const std::vector<ServerId> changed_servers = std::exchange(changed_servers_, {});
   const std::set<GroupId>& differing_groups = tally_->get_differing_groups();
   std::set<ServerId> ordered_servers;
@@ -145,10 +148,17 @@ void Certifier::find_awaited_groups(std::set<ServerId>& ordered_servers) {
   }
 }
 
-// A deferred epoch gets only the repairs that its commit needs, since the others would share their
-// links.
+// The writers found the server too late to wait for, and a repair is slower than their writes.
+void Certifier::record_skipped_servers() {
+  for (const ServerId server : monitor_.get_slow_server_detector().get_slow_servers()) {
+    has_skipped_server_ |= tally_->get_missing_batch_count(server) != 0;
+  }
+}
+
+// An epoch that commits with two copies gets only the repairs that its commit needs, since the
+// others would share their links.
 bool Certifier::should_repair(const SealTally::Group& group) const {
-  if (!is_deferred_) return true;
+  if (!is_deferred_ && !has_skipped_server_) return true;
   if (const Duration elapsed = context_.get_time() - start_time_; elapsed >= third_copy_timeout_) {
     // A missing batch can be on the deferred member of any group, but searching there moves the
     // whole third copy. It is usually in a group that lacks two copies, so those go first.
@@ -271,13 +281,14 @@ bool Certifier::can_deliver_in_time(ServerId server) {
   const SlowServerDetector& rates = monitor_.get_slow_server_detector();
   const uint64_t missing_count = tally_->get_missing_batch_count(server);
   if (missing_count == 0 && !rates.is_slow(server)) return true;
+  if (has_skipped_server_) return false;
   const Duration now = context_.get_time();
-  Duration timeout = third_copy_timeout_;
+  Duration timeout = third_copy_timeout_ / (rates.is_slow(server) ? kSlowServerTimeDivisor : 1);
   // An outage that spans a commit should not cost two commits their third copy.
   if (!rates.is_slow(server) && monitor_.has_missed_commit(server, {id_.container, base_epoch_})) {
     timeout = std::max<Duration>(timeout, context_.settings.lag_timeout);
   }
-  return rates.estimate_transfer_time(server, missing_count) <= timeout &&
+  return rates.estimate_transfer_time(missing_count) <= timeout &&
          now < third_copy_deadlines_.try_emplace(server, now + timeout).first->second;
 }
 

@@ -51,6 +51,7 @@ class Certifier {
   };
 
   const Container& get_container() const;
+  void record_skipped_servers();
   bool should_repair(const SealTally::Group& group) const;
   bool plan_repair(GroupId group, const SealTally::Replica& target);
   // Returns whether `order` lacked a usable source.
@@ -85,6 +86,8 @@ class Certifier {
   std::map<ServerId, std::map<GroupId, Repair>> repairs_;
   std::map<ServerId, std::set<GroupId>> awaited_groups_;  // See wire::SealOrder.
   uint64_t next_attempt_;
+  // A slow server lacks batches, so the commit will have two copies whatever else it waits for.
+  bool has_skipped_server_ = false;
   std::optional<Duration> quorum_time_;
   std::map<ServerId, Duration> third_copy_deadlines_;
   std::optional<Duration> loss_time_;

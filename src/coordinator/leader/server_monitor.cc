@@ -198,7 +198,7 @@ void ServerMonitor::record_report(ServerId id, const wire::ServerReport& report,
   }
   space_.record_report(id, report);
   const size_t previous_slow_count = slow_server_detector_.get_slow_servers().size();
-  slow_server_detector_.record_load(id, report.inbound_load());
+  slow_server_detector_.record_load(id, report.inbound_load(), report.transferred_bytes());
   for (const ServerId slow_server :
        slow_server_detector_.get_slow_servers() | std::views::drop(previous_slow_count)) {
     context_.increment_metric("slow_servers_total");

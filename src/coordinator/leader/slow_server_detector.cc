@@ -14,6 +14,8 @@ constexpr double kToleratedRateFraction = 0.95;
 constexpr double kToleratedDelayFraction = 0.25;
 // Below this fraction, waiting for a server costs more than repairing another member.
 constexpr double kVerySlowRateFraction = 1.0 / 3;
+// While the median is below this fraction of its peak, slow writers set the rates, and unevenly.
+constexpr double kMinPeakFraction = 0.5;
 // Servers with this fraction of the evidence get their verdict together with the first one.
 constexpr double kCohortFraction = 0.75;
 constexpr double kSampleWeight = 0.4;
@@ -44,8 +46,10 @@ void SlowServerDetector::Backlog::add_sample(Duration sample_duration, double ra
   median_byte_count += median_rate * seconds;
 }
 
-std::chrono::duration<double> SlowServerDetector::Backlog::get_delay() const {
-  return duration * (kToleratedRateFraction - byte_count / std::max(median_byte_count, 1.0));
+bool SlowServerDetector::Backlog::is_behind(Duration timeout) const {
+  const double fraction = byte_count / std::max(median_byte_count, 1.0);
+  return fraction < kToleratedRateFraction &&
+         duration * (1 - fraction) >= kToleratedDelayFraction * timeout;
 }
 
 void SlowServerDetector::start_session(ServerId id, const std::string& host_name) {
@@ -55,9 +59,13 @@ void SlowServerDetector::start_session(ServerId id, const std::string& host_name
   ++servers_[id].host->server_count;
 }
 
-void SlowServerDetector::record_load(ServerId id, const wire::InboundLoad& load) {
+void SlowServerDetector::record_load(ServerId id, const wire::InboundLoad& load,
+                                     uint64_t fetched_bytes) {
   Server& server = servers_[id];
-  if (!server.sample_start) server.sample_start = load;
+  if (!server.sample_start) {
+    server.sample_start = load;
+    server.fetched_bytes = fetched_bytes;
+  }
   const std::chrono::microseconds elapsed(load.time_us() - server.sample_start->time_us());
   // Otherwise, reports that come slightly more often would nearly double the samples' duration.
   if (elapsed < get_sample_interval() * 3 / 4) return;
@@ -65,6 +73,9 @@ void SlowServerDetector::record_load(ServerId id, const wire::InboundLoad& load)
 
   const auto byte_count = static_cast<double>(load.byte_count() - start.byte_count());
   const double rate = byte_count / std::chrono::duration<double>(elapsed).count();
+  const double fetch_rate =
+      static_cast<double>(fetched_bytes - std::exchange(server.fetched_bytes, fetched_bytes)) /
+      std::chrono::duration<double>(elapsed).count();
   const std::chrono::microseconds backlog_time(load.backlog_time_us() - start.backlog_time_us());
   const double backlog_fraction = 1.0 * backlog_time / elapsed;
   const bool is_saturated = backlog_fraction >= kSaturatedTimeFraction;
@@ -77,34 +88,34 @@ void SlowServerDetector::record_load(ServerId id, const wire::InboundLoad& load)
   Host& host = *server.host;
   host.sample_rate += rate - std::exchange(server.sample_rate, rate);
   const double host_rate = std::max(host.sample_rate, 0.0) / static_cast<double>(host.server_count);
-  server.rate.add_sample(rate, backlog_fraction);
   if (is_saturated)
     server.saturated_rate = std::lerp(server.saturated_rate.value_or(rate), rate, kSampleWeight);
   host.rate_per_server.add_sample(host_rate, backlog_fraction);
   host.was_saturated |= is_saturated;
-  const bool is_median_due = ++new_sample_count_ > servers_.size() / kMedianUpdatesPerInterval;
-  if (is_median_due) update_median();
+  if (++new_sample_count_ > servers_.size() / kMedianUpdatesPerInterval) update_median();
 
+  // The catch-up of a slow server must not make the next epoch's writers wait for it.
+  const double judged_rate = std::max(rate, host_rate) - (is_slow(id) ? fetch_rate : 0);
   const double rate_fraction =
-      median_bytes_per_second_ == 0 ? 1 : std::max(rate, host_rate) / median_bytes_per_second_;
+      median_bytes_per_second_ == 0 ? 1 : judged_rate / median_bytes_per_second_;
   // The sources can limit a server that only fetches, so that is no reason for a new verdict.
-  const bool is_only_fetching = byte_count != 0 && load.batch_count() == start.batch_count();
-  server.has_backlog = backlog_fraction >= kMinBacklogTimeFraction && !is_only_fetching;
-  // An idle server reports rarely, so the sample in which its backlog ends must show that. The
-  // overdue grants of slow writers also leave gaps in a backlog, but at a low rate.
-  server.is_drained =
-      !server.has_backlog || (!is_saturated && rate >= kSlowRateFraction * backlog_fraction *
-                                                           peak_median_bytes_per_second_);
-  if (!server.has_backlog) {
+  const bool is_only_fetching = fetch_rate != 0 && load.batch_count() == start.batch_count();
+  if (backlog_fraction < kMinBacklogTimeFraction || is_only_fetching) {
     server.backlog = {};
-  } else if (is_saturated) {
-    server.backlog.add_sample(elapsed, std::max(rate, host_rate), median_bytes_per_second_);
+  } else if (is_saturated &&
+             median_bytes_per_second_ >= kMinPeakFraction * peak_median_bytes_per_second_) {
+    server.backlog.add_sample(elapsed, judged_rate, median_bytes_per_second_);
   }
-  update_verdict(
-      id, elapsed,
-      is_saturated && (is_slow(id) ? rate_fraction < kLateRateFraction
-                                   : rate_fraction < kSlowRateFraction && !is_only_fetching));
-  if (is_median_due) add_straggler_verdicts();
+  // Unless the others have been saturated, their rate is that of bursts, and too inexact.
+  const bool is_behind = is_median_saturated_ && server.backlog.is_behind(timeout_);
+  if (is_slow(id)) {
+    update_verdict(id, elapsed, is_saturated && (rate_fraction < kLateRateFraction || is_behind));
+  } else if (is_behind && server.backlog.late_duration >= timeout_) {
+    add_verdicts(id);
+  } else {
+    update_verdict(id, elapsed,
+                   is_saturated && rate_fraction < kSlowRateFraction && !is_only_fetching);
+  }
 }
 
 void SlowServerDetector::end_session(ServerId id) {
@@ -125,13 +136,11 @@ bool SlowServerDetector::is_very_slow(ServerId server) const {
                                 kVerySlowRateFraction * median_bytes_per_second_;
 }
 
-Duration SlowServerDetector::estimate_transfer_time(ServerId server, uint64_t batch_count) const {
-  if (recent_batch_count_ == 0 || (!is_median_saturated_ && !is_slow(server))) return {};
-  const double rate =
-      is_slow(server) ? servers_[server].rate.bytes_per_second : peak_median_bytes_per_second_;
+Duration SlowServerDetector::estimate_transfer_time(uint64_t batch_count) const {
+  if (recent_batch_count_ == 0 || !is_median_saturated_) return {};
   const double byte_count = static_cast<double>(batch_count) * recent_bytes_ / recent_batch_count_;
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
-      std::min(byte_count / std::max(rate, 1.0), kMaxEstimateSeconds)));
+      std::min(byte_count / std::max(peak_median_bytes_per_second_, 1.0), kMaxEstimateSeconds)));
 }
 
 void SlowServerDetector::update_verdict(ServerId id, Duration sample_duration,
@@ -146,10 +155,7 @@ void SlowServerDetector::update_verdict(ServerId id, Duration sample_duration,
   // Otherwise, reports that come slightly early would cost a whole further sample.
   if (server.contrary_duration < timeout_ - get_sample_interval() / 4) return;
   if (is_sample_slow) {
-    // Writers divide the common groups only of servers whose verdicts they learn together.
-    add_verdicts([this](const Server& other) {
-      return other.contrary_duration >= kCohortFraction * timeout_;
-    });
+    add_verdicts(id);
   } else {
     server.contrary_duration = {};
     server.backlog = {};
@@ -157,9 +163,11 @@ void SlowServerDetector::update_verdict(ServerId id, Duration sample_duration,
   }
 }
 
-void SlowServerDetector::add_verdicts(const std::function<bool(const Server&)>& predicate) {
+// Writers divide the common groups only of servers whose verdicts they learn together.
+void SlowServerDetector::add_verdicts(ServerId first_id) {
   for (const ServerId id : servers_.get_ids()) {
-    if (!predicate(servers_[id]) || is_slow(id)) continue;
+    const bool is_in_cohort = servers_[id].contrary_duration >= kCohortFraction * timeout_;
+    if ((id != first_id && !is_in_cohort) || is_slow(id)) continue;
     servers_[id].contrary_duration = {};
     slow_servers_.push_back(id);
   }
@@ -181,19 +189,6 @@ void SlowServerDetector::update_median() {
   median_bytes_per_second_ = *median;
   peak_median_bytes_per_second_ = std::max(peak_median_bytes_per_second_, *median);
   is_median_saturated_ = 2 * saturated_count > rates.size();
-}
-
-// While the others are busy, a late server delays nobody, and may yet end with them if its share is
-// smaller. Unless the others have been saturated, their rate is that of bursts, and too inexact.
-void SlowServerDetector::add_straggler_verdicts() {
-  if (!is_median_saturated_) return;
-  const auto session_count =
-      std::ranges::count_if(servers_, [](const Server& server) { return server.host != nullptr; });
-  if (2 * std::ranges::count_if(servers_, &Server::is_drained) <= session_count) return;
-  add_verdicts([this](const Server& server) {
-    return server.backlog.late_duration >= timeout_ &&
-           server.backlog.get_delay() >= kToleratedDelayFraction * timeout_;
-  });
 }
 
 }  // namespace epochstore::coordinator

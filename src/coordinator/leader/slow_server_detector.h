@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -15,8 +14,8 @@ namespace epochstore::coordinator {
 // from one with a long queue of other writers, so the leader compares the servers' rates.
 //
 // A server is saturated while senders wait for its credit. It is slow if, for `timeout`, it is
-// saturated at a lower rate than the median host is known to sustain for each of its servers: at
-// once if the rate is much lower, and otherwise when most servers have nothing left to receive.
+// saturated at a lower rate than the median host is known to sustain for each of its servers, and
+// that rate is much lower or has put it far behind. It stays slow while it is behind.
 //
 // The size of its backlog is no evidence: with full write buffers, the server with the largest
 // share has all of it. Nor is a low rate on a host whose other servers fill the link.
@@ -28,16 +27,17 @@ class SlowServerDetector {
   // Servers with the same `host_name` share a link.
   void start_session(ServerId id, const std::string& host_name);
   // The server has a session.
-  void record_load(ServerId id, const wire::InboundLoad& load);
+  // `fetched_bytes` is the part of the load that its own catch-up and repairs have fetched.
+  void record_load(ServerId id, const wire::InboundLoad& load, uint64_t fetched_bytes);
   void end_session(ServerId id);
 
   bool is_slow(ServerId server) const;
   // It is slow, and its recent samples have less than a third of the median's rate.
   bool is_very_slow(ServerId server) const;
   const std::vector<ServerId>& get_slow_servers() const { return slow_servers_; }
-  // The time in which the server would receive that many batches of the recent mean size. Zero if
-  // its rate is unknown, because most servers were never saturated.
-  Duration estimate_transfer_time(ServerId server, uint64_t batch_count) const;
+  // The time in which a healthy server would receive that many batches of the recent mean size.
+  // Zero if its rate is unknown, because most servers were never saturated.
+  Duration estimate_transfer_time(uint64_t batch_count) const;
 
  private:
   // Consecutive samples that change a verdict.
@@ -64,27 +64,23 @@ class SlowServerDetector {
     double median_byte_count = 0;
 
     void add_sample(Duration sample_duration, double rate, double median_rate);
-    // How much longer than tolerated the server has taken for its bytes.
-    std::chrono::duration<double> get_delay() const;
+    // Whether the median would have received these bytes much earlier.
+    bool is_behind(Duration timeout) const;
   };
   struct Server {
     Host* host = nullptr;  // Null without a session.
     std::optional<wire::InboundLoad> sample_start;
+    uint64_t fetched_bytes = 0;  // At `sample_start`.
     double sample_rate = 0;
-    KnownRate rate;
     std::optional<double> saturated_rate;  // The moving average of its saturated samples.
     Duration contrary_duration{};
-    bool has_backlog = false;
-    bool is_drained = false;  // It had no backlog at the end of its last sample.
     Backlog backlog;
   };
 
   Duration get_sample_interval() const { return timeout_ / kSampleCount; }
   void update_verdict(ServerId id, Duration sample_duration, bool is_sample_slow);
-  // Adds the verdict for every server that satisfies `predicate`.
-  void add_verdicts(const std::function<bool(const Server&)>& predicate);
+  void add_verdicts(ServerId first_id);
   void update_median();
-  void add_straggler_verdicts();
 
   const Duration timeout_;
   std::map<std::string, Host> hosts_;

@@ -39,7 +39,10 @@ class SlowServerDetectorTest : public testing::Test {
         load.set_byte_count(load.byte_count() +
                             (rate.batches_per_second + rate.fetched_batches_per_second) / 10 *
                                 50'000);
-        if (duration / 100ms % report_step == 0) detector_.record_load(ServerId(server), load);
+        fetched_bytes_[server] += rate.fetched_batches_per_second / 10 * 50'000;
+        if (duration / 100ms % report_step == 0) {
+          detector_.record_load(ServerId(server), load, fetched_bytes_[server]);
+        }
         ++server;
       }
     }
@@ -47,6 +50,7 @@ class SlowServerDetectorTest : public testing::Test {
 
   SlowServerDetector detector_{4s};
   std::array<wire::InboundLoad, 5> loads_;
+  std::array<uint64_t, 5> fetched_bytes_{};
 };
 
 TEST_F(SlowServerDetectorTest, VerdictFollowsTheRateAfterTheTimeout) {
@@ -55,9 +59,9 @@ TEST_F(SlowServerDetectorTest, VerdictFollowsTheRateAfterTheTimeout) {
   // Full write buffers now hold the others to the same rate.
   report_loads(2s, {250, 100}, {250, 0});
   EXPECT_THAT(detector_.get_slow_servers(), ElementsAre(ServerId(0)));
-  EXPECT_NEAR(detector_.estimate_transfer_time(ServerId(0), 500) / 1.0s, 2, 0.01);
-  EXPECT_NEAR(detector_.estimate_transfer_time(ServerId(1), 500) / 1.0s, 0.5, 0.01);
-  report_loads(5s, {900, 100}, {1000, 100});
+  EXPECT_NEAR(detector_.estimate_transfer_time(500) / 1.0s, 0.5, 0.01);
+  report_loads(1s, {0, 0}, {0, 0});
+  report_loads(4s, {900, 100}, {1000, 100});
   EXPECT_THAT(detector_.get_slow_servers(), IsEmpty());
 }
 
@@ -78,7 +82,7 @@ TEST_F(SlowServerDetectorTest, SlowWriterThatFinishesAloneMakesNoServerSlow) {
   report_loads(10s, {1000, 100}, {1000, 100});
   report_loads(10s, {20, 100}, {20, 80});
   EXPECT_THAT(detector_.get_slow_servers(), IsEmpty());
-  EXPECT_NEAR(detector_.estimate_transfer_time(ServerId(0), 500) / 1.0s, 0.5, 0.01);
+  EXPECT_NEAR(detector_.estimate_transfer_time(500) / 1.0s, 0.5, 0.01);
 }
 
 TEST_F(SlowServerDetectorTest, SlowFetchKeepsAVerdictButCausesNone) {
@@ -89,10 +93,24 @@ TEST_F(SlowServerDetectorTest, SlowFetchKeepsAVerdictButCausesNone) {
   EXPECT_THAT(detector_.get_slow_servers(), ElementsAre(ServerId(0)));
 }
 
-TEST_F(SlowServerDetectorTest, ALateServerIsSlowOnlyOnceTheOthersHaveFinished) {
-  report_loads(10s, {750, 100}, {1000, 100});
+TEST_F(SlowServerDetectorTest, ALateServerIsSlowWhileItIsASecondBehind) {
+  report_loads(4500ms, {800, 100}, {1000, 100});
   EXPECT_THAT(detector_.get_slow_servers(), IsEmpty());
-  report_loads(1s, {750, 100}, {0, 0});
+  report_loads(1500ms, {800, 100}, {1000, 100});
+  EXPECT_THAT(detector_.get_slow_servers(), ElementsAre(ServerId(0)));
+  report_loads(10s, {1000, 100}, {1000, 100});
+  EXPECT_THAT(detector_.get_slow_servers(), ElementsAre(ServerId(0)));
+  // Its delay falls below 5% of the backlog's duration.
+  report_loads(15s, {1000, 100}, {1000, 100});
+  EXPECT_THAT(detector_.get_slow_servers(), IsEmpty());
+}
+
+TEST_F(SlowServerDetectorTest, ACatchUpBesideWritesKeepsAVerdictButCausesNone) {
+  report_loads(10s, {500, 100, 500}, {1000, 100});
+  EXPECT_THAT(detector_.get_slow_servers(), IsEmpty());
+  report_loads(5s, {250, 100}, {1000, 100});
+  report_loads(1s, {0, 0}, {0, 0});
+  report_loads(10s, {500, 100, 500}, {1000, 100});
   EXPECT_THAT(detector_.get_slow_servers(), ElementsAre(ServerId(0)));
 }
 
@@ -116,9 +134,10 @@ TEST_F(SlowServerDetectorTest, AShortStallOrAnEndedBacklogIsNoEvidence) {
   report_loads(3s, {0, 100}, {1000, 100});
   report_loads(7s, {1000, 100}, {1000, 100});
   report_loads(3s, {1000, 100}, {0, 0});
-  report_loads(10s, {750, 100}, {1000, 100});
   report_loads(1s, {0, 0}, {1000, 100});
-  report_loads(2s, {750, 100}, {0, 0});
+  report_loads(3s, {750, 100}, {1000, 100});
+  report_loads(1s, {0, 0}, {1000, 100});
+  report_loads(3s, {750, 100}, {0, 0});
   EXPECT_THAT(detector_.get_slow_servers(), IsEmpty());
 }
 
@@ -132,7 +151,7 @@ TEST_F(SlowServerDetectorTest, AServerIsNotSlowWhileItsHostHasTheUsualRate) {
         load.set_backlog_time_us(load.time_us());
         load.set_batch_count(load.batch_count() + rates[server]);
         load.set_byte_count(load.batch_count() * 50'000);
-        detector_.record_load(ServerId(server++), load);
+        detector_.record_load(ServerId(server++), load, 0);
       }
     }
   };
@@ -145,7 +164,7 @@ TEST_F(SlowServerDetectorTest, AServerIsNotSlowWhileItsHostHasTheUsualRate) {
 
 TEST_F(SlowServerDetectorTest, LightLoadGivesNoEstimate) {
   report_loads(10s, {10, 0}, {10, 0});
-  EXPECT_EQ(detector_.estimate_transfer_time(ServerId(0), 500), 0s);
+  EXPECT_EQ(detector_.estimate_transfer_time(500), 0s);
 }
 
 TEST_F(SlowServerDetectorTest, RestartEndsTheVerdict) {

@@ -11,11 +11,12 @@ constexpr size_t kMinOwnPieceBytes = kWriteFrameBytes / 4;
 }  // namespace
 
 void CreditWindow::send_write(ContainerId container, wire::WriteRequest request, BufferList payload,
-                              Callback<Response> on_response, std::function<bool()> is_obsolete) {
+                              Callback<Response> on_response, std::function<bool()> is_obsolete,
+                              ContentUpdater update_contents) {
   const size_t byte_count = get_total_size(payload);
-  auto write =
-      std::make_shared<Write>(Write{container, std::move(request), std::move(payload), byte_count,
-                                    0, std::move(on_response), std::move(is_obsolete)});
+  auto write = std::make_shared<Write>(Write{container, std::move(request), std::move(payload),
+                                             byte_count, 0, std::move(on_response),
+                                             std::move(is_obsolete), std::move(update_contents)});
   if (unsent_frame_count_ == 0 && uncredited_bytes_ + byte_count <= max_uncredited_bytes_) {
     tasks_.spawn(send_uncredited_write(std::move(write)));
   } else {
@@ -82,6 +83,10 @@ Task<> CreditWindow::send_credited_frame(WritePointer write, size_t offset, size
 
   std::optional permit(
       co_await options_.outbound_link.acquire_permit(flow_, TrafficClass::kClient, byte_count));
+  if (write->update_contents && byte_count == write->byte_count) {
+    write->update_contents(write->request, write->payload);
+    byte_count = write->byte_count = get_total_size(write->payload);
+  }
   if (!write->on_response || (write->is_obsolete && write->is_obsolete())) {
     return_grant(credit.grant_id());
     write->finish(Status(ErrorCode::kEpochClosed, "the write is no longer needed"));

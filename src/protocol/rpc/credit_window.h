@@ -22,6 +22,8 @@ class CreditWindow {
   // The most frames that wait for a grant at once.
   static constexpr size_t kMaxUnsentFrameCount = 4 * LinkScheduler::kTransfersPerWindow;
 
+  using ContentUpdater = std::function<void(wire::WriteRequest&, BufferList& payload)>;
+
   struct Options {
     // Calls the server. A successful response has the body that answers the request.
     std::function<Completion<Response>(wire::Message, BufferList)> call;
@@ -37,9 +39,11 @@ class CreditWindow {
 
   // `payload` is not empty. The response is that of its last frame, or the first error. If
   // `is_obsolete` holds when a frame's turn comes, the write ends with kEpochClosed.
+  // A write of one frame first passes through `update_contents`, which may replace it.
   // `on_response` must not destroy the window. The write counts against the share of `container`.
   void send_write(ContainerId container, wire::WriteRequest request, BufferList payload,
-                  Callback<Response> on_response, std::function<bool()> is_obsolete = nullptr);
+                  Callback<Response> on_response, std::function<bool()> is_obsolete = nullptr,
+                  ContentUpdater update_contents = nullptr);
 
   // The payload size of a full frame.
   size_t get_frame_bytes() const;
@@ -59,6 +63,7 @@ class CreditWindow {
     size_t requested_bytes = 0;
     Callback<Response> on_response;  // Empty once it has run.
     std::function<bool()> is_obsolete;
+    ContentUpdater update_contents;
 
     void finish(Response response) {
       if (on_response) std::exchange(on_response, nullptr)(std::move(response));

@@ -10,6 +10,8 @@ Task<Result<Reply>> WriteService::handle_write(InboundConnection& connection, En
   const wire::WriteRequest& request = frame.message.write();
   const Result<bool> had_credit = credit_.record_frame(connection.id, frame);
   CO_RETURN_IF_ERROR(had_credit);
+  // Counting only whole writes would give large records bursts of many times the link's rate.
+  context_.client_write_bytes += frame.payload.size();
   Result<std::optional<Buffer>> payload = std::optional(std::move(frame.payload));
   if (request.write_bytes() != 0) payload = credit_.add_piece(connection.id, request, **payload);
   CO_RETURN_IF_ERROR(payload);
@@ -55,7 +57,9 @@ wire::InboundLoad WriteService::describe_load(uint64_t peer_bytes) const {
   constexpr std::chrono::microseconds kMicrosecond(1);
   wire::InboundLoad load;
   load.set_time_us(context_.runtime.get_time().time_since_epoch() / kMicrosecond);
-  load.set_byte_count(context_.client_write_bytes + peer_bytes);
+  const auto fragment_bytes = static_cast<uint64_t>(
+      context_.runtime.get_metrics().get_series("fetched_fragment_bytes_total"));
+  load.set_byte_count(context_.client_write_bytes + peer_bytes + fragment_bytes);
   load.set_batch_count(batch_count_);
   load.set_backlog_time_us(context_.inbound_link.get_backlog_time() / kMicrosecond);
   return load;
@@ -74,7 +78,6 @@ Result<std::vector<Batch>> WriteService::append_batches(const Principal& princip
     return batches.status();
   }
   RETURN_IF_ERROR(WriteRelay::validate_relays(request, batches->size()));
-  context_.client_write_bytes += payload.size();
   batch_count_ += batches->size();
   context_.increment_metric("client_write_bytes_total", payload.size());
 
