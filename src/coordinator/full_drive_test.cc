@@ -5,9 +5,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// With a call identity, like a client's, since a leader change repeats the request.
 wire::Message make_snapshot_creation(int number) {
-  return parse_text("create_named_snapshot <container: 1 name: '{:01000}' token: {}>", number,
-                    number + 1);
+  wire::Message request =
+      parse_text("create_named_snapshot <container: 1 name: '{:01000}'>", number);
+  *request.mutable_call() = parse_text<wire::CallIdentity>(
+      "caller: 1 sequence: {} first_pending_sequence: {} position <>", number,
+      std::max(number - 50, 1));
+  return request;
 }
 
 wire::Message make_snapshot_deletion(int number) {
@@ -112,14 +117,7 @@ TEST_F(FullDriveTest, RefusesGrowthAndThenPinsButNeverADeletion) {
 
 TEST_F(FullDriveTest, DeletedSnapshotsLeaveNoResponsesInTheState) {
   for (uint32_t index = 0; index < kCoordinatorCount; ++index) set_drive_full(index, true);
-  // Clients send a call identity beside the token.
-  const auto [snapshot_count, error] = call_until_failure(5000, [](int number) {
-    wire::Message request = make_snapshot_creation(number);
-    *request.mutable_call() = parse_text<wire::CallIdentity>(
-        "caller: 1 sequence: {} first_pending_sequence: {} position <>", number,
-        std::max(number - 50, 1));
-    return request;
-  });
+  const auto [snapshot_count, error] = call_until_failure(5000, make_snapshot_creation);
   ASSERT_THAT(error, has_code(ErrorCode::kNoSpace));
   ASSERT_THAT(call_until_failure(snapshot_count, make_snapshot_deletion).second, is_ok());
   simulation_.run_for(2s);

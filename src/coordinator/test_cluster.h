@@ -25,7 +25,7 @@ class ClusterTest : public ::testing::Test {
     client_ = connect_client({});
     if (!creation_fields_.empty()) get_map();  // A new layout needs a formatted cluster.
     const Response response =
-        call_leader(parse_text("create_container <name: 'ocean' token: 1 {}>", creation_fields_));
+        call_leader(parse_text("create_container <name: 'ocean' {}>", creation_fields_));
     ASSERT_THAT(response, is_ok());
     layout_ = decode_layout(response->message.container_info().layout());
     wait_until_settled();

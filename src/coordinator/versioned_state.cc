@@ -57,7 +57,6 @@ Result<StateMachine> convert_snapshot(migration::OldLogState& old_state, uint64_
   snapshot.DiscardUnknownFields();
   snapshot.set_format_version(kFormatVersion);
   // These answer the retries of the earlier release's clients, which can no longer connect.
-  snapshot.clear_token_results();
   snapshot.mutable_calls()->clear_callers();
   add_initial_witnesses(*snapshot.mutable_map());
   add_unpublished_commits(snapshot);

@@ -89,7 +89,6 @@ Task<> FaultInjector::change_retention() {
     if (environment_.scenario.workload.container.replication) {
       update.mutable_settings()->set_is_replication_deferred(count == retain_count);
     }
-    update.set_token(random_.generate());
     const Response response = co_await administrator_.call_leader(request);
     const bool is_refused_increase = count > retain_count && environment_.has_filled_disks &&
                                      response.status().code() == ErrorCode::kNoSpace;

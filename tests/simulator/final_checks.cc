@@ -88,7 +88,6 @@ Task<Status> release_leaked_pins(TestEnvironment& environment, const ContainerHa
     if (pin.pin() == 0) {
       request.mutable_delete_named_snapshot()->set_container(container.id.value);
       request.mutable_delete_named_snapshot()->set_name(pin.name());
-      request.mutable_delete_named_snapshot()->set_token(environment.random.generate());
     } else {
       request.mutable_release_pin()->set_container(container.id.value);
       request.mutable_release_pin()->set_pin(pin.pin());

@@ -37,6 +37,13 @@ Task<bool> has_redundant_witnesses(TestEnvironment& environment) {
 
 Task<Response> call_leader_once(TestEnvironment& environment, wire::Message request) {
   LeaderChannel channel(environment.controller, environment.scenario.cluster);
+  if (request.has_create_container()) {  // A retry after a leader change gets the first answer.
+    wire::CallIdentity& call = *request.mutable_call();
+    call.set_caller(environment.random.generate() | 1);
+    call.set_sequence(1);
+    call.set_first_pending_sequence(1);
+    call.mutable_position();
+  }
   Completion<Response> completion;
   channel.call(std::move(request), std::nullopt, completion.make_callback());
   const auto timer =
@@ -45,6 +52,9 @@ Task<Response> call_leader_once(TestEnvironment& environment, wire::Message requ
       });
   Response response = co_await completion;
   co_await environment.controller.sleep_for({});  // Leaves the channel's callback.
+  if (response.is_ok() && response->message.has_call_forgotten()) {
+    co_return Status(ErrorCode::kTimeout, "the outcome is unknown");
+  }
   co_return response;
 }
 
@@ -82,7 +92,6 @@ Task<Status> restore_log_from_backup(TestEnvironment& environment) {
     }
     wire::Message request;
     request.mutable_create_container()->set_name(fmt::format("round-{}", round));
-    request.mutable_create_container()->set_token(random.generate());
     if ((co_await call_leader_once(environment, request)).is_ok()) {
       confirmed_names.insert(request.create_container().name());
     }

@@ -62,7 +62,6 @@ class MajorityRestartPhase {
   wire::Message make_creation(const std::string& name) {
     wire::Message request;
     request.mutable_create_container()->set_name(name);
-    request.mutable_create_container()->set_token(random_.generate());
     return request;
   }
 

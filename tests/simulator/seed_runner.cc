@@ -274,7 +274,6 @@ class SeedRun {
     wire::Message request;
     request.mutable_delete_container()->set_container(container.value);
     request.mutable_delete_container()->set_force(true);
-    request.mutable_delete_container()->set_token(environment_.random.generate());
     co_return co_await environment_.administrator.call_leader(std::move(request));
   }
 

@@ -47,7 +47,6 @@ class StoreDeployment final : public Deployment {
     RETURN_IF_ERROR(encoded);
     wire::Message request;
     auto& creation = *request.mutable_create_container() = *encoded;
-    creation.set_token(admin_->generate_token());
     creation.mutable_settings()->set_retain_count(kRetainCount);
     creation.mutable_settings()->set_writer_timeout_ms(options_.writer_timeout_ms);
     creation.mutable_settings()->set_is_replication_deferred(replication_admin_ != nullptr);
@@ -63,7 +62,6 @@ class StoreDeployment final : public Deployment {
     wire::Message request;
     request.mutable_delete_container()->set_container(container_id_);
     request.mutable_delete_container()->set_force(true);
-    request.mutable_delete_container()->set_token(admin_->generate_token());
     return admin_->call_leader(std::move(request), timeout_).status();
   }
 

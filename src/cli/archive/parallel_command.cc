@@ -23,7 +23,6 @@ Status ensure_container(Session& session, const std::string& name, const TargetC
     RETURN_IF_ERROR(creation);
     wire::Message request;
     *request.mutable_create_container() = *creation;
-    request.mutable_create_container()->set_token(session.generate_token());
     const Status status = session.call_leader(std::move(request)).status();
     if (status.code() != ErrorCode::kAlreadyExists) return status;
     container = session.get_container(name);

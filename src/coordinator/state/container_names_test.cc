@@ -14,7 +14,7 @@ class NameDigestTest : public ::testing::Test {
     stored::Command format;
     *format.mutable_format() = *make_initial_map(make_cluster(3, 1));
     apply_command(format);
-    apply_request(parse_text("create_container <name: 'ocean' token: 1>"));
+    apply_request(parse_text("create_container <name: 'ocean'>"));
   }
 
   void apply_command(const stored::Command& command) {

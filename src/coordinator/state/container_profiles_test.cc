@@ -23,7 +23,7 @@ class ProfileTest : public ::testing::Test {
     stored::Command format;
     *format.mutable_format() = *make_initial_map(make_cluster(3, 1));
     apply_command(format, 0);
-    apply_request(parse_text("create_container <name: 'ocean' token: 1>"), 0);
+    apply_request(parse_text("create_container <name: 'ocean'>"), 0);
   }
 
   void apply_command(const stored::Command& command, int64_t time_ms) {

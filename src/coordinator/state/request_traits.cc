@@ -7,9 +7,8 @@ std::optional<RequestTraits> get_request_traits(const wire::Message& request) {
   const auto describe_read = [](std::optional<uint64_t> container = {}) {
     return RequestTraits{false, container};
   };
-  const auto describe_write = [&](std::optional<uint64_t> container = {}, uint64_t token = 0) {
-    // The call table frees a response when its call ends, whereas a token would keep it.
-    return RequestTraits{true, container, request.call().has_position() ? 0 : token};
+  const auto describe_write = [](std::optional<uint64_t> container = {}) {
+    return RequestTraits{true, container};
   };
   switch (request.body_case()) {
     case Message::kConsensus:
@@ -63,27 +62,21 @@ std::optional<RequestTraits> get_request_traits(const wire::Message& request) {
     case Message::kAbortEpoch:
       return describe_write(request.abort_epoch().container());
     case Message::kCreateNamedSnapshot:
-      return describe_write(request.create_named_snapshot().container(),
-                            request.create_named_snapshot().token());
+      return describe_write(request.create_named_snapshot().container());
     case Message::kDeleteNamedSnapshot:
-      return describe_write(request.delete_named_snapshot().container(),
-                            request.delete_named_snapshot().token());
+      return describe_write(request.delete_named_snapshot().container());
     case Message::kLockNamedSnapshot:
       return describe_write(request.lock_named_snapshot().container());
     case Message::kUnlockNamedSnapshot:
       return describe_write(request.unlock_named_snapshot().container());
     case Message::kUpdateContainer:
-      return describe_write(request.update_container().container(),
-                            request.update_container().token());
+      return describe_write(request.update_container().container());
     case Message::kDeleteContainer:
-      return describe_write(request.delete_container().container(),
-                            request.delete_container().token());
+      return describe_write(request.delete_container().container());
     case Message::kReplaceOriginal:
       return describe_write(request.replace_original().container());
     case Message::kIssueCredential:
-      return describe_write({}, request.issue_credential().token());
     case Message::kCreateContainer:
-      return describe_write({}, request.create_container().token());
     case Message::kAddLayout:
     case Message::kAddServer:
     case Message::kSetMaintenance:

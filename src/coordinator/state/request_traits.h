@@ -10,7 +10,6 @@ namespace epochstore::coordinator {
 struct RequestTraits {
   bool is_logged = false;
   std::optional<uint64_t> container;  // The container that it names by id.
-  uint64_t token = 0;
 };
 
 // Empty if a coordinator does not serve this kind of message.

@@ -56,7 +56,8 @@ TEST(RouteFenceTest, ARetryOverAnotherRouteGetsTheFirstAnswer) {
   Changes changes;
   wire::Message request;
   request.mutable_create_container()->set_name("ocean");
-  request.mutable_create_container()->set_token(7);
+  *request.mutable_call() =
+      parse_text<wire::CallIdentity>("caller: 1 sequence: 1 first_pending_sequence: 1 position <>");
   request.mutable_route()->set_is_relayed(true);
   ASSERT_TRUE(state.apply_command(make_request_command({}, request), 0, changes).is_ok());
   request.mutable_route()->set_is_relayed(false);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/error.h"
-#include "common/hash.h"
 #include "common/lookup.h"
 #include "coordinator/state/container_layout.h"
 #include "coordinator/state/log_space.h"
@@ -33,19 +32,6 @@ Reply make_reply(Result<Body> body, Body* (Message::*get_mutable_body)()) {
   Message reply;
   *(reply.*get_mutable_body)() = *std::move(body);
   return reply;
-}
-
-// Covers the whole request, so that a reused token never returns another request's response.
-uint64_t get_token_key(stored::Request request) {
-  // These differ between the retries of one call.
-  request.clear_space_limit();
-  request.clear_peer_address();
-  request.clear_is_log_unconfirmed();
-  request.clear_has_full_manifests();
-  request.clear_refuses_growth();
-  request.clear_refuses_pins();
-  request.mutable_message()->clear_route();
-  return compute_hash64(request.SerializeAsString());
 }
 
 }  // namespace
@@ -90,9 +76,6 @@ Result<StateMachine> StateMachine::restore_snapshot(std::string_view snapshot) {
   state.set_outage_ms(saved.outage_ms());
   state.route_fence_.restore_entries(saved);
   state.calls_ = CallTable(saved.calls());
-  for (const auto& result : saved.token_results()) {
-    state.token_results_.insert_entry(result.key(), result.response());
-  }
   return state;
 }
 
@@ -111,11 +94,6 @@ BufferList StateMachine::encode_snapshot() const {
   saved.set_outage_ms(outage_ms_);
   route_fence_.save_entries(saved);
   *saved.mutable_calls() = calls_.save_state();
-  for (const uint64_t key : token_results_.get_keys()) {
-    stored::TokenResult& result = *saved.add_token_results();
-    result.set_key(key);
-    *result.mutable_response() = *token_results_.find_value(key);
-  }
   BufferList parts = {Buffer::copy_from(saved.SerializeAsString())};
   for (const auto& [id, container] : containers_) {
     const std::string fields = container.save_state().SerializeAsString();
@@ -338,15 +316,10 @@ Reply StateMachine::apply_request(const stored::Request& request, ApplyContext& 
   if (request.refuses_pins()) calls_.evict_surplus_callers();
   if (std::optional<Reply> reply = admit_call(request.message(), context)) return *std::move(reply);
   const RequestTraits traits = *get_request_traits(request.message());
-  if (traits.token != 0) {
-    if (const Message* earlier = token_results_.find_value(get_token_key(request))) return *earlier;
-  }
   const Status space = check_log_space(
       request, traits.container ? find_or_null(containers_, *traits.container) : nullptr,
       creates_existing_name(request.message()));
   Reply reply = space.is_ok() ? apply_admitted_request(request, traits, context) : space;
-  if (traits.token != 0 && reply.is_ok())
-    token_results_.insert_entry(get_token_key(request), *reply);
   // The epoch itself records a successful join, and its response can be large.
   if (request.message().call().has_position() &&
       !(reply.is_ok() && reply->has_join_epoch_response())) {

@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "common/bounded_map.h"
 #include "coordinator/state/audit_history.h"
 #include "coordinator/state/call_table.h"
 #include "coordinator/state/container.h"
@@ -89,8 +88,6 @@ class StateMachine {
   const AuditHistory& get_audit_history() const { return audit_history_; }
 
  private:
-  static constexpr size_t kTokenResultCount = 4096;
-
   bool creates_existing_name(const wire::Message& request) const;
   Reply apply_request(const stored::Request& request, ApplyContext& context);
   // Returns the reply to a request whose call must not apply.
@@ -124,7 +121,6 @@ class StateMachine {
   AuditHistory audit_history_;
   uint64_t uptime_ms_ = 0;
   uint64_t outage_ms_ = 0;
-  BoundedMap<wire::Message, kTokenResultCount> token_results_;
   RouteFence route_fence_;
   CallTable calls_;
 };

@@ -25,7 +25,7 @@ class StateMachineTest : public ::testing::Test {
     EXPECT_THAT(apply_command(format), is_ok());
     for (uint32_t server = 0; server < 4; ++server)
       EXPECT_THAT(register_server(server, 1), is_ok());
-    EXPECT_THAT(apply_request(parse_text("create_container <name: 'ocean' token: 1>")), is_ok());
+    EXPECT_THAT(apply_request(parse_text("create_container <name: 'ocean'>")), is_ok());
   }
 
   Reply apply_command(const stored::Command& command) {
@@ -574,17 +574,22 @@ TEST_F(StateMachineTest, ExpiredWriterLearnsOnlyTheDecisionsOfEarlierEpochs) {
   EXPECT_THAT(authorize("get_epoch <container: 2 epoch: 1>"), has_code(kPermissionDenied));
 }
 
-TEST_F(StateMachineTest, TokensMakeRetriesIdempotentAndIdsAreNotReused) {
-  const wire::Message first = parse_text("create_container <name: 'ocean' token: 1>");
-  EXPECT_EQ(apply_request(first)->container_info().id(), 1);
-  const wire::Message second = parse_text("create_container <name: 'ocean' token: 2>");
-  expect_refusal(second, kAlreadyExists);
-  const wire::Message deletion = parse_text("delete_container <container: 1 token: 3>");
+TEST_F(StateMachineTest, RetriesAreIdempotentAndIdsAreNotReused) {
+  const auto make_call = [](int caller, std::string_view body) {
+    return parse_text("{} call <caller: {} sequence: 1 first_pending_sequence: 1 position <>>",
+                      body, caller);
+  };
+  const wire::Message first = make_call(1, "create_container <name: 'ice'>");
+  EXPECT_EQ(apply_request(first)->container_info().id(), 2);
+  EXPECT_EQ(apply_request(first)->container_info().id(), 2);
+  const wire::Message creation = parse_text("create_container <name: 'ice'>");
+  expect_refusal(creation, kAlreadyExists);
+  const wire::Message deletion = make_call(2, "delete_container <container: 2>");
   expect_success(deletion);
   expect_success(deletion);
   expect_success(first);  // A delayed duplicate.
-  EXPECT_TRUE(state_.get_containers().empty());
-  EXPECT_EQ(apply_request(second)->container_info().id(), 2);
+  EXPECT_EQ(state_.get_containers().size(), 1);
+  EXPECT_EQ(apply_request(creation)->container_info().id(), 3);
 }
 
 TEST_F(StateMachineTest, CredentialsAreLimitedToTheirContainerAndAccess) {
