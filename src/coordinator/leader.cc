@@ -383,6 +383,7 @@ void Leader::update_outage(uint64_t uptime_ms) {
 void Leader::handle_tick() {
   const bool is_waiting_for_gateway = update_gateway_pause(context_.clock.handle_tick());
   monitor_.handle_tick();
+  monitor_.get_space().update_next_plans();
   prober_.handle_tick(commits_.select_awaited_servers());
   sessions_.handle_tick();
   // Until then, the writers' joins and finishes are held or refused.

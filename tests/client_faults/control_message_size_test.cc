@@ -75,6 +75,13 @@ TEST_F(ControlMessageSizeTest, SpaceForecastVisitsOnlyTheServersWithDataOfAConta
               testing::AllOf(testing::Ge(3), testing::Le(12)));
 }
 
+TEST_F(ControlMessageSizeTest, SpaceForecastIsPreparedBeforeARequestNeedsIt) {
+  start_cluster(12);
+  ASSERT_TRUE(commit_array(1).is_ok());
+  simulation_.run_for(10s);
+  EXPECT_GE(simulation_.sum_metrics()["space_forecast_terms"], 3);
+}
+
 TEST_F(ControlMessageSizeTest, LongCatalogConflictsAreTruncated) {
   start_cluster(3, 30s, /*group_count=*/64);
   observe_messages();

@@ -18,6 +18,8 @@ constexpr double kSpaceAmplification = 1.1;
 // A container without a commit for this long is not expected to write another checkpoint.
 constexpr uint64_t kActivityPeriodMs = uint64_t{48} * 3'600'000;
 constexpr double kUnlimitedCount = 1 << 30;
+// In the units of RoundRobin. It limits the checks of unchanged plans to 128 per tick.
+constexpr size_t kPlanCost = RoundRobin::kMaxCostPerStep / 128;
 
 // How many items of `item_bytes` fit into `free_bytes`; negative if `free_bytes` is.
 double count_fitting_items(double free_bytes, double item_bytes) {
@@ -258,6 +260,33 @@ void SpaceMonitor::update_demand(ServerId server, const ContainerSpace& space,
   spaces_[server].demands[space.layout_index].add_demand(space.demand, 1);
 }
 
+size_t SpaceMonitor::update_plan(uint64_t id, const std::vector<ServerId>& holders) const {
+  const Container* container = find_or_null(context_.state.get_containers(), id);
+  if (!container) return 0;
+  const RetentionPlan plan = make_plan(*container);
+  const auto [entry, is_new] = plans_.try_emplace(id, plan);
+  if (!is_new && std::exchange(entry->second, plan) == plan) return 0;
+  for (const ServerId server : holders) {
+    update_demand(server, spaces_[server].containers.at(id), plan);
+  }
+  return holders.size();
+}
+
+void SpaceMonitor::record_term_count(size_t count) const {
+  if (count == 0) return;
+  context_.runtime.get_metrics().set_gauge("space_forecast_terms", static_cast<double>(count));
+}
+
+void SpaceMonitor::update_next_plans() const {
+  size_t term_count = 0;
+  round_robin_.visit_entries(holders_, [&](uint64_t id, const std::vector<ServerId>& holders) {
+    const size_t count = update_plan(id, holders);
+    term_count += count;
+    return kPlanCost + count;
+  });
+  record_term_count(term_count);
+}
+
 const IdVector<ServerId, SpaceMonitor::Forecast>& SpaceMonitor::get_forecasts() const {
   if (forecast_log_index_ == context_.applied_index &&
       context_.get_time() < forecast_time_ + context_.clock.get_tick_interval()) {
@@ -265,20 +294,8 @@ const IdVector<ServerId, SpaceMonitor::Forecast>& SpaceMonitor::get_forecasts() 
   }
   forecast_log_index_ = context_.applied_index;
   size_t term_count = 0;
-  for (const auto& [id, holders] : holders_) {
-    const Container* container = find_or_null(context_.state.get_containers(), id);
-    if (!container) continue;
-    const RetentionPlan plan = make_plan(*container);
-    const auto [entry, is_new] = plans_.try_emplace(id, plan);
-    if (!is_new && std::exchange(entry->second, plan) == plan) continue;
-    for (const ServerId server : holders) {
-      update_demand(server, spaces_[server].containers.at(id), plan);
-    }
-    term_count += holders.size();
-  }
-  if (term_count != 0)
-    context_.runtime.get_metrics().set_gauge("space_forecast_terms",
-                                             static_cast<double>(term_count));
+  for (const auto& [id, holders] : holders_) term_count += update_plan(id, holders);
+  record_term_count(term_count);
   const Membership& membership = context_.get_membership();
   forecasts_.assign(membership.get_server_count(), {});
   const IdVector<ServerId, double> weights = membership.list_weights();

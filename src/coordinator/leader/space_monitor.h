@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "coordinator/leader/leader_context.h"
+#include "coordinator/leader/round_robin.h"
 
 namespace epochstore::coordinator {
 
@@ -48,6 +49,9 @@ class SpaceMonitor {
   void describe_usage(wire::ContainerInfo& info) const;
   // Indexed by server id.
   const IdVector<ServerId, Forecast>& get_forecasts() const;
+  // Does a bounded part of the next forecast's work, and changes no result. Otherwise a forecast
+  // would visit the servers of all containers that have committed since the previous one.
+  void update_next_plans() const;
   // Whether servers in so many failure domains report a full manifest that commits depend on them.
   bool has_full_manifests() const;
   bool has_full_manifest(ServerId server) const { return full_manifest_servers_.contains(server); }
@@ -104,6 +108,9 @@ class SpaceMonitor {
   bool is_active(const Container& container) const;
   RetentionPlan make_plan(const Container& container) const;
   void update_demand(ServerId server, const ContainerSpace& space, const RetentionPlan& plan) const;
+  // Returns the number of demands that it has updated.
+  size_t update_plan(uint64_t id, const std::vector<ServerId>& holders) const;
+  void record_term_count(size_t count) const;
   std::optional<stored::SpaceLimit> find_limit(const Container& container, int64_t epoch_count,
                                                bool is_retention_change) const;
 
@@ -114,9 +121,10 @@ class SpaceMonitor {
   // By container, the servers that report bytes of it, in ascending order. A forecast visits only
   // these, since one visit per container and server would stall the leader for seconds.
   std::map<uint64_t, std::vector<ServerId>> holders_;
-  // By container, as of the last forecast. A report updates one demand, and a changed plan those of
-  // the container's holders.
+  // By container, as of its last update_plan(). A report updates one demand, and a changed plan
+  // those of the container's holders.
   mutable std::map<uint64_t, RetentionPlan> plans_;
+  mutable RoundRobin round_robin_;
   // By container, until its replicas or `down_servers_` change. Each tick needs the
   // estimate of every container that has a quota and an open epoch.
   mutable std::map<uint64_t, uint64_t> used_bytes_;
