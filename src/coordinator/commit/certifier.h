@@ -37,6 +37,7 @@ class Certifier {
 
   EpochNumber get_epoch() const { return id_.epoch; }
   size_t get_group_count() const { return scope_->groups.size(); }
+  size_t get_differing_group_count() const { return tally_->get_differing_groups().size(); }
   // Those with the seal order, as of the last reset_reports().
   const std::vector<ServerId>& get_servers() const { return servers_; }
   Duration get_start_time() const { return start_time_; }

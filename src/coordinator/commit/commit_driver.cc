@@ -5,6 +5,12 @@
 #include "common/lookup.h"
 
 namespace epochstore::coordinator {
+namespace {
+
+// In the units of RoundRobin. During a rebuild, every epoch has thousands of groups with repairs.
+constexpr size_t kDifferingGroupCost = 4;
+
+}  // namespace
 
 CommitDriver::CommitDriver(LeaderContext& context, const LogVerifier& verifier,
                            ServerMonitor& monitor, ServerSessions& sessions, QuotaMonitor& quotas)
@@ -250,6 +256,7 @@ size_t CommitDriver::evaluate_container(uint64_t container) {
   }
   const bool needs_full_check = std::exchange(certification->needs_full_check, false);
   if (needs_full_check) update_suspicions(container, certifier);
+  cost += kDifferingGroupCost * certifier.get_differing_group_count();
   for (const ServerId server : certifier.plan_repairs(needs_full_check)) {
     sessions_.publish_container(container, server);
   }
