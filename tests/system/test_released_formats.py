@@ -19,6 +19,7 @@ import numpy as np
 import pytest
 import released_job
 from harness import EXECUTABLE, run_command, run_without_logs
+from released_features import FEATURE_FILES, HOST_COUNT, check_features, write_features
 from released_job import JOB_FILES, check_job, describe_snapshot
 
 import epochstore
@@ -90,7 +91,8 @@ def create_archive(archive_path):
     with tempfile.TemporaryDirectory() as temporary_directory:
         directory = Path(temporary_directory)
         # The log records the addresses, so they are ones that no other test cluster uses.
-        (directory / "hosts").write_text("127.83.1.1\n127.83.1.2\n127.83.1.3\n")
+        hosts = [f"127.83.1.{index + 1}\n" for index in range(HOST_COUNT)]
+        (directory / "hosts").write_text("".join(hosts))
         run_command(
             *(EXECUTABLE, "cluster", "init", "--directory", directory),
             *("--hosts", directory / "hosts", "--data-directory", "data", "--group-count", "8"),
@@ -107,9 +109,11 @@ def create_archive(archive_path):
             write_epoch(aborted, random)
             aborted.abort()
             (directory / "expected.json").write_text(json.dumps(describe_container(container)))
+            write_features(directory, client)
             run_command(sys.executable, released_job.__file__, directory)
         with tarfile.open(archive_path, "w:xz") as archive:
-            for name in ["cluster.toml", "cluster.key", "expected.json", "data", *JOB_FILES]:
+            names = ["cluster.toml", "cluster.key", "expected.json", "data"]
+            for name in names + JOB_FILES + FEATURE_FILES:
                 archive.add(directory / name, name)
 
 
@@ -141,6 +145,8 @@ def test_released_data_opens_whole(output_directory):
             )
             if archive_path.name not in ARCHIVES_WITHOUT_JOB:
                 check_job(directory, client)
+            if (directory / "features.json").exists():
+                check_features(directory, client)
             container = client.open_container("ocean")
             assert describe_container(container) == expected
             run_command(EXECUTABLE, "verify", "ocean", "--config", directory / "cluster.toml")
