@@ -19,6 +19,12 @@ bool has_newest_commit(const wire::ContainerDirective& stored,
     return epoch == successor.highest_committed_epoch() &&
            decode_digest(stored.total()) == decode_digest(successor.total());
   }
+  // The first rebuild after `stored` has aborted every epoch above those that it kept.
+  const auto& rebuilds = successor.info().rebuilds();
+  if (const int index = stored.info().rebuilds_size();
+      index < rebuilds.size() && epoch > rebuilds[index].highest_committed_epoch()) {
+    return false;
+  }
   const auto& ranges = successor.committed_epochs();
   return ranges.empty() || epoch < ranges[0].first() || contains_epoch(ranges, epoch);
 }

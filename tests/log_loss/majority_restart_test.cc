@@ -335,12 +335,12 @@ class LostCommitRebuildTest : public LostCommitTest {
   }
 
   // The servers of rack 0 may also refuse to answer.
-  void expect_equal_replicas() {
+  void expect_equal_replicas(EpochNumber epoch = 3) {
     simulation.run_for(10s);
     for (uint32_t group = 0; group < definition.group_count; ++group) {
       std::set<std::string> digests;
       for (uint32_t server = 0; server < server_nodes.size(); ++server) {
-        const Response response = verify_view(server, "epoch: 3", group);
+        const Response response = verify_view(server, fmt::format("epoch: {}", epoch), group);
         if (!response.is_ok()) continue;
         digests.insert(response->message.verify_response().view_digest().ShortDebugString());
       }
@@ -353,7 +353,7 @@ TEST_F(LostCommitRebuildTest, ServerThatAnswersTheRebuildServesNoLostCommit) {
   ASSERT_NO_FATAL_FAILURE(reuse_epoch_after_restore());
   set_rack_running(0, true);
   EXPECT_THAT(rebuild_log().status().to_string(),
-              testing::AllOf(StartsWith("conflict"), HasSubstr("servers 0, 4, 8"),
+              testing::AllOf(StartsWith("conflict"), HasSubstr("servers 0, 4, 8 (3 witnesses)"),
                              HasSubstr("servers 1, 2, 3, 5, 6, 7, 9, 10, 11")));
   erase_rack(0);
   const Result<coordinator::RebuiltLog> log = rebuild_log();
@@ -372,6 +372,58 @@ TEST_F(LostCommitRebuildTest, ServerThatReturnsAfterTheRebuildServesNoLostCommit
   erase_rack(0);
   expect_equal_replicas();
   EXPECT_EQ(check_snapshot(), "epoch 3");
+}
+
+// A record lists only the last 16 ranges of commits, and each gap in the numbers starts one.
+TEST_F(LostCommitRebuildTest, SecondRebuildAdmitsNoCommitThatTheFirstAborted) {
+  install_unpublished_commit();
+  set_rack_running(0, false);
+  simulation.get_network().unblock_all_links();
+  replace_logs({});
+  for (const uint32_t rack : {1, 2, 3}) set_rack_running(rack, true);
+  start_coordinators();
+  ASSERT_EQ(install_log(*rebuild_log()).to_string(), "ok");
+  simulation.run_for(10s);
+  EpochNumber epoch = 200'000;
+  for (int count = 0; count < 16; ++count) {
+    ASSERT_EQ(commit_epoch(epoch += 10, 0, /*chunk_count=*/1).to_string(), "ok");
+  }
+  set_rack_running(0, true);
+  simulation.run_for(10s);
+  ASSERT_THAT(describe_problems(*server_nodes[0]), StartsWith("log_mismatch"));
+
+  replace_logs({});
+  start_coordinators();
+  EXPECT_THAT(rebuild_log().status().message(), HasSubstr("lacks the commit of epoch 2"));
+  erase_rack(0);
+  const Result<coordinator::RebuiltLog> log = rebuild_log();
+  EXPECT_THAT(log->undecided, testing::IsEmpty());
+  ASSERT_EQ(install_log(*log).to_string(), "ok");
+  expect_equal_replicas(epoch);
+}
+
+TEST_F(LostCommitRebuildTest, RebuildCommitsNoEpochThatARestoredLogReportedAsAborted) {
+  const Images backup = copy_logs();
+  const double commit_count = count_commits();
+  const auto writer = make_client();
+  std::optional<Status> outcome;
+  TaskScope tasks;
+  tasks.spawn(write_epoch(*writer, 2, 0, kChunkCount),
+              [&](const Status& status) { outcome = status; });
+  ASSERT_TRUE(simulation.run_until([&] { return count_commits() > commit_count; }));
+  for (const uint32_t rack : {1, 2, 3}) set_rack_running(rack, false);
+  simulation.run_for(500ms);
+  set_rack_running(0, false);
+  replace_logs(backup);
+  for (const uint32_t rack : {1, 2, 3}) set_rack_running(rack, true);
+  for (uint32_t index = 0; index < kCoordinatorCount; ++index) start_coordinator(index);
+  ASSERT_TRUE(simulation.run_until([&] { return outcome.has_value(); }));
+  ASSERT_THAT(outcome.value_or(Status()).to_string(), StartsWith("epoch_aborted"));
+
+  stop_servers();
+  replace_logs({});
+  start_nodes();
+  EXPECT_THAT(rebuild_log().status().to_string(), HasSubstr("two histories"));
 }
 
 class ThreeWitnessRestartTest : public MajorityRestartTest {

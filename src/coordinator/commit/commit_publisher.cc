@@ -26,6 +26,12 @@ bool reveals_abort(const Reply& reply) {
   return reply->has_epoch_list() || reply->epoch_info().state() == wire::EpochInfo::ABORTED;
 }
 
+bool reveals_lost_epoch(const Container& container, const Reply& reply) {
+  return reply.is_ok() && reply->epoch_info().state() == wire::EpochInfo::ABORTED &&
+         container.get_outcomes().get_state(reply->epoch_info().epoch()) !=
+             wire::EpochInfo::ABORTED;
+}
+
 // The publication releases superseded epochs, unless a reader has pinned them since the request.
 void refresh_descriptions(const Container& container, wire::Message& response) {
   if (response.has_container_info())
@@ -99,12 +105,18 @@ Reply CommitPublisher::hide_unpublished_commits(uint64_t container, Reply reply)
 void CommitPublisher::send_responses(uint64_t container, std::vector<Requester> requesters,
                                      Reply reply, Fallback fallback) {
   if (const Container* state = find_or_null(context_.state.get_containers(), container);
-      state && state->get_contested_abort_revision() > witnesses_.get_recorded_revision() &&
-      reveals_abort(reply)) {
-    return witnesses_.wait_for_record(
-        WitnessTracker::Fallback::kTimeout, [=, this](const Status& status) {
-          send_responses(container, requesters, status.is_ok() ? reply : Reply(status), fallback);
-        });
+      state && reveals_abort(reply)) {
+    const auto make_callback = [&] {
+      return [=, this](const Status& status) {
+        send_responses(container, requesters, status.is_ok() ? reply : Reply(status), fallback);
+      };
+    };
+    if (state->get_contested_abort_revision() > witnesses_.get_recorded_revision()) {
+      return witnesses_.wait_for_record(WitnessTracker::Fallback::kTimeout, make_callback());
+    }
+    if (!has_recorded_lost_epochs_ && reveals_lost_epoch(*state, reply)) {
+      return record_lost_epochs(container, make_callback());
+    }
   }
   const std::vector<const Container*> awaited = list_awaited_containers(container, reply);
   if (awaited.empty()) return context_.connections.send_responses(requesters, reply);
@@ -127,6 +139,22 @@ void CommitPublisher::send_responses(uint64_t container, std::vector<Requester> 
     held_responses_[state->get_id()].push_back(
         {state->get_committed_epoch(), context_.get_time(), pending});
   }
+}
+
+// A server may have the commit of such an epoch. Without a revision of this log, a rebuild would
+// take that server's record for a successor of the others.
+void CommitPublisher::record_lost_epochs(uint64_t container, Callback<Status> on_done) {
+  stored::Command command;
+  command.mutable_abort_epoch()->set_container(container);
+  context_.proposer.propose_command(std::move(command), [this, on_done = std::move(on_done)](
+                                                            const Reply& reply) mutable {
+    if (!reply.is_ok()) return on_done(reply.status());
+    witnesses_.wait_for_record(WitnessTracker::Fallback::kTimeout,
+                               [this, on_done = std::move(on_done)](const Status& status) mutable {
+                                 has_recorded_lost_epochs_ |= status.is_ok();
+                                 on_done(status);
+                               });
+  });
 }
 
 void CommitPublisher::complete_response(PendingResponse& pending, const Reply& reply) {

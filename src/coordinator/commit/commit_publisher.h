@@ -14,7 +14,8 @@ namespace epochstore::coordinator {
 // Logs the publication of a commit once a record quorum of the witnesses has it, and holds the
 // responses that would reveal it earlier. A log that is rebuilt or restored then has every commit
 // that a client knows of, and any leader may answer as of the last logged publication.
-// A contested abort (see stored::Container) also waits for a record quorum.
+// A contested abort (see stored::Container), or that of an epoch that the log has lost, also waits
+// for a record quorum.
 class CommitPublisher {
  public:
   // What a client gets if a publication takes longer than suspect_timeout.
@@ -54,6 +55,7 @@ class CommitPublisher {
   std::vector<const Container*> list_awaited_containers(uint64_t container,
                                                         const Reply& reply) const;
   Reply hide_unpublished_commits(uint64_t container, Reply reply) const;
+  void record_lost_epochs(uint64_t container, Callback<Status> on_done);
   void complete_response(PendingResponse& pending, const Reply& reply);
   void request_record(const Container& container);
   // Sends the responses whose epoch is at most `published_epoch`.
@@ -62,6 +64,7 @@ class CommitPublisher {
   LeaderContext& context_;
   WitnessTracker& witnesses_;
   const LogContinuity& continuity_;
+  bool has_recorded_lost_epochs_ = false;
   // The rest is by container.
   std::map<uint64_t, std::deque<HeldResponse>> held_responses_;  // None is empty.
   // Of those with an unpublished commit: the last epoch whose publication this leader proposed.

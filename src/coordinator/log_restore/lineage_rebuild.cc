@@ -36,10 +36,14 @@ Status make_fork_error(const Inventories& inventories, uint64_t number) {
       servers[leadership.id()].insert(inventory->server());
     }
   }
+  const auto& witnesses = inventories.front()->cluster().witnesses().servers();
   std::vector<std::string> sides;
   sides.reserve(servers.size());
-  for (const auto& [id, side] : servers)
-    sides.push_back(fmt::format("servers {}", fmt::join(side, ", ")));
+  for (const auto& [id, side] : servers) {
+    const auto witness_count =
+        std::ranges::count_if(witnesses, [&](uint32_t server) { return side.contains(server); });
+    sides.push_back(fmt::format("servers {} ({} witnesses)", fmt::join(side, ", "), witness_count));
+  }
   return make_error(
       ErrorCode::kConflict,
       "the coordinators' log was restored, and its two histories differ from "

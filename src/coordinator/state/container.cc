@@ -227,6 +227,11 @@ Result<wire::EpochInfo> Container::abort_epoch(const wire::AbortEpochRequest& re
 }
 
 Status Container::abort_epoch(const stored::AbortEpoch& command, ApplyContext& context) {
+  // Epoch 0 stands for those that the log has lost. They have no state, so only a revision remains.
+  if (command.epoch() == 0) {
+    context.changes.broadcast_container(get_id());
+    return {};
+  }
   const OpenEpoch* epoch = epochs_.find_open_epoch(command.epoch());
   if (!epoch) return make_error(ErrorCode::kEpochClosed, "epoch {} is decided", command.epoch());
   wire::EpochInfo info = epoch->describe_epoch();
