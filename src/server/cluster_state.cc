@@ -94,13 +94,13 @@ bool ClusterState::has_omitted_groups(const wire::Directive& directive) const {
   });
 }
 
-bool ClusterState::apply_container(const wire::ContainerDirective& directive, bool opens_session) {
+bool ClusterState::apply_container(const wire::ContainerDirective& directive, bool follows_outage) {
   const auto [entry, is_new] = containers_.try_emplace(ContainerId(directive.container()));
   ContainerState previous = std::exchange(entry->second, decode_container(directive));
   ContainerState& state = entry->second;
   if (directive.omits_groups()) state.histories = std::move(previous.histories);
   const bool has_missed_commit =
-      opens_session && state.highest_committed_epoch > previous.highest_committed_epoch;
+      follows_outage && state.highest_committed_epoch > previous.highest_committed_epoch;
   state.outage_epoch = has_missed_commit ? state.highest_committed_epoch : previous.outage_epoch;
   const auto get_epochs = [](const ContainerState& container) {
     return std::tie(container.highest_committed_epoch, container.retained_epochs,
@@ -111,7 +111,8 @@ bool ClusterState::apply_container(const wire::ContainerDirective& directive, bo
          !previous.seals.empty();
 }
 
-std::vector<ContainerId> ClusterState::apply_directive(const wire::Directive& directive) {
+std::vector<ContainerId> ClusterState::apply_directive(const wire::Directive& directive,
+                                                       bool follows_outage) {
   is_synchronized_ = true;
   log_index_ = directive.log_index();
   if (directive.has_map_delta()) apply_delta(directive.map_delta());
@@ -126,7 +127,7 @@ std::vector<ContainerId> ClusterState::apply_directive(const wire::Directive& di
   }
   std::vector<ContainerId> changed_containers;
   for (const auto& container : directive.containers()) {
-    if (apply_container(container, directive.is_complete()))
+    if (apply_container(container, follows_outage))
       changed_containers.emplace_back(container.container());
   }
   for (const uint64_t container : directive.deleted_containers()) {

@@ -35,7 +35,7 @@ struct ContainerState {
   std::map<EpochNumber, EpochNumber> aborted_ranges;  // From the first epoch to the last.
   std::map<EpochNumber, wire::SealOrder> seals;
   std::map<GroupId, wire::GroupHistory> histories;
-  // The last commit that this process learned of only when it opened a session, after an outage.
+  // The last commit that this process learned of only after an outage or a long pause.
   EpochNumber outage_epoch = 0;
   uint64_t groups_token = 0;  // Of `histories`; see wire::ContainerDirective.
 
@@ -69,7 +69,7 @@ class ClusterState {
   bool has_omitted_groups(const wire::Directive& directive) const;
   // Requires has_omitted_groups(), and a valid map or delta. Returns the containers whose state may
   // have changed.
-  std::vector<ContainerId> apply_directive(const wire::Directive& directive);
+  std::vector<ContainerId> apply_directive(const wire::Directive& directive, bool follows_outage);
 
   // False until the first directive.
   bool is_synchronized() const { return is_synchronized_; }
@@ -119,7 +119,7 @@ class ClusterState {
   void apply_delta(wire::ClusterMapDelta delta);
   void update_group(GroupId group, const wire::GroupEntry& entry);
   // Returns false if the container is unchanged.
-  bool apply_container(const wire::ContainerDirective& directive, bool opens_session);
+  bool apply_container(const wire::ContainerDirective& directive, bool follows_outage);
 
   ServerId self_;
   bool is_synchronized_ = false;

@@ -73,6 +73,7 @@ struct ServerContext {
   uint64_t awaited_log_index = 0;   // Until `cluster` has reached it, each tick sends a heartbeat.
   uint64_t client_write_bytes = 0;  // Since the process started.
   uint64_t fetched_bytes = 0;       // The same, from peers.
+  uint64_t fragment_bytes = 0;      // The same, to decode them for a reader or a peer.
 
   void increment_metric(std::string_view name, size_t amount = 1) const {
     runtime.get_metrics().increment(name, static_cast<double>(amount));

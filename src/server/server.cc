@@ -97,9 +97,20 @@ class ServerCore {
            std::ranges::any_of(delta.groups(), is_relevant);
   }
 
+  // A process keeps its session through a pause, and then receives the commits that it has missed.
+  void detect_pause() {
+    const Time now = context_.runtime.get_time();
+    if (now - std::exchange(activity_time_, now) >= context_.settings.lag_timeout) {
+      outage_end_time_ = now + context_.settings.suspect_timeout;
+    }
+  }
+
   void apply_directive(const wire::Directive& directive) {
+    detect_pause();
+    const bool follows_outage = directive.is_complete() || activity_time_ < outage_end_time_;
     const bool has_new_members = has_relevant_map_change(directive);
-    const std::vector<ContainerId> changed_containers = context_.cluster.apply_directive(directive);
+    const std::vector<ContainerId> changed_containers =
+        context_.cluster.apply_directive(directive, follows_outage);
     if (has_new_members || directive.is_complete() || !directive.deleted_containers().empty()) {
       reconciler_.drop_unassigned_replicas();
       std::erase_if(sent_reports_,
@@ -199,8 +210,7 @@ class ServerCore {
     report.set_remaining_transfer_bytes(reconciler_.get_catch_up().estimate_remaining_bytes());
     report.set_has_failing_learner(reconciler_.get_catch_up().has_failing_learner());
     report.set_progress_counter(context_.progress_counter);
-    *report.mutable_inbound_load() =
-        router_.get_write_service().describe_load(report.transferred_bytes());
+    *report.mutable_inbound_load() = router_.get_write_service().describe_load();
     if (std::exchange(has_unreported_revision_, false) || is_first) {
       report.set_recorded_revision(recorded_revision_);
     }
@@ -216,6 +226,7 @@ class ServerCore {
   }
 
   void handle_tick() {
+    detect_pause();
     disk_.handle_tick();
     context_.is_disk_hung = disk_.is_hung();
     if (session_) session_->handle_tick();
@@ -273,6 +284,8 @@ class ServerCore {
   bool has_unreported_revision_ = false;
   std::map<ContainerId, std::string> sent_reports_;  // Encoded, of the current session.
   std::unique_ptr<Timer> update_timer_;
+  Time activity_time_ = context_.runtime.get_time();
+  Time outage_end_time_ = Time::min();
   std::unique_ptr<Timer> tick_timer_;
   PeerClient peers_;
   FragmentFetcher fragment_fetcher_{context_, peers_};

@@ -34,5 +34,20 @@ TEST_P(OutageTest, FetchesOnlyTheMissedBytesBeforeTheNextCommit) {
 
 INSTANTIATE_TEST_SUITE_P(StartSeconds, OutageTest, testing::Values(2, 11, 14, 12, 13));
 
+using LongPauseTest = LinkFixture;
+
+TEST_F(LongPauseTest, CatchUpBarelySlowsTheNextCheckpoint) {
+  start_cluster({.server_mbit = 24, .epoch_bytes = 45'000'000});
+  const double healthy_seconds = run_checkpoint().seconds;
+  server_nodes_[0]->pause();
+  run_checkpoint();
+  server_nodes_[0]->resume();
+  const double slowdown = run_checkpoint().seconds / healthy_seconds;
+  RecordProperty("slowdown", std::to_string(slowdown));
+  EXPECT_LT(slowdown, 1.15);
+  simulation_.run_for(10s);
+  EXPECT_EQ(run_checkpoint().min_copy_count, 3);
+}
+
 }  // namespace
 }  // namespace epochstore::client

@@ -401,6 +401,8 @@ bool BatchSender::is_link_blocked(ServerId server) {
 // that they share that load.
 bool BatchSender::is_preferred_to(const BatchTarget& member, const BatchTarget& lagging_member,
                                   GroupId group) const {
+  // The commit cannot count what a suspected member has acknowledged.
+  if (monitor_.is_suspected(member.server) && !is_stalled(lagging_member.server)) return false;
   const auto find_order = [this](ServerId server) {
     return is_stalled(server) ? 0 : monitor_.find_skip_order(server);
   };

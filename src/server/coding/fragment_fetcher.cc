@@ -203,6 +203,7 @@ Task<Response> FragmentFetcher::call_member(Route route, wire::Message request, 
       (context_.runtime.get_time() - start_time - average_latency_) / kLatencySampleCount;
   if (permit) permit->record_delivery(response->payload.size());
   link.record_retransmissions(response->message.retransmitted_bytes());
+  context_.fragment_bytes += response->payload.size();
   context_.increment_metric("fetched_fragment_bytes_total", response->payload.size());
   co_return response;
 }

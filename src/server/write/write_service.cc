@@ -53,13 +53,12 @@ Task<Result<Reply>> WriteService::handle_credit(InboundConnection& connection,
   co_return reply;
 }
 
-wire::InboundLoad WriteService::describe_load(uint64_t peer_bytes) const {
+wire::InboundLoad WriteService::describe_load() const {
   constexpr std::chrono::microseconds kMicrosecond(1);
   wire::InboundLoad load;
   load.set_time_us(context_.runtime.get_time().time_since_epoch() / kMicrosecond);
-  const auto fragment_bytes = static_cast<uint64_t>(
-      context_.runtime.get_metrics().get_series("fetched_fragment_bytes_total"));
-  load.set_byte_count(context_.client_write_bytes + peer_bytes + fragment_bytes);
+  load.set_byte_count(context_.client_write_bytes + context_.fetched_bytes +
+                      context_.fragment_bytes);
   load.set_batch_count(batch_count_);
   load.set_backlog_time_us(context_.inbound_link.get_backlog_time() / kMicrosecond);
   return load;

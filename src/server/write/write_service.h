@@ -28,8 +28,7 @@ class WriteService {
     credit_.record_retransmissions(connection_id, byte_count);
   }
   void remove_connection(uint64_t connection_id) { credit_.remove_connection(connection_id); }
-  // `peer_bytes` is what catch-up has received over the same link.
-  wire::InboundLoad describe_load(uint64_t peer_bytes) const;
+  wire::InboundLoad describe_load() const;
 
  private:
   Result<std::vector<Batch>> append_batches(const Principal& principal, Envelope& frame,
