@@ -110,19 +110,21 @@ def test_aborted_checkpoint_awaits_no_name_beyond_the_first_catalog_page(ocean):
         assert checkpointer.wait_for_checkpoint().is_aborted
 
 
-@pytest.mark.parametrize("object_count", [0, 8200])
-def test_aborted_checkpoint_opens_an_unknown_array_without_servers(ocean, object_count):
+@pytest.mark.parametrize("object_count, is_first", [(0, True), (8200, True), (8200, False)])
+def test_checkpoint_opens_an_unused_array_without_servers(ocean, object_count, is_first):
     with ocean.open_epoch(ocean.get_next_epoch()) as epoch:
         for index in range(object_count):
             epoch.require_key_value(f"a{index}")
         epoch.require_array("unknown", 4)
     container = epochstore.connect(unreachable_timeout=5).open_container(ocean.name)
     with container.start_checkpointer() as checkpointer:
-        with checkpointer.open_checkpoint() as epoch:
-            epoch.require_key_value("b")
         epoch = checkpointer.open_checkpoint()
-        for index in range(4):  # The fourth lookup replaces the listing with a newer first page.
-            epoch.require_key_value(f"c{index}")
+        if not is_first:
+            with epoch:
+                epoch.require_key_value("b")
+            epoch = checkpointer.open_checkpoint()
+            for index in range(4):  # The fourth lookup replaces the listing with a first page.
+                epoch.require_key_value(f"c{index}")
         with pause_nodes("server"), epoch:
             assert epoch.open_array("unknown").shape == (4,)
         checkpointer.wait_for_checkpoint()

@@ -3,6 +3,7 @@
 check_upgrade.py --create-archive wrote the first archive, and continued_cluster.py the second.
 """
 
+import contextlib
 import json
 import random
 import subprocess
@@ -222,17 +223,57 @@ def test_attributes_omit_no_name_that_a_lost_epoch_created(directory):
             dict(snapshot.attrs)
 
 
+def damage_attribute_values(directory, server_pattern="*", count=-1):
+    text = DAMAGED_TEXT.encode()
+    for path in directory.glob(f"data/{server_pattern}/*.segment"):
+        path.write_bytes(path.read_bytes().replace(text, bytes(len(text)), count))
+
+
+def count_lost_objects(directory):
+    return len(json.loads(run_cli(directory, "loss", "show", "damaged", "--json"))["objects"])
+
+
+@contextlib.contextmanager
+def run_cluster_with_unknown_damage(directory, server_pattern):
+    """Damages one of the two values, after the compaction at the first start has read them."""
+    with run_cluster(directory):
+        wait_until(lambda: not list(directory.glob("data/*/1-1-1.segment")))
+    damage_attribute_values(directory, server_pattern, count=1)
+    with run_cluster(directory) as client:
+        assert list_problem_kinds(directory) == ["upgrade_required"]
+        yield client
+
+
+def test_upgrade_reads_around_damage_that_no_server_has_found(directory):
+    with run_cluster_with_unknown_damage(directory, "server-[01]") as client:
+        run_cli(directory, *UPGRADE, "damaged")
+        with client.open_container("damaged").acquire_snapshot() as snapshot:
+            for owner in [snapshot, snapshot.open_key_value("table")]:
+                assert dict(owner.attrs) == {"history": DAMAGED_TEXT, "units": "m"}
+
+
+def test_upgrade_that_finds_a_loss_waits_for_its_acceptance(directory):
+    with run_cluster_with_unknown_damage(directory, "*") as client:
+        command = [EXECUTABLE, *UPGRADE, "damaged", "--config", directory / "cluster.toml"]
+        with subprocess.Popen(command) as upgrade:
+            wait_until(lambda: count_lost_objects(directory) > 0)
+            with pytest.raises(epochstore.VersionMismatchError):
+                client.open_container("damaged")
+            upgrade.kill()
+        values = []
+        with accept_loss(directory, "damaged").acquire_snapshot() as snapshot:
+            for owner in [snapshot, snapshot.open_key_value("table")]:
+                with contextlib.suppress(epochstore.DataLostError):
+                    values.append(owner.attrs["history"])
+        assert values == [DAMAGED_TEXT]
+
+
 def test_upgrade_keeps_damaged_data_lost(directory):
-    for path in directory.glob("data/*/*.segment"):
-        path.write_bytes(path.read_bytes().replace(DAMAGED_TEXT.encode(), bytes(len(DAMAGED_TEXT))))
+    damage_attribute_values(directory)
     # The servers find the damage at their start, so the cluster may never become healthy.
     run_cli(directory, "cluster", "up", "--no-wait")
     epochstore.connect(directory / "cluster.toml").list_containers()
-
-    def count_lost_objects():
-        return len(json.loads(run_cli(directory, "loss", "show", "damaged", "--json"))["objects"])
-
-    wait_until(lambda: count_lost_objects() == 2)
+    wait_until(lambda: count_lost_objects(directory) == 2)
     assert "loss show" in run_cli(directory, *UPGRADE, "damaged", should_succeed=False)
     container = accept_loss(directory, "damaged")
     with container.acquire_snapshot() as snapshot:
