@@ -75,6 +75,17 @@ TEST_F(FragmentServiceTest, DamagedOrUnwrittenPlainDataIsAbsent) {
             "<absent>");
 }
 
+TEST_F(FragmentServiceTest, RefusesRequestsWhileTheDiskHangs) {
+  commit_put(1, "key", "value");
+  simulation::DiskFailure& failure = get_node(0).get_disk().get_options().failure;
+  failure = simulation::DiskFailure::kHung;
+  simulation.run_for(std::chrono::minutes(2));  // The periodic probe hangs.
+  EXPECT_EQ(describe_result(0, make_plain_read(1, "key", {0, 5})), "<unavailable>");
+  failure = simulation::DiskFailure::kNone;
+  simulation.run_for(std::chrono::seconds(2));
+  EXPECT_EQ(describe_result(0, make_plain_read(1, "key", {0, 5})), "value");
+}
+
 TEST_F(FragmentServiceTest, ValidatesEveryField) {
   commit_put(1, "key", "value");
   EXPECT_EQ(describe_result(0, make_fragment_read(UINT32_MAX)), "<limit_exceeded>");

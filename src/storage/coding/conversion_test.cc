@@ -14,6 +14,34 @@ class ConversionTest : public CodedStoreTest {
     target.store->drop_replica(kReplica);
     return target.store.import_replica(source.store, kReplica, 0, ExportTarget{target.slot});
   }
+
+  // Salvages the replica of `target`, from its own stream and from peers that omit coded keys.
+  // Returns false if that needs an omitted key.
+  bool salvage_without_peers_keys(TestMember& target) {
+    std::vector<SalvageMerger::PartReader> readers;
+    for (size_t offset = 0; offset < members_.size(); ++offset) {
+      const SalvageRequest request{.epochs = {epoch_},
+                                   .digest_floor = epoch_,
+                                   .target_slot = target.slot,
+                                   .omits_coded_keys = offset != 0};
+      const TestStore& source = members_[(target.slot + offset) % members_.size()]->store;
+      readers.emplace_back([stream = source->open_salvage_export(kReplica, request)] {
+        return stream->read_part(1 << 20);
+      });
+    }
+    SalvageMerger merger(kReplica.group, std::move(readers), {});
+    const auto import =
+        target.store->open_import(kReplica, {0, epoch_, epoch_, kMaxEpoch, target.slot});
+    while (true) {
+      const Result<Buffer> part = simulation_.run_task(merger.read_part(1 << 20));
+      EXPECT_EQ(part.is_ok(), !merger.needs_omitted_key());
+      if (!part.is_ok()) return false;
+      if (part->empty()) break;
+      EXPECT_TRUE(simulation_.run_task(import->add_part(*part)).is_ok());
+    }
+    EXPECT_TRUE(merger.get_loss().extents.empty());
+    return simulation_.run_task(import->install()).is_ok();
+  }
 };
 
 TEST_F(ConversionTest, TwoRebuiltMembersReplaceTwoOthers) {
@@ -252,6 +280,36 @@ TEST_F(ConversionTest, SalvageGivesAnEmptyMemberItsFragmentsOfLargeRecords) {
   EXPECT_LT(byte_count, chunk.size() / 3);
   get_owner(1).is_silent = get_owner(2).is_silent = true;
   EXPECT_TRUE(has_chunk(get_owner(3), chunk));
+}
+
+TEST_F(ConversionTest, SalvageFetchesEachRecordOnce) {
+  const std::string chunk = generate_bytes(random_, 50'000);
+  const std::string value = generate_bytes(random_, 100);
+  commit_epoch({make_write(0, 0, chunk), make_put(0, value)});
+  TestMember& member = get_owner(0);
+  member.store.flip_bit_in(chunk.substr(0, kCellBytes));
+  member.store.flip_bit_in(value);
+  ASSERT_TRUE(salvage_without_peers_keys(member));
+  EXPECT_EQ(sum_metric("storage_fetched_fragments_total"), 4);
+  get_owner(1).is_silent = get_owner(2).is_silent = true;
+  EXPECT_TRUE(has_chunk(get_owner(3), chunk));
+  const auto view = member.store->open_view(kReplica, 1);
+  EXPECT_EQ(simulation_.run_task(view->get_value(kObject, make_put(0, "").key))->value().view(),
+            value);
+}
+
+TEST_F(ConversionTest, SalvageOfAnEmptyMemberNeedsTheOmittedKeys) {
+  commit_epoch({make_write(0, 0, generate_bytes(random_, 50'000))});
+  members_[0]->store->drop_replica(kReplica);
+  EXPECT_FALSE(salvage_without_peers_keys(*members_[0]));
+}
+
+// The peers' silence about such a key must count neither as a loss nor as the absence of a change.
+TEST_F(ConversionTest, SalvageNeedsAnOmittedKeyWithADamagedPlainRecord) {
+  const std::string plain_bytes = generate_bytes(random_, 100);
+  commit_epoch({make_write(0, 0, generate_bytes(random_, 50'000)), make_write(0, 10, plain_bytes)});
+  members_[0]->store.flip_bit_in(plain_bytes);
+  EXPECT_FALSE(salvage_without_peers_keys(*members_[0]));
 }
 
 TEST_F(ConversionTest, SalvageRestoresAnEmptySegmentFromItsIndexCopy) {
