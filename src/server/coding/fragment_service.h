@@ -14,12 +14,16 @@ class FragmentService {
  public:
   explicit FragmentService(ServerContext& context)
       : context_(context),
-        memory_(context, context.limits.fragment_bytes, "server_unsent_fragment_bytes") {}
+        memory_(context, std::max(context.limits.fragment_bytes, kMinMemoryBytes),
+                "server_unsent_fragment_bytes") {}
 
   Task<Result<Reply>> handle_read(InboundConnection& connection,
                                   const wire::ReadFragmentsRequest& request);
 
  private:
+  // Each record that a peer decodes takes k requests, so their disk reads must overlap.
+  static constexpr size_t kMinMemoryBytes = size_t{64} << 10;
+
   Task<Result<storage::FragmentList>> read_fragments(ReplicaId replica,
                                                      const wire::ReadFragmentsRequest& request);
   bool has_retained_view(ReplicaId replica, EpochNumber epoch) const;

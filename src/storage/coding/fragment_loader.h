@@ -36,8 +36,9 @@ class FragmentLoader {
  private:
   friend class RecordLoad;
 
+  // Even with the minimum, the loads of several small records share their requests.
   Semaphore make_semaphore() const {
-    return {context_.runtime, context_.options.memory_bytes / 16};
+    return {context_.runtime, std::max(context_.options.memory_bytes / 16, uint64_t{16} << 10)};
   }
 
   StoreContext& context_;
