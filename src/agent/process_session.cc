@@ -235,6 +235,9 @@ Task<Response> ProcessSession::list_catalog(const wire::AgentMessage::ListCatalo
   if (!covers_layout(context_.monitor.get_map(), layout)) {
     co_return Status(ErrorCode::kInvalidArgument, "the cluster map lacks the container's layout");
   }
+  // Reads follow, and the listing waits for handshakes anyway. Beside a checkpoint, a read that
+  // needs a new connection takes four times as long (journal/design/read-connections.md).
+  if (request.open_epoch() == 0) context_.direct_transport.connect_for_reads(layout);
   const client::CatalogListing listing = co_await context_.catalogs.wait_for_listing(
       {ContainerId(request.container()), layout, request.epoch(), request.open_epoch(),
        request.start_name()});

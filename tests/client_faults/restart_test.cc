@@ -202,6 +202,28 @@ class CodedRestartTest : public RestartTest, public testing::WithParamInterface<
   CodedRestartTest() { container_options_.code = GetParam().code; }
 };
 
+// Beside a checkpoint, each of a handshake's three round trips waits in the server's queue.
+TEST_P(CodedRestartTest, AnAgentConnectsToAllServersWhileItListsASnapshot) {
+  hosts_.emplace_back(simulation_, "host", cluster_, simulation::AgentHostOptions());
+  SimulatedNode& node = simulation_.add_node("process");
+  ClientCore core(node, cluster_, CoreOptions{.agent_connector = hosts_[0].make_connector(node)});
+  std::set<std::pair<const simulation::Host*, const simulation::Host*>> frame_routes;
+  simulation_.get_network().set_frame_observer(
+      [&](const simulation::Host& source, const simulation::Host& target, std::string_view) {
+        frame_routes.emplace(&source, &target);
+      });
+  const ContainerClient container = *run(core.open_container("test"));
+  const auto snapshot = *run(container.acquire_snapshot({}));
+  for (uint32_t field = 0; field < kFieldCount; ++field) {
+    ASSERT_TRUE(run(snapshot->open_array(std::to_string(field))).is_ok());
+  }
+  simulation_.get_network().set_frame_observer({});
+  const simulation::Host& agent = hosts_[0].list_agents().front()->get_host();
+  for (SimulatedNode* server : server_nodes_) {
+    EXPECT_TRUE(frame_routes.contains({&agent, &server->get_host()})) << server->get_name();
+  }
+}
+
 TEST_P(CodedRestartTest, FillsTheLinksWithFewRequests) {
   EXPECT_GT(run_restart(kServerCount), 0.8);
   Metrics::Values metrics = simulation_.sum_metrics();

@@ -1,5 +1,7 @@
 #include "client/session/server_link.h"
 
+#include <algorithm>
+
 #include "common/error.h"
 
 namespace epochstore::client {
@@ -52,7 +54,14 @@ const wire::ServerEntry& ServerLink::get_entry() const {
 }
 
 void ServerLink::send_probe() {
-  if (is_responding() || get_entry().state() == wire::ServerEntry::REMOVED) return;
+  if (!is_responding() && get_entry().state() != wire::ServerEntry::REMOVED) send_ping();
+}
+
+void ServerLink::connect() {
+  if (!connection_.is_connected() && get_health() == PeerHealth::kHealthy) send_ping();
+}
+
+void ServerLink::send_ping() {
   wire::Message request;
   request.mutable_ping();
   connection_.call(std::move(request), {}, [](const Response& /*response*/) {});
@@ -63,6 +72,16 @@ ServerLink& ServerPool::get_link(ServerId server) {
   std::unique_ptr<ServerLink>& link = links_[server.value];
   if (!link) link = std::make_unique<ServerLink>(runtime_, settings_, monitor_, server, purpose_);
   return *link;
+}
+
+void ServerPool::connect_members(const GroupLayout& layout) {
+  if (std::ranges::count(connected_layouts_, layout) != 0) return;
+  connected_layouts_.push_back(layout);
+  for (const GroupId group : layout.get_group_ids()) {
+    for (const wire::Member& member : monitor_.get_members(group)) {
+      get_link(ServerId(member.server())).connect();
+    }
+  }
 }
 
 }  // namespace epochstore::client

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "client/session/cluster_monitor.h"
+#include "protocol/group_layout.h"
 #include "protocol/rpc/peer_connection.h"
 
 namespace epochstore::client {
@@ -22,6 +23,9 @@ class ServerLink {
   void call(wire::Message request, BufferList payload, wire::Message::BodyCase expected,
             Callback<Response> on_response);
 
+  // Opens the connection ahead of the first call, unless the server is suspected or failing.
+  void connect();
+
   // kDown also while the leader suspects the server.
   PeerHealth get_health() const;
   bool is_bypassed() const { return get_health() >= PeerHealth::kSilent; }
@@ -33,6 +37,7 @@ class ServerLink {
  private:
   const wire::ServerEntry& get_entry() const;
   void send_probe();
+  void send_ping();
 
   Runtime& runtime_;
   ClusterMonitor& monitor_;
@@ -50,6 +55,8 @@ class ServerPool {
 
   // `server` is in the cluster map. The reference stays valid.
   ServerLink& get_link(ServerId server);
+  // Connects to the members of `layout`, which is in the cluster map, once per layout.
+  void connect_members(const GroupLayout& layout);
 
  private:
   Runtime& runtime_;
@@ -57,6 +64,7 @@ class ServerPool {
   ClusterMonitor& monitor_;
   const LinkPurpose purpose_;
   std::vector<std::unique_ptr<ServerLink>> links_;
+  std::vector<GroupLayout> connected_layouts_;
 };
 
 }  // namespace epochstore::client

@@ -27,6 +27,7 @@ class DirectTransport final : public ServerTransport {
   Task<Metrics::Values> collect_metrics() override;
 
   void apply_map_change() { sender_.apply_map_change(); }
+  void connect_for_reads(const GroupLayout& layout) { read_links_.connect_members(layout); }
 
  private:
   Runtime& runtime_;
