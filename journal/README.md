@@ -118,6 +118,7 @@ entry, or a part of it.
 | [restart-copies](design/restart-copies.md) | stored blocks from the disk to the caller, with one hash | |
 | [coded-reads](design/coded-reads.md) | cell reads, and degraded reads that slow no other server | |
 | [coded-read-ahead](design/coded-read-ahead.md) | a coded restart reads spans of small fragments, and keeps each until it is read | |
+| [read-connections](design/read-connections.md) | the read p99 beside a checkpoint is the handshake of a new connection | |
 | [mount](design/mount.md) | a virtual NetCDF-4 file on FUSE | |
 | [customer-shape](measurements/customer-shape.md) | two runs of 20,000 processes on 400 servers, and what they left | |
 

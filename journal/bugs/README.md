@@ -241,7 +241,6 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [Every source of a coded salvage fetches every record](losses/coded-salvage-repeats-fetches.md) |
 | limit | [A rollback or discard after a loss left records under names that it did not know](losses/unnamed-records-remain.md) |
 | fixed | [A verification kept reading after its caller had disconnected](losses/abandoned-verification-continues.md) |
 | fixed | [Damage in different aggregated epochs is declared lost](losses/aggregated-epochs-declared-lost.md) |
@@ -251,6 +250,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A coded group with three missing fragments once reported no loss](losses/coded-loss-not-reported-once.md) |
 | fixed | [The salvage of a coded group needed space for a plain copy on every member](losses/coded-salvage-needs-plain-copy.md) |
 | fixed | [A coded salvage overran the buffer of its part](losses/coded-salvage-overflows-part.md) |
+| fixed | [Every source of a coded salvage fetched every record](losses/coded-salvage-repeats-fetches.md) |
 | fixed | [A restart discards an epoch that `rebuild-log --commit` has kept](losses/confirmed-commit-is-no-full-checkpoint.md) |
 | fixed | [One bad byte made a server discard intact committed data](losses/damage-discards-committed-data.md) |
 | fixed | [Deleting a small array left its loss markers in other groups](losses/deletion-leaves-loss-markers.md) |

@@ -33,6 +33,14 @@ A segment's fragments are listed from its index, once its misses reach 1/32 of i
 Memory that the reads free admits further spans, so the misses end once the unread fragments fit. Everything is dropped when the reads stop.
 
 The servers' CPU time fell from 150 to 58 s, in one run each on a heavily loaded machine, and their peak resident memory stayed at 274 to 279 MB.
+The same command on 12 separate one-core servers, one run each:
+
+| | Restart, s | Servers' CPU, s | Disk requests; GB |
+|---|---|---|---|
+| 4ab146de, on unlimited links | 16.3 | 89 | 1,250,000; 16.2 |
+| 26777c48, on links of 200 Mbit/s, which need 10 s | 13.4 | 52 | 350,000; 8.5 |
+
+A sampled server was then idle for half of the time. No function has more than 3% of it.
 
 - **It applies only to data fragments of up to 32 KiB.** Their owner is certain to be asked for them. With three copies a server supplies a third of what it stores, so a span would be two thirds waste.
 - **A background sweep was not built.** Its requests would wait behind the misses that it is meant to prevent.

@@ -104,7 +104,7 @@ A healthy 8+2 checkpoint takes 1.5 to 1.7 times the limit, and about as long as 
 1. **The tail is still 5 to 7 s.** Writers finish 2 s after the verdict: up to 1 s for the heartbeat, 0.5 s for the scan of their batches, and the groups with two slow members. The commit then waits 1.2 to 2.8 s for the slow servers' seals and repairs.
 2. **Back-to-back epochs pay for the previous tail,** since a skipped server catches up during the next one. With 15 minutes between checkpoints that does not happen, but it was not measured.
 3. **With a rack down, 8+2 has no member left to skip,** so the slowest of 360 machines sets the time. Only a third parity fragment, or a substitute for a slot within an epoch, removes that.
-4. **A coded restart reads every fragment of about 4 kB with its own disk request,** and some twice. That cost is per record, so it should vanish with the target's records of megabytes, and remain for models with small tiles.
+4. **A coded restart reads every fragment of about 4 kB with its own disk request,** and some twice. That cost is per record, so it should vanish with the target's records of megabytes, and remain for models with small tiles. Servers now [read them ahead](../design/coded-read-ahead.md).
 
 ## Questions for the last runs
 
@@ -124,4 +124,4 @@ Three alternating runs of `limited_links.py --fields 100 --epochs 2` on an idle 
 | restart, s | 3.49 to 3.59 | 3.51 to 3.70 | 3.91 to 4.07 |
 | read p99, ms | 76 to 93 | **103 to 156** | 116 to 145 |
 
-The three-way read p99 was 86 to 103 ms at 25d03332. The cause of its rise was not examined.
+The three-way read p99 was 86 to 103 ms at 25d03332. The slowest reads were those that [opened a connection](../design/read-connections.md).
