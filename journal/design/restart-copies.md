@@ -23,7 +23,8 @@ Its load was 50 to 400, so **no rate was measured**, and equal runs differ by 10
 
 Those runs shared a busy Intel machine. On an idle 32-core EPYC, three alternating runs with ranks of 1 GB showed **no gain in CPU time**:
 2.64 to 2.92 s/GB, against 2.68 to 2.76 for 0.8.0. The rate rose from 6.6–6.9 to 7.7–8.1 GB/s. That machine is bound by its
-[memory bandwidth](../measurements/memory-bandwidth.md).
+[memory bandwidth](../measurements/memory-bandwidth.md). Its last series reached 9.2 GB/s and 2.26 s/GB with eight ranks, and 1.33 s/GB with one. The target of 14 GB/s
+needs 43 GB/s of memory writes, and `memcpy` reaches 25 to 33 there.
 
 **Even the ratio of 0.69 misses the goal.** The rest is the kernel's copy out of tmpfs (0.33), which a drive's DMA would replace, sending (0.2), receiving (0.12), first
 touches of shared pages (0.1, and less for larger ranks), one hash (0.07), decoding (0.15) and the copy to the array (0.17). Only zero-copy networking would remove much of that.
