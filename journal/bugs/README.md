@@ -217,6 +217,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| open | [A rebuilt log admits a lost commit after 64 leaderships](log-recovery/rebuild-forgets-old-fork.md) |
 | fixed | [A cut-off server served a lost commit under a reused epoch number](log-recovery/cut-off-server-serves-lost-commit.md) |
 | fixed | [After `rebuild-log`, a repeated export cannot restore a missing manifest](log-recovery/export-after-rebuild-needs-manifest.md) |
 | fixed | [The hold after a restart aborted every checkpoint of a container with a quota](log-recovery/hold-exhausts-quota.md) |

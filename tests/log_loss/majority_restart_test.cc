@@ -1,4 +1,6 @@
 // Two of three coordinators resume without the third, with the witnesses as their evidence.
+#include <gtest/gtest-spi.h>
+
 #include "coordinator/state/witness_set.h"
 #include "coordinator/test_messages.h"
 #include "log_loss/test_cluster.h"
@@ -315,7 +317,8 @@ TEST_F(LostCommitTest, ServerInstallsNoTransferThatLacksARetainedEpoch) {
 // The log that replaced the lost entries is lost too, and is rebuilt while rack 0 has them.
 class LostCommitRebuildTest : public LostCommitTest {
  protected:
-  void reuse_epoch_after_restore() {
+  // Each of `leadership_count` further leaders commits one epoch, from 4 on.
+  void reuse_epoch_after_restore(uint32_t leadership_count = 0) {
     const Images backup = copy_logs();
     install_unpublished_commit();
     set_rack_running(0, false);
@@ -329,6 +332,11 @@ class LostCommitRebuildTest : public LostCommitTest {
     const auto writer = simulation.run_task(container->open_epoch(2, {.run_id = "run"}));
     ASSERT_EQ(simulation.run_task((*writer)->commit()).status().to_string(), "ok");
     ASSERT_EQ(commit_epoch(3, 0, /*chunk_count=*/1).to_string(), "ok");
+    for (uint32_t index = 0; index < leadership_count; ++index) {
+      stop_coordinators();
+      start_coordinators();
+      ASSERT_EQ(commit_epoch(4 + index, 0, /*chunk_count=*/1).to_string(), "ok");
+    }
     simulation.run_for(2s);
     replace_logs({});
     start_coordinators();
@@ -337,6 +345,7 @@ class LostCommitRebuildTest : public LostCommitTest {
   // The servers of rack 0 may also refuse to answer.
   void expect_equal_replicas(EpochNumber epoch = 3) {
     simulation.run_for(10s);
+    std::vector<size_t> digest_counts;  // By group.
     for (uint32_t group = 0; group < definition.group_count; ++group) {
       std::set<std::string> digests;
       for (uint32_t server = 0; server < server_nodes.size(); ++server) {
@@ -344,8 +353,9 @@ class LostCommitRebuildTest : public LostCommitTest {
         if (!response.is_ok()) continue;
         digests.insert(response->message.verify_response().view_digest().ShortDebugString());
       }
-      EXPECT_EQ(digests.size(), 1) << "group " << group;
+      digest_counts.push_back(digests.size());
     }
+    EXPECT_THAT(digest_counts, testing::Each(1));
   }
 };
 
@@ -372,6 +382,20 @@ TEST_F(LostCommitRebuildTest, ServerThatReturnsAfterTheRebuildServesNoLostCommit
   erase_rack(0);
   expect_equal_replicas();
   EXPECT_EQ(check_snapshot(), "epoch 3");
+}
+
+TEST_F(LostCommitRebuildTest, ServerThatMissed63LeadershipsServesNoLostCommit) {
+  ASSERT_NO_FATAL_FAILURE(reuse_epoch_after_restore(/*leadership_count=*/62));
+  ASSERT_EQ(install_log(*rebuild_log()).to_string(), "ok");
+  set_rack_running(0, true);
+  expect_equal_replicas(/*epoch=*/65);
+}
+
+TEST_F(LostCommitRebuildTest, KnownIssueServerThatMissed65LeadershipsServesNoLostCommit) {
+  ASSERT_NO_FATAL_FAILURE(reuse_epoch_after_restore(/*leadership_count=*/64));
+  ASSERT_EQ(install_log(*rebuild_log()).to_string(), "ok");
+  set_rack_running(0, true);
+  EXPECT_NONFATAL_FAILURE(expect_equal_replicas(/*epoch=*/67), " 2,");
 }
 
 // A record lists only the last 16 ranges of commits, and each gap in the numbers starts one.
