@@ -9,10 +9,10 @@
 #include <set>
 #include <utility>
 
+#include "common/mutex.h"
+
 #if __has_include(<sanitizer/asan_interface.h>)
 #include <sanitizer/asan_interface.h>
-
-#include "common/mutex.h"
 #else
 #define ASAN_POISON_MEMORY_REGION(address, size)
 #define ASAN_UNPOISON_MEMORY_REGION(address, size)
