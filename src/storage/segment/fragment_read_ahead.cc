@@ -5,7 +5,6 @@
 #include "common/radix_sort.h"
 #include "protocol/coding/descriptor.h"
 #include "storage/format/hole_map.h"
-#include "storage/segment/segment_reader.h"
 
 namespace epochstore::storage {
 namespace {
@@ -82,7 +81,7 @@ struct FragmentReadAhead::SegmentState : std::enable_shared_from_this<SegmentSta
   std::vector<Span> spans;
 };
 
-FragmentReadAhead::FragmentReadAhead(StoreContext& context, SegmentReader& reader,
+FragmentReadAhead::FragmentReadAhead(StoreContext& context, SegmentLoader& reader,
                                      SegmentCache& cache)
     : context_(context),
       reader_(reader),

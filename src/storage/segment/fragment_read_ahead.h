@@ -8,7 +8,19 @@
 
 namespace epochstore::storage {
 
-class SegmentReader;
+// The functions of SegmentReader on which its read-ahead is built.
+class SegmentLoader {
+ public:
+  virtual ~SegmentLoader() = default;
+
+  virtual Task<Result<std::shared_ptr<const IndexDirectory>>> load_directory(
+      const Segment& segment) = 0;
+  virtual Task<Result<Buffer>> load_block(const Segment& segment,
+                                          const IndexDirectory::Block& block) = 0;
+  // Reads unverified bytes, past the cache.
+  virtual Task<Result<Buffer>> read_exactly(const Segment& segment, uint64_t offset, size_t size,
+                                            IoClass io_class) = 0;
+};
 
 // A restart reads every data fragment of a coded epoch from its owner, in an order that is
 // unrelated to the file's. If the fragments are small, one disk request for each costs more CPU
@@ -19,7 +31,7 @@ class SegmentReader;
 class FragmentReadAhead {
  public:
   // `cache` outlives it, and gives up the memory that it uses.
-  FragmentReadAhead(StoreContext& context, SegmentReader& reader, SegmentCache& cache);
+  FragmentReadAhead(StoreContext& context, SegmentLoader& reader, SegmentCache& cache);
   ~FragmentReadAhead();
 
   bool is_idle() const { return segments_.empty(); }
@@ -48,7 +60,7 @@ class FragmentReadAhead {
   void end_interval();
 
   StoreContext& context_;
-  SegmentReader& reader_;
+  SegmentLoader& reader_;
   SegmentCache& cache_;
   double& hit_count_;
   uint64_t loading_bytes_ = 0;

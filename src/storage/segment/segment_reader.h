@@ -15,7 +15,7 @@
 namespace epochstore::storage {
 
 // Verified reads from finished segments, with a bounded cache. Any failure to read is kCorruption.
-class SegmentReader {
+class SegmentReader final : public SegmentLoader {
  public:
   // Receives the index of a range and its bytes. They are part of `source`, unless that is empty.
   using PayloadVisitor = absl::FunctionRef<void(size_t, std::string_view, const Buffer& source)>;
@@ -23,17 +23,18 @@ class SegmentReader {
   explicit SegmentReader(StoreContext& context);
 
   std::shared_ptr<const IndexDirectory> find_cached_directory(const Segment& segment);
-  Task<Result<std::shared_ptr<const IndexDirectory>>> load_directory(const Segment& segment);
+  Task<Result<std::shared_ptr<const IndexDirectory>>> load_directory(
+      const Segment& segment) override;
   // The result is null for a miss, and valid until the next load.
   const Buffer* find_cached_block(const Segment& segment, const IndexDirectory::Block& block);
-  Task<Result<Buffer>> load_block(const Segment& segment, const IndexDirectory::Block& block);
+  Task<Result<Buffer>> load_block(const Segment& segment,
+                                  const IndexDirectory::Block& block) override;
   // Reads the blocks [first_index, end_index) with one request, past the cache.
   Task<Result<BufferList>> read_blocks(const Segment& segment, const IndexDirectory& directory,
                                        int first_index, int end_index,
                                        IoClass io_class = IoClass::kRead);
-  // Reads unverified bytes, past the cache.
   Task<Result<Buffer>> read_exactly(const Segment& segment, uint64_t offset, size_t size,
-                                    IoClass io_class);
+                                    IoClass io_class) override;
   // Returns the index copy of `segment`, for the functions above; see Segment::is_index_copy().
   Task<Result<std::shared_ptr<Segment>>> open_index_copy(const Segment& segment);
   // Visits the non-empty ranges in any order. Nearby ranges share a disk read, and the reads run
