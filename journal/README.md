@@ -70,7 +70,8 @@ entry, or a part of it.
 | [link-scheduler](design/link-scheduler.md) | one scheduler for writes, replies and fetches on lossy and slow links | |
 | [fair-shares](design/fair-shares.md) | turns by container, so that a large job does not stall a small one | |
 | [checkpoint-tail](measurements/checkpoint-tail.md) | why a few of 400 servers finished late | |
-| [slow-servers](design/slow-servers.md) | the leader decides which server writers skip | |
+| [slow-servers](design/slow-servers.md) | the leader decides which server writers skip | verdicts once most servers have finished, by [checkpoint-tail](design/checkpoint-tail.md) |
+| [checkpoint-tail](design/checkpoint-tail.md) | early verdicts, late skipping, and commits without optional repairs | |
 | [relayed-writes](design/relayed-writes.md) | three copies from the client, or one that a server relays | the choice by a setting alone, by [link-scheduler](design/link-scheduler.md) |
 | [own-link-limit](design/own-link-limit.md) | how a host finds out that it should send one copy | |
 | [network-threads](design/network-threads.md) | threads for large transfers, and one write connection per server | |

@@ -79,7 +79,7 @@ and no sender knows how much background traffic a receiver has from all the othe
 
 - A fetch, or a transfer of full copies, continues although later commits release its epochs. A transfer that starts afterwards would bring less, but it can also be a full copy. This matters only if
   the catch-up outlasts `retain_count` checkpoints.
-- A server that was paused for a whole epoch keeps its session, so it still fetches urgently, and can double one checkpoint's time.
+- A server that returns before the commit of the epoch that it has partly missed fetches that part urgently. A long pause [counts as an outage](checkpoint-tail.md#each-change).
 
 ## A commit pause of 27 s
 

@@ -52,7 +52,7 @@ those machines had no verdict, but it is not known whether they had such a tail.
 | Writers skipped a slow member although another one of the group was catching up, or had been skipped earlier. The commit then waited 27 s for repairs, which cost 8 times their bytes. | The leader states the order in which servers were first skipped. | a returning server and one at 60%: no change; 32.5 → 18.2, and the commit 15.1 → 0.1 |
 | Eight servers divide their host's link unequally. On 3,200 servers, that and saturated processors gave 788 verdicts. | The reference is the median *host*, and a server's rate counts as at least its host's mean. | ten hosts: one verdict → none |
 
-On 400 machines, [the gain with 8+2 was much smaller](../measurements/where-the-time-goes.md#after-those-changes). The first change has a price: such a commit has two copies, or k+1 slots, in the stragglers' groups until they have caught up. Waiting would reach the
+On 400 machines, [the gain with 8+2 was much smaller](../measurements/where-the-time-goes.md#after-those-changes). The [next design](checkpoint-tail.md) replaced the wait for drained servers, and the commit's wait for a slow server's repair. The first change has a price: such a commit has two copies, or k+1 slots, in the stragglers' groups until they have caught up. Waiting would reach the
 full redundancy no earlier with three copies, and the epoch would be uncommitted meanwhile.
 
 | Option | Why not |
