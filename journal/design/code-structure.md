@@ -38,8 +38,11 @@ The trace hashes of 24 simulator seeds, six of each profile, were equal before a
 
 ## Lock annotations
 
-Every `std::mutex` in `src/` and the bindings became an annotated `Mutex`, and `common/mutex.h` makes a violation a compile error. The
-analysis found no unlocked access. These stay unchecked:
+Every `std::mutex` in `src/` and the bindings became an annotated `Mutex`, and `-Werror=thread-safety` makes a violation a compile error.
+
+At first a `#pragma clang diagnostic error` in `common/mutex.h` was meant to do that. The build passed, but so did a file from which a lock
+had been removed: the pragma changed how misplaced annotations were reported, but did not start the analysis. With the flag, three removed locks
+were three failed files, and the real code had no unlocked access. These stay unchecked:
 
 | State | Why |
 |---|---|

@@ -4,14 +4,10 @@
 
 #include <mutex>
 
-// Clang checks ABSL_GUARDED_BY and ABSL_EXCLUSIVE_LOCKS_REQUIRED in every file that uses a Mutex.
-#ifdef __clang__
-#pragma clang diagnostic error "-Wthread-safety"
-#endif
-
 namespace epochstore {
 
-// A std::mutex with the annotations that libstdc++ lacks. Only a MutexLock locks it.
+// A std::mutex with the annotations that libstdc++ lacks. Only a MutexLock locks it. With Clang, a
+// violation of ABSL_GUARDED_BY or ABSL_EXCLUSIVE_LOCKS_REQUIRED is a compile error.
 class ABSL_LOCKABLE Mutex {
  private:
   friend class MutexLock;
