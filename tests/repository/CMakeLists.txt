@@ -1,6 +1,6 @@
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
-foreach(name IN ITEMS formats includes links references)
+foreach(name IN ITEMS formats includes known_issues links references)
   epochstore_add_test(repository_${name} DETERMINISTIC RELEASE_ONLY
                       COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/test_${name}.py)
 endforeach()
