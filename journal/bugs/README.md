@@ -217,7 +217,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [A rebuilt log admits a lost commit after 64 leaderships](log-recovery/rebuild-forgets-old-fork.md) |
+| open | [A cut-off server reports a retained epoch as released](log-recovery/cut-off-server-reports-lost-release.md) |
 | fixed | [A cut-off server served a lost commit under a reused epoch number](log-recovery/cut-off-server-serves-lost-commit.md) |
 | fixed | [After `rebuild-log`, a repeated export cannot restore a missing manifest](log-recovery/export-after-rebuild-needs-manifest.md) |
 | fixed | [The hold after a restart aborted every checkpoint of a container with a quota](log-recovery/hold-exhausts-quota.md) |
@@ -228,6 +228,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [`rebuild-log --force` aborted a commit that had returned](log-recovery/rebuild-aborts-returned-commit.md) |
 | fixed | [`rebuild-log` admitted a server with a lost commit](log-recovery/rebuild-admits-forked-server.md) |
 | fixed | [`rebuild-log` dropped a commit that 16 later ranges of epochs followed](log-recovery/rebuild-drops-commit-before-epoch-gaps.md) |
+| fixed | [A rebuilt log admits a lost commit after 64 leaderships](log-recovery/rebuild-forgets-old-fork.md) |
 | fixed | [`rebuild-log` restored a group's former members](log-recovery/rebuild-restores-former-members.md) |
 | fixed | [`rebuild-log` counts a rolled-back server as present](log-recovery/rebuild-trusts-rolled-back-server.md) |
 | fixed | [Repeated record requests delayed busy servers](log-recovery/record-requests-delay-busy-servers.md) |

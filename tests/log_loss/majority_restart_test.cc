@@ -1,6 +1,8 @@
 // Two of three coordinators resume without the third, with the witnesses as their evidence.
 #include <gtest/gtest-spi.h>
 
+#include <gtest/gtest-spi.h>
+
 #include "coordinator/state/witness_set.h"
 #include "coordinator/test_messages.h"
 #include "log_loss/test_cluster.h"
@@ -178,6 +180,23 @@ class LostCommitTest : public MajorityRestartTest {
     block_coordinator_links();
   }
 
+  // Rack 0 frees epoch 1 after a deletion of its named snapshot, which the log then loses.
+  void lose_snapshot_deletion() {
+    ASSERT_EQ(name_snapshot("spinup").to_string(), "ok");
+    for (const EpochNumber epoch : {2, 3, 4}) ASSERT_EQ(commit_epoch(epoch).to_string(), "ok");
+    simulation.run_for(2s);
+    const Images backup = copy_logs();
+    const auto client = make_client();
+    const auto container = simulation.run_task(client->open_container("ocean"));
+    for (const uint32_t rack : {1, 2, 3}) set_rack_running(rack, false);
+    ASSERT_EQ(simulation.run_task(container->delete_named_snapshot("spinup")).to_string(), "ok");
+    simulation.run_for(5s);
+    block_coordinator_links();
+    replace_logs(backup);
+    start_nodes();
+    ASSERT_EQ(commit_epoch(5, /*first_chunk=*/0, /*chunk_count=*/0).to_string(), "ok");
+  }
+
   void block_coordinator_links() {
     for (const uint32_t server : {0, 4, 8}) {
       for (const auto* coordinator : coordinator_nodes) {
@@ -285,23 +304,17 @@ TEST_F(LostCommitTest, LowerBoundReadGetsThePublishedEpoch) {
   EXPECT_EQ(list_view_digests(/*rack=*/0, "epoch: 1 is_lower_bound: true"), expected_digests);
 }
 
-// Rack 0 has freed epoch 1 after a deletion of its named snapshot, which the log then loses.
+TEST_F(LostCommitTest, KnownIssueServerDoesNotReportALostReleaseToReaders) {
+  ASSERT_NO_FATAL_FAILURE(lose_snapshot_deletion());
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_NE(verify_view(0, "epoch: 1").status().code(), ErrorCode::kSnapshotReleased),
+      "kSnapshotReleased");
+}
+
 TEST_F(LostCommitTest, ServerInstallsNoTransferThatLacksARetainedEpoch) {
-  ASSERT_EQ(name_snapshot("spinup").to_string(), "ok");
-  for (const EpochNumber epoch : {2, 3, 4}) ASSERT_EQ(commit_epoch(epoch).to_string(), "ok");
-  simulation.run_for(2s);
   const auto expected_digests = list_view_digests(/*rack=*/1, "epoch: 1");
   ASSERT_FALSE(expected_digests.empty());
-  const Images backup = copy_logs();
-  const auto client = make_client();
-  const auto container = simulation.run_task(client->open_container("ocean"));
-  for (const uint32_t rack : {1, 2, 3}) set_rack_running(rack, false);
-  ASSERT_EQ(simulation.run_task(container->delete_named_snapshot("spinup")).to_string(), "ok");
-  simulation.run_for(5s);
-  block_coordinator_links();
-  replace_logs(backup);
-  start_nodes();
-  ASSERT_EQ(commit_epoch(5, /*first_chunk=*/0, /*chunk_count=*/0).to_string(), "ok");
+  ASSERT_NO_FATAL_FAILURE(lose_snapshot_deletion());
 
   // Rack 1 restarts on empty disks, and rack 0 is its only source.
   for (const uint32_t rack : {2, 3}) set_rack_running(rack, false);
@@ -391,11 +404,37 @@ TEST_F(LostCommitRebuildTest, ServerThatMissed63LeadershipsServesNoLostCommit) {
   expect_equal_replicas(/*epoch=*/65);
 }
 
-TEST_F(LostCommitRebuildTest, KnownIssueServerThatMissed65LeadershipsServesNoLostCommit) {
+TEST_F(LostCommitRebuildTest, ServerThatMissed65LeadershipsServesNoLostCommit) {
   ASSERT_NO_FATAL_FAILURE(reuse_epoch_after_restore(/*leadership_count=*/64));
   ASSERT_EQ(install_log(*rebuild_log()).to_string(), "ok");
   set_rack_running(0, true);
-  EXPECT_NONFATAL_FAILURE(expect_equal_replicas(/*epoch=*/67), " 2,");
+  expect_equal_replicas(/*epoch=*/67);
+  EXPECT_THAT(describe_problems(*server_nodes[0]), StartsWith("log_mismatch"));
+
+  replace_logs({});
+  start_coordinators();
+  EXPECT_THAT(rebuild_log()->undecided, testing::ElementsAre(StartsWith("servers 0, 4, 8 have")));
+}
+
+TEST_F(LostCommitRebuildTest, ForcedRebuildAdmitsIntactServersThatMissed65Leaderships) {
+  set_rack_running(0, false);
+  for (EpochNumber epoch = 2; epoch <= 66; ++epoch) {
+    stop_coordinators();
+    start_coordinators();
+    ASSERT_EQ(commit_epoch(epoch, 0, /*chunk_count=*/1).to_string(), "ok");
+  }
+  replace_logs({});
+  start_nodes();
+  const Result<coordinator::RebuiltLog> log = rebuild_log();
+  EXPECT_THAT(log->undecided, testing::ElementsAre(StartsWith("servers 0, 4, 8 have")));
+  ASSERT_EQ(install_log(*log).to_string(), "ok");
+  expect_equal_replicas(/*epoch=*/66);
+  EXPECT_EQ(describe_problems(*server_nodes[0]), "");
+  EXPECT_EQ(check_snapshot(), "epoch 66");
+
+  replace_logs({});
+  start_coordinators();
+  EXPECT_THAT(rebuild_log()->undecided, testing::IsEmpty());
 }
 
 // A record lists only the last 16 ranges of commits, and each gap in the numbers starts one.

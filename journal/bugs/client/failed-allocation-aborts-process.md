@@ -21,5 +21,6 @@ Status: open
   would hang a caller that waits for it.
   A private pool, which the application could not take, is no option either: strings and vectors cross the C++ API, and the program frees them
   with its own `operator delete`. Neither was built.
+  A bounded wait would not help either: a failed allocation for a call's data must return at once, and `operator new` cannot tell the two apart.
 - **Cost:** 32 MiB of untouched address space per process, and two atomic loads per record or item.
 - **Tests:** `bindings/tests/test_memory_limits.py`. `test_process_continues_after_the_application_took_the_reserve` is expected to fail.

@@ -13,6 +13,6 @@ Status: fixed
 - **Sibling:** a restored log reported an epoch as aborted without any revision, so a rebuild took the rack's record for the newest, and committed that epoch. A leader now logs a revision
   before its first such answer, and waits for a record quorum. A revision at every restart was rejected: the servers would then refuse the current log although the backup had answered nobody.
 - **Cost:** up to 1 kB per record, and per directive after an election. A rebuild also refuses a lost revision that had no commit, as the log did before.
-- **Limit:** a server that has [missed 64 leaderships](rebuild-forgets-old-fork.md), or whose record is from 0.8.0, is still checked by epoch numbers and sums only.
+- **Sibling:** a server that had [missed 64 leaderships](rebuild-forgets-old-fork.md).
 - **Rejected:** comparing each group's sum of digests. A replica can check that only at the end of its history, and serves earlier epochs before then.
 - **Tests:** `LostCommitRebuildTest`.

@@ -8,7 +8,7 @@ Status: fixed
 - **Cause:** the target inferred the source's retained set from its log index. Indexes of two histories are not comparable. The same held for a target that had applied lost entries.
 - **Fix:** the last part states the source's retained set, and the target refuses a transfer that lacks one of its own retained epochs.
 - **Cost:** a few bytes per retained epoch and transfer.
-- **Remains:** until it reaches a leader and exits, the cut-off server answers a read of that epoch with `snapshot_released`, which fails the call.
+- **Remains:** the cut-off server [fails reads](cut-off-server-reports-lost-release.md) of that epoch.
 - **Test:** `LostCommitTest.ServerInstallsNoTransferThatLacksARetainedEpoch`.
 
 The other siblings were only read, and need no change:

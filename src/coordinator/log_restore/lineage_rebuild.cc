@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "common/error.h"
@@ -12,6 +13,11 @@ namespace epochstore::coordinator {
 namespace {
 
 // Omits the last revisions if they changed only pins, since a rebuild replaces all pins.
+uint64_t get_base_number(const wire::ClusterRecord& record) {
+  return record.revision().number() - record.revision().pin_revision_count();
+}
+
+// Up to get_base_number().
 std::vector<wire::Leadership> list_leaderships(const wire::ClusterRecord& record) {
   const wire::LogRevision& revision = record.revision();
   std::vector<wire::Leadership> leaderships;
@@ -21,10 +27,18 @@ std::vector<wire::Leadership> list_leaderships(const wire::ClusterRecord& record
     // No revision has the numbers that a rebuild has skipped.
     leadership.set_first_number(
         std::max(leadership.first_number(), last_number / kIndexesPerLog * kIndexesPerLog));
-    leadership.set_last_number(
-        std::min(last_number, revision.number() - revision.pin_revision_count()));
-    if (leadership.first_number() <= leadership.last_number()) leaderships.push_back(leadership);
+    leadership.set_last_number(std::min(last_number, get_base_number(record)));
+    if (leadership.id() != 0 && leadership.first_number() <= leadership.last_number())
+      leaderships.push_back(leadership);
   }
+  if (!leaderships.empty()) return leaderships;
+  // A record of release 0.8.0 has no list, and pins can have displaced the others from one.
+  wire::Leadership base;
+  base.set_id(revision.pin_revision_count() == 0 ? revision.leadership()
+                                                 : revision.base_leadership());
+  base.set_first_number(get_base_number(record));
+  base.set_last_number(base.first_number());
+  if (base.id() != 0) leaderships.push_back(base);
   return leaderships;
 }
 
@@ -52,36 +66,69 @@ Status make_fork_error(const Inventories& inventories, uint64_t number) {
       number, fmt::join(sides, " contradicts that of "));
 }
 
+// Only the leaderships of the newest record prove that another one precedes it.
+void report_unverifiable_servers(const Inventories& inventories,
+                                 std::vector<std::string>& undecided) {
+  uint64_t first_number = 0;
+  for (const wire::Leadership& leadership :
+       std::views::reverse(inventories.front()->cluster().leaderships())) {
+    if (leadership.id() == 0) break;
+    first_number = leadership.first_number();
+  }
+  first_number = std::min(first_number, get_base_number(inventories.front()->cluster()));
+  std::set<uint32_t> servers;
+  for (const wire::Inventory* inventory : inventories) {
+    if (get_base_number(inventory->cluster()) < first_number) servers.insert(inventory->server());
+  }
+  if (servers.empty()) return;
+  undecided.push_back(fmt::format(
+      "servers {} have missed too many leader changes to be verified; if the coordinators were "
+      "restored from a backup since they stopped, they can serve a lost commit: then start them on "
+      "empty data directories instead",
+      fmt::join(servers, ", ")));
+}
+
 }  // namespace
 
-Result<stored::Lineage> rebuild_lineage(const Inventories& inventories) {
+Result<stored::Lineage> rebuild_lineage(const Inventories& inventories,
+                                        std::vector<std::string>& undecided) {
   const wire::ClusterRecord& newest = inventories.front()->cluster();
-  // By first_number and id.
-  std::map<std::pair<uint64_t, uint64_t>, uint64_t> last_numbers;
-  for (const wire::Inventory* inventory : inventories) {
-    // The caller reports the record of another log.
-    if (inventory->cluster().revision().log_id() != newest.revision().log_id()) continue;
-    for (const wire::Leadership& leadership : list_leaderships(inventory->cluster())) {
-      uint64_t& last_number = last_numbers[{leadership.first_number(), leadership.id()}];
-      last_number = std::max(last_number, leadership.last_number());
-    }
-  }
   stored::Lineage lineage;
   lineage.set_log_id(newest.revision().log_id());
-  // Servers of release 0.8.0 recorded no leaderships.
-  lineage.set_forgotten_through(newest.leaderships().empty()
-                                    ? newest.revision().number()
-                                    : newest.leaderships(0).first_number() - 1);
-  uint64_t previous_number = 0;
-  for (const auto& [key, last_number] : last_numbers) {
-    const auto [first_number, id] = key;
-    if (first_number <= previous_number) return make_fork_error(inventories, first_number);
-    previous_number = last_number;
-    if (last_number <= lineage.forgotten_through()) continue;
-    wire::LogRevision& revision = *lineage.add_last_revisions();
-    revision.set_number(last_number);
-    revision.set_leadership(id);
+  if (newest.leaderships().empty()) {  // Servers of release 0.8.0 recorded none.
+    lineage.set_forgotten_through(newest.revision().number());
+    return lineage;
   }
+  std::map<uint64_t, wire::Leadership> leaderships_by_id;
+  for (const wire::Inventory* inventory : inventories) {
+    // The caller reports the record of another log.
+    if (inventory->cluster().revision().log_id() != lineage.log_id()) continue;
+    for (const wire::Leadership& leadership : list_leaderships(inventory->cluster())) {
+      wire::Leadership& merged =
+          leaderships_by_id.try_emplace(leadership.id(), leadership).first->second;
+      merged.set_first_number(std::min(merged.first_number(), leadership.first_number()));
+      merged.set_last_number(std::max(merged.last_number(), leadership.last_number()));
+    }
+  }
+  const auto values = std::views::values(leaderships_by_id);
+  std::vector<wire::Leadership> leaderships(values.begin(), values.end());
+  std::ranges::sort(leaderships, {}, &wire::Leadership::first_number);
+  uint64_t previous_number = 0;
+  const auto add_last_revision = [&](uint64_t number, uint64_t leadership) {
+    wire::LogRevision& revision = *lineage.add_last_revisions();
+    revision.set_number(previous_number = number);
+    revision.set_leadership(leadership);
+  };
+  for (const wire::Leadership& leadership : leaderships) {
+    const uint64_t first_number = leadership.first_number();
+    if (first_number <= previous_number) return make_fork_error(inventories, first_number);
+    // Leadership 0 stands for those that no record has, so that their servers are refused.
+    if (first_number > previous_number + 1 && first_number % kIndexesPerLog != 0) {
+      add_last_revision(first_number - 1, 0);
+    }
+    add_last_revision(leadership.last_number(), leadership.id());
+  }
+  report_unverifiable_servers(inventories, undecided);
   return lineage;
 }
 

@@ -5,7 +5,9 @@
 namespace epochstore::coordinator {
 
 // Returns a lineage that admits the recorded revisions, and their predecessors. Fails with
-// kConflict if two records have the same revision number from different leaderships.
-Result<stored::Lineage> rebuild_lineage(const Inventories& inventories);
+// kConflict if two records have the same revision number from different leaderships. Appends to
+// `undecided` if a record is too old for that comparison.
+Result<stored::Lineage> rebuild_lineage(const Inventories& inventories,
+                                        std::vector<std::string>& undecided);
 
 }  // namespace epochstore::coordinator

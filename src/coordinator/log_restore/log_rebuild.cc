@@ -227,7 +227,8 @@ Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
                                const ConfirmedCommits& commits, uint64_t leadership) {
   const Result<Inventories> sorted = sort_inventories(inventories);
   RETURN_IF_ERROR(sorted);
-  const Result<stored::Lineage> recorded_lineage = rebuild_lineage(*sorted);
+  std::vector<std::string> unverifiable;
+  const Result<stored::Lineage> recorded_lineage = rebuild_lineage(*sorted, unverifiable);
   RETURN_IF_ERROR(recorded_lineage);
   RETURN_IF_ERROR(check_common_history(*sorted));
   const wire::ClusterRecord& newest = sorted->front()->cluster();
@@ -250,6 +251,7 @@ Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
   const Result<GroupSources> sources = rebuild_groups(*sorted, snapshot, log.undecided);
   RETURN_IF_ERROR(sources);
   if (log.undecided.empty()) report_absent_servers(inventories, log);
+  log.undecided.insert(log.undecided.end(), unverifiable.begin(), unverifiable.end());
   RETURN_IF_ERROR(rebuild_containers(*sorted, *sources, commits, log));
 
   // A server that still runs can replace an incarnation that has never reported, but not the
