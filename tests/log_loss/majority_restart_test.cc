@@ -1,8 +1,6 @@
 // Two of three coordinators resume without the third, with the witnesses as their evidence.
 #include <gtest/gtest-spi.h>
 
-#include <gtest/gtest-spi.h>
-
 #include "coordinator/state/witness_set.h"
 #include "coordinator/test_messages.h"
 #include "log_loss/test_cluster.h"
