@@ -1,5 +1,6 @@
 """An ext4 file system in a sparse file, which can lose power."""
 
+import ctypes
 import fcntl
 import os
 import struct
@@ -7,6 +8,7 @@ import subprocess
 from pathlib import Path
 
 IMAGE_BYTES = 32 << 30
+CLONE_NEWNS = 0x20000
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
@@ -15,8 +17,19 @@ def can_mount_loop_devices() -> bool:
     return os.geteuid() == 0 and Path("/dev/loop-control").exists()
 
 
+def enter_mount_namespace() -> None:
+    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS) != 0:
+        raise OSError(ctypes.get_errno(), "unshare(CLONE_NEWNS) failed")
+    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+
+
 class LoopDisk:
+    """Only this process and its later children see the mount."""
+
     def __init__(self, directory: Path) -> None:
+        # Another test's new mount namespace would otherwise copy the mount. The shut-down
+        # superblock would then outlive unmount(), and mount() would attach it again.
+        enter_mount_namespace()
         self.directory = directory
         self.image_path = directory.with_suffix(".img")
         directory.mkdir()
