@@ -28,7 +28,8 @@ def is_mounted(directory):
 def start_mount_process(container_name, directory, *arguments, **options):
     try:
         command = EXECUTABLE, "mount", container_name, directory, *arguments
-        with start_process(*command, **options) as process:
+        # A mount keeps ignoring the signals that its parent ignores, as under nohup.
+        with start_process("env", "--default-signal=HUP,INT", *command, **options) as process:
             yield process
     finally:
         if is_mounted(directory):
