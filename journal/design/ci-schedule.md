@@ -41,3 +41,17 @@ The first whole run shared its machine with other builds (load 50 to 100), and t
 | simulator | about one seed in 3,000 exceeded a phase's timeout, and every change redraws the 2,000 CI seeds | see [simulator](simulator.md#cost-and-slow-seeds) |
 
 Only the first and the last were observed; the others were found by reading.
+
+## The long tests of 0.9.0
+
+The run had grown to 28 to 31 minutes. One of four storage shards took 18 of them under AddressSanitizer, and started only after the
+simulators, which each claimed all processors. No test, seed count or limit changed, except that one storage test became two.
+
+| Change | Reason |
+|---|---|
+| 12 storage shards, which start first | the ten model tests are consecutive, so each gets a shard; in a release build on a loaded machine, the slowest shard fell from 195 s to at most 112 s, as computed from the tests' times |
+| a simulator claims three quarters of the processors | still one at a time, but it no longer waits for the last single-threaded test |
+| four shards each for the coordinator and client fault tests; whole model searches start early | with the first two changes, at a load of 200 to 1,000, they ended last: 935 s, 622 s and 609 s of a stage of 1,040 s |
+| rejected: starting the linters before the sanitizer builds | reasoned: the foreground stages wait for those builds |
+
+No run on an idle machine has measured these changes, alone or together.

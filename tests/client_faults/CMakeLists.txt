@@ -1,2 +1,2 @@
 epochstore_add_module(client_faults DEPENDS epochstore_simulated_agent epochstore_server
-                      epochstore_coordinator DETERMINISTIC TEST_COST 10 TEST_SHARD_COUNT 2)
+                      epochstore_coordinator DETERMINISTIC TEST_COST 30 TEST_SHARD_COUNT 4)

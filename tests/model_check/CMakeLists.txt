@@ -8,6 +8,7 @@ foreach(model_name replication departure publication witnesses majority_restart 
                    coded_commit coded_quorum coded_aggregation)
   set(model ${PROJECT_SOURCE_DIR}/spec/${model_name}.pml)
   add_model_check(model_check_${model_name} ${model} 0)
+  set_property(TEST model_check_${model_name} PROPERTY COST 40)  # A whole search takes longest.
 
   # Each safeguard that the model can remove must be necessary.
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${model})
