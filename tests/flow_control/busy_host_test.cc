@@ -10,12 +10,14 @@ using namespace std::chrono_literals;
 class BusyHostTest : public LinkFixture {
  protected:
   // A healthy checkpoint with 8+2 takes about 14 s.
-  void start_hosts(uint32_t host_count) {
+  void start_hosts(uint32_t host_count, uint64_t first_writer_mbit = 100'000) {
     container_options_.code = "8+2";
     container_options_.retain_count = 1;
     start_cluster({.server_count = host_count,
                    .writer_count = 12,
+                   .writer_host_count = 12,
                    .server_mbit = 12,
+                   .first_host_mbit = first_writer_mbit,
                    .epoch_bytes = host_count * uint64_t{15'000'000},
                    .chunk_bytes = 25'000,
                    .rack_count = 10});
@@ -49,10 +51,16 @@ class BusyHostTest : public LinkFixture {
     }
   }
 
+  int max_percent_change_ = 0;
+
  private:
-  Task<> pause_periodically(simulation::SimulatedNode& node, int cpu_percent) {
+  Task<> pause_periodically(simulation::SimulatedNode& node, int mean_percent) {
     Runtime& runtime = *client_nodes_.back();
-    while (true) {
+    for (int count = 0, cpu_percent = mean_percent;; ++count) {
+      if (max_percent_change_ != 0 && count % 10 == 0) {
+        const auto change = static_cast<int>(runtime.generate_random() % (2 * max_percent_change_));
+        cpu_percent = std::max(mean_percent + change - max_percent_change_, 25);
+      }
       const auto period = 150ms + runtime.generate_random() % 300 * 1ms;
       // The granted bytes keep the link busy for the first 35 ms.
       const auto pause_duration = period * (100 - cpu_percent) / 100 + 35ms;
@@ -90,6 +98,15 @@ TEST_F(BusyHostTest, AHostThatBecomesNecessaryNeedsNoRepair) {
 }
 
 TEST_F(BusyHostTest, DISABLED_PrintCheckpointsWithIdleTime) { print_checkpoints(60s); }
+
+// As on a bad day: 18% of the hosts, whose rates also change every few seconds, and one
+// writer that needs 23 s.
+TEST_F(BusyHostTest, DISABLED_PrintCheckpointsWithManyHosts) {
+  start_hosts(100, /*first_writer_mbit=*/55);
+  max_percent_change_ = 25;
+  set_busy_hosts(0, {60, 25, 70, 45, 75, 55, 80, 40, 65, 70, 30, 75, 50, 60, 70, 55, 75, 65});
+  for (int count = 0; count < 3; ++count) EXPECT_GE(run_and_print_checkpoint().min_copy_count, 2);
+}
 
 TEST_F(BusyHostTest, DISABLED_PrintConsecutiveCheckpoints) { print_checkpoints(0s); }
 

@@ -1,5 +1,7 @@
 #include "coordinator/leader/skip_order.h"
 
+#include <algorithm>
+
 namespace epochstore::coordinator {
 
 void SkipOrder::update(const Observation& observation) {
@@ -13,7 +15,8 @@ void SkipOrder::update(const Observation& observation) {
     }
   }
   for (const ServerId server : observation.slow_servers) {
-    if (observation.is_very_slow(server)) entries_.at(server).order = kVerySlowOrder;
+    if (std::ranges::count(slow_servers_, server) != 0) continue;
+    entries_.at(server).is_very_slow |= observation.is_very_slow(server);
   }
   for (auto entry = entries_.begin(); entry != entries_.end();) {
     const bool may_lack_batches = std::exchange(entry->second.is_skippable, false) ||
@@ -33,7 +36,7 @@ void SkipOrder::describe(wire::HeartbeatResponse& response) const {
   for (const ServerId server : slow_servers_) response.add_slow_servers(server.value);
   for (const auto& [server, entry] : entries_) {
     response.add_skipped_servers(server.value);
-    response.add_skip_orders(entry.order);
+    response.add_skip_orders(entry.order + (entry.is_very_slow ? 0 : kOrdinaryOffset));
   }
 }
 

@@ -13,7 +13,8 @@ namespace epochstore::coordinator {
 // A commit can do without one member of a group. If writers skip a second one, it must wait for a
 // repair, which with an erasure code moves k times the skipped bytes. So the leader states which
 // servers may lack batches, and since when. Writers skip a slow server only in the groups that have
-// no earlier one. A very slow server comes first, since waiting for it costs more than the repair.
+// no earlier one. A server that is very slow at its verdict passes all that were not, since waiting
+// for it costs more than the repair. A later change would leave two members with gaps.
 class SkipOrder {
  public:
   struct Observation {
@@ -29,10 +30,12 @@ class SkipOrder {
   void describe(wire::HeartbeatResponse& response) const;
 
  private:
-  static constexpr uint32_t kVerySlowOrder = 1;  // Writers use 0 for a server that has stalled.
+  // Added to the order of a server that is not very slow.
+  static constexpr uint32_t kOrdinaryOffset = uint32_t{1} << 31;
 
   struct Entry {
     uint32_t order = 0;
+    bool is_very_slow = false;
     // It may lack batches of an undecided epoch, which its replicas' progress does not show.
     bool is_skipped_since_commit = false;
     bool is_skippable = false;  // Only during update().
@@ -40,7 +43,7 @@ class SkipOrder {
 
   std::map<ServerId, Entry> entries_;
   std::vector<ServerId> slow_servers_;
-  uint32_t last_order_ = kVerySlowOrder;
+  uint32_t last_order_ = 0;  // Writers use 0 for a server that has stalled.
 };
 
 }  // namespace epochstore::coordinator

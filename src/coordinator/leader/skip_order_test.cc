@@ -61,5 +61,18 @@ TEST_F(SkipOrderTest, AVerySlowServerComesFirst) {
   EXPECT_THAT(update({}, {kSecond}), ElementsAre(kSecond, kFirst));
 }
 
+TEST_F(SkipOrderTest, SlowServersKeepTheirOrder) {
+  update({}, {kFirst});
+  update({}, {kFirst, kSecond});
+  very_slow_ = {kSecond};
+  EXPECT_THAT(update({}, {kFirst, kSecond}), ElementsAre(kFirst, kSecond));
+}
+
+TEST_F(SkipOrderTest, VerySlowServersAreOrderedByTheirVerdicts) {
+  very_slow_ = {kFirst, kSecond};
+  update({}, {kFirst});
+  EXPECT_THAT(update({}, {kFirst, kSecond}), ElementsAre(kFirst, kSecond));
+}
+
 }  // namespace
 }  // namespace epochstore::coordinator

@@ -12,6 +12,9 @@ constexpr double kLateRateFraction = 0.9;
 // A third copy may lengthen a checkpoint by 5%, or by this fraction of the timeout.
 constexpr double kToleratedRateFraction = 0.95;
 constexpr double kToleratedDelayFraction = 0.25;
+// Beyond this many verdicts, each such fraction of the servers costs a further tolerated delay.
+constexpr double kFreeVerdictCount = 2;
+constexpr double kVerdictFractionPerDelay = 0.015;
 // Below this fraction, waiting for a server costs more than repairing another member.
 constexpr double kVerySlowRateFraction = 1.0 / 3;
 // While the median is below this fraction of its peak, slow writers set the rates, and unevenly.
@@ -46,10 +49,9 @@ void SlowServerDetector::Backlog::add_sample(Duration sample_duration, double ra
   median_byte_count += median_rate * seconds;
 }
 
-bool SlowServerDetector::Backlog::is_behind(Duration timeout) const {
+bool SlowServerDetector::Backlog::is_behind(std::chrono::duration<double> min_delay) const {
   const double fraction = byte_count / std::max(median_byte_count, 1.0);
-  return fraction < kToleratedRateFraction &&
-         duration * (1 - fraction) >= kToleratedDelayFraction * timeout;
+  return fraction < kToleratedRateFraction && duration * (1 - fraction) >= min_delay;
 }
 
 void SlowServerDetector::start_session(ServerId id, const std::string& host_name) {
@@ -107,14 +109,16 @@ void SlowServerDetector::record_load(ServerId id, const wire::InboundLoad& load,
     server.backlog.add_sample(elapsed, judged_rate, median_bytes_per_second_);
   }
   // Unless the others have been saturated, their rate is that of bursts, and too inexact.
-  const bool is_behind = is_median_saturated_ && server.backlog.is_behind(timeout_);
+  const bool is_behind =
+      is_median_saturated_ && server.backlog.is_behind(kToleratedDelayFraction * timeout_);
   if (is_slow(id)) {
     update_verdict(id, elapsed, is_saturated && (rate_fraction < kLateRateFraction || is_behind));
-  } else if (is_behind && server.backlog.late_duration >= timeout_) {
+  } else if (is_behind && server.backlog.late_duration >= timeout_ && is_worth_skipping(server)) {
     add_verdicts(id);
   } else {
     update_verdict(id, elapsed,
-                   is_saturated && rate_fraction < kSlowRateFraction && !is_only_fetching);
+                   is_saturated && rate_fraction < kSlowRateFraction && !is_only_fetching &&
+                       is_worth_skipping(server));
   }
 }
 
@@ -161,6 +165,15 @@ void SlowServerDetector::update_verdict(ServerId id, Duration sample_duration,
     server.backlog = {};
     std::erase(slow_servers_, id);
   }
+}
+
+// Each skipped server adds a catch-up, which with a code loads k others, and groups in which two
+// members are late. So the more servers are slow, the further behind the next one must be.
+bool SlowServerDetector::is_worth_skipping(const Server& server) const {
+  const double delay_factor = (static_cast<double>(slow_servers_.size()) - kFreeVerdictCount) /
+                              (kVerdictFractionPerDelay * static_cast<double>(servers_.size()));
+  return delay_factor <= 1 ||
+         server.backlog.is_behind(delay_factor * kToleratedDelayFraction * timeout_);
 }
 
 // Writers divide the common groups only of servers whose verdicts they learn together.

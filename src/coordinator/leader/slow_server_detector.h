@@ -64,8 +64,8 @@ class SlowServerDetector {
     double median_byte_count = 0;
 
     void add_sample(Duration sample_duration, double rate, double median_rate);
-    // Whether the median would have received these bytes much earlier.
-    bool is_behind(Duration timeout) const;
+    // Whether the median would have received these bytes much earlier, and by `min_delay`.
+    bool is_behind(std::chrono::duration<double> min_delay) const;
   };
   struct Server {
     Host* host = nullptr;  // Null without a session.
@@ -79,6 +79,7 @@ class SlowServerDetector {
 
   Duration get_sample_interval() const { return timeout_ / kSampleCount; }
   void update_verdict(ServerId id, Duration sample_duration, bool is_sample_slow);
+  bool is_worth_skipping(const Server& server) const;
   void add_verdicts(ServerId first_id);
   void update_median();
 

@@ -162,6 +162,28 @@ TEST_F(SlowServerDetectorTest, AServerIsNotSlowWhileItsHostHasTheUsualRate) {
   EXPECT_THAT(detector_.get_slow_servers(), ElementsAre(ServerId(0)));
 }
 
+TEST(SlowServerCountTest, ManyLateServersRaiseTheDelayForAVerdict) {
+  SlowServerDetector detector(4s);
+  std::vector<wire::InboundLoad> loads(200);
+  for (uint32_t server = 0; server < loads.size(); ++server) {
+    detector.start_session(ServerId(server), std::to_string(server));
+  }
+  // After 10 s, 40 servers are 2 s behind, and the one after them 6 s.
+  for (int report = 0; report <= 20; ++report) {
+    for (uint32_t server = 0; wire::InboundLoad & load : loads) {
+      const uint64_t late_rate = server < 40 ? 80 : 40;
+      load.set_time_us(load.time_us() + 500'000);
+      load.set_backlog_time_us(load.time_us());
+      load.set_batch_count(load.batch_count() + (server <= 40 ? late_rate : 100));
+      load.set_byte_count(load.batch_count() * 50'000);
+      detector.record_load(ServerId(server++), load, 0);
+    }
+  }
+  EXPECT_THAT(detector.get_slow_servers(),
+              testing::SizeIs(testing::AllOf(testing::Ge(6), testing::Le(9))));
+  EXPECT_TRUE(detector.is_slow(ServerId(40)));
+}
+
 TEST_F(SlowServerDetectorTest, LightLoadGivesNoEstimate) {
   report_loads(10s, {10, 0}, {10, 0});
   EXPECT_EQ(detector_.estimate_transfer_time(500), 0s);
