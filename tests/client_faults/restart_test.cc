@@ -244,6 +244,36 @@ TEST_P(CodedRestartTest, SlowOwnersKeepServingTheirCells) {
   EXPECT_GT(simulation_.sum_metrics()["client_read_stolen_items_total"], 0);
 }
 
+// Decoding their cells would take k times the work, from servers that are as busy.
+TEST_P(CodedRestartTest, CellsWaitWhileManyOwnersAreSilent) {
+  const auto set_links_blocked = [&](bool is_blocked) {
+    for (const simulation::AgentHost& host : hosts_) {
+      for (SimulatedNode* server : std::span(server_nodes_).first(4)) {
+        const simulation::Host& agent = host.list_agents().front()->get_host();
+        if (is_blocked) {
+          simulation_.get_network().block_link(server->get_host(), agent);
+        } else {
+          simulation_.get_network().unblock_link(server->get_host(), agent);
+        }
+      }
+    }
+  };
+  double degraded_count = 0;
+  const auto count_degraded_items = [&] {
+    return simulation_.sum_metrics()["client_read_degraded_items_total"];
+  };
+  const auto start_timer = client_node_.start_timer(2s, [&] {
+    degraded_count = -count_degraded_items();
+    set_links_blocked(true);
+  });
+  const auto end_timer = client_node_.start_timer(4s, [&] {
+    degraded_count += count_degraded_items();
+    set_links_blocked(false);
+  });
+  run_restart(kServerCount);
+  EXPECT_EQ(degraded_count, 0);
+}
+
 // Each degraded item can also wait for such a server, which then has to be avoided too.
 TEST_P(CodedRestartTest, AServerThatOnlyAnswersPingsStallsNoOther) {
   server_nodes_[0]->get_disk().get_options().failure = simulation::DiskFailure::kHung;

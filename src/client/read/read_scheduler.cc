@@ -176,27 +176,23 @@ void ReadScheduler::queue_item(const ItemPointer& item, Time now) {
   servers_[item->queue_server->value].queued_bytes += item->get_cost();
   selector_.add_outstanding_bytes(*item->queue_server, item->get_cost());
   mark_changed(*item->queue_server);
-  queued_bytes_ += item->get_cost();
   for (const auto& [server, is_learner, slot] : selector_.get_members(item->get_request().group)) {
     if (server == item->queue_server || is_learner) continue;
-    if (const auto& cells = item->cell_slots;
-        cells && slot != cells->owner && slot != cells->first_parity)
-      continue;
+    if (item->cell_slots && slot != item->cell_slots->owner) continue;
     get_queue(get_route(server, *item)).stealable_items.push_back(/*process_id=*/0, item);
     mark_changed(server);
   }
 }
 
-// Whether the other servers would still finish first if they decoded this one's cells.
-bool ReadScheduler::has_outsized_queue(ServerId server, const Item& item) const {
-  return servers_[server.value].queued_bytes * servers_.size() >=
-         queued_bytes_ * item.get_request().cells.grid.data_count;
+// An overloaded server can be silent too.
+bool ReadScheduler::is_bypassed(ServerId server) {
+  const PeerHealth health = links_.get_link(server).get_health();
+  return health == PeerHealth::kDown || (health == PeerHealth::kSilent && !are_owners_overloaded());
 }
 
 void ReadScheduler::dequeue_item(Item& item) {
   if (!item.queue_server) return;
   servers_[item.queue_server->value].queued_bytes -= item.get_cost();
-  queued_bytes_ -= item.get_cost();
   selector_.remove_outstanding_bytes(*item.queue_server, item.get_cost());
   item.queue_server.reset();
 }
@@ -238,8 +234,7 @@ ReadScheduler::Items ReadScheduler::take_items(Route route, bool should_steal) {
     window.reset_size();
   }
   // A bypassed server has the items that no other can serve, whose timeouts must start.
-  const bool can_steal = !is_bypassed(server) && state.stuck_request_count == 0 &&
-                         (!route.is_degraded || state.queued_bytes == 0);
+  const bool can_steal = !is_bypassed(server) && state.stuck_request_count == 0;
   const bool can_send =
       should_steal ? can_steal && window.is_open() : is_bypassed(server) || window.is_open();
   Items items;
@@ -256,7 +251,6 @@ ReadScheduler::Items ReadScheduler::take_items(Route route, bool should_steal) {
         start_steal_timer(server, steal_time - now);
         break;
       }
-      if (route.is_degraded && !has_outsized_queue(*item.queue_server, item)) continue;
     }
     byte_count += item.get_window_cost(route);
     if (items.empty()
@@ -340,8 +334,11 @@ void ReadScheduler::start_request_timer(Request& request, Duration delay) {
     // answers ones that were sent much later.
     const ServerState& state = servers_[request.route.server.value];
     const Time progress_time = std::max(request.send_time, state.response_time);
-    if (is_bypassed(request.route.server) || now - progress_time >= settings_.lag_timeout ||
-        state.answered_send_time >= request.send_time + settings_.lag_timeout) {
+    const Duration timeout = request.items.front()->cell_slots && are_owners_overloaded()
+                                 ? timeouts_.peer_call
+                                 : Duration(settings_.lag_timeout);
+    if (is_bypassed(request.route.server) || now - progress_time >= timeout ||
+        state.answered_send_time >= request.send_time + timeout) {
       return abandon_request(request);
     }
     if (!request.route.is_degraded &&
@@ -373,8 +370,9 @@ void ReadScheduler::hedge_items(const Request& request) {
   const Time now = runtime_.get_time();
   const bool is_lookup = request.items.front()->is_lookup();
   if (!is_lookup && next_probe_time_ > now) return;
-  if (request.owner_position && are_many_owners_late(get_hedge_delay(*request.items.front()) / 2))
-    return;
+  const Duration late_delay =
+      std::min(get_hedge_delay(*request.items.front()) / 2, timeouts_.max_hedge_delay);
+  if (request.owner_position && are_many_owners_late(late_delay)) return;
   std::map<Route, Items> hedges;
   for (const ItemPointer& item : request.items) {
     // If a hedge is late itself, its own request hedges again.

@@ -31,9 +31,9 @@ class TickingClock;
 // The preferred replica of an item with a CellFilter is the owner of those cells. At any other
 // member the item is *degraded*: it costs k fragments, and waits for that member's peers. Degraded
 // items therefore have a queue and a window of their own, and their delay is no evidence against
-// their server. Cells are hedged later. Their first parity member steals them only from a queue
-// that is far longer than the others, and their owner steals them back. See
-// journal/design/coded-reads.md.
+// their server. Cells are hedged later, and only their owner steals them. While many owners are
+// late, cells leave only those that are down, since each degraded item would add to the overload.
+// See journal/design/coded-reads.md.
 class ReadScheduler {
  public:
   ReadScheduler(Runtime& runtime, const Settings& settings, ClusterMonitor& monitor,
@@ -96,8 +96,7 @@ class ReadScheduler {
   void reassign_queue(ServerId server);
   std::optional<ServerId> choose_replica(const Item& item, ReplicaPolicy policy,
                                          ReplicaSelector::Predicate is_avoided, Time now);
-  bool is_bypassed(ServerId server) { return links_.get_link(server).is_bypassed(); }
-  bool has_outsized_queue(ServerId server, const Item& item) const;
+  bool is_bypassed(ServerId server);
   // Returns the items of the next request, or none.
   Items take_items(Route route, bool should_steal);
   void start_steal_timer(ServerId server, Duration delay);
@@ -106,6 +105,7 @@ class ReadScheduler {
   void start_request_timer(Request& request, Duration delay);
   Duration get_hedge_delay(const Item& item) const;
   bool are_many_owners_late(Duration min_delay) const;
+  bool are_owners_overloaded() const { return are_many_owners_late(timeouts_.max_hedge_delay); }
   void hedge_items(const Request& request);
   void delay_next_probe();
   void abandon_request(Request& request);
@@ -131,7 +131,6 @@ class ReadScheduler {
   ReplicaSelector selector_;
 
   std::deque<ServerState> servers_;
-  size_t queued_bytes_ = 0;  // Of all servers.
   Items unassigned_items_;
   std::vector<ServerId> changed_servers_;
   std::unique_ptr<Timer> dispatch_timer_;
