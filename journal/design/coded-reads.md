@@ -80,6 +80,24 @@ In a segment that exceeds the cache, records above 1 KiB are now read alone, and
 and the servers use 35 instead of 41 to 44 s of CPU (three copies: 10 s). The 600,000 disk reads remain, about one per fragment: a server would have to reorder seconds of writes to make neighbours adjacent.
 The rest of the profile is flat. Records of the real size have fragments of 240 kB, and none of these costs.
 
+## A collapse under overload
+
+At 4a22e362, on 400 machines of which 15% were short of CPU, the restart moved three quarters of its bytes in 18 s, and then took 115 s in all. The clients abandoned 420,000 of 1.5 million requests,
+and the servers handled 89 million messages, mostly fetches.
+
+**Degraded reads fed on themselves.** An owner that was silent for `suspect_timeout`, or had a long queue, lost its cells to members that decode them. Each such item makes k fetches, also from the slow servers, which silenced more of them.
+The earlier simulations missed it: they had two slow servers, and charged nothing per message.
+
+| `CodedRestartTest` with 8+2, 40 servers, 8 hosts and 307 MB; 0.4 ms per frame and system call, 450 ns per byte, and four times that on six servers | Seconds | Degraded items | Abandoned requests | Fetched MB |
+|---|---|---|---|---|
+| before | 59.7 | 17,975 | 2,305 | 336 |
+| after | 24.6 | 1,735 | 39 | 43 |
+
+The two changes were not measured separately:
+
+- **While more than two owners are late, cells leave only an owner that is down,** or that has not answered for `peer_call`. Hedges already had such a rule. A rack that loses power therefore costs the time until the leader suspects it.
+- **The parity member no longer steals.** With many slow servers every remaining queue is k times the mean. This gives up its 5% in the table above.
+
 ## A rule that the model corrected
 
 A member asks its peers for plain data at its replica's last installed epoch, which need not be retained. Serving any epoch that the peer has also installed last
