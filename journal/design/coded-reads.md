@@ -98,6 +98,9 @@ The two changes were not measured separately:
 - **While more than two owners are late, cells leave only an owner that is down,** or that has not answered for `peer_call`. Hedges already had such a rule. A rack that loses power therefore costs the time until the leader suspects it.
 - **The parity member no longer steals.** With many slow servers every remaining queue is k times the mean. This gives up its 5% in the table above.
 
+Without the slow servers, the same shape takes 9.4 s instead of 10.1. With two servers down it takes 16.8 instead of 18.1, and 15.5 instead of 14.9 if they fail during the restart.
+**Two servers down and six slow ones still take 69.6 s:** the necessary fetches also load the slow servers, and 684 requests are abandoned. The earlier code was not run to its end there. Each figure is one seed.
+
 ## A rule that the model corrected
 
 A member asks its peers for plain data at its replica's last installed epoch, which need not be retained. Serving any epoch that the peer has also installed last
