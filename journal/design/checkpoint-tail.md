@@ -46,6 +46,30 @@ build/release/bin/flow_control_test --gtest_also_run_disabled_tests --gtest_filt
 | A rack fails after a verdict. | Writers do not count the acknowledgements of a suspected member when they skip a slow one. | 26.0 → 19.8 s, and the commit 9.1 → 0.0 |
 | A server resumes after a whole epoch. | A pause of `lag_timeout` counts as an [outage](rack-catch-up.md), whose catch-up is not urgent. | the next checkpoint: +90 → +8% |
 
+## Many slow machines
+
+Changes 1 to 7 then ran on 400 machines that were far worse: plain TCP needed 21 s, 73 to 120 servers per epoch ended over 1 s behind, and 10 to 37 over 5 s. Three client machines were
+short of CPU too, and needed 23 s. **The checkpoints took 28.9, 61.1 and 35.0 s,** with commits of 5.8, 15.0 and 5.5 s. About 70 to 100 servers were skipped in each epoch. Their catch-up raised the median
+server's CPU use from about 50% to as much as 82%, and each commit waited for a few groups in which two members lacked batches. We had tuned the rule with 7% slow hosts, and a simulator in which decoding is free.
+
+| Change | Reason |
+|---|---|
+| 8. A server passes others in the order only at its verdict, and never another very slow one. | A later dip below a third of the rate made writers skip a second member. That this caused the real commits' waits is an inference. |
+| 9. Beyond two verdicts, each 1.5% of the servers raise the delay that a further one needs by 1 s. | It bounds the catch-up, and still admits the worst servers. |
+
+Simulated with 18 busy hosts of 100, whose rates change every 3 s. Three epochs back to back, with the longest commit in parentheses:
+
+| Rule | Seconds | With one writer that needs 23 s | Verdicts in the first epoch |
+|---|---|---|---|
+| before change 1, but with the new byte counts | 31.6, 20.3, 23.0 (9.5) | 29.7, 36.0, 25.5 (5.2) | 15 |
+| changes 1 to 7 | 23.2, 23.9, 23.4 (0.3) | 24.9, 28.6, 26.3 (3.4) | 16 |
+| with 8 | 21.7, 23.5, 27.6 (0.3) | 24.9, 29.9, 28.0 (0.4) | 16 |
+| with 8, and no verdict above two thirds of the rate once 4% have one | 25.3, 24.3, 27.6 (0.3) | 25.1, 24.8, 31.3 (0.4) | 7 |
+| with 8 and 9 (kept) | 18.4, 23.0, 27.2 (0.2) | 25.0, 24.5, 30.9 (0.3) | 9 |
+
+In the simulator the two changes gain nothing overall, and it did not reproduce the 61 s. They were kept for the real machines, since they end the long commits and save a quarter of the catch-up.
+The fixed cap gave its verdicts to the first servers instead of the worst. With seven busy hosts, the final rule takes 14.8, 14.3, 14.1 and 14.3 s, or back to back 14.8, 17.3, 17.4 and 24.2.
+
 ## What failed
 
 | Attempt | Result |
@@ -61,6 +85,8 @@ build/release/bin/flow_control_test --gtest_also_run_disabled_tests --gtest_filt
 ## Limits
 
 - **Back to back, skipping only postpones the cost.** A skipped second must be fetched as eight, from the links of the next epoch, and the server that fetches it is skipped again. With 40 servers, two epochs take
-  14.0 and 17.2 s, instead of 19.5 and 14.8. The commit of the fourth epoch above waits 2 to 5 s, probably for a group in which one member is still catching up and another is very slow.
+  14.0 and 17.2 s, instead of 19.5 and 14.8.
 - **A verdict lasts while fetches take a tenth of the server's full link.** Without any idle time, a server that has recovered can therefore keep it.
+- **A whole rack at 70% is not skipped,** although that would cause no conflict: change 9 counts servers, not failure domains. This was not measured.
+- **Fragments that a server fetches for readers can earn it a verdict,** as in a real restart. Only writers act on verdicts.
 - **With a rack down, 8+2 can skip no member.** The slowest machine then sets the time.
