@@ -15,9 +15,6 @@ namespace {
 constexpr size_t kMaxEventCount = 1024;
 constexpr Duration kMinBulkSlice = std::chrono::milliseconds(2);
 constexpr Duration kMaxBulkSlice = std::chrono::milliseconds(50);
-// A handler's responses are sent after the slice. That counts as other work and lengthens the next
-// slice, so without this limit the steps of a backlog would keep growing.
-constexpr size_t kMaxBulkEventsPerSlice = 256;
 constexpr Duration kSubscriptionRetryDelay = std::chrono::milliseconds(10);
 constexpr Duration kStepWindow = std::chrono::minutes(1);
 constexpr Duration kCpuSampleInterval = std::chrono::milliseconds(1);  // Each is a system call.
@@ -184,8 +181,8 @@ void EventLoop::handle_bulk_events(std::span<epoll_event> events) {
   Time now = std::chrono::steady_clock::now();
   const Time deadline =
       now + std::clamp(now - previous_end_time.value_or(now), kMinBulkSlice, kMaxBulkSlice);
-  for (size_t count = 0; const epoll_event& event : events) {
-    if (now >= deadline || count++ == kMaxBulkEventsPerSlice) {
+  for (const epoll_event& event : events) {
+    if (now >= deadline) {
       bulk_end_time_ = now;
       return;
     }

@@ -5,7 +5,6 @@
 #include <sys/eventfd.h>
 
 #include <csignal>
-#include <deque>
 #include <numeric>
 #include <thread>
 
@@ -113,16 +112,6 @@ TEST_F(EventLoopTest, AlternatesBulkHandlersAndRunsOthersBetweenThem) {
   loop->run();
   EXPECT_THAT(events_,
               AnyOf(ElementsAre(0, 1, 0, 2, 0, 1, 0, 2), ElementsAre(0, 2, 0, 1, 0, 2, 0, 1)));
-}
-
-TEST_F(EventLoopTest, LimitsTheBulkEventsOfOneIteration) {
-  const std::unique_ptr<EventLoop> loop = *EventLoop::create();
-  std::deque<ReadyHandler> handlers;
-  for (int count = 0; count < 600; ++count) handlers.emplace_back(*loop, true, make_recorder(1));
-  const ReadyHandler stopper(*loop, false, [&] { loop->stop(); });
-  loop->run();
-  EXPECT_LE(events_.size(), 256);
-  EXPECT_GT(events_.size(), 0);
 }
 
 TEST_F(EventLoopTest, ReturnsTheFirstStopError) {
