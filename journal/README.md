@@ -38,6 +38,7 @@ entry, or a part of it.
 |---|---|---|
 | [leader-overload](design/leader-overload.md) | counts instead of scans, bounded steps, and a queue of seals for many jobs | |
 | [commit-cost](design/commit-cost.md) | seals on the written groups only, postponed directives, and reports with exceptions | |
+| [scale-targets](measurements/scale-targets.md) | the ten targets for many jobs, servers, segments and arrays, and what bounds the two misses | |
 | [consensus-library](design/consensus-library.md) | libraft, and its workarounds | the recovery rule, by [coordinator-recovery](design/coordinator-recovery.md) |
 | [coordinator-recovery](design/coordinator-recovery.md) | recovery with a coordinator missing, and replacement | |
 | [log-identity](design/log-identity.md) | detecting a stale log, and rebuilding it from the servers | |

@@ -51,6 +51,8 @@ measured together, and so were the last three; a change's own gain is known only
 
 ## What bounds the missed targets
 
+[scale-targets](../measurements/scale-targets.md) has the later changes and figures.
+
 | Target | Bound |
 |---|---|
 | 3 µs per group and commit | A full commit still exchanges about four frames with each server, which has ten groups' worth of work. The kernel alone took 23% of the leader's time, or 3 µs. Heartbeats took another quarter, since the servers' share of the cores sets the run's duration. The rest is flat, and mostly cache misses: no function exceeds 7%. Going lower needs several leaders, or certificates per server instead of per group. |

@@ -46,7 +46,7 @@ All runs shared 32 cores with other work, so only CPU times and sizes are given.
 | the leader's step that places the groups, ms | 10 | 70 to 107 |
 | applying it, comparing and packing the map, ms | 5 | 70 to 100 |
 
-A slot takes no bits, since a group's members are ordered by it. Those two steps exceed the target of 50 ms, once per layout.
+A slot takes no bits, since a group's members are ordered by it. Those two steps exceeded the target of 50 ms, once per layout, and were [later shortened](../measurements/scale-targets.md#changes).
 
 The leader in `epochstore-bench ensemble --servers 400 --jobs 39 --epochs 3`, with one server down and one run each:
 

@@ -10,5 +10,5 @@ Status: fixed
 - **Fix:** listings of over 16 segments wait for a quarter of the store's memory. A segment records the groups for which it has only chunks, and neither
   listings nor lookups of older values open it for those. A lookup goes from the newest segments to the oldest, stops once no remaining one can hide its result,
   and copies its entries out of their blocks.
-- **Tests:** `LongHistoryTest`, with 800 segments and a budget of 8 MiB. Before, 24 listings took 46 MiB and a lookup 11 MiB. The run with 56,000 segments was not repeated.
+- **Tests:** `LongHistoryTest`, with 800 segments and a budget of 8 MiB. Before, 24 listings took 46 MiB and a lookup 11 MiB. A [second run](../../measurements/scale-targets.md) with 56,000 segments peaked at 426 MiB.
 - **Cost:** opening a view still visits every segment, and a listing still reads every version of its keys.
