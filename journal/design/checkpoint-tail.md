@@ -70,6 +70,18 @@ Simulated with 18 busy hosts of 100, whose rates change every 3 s. Three epochs 
 In the simulator the two changes gain nothing overall, and it did not reproduce the 61 s. They were kept for the real machines, since they end the long commits and save a quarter of the catch-up.
 The fixed cap gave its verdicts to the first servers instead of the worst. With seven busy hosts, the final rule takes 14.8, 14.3, 14.1 and 14.3 s, or back to back 14.8, 17.3, 17.4 and 24.2.
 
+## Result
+
+All nine changes ran once on [a further 400 machines](../measurements/where-the-time-goes.md), on which plain TCP needed 16.1 s. The earlier figures are from other machines, so they are no controlled comparison.
+
+| Seconds per epoch | Now | Before change 1 |
+|---|---|---|
+| 8+2, 25 s between epochs | 17.3, 16.1, 15.7, with commits of 0.35 to 0.64 | not measured |
+| 8+2, back to back | 16.8, 21.8, 21.8 | 19.0, 21.4, 20.9, where TCP needed 18.8 |
+| three copies | 35.5, 33.9 | 35.9 |
+
+The target of 15.5 s is missed narrowly with idle time, and widely without it.
+
 ## What failed
 
 | Attempt | Result |
