@@ -95,7 +95,7 @@ The earlier simulations missed it: they had two slow servers, and charged nothin
 
 The two changes were not measured separately:
 
-- **While more than two owners are late, cells leave only an owner that is down,** or that has not answered for `peer_call`. Hedges already had such a rule. A rack that loses power therefore costs the time until the leader suspects it.
+- **While the owners of more than two failure domains are late, cells leave only an owner that is down,** or that has not answered for `peer_call`. Hedges already had such a rule. The first version counted servers, as hedges do. One silent rack then counted as overload, and stalled reads for 10 to 12 s instead of 0.8 s (`RackCodedReadTest`).
 - **The parity member no longer steals.** With many slow servers every remaining queue is k times the mean. This gives up its 5% in the table above.
 
 Without the slow servers, the same shape takes 9.4 s instead of 10.1. With two servers down it takes 16.8 instead of 18.1, and 15.5 instead of 14.9 if they fail during the restart.

@@ -34,7 +34,8 @@ class ClientFaultsTest : public testing::Test {
     for (uint32_t index = 0; index < server_count; ++index) {
       const SimulatedNode& node =
           *server_nodes_.emplace_back(&simulation_.add_node(fmt::format("server-{}", index)));
-      cluster_.initial_servers.push_back({node.get_name() + ":1", node.get_name()});
+      cluster_.initial_servers.push_back(
+          {node.get_name() + ":1", fmt::format("server-{}", index / servers_per_domain_)});
     }
     start_coordinator();
     servers_.resize(server_count);
@@ -131,6 +132,7 @@ class ClientFaultsTest : public testing::Test {
 
   simulation::Simulation simulation_{1};
   ClusterDefinition cluster_;
+  uint32_t servers_per_domain_ = 1;
   ContainerOptions container_options_;
   SimulatedNode& coordinator_node_ = simulation_.add_node("coordinator");
   SimulatedNode& client_node_ = simulation_.add_node("client");

@@ -15,7 +15,7 @@ class CodedReadTest : public ClientFaultsTest {
 
   void write_container() {
     container_options_.code = "4+2";
-    start_cluster(kServerCount, /*unreachable_timeout=*/10s);
+    start_cluster(kServerCount * servers_per_domain_, /*unreachable_timeout=*/10s);
     // The first half is compressible.
     while (elements_.size() < kSide * kSide) {
       elements_.push_back(client_node_.generate_random() >>
@@ -144,6 +144,22 @@ TEST_F(CodedReadTest, AHedgeAvoidsAnOwnerThatOnlyAnswersPings) {
       measure_duration([&] { EXPECT_EQ(verify_tiles(kTileSide).to_string(), "ok"); });
   EXPECT_LT(duration / 1ms, 1000);
   EXPECT_GT(get_counter("client_read_hedges_total"), 0);
+}
+
+class RackCodedReadTest : public CodedReadTest {
+ protected:
+  RackCodedReadTest() { servers_per_domain_ = 4; }
+};
+
+TEST_F(RackCodedReadTest, OneSilentRackIsNoOverload) {
+  ASSERT_EQ(verify_tiles(kTileSide).to_string(), "ok");
+  for (uint32_t server = 0; server < servers_per_domain_; ++server) {
+    simulation_.get_network().block_link(server_nodes_[server]->get_host(),
+                                         client_node_.get_host());
+  }
+  const Duration duration =
+      measure_duration([&] { EXPECT_EQ(verify_tiles(kTileSide).to_string(), "ok"); });
+  EXPECT_LT(duration / 1ms, 2000);
 }
 
 class SmallMemoryCodedReadTest : public CodedReadTest {

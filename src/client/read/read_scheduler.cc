@@ -364,6 +364,20 @@ bool ReadScheduler::are_many_owners_late(Duration min_delay) const {
   return servers.size() > kParityCount;
 }
 
+// Counts failure domains, since all servers of a failed rack are late, whatever the load.
+bool ReadScheduler::are_owners_overloaded() const {
+  const Time max_send_time = runtime_.get_time() - timeouts_.max_hedge_delay;
+  const auto& servers = monitor_.get_map().servers();
+  std::set<std::string_view> domains;
+  for (const Request* request : owner_requests_) {
+    if (request->send_time > max_send_time || domains.size() > kParityCount) break;
+    // The map of a restored log can lack the server.
+    const auto index = static_cast<int>(request->route.server.value);
+    if (index < servers.size()) domains.insert(servers[index].failure_domain());
+  }
+  return domains.size() > kParityCount;
+}
+
 // A hedge needs room in the window, and the server declines it unless it is idle. Hedges therefore
 // add to no overload. Catalog lookups are too small to add to one, and are exempt.
 void ReadScheduler::hedge_items(const Request& request) {

@@ -31,9 +31,9 @@ class TickingClock;
 // The preferred replica of an item with a CellFilter is the owner of those cells. At any other
 // member the item is *degraded*: it costs k fragments, and waits for that member's peers. Degraded
 // items therefore have a queue and a window of their own, and their delay is no evidence against
-// their server. Cells are hedged later, and only their owner steals them. While many owners are
-// late, cells leave only those that are down, since each degraded item would add to the overload.
-// See journal/design/coded-reads.md.
+// their server. Cells are hedged later, and only their owner steals them. While the owners of many
+// failure domains are late, cells leave only those that are down, since each degraded item would
+// add to the overload. See journal/design/coded-reads.md.
 class ReadScheduler {
  public:
   ReadScheduler(Runtime& runtime, const Settings& settings, ClusterMonitor& monitor,
@@ -105,7 +105,7 @@ class ReadScheduler {
   void start_request_timer(Request& request, Duration delay);
   Duration get_hedge_delay(const Item& item) const;
   bool are_many_owners_late(Duration min_delay) const;
-  bool are_owners_overloaded() const { return are_many_owners_late(timeouts_.max_hedge_delay); }
+  bool are_owners_overloaded() const;
   void hedge_items(const Request& request);
   void delay_next_probe();
   void abandon_request(Request& request);
