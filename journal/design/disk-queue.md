@@ -45,7 +45,7 @@ The table measures each cause by itself.
 
 ## The result
 
-b2f0ae5 and bf4820e alternated on one idle VM, with the commands of [performance](../../docs/reference/performance.md#rates).
+b2f0ae5 and bf4820e alternated on one idle VM, with the commands of [performance](../measurements/earlier-manual-figures.md#rates).
 The commits also differ in flow control, compression and the agent, so the cause of each difference is not isolated.
 
 | All three runs | b2f0ae5 | bf4820e | Target |
@@ -122,7 +122,7 @@ in `PartStreamTest`, on simulated links of 100 and 200 Mbit/s:
 ## After the return of spare files
 
 b2f0ae5 and 3d19f89, built with the switches below turned off, alternated on one VM,
-with the command of [performance](../../docs/reference/performance.md#rates). Its disk was
+with the command of [performance](../measurements/earlier-manual-figures.md#rates). Its disk was
 less than half as fast as the earlier ones under the large patterns, for both commits. During the second and third round of
 3d19f89, which also ran up to 1,000 servers, the VM waited 1,099 and 229 s for the host's CPUs, against 1 to 21 s in the other four.
 

@@ -8,7 +8,7 @@ packet that arrived out of order shrank the window for all senders. A grant cove
 write budget until its sender had used it. Four classes each had a queue, a count of bytes in transit and an overdue rule.
 
 The sections up to [the second version](#the-second-version-each-change-by-itself) describe earlier code. [checkpoint-tail.md](../measurements/checkpoint-tail.md)
-has the rules that a server's rate added, and [scaling.md](../../docs/reference/scaling.md#imperfect-networks) the current figures.
+has the rules that a server's rate added, and [scaling.md](../measurements/earlier-manual-figures.md#imperfect-networks) the current figures.
 
 ## The table
 

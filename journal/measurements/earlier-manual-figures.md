@@ -69,3 +69,105 @@ three epochs, and the figures in parentheses are from one run with immediate rep
 In single runs on random bits, back-to-back epochs took 10.7 s, and a killed or paused server added 14 to 15%. By calculation it adds
 about 5% on 100 servers or more. A restart directly after a commit shares the links with the third copy, and took twice as long in simulation.
 Four power losses of all servers before the third copy was complete lost nothing.
+
+## Many servers on one machine
+
+All nodes, 20,000 ranks and 300 readers share 32 virtual AMD EPYC cores and one virtual disk. Figures are the median (range) of
+three runs of commit 3d19f89; the worst commit and the memory are maxima. The upper ends of the ranges are from a round in which
+the VM's host was short of CPU. Every commit had three copies.
+
+```
+epochstore-bench checkpoint --coordinators 5 --readers 300 --epochs 4 --skip-restart --writers 20000 \
+  --writer-processes 100 --servers N --epoch-bytes BYTES --json
+```
+
+| Servers | Epoch | Commit time, ms | Worst commit, ms | Checkpoint time, s | CPU of all coordinators, s per epoch | Their messages per epoch | Coordinator RSS, MB | Server RSS, MB |
+|---|---|---|---|---|---|---|---|---|
+| 400 | 300 MB | 301 (301-344) | 707 | 1.1 (1.0-2.3) | 0.7 | 8,600 | 48 | 32 |
+| 1,000 | 300 MB | 276 (268-904) | 2,960 | 2.3 (2.0-3.9) | 1.3 | 22,000 | 69 | 31 |
+| 400 | 2 GB | 955 (796-1,280) | 4,620 | 5.4 (4.7-10.5) | 2.9 | 53,000 | 57 | 56 |
+
+A commit includes the [flush](../measurements/commit-time.md) of all servers' last writes to the one disk. With epochs of 2 GB, the
+slowest checkpoint took 17 to 20 s, probably because the files exceed the disk's [cache](#what-limits-the-rates).
+
+## Restarts
+
+Twelve servers on separate one-core machines with 200 Mbit/s links, of which one is down. The figures are shares of the other eleven's links or disks, from one run each on
+[several builds of 0.4.0](../design/restart-reads.md#on-12-machines).
+
+| Checkpoint | Random bits | Ocean state | Disks as the limit |
+|---|---|---|---|
+| 600 processes of 5 MB | 92% | 136 to 138% | |
+| 600 processes, 1 GB in all | 82% | 123% | 52% |
+| 30 ranks, 1.8 to 2 GB in all | | 134% | 85% |
+| 9 ranks of 0.3 GB | 86% | 119% | 79% |
+
+## Imperfect networks
+
+Commit 16d91d9 on 12 such servers, with 600 processes on three hosts and epochs of 1 GB. Each row covers three runs of two epochs,
+and plain TCP ran once under the same condition. Every commit had three copies and no repair, unless stated.
+
+| Condition | Checkpoint, s | Share of plain TCP | Read p99, ms |
+|---|---|---|---|
+| clean | 10.7 | 94% | 57 to 86 |
+| 0.3% of all packets lost | 10.7 to 10.8 | 98 to 99% | 95 to 165 |
+| 1% of the clients' packets reordered | 10.7 to 10.8 | 95 to 96% | 83 to 95 |
+| one host loses 1% | 10.7 to 10.8 | 105 to 107% | 79 to 84 |
+| one host at 300 Mbit/s | 11.5 to 11.7 | 229 to 234% | 258 to 528 |
+| one server at 50 Mbit/s; two copies | 10.7 to 10.8 | | 72 to 157 |
+| round trip of 10 ms; 12 ranks with `blocks` in records of 2 MiB | 12.0 to 12.1 | 83 to 84% | 107 to 110 |
+| the same with records of 16 MiB, and one epoch of 3 GB per run | 39.9 to 40.0 | 76% of that rate | |
+| clean; three ranks of 2.7 to 3.5 GB in 300 fields, one epoch | 92.0 | 98% of the clean rate | |
+
+- Few large records spread unevenly over the servers. In those rows, the busiest server's link was full 98 to 99% of the time.
+- When a server was cut off for 3 s during back-to-back epochs of 14.7 s, only the interrupted epoch had two copies, in three runs. The
+  server fetched 0.97 to 1.00 bytes per byte that it had missed, which made the next epoch take 18.3 to 18.7 s.
+
+## Faults
+
+No epoch aborted. On 400 servers, one run of five epochs of 33 GB had one fault in each of three epochs:
+
+| Fault, 3 s after the last join | Checkpoint, s |
+|---|---|
+| none; the first epoch, and the third | 18.7, 13.8 |
+| a follower paused for 6 s | 16.6 |
+| the leader killed | 13.4 |
+| a server paused for 6 s | 13.3, with two copies |
+
+A server that was killed during a deferred epoch of 100 GB raised its time from 26.6 to 37.8 s. On 12 servers, 16 pauses and kills of
+single nodes [added at most 0.71 s](../design/server-reports.md).
+
+## Rates
+
+Commit 3d19f89, before encryption and index copies, on a VM with 32 AMD EPYC cores and one virtual disk; median (range) of three runs of ten epochs, back to back.
+No run had a violation, and every commit had three copies. The VM's host was short of CPU in two of the three rounds.
+
+```
+epochstore-bench checkpoint --servers 12 --writers 2000 --writer-processes 50 --readers 30 \
+  --pattern PATTERN --epochs 10 --epoch-bytes BYTES --json
+```
+
+| Pattern | Epoch | Write, MB/s | Worst checkpoint, s | Read p99, ms | Restart, s | Server CPU, s/GB |
+|---|---|---|---|---|---|---|
+| `tiles` | 1.3 GB | 371 (314-396) | 6.9 (5.1-7.6) | 41 (41-43) | 0.67 (0.66-0.77) | 3.2 (2.9-3.3) |
+| `blocks` | 1 GB | 494 (454-538) | 3.0 (2.6-3.1) | 42 (33-53) | 0.47 (0.40-0.51) | 2.2 (2.2-2.7) |
+| `keys` | 200 MB | 322 (272-381) | 0.75 (0.61-1.08) | 233 (202-447) | 0.75 (0.73-1.12) | 21 (21-26) |
+| `scatter` | 500 MB | 234 (218-359) | 4.1 (3.1-4.5) | 146 (96-152) | 0.46 (0.44-1.01) | 15 (14-17) |
+
+**The virtual disks differ widely.** Except for `keys`, these runs probably exceeded this one's write cache. On another VM,
+[eight epochs](../design/spare-space.md#the-second-design) of `tiles` reached 825 to 915 MB/s, and of `blocks` 1,003 to 1,040.
+Small records are 12 to 32% slower than [at commit b2f0ae5](../design/disk-queue.md#after-the-return-of-spare-files).
+
+## What limits the rates
+
+| Measure | Limit |
+|---|---|
+| write rate of large records | The one disk stores all three copies, so the [roofline](../../benchmarks/README.md#roofline) is a third of its rate. Reads and flushes share its queue, which leaves 80 to 90% of that. |
+| sustained write rate | The virtual disk has a [write cache](../measurements/disk-roofline.md), and is several times slower once the files exceed it, as they can during a rebuild. |
+| write rate of `scatter` and `keys` | Their readers and the pause at each commit [bound it](../design/small-records.md#bounds). Aggregation lags behind back-to-back epochs, so the files outgrow the disk's cache. |
+| server CPU | Twelve servers that share one disk are mostly idle, and pay for each [wake-up](../design/data-path.md#what-remains-of-the-servers-cpu). |
+| restart rate | A restart in another decomposition [reads at random](../design/read-path.md#on-32-cores). |
+| write amplification of `scatter` | A record of 512 bytes needs 50 bytes to describe its runs and index it, and 30 more in the index copy. |
+
+The [comparison with Ceph on one disk](../../benchmarks/README.md#comparison-with-ceph) and the [suites](../../benchmarks/README.md#suites) for faults, aging and
+300 million records have no figures for this version. [The journal](../measurements/targets-0.2.0.md) has those of 0.2.0.

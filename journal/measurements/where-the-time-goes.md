@@ -114,6 +114,57 @@ The simulator has twice promised more than real slow machines gave, so these nee
 2. Is the coded restart still bound by one core per server?
 3. Does the final code keep every byte through a rack's power loss and return, and does a run on 3,200 servers finish?
 
+### A failed attempt: commit 4a22e362
+
+This had the [early verdicts](../design/checkpoint-tail.md) and the [read-ahead](../design/coded-read-ahead.md), which had gained in the simulator and on 12 machines.
+About 15% of these machines were short of CPU, and plain TCP needed 20.9 s. The coordinators had only two cores. No byte was wrong.
+
+| 8+2, back to back | Time, s | Servers finished: 50%, 90%, last, s | Clients, s | Commit, s | Cause |
+|---|---|---|---|---|---|
+| epoch 1 | 28.9 | 18.7, 25.1, 28.3 | 15.8, 16.0, 22.6 | 5.8 | 67 verdicts, so some groups had two skipped members, and the commit waited for their repair |
+| epoch 2 | **61.1** | 57.7, 60.7, 61.0 | 21.5, 21.9, 26.7 | 15.0 | the catch-up made 100 more servers late |
+| epoch 3 | 35.0 | 26.6, 32.8, 34.6 | 19.0, 19.3, 22.8 | 5.5 | the same |
+| restart | **115** | 91, 107, 115 | 80, 81, 84 | | Readers left late owners, and the decoding made more of them late: 89 million messages. The leader was deposed near the end. |
+
+Both were feedback loops that a few slow machines never start. Each verdict now raises the delay that the next needs, and cells stay with their owners while many of those are late.
+**The final code has not run on equally bad machines.** The simulator reproduces the collapse of the restart, but not the epoch of 61 s.
+
+### The final code
+
+These ran on one new set of machines. The first block is of ccc5a6ee, and the others of 0a80814b, which only reverts a limit of the event loop. Plain TCP needed 16.1 s for the 125 GB,
+and an epoch had about 15 verdicts. No run had a wrong byte, an abort or an election.
+
+| Phase | Time; limit, s | Servers finished: 50%, 90%, last, s | Clients, s | Servers' whole phase: link; CPU; waiting; finished | Commit, s |
+|---|---|---|---|---|---|
+| 8+2, epoch 1 | 17.3; 12.5 | 14.7, 15.2, 16.6 | 14.9, 15.0, 15.8 | 76%; 2%; 19%; 3% | 0.50 |
+| 25 s later | 16.1; 12.5 | 13.6, 14.1, 15.5 | 13.8, 14.0, 15.2 | 87%; 2%; 7%; 3% | 0.35 |
+| 25 s later | 15.7; 12.5 | 13.6, 14.0, 14.8 | 13.8, 13.9, 14.0 | 89%; 1%; 7%; 3% | 0.64 |
+| its restart | 25.3; 10 | 14.7, 22.7, 25.1 | 16.5, 17.0, 21.1 | 34%; 15%; 23%; 29% | |
+| three copies, epoch 1 | 35.5; 30 | 31.3, 32.3, 35.3 | 31.7, 32.0, 32.2 | 89%; 3%; 5%; 3% | 0.20 |
+| 10 s later | 33.9; 30 | 30.6, 31.6, 33.5 | 30.9, 31.3, 31.4 | 91%; 2%; 4%; 3% | 0.22 |
+| its restart | 11.9; 10 | 10.8, 10.9, 11.6 | 10.8, 11.0, 11.3 | 83%; 6%; 9%; 1% | |
+| 8+2, back to back, epoch 1 | 16.8; 12.5 | 14.2, 15.0, 16.1 | 14.6, 14.7, 14.8 | 80%; 2%; 13%; 5% | 0.42 |
+| epoch 2 | 21.8; 12.5 | 14.2, 16.0, 21.7 | 14.5, 14.6, 15.8 | 80%; 3%; 7%; 10% | 0.32 |
+| epoch 3 | 21.8; 12.5 | 15.0, 19.8, 21.7 | 14.8, 15.0, 15.2 | 67%; 2%; 12%; 18% | 0.32 |
+| 8+2, 10 s apart, before the fault | 19.7; 12.5 | 14.5, 16.0, 19.4 | 15.4, 15.5, 15.6 | 72%; 2%; 18%; 8% | 2.0 |
+| a rack loses power after 10 s | 31.1; 12.5 | 13.9, 15.7, 30.5 | 14.4, 14.5, 14.7 | 79%; 3%; 8%; 9% | 1.2 |
+| it returns after 19 s | 40.7; 12.5 | 40.3, 40.4, 40.6 | 14.4, 14.7, 14.9 | 39%; 9%; 52%; 1% | **16.8** |
+| it catches up | 27.9; 12.5 | 18.0, 22.1, 27.6 | 18.6, 18.8, 19.0 | 66%; 5%; 12%; 17% | 1.2 |
+| it has nearly finished | 16.6; 12.5 | 13.8, 14.4, 16.5 | 14.1, 14.2, 14.3 | 85%; 3%; 8%; 4% | 0.50 |
+| its restart | 29.7; 10 | 17.0, 27.0, 29.4 | 16.5, 16.9, 17.1 | 28%; 13%; 31%; 29% | |
+
+The coded restart now makes 12 million disk requests instead of 41, reads 286 GB instead of 522, and takes 4.9 s of CPU per server instead of 8.
+
+### What remains
+
+With a pause between epochs, 8+2 takes 1.26 to 1.39 times the limit, and is 2.1 times as fast as three copies on the same machines. The target of 15.5 s is missed by 1 to 12%.
+
+1. **A rack's fault still costs 2.2 to 3.3 times the limit,** and the worst epoch is worse than at 28574d79 (40.7 against 31.9 s, with another timing). Without the rack, the slowest machine sets the time.
+   When the rack returned, 42 groups had fewer than k+1 slots, and the commit waited for their repair. Writers had probably skipped slow servers there in favour of the returning members, which lacked the epoch's earlier batches.
+2. **A skipped byte costs eight bytes of catch-up,** which an epoch that follows at once pays for.
+3. **A coded restart waits for the slowest processors.** Nine tenths of the client hosts finish in 17 s. Readers no longer leave an overloaded owner, since decoding its cells costs it and others more.
+4. **The read p99 beside 8+2 is 2 to 3 times that of three copies,** since a read waits for the slowest of up to eight servers.
+
 ## One machine, against 0.8.0
 
 Three alternating runs of `limited_links.py --fields 100 --epochs 2` on an idle 32-core EPYC, with 12 servers at 200 Mbit/s:
