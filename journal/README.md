@@ -177,7 +177,7 @@ entry, or a part of it.
 | [rollback-and-retention-checks](design/rollback-and-retention-checks.md) | rollbacks and age rules in the simulator and the launch checker | |
 | [manual-review](measurements/manual-review.md) | what became of the manual's exceptions and contradictions | |
 | [testers-leads](measurements/testers-leads.md) | suspected bugs without a script, and which of them repeated | |
-| [dependency-review](measurements/dependency-review.md) | the code's assumptions against the kernel and libraft | |
+| [dependency-review](measurements/dependency-review.md) | the code's assumptions against the kernel, libraft, ISA-L, OpenSSL, libfuse and HDF5 | |
 
 ## Measurements
 

@@ -534,3 +534,61 @@ These five ran at `2db1350e`. No run had packet delay or reordering (the kernel 
 
 Random faults found none of the bugs of encryption and the mount. Triggers that were built from the source found a [hang in a forked child](../bugs/client/forked-child-blocks-in-openssl.md),
 [plaintext through a shared agent](../bugs/agent/agent-ignores-encryption-settings.md), and two mounts that stacked on one directory.
+
+## Final histories of 0.9.0
+
+Another model tester, who changed no product code, listed the promises of the manual and repeated the history checker after the last fixes. Each node and client host had a
+network namespace. The machine's load average was 300 to 800 on 32 cores. All their connections were encrypted, except for the payloads of the run with single faults.
+
+| Commit | Code | Servers | Faults beside kills, pauses, partitions and erasures | Faults | Commits | Reads |
+|---|---|---|---|---|---|---|
+| `0a80814b` | three copies, also deferred | 5 | | 57 | 934 | 998 |
+| | 2+2 | 7 | corruption and old disks in one rack; moves | 74 | 887 | 539 |
+| | 4+2 | 7 | power cuts that drop or tear unflushed writes | 65 | 755 | 561 |
+| | 8+2 | 11 | corruption and old disks in one rack | 53 | 585 | 593 |
+| | three copies and 2+2 | 12 | majority restarts; slow links | 31 | 440 | 585 |
+| | three copies and 4+2 | 7 | only one fault at a time | 25 | 962 | 760 |
+| `1d46ce80`, which changed only coded reads | 2+2 with three copies; 4+2; 8+2 | 15; 18; 11 | | 104 | 1,096 | 1,441 |
+| total | | | | 409 | 5,659 | 5,477 |
+
+| Promise | Checked | Violations |
+|---|---|---|
+| a commit survives one lost replica, and a healthy cluster two | 18 erasures of two failure domains, each with a read of every retained epoch; `verify` | none |
+| a read returns exactly the committed epochs | every read of a whole container, and 29,535 lookups by writers, against a model | none |
+| the highest committed epoch never goes down, and numbers are not reused | 6,697 queries | none |
+| closed epochs refuse writes, and none commits in part or without its dependency | 306 refused joins; every rank of every commit | none |
+| a pin lasts until its release or time to live | 2,191 reads of pins that were over 20 epochs old; 518 expiries | none |
+| named snapshots and retention keep what they state | 1,268 calls; 1,448 listings | none |
+| conflicts follow `read_epoch`, `base_epoch` and `overwrite` | every commit of the single writers; 718 conflicts | none |
+| a takeover fences earlier runs, a rollback equals its source, and a checkpointer's ranks agree | 78; 58; 1,981 steps | none |
+| every abort and error has a documented cause | 1,894 aborts | none |
+| commits continue during one fault | 12 pairs of a container and a fault above 6.5 s | one report, below |
+
+**Reports.** Six earlier runs at `4fa8ccfe` had 321 faults, 10,186 commits and 9,911 reads, and a rehearsal had 206, 7,811 and 6,957. No run had a wrong answer. Two had other reports,
+and neither the limits nor the checker were changed:
+
+- At `0a80814b`, a checkpointer committed nothing while a server was isolated for 13 s. Its job had ended by itself 1 s into the fault, and its relaunch opened the next epoch only
+  after the fault. The other containers committed meanwhile.
+- At `4fa8ccfe`, a cluster was not healthy 90 s after a server's restart, and 80 commit results had two copies without a fault. During those two minutes, reads of an unrelated
+  cluster on the machine also slowed from about 1 s to 5 to 12 s, so the machine is the likely cause. Five such restarts at `0a80814b`, and five at `4ab146de`, passed.
+
+**Planted violations.** The checker caught all 23. Two plants were first missed because they had not broken a promise: one reversed an empty listing, and one committed
+an epoch that an independent commit had freed of its dependency. They now select events that do.
+
+| Trigger, at `0a80814b` | Counts | Violations |
+|---|---|---|
+| checkpoints on limited links with up to three stragglers and a crash; then the erasure of one domain at once, or of two as soon as the cluster is healthy; all four codes, and deferred | 89 faults, 25 of them erasures; 43 commits, 37 with two copies; 56 reads of a checkpoint | none |
+| a rack with an unpublished commit, which a restore or a majority restart loses; reads, lookups and a rebuild from only that rack; then `rebuild-log` | 6 runs, one of them without the loss | none |
+| concurrent read-modify-write programs: threads, pickled copies, separate clients and jobs, on nine kinds of update | 23 faults, 1,126 commits; all 839 stale writes failed | none |
+| a small job beside eight large ones that are paused, killed or cut off | 7 faults, 52 commits; the slowest took 12.6 s | none |
+| reads of small coded records in random order, beside overwrites and corruption | 6 faults, 12,690 reads | none |
+
+Random faults found no bug. The triggers found these, all fixed:
+
+- three wrong answers in which [a rebuild admitted a lost commit](../bugs/log-recovery/rebuild-admits-forked-server.md), and [a fourth](../bugs/log-recovery/rebuild-forgets-old-fork.md) in their fix;
+- a silent rack that stalled coded reads for 10 to 12 s instead of 0.8 s, after a change that was never released.
+
+The first version of the stragglers' test lost a deferred epoch, by erasing two domains of a healthy cluster. The test was wrong: the manual says that a cluster stays healthy
+during the third copy. It now waits for `replicated_epoch`.
+
+Not covered: more than 18 servers, clock jumps, packet delay or reordering, key rotation, and full disks.

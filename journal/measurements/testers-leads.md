@@ -54,3 +54,10 @@ machine, unless the row says otherwise. Leads that already had a bug file are om
 | an acceptance between the listing and the read of a restart candidate might hide names (`markers`) | read only |
 | after `loss discard --no-snapshot` of an exactly lost definition, a restart might lack objects (`restarts`) | read only |
 | empty xarray selections with `chunks={}` differ from those in memory, or raise (`forecasters`) | seen; attributed to Dask without confirmation |
+
+## Leads of the model testers of 0.9.0
+
+| Lead | Result |
+|---|---|
+| a read of a 2+2 container did not end within 100 s, with one of four racks cut off from the coordinators, one server just erased, and the others just resumed from a pause (`history`) | seen once at `4ab146de`, without logs; did not repeat in 19 runs, in 112 further such erasures, or in two runs of later commits |
+| 60 coded epochs that could not commit, with three of 12 servers down, delayed another container's commit by 66 s, and again after a leader change (`history`) | follows from the turns that finished epochs take; not changed |
