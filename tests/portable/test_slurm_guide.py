@@ -99,6 +99,10 @@ def test_requeue_after_a_node_failure_in_mid_checkpoint(
         return get_epoch_states(hosts, "ocean") == {1: "committed", 2: "open"}
 
     wait_until(is_in_second_checkpoint)
+    # The checkpoint must outlast the following steps, which take seconds on a busy machine.
+    hosts["compute1"].run_script(
+        "tc qdisc change dev eth0 root tbf rate 10mbit burst 256k latency 50ms"
+    )
     first_bytes = count_sent_bytes(hosts["compute1"])
     wait_until(
         lambda: (
