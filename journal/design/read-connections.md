@@ -27,3 +27,14 @@ whose reads also need eight times as many servers. On 400 machines, the readers 
 | **connect to all of a container's servers while a snapshot's catalog is listed** | Built, for agents. The listing waits for handshakes anyway. |
 
 A client without an agent still connects on demand, since 20,000 of them would each hold a connection to every server. So does a process that opens at most three objects, and therefore lists nothing.
+
+## Result
+
+Three alternating runs with 100 fields, two epochs and 12 servers, on an idle 32-core EPYC. The commits differ in more than this change.
+
+| Read p99, ms | Random bits | Ocean state |
+|---|---|---|
+| 0.8.0, three copies | 89 to 111 | 79 to 115 |
+| 0a80814b, three copies | 52 to 57 | 49 to 56 |
+| 0a80814b, 4+2 | 71 to 105 | 39 to 44 |
+| 0a80814b, 8+2 | 73 to 151 | 50 to 66 |
