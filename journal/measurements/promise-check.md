@@ -484,7 +484,19 @@ Not covered on this commit:
 
 ## Counts of 0.8.0
 
-The counts are in [guarantees.md](../../docs/reference/guarantees.md#results). Every run passed at its first attempt.
+Commits `bbd8936` and `60c5915`. Every run passed at its first attempt.
+
+| Check | Counts | Violations |
+|---|---|---|
+| `run_faults.py`, once in each replication mode | 169 faults, of which 17 were key rotations; 787 commits, 57,510 reads, 3,874 refused stale writes | none |
+| `run_faults.py` with 400 servers and 20,000 ranks | 9 faults; 33 commits, 1 abort for a conflict of the workload, 98,820 reads | none |
+| `run_launches.py`: 60 episodes in each replication mode | 607 epochs, 30 damaged values, 14 losses of epochs, 22 lost logs | none |
+| `check_model.py` | 55 faults, 659 commits, 19,410 reads | none |
+| simulator | 50,000 seeds | none |
+| a model tester's own history checker | 80 faults, 8,960 commits, 10,169 reads | none |
+| power cuts of a virtual device that drops and tears unflushed writes | 157 cuts of all nodes, on ext4 and XFS | none |
+| `check_upgrade.py --crash-count 8` | from each release, 0.2.0 to 0.7.0 | none |
+| power loss of separate machines | last run for [version 0.2.0](#counts-of-020) | none |
 
 | Check | Seeds | Options |
 |---|---|---|
@@ -592,3 +604,55 @@ The first version of the stragglers' test lost a deferred epoch, by erasing two 
 during the third copy. It now waits for `replicated_epoch`.
 
 Not covered: more than 18 servers, clock jumps, packet delay or reordering, key rotation, and full disks.
+
+## Final checks of 0.9.0
+
+A model tester who changed no product code ran these at `0a80814b`, beside the whole test suite (load averages of 200 to 800 on 32 cores). The totals are in
+[guarantees.md](../../docs/reference/guarantees.md#results). Every run of the first table passed at its first attempt.
+
+| Check | Seed | Options | Faults; commits; reads |
+|---|---|---|---|
+| `run_faults.py --fields 300 --key-rotation` | 93001 | `--slow-links --agent on` | 126; 450; 31,355 |
+| | 93002 | `--replication deferred --separate-coordinators` | 77; 245; 19,185 |
+| | 93003 | `--code 4+2 --hosts 7` | 83; 277; 17,968 |
+| | 93004 | `--code 8+2 --hosts 11 --servers-per-host 1 --agent on` | 114; 434; 24,831 |
+| | 93005 | `--code 2+2 --agent off` | 75; 325; 23,761 |
+| the same at `1d46ce80` | 94003 | those of 93003 | 70; 363; 26,272 |
+| | 94004 | those of 93004 | 108; 520; 35,025 |
+| `run_faults.py --episodes 1 --power-cuts 40` on a tearing device | 93031 | | 68; 265; 7,092 |
+| | 93032 | `--code 4+2 --hosts 7 --servers-per-host 1` | 70; 210; 5,076 |
+| `run_launches.py --episodes 60` | 93011; 93012; 93013 | none; `--replication deferred`; `--code 4+2` | |
+| `check_model.py` | 93020 | | one abort, with 7 kills of all servers |
+| simulator | from 93,000,001; from 93,009,626 at `1d46ce80` | of each 2,500 seeds, 1,000 coded, 1,125 general, 250 membership and 125 sparse | |
+
+The archives of all released formats opened whole. `scripts/demo.sh` passed in a fresh clone. The tarball and the wheel, installed outside the checkout, each resumed a
+job after a restart of the cluster, with three copies and 4+2; the killed Fortran model ended bit for bit like an uninterrupted one.
+
+**The run with 400 servers and 20,000 ranks timed out twice** (options of seed 9300, and `--fields 300`). Neither history had a wrong answer, and neither has an audit.
+
+| Commit; seed | Load | Result |
+|---|---|---|
+| `4ab146de`; 91006 | 700, beside a cluster of 3,200 servers | no healthy status for 240 s; 21 leaderships in 8 minutes |
+| `d354731a`; 91006 | 500 | passed: 10 faults, 36 commits, 120,072 reads |
+| `0a80814b`; 93006 | 650 | no healthy status for 240 s in the third episode; 16 commits, 62,403 reads |
+| `1d46ce80`; 93006 | a larger share of the processors | passed: 10 faults, 27 commits, 106,413 reads |
+
+With `sched_autogroup`, Linux divides the processors among sessions, whatever their processes' priorities. The 755 processes of the third run had about 7 cores,
+while simulator seeds at idle priority, in another session, had 5. The last run had a higher weight for its session, and the same limits.
+
+**Power cuts.** The device is a FUSE file behind a loop device, and not part of the project. A first version cut the power after the harness had stopped the nodes, and
+often found no unflushed block. The final one stops at a random flush under load, and 62 of the 80 cuts dropped or tore a block. XFS was not tested, and no run disabled the nodes' flushes as a control.
+
+**Scripts of earlier bugs.** Testers' 277 scripts, which are not part of the project, showed no wrong answer or loss.
+
+| Scripts | Result |
+|---|---|
+| 240 | passed unchanged |
+| 25 | are outdated by the changelog's breaks: `read_epoch`, launch tokens, witnesses, `epochstore upgrade`, restart choices and restart pins. Three of them still exited with 0, without reaching their trigger. Copies with the upgrade steps passed. |
+| 3 | fail in their set-up, as on 0.8.0. Corrected copies of two passed; `test_log_whose_sync_failed_is_not_trusted` covers the third. |
+| 4 | failed under load, and passed in the rehearsal and when repeated: three timeouts, and one script's race with a running server. In one, six nodes below an unlistable directory logged nothing for 20 s, probably in `syncfs`. |
+| 3 | measure rates on limited links, and missed their limits under load. With a larger share of the processors, they passed. |
+| 2 | measure costs, and fail as on 0.8.0. After 80 epochs of small overwrites, a cold read takes 9.5 to 20 disk bytes per byte (0.8.0: 17). A one-key commit writes 2.8 MB per server beside 200 containers (2.9 MB). |
+
+**The harness had one defect.** A mount namespace that another test created copied the mount of `--power-cuts`, so the shut-down file system survived its remount, and all
+nodes exited with EIO. The driver now mounts in a private namespace. A separate review accepted the change.
