@@ -16,6 +16,7 @@ entry, or a part of it.
 |---|---|---|
 | [commit-protocol](design/commit-protocol.md) | one log entry and a digest proof decide an epoch | |
 | [where-the-time-goes](measurements/where-the-time-goes.md) | the main job on 400 machines, phase by phase, against its limit | |
+| [final-comparison](measurements/final-comparison.md) | 0.9.0 against 0.8.0, the first version and Ceph | |
 | [compressed-year](measurements/compressed-year.md) | 35,040 checkpoints through a rack's loss, growth and an upgrade | |
 | [commit-time](measurements/commit-time.md) | where a commit's time goes on one machine | |
 | [deferred-replication](design/deferred-replication.md) | a commit with two copies, and the third afterwards | |

@@ -59,7 +59,7 @@ its bit widths, whereas each of the three replicas must decompress a Blosc block
 
 ## Targets
 
-Commit 528a09d, with eight clusters on one VM, missed all four targets. The [current figures](../../docs/reference/compression.md#figures)
+Commit 528a09d, with eight clusters on one VM, missed all four targets. The [current figures](../measurements/earlier-manual-figures.md#compression-and-ceph)
 are of e9b5c9c, one cluster at a time. Both the code and the load changed, so the difference is no measure of either.
 
 | Target | 528a09d, eight clusters | e9b5c9c, one cluster |

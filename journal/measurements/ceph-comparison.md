@@ -32,7 +32,7 @@ A primary receives the whole object and passes on the other chunks, so the serve
 That equals or exceeds a deferred commit's 2. Primaries get half of those bytes, and Ceph's balancer ignores them, so the script now
 assigns all placement groups itself. That change was not measured alone.
 
-In the [figures](../../docs/reference/compression.md#figures), Ceph takes 1.18 to 1.25 times our time with three copies, and 1.8 to 1.9 times
+In the [figures](../measurements/earlier-manual-figures.md#compression-and-ceph), Ceph takes 1.18 to 1.25 times our time with three copies, and 1.8 to 1.9 times
 our deferred time. The goal of 2 is missed. Its better erasure-coded pool takes 1.5 to 1.6 times our deferred time, and its fastest single
 epochs 1.2 to 1.3 times. On the whole restart, both pools are slightly faster than our immediate mode.
 

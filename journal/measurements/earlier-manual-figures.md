@@ -171,3 +171,26 @@ Small records are 12 to 32% slower than [at commit b2f0ae5](../design/disk-queue
 
 The [comparison with Ceph on one disk](../../benchmarks/README.md#comparison-with-ceph) and the [suites](../../benchmarks/README.md#suites) for faults, aging and
 300 million records have no figures for this version. [The journal](../measurements/targets-0.2.0.md) has those of 0.2.0.
+
+## Compression and Ceph
+
+600 processes write 500 MB to 12 servers with 200 Mbit/s links, which takes 5.0 s uncompressed. Ceph 16.2.15
+stores [one object per rank](../../benchmarks/README.md#comparison-with-ceph), compressed by Blosc with zstd. The
+[payloads](../../benchmarks/checkpoint/README.md#verification) are Veros state. The times are the median (range) in
+seconds, over two seeds (one for 4+2) of three or four epochs. They are from commit 57ae1fa, with data in tmpfs, on a VM
+with 32 AMD EPYC cores that ran three such clusters at a time.
+
+```
+sudo scripts/benchmark/compare_payloads.py build/payloads --nominal-seconds 5 --epoch-interval-seconds 3 --skip-restart
+```
+
+| System | Random bits | Ocean, ratio 1.50 | Whole restart, ratio 2.09 | Read p99 |
+|---|---|---|---|---|
+| EpochStore | 5.37 (5.32-5.43) | 3.63 (3.59-3.85) | 2.64 (2.58-2.82) | 0.10-0.16; once 0.74 |
+| EpochStore, [deferred](../../docs/reference/deferred-replication.md) | 3.59 (3.45-3.88) | 2.38 (2.36-2.56) | 1.73 (1.70-1.84) | 0.07-0.18 |
+| Ceph, three copies | 6.53 (5.97-7.70) | 4.52 (4.23-4.71) | 3.12 (2.94-4.17) | 0.5-0.7 |
+| Ceph, 2+1 code | 6.38 (4.68-8.69) | 4.18 (2.84-5.09) | 2.52 (2.13-4.04) | 2.8-4.4 |
+| Ceph, 4+2 code | 5.70 (5.02-7.97) | 3.83 (3.45-4.75) | 2.56 (2.35-3.25) | 2.3-3.7 |
+
+Ceph's codes need half the space of three copies. With a single client link of 1,360 Mbit/s, random bits took 5.7 s,
+against Ceph's 7.2 s with three copies and 4.4 s with 2+1.
