@@ -155,6 +155,18 @@ and an epoch had about 15 verdicts. No run had a wrong byte, an abort or an elec
 
 The coded restart now makes 12 million disk requests instead of 41, reads 286 GB instead of 522, and takes 4.9 s of CPU per server instead of 8.
 
+### 3,200 servers again
+
+Eight servers shared each machine's one core and link, at commit 1d46ce80, with 8+2 and 20 s between epochs. There was no election. **The run failed,** and no host samples were kept.
+
+| Epoch | Result |
+|---|---|
+| 1 | It committed after 72.4 s. The median rank finished after 52.7 s, and the commit took 1.6 s instead of the earlier 35 to 45. |
+| 2 | After 150 s, 4,973 of 20,000 ranks had finished, and a rank's timeout aborted it: only 8 members of group 34467 had answered. |
+
+The leader issued 1,008 verdicts. At the end, 409 groups were degraded, and one machine was so short of CPU that five of its servers missed the 2 s of a status query.
+Whether those two members were merely starved was not established. The earlier run of this shape had every core saturated, mostly by the tunnel, so the next one should give each server a core.
+
 ### What remains
 
 With a pause between epochs, 8+2 takes 1.26 to 1.39 times the limit, and is 2.1 times as fast as three copies on the same machines. The target of 15.5 s is missed by 1 to 12%.
