@@ -57,6 +57,47 @@ Every limited-link run had 0 violations and min_copy_count 3. Cells list seeds 1
 | 0.8.0 | 1.97; 1.96; 1.91 | not reported | 0.480; 0.484; 0.494 |
 | now | 4.07; 4.03; 3.75 | 0.540; 0.517; 0.526 | 0.196; 0.197; 0.211 |
 
+## 1d46ce80 against the first version, 130431b
+
+Three alternating rounds on such a machine. Every `tiles` run had 0 violations and min_copy_count 3.
+
+`epochstore-bench checkpoint --servers 12 --writers 2000 --writer-processes 50 --readers 30 --epochs 5 --epoch-bytes 1000000000 --pattern tiles --value-bytes 256 --seed S` (one real disk; the restart has cold caches and one server down)
+
+| Run | Seed | Epochs, s | Write, MB/s | Commit median, ms | Read median; p99, ms | Restart, s | Server CPU, s/GB |
+|---|---|---|---|---|---|---|---|
+| first version | 1 | 1.92, 1.99, 2.49, 3.72, 3.30 | 372 | 40 | 10.4; 97 | 1.85 | 6.41 |
+| | 2 | 1.34, 1.38, 1.96, 2.47, 1.52 | 578 | 23 | 6.3; 158 | 1.51 | 4.73 |
+| | 3 | 1.24, 1.26, 2.36, 2.48, 2.23 | 522 | 27 | 6.5; 138 | 1.44 | 4.79 |
+| now, three copies | 1 | 1.16, 1.09, 2.28, 3.04, 1.24 | 567 | 36 | 3.3; 66 | 0.63 | 4.47 |
+| | 2 | 1.26, 1.03, 1.78, 4.48, 2.13 | 469 | 32 | 2.6; 52 | 0.53 | 3.32 |
+| | 3 | 1.17, 1.17, 2.02, 2.42, 1.96 | 572 | 39 | 3.9; 49 | 0.61 | 3.14 |
+| now, 8+2 | 1 | 0.62, 0.70, 0.60, 0.64, 0.67 | 1,540 | 112 | 6.2; 30 | 1.86 | 2.86 |
+| | 2 | 0.57, 0.64, 0.68, 0.73, 0.63 | 1,550 | 86 | 6.0; 33 | 1.67 | 2.71 |
+| | 3 | 0.69, 0.63, 0.62, 0.79, 0.65 | 1,480 | 92 | 6.6; 44 | 1.63 | 2.72 |
+
+The three-way write rates overlap those of the first version. The 8+2 restart with a server down takes 2.7 times that of three copies (medians; target 1.8).
+
+`real_size.py` at 1d46ce80. The 8+2 rows are `--runs random --servers 12 --container-option=--code=8+2`, without TLS; the other rows have the default server count.
+
+| Run | Round | memcpy GB/s | TCP | stored TCP | its receivers s/GB | write GB/s | % of TCP/3 | blocked, memcpys | first | rank s/GB | agent | servers | restart GB/s | restart s/GB |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| random-tls | 1 |23.8|20.4|14.5|0.374|2.97|43.6|4.32|7.94|1.36|3.72|3.69|||
+| | 2 |27.5|22.3|15.1|0.35|2.97|40|3.6|8.37|1.01|3.92|3.85|||
+| | 3 |29.4|21|16.5|0.34|3.06|43.7|3.37|8.68|0.834|3.85|3.72|||
+| ocean-tls | 1 |27.2|21.6|14.6|0.359|4|55.5|3.26|6.14|0.914|2.76|2.81|||
+| | 2 |26.6|21.4|18.6|0.3|4.3|60.3|3.13|5.78|0.83|2.69|2.69|||
+| | 3 |27.1|21.8|16.3|0.338|3.75|51.5|3.53|6.43|0.946|2.92|2.97|||
+| restart-tls | 1 |28.7|20.5|15.8|0.317|3.09|45.1|8.19|8.19|0.774|2.77|4.24|7.18|2.82|
+| | 2 |26.4|19.3|18.7|0.279|3.12|48.5|7.43|7.43|0.751|2.79|4.2|7.43|2.76|
+| | 3 |20.9|15.6|15.4|0.323|2.78|53.4|6.78|6.78|0.837|3.05|4.67|6.71|3.04|
+| random, 8+2 | 1 |28.3|20.4|15.2|0.361|6.27|92.2|4.49|4.17|1.06|0.936|1.22|||
+| | 2 |25.9|20.7|16.3|0.347|7.21|104|3.58|3.45|1.05|0.869|1.15|||
+| | 3 |33.3|19.1|14.5|0.37|6.22|97.9|5.3|4.77|1.12|0.947|1.22|||
+
+1600-connections-tls: 2.47; 2.58; 2.34 GB/s, with 1.03; 0.994; 1.05 s/GB, of which the loop has 0.298; 0.256; 0.284.
+
+On an earlier build, one server with 1,600 connections reached 5.65 GB/s at 0.44 s/GB in a run five times as long (`--bytes 100000000000`).
+
 ## Half the bytes per rank
 
 With `--nominal-seconds 5` and random bits, at f28ddd00; the range of nine epochs in three runs. Ceph is steadier at this size, and 8+2 gains less.
