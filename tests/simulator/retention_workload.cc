@@ -96,18 +96,26 @@ class RetentionWorkload {
         random_.generate_duration({}, interval * random_.pick_value({1, 1, 4, 16}) / 4));
     if (!has_outage) co_return;
     for (ClusterNode* coordinator : coordinators) coordinator->start();
+    co_await wait_for_witnesses();
     co_await environment_.administrator.wait_until_healthy();
-    // No epoch is released until every witness has registered, even one without a replica.
-    while (!co_await are_witnesses_up()) {
-      co_await environment_.controller.sleep_for(Administrator::kPollInterval);
-    }
   }
 
-  Task<bool> are_witnesses_up() {
-    const auto status = co_await environment_.administrator.get_cluster_status();
-    co_return status.is_ok() && std::ranges::all_of(status->servers(), [](const auto& server) {
-      return server.is_up() || !server.is_witness();
-    });
+  // No epoch is released until every witness has registered, even one without a replica, or one
+  // that the leader has replaced meanwhile.
+  Task<> wait_for_witnesses() {
+    std::set<int> witnesses;
+    while (true) {
+      const auto status = co_await environment_.administrator.get_cluster_status();
+      if (status.is_ok()) {
+        bool has_absent_witness = false;
+        for (int id = 0; id < status->servers_size(); ++id) {
+          if (status->servers(id).is_witness()) witnesses.insert(id);
+          has_absent_witness |= !status->servers(id).is_up() && witnesses.contains(id);
+        }
+        if (!has_absent_witness) co_return;
+      }
+      co_await environment_.controller.sleep_for(Administrator::kPollInterval);
+    }
   }
 
   Task<Status> check_listing(const client::ContainerClient& container) {
