@@ -628,6 +628,9 @@ A model tester who changed no product code ran these at `0a80814b`, beside the w
 The archives of all released formats opened whole. `scripts/demo.sh` passed in a fresh clone. The tarball and the wheel, installed outside the checkout, each resumed a
 job after a restart of the cluster, with three copies and 4+2; the killed Fortran model ended bit for bit like an uninterrupted one.
 
+**One of the 50,000 seeds failed:** coded seed 93025143 retained two epochs more than its age rules allow. After an outage, the leader holds all retained epochs until each witness has registered.
+One was so late that the leader replaced it, and the checker waited only for the current witnesses. With a wait for that server, the same schedule passed. The checker now also waits for replaced witnesses.
+
 **The run with 400 servers and 20,000 ranks timed out twice** (options of seed 9300, and `--fields 300`). Neither history had a wrong answer, and neither has an audit.
 
 | Commit; seed | Load | Result |

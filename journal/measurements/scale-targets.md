@@ -6,7 +6,7 @@ All nodes ran on one machine with 32 cores, with default settings, three coordin
 
 | # | Measure | Target | Measured | Commit | Verdict, and what bounds a miss |
 |---|---|---|---|---|---|
-| 1 | jobs that checkpoint at once on 1,200 servers | 200, no election | 200 in 51 s, no election | before 7e9e69b8 | Met then. At ac62ce2b, 100 jobs took 29 s without an election. The one run with 200 hit its limit of 140 s for all phases, and printed nothing; the run with 100 had taken about 77 s. |
+| 1 | jobs that checkpoint at once on 1,200 servers | 200, no election | 200 in 44 s, no election | 1d46ce80, quiet | Met. The leader took 9.5 µs per group, its longest step 102 ms, and the failover 1.8 s. An earlier run hit its limit of 140 s for all phases; this one took 137 s in all. |
 | 2 | leader CPU per group and commit | 3 µs | 5.9 on 400 servers, 12 on 1,200. With 8+2: 24 on 1,200, and 41 to 53 on 3,200. | ac62ce2b, quiet | **Missed.** A full commit sends each server about two frames, and [sending them](#where-the-leaders-time-goes) alone exceeds the target. Tried: changes 1 and 6 below, and [commit-cost](../design/commit-cost.md). Going lower needs several leaders, or a tree of relays. |
 | 3 | the leader's longest step, in CPU time | 50 ms | 19 on 400 servers, and 27 while an eighth of them is rebuilt (loaded). 58 and 84 on 1,200. On 3,200, 82 to 179, and once 698. | ac62ce2b, quiet | **Met on 400 servers, missed above.** The metric includes the cluster's creation, which had the longest steps of the loaded profiles: formatting (158 ms on 3,200 servers), and sending the first maps. Their later steps took up to 38 ms on 1,200 servers, and about 60 on 3,200, or 126 in the failover, mostly in `sendmsg`. The quiet runs were not profiled. Tried: changes 2 to 5, and a limit that was removed again. |
 | 4 | commit of 8 bytes on 3,200 servers, against 400 | 1.5 times | 1.25 times: 4.5 and 3.6 ms | 3f1df572, loaded | Met. |
