@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(epochstore VERSION 0.9.0 LANGUAGES C CXX)
+project(epochstore VERSION 0.10.0 LANGUAGES C CXX)
 
 option(EPOCHSTORE_BUILD_TESTS "Build the tests" ON)
 option(EPOCHSTORE_BUILD_FUZZERS "Link each *_fuzzer.cc with libFuzzer" OFF)

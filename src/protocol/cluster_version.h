@@ -18,6 +18,9 @@ inline uint32_t get_cluster_version(const wire::ClusterMap& map) {
   return std::max(map.cluster_version(), kFirstClusterVersion);
 }
 
+// The gate of every format, and of every effect of a log command, that release 0.9.0 lacks.
+inline bool allows_protocol_9(const wire::ClusterMap& map) { return get_cluster_version(map) >= 9; }
+
 // Checks that this build can be a node of a cluster with `cluster_version`.
 Status check_cluster_version(uint32_t cluster_version);
 
