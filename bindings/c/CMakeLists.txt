@@ -1,6 +1,6 @@
 # libepochstore.so: the C API and the C++ client.
-add_library(epochstore_shared SHARED client_api.cc conversion.cc files_api.cc reader_api.cc
-            retention_api.cc run_api.cc writer_api.cc)
+add_library(epochstore_shared SHARED client_api.cc conversion.cc files_api.cc read_queue.cc
+            reader_api.cc retention_api.cc run_api.cc writer_api.cc)
 add_dependencies(epochstore_shared epochstore-agent)
 add_library(epochstore::client ALIAS epochstore_shared)
 set_target_properties(epochstore_shared PROPERTIES

@@ -3,12 +3,12 @@
 #include <map>
 #include <optional>
 #include <string>
-#include <thread>
 #include <vector>
 
 #include "common/mutex.h"
 #include "epochstore/client.h"
 #include "epochstore/epochstore.h"
+#include "read_queue.h"
 
 struct epochstore_client {
   epochstore::Client client;
@@ -48,8 +48,8 @@ struct epochstore_epoch {
 // The readers are immutable, so their use needs no lock.
 struct epochstore_snapshot {
   epochstore::Snapshot snapshot;
+  epochstore::c_api::ReadQueue read_queue;
   epochstore::Mutex mutex;
-  std::map<std::thread::id, std::vector<epochstore::ArrayRead>> queued_reads ABSL_GUARDED_BY(mutex);
   std::map<std::string, epochstore_array_reader> arrays ABSL_GUARDED_BY(mutex);
   std::map<std::string, epochstore_key_value_reader> key_values ABSL_GUARDED_BY(mutex);
 };

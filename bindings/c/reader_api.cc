@@ -74,7 +74,8 @@ epochstore_status epochstore_get_snapshot_epoch(const epochstore_snapshot* snaps
 epochstore_status epochstore_release_snapshot(epochstore_snapshot* snapshot) {
   return run_call([&]() -> Status {
     RETURN_IF_NULL(snapshot);
-    return snapshot->snapshot.release();
+    RETURN_IF_ERROR(snapshot->snapshot.release());
+    return snapshot->read_queue.check_all_attempted();
   });
 }
 
@@ -180,8 +181,7 @@ epochstore_status epochstore_queue_read(const epochstore_array_reader* reader,
   return run_call([&]() -> Status {
     Result<ArrayRead> read = to_array_read(reader, selection, data, byte_count, strides);
     RETURN_IF_ERROR(read);
-    const MutexLock lock(reader->snapshot->mutex);
-    reader->snapshot->queued_reads[std::this_thread::get_id()].push_back(*std::move(read));
+    reader->snapshot->read_queue.add_read(*std::move(read));
     return {};
   });
 }
@@ -189,10 +189,7 @@ epochstore_status epochstore_queue_read(const epochstore_array_reader* reader,
 epochstore_status epochstore_run_queued_reads(epochstore_snapshot* snapshot) {
   return run_call([&]() -> Status {
     RETURN_IF_NULL(snapshot);
-    MutexLock lock(snapshot->mutex);
-    const auto reads = snapshot->queued_reads.extract(std::this_thread::get_id());
-    lock.unlock();
-    return reads ? snapshot->snapshot.read_many(reads.mapped()) : Status();
+    return snapshot->read_queue.run_reads(snapshot->snapshot);
   });
 }
 

@@ -91,7 +91,7 @@ contains
     include 'queue_read.inc'
   end subroutine
 
-  !> Concurrently makes the reads that this thread has queued with queue_read.
+  !> Concurrently makes the reads that any thread has queued with queue_read.
   subroutine run_queued_reads(self, status)
     class(epochstore_snapshot), intent(in) :: self
     integer, intent(out), optional :: status

@@ -6,7 +6,14 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from harness import EXECUTABLE, compile_program, run_command
+from harness import (
+    EXECUTABLE,
+    TIMEOUT_SECONDS,
+    compile_program,
+    pause_nodes,
+    run_command,
+    start_process,
+)
 
 import epochstore
 
@@ -35,6 +42,33 @@ def test_fortran_queued_reads(container, install_prefix, output_directory):
         "gfortran", source, "epochstore-fortran", install_prefix, output_directory, "-O2"
     )
     run_command(program, container.name)
+
+
+@pytest.fixture
+def queue_command(container, install_prefix, output_directory):
+    with container.open_epoch(1) as epoch:
+        epoch.require_array("a", (4,))[:] = [1, 2, 3, 4]
+    source = Path(__file__).with_name("c_queued_reads_check.c")
+    program = compile_program(
+        "gcc", source, "epochstore", install_prefix, output_directory, "-pthread"
+    )
+    return program, container.name
+
+
+@pytest.mark.parametrize("check_name", ["one_run", "run_per_thread", "omitted_run"])
+def test_no_queued_read_is_dropped(queue_command, check_name):
+    run_command(*queue_command, check_name)
+
+
+@pytest.mark.parametrize("check_name", ["timeout", "timeout_and_new_read"])
+def test_queued_reads_after_a_timeout(queue_command, check_name):
+    with start_process(*queue_command, check_name) as process:
+        assert process.stdout.readline() == "ready\n"
+        with pause_nodes("server"):
+            print(file=process.stdin, flush=True)
+            assert process.stdout.readline() == "ready\n"
+        error = process.communicate("\n", timeout=TIMEOUT_SECONDS)[1]
+    assert process.returncode == 0, error
 
 
 def test_fortran_queued_read_of_a_vector_subscript_does_not_compile(

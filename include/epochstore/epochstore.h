@@ -417,7 +417,8 @@ epochstore_status epochstore_borrow_snapshot(const epochstore_container* contain
                                              epochstore_snapshot** snapshot);
 epochstore_status epochstore_get_snapshot_epoch(const epochstore_snapshot* snapshot,
                                                 uint64_t* epoch);
-// Ends the pin; later reads fail with EPOCHSTORE_SNAPSHOT_RELEASED. Idempotent.
+// Ends the pin; later reads fail with EPOCHSTORE_SNAPSHOT_RELEASED. Idempotent. If reads were
+// queued but never run, it ends the pin and fails with EPOCHSTORE_INVALID_ARGUMENT.
 epochstore_status epochstore_release_snapshot(epochstore_snapshot* snapshot);
 // Keeps the pin for at least `time_to_live_ms` from now; 0 means that of its options.
 epochstore_status epochstore_renew_snapshot(const epochstore_snapshot* snapshot,
@@ -428,7 +429,8 @@ void epochstore_close_snapshot(epochstore_snapshot* snapshot);
 // `prefix` may be NULL.
 epochstore_status epochstore_list_objects(const epochstore_snapshot* snapshot, const char* prefix,
                                           epochstore_name_callback callback, void* context);
-// Yields the last epoch that required or updated the object `name`, or 0 if that is unknown.
+// Yields the last epoch that required or updated the object `name`, or 0 if that is unknown. After
+// a clone or import, an earlier epoch of the source is a negative int64_t.
 epochstore_status epochstore_get_write_epoch(const epochstore_snapshot* snapshot, const char* name,
                                              uint64_t* epoch);
 epochstore_status epochstore_get_attribute(const epochstore_snapshot* snapshot,
@@ -453,12 +455,13 @@ epochstore_status epochstore_get_reader_spec(const epochstore_array_reader* read
 epochstore_status epochstore_read_array(const epochstore_array_reader* reader,
                                         const epochstore_selection* selection, void* data,
                                         size_t byte_count, const int64_t* strides);
-// Queues such a read in the reader's snapshot. Only `data` must stay valid until
-// epochstore_run_queued_reads(), which concurrently makes the reads that the calling thread has
-// queued.
+// Queues such a read in the reader's snapshot. Only `data` must stay valid, until
+// epochstore_run_queued_reads() has succeeded, or has failed in the same thread.
 epochstore_status epochstore_queue_read(const epochstore_array_reader* reader,
                                         const epochstore_selection* selection, void* data,
                                         size_t byte_count, const int64_t* strides);
+// Concurrently makes the reads that any thread has queued. After a failure, the same thread can
+// call it again to repeat them, or queue new reads, which replace its failed ones.
 epochstore_status epochstore_run_queued_reads(epochstore_snapshot* snapshot);
 
 epochstore_status epochstore_open_key_value(epochstore_snapshot* snapshot, const char* name,

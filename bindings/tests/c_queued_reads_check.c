@@ -1,0 +1,104 @@
+// Reads the array "a", which holds 1 to 4, through the queue. The arguments are the container and
+// the name of a check.
+
+#include <epochstore/epochstore.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+#define CHECK(condition) check_condition(condition, #condition, __LINE__)
+#define CHECK_OK(call) CHECK((call) == EPOCHSTORE_OK)
+
+enum { kElementCount = 4, kThreadCount = 4, kRoundCount = 200 };
+static const double kExpected[kElementCount] = {1, 2, 3, 4};
+static epochstore_snapshot* snapshot;
+static const epochstore_array_reader* reader;
+
+static void check_condition(bool condition, const char* text, int line) {
+  if (condition) return;
+  fprintf(stderr, "line %d: %s is false; last error: %s\n", line, text,
+          epochstore_get_error_message());
+  exit(1);
+}
+
+static bool is_filled(const double* values) {
+  for (int index = 0; index < kElementCount; ++index) {
+    if (values[index] != kExpected[index]) return false;
+  }
+  return true;
+}
+
+static void* queue_read(void* values) {
+  CHECK_OK(epochstore_queue_read(reader, NULL, values, sizeof kExpected, NULL));
+  return NULL;
+}
+
+static void* queue_and_run_reads(void* values) {
+  for (int round = 0; round < kRoundCount; ++round) {
+    for (int index = 0; index < kElementCount; ++index) ((double*)values)[index] = 0;
+    queue_read(values);
+    CHECK_OK(epochstore_run_queued_reads(snapshot));
+    CHECK(is_filled(values));
+  }
+  return NULL;
+}
+
+static void check_threads(void* (*run_thread)(void*)) {
+  double values[kThreadCount][kElementCount] = {{0}};
+  pthread_t threads[kThreadCount];
+  for (int index = 0; index < kThreadCount; ++index) {
+    CHECK(pthread_create(&threads[index], NULL, run_thread, values[index]) == 0);
+  }
+  for (int index = 0; index < kThreadCount; ++index) pthread_join(threads[index], NULL);
+  CHECK_OK(epochstore_run_queued_reads(snapshot));
+  for (int index = 0; index < kThreadCount; ++index) CHECK(is_filled(values[index]));
+}
+
+static void wait_for_test(void) {
+  puts("ready");
+  fflush(stdout);
+  CHECK(getchar() == '\n');
+}
+
+// The test pauses the servers between the two calls of wait_for_test().
+static void check_timeout(bool queues_again) {
+  double first[kElementCount] = {0};
+  double second[kElementCount] = {0};
+  queue_read(first);
+  wait_for_test();
+  CHECK(epochstore_run_queued_reads(snapshot) == EPOCHSTORE_TIMEOUT);
+  wait_for_test();
+  if (queues_again) queue_read(second);
+  epochstore_status status = EPOCHSTORE_TIMEOUT;
+  while (status == EPOCHSTORE_TIMEOUT) status = epochstore_run_queued_reads(snapshot);
+  CHECK_OK(status);
+  CHECK(is_filled(first) == !queues_again && is_filled(second) == queues_again);
+}
+
+int main(int argument_count, char** arguments) {
+  CHECK(argument_count == 3);
+  const char* const check_name = arguments[2];
+  const bool has_outage = strncmp(check_name, "timeout", strlen("timeout")) == 0;
+  const epochstore_client_options options = {.unreachable_timeout_ms = has_outage ? 3000 : 0};
+  epochstore_client* client = NULL;
+  epochstore_container* container = NULL;
+  CHECK_OK(epochstore_connect(NULL, &options, &client));
+  CHECK_OK(epochstore_open_container(client, arguments[1], &container));
+  CHECK_OK(epochstore_acquire_snapshot(container, NULL, &snapshot));
+  CHECK_OK(epochstore_open_array(snapshot, "a", &reader));
+  double values[kElementCount];
+  if (has_outage) {
+    check_timeout(strcmp(check_name, "timeout_and_new_read") == 0);
+  } else if (strcmp(check_name, "omitted_run") == 0) {
+    queue_read(values);
+    CHECK(epochstore_release_snapshot(snapshot) == EPOCHSTORE_INVALID_ARGUMENT);
+  } else {
+    check_threads(strcmp(check_name, "one_run") == 0 ? queue_read : queue_and_run_reads);
+  }
+  CHECK_OK(epochstore_release_snapshot(snapshot));
+  epochstore_close_snapshot(snapshot);
+  epochstore_close_container(container);
+  epochstore_close_client(client);
+  return 0;
+}
