@@ -70,7 +70,8 @@ class Snapshot {
   Result<Page<ObjectInfo>> list_objects(const ListOptions& options = {}) const;
   // Returns the last epoch, up to this one, that required the object or updated its data, shape or
   // attributes; 0 if that is unknown, as for an epoch of a release before 0.9.0. A rollback or
-  // restart copy of epoch N keeps the values of N, and replaces N itself by its own epoch.
+  // restart copy of epoch N keeps the values of N, and replaces N itself by its own epoch. A clone
+  // or import replaces the values below N by -1, -2 and so on as int64_t, from the newest.
   Result<EpochNumber> get_write_epoch(std::string_view name) const;
   // An empty `object_name` means the container itself.
   Result<Attributes> get_attributes(std::string_view object_name) const;

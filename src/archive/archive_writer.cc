@@ -93,7 +93,9 @@ Status create_manifest(const Container& container, const Snapshot& snapshot,
   for (const client::PlannedObject& object : manifest.plan.objects) {
     manifest.format_version =
         std::max(manifest.format_version, find_unpacking_version(object).value_or(1));
-    if (object.write_epoch != manifest.epoch) manifest.outdated_objects.insert(object.name);
+    if (object.write_epoch != manifest.epoch) {
+      manifest.outdated_objects.emplace(object.name, object.write_epoch);
+    }
   }
   if (refusal.is_ok()) {
     return publish_file(directory, kManifestPath, encode_manifest(manifest),
@@ -101,8 +103,11 @@ Status create_manifest(const Container& container, const Snapshot& snapshot,
   }
   // A record is valid only with the checksum of the manifest for which it was written.
   // The further candidates are what earlier releases wrote.
-  std::vector<std::tuple<std::optional<CommitIdentity>, uint64_t, std::set<std::string>>>
-      candidates{{commit, manifest.format_version, manifest.outdated_objects}};
+  auto names_only = manifest.outdated_objects;
+  for (auto& [name, write_epoch] : names_only) write_epoch = 0;
+  std::vector<std::tuple<std::optional<CommitIdentity>, uint64_t, decltype(names_only)>> candidates{
+      {commit, manifest.format_version, manifest.outdated_objects},
+      {commit, manifest.format_version, names_only}};
   for (uint64_t version = manifest.format_version; version > 0; --version) {
     candidates.push_back({commit, version, {}});
   }

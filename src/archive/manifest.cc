@@ -130,11 +130,16 @@ Result<Manifest> decode_manifest(const std::string& text) try {
   // The checksum covers these flags, but not `format_version`.
   if (snapshot.contains("has_unpacked_arrays")) manifest.format_version = 2;
   if (snapshot.contains("has_unpacked_complex_arrays")) manifest.format_version = 3;
-  manifest.outdated_objects = snapshot.value("outdated_objects", std::set<std::string>());
+  manifest.outdated_objects = snapshot.value("write_epochs", manifest.outdated_objects);
+  for (const std::string& name : snapshot.value("outdated_objects", std::vector<std::string>())) {
+    manifest.outdated_objects.try_emplace(name, 0);
+  }
   manifest.plan.source_epoch = manifest.epoch;
   for (const Json& encoded_object : snapshot.at("objects")) {
     client::PlannedObject object = decode_object(encoded_object);
-    if (!manifest.outdated_objects.contains(object.name)) object.write_epoch = manifest.epoch;
+    const auto outdated = manifest.outdated_objects.find(object.name);
+    object.write_epoch =
+        outdated == manifest.outdated_objects.end() ? manifest.epoch : outdated->second;
     RETURN_IF_ERROR(manifest.plan.add_object(std::move(object)));
   }
   return manifest;
@@ -153,7 +158,10 @@ std::string encode_manifest(Manifest& manifest) {
   if (const auto& commit = manifest.commit) {
     snapshot["commit"] = {{"unix_ms", commit->unix_ms}, {"rebuild_id", commit->rebuild_id}};
   }
-  if (!manifest.outdated_objects.empty()) snapshot["outdated_objects"] = manifest.outdated_objects;
+  for (const auto& [name, write_epoch] : manifest.outdated_objects) {
+    snapshot["outdated_objects"].push_back(name);
+    if (write_epoch != 0) snapshot["write_epochs"][name] = write_epoch;
+  }
   if (manifest.format_version >= 2) snapshot["has_unpacked_arrays"] = true;
   if (manifest.format_version >= 3) snapshot["has_unpacked_complex_arrays"] = true;
   for (const auto& object : manifest.plan.objects) {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "client/copy/copy_plan.h"
@@ -34,8 +34,9 @@ struct Manifest {
   std::optional<CommitIdentity> commit;  // Absent up to release 0.4.0.
   // Selects the arrays whose unpacked values Zarr has; see find_unpacking_version().
   uint64_t format_version = 1;
-  // The objects whose write epoch is not `epoch`. Releases before 0.9.0 listed none.
-  std::set<std::string> outdated_objects{};
+  // The write epochs that are not `epoch`, by object. Releases before 0.9.0 listed no object, and
+  // 0.9.0 no epoch, which reads as 0.
+  std::map<std::string, EpochNumber> outdated_objects{};
 };
 
 std::string encode_manifest(Manifest& manifest);

@@ -99,6 +99,26 @@ def test_collective_rollback_in_python_and_fortran(container, install_prefix, ou
     assert_array_equal(container.acquire_snapshot(7).open_array("tiles"), [1, 2, 3, 0])
 
 
+def test_ranks_with_different_plans_commit_nothing(client, container):
+    other = client.create_container(f"{container.name}-other")
+    for target, first_key in (container, 0), (other, 1):
+        with target.open_epoch(1) as epoch:
+            epoch.require_key_value("table").update({f"{n:03}": b"" for n in range(first_key, 99)})
+    source = f"""
+        from mpi4py import MPI
+
+        name = [container.name, "{other.name}"][MPI.COMM_WORLD.rank]
+        with epochstore.connect().open_container(name).acquire_snapshot() as snapshot:
+            try:
+                container.rollback(snapshot=snapshot, communicator=MPI.COMM_WORLD)
+            except epochstore.InvalidArgumentError as error:
+                assert "different contents" in str(error)
+    """
+    mpiexec = Path(sys.executable).with_name("mpiexec")
+    run_command(mpiexec, "-n", 2, *make_python_command(container, source))
+    assert container.get_committed_epoch() == 1
+
+
 def test_refused_rollback_leaves_the_running_job_alone(container):
     command = ["container", "rollback", container.name, "--epoch"]
     with container.open_epoch(1) as epoch:

@@ -84,5 +84,25 @@ def test_clone_has_no_epoch_numbers_of_its_source(ocean, output_directory):
     run_command(EXECUTABLE, "export", "ocean", output_directory / "archive")
     run_command(EXECUTABLE, "import", "imported", output_directory / "archive")
     client = epochstore.connect()
-    assert get_write_epochs(client.open_container("clone")) == {"state": 1, "tracer": 0}
-    assert get_write_epochs(client.open_container("imported")) == {"state": 1, "tracer": 0}
+    assert get_write_epochs(client.open_container("clone")) == {"state": 1, "tracer": -1}
+    assert get_write_epochs(client.open_container("imported")) == {"state": 1, "tracer": -1}
+
+
+@pytest.mark.parametrize("method", ["clone", "import"])
+def test_copies_keep_the_order_and_equality_of_write_epochs(ocean, output_directory, method):
+    def copy_container(source, target):
+        if method == "clone":
+            run_command(EXECUTABLE, "container", "rollback", source, "--target", target)
+        else:
+            run_command(EXECUTABLE, "export", source, output_directory / target)
+            run_command(EXECUTABLE, "import", target, output_directory / target)
+        return epochstore.connect().open_container(target)
+
+    write_fields(ocean, "state", "obsolete")
+    write_fields(ocean, "state", "tracer")
+    write_fields(ocean, "notes")
+    copy = copy_container("ocean", "first")
+    assert get_write_epochs(copy) == {"notes": 1, "state": -1, "tracer": -1, "obsolete": -2}
+    write_fields(copy, "log")
+    expected = {"log": 1, "notes": -1, "state": -2, "tracer": -2, "obsolete": -3}
+    assert get_write_epochs(copy_container("first", "second")) == expected

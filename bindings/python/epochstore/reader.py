@@ -254,7 +254,10 @@ class Snapshot(HandleOwner[_core.Snapshot]):
         return [ObjectInfo(*entry) for entry in entries]
 
     def get_write_epoch(self, name: str) -> int:
-        """Returns the last epoch that required or updated the object, or 0 if that is unknown."""
+        """Returns the last epoch that required or updated the object, or 0 if that is unknown.
+
+        After a clone or import, an earlier epoch of the source is negative.
+        """
         return self._handle.get_write_epoch(name)
 
     def restore_files(

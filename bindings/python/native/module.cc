@@ -325,7 +325,7 @@ void bind_snapshot(nb::module_& module) {
            })
       .def("get_write_epoch",
            [](const Snapshot& self, std::string_view name) {
-             return call_blocking([&] { return self.get_write_epoch(name); });
+             return static_cast<int64_t>(call_blocking([&] { return self.get_write_epoch(name); }));
            })
       .def("get_attributes",
            [](const Snapshot& self, std::string_view object_name) {

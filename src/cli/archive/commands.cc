@@ -92,7 +92,9 @@ Status run_rollback(Session& session, const RollbackArguments& arguments) {
     planner.submit_job(std::move(make_plan));
     // A refusal should precede the takeover. Other processes wait only for the stall_timeout,
     // though, so with several the listing continues after the join, where it counts as progress.
-    if (arguments.write.share.rank_count == 1) RETURN_IF_ERROR(plan.get());
+    if (arguments.write.share.rank_count == 1 || arguments.omit_lost) RETURN_IF_ERROR(plan.get());
+    // The processes can find different omissions, and must then not join one epoch.
+    if (arguments.omit_lost) write.input_fingerprint ^= plan.get()->compute_fingerprint();
     const client::SnapshotSource source(snapshot);
     write.write_share = [&](std::span<Epoch> ranks, const client::WorkShare& share) -> Status {
       while (plan.wait_for(std::chrono::milliseconds(50)) != std::future_status::ready) {

@@ -1,5 +1,7 @@
 #include "client/api/collective_copy.h"
 
+#include <array>
+
 #include "client/api/warning.h"
 #include "client/library/collective.h"
 #include "common/error.h"
@@ -32,7 +34,15 @@ Result<CommitResult> commit_copy(const Container& container, EpochNumber epoch,
   const EpochOptions join{
       .run_id = run_id, .independent = true, .owner_generation = owner_generation};
   auto ranks = open_thread_ranks(container, epoch, join, share);
-  Status status = share_error(communicator, ranks.status());
+  const auto fingerprint = static_cast<int64_t>(plan.compute_fingerprint());
+  std::array maxima{fingerprint, ~fingerprint};
+  Status status = share_error(communicator, ranks.status(), maxima);
+  if (status.is_ok() && maxima[0] != ~maxima[1]) {
+    status = make_error(ErrorCode::kInvalidArgument,
+                        "the ranks have listed different contents for epoch {}: give all the same "
+                        "source and omit_lost, and repeat the copy after the last `loss accept`",
+                        source.get_epoch());
+  }
   if (status.is_ok()) status = replace_contents(*ranks, plan, SnapshotSource(source), share);
   const Result<CommitResult> commit = ranks.is_ok() ? finish_thread_ranks(*ranks, status) : status;
 

@@ -7,6 +7,7 @@
 #include "client/epoch/sessions.h"
 #include "client/library/library_thread.h"
 #include "common/error.h"
+#include "protocol/data/catalog.h"
 
 namespace epochstore::client {
 namespace {
@@ -63,20 +64,30 @@ Task<Status> SnapshotSource::read_block(const CopyTask& task, Block& block,
 Task<Status> SnapshotSource::read_pairs(const CopyTask& task, PairVisitor visit) const {
   const auto object = co_await snapshot_.open_key_value(task.object.name);
   CO_RETURN_IF_ERROR(object);
-  auto [start_key, remaining_count] = task.object.key_ranges[task.part_index];
-  while (remaining_count > 0) {
-    const auto limit = static_cast<uint32_t>(std::min(remaining_count, kMaxPageKeyCount));
-    const ListOptions options{.start_key = start_key, .limit = limit, .include_values = true};
-    const auto page = co_await list_pairs(snapshot_, *object, options, task.object.omits_lost_keys);
+  const std::vector<KeyRange>& ranges = task.object.key_ranges;
+  const KeyRange& range = ranges[task.part_index];
+  const auto is_in_range = [&](const std::string& key) {
+    return &range == &ranges.back() || key < ranges[task.part_index + 1].start_key;
+  };
+  uint64_t key_count = 0;
+  // The range ends at the next one, and not after its count, in case lost keys have changed.
+  for (std::optional start_key = range.start_key; start_key && is_in_range(*start_key);) {
+    const uint64_t remaining_count = range.key_count - std::min(key_count, range.key_count);
+    const ListOptions options{
+        .start_key = *start_key,
+        .limit = static_cast<uint32_t>(std::min(remaining_count + 1, kMaxPageKeyCount)),
+        .include_values = true};
+    auto page = co_await list_pairs(snapshot_, *object, options, task.object.omits_lost_keys);
     CO_RETURN_IF_ERROR(page);
+    std::erase_if(page->entries, [&](const KeyValuePair& pair) { return !is_in_range(pair.key); });
     CO_RETURN_IF_ERROR(co_await visit(page->entries));
-    remaining_count -= page->entries.size();
-    if (!page->next_start_key) break;
-    start_key = *page->next_start_key;
+    key_count += page->entries.size();
+    start_key = std::move(page->next_start_key);
   }
-  if (remaining_count == 0) co_return Status();
-  co_return make_error(ErrorCode::kCorruption, "{} keys of an earlier listing are missing",
-                       remaining_count);
+  if (key_count == range.key_count) co_return Status();
+  co_return make_error(ErrorCode::kCorruption,
+                       "{} keys from {} are readable, but an earlier listing had {}", key_count,
+                       quote_text(range.start_key), range.key_count);
 }
 
 Task<Status> SnapshotSource::read_part(const CopyTask& task, Block& block) const try {
@@ -150,11 +161,10 @@ Task<Status> RankCopier::copy_part(const CopyTask& task) try {
   }
   const auto target = co_await declare_object(rank_, object);
   CO_RETURN_IF_ERROR(target);
-  (*target)->inherit_write_epoch(object.write_epoch, plan_.source_epoch);
-  // An epoch number of another container could equal a later one of this container.
-  if ((*target)->write_epoch && plan_.source_container != rank_.get_container_identity()) {
-    (*target)->write_epoch = 0;
-  }
+  const bool is_foreign = plan_.source_container != rank_.get_container_identity();
+  (*target)->inherit_write_epoch(
+      is_foreign ? plan_.translate_write_epoch(object.write_epoch) : object.write_epoch,
+      plan_.source_epoch);
   if (object.array) {
     block_.select_block(*object.array, object.block_shape, task.part_index);
     CO_RETURN_IF_ERROR(co_await source_.read_block(task, block_));

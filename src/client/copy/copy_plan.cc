@@ -7,6 +7,7 @@
 #include "client/copy/block.h"
 #include "client/library/library_thread.h"
 #include "common/error.h"
+#include "common/hash.h"
 #include "protocol/data/catalog.h"
 
 namespace epochstore::client {
@@ -227,6 +228,14 @@ Status CopyPlan::add_object(PlannedObject object) {
                       "objects of a copy is {}",
                       quote_text(object.name), part_count, kMaxCopyTaskCount);
   }
+  if (object.write_epoch != 0 && object.write_epoch != source_epoch) {
+    const auto write_epoch = static_cast<int64_t>(object.write_epoch);
+    const auto position =
+        std::ranges::lower_bound(earlier_write_epochs, write_epoch, std::greater());
+    if (position == earlier_write_epochs.end() || *position != write_epoch) {
+      earlier_write_epochs.insert(position, write_epoch);
+    }
+  }
   object.first_task_index = task_count;
   task_count += static_cast<uint64_t>(part_count);
   objects.push_back(std::move(object));
@@ -239,6 +248,25 @@ CopyTask CopyPlan::get_task(uint64_t index) const {
       std::ranges::upper_bound(objects, index, {}, &PlannedObject::first_task_index) - 1;
   return {index, static_cast<size_t>(object - objects.begin()), *object,
           index - object->first_task_index};
+}
+
+EpochNumber CopyPlan::translate_write_epoch(EpochNumber write_epoch) const {
+  if (write_epoch == 0 || write_epoch == source_epoch) return write_epoch;
+  const auto position = std::ranges::lower_bound(earlier_write_epochs,
+                                                 static_cast<int64_t>(write_epoch), std::greater());
+  return static_cast<EpochNumber>(earlier_write_epochs.begin() - position - 1);
+}
+
+uint64_t CopyPlan::compute_fingerprint() const {
+  uint64_t hash = compute_hash64(std::to_string(source_epoch), source_container.container.value);
+  for (const PlannedObject& object : objects) {
+    hash = compute_hash64(object.name, hash + object.first_task_index);
+    for (const KeyRange& range : object.key_ranges) {
+      hash = compute_hash64(range.start_key, hash + range.key_count);
+    }
+  }
+  for (const std::string& omission : omissions) hash = compute_hash64(omission, hash);
+  return hash;
 }
 
 Task<Result<CopyPlan>> plan_copy(const SnapshotReader& snapshot, bool omit_lost) try {

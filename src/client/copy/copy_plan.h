@@ -7,8 +7,9 @@
 #include "client/snapshot_reader.h"
 #include "epochstore/reader.h"
 
-// A snapshot's metadata, and the division of its data into tasks. Every process derives the same
-// plan from a snapshot, so they share the work without communicating.
+// A snapshot's metadata, and the division of its data into tasks. Processes with equal
+// plans share the work without communicating. Only omissions can make two plans of a snapshot
+// differ.
 namespace epochstore::client {
 
 // Blocks of large arrays have at least 2 MiB, so this allows 512 TiB or more.
@@ -39,6 +40,11 @@ struct CopyPlan {
   // Validates `object`, and numbers its tasks. Names must be added in ascending order.
   Status add_object(PlannedObject object);
   CopyTask get_task(uint64_t index) const;
+  // Returns the value that stands for an object's `write_epoch` in another container, where an
+  // epoch of that number may follow. The earlier epochs become -1, -2 and so on, from the newest.
+  EpochNumber translate_write_epoch(EpochNumber write_epoch) const;
+  // Equal for plans that divide the same data into the same tasks.
+  uint64_t compute_fingerprint() const;
 
   Attributes attributes;  // Of the container.
   std::vector<PlannedObject> objects;
@@ -46,6 +52,8 @@ struct CopyPlan {
   ContainerIdentity source_container;  // 0 for an archive.
   EpochNumber source_epoch = 0;
   std::vector<std::string> omissions;  // Describes each lost part that the plan leaves out.
+  // The distinct write epochs of `objects`, except 0 and `source_epoch`, from the newest.
+  std::vector<int64_t> earlier_write_epochs{};
 };
 
 // Fails with kDataLost if the snapshot has lost objects, attributes or the names of keys, unless
