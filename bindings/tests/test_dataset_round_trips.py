@@ -267,3 +267,26 @@ def test_reordered_coordinate_is_found_in_another_encoding(container, coordinate
         write_dataset(container, update.isel(time=[1, 0]))
     write_dataset(container, update)
     xarray.testing.assert_equal(xarray.load_dataset(container), expected)
+
+
+@pytest.mark.parametrize("options", [{}, {"read_epoch": 1}])
+def test_repeated_coordinate_keeps_its_definition(container, options):
+    spec = {"shape": 4, "chunk_shape": 2, "fill_value": 0, "dimension_names": ["x"]}
+    with epochstore.connect().open_container(container.name).open_epoch(1) as epoch:
+        epoch.require_array("x", **spec)[:] = [1, 2, 3, 4]
+    dataset = xarray.load_dataset(container)
+    write_dataset(container, dataset.assign(anomaly=dataset["x"] - 1), **options)
+    with container.open_epoch(3, read_epoch=2) as epoch:
+        epoch.require_array("x", **spec)
+    assert dict(container.acquire_snapshot().open_array("x").attrs) == {}
+
+
+def test_calendar_that_changes_a_date_is_no_repetition(container):
+    with epochstore.connect().open_container(container.name).open_epoch(1) as epoch:
+        time = epoch.require_array("time", 2, "i4", dimension_names=["time"])
+        time[:] = [-100_000, 0]
+        time.attrs.update({"units": "days since 1700-01-01", "calendar": "standard"})
+    dataset = xarray.load_dataset(container, decode_times=False)
+    dataset["time"].attrs["calendar"] = "proleptic_gregorian"
+    with pytest.raises(epochstore.EpochAbortedError, match="time"):
+        write_dataset(container, dataset)

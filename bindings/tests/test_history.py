@@ -76,6 +76,8 @@ def test_listed_epochs_must_be_retained(history):
         (lambda state: state.assign(u=state["u"].assign_attrs(units="cm/s")), "units 'cm/s'"),
         (lambda state: state.assign(u=state["u"].astype("f8") + 0.1), "dtype float64"),
         (lambda state: state.isel(y=[0]), r"shape \(1, 2\) in epoch 2"),
+        (lambda state: state.transpose(), r"dimension names \('x', 'y'\)"),
+        (lambda state: state.assign_coords(x=state["x"].assign_attrs(units="km")), "units 'km'"),
     ],
 )
 def test_epoch_that_differs_fails_only_its_reads(client, change, message):
@@ -88,6 +90,82 @@ def test_epoch_that_differs_fails_only_its_reads(client, change, message):
         assert dataset["u"].sel(epoch=[1, 3]).sum() == 8
         with pytest.raises(epochstore.ConflictError, match=message):
             dataset["u"].load()
+
+
+def test_raw_values_of_another_packing_are_refused(history):
+    with xarray.open_dataset(history, epochs=[5, 6], mask_and_scale=False) as dataset:
+        assert dataset["temperature"].sel(epoch=6).values.flat[1] == 1
+        with pytest.raises(epochstore.ConflictError, match="of epoch 5 has _FillValue -5"):
+            dataset["temperature"].load()
+
+
+def test_undecoded_times_of_other_units_are_not_shared(history):
+    with xarray.open_dataset(history, epochs=[5, 6], decode_times=False) as dataset:
+        assert dataset["temperature"].sum() == 66 * (5 + 6)
+        with pytest.raises(epochstore.ConflictError, match="of epoch 5 has units"):
+            dataset["time"].load()
+
+
+@pytest.mark.parametrize(("path", "changed_epoch"), [("y", 2), ("nest/y", 1)])
+def test_tree_does_not_label_an_epoch_by_another_epochs_index(client, path, changed_epoch):
+    container = client.create_container(uuid.uuid4().hex, retain_count=3)
+    for number in 1, 2, 3:
+        with container.open_epoch(number) as epoch:
+            for name in {"y", "nest/sst", path}:
+                labels = (
+                    [2, 1] if number == changed_epoch and name in (path, "nest/sst") else [1, 2]
+                )
+                epoch.require_array(name, 2, dimension_names=["y"])[:] = labels
+    with xarray.open_datatree(container, epochs=slice(None)) as tree:
+        assert tree["nest/sst"].sel(epoch=3, y=1) == 1
+        with pytest.raises(epochstore.ConflictError, match=f"'{path}' of epoch {changed_epoch}"):
+            tree["nest/sst"].load()
+
+
+def test_new_coordinate_fails_only_its_own_reads(container):
+    write_dataset(container, xarray.Dataset({"sst": 1.0}))
+    write_dataset(container, xarray.Dataset({"sst": 2.0}, {"depth": [5, 15]}))
+    with xarray.open_dataset(container, epochs=slice(None)) as dataset:
+        assert dataset["sst"].values.tolist() == [1, 2]
+        assert dataset["depth"].sel(epoch=2).values.tolist() == [5, 15]
+
+
+def test_characters_that_share_a_dimension_stay_single(container):
+    with container.open_epoch(1) as epoch:
+        epoch.require_array("flag", 2, "S1", dimension_names=["level"])[:] = [b"1", b"4"]
+        epoch.require_array("salinity", 2, dimension_names=["level"])
+    assert xarray.load_dataset(container, epochs=[1])["flag"].values.tolist() == [[b"1", b"4"]]
+
+
+def test_undecoded_bounds_are_compared_by_their_inherited_units(client):
+    container = client.create_container(uuid.uuid4().hex, retain_count=3)
+    for year in 2000, 2001, 2001:
+        limits = np.array([[f"{year}-01-01", f"{year}-01-02"]], "M8[ns]")
+        time = "time", limits[:, 0], {"bounds": "limits"}
+        dataset = xarray.Dataset({"limits": (("time", "side"), limits)}, {"time": time})
+        write_dataset(container, dataset)
+    with xarray.open_dataset(container, epochs=slice(None), decode_times=False) as dataset:
+        assert dataset["limits"][1:].values.tolist() == [[[0, 1]]] * 2
+        with pytest.raises(epochstore.ConflictError, match="days since 2000"):
+            dataset["limits"].load()
+
+
+def test_stations_do_not_read_their_outer_product(container):
+    with container.open_epoch(1) as epoch:
+        epoch.require_array("field", (2**15,) * 3, dimension_names=["z", "y", "x"])[7, 7, 7] = 1
+    stations = xarray.Variable("station", np.arange(3000))
+    with xarray.open_dataset(container, epochs=[1]) as dataset:
+        values = dataset["field"].isel(z=stations, y=stations, x=stations).values
+    assert np.argwhere(values).tolist() == [[0, 7]]
+
+
+def test_groups_of_a_snapshot_have_their_own_dask_blocks(container):
+    with container.open_epoch(1) as epoch:
+        for group, value in ("control", 1), ("warming", 5):
+            epoch.require_array(f"{group}/sst", 2, dimension_names=["x"])[:] = value
+    with container.acquire_snapshot() as snapshot:
+        groups = xarray.open_groups(snapshot, engine="epochstore", chunks={})
+        assert (groups["/warming"]["sst"] - groups["/control"]["sst"]).values.tolist() == [4, 4]
 
 
 def test_bounds_inherit_the_units_of_their_own_epoch(container):

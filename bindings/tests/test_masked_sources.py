@@ -55,6 +55,19 @@ def test_write_dataset_keeps_the_masks_of_dask_blocks(container, encoding):
     np.testing.assert_array_equal(actual, [10, np.nan])
 
 
+@pytest.mark.parametrize("dtype", ["U4", "O", "S4"])
+def test_write_dataset_keeps_or_refuses_the_masks_of_text_blocks(container, dtype):
+    block = dask.delayed(np.ma.MaskedArray)(np.array(["argo", "bad"], dtype), [False, True])
+    dataset = xarray.Dataset({"platform": ("x", dask.array.from_delayed(block, (2,), dtype))})
+    if dtype == "S4":
+        with pytest.raises(epochstore.InvalidArgumentError, match="'platform' has masked"):
+            write_dataset(container, dataset)
+        return
+    write_dataset(container, dataset)
+    actual = xarray.load_dataset(container, engine="epochstore")["platform"]
+    assert actual.isnull().values.tolist() == [False, True]
+
+
 def test_data_frame_with_mixed_columns_keeps_its_integers(container):
     frame = pandas.DataFrame({"cell_id": [2**60 + 1], "depth": [4.0]})
     with container.open_epoch(1) as epoch:

@@ -102,6 +102,8 @@ class Variable:
     data: Any
     attributes: dict[str, Any]
     layout: VariableLayout
+    # Arguments of require_array() that replace the defaults for a new array.
+    spec: dict[str, Any] = dataclasses.field(default_factory=dict)
 
     def encode_attributes(self) -> dict[str, Any]:
         """Returns the attributes to store, including the layout."""

@@ -6,6 +6,7 @@ from functools import partial
 from typing import Any, TypeAlias
 
 from .. import _core
+from .._array import ArrayDescription
 from .._conversion import check_limit, check_name, encode_attribute, encode_dtype
 from ..writer import ArrayWriter, AttributeWriter, Epoch
 from .coordinate_order import find_misordered_arrays, read_coordinates
@@ -79,6 +80,12 @@ def replace_array(epoch: Epoch, name: str, **spec: Any) -> ArrayWriter:
     return epoch.require_array(name, **spec)
 
 
+def get_array_spec(array: ArrayDescription) -> dict[str, Any]:
+    """Returns the arguments of require_array() that declare an equal array."""
+    keys = ("shape", "dtype", "chunk_shape", "fill_value", "dimension_names", "compression")
+    return {key: getattr(array, key) for key in keys}
+
+
 def _check_schema(schema: Schema) -> None:
     _check_attributes("", schema.encode_attributes())
     for name, source in schema.key_value_objects.items():
@@ -101,14 +108,13 @@ def _check_attributes(object_name: str, attributes: Mapping[str, Any]) -> None:
 
 
 def _declare_variable(epoch: Epoch, name: str, variable: Variable) -> ArrayWriter:
-    array = replace_array(
-        epoch,
-        name,
-        shape=variable.data.shape,
-        dtype=variable.data.dtype,
-        fill_value=variable.find_missing_values().marker,
-        dimension_names=variable.dimensions,
-    )
+    spec = {
+        "shape": variable.data.shape,
+        "dtype": variable.data.dtype,
+        "fill_value": variable.find_missing_values().marker,
+        "dimension_names": variable.dimensions,
+    }
+    array = replace_array(epoch, name, **spec | variable.spec)
     epoch._dataset_dimensions.update(variable.dimensions)
     epoch._dataset_attributes[name] = variable.attributes
     # Unlike array.attrs, this accepts a _FillValue that is not one element of the array's dtype.

@@ -19,6 +19,7 @@ from ..client import Client, Container, connect, resolve_config_path
 from ..errors import InvalidArgumentError
 from ..reader import Snapshot
 from .decoding import decode_schema, describe_arrays
+from .epoch_decoder import EpochDecoder
 from .history import decode_history, pin_epochs
 
 
@@ -26,7 +27,7 @@ class _SnapshotVariable(xarray.Variable):
     """A variable whose Dask keys differ from those of every other open_dataset() call.
 
     xarray derives the keys from the arguments of that call. A container's name does not identify
-    an epoch, so Dask would otherwise substitute the blocks of one epoch for those of another.
+    an epoch, and open_groups() omits the group, so Dask would substitute other blocks.
     """
 
     __slots__ = ()
@@ -78,6 +79,8 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
 
     supports_groups = True
     description = "Open a snapshot of an EpochStore container"
+    # While an instance opens the groups of one tree: their decoders, by path.
+    _tree_decoders: dict[str, EpochDecoder] | None = None
 
     def guess_can_open(self, filename_or_obj: Any) -> bool:
         return isinstance(filename_or_obj, Snapshot | Container)
@@ -126,14 +129,21 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
             if epochs is None:
                 dataset = decode_schema(schema, arrays, **decoders)
             else:
-                dataset = decode_history(snapshots, times, schema, arrays, decoders)
+                dataset = decode_history(
+                    snapshots,
+                    times,
+                    schema,
+                    arrays,
+                    decoders,
+                    {} if self._tree_decoders is None else self._tree_decoders,
+                )
             dataset.encoding["epoch"] = snapshots[-1].epoch
             if isinstance(source, Container):
                 # Without a source, xarray would record the container's name as a path.
                 dataset.encoding["source"] = source.name
-                for variable in dataset.variables.values():
-                    if type(variable) is xarray.Variable:
-                        variable.__class__ = _SnapshotVariable
+            for variable in dataset.variables.values():
+                if type(variable) is xarray.Variable:
+                    variable.__class__ = _SnapshotVariable
             dataset.set_close(_PinReleaser(snapshots if isinstance(source, Container) else []))
             for snapshot in snapshots:
                 snapshot._enable_lease()
@@ -146,10 +156,12 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
         """Takes the options of open_dataset(). Each group has its own pins of the same epochs."""
         source = _open_source(filename_or_obj, options.pop("config_path", None))
         root = (options.pop("group", None) or "").strip("/")
+        opener = EpochStoreBackendEntrypoint()  # xarray shares `self` among all calls.
+        opener._tree_decoders = {}
         with contextlib.ExitStack() as close_on_failure:
 
             def open_group(path: str) -> xarray.Dataset:
-                dataset = self.open_dataset(source, group=path, **options)
+                dataset = opener.open_dataset(source, group=path, **options)
                 return close_on_failure.enter_context(dataset)
 
             datasets = {"/": open_group(root)}

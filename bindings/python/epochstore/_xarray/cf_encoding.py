@@ -46,9 +46,11 @@ def encode_dataset(dataset: xarray.Dataset, slab_bytes: int) -> Schema:
                 f"variable {name!r} is a MultiIndex; convert it with reset_index({name!r})"
             )
     variables, attributes = conventions.encode_dataset_coordinates(dataset)
-    # Only the elements show what an object array holds.
+    # Only the elements show what an object array holds, or how wide text is. A new variable turns
+    # the masked elements of the computed blocks into NaN.
     variables = {
-        name: item.compute() if item.dtype.kind == "O" else item for name, item in variables.items()
+        name: item.copy(data=item.compute().data) if _needs_elements(item) else item
+        for name, item in variables.items()
     }
     check_undecoded_bounds(
         {
@@ -84,6 +86,10 @@ def encode_dataset(dataset: xarray.Dataset, slab_bytes: int) -> Schema:
         ):
             schema.dimensions[str(dimension)] = {"index": index, "is_unlimited": True}
     return schema
+
+
+def _needs_elements(variable: xarray.Variable) -> bool:
+    return variable.dtype.kind in "OTU" and not isinstance(variable, xarray.IndexVariable)
 
 
 def _find_decoded_parents(variables: Mapping[str, xarray.Variable]) -> dict[str, str]:
@@ -133,14 +139,15 @@ def _fill_masked_block(name: str, block: NDArray[Any]) -> NDArray[Any]:
         return np.asarray(block)
     if block.dtype.kind not in "fcmM":
         raise InvalidArgumentError(
-            f"variable {name!r} has masked elements of dtype {block.dtype}; convert it to float"
+            f"variable {name!r} has masked elements of dtype {block.dtype}; convert it to "
+            + ("object" if block.dtype.kind == "S" else "float")
         )
     missing_value = np.array("NaT" if block.dtype.kind in "mM" else "nan", block.dtype)
     return np.where(mask, missing_value, np.asarray(block))
 
 
 def _encode_variable(name: str, variable: xarray.Variable, slab_bytes: int) -> Variable:
-    if variable.chunks is not None and variable.dtype.kind in "biufcmM":
+    if variable.chunks is not None and variable.dtype.kind in "biufcmMS":
         fill = functools.partial(_fill_masked_block, name)
         meta = np.asarray(variable.data._meta)
         variable = variable.copy(data=variable.data.map_blocks(fill, meta=meta))

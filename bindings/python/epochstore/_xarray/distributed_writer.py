@@ -21,7 +21,7 @@ from dask.layers import ArraySliceDep
 
 from .._dask_process import is_in_dask_task
 from .._schema.model import Slab
-from .._schema.writer import DaskWrite, replace_array
+from .._schema.writer import DaskWrite, get_array_spec, replace_array
 from ..client import Container
 from ..errors import EpochAbortedError
 from ..writer import ArrayWriter, CommitResult, Epoch
@@ -159,11 +159,9 @@ class _Attempt:
                 future.release()
 
     def _make_tasks(self, array: ArrayWriter, data: Any) -> Any:
-        keys = ("shape", "dtype", "chunk_shape", "fill_value", "dimension_names")
-        spec = {key: getattr(array, key) for key in keys}
         # As an argument of map_blocks(), the slabs would reach the task as a token in Dask 2025.1.
         slabs = ArraySliceDep(data.chunks)
-        write = functools.partial(_write_block, self._id, array.name, spec, slabs)
+        write = functools.partial(_write_block, self._id, array.name, get_array_spec(array), slabs)
         return data.map_blocks(write, meta=np.empty((0,) * data.ndim))
 
 

@@ -5,6 +5,7 @@ attributes, since those of a time or of packed values often change.
 """
 
 import contextlib
+import math
 import operator
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -12,15 +13,17 @@ from typing import Any
 
 import numpy as np
 import xarray
+from numpy.typing import NDArray
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
-from .._schema.model import Schema, join_path, read_variable
-from .._schema.time_bounds import _Arrays, find_bounds_parents
+from .._schema.model import Schema, join_path
+from .._schema.time_bounds import _Arrays
 from ..client import Container
 from ..errors import ConflictError, InvalidArgumentError, NotFoundError, SnapshotReleasedError
 from ..reader import Snapshot
 from .decoding import LazySelection, decode_schema
+from .epoch_decoder import EpochDecoder
 
 # The requests for different epochs then share their round trips and log writes.
 THREAD_COUNT = 16
@@ -59,62 +62,23 @@ def pin_epochs(
     return snapshots, [commit_times.get(snapshot.epoch, unknown_time) for snapshot in snapshots]
 
 
-class _EpochDecoder:
-    """Decodes single variables of any epoch, which must resemble those of the last one."""
-
-    def __init__(self, schema: Schema, arrays: _Arrays, decoders: Mapping[str, Any]) -> None:
-        self._group = schema.group
-        self._dimensions = {name: item.dimensions for name, item in schema.variables.items()}
-        self._shapes = {name: item.data.shape for name, item in schema.variables.items()}
-        self._bounds_parents = find_bounds_parents(arrays)
-        self._decoders = {**decoders, "decode_coords": False}
-        # The dimension coordinates that have no epoch dimension, and the epochs that agree.
-        self.shared_coordinates: dict[Any, xarray.Variable] = {}
-        self._checked_coordinates: set[tuple[int, str]] = set()
-
-    def open_variable(self, snapshot: Snapshot, name: str) -> xarray.Variable:
-        array = snapshot.open_array(join_path(self._group, name))
-        if array.shape != self._shapes[name]:
-            raise ConflictError(
-                f"variable {name!r} has shape {array.shape} in epoch {snapshot.epoch}, but "
-                f"{self._shapes[name]} in the last one"
-            )
-        variable = read_variable(array, self._dimensions[name])
-        arrays: dict[str, Any] = {name: (array.dimension_names, variable.attributes)}
-        if parent_name := self._bounds_parents.get(name):
-            parent = snapshot.open_array(join_path(self._group, parent_name))
-            arrays[parent_name] = parent.dimension_names, dict(parent.attrs)
-        return decode_schema(Schema({name: variable}), arrays, **self._decoders).variables[name]
-
-    def check_coordinates(self, snapshot: Snapshot, dimensions: Iterable[Any]) -> None:
-        for name in self.shared_coordinates.keys() & dimensions:
-            if (snapshot.epoch, name) in self._checked_coordinates:
-                continue
-            if not self.open_variable(snapshot, name).equals(self.shared_coordinates[name]):
-                raise ConflictError(
-                    f"coordinate {name!r} of epoch {snapshot.epoch} differs from that of the first "
-                    "and the last epoch"
-                )
-            self._checked_coordinates.add((snapshot.epoch, name))
-
-
 class _HistoryArray(BackendArray):
     def __init__(
         self,
         snapshots: Sequence[Snapshot],
-        decoder: _EpochDecoder,
+        decoder: EpochDecoder,
         name: str,
         last: xarray.Variable,
     ) -> None:
         self.shape = (len(snapshots), *last.shape)
         self.dtype = last.dtype
         self._snapshots, self._decoder, self._name = snapshots, decoder, name
-        self._units = str(last.attrs.get("units", ""))
         self._dimensions = last.dims
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
-        support = indexing.IndexingSupport.OUTER
-        return indexing.explicit_indexing_adapter(key, self.shape, support, self._read_selection)
+        if isinstance(key, indexing.VectorizedIndexer):
+            return self._read_points(key.tuple)
+        return self._read_selection(key.tuple)
 
     def _read_selection(self, key: tuple[Any, ...]) -> Any:
         shape = [
@@ -126,27 +90,56 @@ class _HistoryArray(BackendArray):
         values = np.empty((positions.size, *shape), self.dtype)
 
         def read_row(row: int) -> None:
-            values[row, ...] = self._read_epoch(self._snapshots[positions.flat[row]], key[1:])
+            values[row, ...] = self._read_epoch(positions.flat[row], key[1:]).data
 
         with ThreadPoolExecutor(THREAD_COUNT) as pool:
-            list(pool.map(read_row, range(positions.size)))
+            list(pool.map(read_row, range(positions.size if values.size else 0)))
         return values.reshape((*positions.shape, *shape))
 
-    def _read_epoch(self, snapshot: Snapshot, key: tuple[Any, ...]) -> Any:
+    def _read_points(self, key: tuple[NDArray[Any], ...]) -> Any:
+        """The index arrays have equally many dimensions. Each epoch reads only its own points."""
+        values = np.empty(np.broadcast_shapes(*(array.shape for array in key)), self.dtype)
+        # The axes along which the epoch varies come first, and a mask selects from them.
+        axes = [axis for axis, length in enumerate(key[0].shape) if length > 1]
+        target, positions, *arrays = (
+            np.moveaxis(array, axes, range(len(axes))) for array in (values, *key)
+        )
+        leading_shape = target.shape[: len(axes)]
+        dimensions = [f"point_{axis}" for axis in range(1 + target.ndim - len(axes))]
+
+        def select_points(array: NDArray[Any], mask: NDArray[Any]) -> Any:
+            trailing_shape = array.shape[len(axes) :]
+            if array.size == math.prod(trailing_shape):
+                points = array.reshape((1, *trailing_shape))
+            else:
+                points = np.broadcast_to(array, leading_shape + trailing_shape)[mask]
+            return xarray.Variable(dimensions, points).squeeze()
+
+        def read_position(position: int) -> None:
+            mask = positions.reshape(leading_shape) == position
+            points = tuple(select_points(array, mask) for array in arrays)
+            target[mask] = self._read_epoch(position, points).set_dims(dimensions).data
+
+        with ThreadPoolExecutor(THREAD_COUNT) as pool:
+            list(pool.map(read_position, np.unique(positions) if values.size else ()))
+        return values
+
+    def _read_epoch(self, position: int, key: tuple[Any, ...]) -> xarray.Variable:
+        snapshot = self._snapshots[position]
         self._decoder.check_coordinates(snapshot, self._dimensions)
-        variable = self._decoder.open_variable(snapshot, self._name)
-        subject = f"variable {self._name!r} of epoch {snapshot.epoch}"
-        if (units := str(variable.attrs.get("units", ""))) != self._units:
-            raise ConflictError(f"{subject} has units {units!r}, but the last has {self._units!r}")
-        values = variable[key].values
-        if values.dtype == self.dtype:
-            return values
+        selection = self._decoder.open_variable(snapshot, self._name)[key]
+        values = converted = selection.values
         # Times get the resolution that their values need, so that can differ.
-        if values.dtype.kind == self.dtype.kind:
+        if values.dtype != self.dtype and values.dtype.kind == self.dtype.kind:
             converted = values.astype(self.dtype)
-            if converted.astype(values.dtype).tobytes() == values.tobytes():
-                return converted
-        raise ConflictError(f"{subject} has dtype {values.dtype}, but the last has {self.dtype}")
+            if converted.astype(values.dtype).tobytes() != values.tobytes():
+                converted = values
+        if converted.dtype != self.dtype:
+            raise ConflictError(
+                f"variable {self._name!r} of epoch {snapshot.epoch} has dtype {values.dtype}, but "
+                f"the last has {self.dtype}"
+            )
+        return xarray.Variable(selection.dims, converted, fastpath=True)
 
 
 def decode_history(
@@ -155,10 +148,19 @@ def decode_history(
     schema: Schema,
     arrays: _Arrays,
     decoders: Mapping[str, Any],
+    epoch_decoders: dict[str, EpochDecoder],
 ) -> xarray.Dataset:
-    """`schema` and `arrays` describe the last of `snapshots`."""
-    decoder = _EpochDecoder(schema, arrays, decoders)
+    """`schema` and `arrays` describe the last of `snapshots`.
+
+    `epoch_decoders` has those of the tree's ancestors, by group, and receives this group's.
+    """
     last = decode_schema(schema, arrays, **decoders)
+    ancestors = [
+        item
+        for path, item in epoch_decoders.items()
+        if schema.group.startswith(join_path(path, ""))
+    ]
+    decoder = epoch_decoders[schema.group] = EpochDecoder(schema, arrays, decoders, last, ancestors)
     for name in {"epoch", "commit_time"} & {*last.variables, *last.dims}:
         raise InvalidArgumentError(f"the epochs need the name {name!r}; pass it in drop_variables")
     variables = {
@@ -167,8 +169,8 @@ def decode_history(
     }
     for key, variable in last.variables.items():
         name = str(key)
-        if variable.dims == (name,) and decoder.open_variable(snapshots[0], name).equals(variable):
-            decoder.shared_coordinates[name] = variables[name] = variable.load()
+        if variable.dims == (name,) and decoder.share_coordinate(snapshots[0], name, variable):
+            variables[name] = variable
             continue
         chunks = {"epoch": 1, **variable.encoding.get("preferred_chunks", {})}
         # The rest of the last epoch's encoding, such as a time's units, may not fit the others.
