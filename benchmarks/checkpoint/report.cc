@@ -359,7 +359,7 @@ void print_summary(const Json& report) {
              report["violation_count"].dump());
   for (const char* field : {"abort_reasons", "violations"}) {
     for (const Json& line : report[field])
-      fmt::print("{}\n", cli::escape_message(line.get<std::string>()));
+      fmt::print("{}\n", escape_message(line.get<std::string>()));
   }
 }
 

@@ -228,6 +228,13 @@ def test_checkpointer_owns_a_duplicate_of_its_communicator(container):
     assert container.get_committed_epoch() == 1
 
 
+def test_abort_reason_is_escaped(container, capfd):
+    with container.start_checkpointer() as checkpointer:
+        checkpointer.open_checkpoint().abort("first\nepochstore: \x1b[2J")
+        checkpointer.open_checkpoint().commit()
+    assert r"first\nepochstore: \x1b[2J" in capfd.readouterr().err
+
+
 def test_abort_that_the_program_does_not_ask_for_is_reported(container, capfd):
     checkpointer = container.start_checkpointer()
     checkpointer.open_checkpoint().abort("first reason")

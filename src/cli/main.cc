@@ -104,7 +104,7 @@ Status run_command_line(int argument_count, char** arguments) {
 int main(int argument_count, char** arguments) {
   const epochstore::Status status = epochstore::cli::run_command_line(argument_count, arguments);
   if (!status.is_ok()) {
-    std::cerr << "epochstore: " << epochstore::cli::escape_message(status.to_string()) << '\n';
+    std::cerr << "epochstore: " << epochstore::escape_message(status.to_string()) << '\n';
   }
   return epochstore::cli::get_exit_code(status.code());
 }

@@ -96,18 +96,6 @@ std::string escape_text(std::string_view text) {
   return quoted.size() == text.size() + 2 ? std::string(text) : quoted;
 }
 
-std::string escape_message(std::string_view message) {
-  std::string escaped;
-  while (true) {
-    const size_t end = message.find_first_of("\"\\");
-    const std::string quoted = quote_text(message.substr(0, end));
-    escaped.append(quoted, 1, quoted.size() - 2);
-    if (end == std::string_view::npos) return escaped;
-    escaped += message[end];
-    message.remove_prefix(end + 1);
-  }
-}
-
 std::string format_bytes(double byte_count) {
   constexpr std::array kUnits = {"B", "kB", "MB", "GB", "TB", "PB", "EB"};
   size_t unit = 0;

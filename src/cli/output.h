@@ -6,6 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "protocol/data/catalog.h"  // escape_message()
+
 // Commands build JSON records, which are printed as JSON or as escaped text. Text output formats a
 // field by its suffix: "_bytes" as a size and "_seconds" as a duration.
 namespace epochstore::cli {
@@ -15,8 +17,6 @@ using Columns = std::vector<std::string>;
 
 // Returns `text`, or a quoted string with escapes if it has anything but printable UTF-8.
 std::string escape_text(std::string_view text);
-// Escapes control characters and invalid UTF-8, but not quotes and backslashes.
-std::string escape_message(std::string_view message);
 std::string format_bytes(double byte_count);
 std::string format_seconds(double seconds);
 

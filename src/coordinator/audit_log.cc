@@ -13,7 +13,28 @@ void AuditLog::record_request(const Principal& principal, const wire::Message& r
   wire::AuditRecord record =
       make_audit_record(principal, request.body_case(), runtime_.get_unix_milliseconds());
   if (!request.has_install_log()) record.set_request(request.SerializeAsString());
+  record.set_container_name(state_.find_container_name(request));
   write_labeled_record(std::move(record));
+}
+
+void AuditLog::record_cluster_key_use(const Principal& principal, const wire::Message& request) {
+  if (!sink_ || principal.access != Access::kCluster) return;
+  wire::Message summary;
+  if (request.has_prune_pins()) {
+    *summary.mutable_prune_pins() = request.prune_pins();
+  } else if (request.has_join_epoch()) {
+    const wire::JoinEpochRequest& join = request.join_epoch();
+    if (!recorded_runs_.emplace(join.container(), join.run_id()).second) return;
+    if (recorded_runs_.size() == 1) {
+      recorded_runs_timer_ =
+          runtime_.start_timer(std::chrono::minutes(1), [this] { recorded_runs_.clear(); });
+    }
+    *summary.mutable_join_epoch() = join;
+    summary.mutable_join_epoch()->clear_ranks();
+  } else {
+    return;
+  }
+  record_request(principal, summary);
 }
 
 void AuditLog::record_denial(const Principal& principal, uint32_t request_type,

@@ -86,6 +86,7 @@ void LoggedRequestService::propose_admitted_request(const Requester& requester,
                                                     wire::Message message, size_t manifest_bytes) {
   const uint64_t id = get_request_traits(message)->container.value_or(0);
   const uint32_t type = message.body_case();
+  context_.audit.record_cluster_key_use(requester.principal, message);
   stored::Command command = make_request_command(requester.principal, std::move(message));
   stored::Request& request = *command.mutable_request();
   Result<ResponsePlan> plan = prepare_command(requester.principal, request);

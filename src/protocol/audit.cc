@@ -39,13 +39,18 @@ void DenialLimiter::add_denial(wire::AuditRecord record) {
 
 void DenialLimiter::end_interval() {
   timer_.reset();
-  for (const auto& [credential, counts] : std::exchange(counts_, {})) {
+  flush_counts();
+  counts_.clear();
+}
+
+void DenialLimiter::flush_counts() {
+  for (auto& [credential, counts] : counts_) {
     if (counts.omitted_count == 0) continue;
     wire::AuditRecord record;
     record.set_unix_ms(runtime_.get_unix_milliseconds());
     record.set_access(counts.access);
     record.set_credential(credential);
-    record.set_omitted_count(counts.omitted_count);
+    record.set_omitted_count(std::exchange(counts.omitted_count, 0));
     on_record_(std::move(record));
   }
 }

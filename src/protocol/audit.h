@@ -24,6 +24,8 @@ class DenialLimiter {
 
   // `record` may be the count of another limiter.
   void add_denial(wire::AuditRecord record);
+  // Passes on the counts so far, before the minute ends.
+  void flush_counts();
 
  private:
   struct Counts {

@@ -16,6 +16,7 @@
 #include "runtime/disk/data_directory.h"
 #include "runtime/disk/system_disk.h"
 #include "runtime/log_writer.h"
+#include "runtime/network/protection.h"
 #include "runtime/network/tcp_network.h"
 
 namespace epochstore {
@@ -192,6 +193,10 @@ class EpollRuntime final : public SystemRuntime, EventHandler {
 }  // namespace
 
 Result<std::unique_ptr<SystemRuntime>> SystemRuntime::create(SystemRuntimeOptions options) {
+  if (const std::string_view value = get_loopback_setting(); value != "0" && value != "1") {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "EPOCHSTORE_ENCRYPT_LOOPBACK is {:?}; expected 0 or 1", value);
+  }
   Result<std::unique_ptr<EventLoop>> loop = EventLoop::create();
   RETURN_IF_ERROR(loop);
   return std::unique_ptr<SystemRuntime>(

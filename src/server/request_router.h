@@ -35,7 +35,10 @@ class RequestRouter {
   void handle_tick();
   const WriteService& get_write_service() const { return writes_; }
   // For the leader's audit log.
-  std::vector<wire::AuditRecord> take_denials() { return std::exchange(denials_, {}); }
+  std::vector<wire::AuditRecord> take_denials() {
+    denial_limiter_.flush_counts();  // A server that stops sends no further report.
+    return std::exchange(denials_, {});
+  }
   size_t get_connection_count() const { return connections_.size(); }
 
  private:

@@ -187,9 +187,24 @@ def test_audit_log_names_the_principal_escapes_text_and_limits_denials(directory
     assert abs(datetime.datetime.fromisoformat(changes[5]["time"]).timestamp() - time.time()) < 600
     denials = load_audit_log(directory, event="denial")
     assert 20 <= len(denials) < 50
+    omissions = load_audit_log(directory, event="omitted_denials")
+    assert len(denials) + sum(line["count"] for line in omissions) == 50
     assert all((line["principal"], line["container"]) == (principal, "secret") for line in denials)
     text = "".join(file.read_text("ascii") for file in directory.glob("data/*/audit.log"))
     assert tomllib.loads(path.read_text())["credential"]["secret"] not in text
+
+
+def test_audit_log_records_writes_with_the_cluster_key(directory):
+    path = issue_credential(directory, "job", "ice", "--access", "read-write")
+    write_value(epochstore.connect(path).open_container("ice"), 2)
+    run_cli("put", "ice", "table", "other", "value", "--replace")
+    run_cli("cluster", "down")
+    lines = [
+        line for line in load_audit_log(directory, event="request") if line["container"] == "ice"
+    ]
+    assert sorted({line["request"]["epoch"] for line in lines}) == [1, 3]
+    for line in lines:
+        assert (line["action"], line["principal"]) == ("join_epoch", {"access": "cluster-key"})
 
 
 def test_every_coordinator_logs_each_change_once_through_failovers(output_directory, monkeypatch):

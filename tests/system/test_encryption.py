@@ -5,7 +5,7 @@ import sys
 
 import proxied_cluster
 import pytest
-from harness import BUILD_DIRECTORY, run_command
+from harness import BUILD_DIRECTORY, EXECUTABLE, make_python_command, run_command
 from test_operator_commands import run_isolated_script
 
 
@@ -44,3 +44,10 @@ def test_client_without_trusted_network_encrypts_beside_a_trusting_agent(output_
 def test_client_library_shares_no_openssl_symbol(option):
     symbols = run_command("nm", "--dynamic", option, BUILD_DIRECTORY / "lib/libepochstore.so")
     assert symbols and not any(prefix in symbols for prefix in [" SSL_", " EVP_", " OPENSSL_"])
+
+
+def test_unknown_value_of_the_loopback_setting_is_refused(container, monkeypatch):
+    monkeypatch.setenv("EPOCHSTORE_ENCRYPT_LOOPBACK", "true")
+    message = 'EPOCHSTORE_ENCRYPT_LOOPBACK is "true"; expected 0 or 1'
+    assert message in run_command(EXECUTABLE, "container", "list", should_succeed=False)
+    assert message in run_command(*make_python_command(container, ""), should_succeed=False)

@@ -96,7 +96,7 @@ Result<CommitResult> decode_outcome(const EpochSession& session, const Response&
   if (info.state() == wire::EpochInfo::COMMITTED) return CommitResult{epoch, info.min_copy_count()};
   if (info.state() == wire::EpochInfo::ABORTED) {
     return make_error(info.is_fenced() ? ErrorCode::kFenced : ErrorCode::kEpochAborted,
-                      "epoch {} was aborted: {}{}{}", epoch, info.detail(),
+                      "epoch {} was aborted: {}{}{}", epoch, escape_message(info.detail()),
                       describe_other_ranks(info), describe_conflicting_item(session, info));
   }
   return make_error(ErrorCode::kTimeout, "the outcome of epoch {} is no longer recorded", epoch);

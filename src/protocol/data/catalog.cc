@@ -101,6 +101,18 @@ Status validate_name(std::string_view parameter, std::string_view name) {
 
 std::string quote_text(std::string_view text) { return fmt::format("{:?}", text); }
 
+std::string escape_message(std::string_view message) {
+  std::string escaped;
+  while (true) {
+    const size_t end = message.find_first_of("\"\\");
+    const std::string quoted = quote_text(message.substr(0, end));
+    escaped.append(quoted, 1, quoted.size() - 2);
+    if (end == std::string_view::npos) return escaped;
+    escaped += message[end];
+    message.remove_prefix(end + 1);
+  }
+}
+
 uint32_t get_element_bytes(DataType data_type) {
   return get_data_type_info(data_type).element_bytes;
 }

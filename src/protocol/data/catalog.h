@@ -18,6 +18,8 @@ bool is_utf8(std::string_view text);
 Status validate_name(std::string_view parameter, std::string_view name);
 // Returns `text` in double quotes, with control characters escaped, for messages and listings.
 std::string quote_text(std::string_view text);
+// Escapes control characters and invalid UTF-8, but not quotes and backslashes.
+std::string escape_message(std::string_view message);
 
 // Returns 0 for kBytes and for values that are not a DataType.
 uint32_t get_element_bytes(DataType data_type);

@@ -14,10 +14,12 @@ enum class Protection : uint8_t {
   kAll = 2,
 };
 
-// Whether this process treats loopback like any other network.
-inline bool is_loopback_encrypted() {
+inline std::string_view get_loopback_setting() {
   const char* value = std::getenv("EPOCHSTORE_ENCRYPT_LOOPBACK");
-  return value != nullptr && std::string_view(value) == "1";
+  return value == nullptr || *value == '\0' ? "0" : value;
 }
+
+// Whether this process treats loopback like any other network.
+inline bool is_loopback_encrypted() { return get_loopback_setting() != "0"; }
 
 }  // namespace epochstore
