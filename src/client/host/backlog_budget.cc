@@ -78,7 +78,7 @@ class HostBacklogBudget final : public BacklogBudget {
   }
 
   void join_tables() {
-    probe_.emplace(root_);
+    probe_.emplace(root_, job_.has_scheduler);
     auto backlogs = BudgetTable::join_job_table(job_.job_key + "-backlogs");
     auto peak_margins = BudgetTable::join_job_table(job_.job_key + "-peaks");
     if (!backlogs.is_ok() || !peak_margins.is_ok()) return;

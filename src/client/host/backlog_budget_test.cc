@@ -36,6 +36,12 @@ class BacklogBudgetTest : public testing::Test {
     write_file("proc/self/status", fmt::format("Name:\tmodel\nVmHWM:\t {} kB\nVmRSS:\t {} kB\n",
                                                peak_bytes >> 10, resident_bytes >> 10));
   }
+  void set_cgroup_namespace(const std::string& name) const {
+    const std::filesystem::path link = directory_.get_path() / "proc/self/ns/cgroup";
+    std::filesystem::create_directories(link.parent_path());
+    std::filesystem::remove(link);
+    std::filesystem::create_symlink(name, link);
+  }
   uint64_t read_available_bytes() const {
     return MemoryProbe(directory_.get_path()).read_available_bytes();
   }
@@ -88,6 +94,48 @@ TEST_F(BacklogBudgetTest, ProbeFindsAMemoryControllerThatSharesItsHierarchy) {
   write_file("sys/fs/cgroup/cpuset,memory/job/memory.limit_in_bytes", "10000\n");
   write_file("sys/fs/cgroup/cpuset,memory/job/memory.usage_in_bytes", "9000\n");
   EXPECT_EQ(read_available_bytes(), 1000);
+}
+
+TEST_F(BacklogBudgetTest, CgroupNamespaceNeedsAVisibleLimit) {
+  write_file("proc/self/cgroup", "0::/\n");
+  write_file("sys/fs/cgroup/memory.max", "max\n");
+  write_file("sys/fs/cgroup/memory.current", "1000\n");
+  set_cgroup_namespace("cgroup:[4026531835]");
+  EXPECT_EQ(read_available_bytes(), 100 * kGibibyte);
+  set_cgroup_namespace("cgroup:[4026532000]");
+  EXPECT_EQ(read_available_bytes(), 0);
+  write_file("sys/fs/cgroup/memory.max", "9000\n");
+  EXPECT_EQ(read_available_bytes(), 8000);
+}
+
+TEST_F(BacklogBudgetTest, CgroupThatIsNotMountedLeavesNothing) {
+  write_file("proc/self/cgroup", "0::/pod/container\n");
+  EXPECT_EQ(read_available_bytes(), 0);
+  write_file("sys/fs/cgroup/pod/container/memory.max", "max\n");
+  EXPECT_EQ(read_available_bytes(), 100 * kGibibyte);
+}
+
+TEST_F(BacklogBudgetTest, LowerLimitOfAHiddenVersion1AncestorLeavesNothing) {
+  write_file("proc/self/cgroup", "4:memory:/\n");
+  write_file("sys/fs/cgroup/memory/memory.limit_in_bytes", "10000\n");
+  write_file("sys/fs/cgroup/memory/memory.usage_in_bytes", "1000\n");
+  write_file("sys/fs/cgroup/memory/memory.stat", "hierarchical_memory_limit 10000\n");
+  EXPECT_EQ(read_available_bytes(), 9000);
+  write_file("sys/fs/cgroup/memory/memory.stat", "hierarchical_memory_limit 5000\n");
+  EXPECT_EQ(read_available_bytes(), 0);
+}
+
+TEST_F(BacklogBudgetTest, JobOfASchedulerNeedsAVisibleLimit) {
+  for (const std::string_view name : {"SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "FLUX_JOB_ID"}) {
+    const JobEnvironment job = parse_job_environment(
+        [&](const char* variable) { return variable == name ? std::string_view(job_key_) : ""; },
+        "");
+    write_file("sys/fs/cgroup/memory.current", "0\n");
+    write_file("sys/fs/cgroup/memory.max", "max\n");
+    EXPECT_FALSE(create_backlog_budget(job, directory_.get_path())->try_reserve(0, kStepBytes));
+    write_file("sys/fs/cgroup/memory.max", std::to_string(kGibibyte));
+    EXPECT_TRUE(create_backlog_budget(job, directory_.get_path())->try_reserve(0, kStepBytes));
+  }
 }
 
 TEST_F(BacklogBudgetTest, StrictOvercommitLeavesNothing) {

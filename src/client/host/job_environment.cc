@@ -83,7 +83,7 @@ JobEnvironment parse_job_environment(VariableReader read_variable, std::string_v
   }
   const Hash128 hash = compute_hash128(job.empty() ? cgroups : std::string_view(job));
   const auto [rank_count, rank] = read_local_ranks(read_variable);
-  return {fmt::format("{:016x}{:016x}", hash.high, hash.low), rank_count, rank};
+  return {fmt::format("{:016x}{:016x}", hash.high, hash.low), rank_count, rank, !job.empty()};
 }
 
 JobEnvironment read_job_environment() {

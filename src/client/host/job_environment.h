@@ -14,6 +14,7 @@ struct JobEnvironment {
   std::string job_key;
   uint32_t local_rank_count = 0;  // The job step's tasks on this host; 0 if unknown.
   uint32_t local_rank = 0;        // This task's index among them.
+  bool has_scheduler = false;     // A batch scheduler has started the job.
 };
 
 // Returns an empty value for a variable that is not set.

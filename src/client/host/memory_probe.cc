@@ -8,7 +8,6 @@
 #include <optional>
 #include <ranges>
 
-#include "client/host/job_environment.h"
 #include "common/buffer.h"
 #include "common/file.h"
 
@@ -21,6 +20,8 @@ constexpr size_t kMaxFileBytes = size_t{64} << 10;
 // Version 1 reports a missing limit as a number above this.
 constexpr uint64_t kMaxLimitBytes = uint64_t{1} << 60;
 constexpr uint64_t kStrictOvercommitMode = 2;
+// The kernel's constant PROC_CGROUP_INIT_INO.
+constexpr std::string_view kInitialCgroupNamespace = "cgroup:[4026531835]";
 
 // The result starts with a line feed, so that each line follows one.
 std::string read_lines(const fs::path& path) {
@@ -44,6 +45,38 @@ bool has_resource_limit(decltype(RLIMIT_AS) resource) {
   return ::getrlimit(resource, &limit) != 0 || limit.rlim_cur != RLIM_INFINITY;
 }
 
+// The process's cgroup in the hierarchy that has the memory controller.
+struct MemoryCgroup {
+  fs::path mount;
+  fs::path path;  // Relative to the root of the process's cgroup namespace.
+  bool is_version_1 = false;
+};
+
+MemoryCgroup find_memory_cgroup(const fs::path& root) {
+  const std::string lines = read_lines(root / "proc/self/cgroup");
+  MemoryCgroup cgroup{root / "sys/fs/cgroup"};
+  for (const auto range : std::views::split(lines, '\n')) {
+    const std::string_view line(range.begin(), range.end());
+    const std::string_view path = line.substr(line.find('/') + 1);
+    if (line.starts_with("0::/")) cgroup.path = path;
+    // Controllers that share a hierarchy are separated by commas, as in its mount point's name.
+    const std::string_view fields = line.substr(line.find(':') + 1);
+    const std::string controllers(fields.substr(0, fields.find(':')));
+    if (("," + controllers + ",").find(",memory,") != std::string::npos) {
+      return {cgroup.mount / controllers, path, /*is_version_1=*/true};
+    }
+  }
+  return cgroup;
+}
+
+bool may_have_hidden_ancestor(const fs::path& root, const MemoryCgroup& cgroup) {
+  std::error_code error;
+  const fs::path cgroup_namespace = fs::read_symlink(root / "proc/self/ns/cgroup", error);
+  if (!error && cgroup_namespace != kInitialCgroupNamespace) return true;
+  // Outside a namespace, the path is complete. It is missing unless the whole hierarchy is mounted.
+  return !cgroup.path.empty() && !does_path_exist(cgroup.mount / cgroup.path);
+}
+
 }  // namespace
 
 struct MemoryProbe::CgroupFiles {
@@ -52,44 +85,33 @@ struct MemoryProbe::CgroupFiles {
   std::array<const char*, 2> cache_prefixes;  // In memory.stat. Shared memory is on neither list.
 };
 
-MemoryProbe::MemoryProbe(fs::path root) : root_(std::move(root)) {
+MemoryProbe::MemoryProbe(fs::path root, bool has_scheduler) : root_(std::move(root)) {
   static constexpr CgroupFiles kVersion1{{"memory.limit_in_bytes", "memory.memsw.limit_in_bytes"},
                                          "memory.usage_in_bytes",
                                          {"\ntotal_inactive_file ", "\ntotal_active_file "}};
   static constexpr CgroupFiles kVersion2{
       {"memory.max", "memory.high"}, "memory.current", {"\ninactive_file ", "\nactive_file "}};
-  const std::string lines = read_lines(root_ / "proc/self/cgroup");
-  for (const auto range : std::views::split(lines, '\n')) {
-    const std::string_view line(range.begin(), range.end());
-    const std::string_view path = line.substr(line.find('/') + 1);
-    if (line.starts_with("0::/")) add_limited_cgroups(root_ / "sys/fs/cgroup", path, kVersion2);
-    // Controllers that share a hierarchy are separated by commas, as in its mount point's name.
-    const std::string_view fields = line.substr(line.find(':') + 1);
-    const std::string controllers(fields.substr(0, fields.find(':')));
-    if (("," + controllers + ",").find(",memory,") != std::string::npos) {
-      add_limited_cgroups(root_ / "sys/fs/cgroup" / controllers, path, kVersion1);
-    }
+  const MemoryCgroup own = find_memory_cgroup(root_);
+  uint64_t visible_limit = kMaxLimitBytes;
+  // A container may have mounted its own cgroup at `own.mount`, so a directory can be missing.
+  for (fs::path path = own.path;; path = path.parent_path()) {
+    const Cgroup cgroup{own.mount / path, own.is_version_1 ? &kVersion1 : &kVersion2};
+    const uint64_t limit = read_limit(cgroup);
+    if (limit < kMaxLimitBytes) cgroups_.push_back(cgroup);
+    visible_limit = std::min(visible_limit, limit);
+    if (!path.has_relative_path()) break;
   }
-  // Slurm may enforce a request by polling, or by a cgroup that a container hides.
+  // Version 1 also reports the limit of hidden ancestors, but not their usage.
+  const uint64_t inherited_limit =
+      find_number(read_lines(own.mount / "memory.stat"), "\nhierarchical_memory_limit ")
+          .value_or(UINT64_MAX);
   const bool has_hidden_limit =
-      cgroups_.empty() && (!read_environment_variable("SLURM_MEM_PER_NODE").empty() ||
-                           !read_environment_variable("SLURM_MEM_PER_CPU").empty() ||
-                           !read_environment_variable("SLURM_MEM_PER_GPU").empty());
+      inherited_limit < visible_limit ||
+      (cgroups_.empty() && (has_scheduler || may_have_hidden_ancestor(root_, own)));
   // The other limits make an allocation fail at once, before any poll could free memory.
   has_unmeasured_limit_ =
       has_hidden_limit || has_resource_limit(RLIMIT_AS) || has_resource_limit(RLIMIT_DATA) ||
       find_number(read_lines(root_ / "proc/sys/vm/overcommit_memory")) == kStrictOvercommitMode;
-}
-
-// A container may have mounted its own cgroup at `mount`, so a directory of `path` can be missing.
-void MemoryProbe::add_limited_cgroups(const fs::path& mount, fs::path path,
-                                      const CgroupFiles& files) {
-  for (;; path = path.parent_path()) {
-    if (const Cgroup cgroup{mount / path, &files}; read_limit(cgroup) < kMaxLimitBytes) {
-      cgroups_.push_back(cgroup);
-    }
-    if (!path.has_relative_path()) return;
-  }
 }
 
 uint64_t MemoryProbe::read_limit(const Cgroup& cgroup) {

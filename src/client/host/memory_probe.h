@@ -14,8 +14,9 @@ class MemoryProbe {
     uint64_t peak_bytes = 0;
   };
 
-  // `root` contains proc/ and sys/.
-  explicit MemoryProbe(std::filesystem::path root);
+  // `root` contains proc/ and sys/. A scheduler can enforce a limit without a cgroup, so with
+  // `has_scheduler`, memory is available only within a visible limit.
+  explicit MemoryProbe(std::filesystem::path root, bool has_scheduler = false);
 
   // The least that the host and each of the process's cgroups can supply, if they drop their page
   // cache. Returns 0 under a limit that cannot be measured this way.
@@ -29,8 +30,6 @@ class MemoryProbe {
     const CgroupFiles* files = nullptr;
   };
 
-  void add_limited_cgroups(const std::filesystem::path& mount, std::filesystem::path path,
-                           const CgroupFiles& files);
   static uint64_t read_limit(const Cgroup& cgroup);
 
   const std::filesystem::path root_;
