@@ -252,12 +252,14 @@ class TaskExporter {
   // Writes the tasks of `share` that are not recorded, or whose files fail `check`.
   Status export_share(const client::WorkShare& share, const RecordedTasks& recorded, Check check) {
     std::vector<Block> blocks(share.thread_count);
-    const Status status =
-        run_tasks(share, manifest_.plan.task_count, [&](uint32_t thread_index, uint64_t index) {
+    const Status status = run_tasks(
+        share, manifest_.plan.task_count,
+        [&](uint32_t thread_index, uint64_t index) {
           const CopyTask task = manifest_.plan.get_task(index);
           return client::add_object_name(export_task(task, blocks[thread_index], recorded, check),
                                          task.object.name);
-        });
+        },
+        &client_);
     // Also after a failure, for the next attempt.
     const Status flush_status = log_.flush_records();
     return status.is_ok() ? flush_status : status;

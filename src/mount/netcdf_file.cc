@@ -7,6 +7,7 @@
 #include "archive/elements.h"
 #include "archive/zarr_metadata.h"
 #include "client/copy/work_share.h"
+#include "client/library/library_thread.h"
 #include "common/error.h"
 #include "common/mutex.h"
 #include "mount/hdf5_image.h"
@@ -46,7 +47,8 @@ Result<client::CopyPlan> read_array_metadata(const Snapshot& snapshot, const War
         *std::move(attributes);
     return Status();
   };
-  RETURN_IF_ERROR(client::run_tasks({}, contents.objects.size() + 1, read_attributes));
+  RETURN_IF_ERROR(client::run_tasks({}, contents.objects.size() + 1, read_attributes,
+                                    snapshot.get_state().client.get()));
   return contents;
 }
 

@@ -3,12 +3,14 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <csignal>
 #include <random>
 #include <thread>
 
 #include "client/copy/work_share.h"
+#include "common/file.h"
 #include "integration/cluster_fixture.h"
 
 namespace epochstore::integration {
@@ -179,6 +181,24 @@ TEST_F(LifecycleTest, OneInterruptEndsAllThreadsOfParallelWork) {
                kInterrupted, "");
   // Later calls, such as those that clean up, are not interrupted.
   EXPECT_ERROR(container.wait_for_epoch(1, std::chrono::milliseconds(200)), kTimeout, "");
+}
+
+TEST_F(LifecycleTest, BackgroundThreadsNeverPollForAnInterrupt) {
+  const std::thread::id caller_id = std::this_thread::get_id();
+  const Container container = *connect({.should_interrupt = [&] {
+                                 return std::this_thread::get_id() != caller_id;
+                               }}).open_container("test");
+  const TemporaryDirectory output_directory;
+  const std::array<std::string, 1> paths{"state"};
+  const std::string contents(size_t{32} << 20, 'a');
+  Checkpointer checkpointer = *container.start_checkpointer();
+  for (const FileMode mode : {FileMode::kMove, FileMode::kCopy}) {
+    ASSERT_OK(replace_file(output_directory.get_path() / "state", contents, 0600));
+    Checkpoint checkpoint = *checkpointer.open_checkpoint();
+    ASSERT_OK(checkpoint.epoch.add_files(output_directory.get_path(), paths, mode));
+    ASSERT_OK(checkpoint.epoch.commit_async().get());
+  }
+  ASSERT_OK(container.acquire_snapshot()->restore_files(output_directory.get_path() / "in", paths));
 }
 
 TEST_F(LifecycleTest, WaitsForEpoch) {

@@ -112,6 +112,7 @@ void Epoch::State::finish() {
   Thread thread;
   const Status status = thread.start(
       [self = shared_from_this(), updates = std::exchange(deferred_updates, {}), end]() mutable {
+        client::mark_background_thread();
         run_deferred_updates(*self, updates);
         // The process may exit once `end` is set.
         updates.clear();

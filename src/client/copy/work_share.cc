@@ -61,7 +61,10 @@ Status run_tasks(const WorkShare& share, uint64_t task_count,
   uint64_t thread_count = std::min<uint64_t>(share.thread_count, own_count);
   while (thread_count > 1 && !has_address_space(thread_count)) --thread_count;
   for (uint32_t index = 1; index < thread_count; ++index) {
-    std::packaged_task body([&run_thread, index]() noexcept { run_thread(index); });
+    std::packaged_task body([&run_thread, index]() noexcept {
+      mark_background_thread();
+      run_thread(index);
+    });
     std::future<void> thread_end = body.get_future();
     // At a limit on threads, those that have started run all tasks.
     if (!threads.emplace_back().start(std::move(body)).is_ok()) break;

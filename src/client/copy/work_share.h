@@ -23,8 +23,8 @@ struct WorkShare {
 };
 
 // Runs this process's tasks, each thread in ascending order, and returns the first error. Thread 0
-// is the caller's, so ClientOptions::should_interrupt is still polled there. Tasks that wait for
-// servers pass their `client`, whose should_interrupt is then also polled until all threads end.
+// is the caller's, and the only one that polls ClientOptions::should_interrupt. Tasks that wait for
+// servers pass their `client`, so that it keeps polling until all threads end.
 Status run_tasks(const WorkShare& share, uint64_t task_count,
                  const std::function<Status(uint32_t thread_index, uint64_t task_index)>& run_task,
                  const Client::State* client = nullptr);

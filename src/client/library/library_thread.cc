@@ -24,6 +24,7 @@ using client::kInterruptPollInterval;
 constexpr size_t kMinWriteBufferBytes = size_t{64} << 10;
 
 thread_local std::atomic<bool>* interrupt_flag = nullptr;
+thread_local bool is_background_thread = false;
 
 std::atomic<uint64_t> process_fork_count = 0;
 // At load time, because a child could inherit the lock of a local static's initialization.
@@ -95,6 +96,8 @@ client::InterruptScope::InterruptScope(std::atomic<bool>* flag)
 
 client::InterruptScope::~InterruptScope() { interrupt_flag = outer_flag_; }
 
+void client::mark_background_thread() { is_background_thread = true; }
+
 class Client::State::Loop : public client::Dispatcher {
  public:
   Loop(std::unique_ptr<SystemRuntime> runtime, const Config& config, const ClientOptions& options,
@@ -108,13 +111,15 @@ class Client::State::Loop : public client::Dispatcher {
   bool is_current_thread() const { return std::this_thread::get_id() == thread_id_; }
   bool should_interrupt() const {
     if (interrupt_flag != nullptr && *interrupt_flag) return true;
-    if (!options_.should_interrupt || !options_.should_interrupt()) return false;
+    if (is_background_thread || !options_.should_interrupt) return false;
+    if (!options_.should_interrupt()) return false;
     if (interrupt_flag != nullptr) *interrupt_flag = true;
     return true;
   }
 
   void run_until_shutdown() {
     thread_id_ = std::this_thread::get_id();
+    client::mark_background_thread();
     ::pthread_setname_np(::pthread_self(), "epochstore");
     const Status status = runtime_->run();
     // Callers would wait forever for a loop that has failed.

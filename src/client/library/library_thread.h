@@ -35,6 +35,10 @@ class InterruptScope {
  private:
   std::atomic<bool>* outer_flag_;
 };
+
+// States that the library has started the calling thread, which therefore never calls
+// ClientOptions::should_interrupt. Only the flag of an InterruptScope interrupts it.
+void mark_background_thread();
 }  // namespace client
 
 // Takes `object` without ever running its destructor.
