@@ -34,25 +34,25 @@ int get_exit_code(ErrorCode code) {
   }
 }
 
-// CLI11 takes the argument "++" for the end of a subcommand. It is therefore parsed with a trailing
-// NUL, which no argument can have.
-constexpr std::string_view kEscapedTerminator("++\0", 3);
+// CLI11 takes the argument "++" for the end of a subcommand, and splits "[a,b]" as a list. Such an
+// argument is therefore parsed with a trailing NUL, which no argument can have.
+std::string escape_argument(const std::string& text) {
+  return text == "++" || text.ends_with(']') ? text + '\0' : text;
+}
 
-void unescape_terminator(CLI::App& parser) {
+void unescape_arguments(CLI::App& parser) {
   for (CLI::Option* option : parser.get_options()) {
-    option->transform(
-        [](const std::string& text) { return text == kEscapedTerminator ? "++" : text; });
+    option->transform([](const std::string& text) { return text.substr(0, text.find('\0')); });
   }
-  for (CLI::App* subcommand : parser.get_subcommands({})) unescape_terminator(*subcommand);
+  for (CLI::App* subcommand : parser.get_subcommands({})) unescape_arguments(*subcommand);
 }
 
 void parse_arguments(CLI::App& root, int argument_count, char** arguments) {
   accept_units(root);
-  unescape_terminator(root);
+  unescape_arguments(root);
   std::vector<std::string> reversed_arguments;
   for (int index = argument_count - 1; index > 0; --index) {
-    const std::string_view argument = arguments[index];
-    reversed_arguments.emplace_back(argument == "++" ? kEscapedTerminator : argument);
+    reversed_arguments.push_back(escape_argument(arguments[index]));
   }
   root.parse(reversed_arguments);
 }
