@@ -7,7 +7,7 @@ import netCDF4
 import numpy as np
 import pytest
 import xarray
-from copy_support import DTYPES
+from copy_support import DTYPES, run_cli
 from harness import run_command
 from hypothesis import Phase, given, settings
 from hypothesis import strategies as st
@@ -207,3 +207,72 @@ def test_text_that_cannot_be_strings_is_characters(container, output_directory, 
         netCDF4.Dataset(mount.path / "arrays.nc") as file,
     ):
         assert file["label"][-2:].tolist() == ["", text]
+
+
+def write_marked_array(container, values, dtype, attributes):
+    with container.open_epoch(1) as epoch:
+        array = epoch.require_array("v", len(values), dtype, dimension_names=["x"])
+        array[:] = np.array(values, dtype)
+        array.attrs.update(attributes)
+
+
+def read_converted_values(container, directory):
+    """Returns the variable `v` of the mount, the NetCDF export and the Zarr export."""
+    export_file(container, directory / "export.nc")
+    run_cli("export", container.name, directory / "export.zarr")
+    with mount_snapshot(container.name, directory / "mount") as mount:
+        paths = mount.path / "arrays.nc", directory / "export.nc"
+        datasets = [xarray.load_dataset(path) for path in paths]
+    datasets.append(xarray.load_dataset(directory / "export.zarr", engine="zarr"))
+    return [dataset["v"] for dataset in datasets]
+
+
+FACTOR = {"scale_factor": np.float32(1e-4)}
+
+
+@pytest.mark.parametrize(
+    ("values", "dtype", "attributes"),
+    [
+        ([5000, 1 - 2**31], "i4", FACTOR | {"_FillValue": 1 - 2**31}),
+        ([2**32 - 2, 2**32 - 1], "u4", FACTOR | {"missing_value": 2**32 - 1}),
+        ([2**40 + 1, 2**40], "i8", FACTOR | {"add_offset": np.float32(1), "_FillValue": 2**40}),
+        ([True, False], "?", {"_FillValue": False}),
+        ([False, True], "?", {"missing_value": True}),
+        ([b"ok", b"NA"], "S2", {"missing_value": ["NA"]}),
+        ([b"ok", b"NA"], "S2", {"missing_value": ["--", "NA"]}),
+        ([b"ok", b"\xe9"], "S2", {"_FillValue": b"--", "missing_value": b"\xe9"}),
+        ([b"ok", b"NA"], "S2", {"_FillValue": "NA", "_Encoding": "latin-1"}),
+    ],
+)
+def test_marked_element_stays_missing(container, output_directory, values, dtype, attributes):
+    write_marked_array(container, values, dtype, attributes)
+    for variable in read_converted_values(container, output_directory):
+        assert variable.isnull().values.tolist() == [False, True]
+
+
+@pytest.mark.parametrize(
+    ("reference", "is_decoded"),
+    [
+        ("2000-01-01", True),
+        ("2000-1-1 0:0:0.0 -6:00", True),
+        ("2000-01-01T00:00:00Z", True),
+        ("2000-01-01 00:00:00 UTC", True),
+        ("2000-01-01_00:00:00", False),
+        ("2000-01-01 00:00:00 utc", False),
+        ("2000-01-01 00:00:00 TAI", False),
+        ("1950-01-01 GMT", False),
+    ],
+)
+def test_missing_time_stays_missing(container, output_directory, reference, is_decoded):
+    write_marked_array(container, [10, np.nan], "f8", {"units": f"days since {reference}"})
+    for variable in read_converted_values(container, output_directory):
+        assert variable.isnull().values.tolist() == [False, True]
+        assert variable.dtype.kind == ("M" if is_decoded else "f")
+
+
+@pytest.mark.parametrize("labels", [["ok", None, ""], ["ok", None, "no"]])
+def test_missing_text_stays_missing_as_characters(container, output_directory, labels):
+    write_dataset(container, xarray.Dataset({"v": ("x", np.array([*labels, "a\0b"], object))}))
+    with mount_snapshot(container.name, output_directory / "mount") as mount:
+        variable = xarray.load_dataset(mount.path / "arrays.nc")["v"]
+    assert variable.isnull().values.tolist() == [False, True, False, False]

@@ -4,7 +4,7 @@
 #include <atomic>
 #include <cctype>
 #include <cmath>
-#include <sstream>
+#include <regex>
 
 #include "archive/archive_reader.h"
 #include "archive/dataset_rules.h"
@@ -27,6 +27,31 @@ struct Interval {
   double max_value = -HUGE_VAL;
 };
 
+struct TimeUnits {
+  std::string unit;  // In lower case.
+  int year = 0;
+  int month = 0;
+  int day = 0;
+};
+
+// Accepts only reference dates that pandas is known to parse. For any other, xarray may use cftime.
+std::optional<TimeUnits> parse_iso_time_units(std::string_view text) {
+  constexpr size_t kMaxTextBytes = 100;  // std::regex recurses for each character.
+  static const std::regex kPattern(
+      R"( *([A-Za-z]+) +since +(\d{4})(?:-(\d\d?)(?:-(\d\d?))"
+      R"((?:[ T](?:\d\d|\d\d?:\d\d?(?::\d\d?(?:\.\d{1,9})?)?))"
+      R"((?: ?(?:Z|UTC|GMT|[+-](?:[01]?\d(?::[0-5]\d)?|[01]\d[0-5]\d)))?)?)?)? *)");
+  std::match_results<std::string_view::const_iterator> match;
+  if (text.size() > kMaxTextBytes || !std::regex_match(text.begin(), text.end(), match, kPattern)) {
+    return std::nullopt;
+  }
+  const auto get_number = [&](int index) {
+    return match[index].matched ? std::stoi(match[index]) : 1;
+  };
+  return TimeUnits{convert_to_lower_case(match.str(1)), get_number(2), get_number(3),
+                   get_number(4)};
+}
+
 // Returns the values that xarray decodes as datetime64[ns], with a margin of a few days.
 Interval compute_datetime64_interval(const Attributes& attributes) {
   constexpr double kMinYear = 1677.73;
@@ -44,13 +69,9 @@ Interval compute_datetime64_interval(const Attributes& attributes) {
   if (!standard_calendars.contains(convert_to_lower_case(get_text(attributes, "calendar")))) {
     return {};
   }
-  std::istringstream words(convert_to_lower_case(get_text(attributes, "units")));
-  std::string unit;
-  std::string keyword;
-  int year = 0;
-  int month = 1;
-  int day = 1;
-  ((words >> unit >> keyword >> year).ignore() >> month).ignore() >> day;
+  const std::optional<TimeUnits> units = parse_iso_time_units(get_text(attributes, "units"));
+  if (!units) return {};
+  auto [unit, year, month, day] = *units;
   if (unit.ends_with('s')) unit.pop_back();
   const double reference_year = year + (month - 1.0) / 12 + (day - 1.0) / kDaysPerYear;
   if (!units_per_day.contains(unit) || reference_year < kMinYear || reference_year > kMaxYear) {

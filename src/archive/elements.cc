@@ -114,4 +114,13 @@ std::string widen_float16(std::string_view elements) {
   return widened;
 }
 
+std::string convert_latin1_to_utf8(std::string_view bytes) {
+  std::string text;
+  for (const uint8_t byte : bytes) {
+    if (byte >= 0x80) text += static_cast<char>(0xc0 | byte >> 6);
+    text += static_cast<char>(byte >= 0x80 ? byte & 0xbf : byte);
+  }
+  return text;
+}
+
 }  // namespace epochstore::archive

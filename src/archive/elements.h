@@ -35,4 +35,6 @@ std::optional<std::string> cast_element(DataType source_type, std::string_view e
 // Converts float16 elements to float32.
 std::string widen_float16(std::string_view elements);
 
+std::string convert_latin1_to_utf8(std::string_view bytes);
+
 }  // namespace epochstore::archive

@@ -43,6 +43,15 @@ std::pair<long double, long double> get_range(DataType type) {
   return is_signed(type) ? std::pair(-count / 2, count / 2 - 1) : std::pair(0.0L, count - 1);
 }
 
+// xarray converts the elements to the type of a float32 `scale_factor` before it compares them with
+// the markers. With an `add_offset`, it converts 32-bit integers to float64.
+bool is_masking_inexact(const ArraySpec& spec, DataType factor_type, const Attributes& attributes) {
+  return (factor_type == DataType::kFloat16 || factor_type == DataType::kFloat32) &&
+         is_integer(spec.data_type) &&
+         spec.element_bytes >= (attributes.contains(kAddOffset) ? 8 : 4) &&
+         find_missing_values(spec, attributes).marker.has_value();
+}
+
 // xarray unpacks in the type of `scale_factor`.
 void widen_scale_factor(const ArraySpec& spec, Attributes& attributes) {
   const std::optional<Number> number = find_number(attributes, kScaleFactor);
@@ -50,7 +59,7 @@ void widen_scale_factor(const ArraySpec& spec, Attributes& attributes) {
   Attribute& factor = attributes.at(kScaleFactor);
   factor.is_scalar = true;
   const DataType type = factor.data_type.value();
-  if (needs_float_scale_factor(spec, attributes)) {
+  if (needs_float_scale_factor(spec, attributes) || is_masking_inexact(spec, type, attributes)) {
     factor = make_scalar(DataType::kFloat64, static_cast<double>(number->real()));
     return;
   }
@@ -102,7 +111,6 @@ Attribute join_text_markers(bool is_scalar, const std::vector<std::string>& elem
 void convert_markers(const ArraySpec& spec, const MissingValues& markers,
                      const ImportedVariable& imported, Attributes& attributes) {
   const DataType type = spec.data_type;
-  const std::string encoding(get_text(attributes, "_Encoding"));
   for (const auto& [name, elements] : {std::pair(kFillValueAttribute, markers.fill_values),
                                        {kMissingValueAttribute, markers.missing_values}}) {
     if (elements.empty() || imported.kept_marker_names.contains(name)) continue;
@@ -116,14 +124,28 @@ void convert_markers(const ArraySpec& spec, const MissingValues& markers,
         continue;
       }
     }
-    if (type != DataType::kBytes) {
-      attribute = join_elements(type, elements);
-      continue;
-    }
-    attribute = join_text_markers(attribute.is_scalar, elements);
-    // Readers return a `char` attribute as text, which matches no element, except for _FillValue.
-    if (attribute.is_scalar && encoding.empty()) attributes.emplace(kFillValueAttribute, attribute);
+    attribute = type == DataType::kBytes ? join_text_markers(attribute.is_scalar, elements)
+                                         : join_elements(type, elements);
   }
+}
+
+// Readers return the elements of a `char` variable as text if it has an `_Encoding`, and otherwise
+// as bytes. They return its _FillValue as bytes, and any other attribute as text.
+void convert_character_markers(const MissingValues& markers, Attributes& attributes) {
+  std::set<std::string> unique(markers.fill_values.begin(), markers.fill_values.end());
+  unique.insert(markers.missing_values.begin(), markers.missing_values.end());
+  std::vector<std::string> elements(unique.begin(), unique.end());
+  if (elements.empty()) return;
+  if (get_text(attributes, "_Encoding").empty()) {
+    if (elements.size() == 1) {
+      attributes[kFillValueAttribute] = join_text_markers(/*is_scalar=*/true, elements);
+      return;
+    }
+    attributes["_Encoding"] = {.bytes = "latin-1"};
+    for (std::string& element : elements) element = convert_latin1_to_utf8(element);
+  }
+  attributes.erase(kFillValueAttribute);
+  attributes[kMissingValueAttribute] = join_text_markers(elements.size() == 1, elements);
 }
 
 }  // namespace
@@ -139,7 +161,16 @@ Result<Attributes> convert_variable_attributes(const ArraySpec& spec, Attributes
   if (markers.is_fill_value_implied)
     attributes[kFillValueAttribute] = {type, true, spec.fill_value};
   convert_markers(spec, markers, imported, attributes);
-  if (type == DataType::kBool) attributes.emplace("dtype", Attribute{.bytes = "bool"});
+  const auto has_imported_marker = [&](const char* name) {
+    return is_imported(name) && attributes.contains(name);
+  };
+  if (type == DataType::kBytes && !is_text && !has_imported_marker(kFillValueAttribute) &&
+      !has_imported_marker(kMissingValueAttribute)) {
+    convert_character_markers(markers, attributes);
+  }
+  // xarray would cast the NaN of a missing element to true.
+  if (type == DataType::kBool && !markers.marker)
+    attributes.emplace("dtype", Attribute{.bytes = "bool"});
   if (is_text && !is_imported("_Encoding")) attributes.erase("_Encoding");
   if (!is_imported(kScaleFactor)) widen_scale_factor(spec, attributes);
   if (is_complex(type)) {

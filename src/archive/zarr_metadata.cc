@@ -37,15 +37,6 @@ std::string encode_base64(std::string_view bytes) {
   return text;
 }
 
-std::string convert_latin1_to_utf8(std::string_view bytes) {
-  std::string text;
-  for (const uint8_t byte : bytes) {
-    if (byte >= 0x80) text += static_cast<char>(0xc0 | byte >> 6);
-    text += static_cast<char>(byte >= 0x80 ? byte & 0xbf : byte);
-  }
-  return text;
-}
-
 // The result may hold numbers that are not finite; see quote_non_finite().
 Json decode_element(DataType type, std::string_view bytes) {
   if (type == DataType::kBytes) return encode_base64(bytes);

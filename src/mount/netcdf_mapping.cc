@@ -470,8 +470,14 @@ class Mapper {
       const auto is_loaded = load_strings(array, variable.strings);
       RETURN_IF_ERROR(is_loaded);
       variable.type.is_string = *is_loaded;
-      if (*is_loaded) attribute_layouts[archive::kFillValueAttribute] = {{"is_string", true}};
-      if (!*is_loaded) stored.emplace("_Encoding", Attribute{.bytes = "utf-8"});
+      if (*is_loaded) {
+        attribute_layouts[archive::kFillValueAttribute] = {{"is_string", true}};
+      } else {
+        stored.emplace("_Encoding", Attribute{.bytes = "utf-8"});
+        // The markers of an imported `string` do not suit `char`.
+        imported.attribute_names.erase(archive::kFillValueAttribute);
+        imported.attribute_names.erase(archive::kMissingValueAttribute);
+      }
     }
     auto attributes =
         archive::convert_variable_attributes(spec, stored, imported, variable.type.is_string);

@@ -17,6 +17,7 @@ from .._conversion import describe_attribute, encode_key
 from .._dimensions import make_unique_name
 from .._schema.decoding_defects import find_attribute_overrides
 from .._schema.model import (
+    MISSING_VALUE_ATTRIBUTES,
     AttributeLayout,
     KeyValueObject,
     Schema,
@@ -290,8 +291,10 @@ class _FileWriter:
                 f"cannot export variable {name!r}: {error}; pass drop_variables, or use "
                 "`epochstore export`"
             ) from None
-        if variable.data.dtype.kind == "S" and "_Encoding" in variable.attributes:
-            attributes |= {key: markers[key] for key in markers.keys() - kept_names}  # Decoded.
+        encoding = variable.attributes.get("_Encoding")
+        if variable.data.dtype.kind == "S" and encoding and markers:
+            for key in attributes.keys() & {*MISSING_VALUE_ATTRIBUTES} - kept_names:
+                attributes[key] = _decode_marker(attributes[key], encoding)
         attributes |= self._overrides.get(name, {})
         return {key: value for key, value in attributes.items() if value is not None}
 
@@ -389,6 +392,13 @@ def _is_text(variable: Variable) -> bool:
     dtype, encoding = variable.data.dtype, variable.attributes.get("_Encoding")
     is_utf8 = dtype.kind == "S" and dtype.itemsize > 1 and str(encoding) == "utf-8"
     return variable.layout.get("is_string", is_utf8)
+
+
+def _decode_marker(value: Any, encoding: str) -> Any:
+    """Readers decode an attribute as UTF-8, and the elements by their variable's `encoding`."""
+    if isinstance(value, list):
+        return [_decode_marker(encode_key(item), encoding) for item in value]
+    return value.decode(encoding, "surrogateescape") if isinstance(value, bytes) else value
 
 
 def _widen_values(values: NDArray[Any]) -> NDArray[Any]:
