@@ -9,6 +9,7 @@
 #include <iostream>
 #include <random>
 
+#include "common/access_rights.h"
 #include "common/error.h"
 #include "common/file.h"
 
@@ -56,13 +57,13 @@ Status write_output(const std::string& path, const WriteFunction& write) {
   const fs::path temporary_path =
       target.parent_path() /
       fmt::format(".epochstore-{}-{:08x}", ::getpid(), std::random_device()());
-  const mode_t mode = exists ? previous.st_mode & 0777 : 0666;
+  const mode_t mode = exists ? 0600 : 0666;
   const ScopedDescriptor file(
-      ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode | S_IWUSR));
+      ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
   if (!file.is_open()) return make_system_error(errno, "open " + path);
   const absl::Cleanup remove_temporary_file = [&] { ::unlink(temporary_path.c_str()); };
   RETURN_IF_ERROR(write_file(temporary_path, path, write));
-  if ((exists && ::fchmod(file.get(), mode) != 0) || ::fsync(file.get()) != 0 ||
+  if ((exists && !copy_access_rights(target.c_str(), file.get())) || ::fsync(file.get()) != 0 ||
       ::rename(temporary_path.c_str(), target.c_str()) != 0) {
     return make_system_error(errno, "write " + path);
   }

@@ -10,6 +10,7 @@
 #include <cerrno>
 #include <cstdlib>
 
+#include "common/access_rights.h"
 #include "common/error.h"
 
 namespace epochstore {
@@ -18,11 +19,9 @@ namespace {
 Status write_and_rename(int descriptor, const std::string& temporary_path,
                         const std::filesystem::path& path, std::string_view contents, mode_t mode) {
   RETURN_IF_ERROR(write_all(descriptor, contents, path.native()));
-  // When root replaces a private file, the file's owner must still be able to read it.
-  if (struct stat old_file{}; ::geteuid() == 0 && ::stat(path.c_str(), &old_file) == 0) {
-    std::ignore = ::fchown(descriptor, old_file.st_uid, old_file.st_gid);
-  }
-  if (::fchmod(descriptor, mode) != 0 || ::fsync(descriptor) != 0 ||
+  const bool has_mode = does_path_exist(path) ? copy_access_rights(path.c_str(), descriptor, mode)
+                                              : ::fchmod(descriptor, mode) == 0;
+  if (!has_mode || ::fsync(descriptor) != 0 ||
       ::rename(temporary_path.c_str(), path.c_str()) != 0) {
     return make_system_error(errno, "write " + path.native());
   }

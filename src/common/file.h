@@ -40,8 +40,8 @@ Result<std::string> read_whole_file(const std::filesystem::path& path, size_t ma
 // The same, from the descriptor's current offset.
 Result<std::string> read_all(int descriptor, size_t max_bytes, const std::string& description);
 Status write_all(int descriptor, std::string_view bytes, std::string_view description);
-// Durably replaces `path`; a concurrent reader sees the old or the new contents. Root keeps
-// the owner, if the file system allows it.
+// Durably replaces `path`; a concurrent reader sees the old or the new contents. A new file gets
+// `mode`, and an existing one keeps its access rights, limited to `mode`.
 Status replace_file(const std::filesystem::path& path, std::string_view contents, mode_t mode);
 Status sync_directory(const std::filesystem::path& path);
 Status ensure_directory(const std::filesystem::path& path);

@@ -7,13 +7,13 @@ changed nothing, or has aborted its epoch.
 import contextlib
 import errno
 import os
-import shutil
 import tempfile
 from collections.abc import Iterable, Iterator
 from typing import Any, overload
 
 import xarray
 
+from . import _core
 from ._schema.model import Schema, read_snapshot_schema
 from ._schema.writer import write_schema
 from ._xarray.cf_encoding import encode_dataset
@@ -168,14 +168,15 @@ def _replace_file(path: str) -> Iterator[str]:
             with contextlib.suppress(OSError):
                 os.truncate(temporary_path, 0)
             raise
-        _sync_path(temporary_path)
-        if os.path.exists(path):
-            shutil.copymode(path, temporary_path)
+        with open(temporary_path, "rb") as file:
+            if os.path.exists(path):
+                _core.copy_access_rights(os.fsencode(path), file.fileno())
+            os.fsync(file.fileno())
         os.replace(temporary_path, path)
-    _sync_path(output_directory)
+    _sync_directory(output_directory)
 
 
-def _sync_path(path: str) -> None:
+def _sync_directory(path: str) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)

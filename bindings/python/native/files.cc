@@ -3,6 +3,7 @@
 #include <nanobind/stl/vector.h>
 
 #include "blocking_call.h"
+#include "common/access_rights.h"
 #include "epochstore/reader.h"
 #include "epochstore/writer.h"
 
@@ -38,10 +39,17 @@ Paths restore_files(const Snapshot& snapshot, const nb::bytes& directory, const 
   return result;
 }
 
+void copy_rights(const nb::bytes& path, int descriptor) {
+  if (copy_access_rights(path.c_str(), descriptor)) return;
+  PyErr_SetFromErrnoWithFilename(PyExc_OSError, path.c_str());
+  nb::raise_python_error();
+}
+
 }  // namespace
 
 void bind_files(nb::module_& module) {
   module.def("add_files", add_files).def("restore_files", restore_files);
+  module.def("copy_access_rights", copy_rights);
 }
 
 }  // namespace epochstore::python
