@@ -153,6 +153,13 @@ def test_files_of_an_earlier_checkpoint_are_not_restored_as_the_newest(container
     command = [EXECUTABLE, "get-files", container.name, output_directory / "target"]
     assert "but those of epoch 1" in run_command(*command, should_succeed=False)
     run_command(*command, "--allow-earlier-epoch")
+    with mount_snapshot(container.name, output_directory / "mount") as mount:
+        assert os.listdir(mount.path) == ["arrays.nc"]
+        assert "but those of epoch 1" in mount.stop()
+    with mount_snapshot(
+        container.name, output_directory / "mount", "--allow-earlier-epoch"
+    ) as mount:
+        assert read_files(mount.path / "files") == {"state": b"1"}
     run_command(EXECUTABLE, "container", "rollback", container.name, "--epoch", 1)
     assert restore_files(container, output_directory) == {"state": b"1"}
 
@@ -417,3 +424,40 @@ def test_signal_ends_an_upload_that_waits_for_servers(container, output_director
             with pytest.raises(KeyboardInterrupt):
                 checkpoint.add_files(output_directory)
         assert checkpointer.wait_for_checkpoint().is_aborted
+
+
+def test_shared_mode_accepts_copies_only_if_they_are_equal(container, output_directory):
+    source = """
+        import os, pathlib
+        path = pathlib.Path(f"{world.rank}/state")
+        path.parent.mkdir()
+        with container.start_checkpointer(world) as checkpointer:
+            for last_byte in 0, world.rank:
+                path.write_bytes(b"a" * 2**23 + bytes([last_byte]))
+                os.utime(path, (1, 1))
+                with checkpointer.open_checkpoint() as checkpoint:
+                    try:
+                        checkpoint.add_files(path.parent, mode="shared")
+                    except epochstore.ConflictError as error:
+                        assert "different contents" in str(error)
+                outcome = checkpointer.wait_for_checkpoint()
+                assert outcome.is_aborted == (outcome.epoch == 2)
+    """
+    run_ranks(container, 2, source, output_directory)
+    assert restore_files(container, output_directory) == {"state": b"a" * 2**23 + b"\0"}
+
+
+def test_link_and_a_file_below_it_are_refused(container, output_directory):
+    scratch = write_files(output_directory / "scratch", {"state": b"1"})
+    source = write_files(output_directory / "source", {"RESTART.log": b"2"})
+    (source / "RESTART").symlink_to(scratch)
+    options = ["--include", ".", "--include", "RESTART/*"]
+    command = [EXECUTABLE, "put-files", container.name, source]
+    assert "below it" in run_command(*command, *options, should_succeed=False)
+    run_command(*command, *options[2:])
+    assert restore_files(container, output_directory) == {"RESTART/state": b"1"}
+    with (
+        pytest.raises(epochstore.InvalidArgumentError, match="below it"),
+        container.open_epoch(2) as epoch,
+    ):
+        epoch.add_files(source, options[1::2])

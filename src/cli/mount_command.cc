@@ -24,6 +24,7 @@ struct MountOptions {
   SnapshotSelector selector;
   std::string directory;
   std::vector<std::string> command;
+  bool allow_earlier_epoch = false;
 };
 
 void print_warning(const std::string& message) {
@@ -126,13 +127,14 @@ Result<int> run_command(std::vector<std::string> command, const fs::path& epoch_
 }
 
 Result<int> serve_snapshot(const Snapshot& snapshot, const fs::path& directory,
-                           const std::vector<std::string>& command) {
+                           const MountOptions& options) {
   // Every path has the epoch, so it cannot lead to another one after a remount or on another host.
   const std::string epoch_name = std::to_string(snapshot.get_epoch());
   mount::NodeTree tree;
   const uint64_t inode = tree.add_directory(mount::NodeTree::kRootInode, epoch_name);
   RETURN_IF_ERROR(mount::add_netcdf_file(snapshot, tree, inode, print_warning));
-  RETURN_IF_ERROR(mount::add_stored_files(snapshot, tree, inode, print_warning));
+  RETURN_IF_ERROR(
+      mount::add_stored_files(snapshot, tree, inode, options.allow_earlier_epoch, print_warning));
 
   std::atomic<bool> is_unmounted = false;
   const SignalQueue signals;
@@ -144,7 +146,8 @@ Result<int> serve_snapshot(const Snapshot& snapshot, const fs::path& directory,
   RETURN_IF_ERROR(server);
   // Otherwise the server's end would wait for reads from unreachable nodes.
   const absl::Cleanup cancel_reads = [] { interrupt_command(); };
-  if (!command.empty()) return run_command(command, directory / epoch_name, signals);
+  if (!options.command.empty())
+    return run_command(options.command, directory / epoch_name, signals);
   std::cout << escape_message((directory / epoch_name).native()) << '\n' << std::flush;
   while (!is_unmounted && signals.wait_for_signal().si_signo == SIGCHLD) {
   }
@@ -157,7 +160,7 @@ Status run_mount(Session& session, const MountOptions& options) {
   const fs::path directory = resolve_symbolic_links(get_absolute_path(options.directory));
   Result<int> exit_status = 0;
   RETURN_IF_ERROR(read_snapshot(session, options.selector, [&](const Snapshot& snapshot) {
-    exit_status = serve_snapshot(snapshot, directory, options.command);
+    exit_status = serve_snapshot(snapshot, directory, options);
     return exit_status.status();
   }));
   if (*exit_status != 0) std::exit(*exit_status);  // NOLINT(concurrency-mt-unsafe)
@@ -172,6 +175,8 @@ void add_mount_command(CommandTable& table) {
                         "Show a snapshot as NetCDF and stored files, read-only", run_mount);
   add_snapshot_selector(parser, options.selector);
   parser.add_option("directory", options.directory, "A new or empty directory")->required();
+  parser.add_flag("--allow-earlier-epoch", options.allow_earlier_epoch,
+                  "Show the files that a job added to an earlier checkpoint");
   parser.add_option("command", options.command,
                     "After --, a command to run; a leading {} in its arguments is DIRECTORY/EPOCH");
 }

@@ -3,10 +3,13 @@
 #define FUSE_USE_VERSION 35
 #include <fcntl.h>
 #include <fuse3/fuse_lowlevel.h>
+#include <linux/fuse.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/uio.h>
 
 #include <array>
+#include <atomic>
 #include <chrono>
 #include <cstdlib>
 #include <optional>
@@ -26,7 +29,25 @@ constexpr size_t kReadThreadCount = 32;
 // A signal to a reader ends only a read that has taken this long, since many programs do not expect
 // EINTR from a file. Without a reply, even SIGKILL would wait for unreachable servers.
 constexpr std::chrono::milliseconds kStalledReadDuration{1000};
+constexpr std::string_view kClassicSignature = "CDF";
 constexpr double kCacheSeconds = 1e9;  // Nothing ever changes.
+
+// NetCDF-C takes a short read of such a file for its end, and continues with zeros.
+bool is_classic_netcdf(const ReadBuffers& first_bytes) {
+  std::string signature;
+  for (const std::string_view part : first_bytes.parts) signature += part;
+  return signature == kClassicSignature;
+}
+
+// libfuse 3.14 cannot ask for FUSE_DIRECT_IO_ALLOW_MMAP, so this adds it to the reply to FUSE_INIT.
+// Linux before 6.6 ignores the flag, and refuses a shared mapping of a file with direct I/O.
+void allow_direct_io_mappings(std::span<iovec> init_reply) {
+  constexpr uint32_t kAllowMmapFlag = 1U << (36 - 32);
+  if (init_reply.size() != 2 || init_reply[1].iov_len != sizeof(fuse_init_out)) return;
+  auto& reply = *static_cast<fuse_init_out*>(init_reply[1].iov_base);
+  reply.flags |= FUSE_INIT_EXT;
+  reply.flags2 |= kAllowMmapFlag;
+}
 
 class SessionServer final : public FuseServer {
  public:
@@ -48,7 +69,7 @@ class SessionServer final : public FuseServer {
     operations.lookup = forward_request<&SessionServer::reply_to_lookup>;
     operations.getattr = forward_request<&SessionServer::reply_to_getattr>;
     operations.readlink = forward_request<&SessionServer::reply_to_readlink>;
-    operations.open = forward_request<&SessionServer::reply_to_open>;
+    operations.open = forward_request<&SessionServer::start_open>;
     operations.read = forward_request<&SessionServer::start_read>;
     operations.readdir = forward_request<&SessionServer::reply_to_readdir>;
     std::string program = "epochstore";
@@ -64,6 +85,10 @@ class SessionServer final : public FuseServer {
                         "access to /dev/fuse and to the directory",
                         directory.native());
     }
+    const fuse_custom_io io{.writev = write_reply, .read = read_request};
+    if (const int result = fuse_session_custom_io(session_, &io, fuse_session_fd(session_))) {
+      return make_system_error(-result, "start the FUSE session");
+    }
     // The kernel can withdraw a request between poll() and read().
     ::fcntl(fuse_session_fd(session_), F_SETFL, O_NONBLOCK);
     return request_thread_.emplace().start([this] { serve_requests(); });
@@ -73,6 +98,17 @@ class SessionServer final : public FuseServer {
   template <auto kMethod, typename... Arguments>
   static void forward_request(fuse_req_t request, Arguments... arguments) {
     (static_cast<SessionServer*>(fuse_req_userdata(request))->*kMethod)(request, arguments...);
+  }
+
+  static ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*server*/) {
+    return ::read(descriptor, buffer, size);
+  }
+
+  static ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* server) {
+    if (!static_cast<SessionServer*>(server)->has_replied_to_init_.exchange(true)) {
+      allow_direct_io_mappings({parts, static_cast<size_t>(part_count)});
+    }
+    return ::writev(descriptor, parts, part_count);
   }
 
   // fuse_session_loop() stops only on a signal, and has no timer.
@@ -138,27 +174,51 @@ class SessionServer final : public FuseServer {
     fuse_reply_readlink(request, tree_.get_node(inode).link_target.c_str());
   }
 
-  // The kernel's readahead would multiply what a slice of a variable fetches. Stored files use the
-  // page cache, which mmap() needs.
-  void reply_to_open(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-    file->direct_io = tree_.get_node(inode).header.empty() ? 0 : 1;
-    file->keep_cache = 1;
-    fuse_reply_open(request, file);
+  // A virtual file has direct I/O, since the kernel's readahead would multiply what a slice of a
+  // variable fetches. So has a stored file that may be a classic NetCDF file: the page cache turns
+  // an error that follows a cached page into a short read.
+  void start_open(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+    const auto reply_to_open = [request, opened = *file](bool uses_page_cache) {
+      fuse_file_info info = opened;
+      info.direct_io = uses_page_cache ? 0 : 1;
+      info.keep_cache = 1;
+      fuse_reply_open(request, &info);
+    };
+    MutexLock lock(mutex_);
+    const bool is_cached = cached_inodes_.contains(inode);
+    lock.unlock();
+    if (is_cached || !tree_.get_node(inode).header.empty()) return reply_to_open(is_cached);
+    fetch_range(request, inode, 0, kClassicSignature.size(),
+                [=, this](const Result<ReadBuffers>& buffers) {
+                  const bool uses_page_cache = buffers.is_ok() && !is_classic_netcdf(*buffers);
+                  if (uses_page_cache) {
+                    const MutexLock insertion_lock(mutex_);
+                    cached_inodes_.insert(inode);
+                  }
+                  reply_to_open(uses_page_cache);
+                });
   }
 
   void start_read(fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
                   fuse_file_info* /*file*/) {
+    fetch_range(
+        request, inode, static_cast<uint64_t>(offset), size,
+        [=, this](const Result<ReadBuffers>& buffers) { reply_to_read(request, inode, buffers); });
+  }
+
+  // Calls `reply` on another thread, unless the request is interrupted first.
+  void fetch_range(fuse_req_t request, fuse_ino_t inode, uint64_t offset, size_t size,
+                   std::function<void(const Result<ReadBuffers>&)> reply) {
     MutexLock lock(mutex_);
     const uint64_t read_id = next_read_id_++;
     pending_reads_[read_id] = {request, Clock::now()};
     lock.unlock();
-    read_threads_->submit_job([=, this] {
-      const auto buffers =
-          read_file(tree_.get_node(inode), static_cast<uint64_t>(offset), size, cache_);
+    read_threads_->submit_job([=, this, reply = std::move(reply)] {
+      const auto buffers = read_file(tree_.get_node(inode), offset, size, cache_);
       MutexLock reply_lock(mutex_);
       if (pending_reads_.erase(read_id) == 0) return;
       reply_lock.unlock();
-      reply_to_read(request, inode, buffers);
+      reply(buffers);
     });
   }
 
@@ -214,7 +274,9 @@ class SessionServer final : public FuseServer {
   const ScopedDescriptor stop_event_{::eventfd(0, EFD_CLOEXEC)};
   ReadCache cache_;
   fuse_session* session_ = nullptr;
+  std::atomic<bool> has_replied_to_init_ = false;  // That is the kernel's first request.
   Mutex mutex_;
+  std::set<fuse_ino_t> cached_inodes_ ABSL_GUARDED_BY(mutex_);  // These use the page cache.
   uint64_t next_read_id_ ABSL_GUARDED_BY(mutex_) = 0;
   // Whoever removes a read replies to it.
   std::map<uint64_t, std::pair<fuse_req_t, Clock::time_point>> pending_reads_

@@ -77,10 +77,18 @@ void add_entries(const Snapshot& snapshot, const files::FileTree& entries, NodeT
 }  // namespace
 
 Status add_stored_files(const Snapshot& snapshot, NodeTree& tree, uint64_t directory_inode,
-                        const WarningHandler& warn) {
+                        bool allow_earlier_epoch, const WarningHandler& warn) {
   const auto entries = files::read_file_entries(snapshot);
   if (entries.status().code() == ErrorCode::kNotFound) return {};
   RETURN_IF_ERROR(entries);
+  if (!allow_earlier_epoch) {
+    const Status status = files::check_checkpoint_files(snapshot, "--allow-earlier-epoch");
+    if (status.code() == ErrorCode::kNotFound) {
+      warn("omitting the stored files: " + status.message());
+      return {};
+    }
+    RETURN_IF_ERROR(status);
+  }
   if (const auto merged = files::merge_trees(*entries); merged.is_ok()) {
     add_entries(snapshot, *merged, tree, tree.add_directory(directory_inode, "files"), warn);
     return {};

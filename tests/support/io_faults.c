@@ -5,7 +5,8 @@
 // - FAILING_RENAME_INDEX: the call of rename() or its variants with this index fails with EPERM.
 // - STOPPING_RENAME_INDEX: raises SIGSTOP before the call with this index.
 // - STOPPING_SEND_INDEX: likewise for sendmsg().
-// - UNSUPPORTED_CALLS: if it contains "renameat2", that call fails with EINVAL for any flag.
+// - UNSUPPORTED_CALLS: if it contains "renameat2", that call fails with EINVAL for any flag. If
+//   it contains "flock", that call fails with ENOSYS.
 // - SLOW_READ_PATH: pread() takes 100 ms for a path that contains this text.
 // - SLOW_STAT_PATH: likewise for lstat().
 // - STOPPING_STAT_PATH: raises SIGSTOP in the first lstat() of such a path.
@@ -28,6 +29,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/epoll.h>
+#include <sys/file.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -102,6 +104,12 @@ int renameat(int old_directory, const char* old_path, int new_directory, const c
 
 int rename(const char* old_path, const char* new_path) {
   return renameat2(AT_FDCWD, old_path, AT_FDCWD, new_path, 0);
+}
+
+int flock(int descriptor, int operation) {
+  if (!is_unsupported("flock")) return (int)syscall(SYS_flock, descriptor, operation);
+  errno = ENOSYS;
+  return -1;
 }
 
 int remaining_write_count = 0;  // A test sets it through ctypes.

@@ -7,7 +7,7 @@ import signal
 
 import pytest
 from copy_support import collect_results, run_cli
-from harness import EXECUTABLE, start_process
+from harness import EXECUTABLE, run_command, start_process
 
 PREVIOUS_FILES = {"unrelated": "kept"}
 STORED_FILES = {"a": "new a", "b": "new b", "sub/c": "new c"}
@@ -173,3 +173,54 @@ def test_new_directory_appears_complete(
         check_regular_files(target, STORED_FILES)
         assert list(target.parent.iterdir()) == [target]
     assert index > len(STORED_FILES)
+
+
+@pytest.mark.parametrize("is_new_directory", [True, False])
+def test_files_are_durable_before_they_get_their_names(
+    container, output_directory, make_fault_environment, is_new_directory
+):
+    target, log_path = output_directory / "target", output_directory / "sync.log"
+    if not is_new_directory:
+        target.mkdir()
+    failing = make_fault_environment(FAILING_SYNC_PATH="sub/.epochstore-")
+    assert "sync" in run_cli("get-files", container.name, target, exit_code=1, env=failing)
+    assert read_files(target) == {}
+    logging = make_fault_environment(SYNC_LOG_PATH=str(log_path))
+    run_cli("get-files", container.name, target, env=logging)
+    names = [os.path.basename(line) for line in log_path.read_text().splitlines()]
+    assert sorted(name[-2:] for name in names[: len(STORED_FILES)]) == ["-0", "-1", "-2"]
+    assert {"sub", output_directory.name} <= set(names)
+    assert any(name.endswith("-d") if is_new_directory else name == "target" for name in names)
+
+
+@pytest.mark.parametrize("other_target", ["sibling", "."])
+def test_download_without_locks_leaves_another_directory_alone(
+    other_container_name, output_directory, stop_download, make_fault_environment, other_target
+):
+    parent = output_directory / "scratch"
+    with stop_download(parent / "target", len(STORED_FILES), "flock") as process:
+        environment = make_fault_environment(UNSUPPORTED_CALLS="flock")
+        run_cli("get-files", other_container_name, parent / other_target, env=environment)
+        process.send_signal(signal.SIGCONT)
+        collect_results([process])
+    check_regular_files(parent / "target", STORED_FILES)
+
+
+def test_directory_that_seems_abandoned_loses_its_name_before_any_file(
+    output_directory, stop_download
+):
+    parent = output_directory / "scratch"
+    with stop_download(parent / "target", len(STORED_FILES), "flock"):
+        (temporary_directory,) = parent.glob("*-d")
+        with stop_download(parent / "target", 0, "flock"):
+            check_regular_files(temporary_directory, STORED_FILES)
+
+
+def test_new_directory_in_a_parent_that_cannot_be_listed(container, output_directory):
+    parent = output_directory / "scratch"
+    parent.mkdir(0o300)
+    # Without its capabilities, root is subject to the modes.
+    prefix = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"] if os.geteuid() == 0 else []
+    run_command(*prefix, EXECUTABLE, "get-files", container.name, parent / "target")
+    parent.chmod(0o700)
+    check_regular_files(parent / "target", STORED_FILES)

@@ -369,6 +369,39 @@ def test_stored_files(container, directory, output_directory):
             (files / "run").write_text("")
 
 
+def test_failed_read_of_a_classic_netcdf_file_gives_no_zeros(
+    container, directory, output_directory
+):
+    path, length = output_directory / "input/restart.nc", 8 << 20
+    path.parent.mkdir()
+    with netCDF4.Dataset(path, "w", format="NETCDF3_CLASSIC") as file:
+        file.createDimension("x", length)
+        file.createVariable("salinity", "f4", "x")[:] = 35
+    run_cli("put-files", container.name, path.parent, "--assume-closed")
+    first_absent_block = 16
+    with write_epoch(container) as epoch:
+        del epoch.require_key_value("_epochstore/file_blocks")[
+            f"restart.nc//0/{first_absent_block}"
+        ]
+    index = ((first_absent_block << 20) - (path.stat().st_size - 4 * length)) // 4
+    with (
+        mount_snapshot(container.name, directory) as mount,
+        netCDF4.Dataset(mount.path / "files/restart.nc") as file,
+    ):
+        assert (file["salinity"][index - 8000 : index - 4000] == 35).all()
+        with pytest.raises((OSError, RuntimeError), match="Input/output error"):
+            file["salinity"][index - 4 : index + 4]
+        if tuple(map(int, os.uname().release.split(".")[:2])) >= (6, 6):
+            assert bytes(np.memmap(mount.path / "files/restart.nc", mode="r")[:3]) == b"CDF"
+
+
+def test_command_gets_its_arguments_unchanged(container, directory):
+    commit_fields(container)
+    words = ["[10,20]", "[]", "[ -e a ] && [ -e b ]", "++", "%%", "", "--", "--x=[a]", "get", "'a'"]
+    arguments = "mount", container.name, directory, "--", "printf", "%s\\n", *words
+    assert run_command(EXECUTABLE, *arguments).splitlines() == words
+
+
 def test_ranks_with_different_files_have_separate_trees(container, directory, output_directory):
     for rank in "01":
         (output_directory / rank).mkdir()

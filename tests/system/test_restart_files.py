@@ -101,6 +101,18 @@ def test_each_host_stores_its_own_tree(container, output_directory):
     )
 
 
+def test_shared_option_refuses_different_files_with_equal_times(container, output_directory):
+    directories = [output_directory / rank for rank in "01"]
+    for directory in directories:
+        directory.mkdir()
+        (directory / "state").write_text(directory.name * 2**23)
+        os.utime(directory / "state", (1, 1))
+    options = ["--shared", *make_launch_option(container.name)]
+    commands = [["put-files", container.name, path, *options] for path in directories]
+    errors = run_ranks(commands, should_succeed=False)
+    assert all("differ from another" in error for error in errors)
+
+
 def test_bad_input_commits_nothing(container, output_directory):
     command = ["put-files", container.name, output_directory]
     assert "is empty" in run_cli(*command, exit_code=2)

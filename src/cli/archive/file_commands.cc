@@ -57,7 +57,7 @@ Status run_put_files(Session& session, const PutArguments& arguments) {
     // One of several processes joins even if its tree is refused, so that its abort ends the
     // others.
     if (is_only_process) RETURN_IF_ERROR(scan);
-    if (scan.is_ok()) write.input_fingerprint = files::compute_fingerprint(scan->tree);
+    if (scan.is_ok()) write.input_fingerprint = files::compute_inode_fingerprint(*scan);
   }
   write.write_share = [&](auto ranks, const auto& share) -> Status {
     // Hosts with smaller trees wait only for the stall_timeout, so this scan counts as progress.
@@ -97,20 +97,6 @@ Status apply_restart_choice(Session& session, SnapshotSelector& source) {
                     choice.has_epoch() ? std::to_string(choice.epoch()) : "undecided");
 }
 
-// The files of add_files() belong to one checkpoint. Those of put-files last until they are
-// replaced.
-Status check_checkpoint_files(const Snapshot& snapshot) {
-  Status status = files::check_current_files(snapshot, "--allow-earlier-epoch");
-  if (status.code() != ErrorCode::kNotFound) return status;
-  const Result<Attributes> attributes = snapshot.get_attributes(kFileIndexObject);
-  if (!attributes.is_ok() && attributes.status().code() != ErrorCode::kNotFound) {
-    return attributes.status();
-  }
-  const bool is_from_command =
-      attributes.is_ok() && !attributes->contains(std::string(files::kCheckpointAttribute));
-  return is_from_command ? Status() : status;
-}
-
 Status run_get_files(Session& session, const GetArguments& arguments) {
   const auto filter = arguments.parse_filter();
   RETURN_IF_ERROR(filter);
@@ -121,7 +107,8 @@ Status run_get_files(Session& session, const GetArguments& arguments) {
   Result<files::FileTotals> totals = files::FileTotals();
   RETURN_IF_ERROR(run_download(
       session, source, arguments.share, [&](const auto& snapshot, const auto& share) -> Status {
-        if (!arguments.allow_earlier_epoch) RETURN_IF_ERROR(check_checkpoint_files(snapshot));
+        if (!arguments.allow_earlier_epoch)
+          RETURN_IF_ERROR(files::check_checkpoint_files(snapshot, "--allow-earlier-epoch"));
         epoch = snapshot.get_epoch();
         totals = files::get_files(snapshot, source.container, arguments.directory, *filter,
                                   arguments.is_shared, share);

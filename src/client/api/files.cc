@@ -28,6 +28,24 @@ Status validate_directory(const fs::path& directory) {
                     directory.native());
 }
 
+// Collective. Fails if `value` is an error on any rank.
+Result<bool> is_equal_on_all_ranks(const Communicator& communicator,
+                                   const Result<uint64_t>& value) {
+  const auto own_value = static_cast<int64_t>(value.is_ok() ? *value : 0);
+  std::array<int64_t, 2> bounds{own_value, ~own_value};
+  RETURN_IF_ERROR(client::share_error(communicator, value.status(), bounds));
+  return bounds[0] == ~bounds[1];
+}
+
+// Ranks of one host can have private file systems, whose inode numbers and times are equal.
+uint64_t compute_device_fingerprint(const DirectoryScan& scan) {
+  uint64_t fingerprint = files::compute_inode_fingerprint(scan);
+  for (const files::FileState& state : scan.states) {
+    fingerprint = compute_hash64(std::to_string(state.local_device), fingerprint);
+  }
+  return fingerprint;
+}
+
 // One call of add_files(). It runs as an update of the rank, so it holds the epoch's lock.
 class FileAdder {
  public:
@@ -101,17 +119,30 @@ class FileAdder {
         });
   }
 
-  Status add_shared_files(const Communicator& communicator) {
-    RETURN_IF_ERROR(client::share_error(communicator, {}));  // All ranks have closed the files.
-    Result<DirectoryScan> scan = scan_files();
-    const auto fingerprint =
-        static_cast<int64_t>(scan.is_ok() ? files::compute_fingerprint(scan->tree) : 0);
-    std::array<int64_t, 2> bounds{fingerprint, ~fingerprint};
-    RETURN_IF_ERROR(client::share_error(communicator, scan.status(), bounds));
-    if (bounds[0] != ~bounds[1]) {
+  // Collective. Each block is read by one rank, so different files would be stored as a mixture.
+  Status check_shared_files(const Communicator& communicator, Result<DirectoryScan>& scan) const {
+    RETURN_IF_ERROR(client::share_error(communicator, scan.status()));
+    const Result<bool> has_same_inodes =
+        is_equal_on_all_ranks(communicator, compute_device_fingerprint(*scan));
+    if (!has_same_inodes.is_ok() || *has_same_inodes) return has_same_inodes.status();
+    Result<bool> is_equal =
+        is_equal_on_all_ranks(communicator, files::compute_fingerprint(scan->tree));
+    RETURN_IF_ERROR(is_equal);
+    if (!*is_equal) {
       return {ErrorCode::kConflict,
               "the shared files have different names, sizes or times on different ranks"};
     }
+    // They are copies, or their file system has no common inode numbers.
+    const files::TreeUpload upload({&rank_}, *scan, {.thread_count = kUploadThreadCount});
+    is_equal = is_equal_on_all_ranks(communicator, upload.compute_content_fingerprint());
+    if (!is_equal.is_ok() || *is_equal) return is_equal.status();
+    return {ErrorCode::kConflict, "the shared files have different contents on different ranks"};
+  }
+
+  Status add_shared_files(const Communicator& communicator) {
+    RETURN_IF_ERROR(client::share_error(communicator, {}));  // All ranks have closed the files.
+    Result<DirectoryScan> scan = scan_files();
+    RETURN_IF_ERROR(check_shared_files(communicator, scan));
     files::TreeUpload upload({&rank_}, *scan,
                              {communicator.rank, communicator.size, kUploadThreadCount});
     Status status = begin_upload(rank_, *scan);

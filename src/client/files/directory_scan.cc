@@ -96,20 +96,41 @@ class DirectoryScanner {
       RETURN_IF_ERROR(add_matches(pattern));
       if (!has_file_) return make_empty_error(pattern);
     }
-    if (options_.separates_parents) {
-      for (const std::string& path : list_implicit_parents(scan_.tree)) {
-        const fs::path location = options_.directory / path;
-        struct stat status{};
-        if (::stat(location.c_str(), &status) != 0) {
-          return make_system_error(errno, "stat " + location.native());
-        }
-        scan_.parents.push_back({path, S_IFDIR | get_permission_bits(status.st_mode)});
-      }
-    }
+    RETURN_IF_ERROR(check_no_path_below_link());
+    RETURN_IF_ERROR(add_parents());
     return writer_search_.check_no_writer();
   }
 
  private:
+  // An include can lead through a link that another one has selected. No restore can create both.
+  Status check_no_path_below_link() const {
+    for (const FileEntry& entry : scan_.tree) {
+      if (!S_ISLNK(entry.mode)) continue;
+      const auto next = paths_.lower_bound(entry.path + '/');
+      if (next == paths_.end() || !next->starts_with(entry.path + '/')) continue;
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the paths select both the symbolic link {} and {:?} below it; select only "
+                        "one of them",
+                        (options_.directory / entry.path).native(), *next);
+    }
+    return {};
+  }
+
+  // Their modes can be what keeps the files private.
+  Status add_parents() {
+    for (const std::string& path : list_implicit_parents(scan_.tree)) {
+      const fs::path location = options_.directory / path;
+      struct stat status{};
+      if (::stat(location.c_str(), &status) != 0) {
+        return make_system_error(errno, "stat " + location.native());
+      }
+      FileTree& parents = options_.separates_parents ? scan_.parents : scan_.tree;
+      parents.push_back({path, S_IFDIR | get_permission_bits(status.st_mode)});
+      if (!options_.separates_parents) scan_.states.push_back({location});
+    }
+    return {};
+  }
+
   // An unmounted or replaced drive can still show directories: lost+found, or a job's `mkdir -p`.
   Status make_empty_error(const PathPattern& pattern) const {
     if (!pattern.get_text().empty()) {
@@ -189,6 +210,7 @@ class DirectoryScanner {
       if (*lease == LeaseResult::kInconclusive && options_.closed_by != ClosedBy::kWriter) {
         writer_search_.add_file(path, status);
       }
+      if (*lease >= LeaseResult::kNoWriter) state.local_device = status.st_dev;
       state.is_version_reliable = *lease == LeaseResult::kNoUnseenChange &&
                                   scan_time - status.st_ctim.tv_sec >= kMinReliableAgeSeconds;
     } else if (S_ISLNK(status.st_mode)) {
@@ -239,6 +261,14 @@ Status check_unchanged(const DirectoryScan& scan, const ScanCallback& report_ent
     }
   }
   return {};
+}
+
+uint64_t compute_inode_fingerprint(const DirectoryScan& scan) {
+  uint64_t fingerprint = compute_fingerprint(scan.tree);
+  for (const FileState& state : scan.states) {
+    fingerprint = compute_hash64(std::to_string(state.version), fingerprint);
+  }
+  return fingerprint;
 }
 
 Status make_changed_error(const fs::path& path) {

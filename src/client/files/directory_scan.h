@@ -30,6 +30,7 @@ struct FileState {
   uint64_t version = 0;
   // Every later write changes `version`. Otherwise only a second read of the file detects one.
   bool is_version_reliable = false;
+  uint64_t local_device = 0;  // st_dev, if the file system is known to be local.
 };
 
 struct DirectoryScan {
@@ -45,10 +46,13 @@ using ScanCallback = std::function<Status()>;
 // Lists only the directories that an include can match in, and follows no symbolic link that it
 // finds there. Refuses a tree that may be incomplete: one in which an include selects no file or
 // link, one with a file that is open for writing or that its format shows to be unfinished, and the
-// output of an unfinished download.
+// output of an unfinished download. Also refuses a symbolic link together with paths below it.
 Result<DirectoryScan> scan_directory(ScanOptions options, const ScanCallback& report_entry);
 // Scans again, and fails unless the result equals `scan`.
 Status check_unchanged(const DirectoryScan& scan, const ScanCallback& report_entry);
+// Equal on two hosts only if their scans found the same inodes, and not just files with equal
+// names, sizes and modification times. It omits the device, whose number differs between hosts.
+uint64_t compute_inode_fingerprint(const DirectoryScan& scan);
 Status make_changed_error(const std::filesystem::path& path);
 
 }  // namespace epochstore::files

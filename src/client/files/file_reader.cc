@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <map>
 #include <tuple>
 
 #include "common/error.h"
@@ -33,6 +34,32 @@ Status list_matches(const KeyValueReader& index, const PathPattern& pattern, Fil
     if (!page->next_start_key) return {};
     options.start_key = *std::move(page->next_start_key);
   }
+}
+
+// Their modes can be what keeps the selected files private.
+Status add_parent_entries(const KeyValueReader& index, FileTree& entries) {
+  std::map<std::pair<uint32_t, uint32_t>, FileTree> trees;
+  for (const FileEntry& entry : entries) {
+    trees[{entry.tree_index, entry.tree_count}].push_back({.path = entry.path});
+  }
+  std::vector<std::string> keys;
+  for (const auto& [id, tree] : trees) {
+    for (const std::string& path : list_implicit_parents(tree)) {
+      keys.push_back(
+          encode_file_entry({.path = path, .tree_index = id.first, .tree_count = id.second}).key);
+    }
+  }
+  const auto values = index.get_many(keys);
+  RETURN_IF_ERROR(values);
+  for (auto key = keys.begin(); const std::optional<std::string>& value : *values) {
+    const std::string& parent_key = *key++;
+    if (!value) continue;
+    auto parent = decode_file_entry({parent_key, *value});
+    RETURN_IF_ERROR(parent);
+    parent->is_unselected = true;
+    if (S_ISDIR(parent->mode)) entries.push_back(*std::move(parent));
+  }
+  return {};
 }
 
 }  // namespace
@@ -66,6 +93,7 @@ Result<FileTree> read_file_entries(const Snapshot& snapshot, const PathFilter& f
     }
   }
   std::erase_if(entries, [&](const FileEntry& entry) { return filter.is_excluded(entry.path); });
+  RETURN_IF_ERROR(add_parent_entries(*index, entries));
   return entries;
 }
 
@@ -82,6 +110,18 @@ Status check_current_files(const Snapshot& snapshot, std::string_view option) {
                     option);
 }
 
+Status check_checkpoint_files(const Snapshot& snapshot, std::string_view option) {
+  Status status = check_current_files(snapshot, option);
+  if (status.code() != ErrorCode::kNotFound) return status;
+  const Result<Attributes> attributes = snapshot.get_attributes(kFileIndexObject);
+  if (!attributes.is_ok() && attributes.status().code() != ErrorCode::kNotFound) {
+    return attributes.status();
+  }
+  const bool is_from_command =
+      attributes.is_ok() && !attributes->contains(std::string(kCheckpointAttribute));
+  return is_from_command ? Status() : status;
+}
+
 Result<FileTree> merge_trees(FileTree entries) {
   for (const std::string& path : list_implicit_parents(entries)) {
     entries.push_back({.path = path, .mode = S_IFDIR | 0777, .is_implicit = true});
@@ -94,7 +134,8 @@ Result<FileTree> merge_trees(FileTree entries) {
       tree.push_back(std::move(entry));
       continue;
     }
-    const FileEntry& first = tree.back();
+    FileEntry& first = tree.back();
+    first.mode &= entry.mode | ~uint32_t{S_IRWXG | S_IRWXO};
     if (encode_file_contents(first) != encode_file_contents(entry)) {
       return make_error(ErrorCode::kConflict,
                         "ranks {} and {} stored different files as {:?}: restore each rank to its "

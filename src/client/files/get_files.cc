@@ -32,7 +32,10 @@ class TreeDownload {
   // With `is_shared`, `tree` includes the files that other processes restore.
   TreeDownload(const Snapshot& snapshot, const FileTree& tree, bool is_shared,
                const client::WorkShare& share)
-      : snapshot_(snapshot), share_(share), tree_(tree) {
+      : snapshot_(snapshot),
+        share_(share),
+        id_(DownloadId::make_for_rank(snapshot.get_epoch(), share)),
+        tree_(tree) {
     uint64_t file_index = 0;
     for (const FileEntry& entry : tree_) {
       if (S_ISDIR(entry.mode)) {
@@ -47,13 +50,14 @@ class TreeDownload {
 
   // Fills a temporary directory and renames it, so that `directory` is complete once it exists.
   // Returns false if another process has created `directory` meanwhile.
-  Result<bool> create_directory(const fs::path& directory, const std::string& marker_name) const {
+  Result<bool> create_directory(const fs::path& directory) const {
     RETURN_IF_ERROR(ensure_directory(directory.parent_path()));
-    const auto temporary_files =
-        TemporaryFiles::create(directory.parent_path(), snapshot_.get_epoch(), share_);
+    const auto temporary_files = TemporaryFiles::create(
+        directory.parent_path(),
+        DownloadId::make_for_subdirectory(directory.filename().native(), share_));
     RETURN_IF_ERROR(temporary_files);
     const fs::path path = temporary_files->get_tree_path();
-    RETURN_IF_ERROR(fill_directory(path, marker_name));
+    RETURN_IF_ERROR(fill_directory(path, /*marker_path=*/std::nullopt));
     // Even without the flag, a rename replaces no directory that has entries.
     if (::renameat2(AT_FDCWD, path.c_str(), AT_FDCWD, directory.c_str(), RENAME_NOREPLACE) == 0 ||
         (errno == EINVAL && ::rename(path.c_str(), directory.c_str()) == 0)) {
@@ -63,22 +67,26 @@ class TreeDownload {
     return make_system_error(errno, "create " + directory.native());
   }
 
-  Status fill_directory(const fs::path& directory, const std::string& marker_name) const {
+  Status fill_directory(const fs::path& directory,
+                        const std::optional<fs::path>& marker_path) const {
     RETURN_IF_ERROR(ensure_directory(directory));
     auto root = open_file(directory, O_PATH | O_DIRECTORY);
     RETURN_IF_ERROR(root);
     const TreeWriter writer(directory, *std::move(root), share_.rank_count);
     auto files = list_absent_files(writer);
     RETURN_IF_ERROR(files);
-    const auto temporary_files = TemporaryFiles::create(directory, snapshot_.get_epoch(), share_);
+    const auto temporary_files = TemporaryFiles::create(directory, id_);
     RETURN_IF_ERROR(temporary_files);
     for (const FileEntry& entry : directories_) {
       RETURN_IF_ERROR(writer.create_directory(entry));
-      RETURN_IF_ERROR(writer.set_directory_mode(entry, /*added_bits=*/S_IRWXU));
+      if (!entry.is_unselected)
+        RETURN_IF_ERROR(writer.set_directory_mode(entry, /*added_bits=*/S_IRWXU));
     }
-    RETURN_IF_ERROR(fetch_files(writer, *files, *temporary_files, directory / marker_name));
+    RETURN_IF_ERROR(fetch_files(writer, *files, *temporary_files, marker_path));
+    RETURN_IF_ERROR(sync_directories(writer));
+    if (marker_path && ::unlink(marker_path->c_str()) == 0) RETURN_IF_ERROR(writer.sync_root());
     for (const FileEntry& entry : std::views::reverse(directories_)) {
-      RETURN_IF_ERROR(writer.set_directory_mode(entry, /*added_bits=*/0));
+      if (!entry.is_unselected) RETURN_IF_ERROR(writer.set_directory_mode(entry, /*added_bits=*/0));
     }
     return {};
   }
@@ -95,7 +103,7 @@ class TreeDownload {
     const auto absent_files = list_absent_files(writer);
     RETURN_IF_ERROR(absent_files);
     // The search for abandoned files lists the directory, so one process at a time makes it.
-    const auto temporary_files = TemporaryFiles::create(directory, snapshot_.get_epoch(), share_,
+    const auto temporary_files = TemporaryFiles::create(directory, id_,
                                                         /*removes_abandoned=*/locks.try_lock("."));
     RETURN_IF_ERROR(temporary_files);
     for (const FileEntry& entry : directories_) RETURN_IF_ERROR(writer.create_directory(entry));
@@ -121,6 +129,7 @@ class TreeDownload {
       RETURN_IF_ERROR(snapshot_.get_state().client->check_interrupt());
       if (locked_files.empty() && !pending.empty()) std::this_thread::sleep_for(kLockPollInterval);
     }
+    if (files_of_others.size() < absent_files->size()) RETURN_IF_ERROR(sync_directories(writer));
     return check_contents(writer, files_of_others);
   }
 
@@ -197,7 +206,8 @@ class TreeDownload {
     return files;
   }
 
-  // Writes all `files` under temporary names, and then gives them their own.
+  // Writes all `files` under temporary names, and gives them their own once they are durable. A
+  // file system can commit a rename before the data, so a power loss would otherwise leave zeros.
   Status fetch_files(const TreeWriter& writer, FileTree& files,
                      const TemporaryFiles& temporary_files,
                      const std::optional<fs::path>& marker_path) const {
@@ -218,8 +228,12 @@ class TreeDownload {
       return writer.write_block(block, get_temporary_name(*block.file), bytes);
     }));
     RETURN_IF_ERROR(visit_files(&TreeWriter::finish_temporary_file));
+    // In a pass of its own, so that one commit of the file system's journal serves many files.
+    RETURN_IF_ERROR(visit_files(&TreeWriter::sync_temporary_file));
     // The marker can exist already. A lack of space for it does not fail the download.
-    if (marker_path) std::ignore = open_file(*marker_path, O_WRONLY | O_CREAT | O_EXCL, 0666);
+    if (marker_path && open_file(*marker_path, O_WRONLY | O_CREAT | O_EXCL, 0666).is_ok()) {
+      RETURN_IF_ERROR(writer.sync_root());
+    }
     // In the order of the paths, so that of two concurrent downloads of different epochs, the one
     // that loses the first differing file adds no later one.
     for (const FileEntry& file : files) {
@@ -230,12 +244,19 @@ class TreeDownload {
       RETURN_IF_ERROR(existing);
       if (existing->empty()) return writer.make_existing_error(file);
     }
-    if (marker_path) ::unlink(marker_path->c_str());
     return {};
+  }
+
+  Status sync_directories(const TreeWriter& writer) const {
+    RETURN_IF_ERROR(client::run_tasks(
+        {.thread_count = share_.thread_count}, directories_.size(),
+        [&](uint32_t, uint64_t index) { return writer.sync_directory(directories_[index]); }));
+    return writer.sync_root();
   }
 
   const Snapshot& snapshot_;
   const client::WorkShare& share_;
+  const DownloadId id_;
   const FileTree& tree_;
   FileTree directories_;
   FileTree own_files_;
@@ -254,17 +275,21 @@ Result<FileTotals> get_files(const Snapshot& snapshot, std::string_view containe
   const auto tree = merge_trees(*std::move(entries));
   RETURN_IF_ERROR(tree);
   const TreeDownload download(snapshot, *tree, is_shared, share);
-  const std::string marker_name = make_rename_marker_name(container_name);
   fs::path path = "." / directory;
   while (path.has_relative_path() && (!path.has_filename() || path.filename() == ".")) {
     path = path.parent_path();
   }
   Result<bool> is_created = false;
   if ((!is_shared || share.rank_count == 1) && !path.empty() && !does_path_exist(path)) {
-    is_created = download.create_directory(path, marker_name);
+    is_created = download.create_directory(path);
     RETURN_IF_ERROR(is_created);
   }
-  if (!*is_created) RETURN_IF_ERROR(download.fill_directory(directory, marker_name));
+  if (!*is_created) {
+    RETURN_IF_ERROR(
+        download.fill_directory(directory, directory / make_rename_marker_name(container_name)));
+  }
+  // Some file systems cannot sync a directory. A power loss then leaves this one absent at worst.
+  std::ignore = sync_ancestors(directory);
   return download.compute_own_totals();
 }
 

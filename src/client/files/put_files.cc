@@ -117,6 +117,14 @@ Status TreeUpload::check_input_unchanged() {
   return check_unchanged(scan_, [&] { return report_progress(*ranks_.front()); });
 }
 
+Result<uint64_t> TreeUpload::compute_content_fingerprint() const {
+  const auto checksums = read_blocks(/*skips_reliable_files=*/false,
+                                     [](auto& rank, auto&, auto) { return report_progress(rank); });
+  RETURN_IF_ERROR(checksums);
+  return compute_hash64(
+      {reinterpret_cast<const char*>(checksums->data()), checksums->size() * sizeof(uint64_t)});
+}
+
 // A communicator has no sum, so each pair of a process and one of its files has an element of its
 // own. The file indexes ascend with the rank, so their sum is a unique position.
 Status TreeUpload::reduce_checksums(const Communicator& communicator, const Status& status) {

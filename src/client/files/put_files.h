@@ -23,6 +23,8 @@ class TreeUpload {
   // Fails with kConflict unless a second scan, and a second read of the files whose times are no
   // proof, give the same result.
   Status check_input_unchanged();
+  // Reads all blocks of this share without uploading them.
+  Result<uint64_t> compute_content_fingerprint() const;
   // Collective, also if `status`, this process's result so far, is an error. Returns the first
   // error of any process. Without this call, files that several processes have read get no
   // checksum.

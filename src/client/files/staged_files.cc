@@ -1,5 +1,7 @@
 #include "client/files/staged_files.h"
 
+#include <sys/stat.h>
+
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
@@ -21,6 +23,19 @@ void remove_lower_epochs(const fs::path& directory, EpochNumber epoch) {
     std::error_code error;
     if (std::strtoull(name.c_str(), nullptr, 10) < epoch) fs::remove_all(directory / name, error);
   }
+}
+
+// A file can come from a private subdirectory, so only the owner may enter `directory`. Its parent
+// grants no more than the directory of the files does.
+std::error_code create_staging_directory(const fs::path& directory) {
+  const auto create = [](const fs::path& path, mode_t mode) {
+    return ::mkdir(path.c_str(), mode | S_IRWXU) == 0 || errno == EEXIST;
+  };
+  const fs::path root = directory.parent_path();
+  struct stat status{};
+  const bool is_created = ::stat(root.parent_path().c_str(), &status) == 0 &&
+                          create(root, status.st_mode & ALLPERMS) && create(directory, 0);
+  return {is_created ? 0 : errno, std::generic_category()};
 }
 
 }  // namespace
@@ -53,7 +68,7 @@ Status StagedFiles::stage_file(FileState& state) {
   for (int attempt = 1; ::rename(state.location.c_str(), path.c_str()) != 0; ++attempt) {
     std::error_code error(errno, std::generic_category());
     if (error.value() == ENOENT && attempt < kMaxAttemptCount) {
-      fs::create_directories(directory_, error);
+      error = create_staging_directory(directory_);
       if (!error || error.value() == ENOENT) continue;
     }
     return make_system_error(

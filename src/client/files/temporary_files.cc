@@ -6,7 +6,9 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <charconv>
 #include <climits>
+#include <cstdio>
 
 #include "common/error.h"
 #include "common/file_io.h"
@@ -22,27 +24,36 @@ constexpr std::string_view kPrefix = ".epochstore-";
 enum class Field : uint8_t { kLaunch, kRank, kHost, kRandom };
 constexpr size_t kFieldLength = 16;
 constexpr size_t kLockNameLength = kPrefix.size() + 4 * kFieldLength;
+constexpr uint64_t kSubdirectoryLaunch = 0;
 
-std::string make_lock_name(EpochNumber epoch, const client::WorkShare& share) {
+std::string make_lock_name(const DownloadId& id) {
   std::array<char, HOST_NAME_MAX + 1> host{};
   ::gethostname(host.data(), HOST_NAME_MAX);
-  return fmt::format("{}{:016x}{:016x}{:016x}{}", kPrefix,
-                     compute_hash64(std::to_string(share.rank_count), epoch), share.rank,
+  return fmt::format("{}{:016x}{:016x}{:016x}{}", kPrefix, id.launch, id.rank,
                      compute_hash64(host.data()), generate_unique_name());
 }
 
+uint64_t parse_field(std::string_view lock_name, Field field) {
+  const std::string_view text =
+      lock_name.substr(kPrefix.size() + static_cast<size_t>(field) * kFieldLength, kFieldLength);
+  uint64_t value = 0;
+  std::from_chars(text.begin(), text.end(), value, 16);
+  return value;
+}
+
 // Returns false while the process that created the lock file may be running. Locks may be local to
-// a host or unsupported, as on some Lustre mounts. A file that may belong to another rank of this
-// launch is then left to that rank.
+// a host or unsupported, as on some Lustre mounts. The file of a peer, which is another rank of
+// this launch or a download into another directory, then counts as locked.
 bool lock_if_abandoned(const ScopedDescriptor& lock, std::string_view name,
                        std::string_view own_name) {
   const auto is_equal = [&](Field field) {
-    const size_t offset = kPrefix.size() + static_cast<size_t>(field) * kFieldLength;
-    return name.substr(offset, kFieldLength) == own_name.substr(offset, kFieldLength);
+    return parse_field(name, field) == parse_field(own_name, field);
   };
-  const bool is_other_rank = is_equal(Field::kLaunch) && !is_equal(Field::kRank);
-  if (is_other_rank && !is_equal(Field::kHost)) return false;
-  return ::flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || (errno != EWOULDBLOCK && !is_other_rank);
+  const bool has_subdirectory = parse_field(name, Field::kLaunch) == kSubdirectoryLaunch ||
+                                parse_field(own_name, Field::kLaunch) == kSubdirectoryLaunch;
+  const bool is_peer = (has_subdirectory || is_equal(Field::kLaunch)) && !is_equal(Field::kRank);
+  if (is_peer && !is_equal(Field::kHost)) return false;
+  return ::flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || (errno != EWOULDBLOCK && !is_peer);
 }
 
 // Returns false with errno set. Another process may have restored the directory as read-only.
@@ -71,6 +82,15 @@ bool remove_tree(const fs::path& path) {
   return true;
 }
 
+// Returns whether the lock file had a temporary directory. If its process is running after all,
+// that must not publish a partly removed directory, so the directory loses its name first.
+bool remove_abandoned_tree(const fs::path& lock_path) {
+  const fs::path path = make_tree_path(lock_path);
+  const fs::path removed_path = lock_path.native() + "-e";
+  if (does_path_exist(path)) std::ignore = ::rename(path.c_str(), removed_path.c_str());
+  return remove_tree(removed_path);
+}
+
 // Removes the temporary files of the sorted `lock_names`. It follows no symbolic link, and skips
 // directories that it cannot list.
 Status remove_temporary_files(const fs::path& directory, std::span<const std::string> lock_names) {
@@ -97,7 +117,7 @@ Status remove_temporary_files(const fs::path& directory, std::span<const std::st
 Status remove_abandoned_files(const fs::path& directory, std::string_view own_name) {
   constexpr size_t kMaxOpenLockCount = 256;
   const auto names = list_directory(directory);
-  RETURN_IF_ERROR(names);
+  if (!names.is_ok()) return {};  // A shared scratch directory can have mode 1733.
   for (auto name = names->begin(); name != names->end();) {
     std::vector<std::string> lock_names;
     std::vector<ScopedDescriptor> locks;
@@ -106,7 +126,7 @@ Status remove_abandoned_files(const fs::path& directory, std::string_view own_na
       auto lock = open_file(directory / *name, O_RDWR | O_NOFOLLOW | O_NONBLOCK);
       if (!lock.is_ok() || !lock_if_abandoned(*lock, *name, own_name)) continue;
       // A process with a temporary directory has no other files, which saves the search for them.
-      if (remove_tree(make_tree_path(directory / *name))) {
+      if (remove_abandoned_tree(directory / *name)) {
         ::unlink((directory / *name).c_str());
         continue;
       }
@@ -132,14 +152,22 @@ std::string make_rename_marker_name(std::string_view container_name) {
                      kLockNameLength - kPrefix.size());
 }
 
-Result<TemporaryFiles> TemporaryFiles::create(const fs::path& directory, EpochNumber epoch,
-                                              const client::WorkShare& share,
+DownloadId DownloadId::make_for_rank(EpochNumber epoch, const client::WorkShare& share) {
+  return {compute_hash64(std::to_string(share.rank_count), epoch), share.rank};
+}
+
+DownloadId DownloadId::make_for_subdirectory(std::string_view name,
+                                             const client::WorkShare& share) {
+  return {kSubdirectoryLaunch, compute_hash64(name, share.rank)};
+}
+
+Result<TemporaryFiles> TemporaryFiles::create(const fs::path& directory, const DownloadId& id,
                                               bool removes_abandoned) {
   if (removes_abandoned) {
-    RETURN_IF_ERROR(remove_abandoned_files(directory, make_lock_name(epoch, share)));
+    RETURN_IF_ERROR(remove_abandoned_files(directory, make_lock_name(id)));
   }
   while (true) {
-    fs::path path = directory / make_lock_name(epoch, share);
+    fs::path path = directory / make_lock_name(id);
     auto lock = open_file(path, O_RDWR | O_CREAT | O_EXCL, 0666);
     RETURN_IF_ERROR(lock);
     // Another process can take the file for an abandoned one until it is locked, and removes it.

@@ -20,6 +20,17 @@ bool is_temporary_name(std::string_view name);
 // it.
 std::string make_rename_marker_name(std::string_view container_name);
 
+// Identifies a process among those that write to one directory.
+struct DownloadId {
+  // For a rank that fills the directory itself.
+  static DownloadId make_for_rank(EpochNumber epoch, const client::WorkShare& share);
+  // For one that prepares the new subdirectory `name`. Unrelated commands share the directory.
+  static DownloadId make_for_subdirectory(std::string_view name, const client::WorkShare& share);
+
+  uint64_t launch = 0;
+  uint64_t rank = 0;
+};
+
 // Names the temporary files of one get_files() process. While it exists, it locks a file in the
 // output directory, whose name is their prefix. A lock file that is not locked thus identifies the
 // files of a killed process.
@@ -27,8 +38,7 @@ class TemporaryFiles {
  public:
   // With `removes_abandoned`, first removes the files of killed processes from `directory` and its
   // subdirectories.
-  static Result<TemporaryFiles> create(const std::filesystem::path& directory, EpochNumber epoch,
-                                       const client::WorkShare& share,
+  static Result<TemporaryFiles> create(const std::filesystem::path& directory, const DownloadId& id,
                                        bool removes_abandoned = true);
   TemporaryFiles(TemporaryFiles&&) = default;
   ~TemporaryFiles();

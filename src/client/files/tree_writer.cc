@@ -34,6 +34,14 @@ ScopedDescriptor open_directory(int parent, const char* name) {
   return ScopedDescriptor(::openat(parent, name, O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
 }
 
+// Returns false with errno set.
+bool try_sync_directory(int parent, const char* name) {
+  const ScopedDescriptor directory(
+      ::openat(parent, name, O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  return (directory.is_open() && ::fsync(directory.get()) == 0) || errno == EACCES ||
+         errno == EINVAL;
+}
+
 bool has_link_target(int parent, const char* name, const std::string& expected) {
   std::string target(expected.size() + 1, '\0');
   return ::readlinkat(parent, name, target.data(), target.size()) == std::ssize(expected) &&
@@ -78,32 +86,50 @@ Status TreeWriter::make_existing_error(const FileEntry& entry) const {
 }
 
 Status TreeWriter::create_directory(const FileEntry& entry) const {
+  bool is_new = false;
   const auto create = [&](int parent, const char* name) {
-    const uint32_t mode = get_permission_bits(entry.mode) | S_IRWXU;
-    return (::mkdirat(parent, name, mode) == 0 || errno == EEXIST) &&
-           open_directory(parent, name).is_open();
+    is_new = ::mkdirat(parent, name, get_permission_bits(entry.mode) | S_IRWXU) == 0;
+    return (is_new || errno == EEXIST) && open_directory(parent, name).is_open();
   };
-  return run_in_parent(entry, "create, without following a symbolic link, directory", create);
+  RETURN_IF_ERROR(
+      run_in_parent(entry, "create, without following a symbolic link, directory", create));
+  if (is_new) return set_directory_mode(entry, /*added_bits=*/S_IRWXU);
+  return change_directory_mode(
+      entry, [&](uint32_t mode) { return mode & (entry.mode | ~uint32_t{S_IRWXG | S_IRWXO}); });
 }
 
 Status TreeWriter::set_directory_mode(const FileEntry& entry, uint32_t added_bits) const {
+  struct stat root_status{};
+  if (::fstat(root_.get(), &root_status) != 0)
+    return make_system_error(errno, "stat " + directory_.native());
+  return change_directory_mode(entry, [&](uint32_t mode) {
+    return get_permission_bits(entry.mode) | added_bits | (mode & root_status.st_mode & S_ISGID);
+  });
+}
+
+Status TreeWriter::change_directory_mode(
+    const FileEntry& entry, const std::function<uint32_t(uint32_t)>& compute_mode) const {
   if (entry.is_implicit) return {};
   return run_in_parent(entry, "set the mode of", [&](int parent, const char* name) {
     const ScopedDescriptor directory = open_directory(parent, name);
     struct stat status{};
-    struct stat root_status{};
-    if (!directory.is_open() || ::fstat(directory.get(), &status) != 0 ||
-        ::fstat(root_.get(), &root_status) != 0) {
-      return false;
-    }
-    const uint32_t mode = get_permission_bits(entry.mode) | added_bits |
-                          (status.st_mode & root_status.st_mode & S_ISGID);
+    if (!directory.is_open() || ::fstat(directory.get(), &status) != 0) return false;
+    const uint32_t mode = compute_mode(get_permission_bits(status.st_mode));
     // Linux clears setgid in every chmod by a user outside the directory's group.
     if (mode == get_permission_bits(status.st_mode) || set_mode(directory.get(), mode)) return true;
     // Another user's directory keeps its mode, unless that would expose the files.
     constexpr uint32_t kReadBits = S_IRGRP | S_IXGRP | S_IROTH | S_IXOTH;
     return errno == EPERM && (status.st_mode & ~mode & kReadBits) == 0;
   });
+}
+
+Status TreeWriter::sync_directory(const FileEntry& entry) const {
+  return run_in_parent(entry, "sync", try_sync_directory);
+}
+
+Status TreeWriter::sync_root() const {
+  if (try_sync_directory(root_.get(), ".")) return {};
+  return make_system_error(errno, "sync " + directory_.native());
 }
 
 Result<ScopedDescriptor> TreeWriter::open_entry(const FileEntry& entry,
@@ -132,6 +158,9 @@ Status TreeWriter::write_block(const FileBlock& block, const std::string& tempor
   auto file = open_entry(*block.file, temporary_name, O_WRONLY);
   RETURN_IF_ERROR(file);
   RETURN_IF_ERROR(write_sparse(file->get(), block.get_offset(), bytes, path));
+  // The disk then works during the download, instead of in sync_temporary_file().
+  ::sync_file_range(file->get(), static_cast<off_t>(block.get_offset()), std::ssize(bytes),
+                    SYNC_FILE_RANGE_WRITE);
   return close_written_file(*std::move(file), path);
 }
 
@@ -141,11 +170,24 @@ Status TreeWriter::finish_temporary_file(const FileEntry& entry,
       {{0, UTIME_OMIT}, {entry.modification_seconds, entry.modification_nanoseconds}}};
   const char* const temporary = temporary_name.c_str();
   return run_in_parent(entry, "create", [&](int parent, const char* /*name*/) {
-    const int result = S_ISLNK(entry.mode)
-                           ? ::symlinkat(entry.link_target.c_str(), parent, temporary)
-                           : ::fchmodat(parent, temporary, get_permission_bits(entry.mode), 0);
+    const int result =
+        S_ISLNK(entry.mode)
+            ? ::symlinkat(entry.link_target.c_str(), parent, temporary)
+            : ::fchmodat(parent, temporary, get_permission_bits(entry.mode) | S_IRUSR, 0);
     return result == 0 && ::utimensat(parent, temporary, times.data(), AT_SYMLINK_NOFOLLOW) == 0;
   });
+}
+
+Status TreeWriter::sync_temporary_file(const FileEntry& entry,
+                                       const std::string& temporary_name) const {
+  if (!S_ISREG(entry.mode)) return {};
+  const fs::path path = directory_ / entry.path;
+  const auto file = open_entry(entry, temporary_name, O_RDONLY);
+  RETURN_IF_ERROR(file);
+  if ((entry.mode & S_IRUSR) == 0 && ::fchmod(file->get(), get_permission_bits(entry.mode)) != 0) {
+    return make_system_error(errno, "set the mode of " + path.native());
+  }
+  return sync_file(file->get(), path);
 }
 
 Result<bool> TreeWriter::publish_file(const FileEntry& entry,

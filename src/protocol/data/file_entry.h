@@ -28,6 +28,8 @@ struct FileEntry {
   uint64_t checksum = 0;  // The sum of the blocks' hashes, or 0 if no process knew all of them.
   // Not stored: a directory that has no entry, and exists as the parent of one.
   bool is_implicit = false;
+  // Not stored: a directory that has an entry, but was read only as the parent of a selected one.
+  bool is_unselected = false;
 };
 
 KeyValuePair encode_file_entry(const FileEntry& entry);
