@@ -60,9 +60,9 @@ for line in sys.stdin:
 class Model:
     def __init__(self, job, launcher=(), options=None, **variables):
         command = [*launcher, sys.executable, "-c", MODEL_SOURCE, json.dumps(options or {})]
-        self.process = job.stack.enter_context(
-            start_process(*command, env=job.environment | variables)
-        )
+        # A scheduler's job has a backlog only within a memory limit.
+        environment = job.environment | {"SLURM_JOB_ID": ""} | variables
+        self.process = job.stack.enter_context(start_process(*command, env=environment))
         self.evaluate("start_checkpoint()")
         assert self.evaluate("get_abort_reason()") == ""
 
