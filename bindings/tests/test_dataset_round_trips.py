@@ -269,6 +269,33 @@ def test_reordered_coordinate_is_found_in_another_encoding(container, coordinate
     xarray.testing.assert_equal(xarray.load_dataset(container), expected)
 
 
+@pytest.mark.parametrize("is_pipelined", [False, True])
+@pytest.mark.parametrize(
+    ("name", "coordinate"),
+    [
+        ("lat", (("y", "x"), [[60.0, 61.0], [0.0, np.nan]])),
+        ("name", ("y", ["Sylt", "Brest"])),
+        ("ocean/y", ("y", [30, 20])),
+        ("y", ("y", [np.nan, 20])),
+    ],
+)
+def test_any_reordered_coordinate_is_refused(container, name, coordinate, is_pipelined):
+    field = ("y", "x"), [[1, 2], [3, 4]]
+    variables = {"sst": field, "salinity": field, "width": ("x", [5, 6])}
+    dataset = xarray.Dataset(variables, {name: coordinate})
+    first = container.open_epoch(1)
+    write_dataset(first, dataset)
+    if not is_pipelined:
+        first.commit()
+    second = container.open_epoch(2)
+    write_dataset(second, dataset[["sst"]].isel(y=[1, 0]))
+    first.commit()
+    with pytest.raises(epochstore.InvalidArgumentError, match=f"'{name}'.*'salinity'"):
+        second.commit()
+    write_dataset(second, dataset[["salinity"]].isel(y=[1, 0]))
+    second.commit()
+
+
 @pytest.mark.parametrize("options", [{}, {"read_epoch": 1}])
 def test_repeated_coordinate_keeps_its_definition(container, options):
     spec = {"shape": 4, "chunk_shape": 2, "fill_value": 0, "dimension_names": ["x"]}

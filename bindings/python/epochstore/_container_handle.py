@@ -1,6 +1,7 @@
 """The part of a Container that its snapshots and epochs use."""
 
 from collections.abc import Callable
+from typing import Any
 
 from . import _core
 from ._lazy_handle import HandleOwner
@@ -18,6 +19,8 @@ class ContainerHandle(HandleOwner[_core.Container]):
         self.name = name
         self._identity = identity
         self._cluster_identity = cluster_identity
+        # The coordinates that datasets have written, by epoch and name; see coordinate_order.py.
+        self._undecided_coordinates: dict[int, dict[str, Any]] = {}
 
     def _open_unpinned_snapshot(self, epoch: int) -> _core.Snapshot:
         """For the library's own reads, which do not tell a replaced run about later commits."""

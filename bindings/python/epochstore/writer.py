@@ -269,8 +269,7 @@ class Epoch:
         self._resize_count = 0
         self._dataset_dimensions: set[str] = set()  # Their lengths are checked before the commit.
         self._dataset_attributes: dict[str, dict[str, Any]] = {}  # By variable name.
-        self._dataset_coordinates: dict[str, Any] = {}  # The values, by dimension name.
-        # By array name, the dimension that a dataset has reordered without it.
+        # By array name, the coordinate that a dataset has reordered without it.
         self._misordered_arrays: dict[str, str] = {}
         # One rank of several cannot know which of the other arrays its peers replace.
         self._declares_all_arrays = writer_count == 1
@@ -387,6 +386,7 @@ class Epoch:
         with self._lock:
             self._handle.abort(reason, None)
             self._is_aborted = True
+            self._container._undecided_coordinates.pop(self.number, None)
 
     def __enter__(self) -> Self:
         return self
@@ -447,9 +447,9 @@ class Epoch:
         arrays = (ArrayDescription(*entry) for entry in entries)
         check_dimension_lengths(arrays, self._dataset_dimensions)
         if self._misordered_arrays:
-            name, dimension = min(self._misordered_arrays.items())
+            name, coordinate = min(self._misordered_arrays.items())
             raise InvalidArgumentError(
-                f"a dataset has reordered the coordinate {dimension!r}, which would relabel the "
+                f"a dataset has reordered the coordinate {coordinate!r}, which would relabel the "
                 f"elements of variable {name!r}; replace or delete that in the same epoch"
             )
 
@@ -518,6 +518,7 @@ class Epoch:
         self.commit()
 
     def _abort_quietly(self, reason: str) -> None:
+        self._container._undecided_coordinates.pop(self.number, None)
         # If the abort is not delivered, the epoch still aborts after writer_timeout.
         if self._lock.acquire(timeout=CLEANUP_TIMEOUT_SECONDS):
             try:

@@ -9,7 +9,7 @@ from .. import _core
 from .._array import ArrayDescription
 from .._conversion import check_limit, check_name, encode_attribute, encode_dtype
 from ..writer import ArrayWriter, AttributeWriter, Epoch
-from .coordinate_order import find_misordered_arrays, read_coordinates
+from .coordinate_order import find_misordered_arrays, read_coordinates, record_coordinates
 from .model import Schema, Slab, Variable, list_slabs
 from .time_bounds import find_inherited_attributes
 
@@ -47,7 +47,7 @@ def write_schema(
         for name, attributes in (inherited_attributes or {}).items():
             epoch.open_array(name).attrs.update(attributes)
             epoch._dataset_attributes[name] = attributes
-        epoch._dataset_coordinates.update(coordinates)
+        record_coordinates(epoch, coordinates)
         epoch._misordered_arrays.update(misordered_arrays or {})
         dask_writes = []
         for name, variable in schema.variables.items():
