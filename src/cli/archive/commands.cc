@@ -92,9 +92,12 @@ Status run_rollback(Session& session, const RollbackArguments& arguments) {
     planner.submit_job(std::move(make_plan));
     // A refusal should precede the takeover. Other processes wait only for the stall_timeout,
     // though, so with several the listing continues after the join, where it counts as progress.
-    if (arguments.write.share.rank_count == 1 || arguments.omit_lost) RETURN_IF_ERROR(plan.get());
-    // The processes can find different omissions, and must then not join one epoch.
-    if (arguments.omit_lost) write.input_fingerprint ^= plan.get()->compute_fingerprint();
+    if (arguments.write.share.rank_count == 1) RETURN_IF_ERROR(plan.get());
+    // The processes can find different omissions, and must then not commit together. One without a
+    // plan still joins, so that its abort ends the others.
+    if (arguments.omit_lost && plan.get().is_ok()) {
+      write.input_fingerprint ^= plan.get()->compute_fingerprint();
+    }
     const client::SnapshotSource source(snapshot);
     write.write_share = [&](std::span<Epoch> ranks, const client::WorkShare& share) -> Status {
       while (plan.wait_for(std::chrono::milliseconds(50)) != std::future_status::ready) {
@@ -103,7 +106,9 @@ Status run_rollback(Session& session, const RollbackArguments& arguments) {
       RETURN_IF_ERROR(plan.get());
       return replace_contents(ranks, *plan.get(), source, share);
     };
-    RETURN_IF_ERROR(print_commit(session, commit_shared_epoch(session, arguments.write, write)));
+    const Result<CommitResult> commit = commit_shared_epoch(session, arguments.write, write);
+    if (arguments.omit_lost) RETURN_IF_ERROR(plan.get());
+    RETURN_IF_ERROR(print_commit(session, commit));
     for (const std::string& omission : plan.get()->omissions) {
       client::print_warning("omitted " + omission);
     }
