@@ -317,3 +317,18 @@ def test_calendar_that_changes_a_date_is_no_repetition(container):
     dataset["time"].attrs["calendar"] = "proleptic_gregorian"
     with pytest.raises(epochstore.EpochAbortedError, match="time"):
         write_dataset(container, dataset)
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_write_dataset_takes_another_number_after_a_race(container, monkeypatch, is_committed):
+    other = epochstore.connect().open_container(container.name).open_epoch(1)
+    if is_committed:
+        other.commit()
+
+    def get_number_after_refusal():
+        other.commit()
+        return 2
+
+    answers = iter([lambda: 1, get_number_after_refusal])
+    monkeypatch.setattr(container, "get_next_epoch", lambda: next(answers)())
+    assert write_dataset(container, xarray.Dataset({"mean": 1})).epoch == 2

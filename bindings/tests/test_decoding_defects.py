@@ -207,6 +207,25 @@ def test_integer_scale_factor_changes_no_value(container, output_directory, read
         assert_array_equal(actual[name].values, expected, name, strict=True)
 
 
+WRAPPING_BUG = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/datasets/exported-product-wraps.md",
+)
+
+
+@pytest.mark.parametrize(
+    "reader", ["engine", *(pytest.param(name, marks=WRAPPING_BUG) for name in ("netcdf", "zarr"))]
+)
+def test_integer_product_beyond_64_bits_is_refused(container, output_directory, reader):
+    with container.open_epoch(1) as epoch:
+        array = epoch.require_array("count", 2, "i8")
+        array.attrs["scale_factor"] = np.int64(1000)
+        array[:] = [1, 2**62]
+    with pytest.raises((epochstore.InvalidArgumentError, AssertionError), match="count"):
+        load_with_reader(container, output_directory, reader)
+
+
 def test_integer_scale_factor_that_holds_all_products_keeps_its_type(container):
     with container.open_epoch(1) as epoch:
         for name, factor in ("equal", np.int16(1)), ("wider", np.int32(10)):

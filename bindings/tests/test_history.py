@@ -1,14 +1,25 @@
 """Several epochs and groups through the xarray engine."""
 
 import pickle
+import select
+import signal
 import sys
+import time
 import uuid
 
 import netCDF4
 import numpy as np
 import pytest
 import xarray
-from harness import REPOSITORY, list_pins, run_command
+from harness import (
+    REPOSITORY,
+    TIMEOUT_SECONDS,
+    list_pins,
+    make_python_command,
+    pause_nodes,
+    run_command,
+    start_process,
+)
 
 import epochstore
 from epochstore.dataset import import_netcdf, write_dataset
@@ -36,7 +47,7 @@ def history(client):
 @pytest.mark.parametrize("chunks", [None, {}])
 def test_epochs_are_a_dimension(history, chunks):
     with xarray.open_dataset(history, epochs=slice(1, 5), chunks=chunks) as dataset:
-        commit_times = [time.replace(tzinfo=None) for _, time in history.list_retained_epochs()]
+        commit_times = [item.replace(tzinfo=None) for _, item in history.list_retained_epochs()]
         for step in range(7, 13):
             write_dataset(history, make_state(step))
         assert dataset["epoch"].values.tolist() == [2, 3, 4, 5]
@@ -166,6 +177,46 @@ def test_groups_of_a_snapshot_have_their_own_dask_blocks(container):
     with container.acquire_snapshot() as snapshot:
         groups = xarray.open_groups(snapshot, engine="epochstore", chunks={})
         assert (groups["/warming"]["sst"] - groups["/control"]["sst"]).values.tolist() == [4, 4]
+
+
+def test_ctrl_c_interrupts_a_read_of_several_epochs(history):
+    source = """
+        import xarray
+        dataset = xarray.open_dataset(container, epochs=slice(None))
+        try:
+            input("ready\\n")
+            print("reading", flush=True)
+            dataset.load()
+        except KeyboardInterrupt:
+            print("interrupted", flush=True)
+    """
+    with start_process(*make_python_command(history, source)) as process:
+        assert process.stdout.readline() == "ready\n"
+        with pause_nodes("server"):
+            print(file=process.stdin, flush=True)
+            assert process.stdout.readline() == "reading\n"
+            time.sleep(1)
+            process.send_signal(signal.SIGINT)
+            assert select.select([process.stdout], [], [], 20)[0]
+            assert process.stdout.readline() == "interrupted\n"
+        assert process.wait(TIMEOUT_SECONDS) == 0
+
+
+def test_group_keeps_its_auxiliary_coordinates(container):
+    dataset = xarray.Dataset({"nest/sst": ("x", [1, 2])}, {"nest/lat": ("x", [50, 60])})
+    write_dataset(container, dataset)
+    assert list(xarray.load_dataset(container, group="nest").coords) == ["lat"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ValueError, reason="journal/bugs/datasets/nested-grid-prevents-tree.md"
+)
+def test_tree_opens_with_a_nested_grid_of_another_length(container):
+    with container.open_epoch(1) as epoch:
+        epoch.require_array("sst", 4)
+        epoch.require_array("nest/sst", 2)
+    with xarray.open_datatree(container) as tree:
+        assert tree["nest/sst"].shape == (2,)
 
 
 def test_bounds_inherit_the_units_of_their_own_epoch(container):

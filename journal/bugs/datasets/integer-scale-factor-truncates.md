@@ -14,8 +14,8 @@ floating-point or masked arrays, and otherwise a 64-bit integer if the factor's 
 
 **Cost.** Such a variable has a wider dtype than before, even if its products happened to fit.
 
-**Limit.** Masked 64-bit integers still raise xarray's error, since `float64` would round them in the exports. A product beyond 64 bits wraps, and
-in a Zarr export one beyond `int64`. A NetCDF export keeps an imported factor, so xarray reads it as it reads the imported file.
+**Limit.** Masked 64-bit integers still raise xarray's error, since `float64` would round them in the exports. The engine refuses a product beyond 64 bits, but
+it [wraps in the exports](exported-product-wraps.md). A NetCDF export keeps an imported factor, so xarray reads it as it reads the imported file.
 
 **Complex arrays** lost their imaginary part in the same way with any packing, as the model tester `tenancies` found. The engine now unpacks them itself, and
 the exports omit a factor of 1 and an offset of 0. The NetCDF export also widens a factor that is a list of one integer.

@@ -28,6 +28,8 @@ Slab: TypeAlias = tuple[slice, ...]
 MISSING_VALUE_ATTRIBUTES = ("_FillValue", "missing_value")
 MASK_AND_SCALE_ATTRIBUTES = (*MISSING_VALUE_ATTRIBUTES, "scale_factor", "add_offset", "_Unsigned")
 _RULE_ATTRIBUTES = (*MASK_AND_SCALE_ATTRIBUTES, "units", "dtype", "_Encoding")
+# Their words can be the paths of other variables.
+_REFERENCE_ATTRIBUTES = ("coordinates", "bounds", "grid_mapping", "cell_measures")
 _FILE_INDEX_OBJECT = f"{RESERVED_PREFIX}files"
 _VARIABLE_LAYOUT_ATTRIBUTE = f"{RESERVED_PREFIX}layout"
 _DIMENSION_PREFIX = f"{RESERVED_PREFIX}dimension/"
@@ -345,6 +347,12 @@ def _shorten_names(schema: Schema) -> None:
         names.get(path, path): layout for path, layout in schema.dimensions.items() if path in paths
     }
     schema.variables = {path.rpartition("/")[2]: item for path, item in schema.variables.items()}
+    own_names = {join_path(schema.group, name): name for name in schema.variables}
+    for attributes in schema.attributes, *(item.attributes for item in schema.variables.values()):
+        for key in attributes.keys() & _REFERENCE_ATTRIBUTES:
+            if isinstance(attributes[key], str):
+                words = attributes[key].split(" ")
+                attributes[key] = " ".join(own_names.get(word, word) for word in words)
 
 
 def read_variable(array: ArrayReader, dimensions: tuple[str, ...]) -> Variable:

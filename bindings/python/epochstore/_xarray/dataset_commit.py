@@ -26,6 +26,7 @@ from .._schema.time_bounds import (
 from .._schema.time_decoding import TIME_KEYS, decode_like_engine, unify_date_types
 from .._schema.writer import DaskWrite, get_array_spec, write_schema
 from ..client import Container
+from ..errors import ConflictError, EpochClosedError
 from ..reader import Snapshot
 from ..writer import Epoch
 
@@ -41,12 +42,19 @@ class DatasetCommit:
 
     def open_epoch(self, writer_count: int) -> Epoch:
         """Joins the container's next epoch as rank 0."""
-        return self.container._join_epoch(
-            self.container.get_next_epoch(),
-            writer_count=writer_count,
-            read_epoch=self.read_epoch,
-            overwrite=self.overwrite or self.read_epoch is None,
-        )
+        number = self.container.get_next_epoch()
+        while True:
+            try:
+                return self.container._join_epoch(
+                    number,
+                    writer_count=writer_count,
+                    read_epoch=self.read_epoch,
+                    overwrite=self.overwrite or self.read_epoch is None,
+                )
+            except (ConflictError, EpochClosedError):  # Another writer may have taken the number.
+                refused_number, number = number, self.container.get_next_epoch()
+                if number <= refused_number:
+                    raise
 
     def write_updates(
         self, epoch: Epoch, write_dask_arrays: Callable[[list[DaskWrite]], None] | None = None

@@ -29,7 +29,7 @@ from .._schema.time_decoding import (
     is_date_unit,
     is_masking_inexact,
 )
-from ..errors import DataLostError
+from ..errors import DataLostError, InvalidArgumentError
 from ..reader import ArrayReader, Snapshot
 from .vectorized_read import read_vectorized
 
@@ -43,13 +43,29 @@ class _LazyArray(BackendArray):
         self.dtype = reader.dtype
         self._reader = reader
         self._masked_integers: list[Any] = []
+        self._integer_factor: tuple[int, np.dtype[Any], np.dtype[Any]] | None = None
 
     def require_exact_masking(self, missing_values: Iterable[Any]) -> None:
         """xarray masks integers in float64, so reads must refuse those that it would round."""
         self._masked_integers = [item for value in missing_values for item in np.ravel(value)]
 
+    def require_exact_products(self, encoding: Mapping[str, Any], dtype: np.dtype[Any]) -> None:
+        """xarray multiplies by an integer scale_factor in `dtype`, which can wrap around."""
+        kind = {"true": "u", "false": "i"}.get(str(encoding.get("_Unsigned")), self.dtype.kind)
+        packed_dtype = np.dtype(f"{kind}{self.dtype.itemsize}")
+        self._integer_factor = np.asarray(encoding["scale_factor"]).item(), packed_dtype, dtype
+
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
         values = self._read_selection(key)
+        if self._integer_factor and values.size:
+            factor, packed_dtype, dtype = self._integer_factor
+            packed = values.view(packed_dtype)
+            for value in int(packed.min()), int(packed.max()):
+                if not np.iinfo(dtype).min <= value * factor <= np.iinfo(dtype).max:
+                    raise InvalidArgumentError(
+                        f"variable {self._reader.name!r} has the value {value}, whose product with "
+                        f"scale_factor {factor} exceeds {dtype}; pass mask_and_scale=False"
+                    )
         if self._masked_integers:
             subject = f"unless mask_and_scale is False, variable {self._reader.name!r}"
             check_exact_masking(subject, values, self._masked_integers)
@@ -234,4 +250,8 @@ def decode_schema(
         elif array.dtype in ("int64", "uint64") and decoded.dtype.kind == "f":
             missing_values = schema.variables[name].find_missing_values()
             array.require_exact_masking(missing_values.attributes.values())
+        elif {array.dtype.kind, decoded.dtype.kind} <= set(
+            "iu"
+        ) and "scale_factor" in decoded.encoding:
+            array.require_exact_products(decoded.encoding, decoded.dtype)
     return dataset

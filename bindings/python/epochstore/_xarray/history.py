@@ -7,8 +7,8 @@ attributes, since those of a time or of packed values often change.
 import contextlib
 import math
 import operator
-from collections.abc import Iterable, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from multiprocessing.pool import ThreadPool
 from typing import Any
 
 import numpy as np
@@ -27,6 +27,14 @@ from .epoch_decoder import EpochDecoder
 
 # The requests for different epochs then share their round trips and log writes.
 THREAD_COUNT = 16
+
+
+def _map_concurrently(function: Callable[[Any], Any], items: Sequence[Any]) -> list[Any]:
+    """Only this thread receives Ctrl-C, after which a ThreadPoolExecutor would join the others."""
+    if len(items) <= 1:
+        return list(map(function, items))
+    with ThreadPool(min(THREAD_COUNT, len(items))) as pool:
+        return pool.map(function, items, chunksize=1)
 
 
 def pin_epochs(
@@ -54,8 +62,7 @@ def pin_epochs(
                 return None
             raise
 
-    with ThreadPoolExecutor(THREAD_COUNT) as pool:
-        snapshots = [snapshot for snapshot in pool.map(pin_epoch, numbers) if snapshot is not None]
+    snapshots = [item for item in _map_concurrently(pin_epoch, numbers) if item is not None]
     if not snapshots:
         raise NotFoundError(f"epochs is {epochs!r}, which selects no retained epoch")
     unknown_time = np.datetime64("NaT", "ms")
@@ -92,8 +99,7 @@ class _HistoryArray(BackendArray):
         def read_row(row: int) -> None:
             values[row, ...] = self._read_epoch(positions.flat[row], key[1:]).data
 
-        with ThreadPoolExecutor(THREAD_COUNT) as pool:
-            list(pool.map(read_row, range(positions.size if values.size else 0)))
+        _map_concurrently(read_row, range(positions.size if values.size else 0))
         return values.reshape((*positions.shape, *shape))
 
     def _read_points(self, key: tuple[NDArray[Any], ...]) -> Any:
@@ -120,8 +126,7 @@ class _HistoryArray(BackendArray):
             points = tuple(select_points(array, mask) for array in arrays)
             target[mask] = self._read_epoch(position, points).set_dims(dimensions).data
 
-        with ThreadPoolExecutor(THREAD_COUNT) as pool:
-            list(pool.map(read_position, np.unique(positions) if values.size else ()))
+        _map_concurrently(read_position, np.unique(positions).tolist() if values.size else [])
         return values
 
     def _read_epoch(self, position: int, key: tuple[Any, ...]) -> xarray.Variable:
