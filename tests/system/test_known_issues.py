@@ -1,0 +1,242 @@
+"""Open bugs, as expected failures. Only require() may fail, so a broken set-up still shows.
+
+A test that measures a time or a size may pass by chance, and is not strict.
+"""
+
+import contextlib
+import json
+import os
+import re
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+from harness import EXECUTABLE, pause_nodes, run_command, wait_until
+from test_read_limits import sum_server_metric
+
+import epochstore
+
+
+def expect_failure(reason, is_strict=True):
+    return pytest.mark.xfail(reason=reason, strict=is_strict, raises=pytest.fail.Exception)
+
+
+def require(condition, actual):
+    if not condition:
+        pytest.fail(str(actual))
+
+
+def get_status():
+    return json.loads(run_command(EXECUTABLE, "cluster", "status", "--json"))
+
+
+def list_server_pids():
+    return [node["pid"] for node in get_status()["nodes"] if node["role"] == "server"]
+
+
+def has_succeeded(*arguments):
+    return subprocess.run([EXECUTABLE, *map(str, arguments)], capture_output=True).returncode == 0
+
+
+@pytest.fixture
+def start_cluster(output_directory, monkeypatch):
+    directory = output_directory / "cluster"
+
+    def start_servers(server_count, *settings, launcher=(), group_count=16):
+        options = ["--servers", server_count, "--coordinators", 1, "--group-count", group_count]
+        options += [f"--set={setting}" for setting in settings]
+        run_command(*launcher, EXECUTABLE, "cluster", "up", "--directory", directory, *options)
+        monkeypatch.setenv("EPOCHSTORE_CONFIG", str(directory / "cluster.toml"))
+        return epochstore.connect()
+
+    yield start_servers
+    run_command(EXECUTABLE, "cluster", "down", "--directory", directory)
+
+
+@expect_failure(reason="journal/bugs/storage/long-steps-block-event-loops.md", is_strict=False)
+def test_read_of_a_strided_coded_record_takes_little_cpu_time(start_cluster):
+    container = start_cluster(6).create_container("ocean", code="4+2")
+    shape = (4096, 8192)
+    values = np.random.default_rng(1).integers(0, 256, (4096, 4096), np.uint8)
+    with container.open_epoch(1) as epoch:
+        epoch.require_array("field", shape, "u1", chunk_shape=shape)[:, ::2] = values
+    stat_paths = [Path(f"/proc/{pid}/stat") for pid in list_server_pids()]
+
+    def sum_cpu_seconds():
+        tick_count = sum(int(path.read_text().split()[13]) for path in stat_paths)
+        return tick_count / os.sysconf("SC_CLK_TCK")
+
+    with container.acquire_snapshot() as snapshot:
+        array, start_seconds = snapshot.open_array("field"), sum_cpu_seconds()
+        for row in range(-4, 0):
+            assert np.array_equal(array[row, ::2], values[row])
+        seconds = sum_cpu_seconds() - start_seconds
+    require(seconds < 0.3, seconds)
+
+
+@expect_failure(reason="journal/bugs/replication/coded-rebuild-crawls.md", is_strict=False)
+def test_coded_rebuild_does_not_wait_for_a_silent_member(start_cluster):
+    client = start_cluster(7, "rebuild_delay_ms=2000")
+    container = client.create_container("ocean", code="4+2", retain_count=1, group_count=4)
+    values = np.random.default_rng(1).random((8192, 1024), np.float32)
+    with container.open_epoch(1) as epoch:
+        array = epoch.require_array("field", values.shape, "f4", chunk_shape=(64, 1024))
+        for index, row in enumerate(values):
+            array[index] = row
+    with container.open_epoch(2) as epoch:
+        epoch.open_array("field")[:, :700] = values[:, :700]
+    wait_until(lambda: sum_server_metric("storage_expanded_records_total") >= 2.5 * len(values), 1)
+    pid = list_server_pids()[0]
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        time.sleep(15)
+        kinds = {problem["kind"] for problem in get_status()["problem_details"]}
+    finally:
+        os.kill(pid, signal.SIGKILL)
+    require("groups_degraded" not in kinds, kinds)
+
+
+@expect_failure(reason="journal/bugs/coordinators/outage-blocks-open-epochs.md")
+def test_add_files_waits_for_absent_coordinators_at_most_once(container, output_directory):
+    for index in range(6):
+        (output_directory / str(index)).mkdir()
+        (output_directory / f"{index}/tile").write_text("state")
+    target = epochstore.connect(unreachable_timeout=2).open_container(container.name)
+    epoch = target.open_epoch(1, run_id="job", rank=0, writer_count=2)
+    with pause_nodes("coordinator"), contextlib.suppress(epochstore.TimeoutError):
+        start_time = time.monotonic()
+        epoch.add_files(output_directory)
+    seconds = time.monotonic() - start_time
+    with contextlib.suppress(epochstore.TimeoutError):
+        epoch.abort()
+    require(seconds < 6, seconds)
+
+
+@expect_failure(reason="journal/bugs/storage/bands-defeat-the-code.md")
+def test_latitude_bands_get_the_gain_of_the_code(start_cluster, output_directory):
+    container = start_cluster(10).create_container("ocean", code="8+2")
+    values = np.random.default_rng(1).integers(0, 2**64, (32, 64, 1024), np.uint64)
+    with container.open_epoch(1) as epoch:
+        array = epoch.require_array("temperature", values.shape, "u8")
+        for row in range(values.shape[1]):
+            array[:, row] = values[:, row]
+    ratio = sum_server_metric("client_write_bytes_total") / values.nbytes
+    assert ratio > 1
+    require(ratio <= 1.35, ratio)
+
+
+@expect_failure(reason="journal/bugs/coordinators/pipelined-commits-wait.md", is_strict=False)
+def test_pipelined_commits_do_not_wait_for_probes(start_cluster):
+    client = start_cluster(36, "server_memory_bytes=67108864", group_count=360)
+    container = client.create_container("ocean")
+    first, futures = container.open_epoch(1), []
+    for number in range(2, 22):
+        epoch = container.open_epoch(number)
+        epoch.require_key_value("table")[str(number)] = b"value"
+        futures.append(epoch.commit_async())
+    time.sleep(1)
+    start_time = time.monotonic()
+    first.commit()
+    futures[-1].result()
+    seconds = (time.monotonic() - start_time) / len(futures)
+    for future in futures:
+        future.result()
+    require(seconds < 0.05, seconds)
+
+
+@expect_failure(reason="journal/bugs/storage/servers-exceed-memory-budget.md", is_strict=False)
+def test_concurrent_epochs_stay_within_the_memory_budget(start_cluster):
+    budget_bytes = 128 << 20
+    client = start_cluster(3, f"server_memory_bytes={budget_bytes}")
+    epochs = [client.create_container(f"job-{index}").open_epoch(1) for index in range(120)]
+    tables = [epoch.require_key_value("particles") for epoch in epochs]
+    for first_index in range(0, 16_000, 2000):
+        pairs = {f"{first_index + index:08}".ljust(160): bytes(24) for index in range(2000)}
+        for table in tables:
+            table.update(pairs)
+    for epoch in epochs:
+        epoch.commit()
+    status = Path(f"/proc/{list_server_pids()[0]}/status").read_text()
+    peak_bytes = int(re.search(r"VmHWM:\s*(\d+)", status)[1]) << 10
+    require(peak_bytes <= budget_bytes + (52 << 20), peak_bytes)
+
+
+@expect_failure(reason="journal/bugs/space/planned-space-does-not-suffice.md", is_strict=False)
+def test_retention_that_cannot_fit_is_refused_during_a_restart(start_cluster):
+    client = start_cluster(3, "server_capacity_bytes=90000000", "segment_bytes=1048576")
+    container = client.create_container("ocean")
+    for number in 1, 2, 3:
+        with container.open_epoch(number) as epoch:
+            values = np.random.default_rng(number).random(1_200_000)
+            epoch.require_array("field", values.shape)[:] = values
+    for pid in list_server_pids():
+        os.kill(pid, signal.SIGTERM)
+    time.sleep(2)
+    with ThreadPoolExecutor(1) as pool:
+        request = pool.submit(container.set_retention, 100)
+        time.sleep(1)
+        run_command(EXECUTABLE, "cluster", "up")
+        error = request.exception()
+    require(error is not None, "retain_count 100 was granted")
+
+
+@expect_failure(reason="journal/bugs/operations/low-descriptor-limit.md", is_strict=False)
+def test_servers_commit_with_few_descriptors(start_cluster):
+    start_cluster(3, launcher=("prlimit", "--nofile=96"))
+    client = epochstore.connect(unreachable_timeout=5)
+    try:
+        for index in range(100):
+            with client.create_container(str(index)).open_epoch(1) as epoch:
+                epoch.require_key_value("table")["key"] = os.urandom(500_000)
+    except epochstore.Error as error:
+        require(False, error)
+
+
+@expect_failure(reason="journal/bugs/operations/lost-rack-counts-as-domain.md")
+def test_code_needs_enough_live_failure_domains(start_cluster):
+    start_cluster(4, "rebuild_delay_ms=1000")
+    os.kill(list_server_pids()[3], signal.SIGKILL)
+    wait_until(lambda: get_status()["nodes"][-1]["group_count"] == 0, 0.5)
+    require(not has_succeeded("container", "create", "trial", "--code", "2+2"), "it was created")
+
+
+@expect_failure(reason="journal/bugs/operations/ended-credential-harms-others.md")
+def test_reader_releases_its_pin_after_its_credential_has_ended(container, output_directory):
+    container.open_epoch(1).commit()
+    path = output_directory / "reader.toml"
+    options = "--access", "read-only", "--output", path, "--json"
+    credential = json.loads(
+        run_command(EXECUTABLE, "credential", "issue", container.name, *options)
+    )
+    snapshot = epochstore.connect(path).open_container(container.name).acquire_snapshot()
+    run_command(EXECUTABLE, "credential", "revoke", credential["id"])
+    try:
+        snapshot.release()
+    except epochstore.PermissionDeniedError as error:
+        require(False, error)
+
+
+@expect_failure(reason="journal/bugs/files/mount-fails-for-ordinary-data.md")
+def test_mount_accepts_many_attributes(container, output_directory):
+    with container.open_epoch(1) as epoch:
+        epoch.attrs.update({f"a{index}": index for index in range(66_000)})
+    require(has_succeeded("mount", container.name, output_directory, "--", "true"), "it failed")
+
+
+@expect_failure(reason="journal/bugs/operations/metrics-scale-with-containers.md")
+def test_scrape_does_not_call_the_leader_per_container(start_cluster):
+    client = start_cluster(3)
+    for index in range(100):
+        client.create_container(str(index), group_count=1)
+
+    def count_requests():
+        pattern = r'^epochstore_network_received_frames_total{node="coordinator-0"} (\S+)'
+        return sum(map(float, re.findall(pattern, run_command(EXECUTABLE, "metrics"), re.M)))
+
+    request_count = -count_requests() + count_requests()
+    assert request_count > 0
+    require(request_count < 100, request_count)
