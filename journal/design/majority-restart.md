@@ -41,7 +41,7 @@ An abort waits for no witness, so the restart aborts all undecided epochs. But B
 ## Changing the number
 
 The table of generations already keeps voters with different tables apart, so it also holds the count. Raft's joint consensus is not needed, since recovery asks for more than a majority.
-That argument is reasoning, `ResizeTest` and the simulator; no model has checked it. It fails from three voters to one, where the two others could continue.
+That argument fails from three voters to one, where the two others could continue. **Wrong guess:** it also fails for a majority restart; see [the roster in the log](roster-in-the-log.md).
 
 ## Cost
 

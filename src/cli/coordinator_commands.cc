@@ -17,6 +17,7 @@ struct ReplaceOptions {
   uint32_t id = 0;
   NodeConfig replacement;
   std::string data_directory;
+  bool are_lost_hosts_off = false;
 };
 
 struct ResizeOptions {
@@ -64,7 +65,8 @@ Status run_replace(Session& session, const ReplaceOptions& options) {
   RETURN_IF_ERROR(old_config);
   NodeConfig replacement = options.replacement;
   set_data_directory(options.data_directory, replacement);
-  const auto result = cluster::replace_coordinator(old_config->path, options.id, replacement);
+  const auto result = cluster::replace_coordinator(old_config->path, options.id, replacement,
+                                                   options.are_lost_hosts_off);
   RETURN_IF_ERROR(result);
 
   const NodeId node{cluster::Role::kCoordinator, options.id};
@@ -152,6 +154,9 @@ void add_replace_command(CommandTable& table, CLI::App& parent) {
                     "Default: --address, or the previous wildcard address");
   parser.add_option("--rack", options.replacement.failure_domain, "Of a host without servers");
   parser.add_option("--data-directory", options.data_directory, "Default: unchanged");
+  parser.add_flag("--lost-hosts-are-off", options.are_lost_hosts_off,
+                  "State that no coordinator which does not answer can still run; needed if a "
+                  "majority is lost");
   table.add_directory_option(parser);
 }
 

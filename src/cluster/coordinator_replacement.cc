@@ -91,28 +91,31 @@ Status check_other_coordinators(const Responses& responses, uint32_t index) {
                     answer_count, fmt::join(failures, "; "));
 }
 
-// The lost coordinators are then replaced one by one, and a survivor's log counts as a backup. They
-// must not be leading on the other side of a partition, where most servers would be.
-bool has_lost_majority(AdminClient& admin, const Responses& responses, uint32_t index) {
-  const size_t answer_count = count_other_answers(responses, index);
-  if (responses[index].is_ok() || answer_count == 0 || answer_count > responses.size() / 2) {
-    return false;
-  }
-  const ClusterHealth health = admin.get_health();
-  const auto servers = std::span(health.nodes).subspan(responses.size());
-  const auto is_up = [](const NodeHealth& node) { return node.status.is_ok(); };
-  return !health.cluster_status.is_ok() &&
-         2 * std::ranges::count_if(servers, is_up) > std::ssize(servers);
-}
-
-// See the recovery rule for an empty log.
-bool can_recover(const Responses& responses, uint32_t index) {
+size_t count_other_logs(const Responses& responses, uint32_t index) {
   size_t log_count = 0;
   for (uint32_t other = 0; other < responses.size(); ++other) {
     log_count +=
         other != index && responses[other].is_ok() && !responses[other]->node_status().has_no_log();
   }
-  return log_count >= get_recovery_quorum(responses.size()) ||
+  return log_count;
+}
+
+// Whether the coordinators that do not answer, with the removed ones, may be a majority that leads
+// behind a partition. No message can stop it, so it would answer queries and grant pins beside the
+// new one. The lost coordinators are replaced one by one, and a survivor's log counts as a backup.
+bool has_lost_majority(const Responses& responses, uint32_t index, size_t cluster_count) {
+  if (responses[index].is_ok() || count_other_answers(responses, index) == 0) return false;
+  const auto is_removal_unfinished = [](const Result<wire::Message>& response) {
+    return response.is_ok() && std::ranges::count(response->node_status().problems(),
+                                                  "resize_unfinished", &wire::Problem::kind) != 0;
+  };
+  return count_other_logs(responses, index) <= cluster_count / 2 ||
+         std::ranges::any_of(responses, is_removal_unfinished);
+}
+
+// See the recovery rule for an empty log.
+bool can_recover(const Responses& responses, uint32_t index) {
+  return count_other_logs(responses, index) >= get_recovery_quorum(responses.size()) ||
          count_other_answers(responses, index) + 1 == responses.size();
 }
 
@@ -225,6 +228,13 @@ Status check_new_count(size_t old_count, size_t new_count, size_t address_count)
 Status check_remaining_coordinators(AdminClient& admin, size_t count) {
   const ClusterHealth health = admin.get_health();
   RETURN_IF_ERROR(health.cluster_status);
+  // The log of an earlier version cannot tell whether a removal has finished.
+  if (count < admin.get_config().coordinators.size() &&
+      health.cluster_status->cluster_version() < 9) {
+    return {ErrorCode::kVersionMismatch,
+            "removing coordinators needs protocol version 9: finish the upgrade with `epochstore "
+            "cluster finalize-upgrade`"};
+  }
   for (const NodeHealth& node : std::span(health.nodes).first(count)) {
     if (node.status.is_ok() && node.status->is_ready() && !node.is_log_lagging) continue;
     return make_error(ErrorCode::kUnavailable,
@@ -237,7 +247,7 @@ Status check_remaining_coordinators(AdminClient& admin, size_t count) {
 }  // namespace
 
 Result<Replacement> replace_coordinator(const std::filesystem::path& config_path, uint32_t index,
-                                        const NodeConfig& replacement) {
+                                        const NodeConfig& replacement, bool are_lost_hosts_off) {
   const auto lock = lock_directory(config_path.parent_path());
   RETURN_IF_ERROR(lock);
   auto config = load_config(config_path);
@@ -260,16 +270,26 @@ Result<Replacement> replace_coordinator(const std::filesystem::path& config_path
   ++node.generation;
   RETURN_IF_ERROR(validate_topology(*config));
   const Responses responses = wait_for_other_coordinators(**admin, index);
-  RETURN_IF_ERROR(check_config_is_current(**admin));
-  if (!has_lost_majority(**admin, responses, index)) {
+  const Result<size_t> cluster_count = check_config_is_current(**admin);
+  RETURN_IF_ERROR(cluster_count);
+  if (!has_lost_majority(responses, index, *cluster_count)) {
     RETURN_IF_ERROR(check_other_coordinators(responses, index));
     RETURN_IF_ERROR(check_other_logs(**admin, responses, index));
+  } else if (!are_lost_hosts_off) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "the coordinators that do not answer may be a majority that still serves behind a "
+        "partition: switch off their hosts, and those of any that `coordinator resize` has just "
+        "removed, and repeat the command with --lost-hosts-are-off");
   }
   // Saving first keeps a repeated command from giving one generation to two hosts.
   RETURN_IF_ERROR(save_config(*config));
-  RETURN_IF_ERROR(announce_config(
-      **admin, *config,
-      std::min(get_recovery_quorum(responses.size()), count_other_answers(responses, index))));
+  // An added coordinator announces its addition itself, once it runs.
+  if (index < *cluster_count) {
+    RETURN_IF_ERROR(announce_config(
+        **admin, *config,
+        std::min(get_recovery_quorum(responses.size()), count_other_answers(responses, index))));
+  }
   return Replacement{*std::move(config), can_recover(responses, index)};
 }
 

@@ -38,7 +38,8 @@ class TermConfirmation {
 // answer counts only if it was sent after the round began.
 //
 // A quorum suffices only while this voter is the only one that has lost data. A voter with an empty
-// log therefore does not count answers from other empty logs, unless every voter has answered.
+// log therefore does not count answers from other empty logs, unless every voter has answered,
+// or voters have just been added and a recovered majority of the earlier ones has answered.
 class ProbeRounds {
  public:
   ProbeRounds(uint32_t voter, uint32_t voter_count, LogPosition own_position, uint64_t nonce)
@@ -51,7 +52,11 @@ class ProbeRounds {
   // The voters that have not answered the current round, and how many of them have to.
   const std::vector<uint32_t>& get_missing_voters() const { return missing_voters_; }
   size_t get_missing_answer_count() const {
-    return std::min(get_recovery_quorum(voter_count_) - answer_count_, missing_voters_.size());
+    const bool has_earlier_majority = voter_count_ > 2 && grown_count_ > (voter_count_ - 2) / 2;
+    const size_t count =
+        std::min(has_earlier_majority ? voter_count_ - 1 - missing_voters_.size() : answer_count_,
+                 get_recovery_quorum(voter_count_));
+    return std::min(get_recovery_quorum(voter_count_) - count, missing_voters_.size());
   }
   // The highest position of the last complete round. Rounds repeat, since that position may be
   // one that no later leader keeps.
@@ -63,6 +68,7 @@ class ProbeRounds {
     const LogPosition position{result.last_term(), result.last_index()};
     round_position_ = std::max(round_position_, position);
     if (!is_log_empty_ || position != kInitialPosition) ++answer_count_;
+    grown_count_ += result.has_grown();
     if (get_missing_answer_count() != 0) return;
     required_position_ = round_position_;
     start_round(next_nonce);
@@ -72,7 +78,7 @@ class ProbeRounds {
   void start_round(uint64_t nonce) {
     nonce_ = nonce;
     round_position_ = {};
-    answer_count_ = 0;
+    answer_count_ = grown_count_ = 0;
     missing_voters_.clear();
     for (uint32_t voter = 0; voter < voter_count_; ++voter) {
       if (voter != voter_) missing_voters_.push_back(voter);
@@ -84,6 +90,7 @@ class ProbeRounds {
   bool is_log_empty_;
   uint64_t nonce_ = 0;
   size_t answer_count_ = 0;
+  size_t grown_count_ = 0;  // Of the answers with `has_grown`.
   std::vector<uint32_t> missing_voters_;
   LogPosition round_position_;
   std::optional<LogPosition> required_position_;

@@ -80,7 +80,7 @@ class RaftLog final : public ReplicatedLog {
     }
     if (is_awaiting_space_) return;
     space_reports_[message.sender()] = {message.space(), runtime_.get_time()};
-    if (message.has_append()) confirmation_.record_leader_term(message.term());
+    if (message.has_append()) record_leader_term(message.term());
     if (message.has_probe() || message.has_probe_result()) {
       receive_probe_or_answer(message);
     } else if (!core_ || is_installing_) {
@@ -120,12 +120,15 @@ class RaftLog final : public ReplicatedLog {
   }
 
   void change_voter_count(uint32_t voter_count) override {
+    has_grown_ = voter_count > options_.voter_count && !recovery_ && !provisional_position_;
     options_.voter_count = voter_count;
     space_reports_.assign(voter_count, {});
     confirmation_ = TermConfirmation(voter_count);
     restart_ = MajorityRestart(options_);
     start_recovery();
   }
+
+  const LogState& get_state() const override { return state_; }
 
   std::optional<uint32_t> get_leader() const override {
     return core_ && !is_awaiting_space_ ? core_->get_leader() : std::nullopt;
@@ -267,6 +270,11 @@ class RaftLog final : public ReplicatedLog {
     return durable_.term == state_.term && durable_.voted_for == state_.voted_for;
   }
 
+  void record_leader_term(uint64_t term) {
+    confirmation_.record_leader_term(term);
+    has_grown_ = false;
+  }
+
   bool is_term_confirmed() const { return confirmation_.is_confirmed(state_.term); }
 
   bool is_vote_for_incomplete_log(const VoterMessage& message) const {
@@ -358,6 +366,7 @@ class RaftLog final : public ReplicatedLog {
     answer.mutable_probe_result()->set_nonce(probe.probe().nonce());
     answer.mutable_probe_result()->set_last_term(state_.get_position().term);
     answer.mutable_probe_result()->set_last_index(state_.get_position().index);
+    answer.mutable_probe_result()->set_has_grown(has_grown_);
     answer.mutable_probe_result()->set_can_restart(can_restart());
     answer.mutable_probe_result()->set_is_log_approved(probe.probe().requests_approval() &&
                                                        can_restart() &&
@@ -436,7 +445,7 @@ class RaftLog final : public ReplicatedLog {
     if (core_->is_leader() && leader_term_ != state_.term) {
       // Entries of earlier terms commit only behind an entry of this one.
       leader_term_ = state_.term;
-      confirmation_.record_leader_term(state_.term);
+      record_leader_term(state_.term);
       core_->submit_entry({});
       first_leader_index_ = state_.get_last_index();
       runtime_.get_metrics().increment("raft_elections_total");
@@ -649,6 +658,7 @@ class RaftLog final : public ReplicatedLog {
   TermConfirmation confirmation_;
   MajorityRestart restart_;
   bool is_intact_;  // False from a start with an empty or damaged log until the end of recovery.
+  bool has_grown_ = false;  // See wire::VoterMessage::ProbeResult.
   // From a majority restart until a later term commits. The voter elects no log below it.
   std::optional<LogPosition> provisional_position_;
   uint64_t provisional_term_ = 0;

@@ -77,6 +77,7 @@ class ReplicatedLog {
   // changes that are safe.
   virtual void change_voter_count(uint32_t voter_count) = 0;
 
+  virtual const LogState& get_state() const = 0;
   virtual std::optional<uint32_t> get_leader() const = 0;
   virtual uint64_t get_term() const = 0;
   // At the leader, the last index that `voter` has acknowledged as durable in this term.

@@ -18,7 +18,6 @@ constexpr char kFileName[] = "roster";
 constexpr char kCopyFileName[] = "roster.new";
 constexpr uint32_t kFileVersion = 1;
 constexpr size_t kMaxFileBytes = size_t{64} << 10;
-constexpr size_t kMaxEntryBytes = kMaxNameBytes + 32;
 constexpr auto kSpaceRetryInterval = std::chrono::seconds(1);
 
 bool have_equal_generations(const Replacements& left, const Replacements& right) {
@@ -55,19 +54,23 @@ CoordinatorAddressTable::CoordinatorAddressTable(Runtime& runtime, Disk& disk,
 }
 
 Task<Status> CoordinatorAddressTable::load_replacements() {
-  std::optional<Replacements> newest;
-  std::optional<uint64_t> stored_resize_count;
+  std::vector<Replacements> tables;
   for (TableFile& file : files_) {
     const Result<std::optional<Replacements>> loaded = co_await load_file(file);
     CO_RETURN_IF_ERROR(loaded);
-    if (!*loaded) continue;
-    CO_RETURN_IF_ERROR(apply_replacements(**loaded));
-    stored_resize_count = std::max(stored_resize_count.value_or(0), (*loaded)->resize_count());
-    if (!newest || find_generation(**loaded, own_index_) > find_generation(*newest, own_index_))
-      newest = *loaded;
+    if (*loaded) tables.push_back(**loaded);
   }
-  CO_RETURN_IF_ERROR(
-      check_resize_count(stored_resize_count.value_or(resize_count_), resize_count_));
+  if (!tables.empty()) {
+    const Replacements& table = *std::ranges::max_element(tables, {}, &Replacements::resize_count);
+    CO_RETURN_IF_ERROR(check_resize_count(table.resize_count(), resize_count_));
+    postpone_addition(table);
+  }
+  std::optional<Replacements> newest;
+  for (const Replacements& table : tables) {
+    CO_RETURN_IF_ERROR(apply_replacements(table));
+    if (!newest || find_generation(table, own_index_) > find_generation(*newest, own_index_))
+      newest = table;
+  }
   // Like an old disk, damaged files are repaired by the peers before recovery can end.
   if (newest || !files_.back().exists) {
     CO_RETURN_IF_ERROR(co_await check_own_generation(newest.value_or(Replacements())));
@@ -75,6 +78,16 @@ Task<Status> CoordinatorAddressTable::load_replacements() {
   // The only intact copy must be overwritten last.
   if (files_.front().is_intact && !files_.back().is_intact) std::ranges::reverse(files_);
   co_return co_await store_replacements();
+}
+
+// The recovery among the larger number needs an added coordinator, so only those announce it.
+void CoordinatorAddressTable::postpone_addition(const Replacements& stored) {
+  if (stored.resize_count() >= resize_count_ || stored.coordinator_count() <= own_index_ ||
+      stored.coordinator_count() >= generations_.size()) {
+    return;
+  }
+  resize_count_ = stored.resize_count();
+  generations_.resize(stored.coordinator_count());
 }
 
 Task<Result<std::optional<Replacements>>> CoordinatorAddressTable::load_file(TableFile& file) {
@@ -121,6 +134,16 @@ Status CoordinatorAddressTable::merge_replacements(const Replacements& replaceme
     if (!status.is_ok()) stop_with_error(status);
   });
   return {};
+}
+
+stored::Roster CoordinatorAddressTable::describe_stored_roster() const {
+  stored::Roster roster;
+  roster.set_coordinator_count(stored_.coordinator_count());
+  roster.set_resize_count(stored_.resize_count());
+  for (const Replacements::Entry& entry : stored_.entries()) {
+    roster.set_generation_sum(roster.generation_sum() + entry.generation());
+  }
+  return roster;
 }
 
 bool CoordinatorAddressTable::may_receive_consensus(const Replacements& sender_replacements) const {
@@ -213,11 +236,8 @@ Task<Status> CoordinatorAddressTable::store_replacements() {
   is_writing_ = true;
   do {
     Replacements written = list_replacements();
-    // Every table has the size of the largest, so that a later one needs no new block.
-    const size_t size =
-        round_up(kDiskFrameHeaderBytes +
-                     std::max(written.ByteSizeLong(), generations_.size() * kMaxEntryBytes),
-                 kDiskBlockBytes);
+    // One block holds seven of the longest host names, so a later table needs no further space.
+    const size_t size = round_up(kDiskFrameHeaderBytes + written.ByteSizeLong(), kDiskBlockBytes);
     const Buffer frame = encode_disk_frame(kFileVersion, {}, written, /*checksum_seed=*/0, size);
     for (TableFile& file : files_) {
       Status status = co_await overwrite_file(file, frame);

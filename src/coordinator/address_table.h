@@ -7,6 +7,7 @@
 
 #include "common/task.h"
 #include "coordinator/coordinator_options.h"
+#include "coordinator/state/stored.pb.h"
 #include "runtime/disk/disk.h"
 #include "runtime/runtime.h"
 
@@ -34,6 +35,7 @@ class CoordinatorAddressTable {
 
   const std::string& get_address(uint32_t coordinator) const { return addresses_[coordinator]; }
   const wire::CoordinatorReplacements& get_stored_replacements() const { return stored_; }
+  stored::Roster describe_stored_roster() const;
   bool may_send_consensus() const { return !is_writing_ && !has_failed_; }
   bool may_receive_consensus(const wire::CoordinatorReplacements& sender_replacements) const;
 
@@ -47,6 +49,8 @@ class CoordinatorAddressTable {
   // Returns nothing for a missing or damaged file.
   Task<Result<std::optional<wire::CoordinatorReplacements>>> load_file(TableFile& file);
   Task<Status> overwrite_file(TableFile& file, Buffer frame);
+  // Adopts the number of coordinators of `stored`, if the config has since added some.
+  void postpone_addition(const wire::CoordinatorReplacements& stored);
   Status check_resize_count(uint64_t own_count, uint64_t newer_count) const;
   Status check_replacements(const wire::CoordinatorReplacements& replacements) const;
   // Returns whether anything changed.

@@ -197,6 +197,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
       creation_.describe_missing_log(status);
     status.set_previous_version_connection_count(connections_.count_previous_version_connections());
     describe_space_shortage(status);
+    if (recovery && !log_->get_leader()) describe_unfinished_removal(status);
     audit_.describe_problem(status);
     if (leader_) {
       leader_->describe_log_problems(status);
@@ -211,6 +212,16 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
       metric.set_value(value);
     }
     return message;
+  }
+
+  void describe_unfinished_removal(wire::NodeStatus& status) {
+    if (!approver_.is_removal_unfinished(log_->get_state(),
+                                         address_table_.describe_stored_roster())) {
+      return;
+    }
+    *status.add_problems() = make_problem(
+        "resize_unfinished", "has had no leader since the removal of two coordinators",
+        "start the remaining coordinators, or replace a lost one once the removed ones are off");
   }
 
   void describe_space_shortage(wire::NodeStatus& status) const {
@@ -278,7 +289,9 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     applied_index_ = index;
   }
 
-  Status approve_log(const consensus::LogState& log) override { return approver_.approve_log(log); }
+  Status approve_log(const consensus::LogState& log) override {
+    return approver_.approve_log(log, address_table_.describe_stored_roster());
+  }
 
   void change_leadership(bool is_leader) override {
     has_submitted_upgrade_ = is_leader && !has_failed_ && versioned_state_.needs_upgrade();
@@ -299,7 +312,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     announce_leader(options_.index);
     leader_ =
         std::make_unique<Leader>(runtime_, options_.cluster, state_, applied_index_, connections_,
-                                 audit_, *log_, continuity_, has_no_predecessor);
+                                 audit_, *log_, continuity_, address_table_.describe_stored_roster(), has_no_predecessor);
   }
 
   bool may_create_log() const override { return creation_.may_create_log(); }

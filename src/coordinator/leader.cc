@@ -48,7 +48,7 @@ wire::Message make_empty_response() {
 Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMachine& state,
                const uint64_t& applied_index, ConnectionTable& connections, AuditLog& audit,
                consensus::ReplicatedLog& log, const LogContinuity& continuity,
-               bool has_no_predecessor)
+               stored::Roster roster, bool has_no_predecessor)
     : context_{runtime,
                cluster.settings,
                state,
@@ -70,7 +70,7 @@ Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMa
             commits_.add_seal_orders(server, container, directive);
             directive.set_requests_analysis(quotas_.is_awaiting_analysis(container));
           }),
-      verifier_(context_, witnesses_, continuity, has_no_predecessor),
+      verifier_(context_, witnesses_, continuity, std::move(roster), has_no_predecessor),
       commits_(context_, verifier_, monitor_, sessions_, quotas_),
       publisher_(context_, witnesses_, continuity),
       pruner_(context_, monitor_, sessions_),

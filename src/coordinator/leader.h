@@ -26,7 +26,8 @@ class Leader {
  public:
   Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMachine& state,
          const uint64_t& applied_index, ConnectionTable& connections, AuditLog& audit,
-         consensus::ReplicatedLog& log, const LogContinuity& continuity, bool has_no_predecessor);
+         consensus::ReplicatedLog& log, const LogContinuity& continuity, stored::Roster roster,
+         bool has_no_predecessor);
 
   // The request is authorized.
   void handle_request(const Requester& requester, wire::Message request);

@@ -37,12 +37,31 @@ Result<LogApprover::LogSummary> LogApprover::replay_log(const consensus::LogStat
   return summary;
 }
 
-Status LogApprover::approve_log(const consensus::LogState& log) {
+const Result<LogApprover::LogSummary>& LogApprover::get_summary(const consensus::LogState& log) {
   if (std::exchange(summary_position_, log.get_position()) != log.get_position()) {
     summary_ = replay_log(log);
   }
-  const Result<LogSummary>& summary = summary_.value();
+  return summary_.value();
+}
+
+bool LogApprover::is_removal_unfinished(const consensus::LogState& log,
+                                        const stored::Roster& roster) {
+  if (roster.resize_count() == 0 || !get_summary(log).is_ok()) return false;
+  const stored::Roster& logged = get_summary(log)->lineage.get_roster();
+  if (logged.coordinator_count() == 0 || logged.resize_count() == roster.resize_count()) {
+    return false;
+  }
+  // A majority of a larger set that has the log is a majority of the earlier set.
+  return logged.resize_count() + 1 != roster.resize_count() ||
+         logged.coordinator_count() > roster.coordinator_count();
+}
+
+Status LogApprover::approve_log(const consensus::LogState& log, const stored::Roster& roster) {
+  const Result<LogSummary>& summary = get_summary(log);
   RETURN_IF_ERROR(summary);
+  if (is_removal_unfinished(log, roster)) {
+    return {ErrorCode::kUnavailable, "a bare majority cannot finish the removal of coordinators"};
+  }
   for (const auto& [server, registration] : registrations_) {
     const Status status = summary->lineage.check_registration(registration.request);
     if (summary->lineage.proves_later_state(registration.request, status)) return status;

@@ -1,6 +1,7 @@
 """Lost, replaced and misconfigured coordinators, and servers that change their address."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -96,7 +97,24 @@ class CoordinatorTest(CliTestCase):
         for name in lost_names:
             self.assertIn(f"coordinator replace {name} --address", self.get_status_text())
             location = ["--address", make_other_address(nodes[name]), "--data-directory", name]
-            self.run_command("coordinator", "replace", name, *location)
+            replace = ["coordinator", "replace", name, *location]
+            self.assertIn("--lost-hosts-are-off", self.run_command(*replace, exit_code=4))
+            self.run_command(*replace, "--lost-hosts-are-off")
+        self.check_reads_and_writes()
+
+    def test_replacement_in_an_unfinished_removal_needs_the_lost_hosts_off(self):
+        nodes = self.start_cluster_with_data(3, 5)
+        self.kill_nodes(*(nodes[f"coordinator-{index}"] for index in range(5)))
+        # As if the coordinators had failed right after `coordinator resize 3` saved the config.
+        path = self.directory / "cluster/cluster.toml"
+        text = re.sub(r"\[\[coordinators]][^[]*\nid = [34]\n", "", path.read_text())
+        path.write_text("coordinator_resize_count = 1\n" + text)
+        for index in range(2):
+            self.start_command("coordinator", "--id", index)
+        wait_until(lambda: "removal of two coordinators" in self.get_status_text())
+        replace = ["coordinator", "replace", 2, "--data-directory", "new"]
+        self.assertIn("--lost-hosts-are-off", self.run_command(*replace, exit_code=4))
+        self.run_command(*replace, "--lost-hosts-are-off")
         self.check_reads_and_writes()
 
     def test_number_of_coordinators_changes_online(self):

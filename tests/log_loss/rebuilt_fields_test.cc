@@ -32,6 +32,9 @@ const std::set<std::string> kFieldsThatDiffer = {
     "lineage.hold",
     "lineage.unconfirmed_restart_revision",
     "lineage.majority_restart_uptime_ms",
+    // The first leader records its own.
+    "lineage.roster",
+    "lineage.unconfirmed_roster_revision",
     // Servers report these again.
     "processes",
     "containers.published_epoch",
@@ -52,6 +55,7 @@ const std::set<std::string> kFieldsThatDiffer = {
     "containers.retention.pins",
     "containers.retention.released_pins",
     "containers.retention.hold_epochs",
+    "lineage.awaited_coordinators",
     "containers.superseded_commits",
     // Lost.
     "audit_records",

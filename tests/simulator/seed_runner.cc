@@ -11,6 +11,7 @@
 #include "simulator/reader_workload.h"
 #include "simulator/relaunch_workload.h"
 #include "simulator/retention_workload.h"
+#include "simulator/roster_phase.h"
 #include "simulator/writer_workload.h"
 
 namespace epochstore::simulation {
@@ -92,6 +93,9 @@ class SeedRun {
     } else if (coordinator_count > 1 && environment_.random.generate_bool(0.7)) {
       run_phase("waiting for health", wait_for_health());
       run_phase("restarting a bare majority", restart_bare_majority(environment_));
+    } else if (coordinator_count > 1) {
+      run_phase("waiting for health", wait_for_health());
+      run_phase("changing the coordinators with faults", change_roster_with_faults(environment_));
     }
     if (const size_t read_count = environment_.history.count_unchecked_reads()) {
       environment_.history.report_violation("{} reads are at epochs without an outcome",

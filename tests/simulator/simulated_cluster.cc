@@ -123,6 +123,8 @@ Task<> ClusterNode::start_service() {
       generations.push_back(1);
     }
     generations[index_] += generation_;
+    cluster.coordinator_addresses.resize(coordinator_count_);
+    generations.resize(coordinator_count_);
     auto started = co_await coordinator::Coordinator::start(node_, node_.get_disk(),
                                                             {.cluster = cluster,
                                                              .index = index_,

@@ -6,16 +6,19 @@
 
 #include "common/error.h"
 #include "coordinator/state/witness_set.h"
+#include "protocol/cluster_version.h"
 #include "protocol/problem.h"
 
 namespace epochstore::coordinator {
 
 // CreationGuard has confirmed a log that this leader formats.
 LogVerifier::LogVerifier(LeaderContext& context, WitnessTracker& witnesses,
-                         const LogContinuity& continuity, bool has_no_predecessor)
+                         const LogContinuity& continuity, stored::Roster roster,
+                         bool has_no_predecessor)
     : context_(context),
       witnesses_(witnesses),
       continuity_(continuity),
+      roster_(std::move(roster)),
       is_confirmed_(context.get_membership().get_map().version() == 0) {
   if (has_no_predecessor) min_partial_time_ = context.timeouts.server_registration;
 }
@@ -58,6 +61,7 @@ void LogVerifier::record_report(ServerId server) {
   }
   if (confirming_servers_.insert(server.value).second && !is_confirmed_) update_confirmation();
   confirm_restart();
+  confirm_roster();
   abort_obsolete_epochs();
 }
 
@@ -70,6 +74,7 @@ void LogVerifier::handle_tick() {
                 [this](ServerId server) { return !refusal_times_.contains(server); });
   if (!is_confirmed_) update_confirmation();
   confirm_restart();
+  confirm_roster();
   if (is_log_current()) end_hold();
   abort_obsolete_epochs();
 }
@@ -88,6 +93,40 @@ void LogVerifier::confirm_restart() {
   stored::Command command;
   command.set_confirm_restart(context_.state.get_revision().majority_restart_count());
   context_.proposer.propose_command(std::move(command));
+}
+
+bool LogVerifier::is_roster_logged() const {
+  const auto get_key = [](const stored::Roster& roster) {
+    return std::tuple(roster.coordinator_count(), roster.resize_count(), roster.generation_sum());
+  };
+  return get_key(context_.state.get_lineage().get_roster()) == get_key(roster_);
+}
+
+bool LogVerifier::is_roster_confirmed() const {
+  const Lineage& lineage = context_.state.get_lineage();
+  return lineage.get_roster().coordinator_count() == 0 ||
+         (is_roster_logged() && lineage.get_unconfirmed_roster_revision() == 0);
+}
+
+void LogVerifier::confirm_roster() {
+  const uint64_t revision = context_.state.get_lineage().get_unconfirmed_roster_revision();
+  if (is_proposing_roster_ || (is_roster_logged() && revision == 0) || !is_log_accepted() ||
+      !allows_protocol_9(context_.get_membership().get_map())) {
+    return;
+  }
+  stored::Command command;
+  if (is_roster_logged()) {
+    witnesses_.request_record(revision);
+    if (witnesses_.get_recorded_revision() < revision) return;
+    command.set_confirm_roster(revision);
+  } else {
+    *command.mutable_record_roster() = roster_;
+  }
+  is_proposing_roster_ = true;
+  context_.proposer.propose_command(std::move(command), [this](const Reply& reply) {
+    is_proposing_roster_ = false;
+    if (reply.is_ok()) confirm_roster();
+  });
 }
 
 void LogVerifier::abort_obsolete_epochs() {
@@ -174,10 +213,11 @@ Status LogVerifier::make_refusal() const {
                       list_refusing_servers().size());
   }
   std::set<ServerId> witnesses = list_witnesses(context_.get_membership().get_map());
-  std::erase_if(witnesses, [this](ServerId server) {
-    return !is_awaited(server) &&
-           (get_unconfirmed_restart_revision() == 0 ||
-            witnesses_.has_recorded(server, get_unconfirmed_restart_revision()));
+  const uint64_t revision =
+      std::max(get_unconfirmed_restart_revision(),
+               context_.state.get_lineage().get_unconfirmed_roster_revision());
+  std::erase_if(witnesses, [&](ServerId server) {
+    return !is_awaited(server) && (revision == 0 || witnesses_.has_recorded(server, revision));
   });
   return make_error(ErrorCode::kTimeout,
                     "only {} of {} servers have confirmed that the coordinators' log is current; "

@@ -13,13 +13,14 @@ namespace epochstore::coordinator {
 // A leader cannot tell a log that was restored from a backup from the current one, but the servers
 // can. This collects their verdicts. Until an acceptance quorum of the witnesses has accepted the
 // log, the leader holds its clients' requests. After a majority restart, a restart quorum must also
-// record that restart, so that it refuses the previous leader, which may still run.
+// record that restart, so that it refuses the previous leader, which may still run. After a resize
+// or a replacement, a record quorum must record the new roster.
 class LogVerifier {
  public:
   // A restore restarts all coordinators. A leader that `has_no_predecessor` therefore gives every
   // running server the time to refuse the log.
   LogVerifier(LeaderContext& context, WitnessTracker& witnesses, const LogContinuity& continuity,
-              bool has_no_predecessor);
+              stored::Roster roster, bool has_no_predecessor);
 
   void record_registration(const wire::RegisterServerRequest& request, const Status& result);
   // A server reports only after it has checked the log against its own record and data.
@@ -32,9 +33,7 @@ class LogVerifier {
   bool has_verdict() const { return is_log_current() || is_log_stale(); }
   // Until then the leader decides no epoch and ends no pin: a server that accepts a stale log would
   // delete data on its word, and refuse the current one afterwards.
-  bool is_log_current() const {
-    return is_confirmed_ && get_unconfirmed_restart_revision() == 0 && !is_log_stale();
-  }
+  bool is_log_current() const { return is_log_accepted() && is_roster_confirmed(); }
   // kUnavailable for a stale log, and kTimeout for one without a verdict.
   Status make_refusal() const;
   void describe_problems(wire::NodeStatus& status) const;
@@ -46,6 +45,12 @@ class LogVerifier {
     return context_.state.get_lineage().get_unconfirmed_restart_revision();
   }
   void confirm_restart();
+  bool is_log_accepted() const {
+    return is_confirmed_ && get_unconfirmed_restart_revision() == 0 && !is_log_stale();
+  }
+  bool is_roster_logged() const;
+  bool is_roster_confirmed() const;
+  void confirm_roster();
   bool is_awaited(ServerId server) const;
   // See stored::EpochHold.
   void propose_hold();
@@ -58,7 +63,9 @@ class LogVerifier {
   LeaderContext& context_;
   WitnessTracker& witnesses_;
   const LogContinuity& continuity_;
+  const stored::Roster roster_;
   bool is_confirmed_;
+  bool is_proposing_roster_ = false;
   bool has_proposed_confirmation_ = false;
   bool has_aborted_obsolete_epochs_ = false;
   boost::unordered_flat_set<uint32_t> confirming_servers_;  // Never iterated.

@@ -53,6 +53,17 @@ bool Lineage::confirm_restart(uint64_t restart_count) {
   return true;
 }
 
+bool Lineage::record_roster(const stored::Roster& roster) {
+  const bool is_change = state_.has_roster();
+  *state_.mutable_roster() = roster;
+  if (is_change) state_.set_unconfirmed_roster_revision(get_revision().number() + 1);
+  return is_change;
+}
+
+void Lineage::confirm_roster(uint64_t revision) {
+  if (revision == get_unconfirmed_roster_revision()) state_.clear_unconfirmed_roster_revision();
+}
+
 const wire::LogRevision& Lineage::get_revision() const {
   const auto& revisions = state_.last_revisions();
   return revisions.empty() ? wire::LogRevision::default_instance() : *revisions.rbegin();

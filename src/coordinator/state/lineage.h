@@ -32,6 +32,13 @@ class Lineage {
     return state_.unconfirmed_restart_revision();
   }
   uint64_t get_majority_restart_uptime_ms() const { return state_.majority_restart_uptime_ms(); }
+  // The coordinators' table of the last leader. Its coordinator_count is 0 before the first.
+  const stored::Roster& get_roster() const { return state_.roster(); }
+  // Returns whether it replaces another. A record quorum must then record the next revision, which
+  // keeps the earlier coordinators from a majority restart if an old disk has forgotten the change.
+  bool record_roster(const stored::Roster& roster);
+  void confirm_roster(uint64_t revision);
+  uint64_t get_unconfirmed_roster_revision() const { return state_.unconfirmed_roster_revision(); }
   // Fails with kVersionMismatch unless this log has had the server's revision, or with kConflict if
   // a confirmed majority restart has discarded that revision.
   Status check_registration(const wire::RegisterServerRequest& request) const;

@@ -190,6 +190,13 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
         container.abort_open_epochs("a bare majority of the coordinators restarted", context);
       }
       return {};
+    case stored::Command::kRecordRoster:
+      // A rebuild needs this revision as little as that of a pin.
+      context.changes.has_pin_change |= lineage_.record_roster(command.record_roster());
+      return {};
+    case stored::Command::kConfirmRoster:
+      lineage_.confirm_roster(command.confirm_roster());
+      return {};
     case stored::Command::kRecordTimers:
       timers_ = command.record_timers();
       return {};
