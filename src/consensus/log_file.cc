@@ -29,6 +29,7 @@ bool apply_record(std::string_view encoded, LogState& state) {
   for (wire::Entry& entry : *record.mutable_entries()) state.entries.push_back(std::move(entry));
   state.term = record.term();
   state.voted_for = record.voted_for();
+  if (record.has_salvage()) state.salvage = record.salvage();
   return true;
 }
 

@@ -40,6 +40,7 @@ struct LogState {
   size_t snapshot_bytes = 0;                          // Of `snapshot_state`.
   uint64_t first_index = kInitialPosition.index + 1;  // At most snapshot.index() + 1.
   std::deque<wire::Entry> entries;
+  std::string salvage;  // The results of LogListener::salvage_log().
 
   LogState() {
     snapshot.set_index(kInitialPosition.index);

@@ -34,9 +34,9 @@ constexpr uint64_t kMaxCompactionDelayFactor = 16;
 // snapshot's index and term must therefore have at most 21 digits together.
 constexpr uint64_t kMaxFirstIndex = 9'900'000'000'000;
 constexpr uint64_t kFirstIndexPerTerm = 100'000;
-// A majority restart skips the terms that an old disk may have forgotten, so that its entries
-// replace those of the absent voters.
-constexpr uint64_t kSkippedTermCount = 1000;
+// A majority restart skips a whole era of terms, which an old disk may have forgotten. Its entries
+// thus replace those of the absent voters, and those can tell that they may lose committed ones.
+constexpr uint64_t kTermsPerEra = 1000;
 // On a full drive, the interval between attempts to write, and between the compactions that show
 // whether the state has shrunk.
 constexpr auto kSpaceCheckInterval = std::chrono::seconds(1);
@@ -81,6 +81,7 @@ class RaftLog final : public ReplicatedLog {
     if (is_awaiting_space_) return;
     space_reports_[message.sender()] = {message.space(), runtime_.get_time()};
     if (message.has_append()) record_leader_term(message.term());
+    salvage_log_if_due(message.term() / kTermsPerEra);
     if (message.has_probe() || message.has_probe_result()) {
       receive_probe_or_answer(message);
     } else if (!core_ || is_installing_) {
@@ -98,6 +99,15 @@ class RaftLog final : public ReplicatedLog {
   }
 
   void request_snapshot() override { is_snapshot_requested_ = true; }
+
+  bool has_applied_current_term() const override {
+    const std::optional<EntryOrigin> origin = state_.find_origin(applied_index_);
+    return origin && origin->term == state_.term;
+  }
+
+  void clear_salvage() override {
+    if (!state_.salvage.empty()) replace_salvage({});
+  }
 
   bool is_empty() const override { return state_.get_position() == kInitialPosition; }
 
@@ -192,6 +202,20 @@ class RaftLog final : public ReplicatedLog {
     schedule_delivery();
   }
 
+  void salvage_log_if_due(uint64_t era) {
+    if (is_empty() || era <= std::max(salvaged_era_, state_.get_position().term / kTermsPerEra)) {
+      return;
+    }
+    salvaged_era_ = era;
+    replace_salvage(state_.salvage + listener_.salvage_log(state_));
+  }
+
+  // The next record has it.
+  void replace_salvage(std::string salvage) {
+    has_unwritten_salvage_ |= salvage != state_.salvage;
+    state_.salvage = std::move(salvage);
+  }
+
   // The voter then catches up like one with an empty disk.
   void discard_log(uint32_t leader) {
     runtime_.get_metrics().increment("raft_discarded_logs_total");
@@ -257,7 +281,8 @@ class RaftLog final : public ReplicatedLog {
     provisional_position_ = position;
     if (!core_) core_.emplace(runtime_, options_, state_);
     core_->set_provisional(true);
-    provisional_term_ = std::max(state_.term + 1, position->term + kSkippedTermCount);
+    provisional_term_ =
+        std::max(state_.term + 1, (position->term / kTermsPerEra + 2) * kTermsPerEra);
     core_->raise_term(provisional_term_, /*sender=*/(options_.voter + 1) % options_.voter_count);
     handle_core_output();
   }
@@ -489,7 +514,10 @@ class RaftLog final : public ReplicatedLog {
     for (uint64_t index = record.first_index(); index <= state_.get_last_index(); ++index) {
       *record.add_entries() = state_.get_entry(index);
     }
-    needs_replacement_ = false;
+    if (has_unwritten_salvage_ || (needs_replacement_ && !state_.salvage.empty())) {
+      record.set_salvage(state_.salvage);
+    }
+    needs_replacement_ = has_unwritten_salvage_ = false;
     unwritten_index_ = kNoIndex;
     return record;
   }
@@ -662,6 +690,7 @@ class RaftLog final : public ReplicatedLog {
   // From a majority restart until a later term commits. The voter elects no log below it.
   std::optional<LogPosition> provisional_position_;
   uint64_t provisional_term_ = 0;
+  uint64_t salvaged_era_ = 0;  // The last for which this process has called salvage_log().
   std::optional<ProbeRounds> recovery_;  // Empty once recovery has ended.
   bool has_new_term_ = false;
   std::optional<RaftCore> core_;  // Starts after the first round in the new term.
@@ -670,6 +699,7 @@ class RaftLog final : public ReplicatedLog {
   uint64_t unwritten_index_ = kNoIndex;
   // True at first: after a process crash, what was loaded may be neither synced nor well ended.
   bool needs_replacement_ = true;
+  bool has_unwritten_salvage_ = false;
   bool is_snapshot_requested_ = false;
   bool is_short_of_space_ = false;  // Until the next compaction.
   bool is_awaiting_space_ = false;

@@ -38,6 +38,10 @@ class LogListener {
   // Fails unless evidence from outside the voters shows that `log` has every command that others
   // rely on. A majority restart needs this for its best log. It must not call the ReplicatedLog.
   virtual Status approve_log(const LogState& log) = 0;
+  // Precedes the first entry or snapshot that may follow a majority restart, and so may replace
+  // committed entries of `log`. The result is appended to LogState::salvage, and is durable no
+  // later than that replacement. It must not call the ReplicatedLog.
+  virtual std::string salvage_log(const LogState& log) = 0;
   // True once this voter leads and has applied every command of earlier terms. Until the call with
   // false, the commands applied are exactly those that it submits, in order. After it, commands
   // submitted but not yet applied may or may not commit.
@@ -68,6 +72,10 @@ class ReplicatedLog {
   virtual void receive_message(std::string_view message) = 0;
   // Makes a compaction due, so that a restart replays no command that has applied by now.
   virtual void request_snapshot() = 0;
+
+  // Whether this voter has applied an entry of its current term.
+  virtual bool has_applied_current_term() const = 0;
+  virtual void clear_salvage() = 0;
 
   // Whether this voter has never stored an entry or a snapshot.
   virtual bool is_empty() const = 0;

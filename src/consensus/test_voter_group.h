@@ -125,6 +125,7 @@ class VoterGroup {
       group_.restart_indexes.insert(index);
     }
     Status approve_log(const LogState& /*log*/) override { return group_.approval; }
+    std::string salvage_log(const LogState& /*log*/) override { return {}; }
     bool may_create_log() const override { return true; }
 
     void send_message(uint32_t voter, std::string message) override {

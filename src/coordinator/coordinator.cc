@@ -14,6 +14,7 @@
 #include "coordinator/log_continuity.h"
 #include "coordinator/log_restore/log_installer.h"
 #include "coordinator/peer_links.h"
+#include "coordinator/pin_salvage.h"
 #include "coordinator/state/log_space.h"
 #include "coordinator/versioned_state.h"
 #include "protocol/cluster_version.h"
@@ -21,6 +22,12 @@
 
 namespace epochstore::coordinator {
 namespace {
+
+// Whether every coordinator handles `message` itself.
+bool is_local_request(const wire::Message& message) {
+  return message.has_consensus() || message.has_replace_coordinators() ||
+         message.has_install_log() || message.has_get_node_status() || message.has_watch_leader();
+}
 
 // Connects the network, the replicated log, the state machine, the gateway and, while it leads, a
 // Leader.
@@ -75,9 +82,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
  private:
   void handle_message(const Requester& requester, wire::Message message) {
     if (has_failed_) return;
-    const bool is_local = message.has_consensus() || message.has_replace_coordinators() ||
-                          message.has_install_log() || message.has_get_node_status() ||
-                          message.has_watch_leader();
+    const bool is_local = is_local_request(message);
     const bool requires_leader = message.requires_leader() || message.has_relay_requests();
     message.clear_requires_leader();
     if (!is_local && !requires_leader) {
@@ -129,6 +134,10 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
         address_table_.may_receive_consensus(message.sender_replacements())) {
       log_->receive_message(message.consensus());
       continuity_.record_report(message.continuity(), *log_);
+      if (stored::RestorePins report; leader_ && !message.continuity().restore_pins().empty() &&
+                                      report.ParseFromString(message.continuity().restore_pins())) {
+        leader_->handle_salvage(report);
+      }
       // A new leader announces itself once it serves requests.
       const std::optional<uint32_t> leader = log_->get_leader();
       if (!leader || leader == options_.index) return;
@@ -164,10 +173,17 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
       }
       return true;
     }
-    runtime_.get_metrics().increment("refused_requests_total");
-    audit_.record_denial(requester.principal, message.body_case(),
-                         state_.find_container_name(message), status);
-    connections_.send_response(requester, status);
+    auto send_denial = [this, requester, status, type = message.body_case(),
+                        container_name = state_.find_container_name(message)] {
+      runtime_.get_metrics().increment("refused_requests_total");
+      audit_.record_denial(requester.principal, type, container_name, status);
+      connections_.send_response(requester, status);
+    };
+    if (leader_ && requester.principal.access != Access::kCluster && !is_local_request(message)) {
+      leader_->deny_request(requester, std::move(send_denial));
+    } else {
+      send_denial();
+    }
     return false;
   }
 
@@ -293,6 +309,24 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     return approver_.approve_log(log, address_table_.describe_stored_roster());
   }
 
+  std::string salvage_log(const consensus::LogState& log) override { return salvage_pins(log); }
+
+  // A report accompanies a Raft message to the leader, and is repeated until the log has it.
+  void add_salvage_report(uint32_t receiver, wire::ContinuityReport& continuity) {
+    if ((!leader_ && log_->get_leader() != receiver) || runtime_.get_time() < next_salvage_time_) {
+      return;
+    }
+    const std::optional<stored::RestorePins> report =
+        report_lost_pins(options_.index, state_, *log_);
+    if (!report) return;
+    next_salvage_time_ = runtime_.get_time() + options_.cluster.settings.heartbeat_interval;
+    if (leader_) {
+      leader_->handle_salvage(*report);
+    } else {
+      continuity.set_restore_pins(report->SerializeAsString());
+    }
+  }
+
   void change_leadership(bool is_leader) override {
     has_submitted_upgrade_ = is_leader && !has_failed_ && versioned_state_.needs_upgrade();
     if (has_submitted_upgrade_) {
@@ -310,9 +344,9 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     continuity_.update_leader_uptime(*log_);
     const bool has_no_predecessor = !has_known_leader_;
     announce_leader(options_.index);
-    leader_ =
-        std::make_unique<Leader>(runtime_, options_.cluster, state_, applied_index_, connections_,
-                                 audit_, *log_, continuity_, address_table_.describe_stored_roster(), has_no_predecessor);
+    leader_ = std::make_unique<Leader>(runtime_, options_.cluster, state_, applied_index_,
+                                       connections_, audit_, *log_, continuity_,
+                                       address_table_.describe_stored_roster(), has_no_predecessor);
   }
 
   bool may_create_log() const override { return creation_.may_create_log(); }
@@ -321,6 +355,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     wire::Message message;
     message.set_consensus(std::move(bytes));
     *message.mutable_continuity() = continuity_.make_report();
+    add_salvage_report(voter, *message.mutable_continuity());
     peers_.send_consensus(voter, std::move(message),
                           /*should_test_path=*/leader_ && leader_->has_lost_most_servers());
   }
@@ -345,6 +380,7 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
   DeferredDeleter deleter_{runtime_, options_.cluster.settings.heartbeat_interval};
   uint32_t coordinator_count_ = 0;  // Of the stored address table.
   uint64_t applied_index_ = 0;
+  Time next_salvage_time_ = Time::min();
   uint32_t cluster_version_ = 0;  // Of the applied state; 0 while it has no map.
   bool has_failed_ = false;
   bool has_known_leader_ = false;

@@ -14,11 +14,11 @@ namespace {
 constexpr size_t kMaxRegistrationCost = size_t{1} << 12;
 constexpr size_t kMaxHeldBytes = size_t{64} << 20;
 
-// These reveal nothing of a container's epochs. Operators need them while most servers are down,
-// and so do readers whose pins would expire.
-bool may_use_unconfirmed_log(const wire::Message& request) {
-  return request.has_get_cluster_status() || request.has_get_cluster_map() ||
-         request.has_add_server() || request.has_set_server_state() || request.has_renew_pin();
+bool renews_held_pin(const StateMachine& state, const wire::Message& request) {
+  if (!request.has_renew_pin()) return false;
+  const Container* container =
+      find_or_null(state.get_containers(), request.renew_pin().container());
+  return container && container->get_retention().get_pins().contains(request.renew_pin().pin());
 }
 
 // The unit is the description of one container without its groups, or a few microseconds.
@@ -122,14 +122,35 @@ void Leader::handle_request(const Requester& requester, wire::Message request) {
   }
 }
 
-void Leader::hold_request(const Requester& requester, wire::Message request) {
+// These reveal nothing of a container's epochs. Operators need them while most servers are down,
+// and so do readers whose pins would expire.
+bool Leader::may_use_unconfirmed_log(const wire::Message& request) const {
+  return request.has_get_cluster_status() || request.has_get_cluster_map() ||
+         request.has_add_server() || request.has_set_server_state() ||
+         renews_held_pin(context_.state, request);
+}
+
+void Leader::deny_request(const Requester& requester, Callback<> send_denial) {
+  if (verifier_.is_log_current()) return send_denial();
+  hold_request(requester, {}, std::move(send_denial));
+}
+
+void Leader::handle_salvage(const stored::RestorePins& report) {
+  if (report.restart_count() != context_.state.get_revision().majority_restart_count()) return;
+  verifier_.record_salvage(report);
+  if (verifier_.is_log_current()) pins_.restore_pins(report);
+}
+
+void Leader::hold_request(const Requester& requester, wire::Message request,
+                          Callback<> send_denial) {
   if (held_byte_count_ >= kMaxHeldBytes) {
     context_.connections.close_overloaded_connection(requester.connection);
     return;
   }
   const size_t byte_count = sizeof(HeldRequest) + request.ByteSizeLong();
   held_byte_count_ += byte_count;
-  held_requests_.push_back({requester, std::move(request), context_.get_time(), byte_count});
+  held_requests_.push_back(
+      {requester, std::move(request), context_.get_time(), byte_count, std::move(send_denial)});
 }
 
 void Leader::release_held_requests() {
@@ -143,7 +164,9 @@ void Leader::release_held_requests() {
     held_requests_.pop_front();
     held_byte_count_ -= held.byte_count;
     if (!context_.connections.is_open(held.requester.connection)) continue;
-    if (verifier_.has_verdict()) {
+    if (held.send_denial && verifier_.is_log_current()) {
+      held.send_denial();
+    } else if (!held.send_denial && verifier_.has_verdict()) {
       dispatch_request(held.requester, std::move(held.request));
     } else {
       context_.connections.send_response(held.requester, verifier_.make_refusal());
@@ -152,7 +175,8 @@ void Leader::release_held_requests() {
 }
 
 void Leader::dispatch_request(const Requester& requester, wire::Message request) {
-  if (verifier_.is_log_stale() && !request.has_get_cluster_status()) {
+  if (verifier_.is_log_stale() && !request.has_get_cluster_status() &&
+      !renews_held_pin(context_.state, request)) {
     context_.connections.send_response(requester, verifier_.make_refusal());
   } else if (get_request_traits(request)->is_logged) {
     logged_requests_.propose_request(requester, std::move(request));

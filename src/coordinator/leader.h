@@ -31,6 +31,10 @@ class Leader {
 
   // The request is authorized.
   void handle_request(const Requester& requester, wire::Message request);
+  // An outdated log can lack a credential or its renewal. `send_denial` therefore runs only once
+  // the log is current, and otherwise the request is refused like an authorized one.
+  void deny_request(const Requester& requester, Callback<> send_denial);
+  void handle_salvage(const stored::RestorePins& report);
   void describe_log_problems(wire::NodeStatus& status) const {
     verifier_.describe_problems(status);
     if (verifier_.is_log_current()) witnesses_.describe_problems(status);
@@ -50,9 +54,11 @@ class Leader {
     wire::Message request;
     Duration arrival_time{};
     size_t byte_count = 0;
+    Callback<> send_denial;  // If it is set, `request` is empty.
   };
 
-  void hold_request(const Requester& requester, wire::Message request);
+  bool may_use_unconfirmed_log(const wire::Message& request) const;
+  void hold_request(const Requester& requester, wire::Message request, Callback<> send_denial = {});
   void release_held_requests();
   void dispatch_request(const Requester& requester, wire::Message request);
   void propose_format(const ClusterDefinition& cluster);

@@ -4,7 +4,6 @@
 
 #include "common/lookup.h"
 #include "coordinator/state/witness_set.h"
-#include "coordinator/versioned_state.h"
 
 namespace epochstore::coordinator {
 
@@ -16,8 +15,7 @@ void LogApprover::record_registration(const wire::RegisterServerRequest& request
   registration.time = runtime_.get_time();
 }
 
-Result<LogApprover::LogSummary> LogApprover::replay_log(const consensus::LogState& log) {
-  VersionedState state;
+Status replay_log(const consensus::LogState& log, VersionedState& state) {
   if (log.snapshot.index() != consensus::kInitialPosition.index) {
     RETURN_IF_ERROR(state.restore_snapshot(concatenate_buffers(log.snapshot_state).view()));
   }
@@ -27,6 +25,12 @@ Result<LogApprover::LogSummary> LogApprover::replay_log(const consensus::LogStat
     Changes changes;
     if (!entry.command().empty()) RETURN_IF_ERROR(state.apply_entry(entry.command(), changes));
   }
+  return {};
+}
+
+Result<LogApprover::LogSummary> LogApprover::summarize_log(const consensus::LogState& log) {
+  VersionedState state;
+  RETURN_IF_ERROR(replay_log(log, state));
   const wire::ClusterMap& map = state.get_state().get_membership().get_map();
   if (map.witnesses().servers().empty()) {
     return Status(ErrorCode::kUnavailable, "its log is new or not upgraded, and has no witnesses");
@@ -39,7 +43,7 @@ Result<LogApprover::LogSummary> LogApprover::replay_log(const consensus::LogStat
 
 const Result<LogApprover::LogSummary>& LogApprover::get_summary(const consensus::LogState& log) {
   if (std::exchange(summary_position_, log.get_position()) != log.get_position()) {
-    summary_ = replay_log(log);
+    summary_ = summarize_log(log);
   }
   return summary_.value();
 }

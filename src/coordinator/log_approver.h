@@ -4,10 +4,13 @@
 #include <optional>
 
 #include "consensus/log_state.h"
-#include "coordinator/state/lineage.h"
+#include "coordinator/versioned_state.h"
 #include "runtime/runtime.h"
 
 namespace epochstore::coordinator {
+
+// Applies all entries of `log`, committed or not, to an empty `state`.
+Status replay_log(const consensus::LogState& log, VersionedState& state);
 
 // Compares a log that has no leader with the revisions of the servers, which then send their
 // registrations to every coordinator in turn. A bare majority of the coordinators restarts only
@@ -39,7 +42,7 @@ class LogApprover {
     wire::ClusterMap map;  // Only its servers and witnesses.
   };
 
-  static Result<LogSummary> replay_log(const consensus::LogState& log);
+  static Result<LogSummary> summarize_log(const consensus::LogState& log);
   const Result<LogSummary>& get_summary(const consensus::LogState& log);
 
   Runtime& runtime_;

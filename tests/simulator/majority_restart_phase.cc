@@ -142,27 +142,9 @@ class MajorityRestartPhase {
     request.mutable_acquire_pin()->set_pin(random_.generate() | 1);
     request.mutable_acquire_pin()->mutable_holder()->set_client_id(1);
     const Response response = co_await call_leader_once(environment_, std::move(request));
-    // A pin is safe if a witness has recorded it and keeps its disk.
-    if (response.is_ok() && response->message.pin_info().epoch() != 0 &&
-        co_await count_witness_domains() >= 2) {
+    if (response.is_ok() && response->message.pin_info().epoch() != 0) {
       pinned_epochs_.insert(response->message.pin_info().epoch());
     }
-  }
-
-  Task<size_t> count_witness_domains() {
-    wire::Message request;
-    request.mutable_get_cluster_status();
-    const Response response = co_await call_leader_once(environment_, std::move(request));
-    if (!response.is_ok()) co_return 0;
-    const auto& servers = response->message.cluster_status().servers();
-    std::set<std::string> domains;
-    for (int index = 0; index < servers.size(); ++index) {
-      if (servers[index].is_witness() && servers[index].is_up() &&
-          environment_.cluster.get_server(index).get_node().is_alive()) {
-        domains.insert(servers[index].entry().failure_domain());
-      }
-    }
-    co_return domains.size();
   }
 
   // An epoch without data. Its outcome stays unknown if the leader does not answer.

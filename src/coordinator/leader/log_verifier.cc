@@ -8,6 +8,7 @@
 #include "coordinator/state/witness_set.h"
 #include "protocol/cluster_version.h"
 #include "protocol/problem.h"
+#include "protocol/quorum.h"
 
 namespace epochstore::coordinator {
 
@@ -65,6 +66,12 @@ void LogVerifier::record_report(ServerId server) {
   abort_obsolete_epochs();
 }
 
+void LogVerifier::record_salvage(const stored::RestorePins& report) {
+  if (!report.lost().revisions().empty()) return;
+  intact_coordinators_.insert(report.coordinator());
+  confirm_restart();
+}
+
 void LogVerifier::handle_tick() {
   // A refused server repeats its registration until it is stopped.
   std::erase_if(refusal_times_, [this](const auto& entry) {
@@ -83,7 +90,10 @@ void LogVerifier::confirm_restart() {
   const uint64_t revision = get_unconfirmed_restart_revision();
   if (revision == 0 || !is_confirmed_ || has_proposed_confirmation_) return;
   witnesses_.request_record(revision);
-  if (!has_restart_quorum(context_.get_membership().get_map(), [&](ServerId server) {
+  // These coordinators prove as much as an ordinary recovery, and refuse the previous leader.
+  const bool is_intact =
+      intact_coordinators_.size() > get_recovery_quorum(roster_.coordinator_count());
+  if (!is_intact && !has_restart_quorum(context_.get_membership().get_map(), [&](ServerId server) {
         return witnesses_.has_recorded(server, revision);
       })) {
     return;
@@ -246,20 +256,30 @@ void LogVerifier::describe_problems(wire::NodeStatus& status) const {
 
 void LogVerifier::describe_hold(wire::NodeStatus& status) const {
   const auto& servers = context_.state.get_lineage().get_hold().awaited_servers();
-  if (servers.empty()) return;
+  const auto& coordinators = context_.state.get_lineage().get_awaited_coordinators();
   size_t epoch_count = 0;
   for (const auto& [id, container] : context_.state.get_containers()) {
     epoch_count += container.get_retention().get_hold_epochs().size();
   }
   if (epoch_count == 0) return;
-  wire::Problem& problem = *status.add_problems() = make_problem(
-      "epochs_held",
-      fmt::format("retains all {} epochs that were retained when most coordinators restarted, "
-                  "because the witness servers {} have not checked its log for lost pins",
-                  epoch_count, fmt::join(servers, ", ")),
-      fmt::format("start those servers, or retire them with `epochstore node remove {}`",
-                  fmt::join(servers, " ")));
-  problem.set_allows_restart(true);
+  const auto add_problem = [&](const std::string& nodes, std::string remedy) {
+    wire::Problem& problem = *status.add_problems() = make_problem(
+        "epochs_held",
+        fmt::format("retains all {} epochs that were retained when most coordinators restarted, "
+                    "because the {} have not checked its log for lost pins",
+                    epoch_count, nodes),
+        std::move(remedy));
+    problem.set_allows_restart(true);
+  };
+  if (!servers.empty()) {
+    add_problem(fmt::format("witness servers {}", fmt::join(servers, ", ")),
+                fmt::format("start those servers, or retire them with `epochstore node remove {}`",
+                            fmt::join(servers, " ")));
+  }
+  if (!coordinators.empty()) {
+    add_problem(fmt::format("coordinators {}", fmt::join(coordinators, ", ")),
+                "start those coordinators, or replace them if their disks are lost");
+  }
 }
 
 }  // namespace epochstore::coordinator

@@ -25,6 +25,7 @@ class LogVerifier {
   void record_registration(const wire::RegisterServerRequest& request, const Status& result);
   // A server reports only after it has checked the log against its own record and data.
   void record_report(ServerId server);
+  void record_salvage(const stored::RestorePins& report);
   void handle_tick();
 
   // One server with a later state of this log proves it stale. One with another log's may have a
@@ -69,6 +70,7 @@ class LogVerifier {
   bool has_proposed_confirmation_ = false;
   bool has_aborted_obsolete_epochs_ = false;
   boost::unordered_flat_set<uint32_t> confirming_servers_;  // Never iterated.
+  std::set<uint32_t> intact_coordinators_;  // The last majority restart lost no revision of theirs.
   std::map<ServerId, Duration> refusal_times_;
   std::set<ServerId> later_servers_;  // Those of `refusal_times_` with a later state of this log.
   Duration min_partial_time_{};       // Before it, only all servers together confirm the log.

@@ -43,6 +43,19 @@ void PinMonitor::record_pin(uint64_t container, uint64_t pin) {
   if (queued_count_ >= rebuild_count_) rebuild_queues();
 }
 
+void PinMonitor::restore_pins(const stored::RestorePins& report) {
+  if (!context_.state.get_lineage().awaits_coordinator(report.coordinator())) return;
+  stored::Command command;
+  *command.mutable_restore_pins() = report;
+  context_.proposer.propose_command(std::move(command), [this, report](const Reply& reply) {
+    if (!reply.is_ok()) return;
+    context_.increment_metric("salvaged_pins_total", report.lost().entries_size());
+    for (const auto& entry : report.lost().entries()) {
+      record_pin(entry.container(), entry.pin().info().pin());
+    }
+  });
+}
+
 void PinMonitor::add_pins_to_check(const Principal& principal,
                                    const wire::GetContainerRequest& request,
                                    const Container& container, wire::ContainerInfo& info) {
@@ -78,6 +91,12 @@ void PinMonitor::expire_pins(const Container& container) {
   for (const auto& [expiry_uptime_ms, pin] : expiries) {
     if (expiry_uptime_ms > context_.get_uptime_ms() || proposed_expiry_count_ == kMaxExpiryCount) {
       return;
+    }
+    // An absent coordinator may have a renewal, and the expiry would release no epoch.
+    const Retention& retention = container.get_retention();
+    if (!context_.state.get_lineage().get_awaited_coordinators().empty() &&
+        retention.get_hold_epochs().contains(retention.get_pins().at(pin).info().epoch())) {
+      continue;
     }
     stored::Command command;
     command.mutable_expire_pin()->set_container(container.get_id());

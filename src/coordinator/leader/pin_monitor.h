@@ -17,6 +17,8 @@ class PinMonitor {
 
   // Call after an AcquirePinRequest or a TakeOverRequest has applied.
   void record_pin(uint64_t container, uint64_t pin);
+  // Requires a current log.
+  void restore_pins(const stored::RestorePins& report);
   // Fills `info.pins_to_check` for a client. A pin is listed at most once per second, however many
   // clients open the container by name on its host. A request by id follows a refused pin, and has
   // no such limit.

@@ -54,6 +54,10 @@ class Container {
   void abort_open_epochs(std::string_view reason, ApplyContext& context) {
     epochs_.abort_open_epochs(reason, context);
   }
+  void skip_epoch_numbers(uint64_t count) {
+    if (info_.next_epoch() >= kMaxEpoch - count) return;
+    info_.set_next_epoch(epochs_.find_next_epoch(info_.next_epoch() + count - 1, info_));
+  }
   Status commit_epoch(const stored::CommitEpoch& command, ApplyContext& context);
   Status drop_digests(const stored::DropDigests& command);
   Status record_replication(const stored::RecordReplication& command, ApplyContext& context);
@@ -64,7 +68,10 @@ class Container {
 
   Result<wire::PinInfo> acquire_pin(const wire::AcquirePinRequest& request, ApplyContext& context,
                                     bool may_refuse_for_space = false);
-  Status renew_pin(const wire::RenewPinRequest& request, const ApplyContext& context);
+  // See coordinator/pin_salvage.h for `may_lack_pins` and restore_pin().
+  Status renew_pin(const wire::RenewPinRequest& request, const ApplyContext& context,
+                   bool may_lack_pins);
+  void restore_pin(stored::Pin pin, uint64_t remaining_ms, ApplyContext& context);
   Status prune_pins(const wire::PrunePinsRequest& request, ApplyContext& context);
   Status expire_pin(const stored::ExpirePin& command, ApplyContext& context);
   Status release_pin(const wire::ReleasePinRequest& request, ApplyContext& context);
@@ -166,6 +173,8 @@ class Container {
   // These two fail with kNoSpace if the request exceeds the leader's space limit.
   Status admit_held_epoch(EpochNumber epoch, bool is_pin, const ApplyContext& context);
   Status admit_settings(const wire::ContainerSettings& settings, const ApplyContext& context) const;
+  void add_pin(stored::Pin pin, ApplyContext& context);
+  void record_pin_change(uint64_t pin, const ApplyContext& context);
   void remove_pin(uint64_t pin, ApplyContext& context);
   void note_retention_change(const Retention::Summary& previous, ApplyContext& context) const;
 

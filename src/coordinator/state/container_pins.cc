@@ -6,6 +6,7 @@
 #include "coordinator/state/age_rules.h"
 #include "coordinator/state/container.h"
 #include "coordinator/state/validation.h"
+#include "protocol/cluster_version.h"
 #include "protocol/data/catalog.h"
 
 namespace epochstore::coordinator {
@@ -64,12 +65,39 @@ Result<wire::PinInfo> Container::acquire_pin(const wire::AcquirePinRequest& requ
   if (request.time_to_live_ms() != 0) {
     pin.set_expiry_uptime_ms(context.uptime_ms + request.time_to_live_ms());
   }
-  const Retention::Summary previous = retention_.get_summary();
-  retention_.add_pin(pin);
-  note_retention_change(previous, context);
-  context.changes.has_pin_change = true;
-  context.changes.pinned_containers.insert(get_id());
+  add_pin(pin, context);
   return info;
+}
+
+void Container::add_pin(stored::Pin pin, ApplyContext& context) {
+  const uint64_t id = pin.info().pin();
+  const Retention::Summary previous = retention_.get_summary();
+  retention_.add_pin(std::move(pin));
+  note_retention_change(previous, context);
+  record_pin_change(id, context);
+  context.changes.pinned_containers.insert(get_id());
+}
+
+void Container::record_pin_change(uint64_t pin, const ApplyContext& context) {
+  context.changes.has_pin_change = true;
+  if (allows_protocol_9(context.membership.get_map())) {
+    retention_.set_pin_revision(pin, context.revision, context.leadership);
+  }
+}
+
+// The reader may have renewed the pin while the log lacked it, so it gets a whole time_to_live.
+void Container::restore_pin(stored::Pin pin, uint64_t remaining_ms, ApplyContext& context) {
+  const uint64_t time_to_live_ms = std::max(remaining_ms, pin.info().time_to_live_ms());
+  wire::RenewPinRequest renewal;
+  renewal.set_pin(pin.info().pin());
+  renewal.set_time_to_live_ms(time_to_live_ms);
+  if (retention_.renew_pin(renewal, Principal(), context.uptime_ms).is_ok()) {
+    record_pin_change(renewal.pin(), context);
+  } else if (retention_.get_pin_table().is_unknown(renewal.pin()) &&
+             retention_.is_retained(pin.info().epoch())) {
+    if (time_to_live_ms != 0) pin.set_expiry_uptime_ms(context.uptime_ms + time_to_live_ms);
+    add_pin(std::move(pin), context);
+  }
 }
 
 void Container::remove_pin(uint64_t pin, ApplyContext& context) {
@@ -167,10 +195,18 @@ void Container::note_retention_change(const Retention::Summary& previous,
   }
 }
 
-Status Container::renew_pin(const wire::RenewPinRequest& request, const ApplyContext& context) {
+Status Container::renew_pin(const wire::RenewPinRequest& request, const ApplyContext& context,
+                            bool may_lack_pins) {
   RETURN_IF_ERROR(validate_renewal(request));
+  if (may_lack_pins && retention_.get_pin_table().is_unknown(request.pin())) {
+    if (request.time_to_live_ms() == 0) return {};  // restore_pin() includes this renewal.
+    return make_error(ErrorCode::kUnavailable,
+                      "time_to_live of pin {:016x} cannot change until all coordinators have "
+                      "returned; its epoch stays retained",
+                      request.pin());
+  }
   RETURN_IF_ERROR(retention_.renew_pin(request, context.principal, context.uptime_ms));
-  context.changes.has_pin_change |= !context.is_log_unconfirmed;
+  if (!context.is_log_unconfirmed) record_pin_change(request.pin(), context);
   return {};
 }
 

@@ -12,6 +12,10 @@ uint64_t get_base_leadership(const wire::LogRevision& revision) {
   return revision.pin_revision_count() == 0 ? revision.leadership() : revision.base_leadership();
 }
 
+void erase_value(google::protobuf::RepeatedField<uint32_t>& values, uint32_t value) {
+  values.erase(std::remove(values.begin(), values.end(), value), values.end());
+}
+
 }  // namespace
 
 void Lineage::add_revision(uint64_t leadership, bool changes_only_pins) {
@@ -41,6 +45,17 @@ void Lineage::add_majority_restart(uint64_t leadership, uint64_t uptime_ms) {
   revision.set_majority_restart_count(revision.majority_restart_count() + 1);
   state_.set_unconfirmed_restart_revision(revision.number());
   state_.set_majority_restart_uptime_ms(uptime_ms);
+  state_.clear_awaited_coordinators();
+  for (uint32_t index = 0; index < get_roster().coordinator_count(); ++index) {
+    state_.add_awaited_coordinators(index);
+  }
+}
+
+bool Lineage::has_revision(uint64_t number, uint64_t leadership) const {
+  const auto& revisions = state_.last_revisions();
+  const auto last = std::ranges::lower_bound(revisions, number, {}, &wire::LogRevision::number);
+  return number <= state_.forgotten_through() ||
+         (last != revisions.end() && last->leadership() == leadership);
 }
 
 bool Lineage::confirm_restart(uint64_t restart_count) {
@@ -55,6 +70,10 @@ bool Lineage::confirm_restart(uint64_t restart_count) {
 
 bool Lineage::record_roster(const stored::Roster& roster) {
   const bool is_change = state_.has_roster();
+  for (uint32_t index = roster.coordinator_count(); index < get_roster().coordinator_count();
+       ++index) {
+    end_coordinator_hold(index);
+  }
   *state_.mutable_roster() = roster;
   if (is_change) state_.set_unconfirmed_roster_revision(get_revision().number() + 1);
   return is_change;
@@ -137,9 +156,8 @@ bool Lineage::proves_later_state(const wire::RegisterServerRequest& request,
 }
 
 void Lineage::set_refusal(uint32_t server, bool is_refusing) {
-  auto& servers = *state_.mutable_refusing_servers();
-  servers.erase(std::remove(servers.begin(), servers.end(), server), servers.end());
-  if (is_refusing) servers.Add(server);
+  erase_value(*state_.mutable_refusing_servers(), server);
+  if (is_refusing) state_.add_refusing_servers(server);
 }
 
 void Lineage::add_hold(const stored::EpochHold& hold) {
@@ -150,12 +168,16 @@ void Lineage::add_hold(const stored::EpochHold& hold) {
   }
 }
 
-bool Lineage::end_hold(uint32_t server) {
-  auto& servers = *state_.mutable_hold()->mutable_awaited_servers();
-  const auto entry = std::ranges::find(servers, server);
-  if (entry == servers.end()) return false;
-  servers.erase(entry);
-  return servers.empty();
+void Lineage::end_hold(uint32_t server) {
+  erase_value(*state_.mutable_hold()->mutable_awaited_servers(), server);
+}
+
+bool Lineage::awaits_coordinator(uint32_t coordinator) const {
+  return std::ranges::count(get_awaited_coordinators(), coordinator) != 0;
+}
+
+void Lineage::end_coordinator_hold(uint32_t coordinator) {
+  erase_value(*state_.mutable_awaited_coordinators(), coordinator);
 }
 
 }  // namespace epochstore::coordinator

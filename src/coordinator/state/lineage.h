@@ -23,7 +23,10 @@ class Lineage {
   const wire::LogRevision& get_revision() const;
   // Returns the last `max_count`, oldest first.
   std::vector<wire::Leadership> list_leaderships(int max_count) const;
-  // Makes a revision, which a restart quorum must record before the log serves.
+  // True also for a revision whose leadership is forgotten, and for number 0.
+  bool has_revision(uint64_t number, uint64_t leadership) const;
+  // Makes a revision, which a restart quorum must record before the log serves. The hold then
+  // awaits all coordinators of the roster.
   void add_majority_restart(uint64_t leadership, uint64_t uptime_ms);
   // Returns whether that restart was the unconfirmed one.
   bool confirm_restart(uint64_t restart_count);
@@ -48,8 +51,14 @@ class Lineage {
   void set_refusal(uint32_t server, bool is_refusing);
   const stored::EpochHold& get_hold() const { return state_.hold(); }
   void add_hold(const stored::EpochHold& hold);
-  // Returns whether the hold awaited `server` and no other.
-  bool end_hold(uint32_t server);
+  void end_hold(uint32_t server);
+  // See coordinator/pin_salvage.h.
+  const auto& get_awaited_coordinators() const { return state_.awaited_coordinators(); }
+  bool awaits_coordinator(uint32_t coordinator) const;
+  void end_coordinator_hold(uint32_t coordinator);
+  bool is_holding_epochs() const {
+    return !get_hold().awaited_servers().empty() || !get_awaited_coordinators().empty();
+  }
 
  private:
   stored::Lineage state_;

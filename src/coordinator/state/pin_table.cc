@@ -99,6 +99,12 @@ Status PinTable::renew_pin(const wire::RenewPinRequest& request, const Principal
   return {};
 }
 
+void PinTable::set_revision(uint64_t pin, uint64_t revision, uint64_t leadership) {
+  stored::Pin& held = pins_.at(pin);
+  held.set_revision(revision);
+  held.set_leadership(leadership);
+}
+
 std::optional<EpochNumber> PinTable::remove_pin(uint64_t pin) {
   released_pins_.insert_entry(pin, true);
   const auto held = pins_.extract(pin);

@@ -33,12 +33,18 @@ class PinTable {
   // Moves the expiry of a pin that has one, but never backward.
   Status renew_pin(const wire::RenewPinRequest& request, const Principal& principal,
                    uint64_t uptime_ms);
+  // See stored::Pin. The pin must be held.
+  void set_revision(uint64_t pin, uint64_t revision, uint64_t leadership);
   // Returns the pin's epoch. Also records an id that is not held, since its acquire may still be in
   // transit.
   std::optional<EpochNumber> remove_pin(uint64_t pin);
   void save_state(stored::Retention& saved) const;
 
   const std::map<uint64_t, stored::Pin>& get_pins() const { return pins_; }
+  // Whether the pin is neither held nor among the last released ones.
+  bool is_unknown(uint64_t pin) const {
+    return !pins_.contains(pin) && released_pins_.find_value(pin) == nullptr;
+  }
   size_t get_read_only_pin_count(EpochNumber epoch) const;
   const std::map<EpochNumber, size_t>& get_read_only_pin_counts() const {
     return read_only_pin_counts_;

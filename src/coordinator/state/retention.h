@@ -60,6 +60,9 @@ class Retention {
                    uint64_t uptime_ms) {
     return pins_.renew_pin(request, principal, uptime_ms);
   }
+  void set_pin_revision(uint64_t pin, uint64_t revision, uint64_t leadership) {
+    pins_.set_revision(pin, revision, leadership);
+  }
   void release_pin(uint64_t pin);  // It need not be held.
   // Returns false if there is no such snapshot.
   bool delete_named_snapshot(const std::string& name);

@@ -8,6 +8,7 @@
 #include "coordinator/state/log_space.h"
 #include "coordinator/state/validation.h"
 #include "protocol/audit.h"
+#include "protocol/cluster_version.h"
 #include "protocol/data/catalog.h"
 #include "protocol/encoded_field.h"
 
@@ -134,12 +135,35 @@ std::vector<Reply> StateMachine::apply_entry(const stored::LogEntry& entry, Chan
   return replies;
 }
 
-// Clients may know the map versions and container ids of lost entries.
+// Clients may know the map versions, container ids, epoch numbers and pins of lost entries.
 void StateMachine::apply_majority_restart(uint64_t leadership) {
   if (membership_.get_map().version() == 0) return;
   lineage_.add_majority_restart(leadership, uptime_ms_);
   membership_.skip_map_versions(kSkippedIdCount);
   next_container_ += kSkippedIdCount;
+  if (!allows_protocol_9(membership_.get_map())) return;
+  for (auto& [id, container] : containers_) {
+    container.skip_epoch_numbers(kSkippedIdCount);
+    if (lineage_.is_holding_epochs()) container.hold_retained_epochs();
+  }
+}
+
+void StateMachine::release_held_epochs_if_due(ApplyContext& context) {
+  if (lineage_.is_holding_epochs()) return;
+  for (auto& [id, container] : containers_) container.end_hold(context);
+}
+
+void StateMachine::restore_pins(const stored::RestorePins& command, ApplyContext& context) {
+  if (command.restart_count() != get_revision().majority_restart_count() ||
+      !lineage_.awaits_coordinator(command.coordinator())) {
+    return;
+  }
+  for (const stored::SalvagedPins::Entry& entry : command.lost().entries()) {
+    Container* container = find_or_null(containers_, entry.container());
+    if (container) container->restore_pin(entry.pin(), entry.remaining_ms(), context);
+  }
+  lineage_.end_coordinator_hold(command.coordinator());
+  release_held_epochs_if_due(context);
 }
 
 Reply StateMachine::apply_command(const stored::Command& command, uint64_t unix_ms,
@@ -180,8 +204,11 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
       for (auto& [id, container] : containers_) container.hold_retained_epochs();
       return {};
     case stored::Command::kEndHold:
-      if (!lineage_.end_hold(command.end_hold())) return {};
-      for (auto& [id, container] : containers_) container.end_hold(context);
+      lineage_.end_hold(command.end_hold());
+      release_held_epochs_if_due(context);
+      return {};
+    case stored::Command::kRestorePins:
+      restore_pins(command.restore_pins(), context);
       return {};
     case stored::Command::kConfirmRestart:
       if (!lineage_.confirm_restart(command.confirm_restart())) return {};
@@ -193,6 +220,7 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
     case stored::Command::kRecordRoster:
       // A rebuild needs this revision as little as that of a pin.
       context.changes.has_pin_change |= lineage_.record_roster(command.record_roster());
+      release_held_epochs_if_due(context);
       return {};
     case stored::Command::kConfirmRoster:
       lineage_.confirm_roster(command.confirm_roster());
@@ -468,7 +496,9 @@ Reply StateMachine::apply_container_request(const Message& request, ApplyContext
       container.record_name_digest(request.record_name_digest(), context);
       return make_reply(Status());
     case Message::kRenewPin:
-      return make_reply(container.renew_pin(request.renew_pin(), context));
+      return make_reply(
+          container.renew_pin(request.renew_pin(), context,
+                              /*may_lack_pins=*/!lineage_.get_awaited_coordinators().empty()));
     case Message::kPrunePins:
       return make_reply(container.prune_pins(request.prune_pins(), context));
     case Message::kReleasePin:

@@ -98,6 +98,8 @@ class StateMachine {
   Reply apply_cluster_request(const stored::Request& command, ApplyContext& context);
   Reply apply_container_request(const wire::Message& request, ApplyContext& context);
   Status register_server(const stored::RegisterServer& command);
+  void release_held_epochs_if_due(ApplyContext& context);
+  void restore_pins(const stored::RestorePins& command, ApplyContext& context);
   Status apply_leader_command(const stored::Command& command, ApplyContext& context);
 
   Result<Container*> get_mutable_container(uint64_t id);
