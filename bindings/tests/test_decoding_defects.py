@@ -226,6 +226,14 @@ def test_integer_product_beyond_64_bits_is_refused(container, output_directory, 
         load_with_reader(container, output_directory, reader)
 
 
+def test_marker_is_masked_under_a_float16_scale_factor(container):
+    with container.open_epoch(1) as epoch:
+        array = epoch.require_array("sst", 3, "i2", fill_value=-32767)
+        array.attrs["scale_factor"] = np.float16(0.5)
+        array[:2] = [4, -32768]
+    assert_array_equal(xarray.load_dataset(container)["sst"], [2, -16384, np.nan])
+
+
 def test_integer_scale_factor_that_holds_all_products_keeps_its_type(container):
     with container.open_epoch(1) as epoch:
         for name, factor in ("equal", np.int16(1)), ("wider", np.int32(10)):

@@ -105,11 +105,11 @@ def decode_values(
 
 
 def is_masking_inexact(stored_dtype: np.dtype[Any], decoded: xarray.Variable) -> bool:
-    """xarray converts packed integers to float32 before it compares them with their markers."""
+    """xarray converts packed integers to a narrow float before it compares them with markers."""
     return (
         stored_dtype.kind in "iu"
-        and stored_dtype.itemsize >= 4
-        and decoded.dtype == "float32"
+        and decoded.dtype in ("float16", "float32")
+        and stored_dtype.itemsize >= decoded.dtype.itemsize
         and any(key in decoded.encoding for key in MISSING_VALUE_ATTRIBUTES)
     )
 
