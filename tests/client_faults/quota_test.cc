@@ -1,5 +1,8 @@
 // Quotas with slow coordinators, and with a client that misreports its size.
+#include <gtest/gtest-spi.h>
+
 #include "client/epoch/sessions.h"
+#include "common/coding.h"
 #include "tests/client_faults/client_fixture.h"
 
 namespace epochstore::client {
@@ -48,6 +51,23 @@ TEST_F(ClientFaultsTest, QueuedEpochRequestsAnAnalysisAfterThePublication) {
   EXPECT_EQ(run(second->commit()).status().to_string(), "ok");
   simulation_.get_network().set_frame_observer({});
   EXPECT_THAT(requested_epochs, testing::ElementsAre(2, 3));
+}
+
+TEST_F(ClientFaultsTest, KnownIssueConsecutiveCommitsKeepTheQuotaOnManyServers) {
+  start_cluster(400, 5min, 400);
+  call_leader("update_container <container: 1 settings <quota_bytes: 150000>>");
+  int commit_count = 0;
+  for (const EpochNumber epoch : {1, 2, 3}) {
+    const auto writer = open_epoch(epoch);
+    const ArraySpec spec{DataType::kUint8, {100'000}, {100'000}};
+    const auto array = *run(writer->require_array(std::to_string(epoch), spec));
+    std::string bytes;
+    while (bytes.size() < 100'000) append_fixed(bytes, client_node_.generate_random());
+    const Selection selection = Hyperslab{{0}, {bytes.size()}};
+    ASSERT_TRUE(run(writer->write(*array, selection, {bytes.data(), bytes.size()})).is_ok());
+    if (run(writer->commit()).is_ok()) ++commit_count;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(commit_count, 1), "commit_count");
 }
 
 class ReadOnlyPinTest : public ClientFaultsTest {

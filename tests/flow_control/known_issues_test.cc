@@ -1,0 +1,68 @@
+// Open bugs of speed. The journal's files name these tests.
+#include <gtest/gtest-spi.h>
+
+#include "tests/flow_control/link_fixture.h"
+
+namespace epochstore::client {
+namespace {
+
+using namespace std::chrono_literals;
+using SpeedBugTest = LinkFixture;
+
+TEST_F(SpeedBugTest, KnownIssueSlowReaderDelaysOnlyItself) {
+  constexpr uint64_t kChunkBytes = 64 << 20;
+  LinkShape shape{.server_count = 3,
+                  .writer_count = 1,
+                  .writer_host_count = 1,
+                  .server_mbit = 100'000,
+                  .writer_host_mbit = 100,
+                  .first_host_mbit = 100'000,
+                  .epoch_bytes = kChunkBytes,
+                  .chunk_bytes = kChunkBytes};
+  start_cluster(shape);
+  run_checkpoint();
+  start_large_job(1, kChunkBytes);
+  start_large_restart(kChunkBytes);
+  simulation_.run_for(3s);
+  const double seconds = run_restart();
+  fmt::print("{}\n", seconds);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(seconds, 1), "seconds");
+}
+
+TEST_F(SpeedBugTest, KnownIssueRebuildOfLargeRecordsLeavesTheLinksToACheckpoint) {
+  cluster_.settings.rebuild_delay = 2s;
+  start_cluster({.server_count = 8,
+                 .writer_count = 8,
+                 .server_mbit = 20,
+                 .epoch_bytes = 48'000'000,
+                 .chunk_bytes = 1'000'000,
+                 .rack_count = 4});
+  run_checkpoint();
+  const double healthy_seconds = run_checkpoint().seconds;
+  cut_server_power(0);
+  cut_server_power(4);
+  simulation_.run_for(4s);
+  // The six remaining servers receive all three copies.
+  const double slowdown = run_checkpoint().seconds / (healthy_seconds * 8 / 6);
+  fmt::print("{}\n", slowdown);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowdown, 1.2), "slowdown");
+}
+
+TEST_F(SpeedBugTest, KnownIssueCodedRestartWaitsForNoSlowServer) {
+  container_options_.code = "8+2";
+  start_cluster({.server_count = 40,
+                 .writer_count = 20,
+                 .server_mbit = 10,
+                 .slow_server_count = 5,
+                 .epoch_bytes = 120'000'000,
+                 .chunk_bytes = 250'000});
+  run_checkpoint();
+  simulation_.run_for(2min);
+  const double link_seconds = static_cast<double>(get_array_bytes()) / (35 * convert_to_rate(10));
+  const double slowdown = run_restart() / link_seconds;
+  fmt::print("{}\n", slowdown);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowdown, 2), "slowdown");
+}
+
+}  // namespace
+}  // namespace epochstore::client
