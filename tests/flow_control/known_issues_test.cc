@@ -9,13 +9,13 @@ namespace {
 using namespace std::chrono_literals;
 using SpeedBugTest = LinkFixture;
 
-TEST_F(SpeedBugTest, KnownIssueSlowReaderDelaysOnlyItself) {
+TEST_F(SpeedBugTest, KnownIssueReceivingReaderStaysConnected) {
   constexpr uint64_t kChunkBytes = 64 << 20;
   LinkShape shape{.server_count = 3,
                   .writer_count = 1,
                   .writer_host_count = 1,
                   .server_mbit = 100'000,
-                  .writer_host_mbit = 100,
+                  .writer_host_mbit = 50,
                   .first_host_mbit = 100'000,
                   .epoch_bytes = kChunkBytes,
                   .chunk_bytes = kChunkBytes};
@@ -23,10 +23,10 @@ TEST_F(SpeedBugTest, KnownIssueSlowReaderDelaysOnlyItself) {
   run_checkpoint();
   start_large_job(1, kChunkBytes);
   start_large_restart(kChunkBytes);
-  simulation_.run_for(3s);
-  const double seconds = run_restart();
-  fmt::print("{}\n", seconds);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(seconds, 1), "seconds");
+  simulation_.run_for(5s);
+  run_restart();
+  const double closed_count = sum_metric("stalled_readers_closed_total");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(closed_count, 0), "closed_count");
 }
 
 TEST_F(SpeedBugTest, KnownIssueRebuildOfLargeRecordsLeavesTheLinksToACheckpoint) {
@@ -44,7 +44,6 @@ TEST_F(SpeedBugTest, KnownIssueRebuildOfLargeRecordsLeavesTheLinksToACheckpoint)
   simulation_.run_for(4s);
   // The six remaining servers receive all three copies.
   const double slowdown = run_checkpoint().seconds / (healthy_seconds * 8 / 6);
-  fmt::print("{}\n", slowdown);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowdown, 1.2), "slowdown");
 }
 
@@ -60,7 +59,6 @@ TEST_F(SpeedBugTest, KnownIssueCodedRestartWaitsForNoSlowServer) {
   simulation_.run_for(2min);
   const double link_seconds = static_cast<double>(get_array_bytes()) / (35 * convert_to_rate(10));
   const double slowdown = run_restart() / link_seconds;
-  fmt::print("{}\n", slowdown);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowdown, 2), "slowdown");
 }
 
