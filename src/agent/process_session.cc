@@ -131,7 +131,8 @@ Status ProcessSession::accept_batches(const wire::AgentMessage::Batches& batches
   return {};
 }
 
-// Each report wakes the process, so it waits until half of the epoch's batches are delivered.
+// Each report wakes the process, so it waits until half of the epoch's batches are delivered. The
+// process must also hear of slow progress, since only that extends its epoch_timeout.
 void ProcessSession::handle_batch_done(const client::OutgoingBatch& batch, const Status& status) {
   client::BatchEpoch& epoch = *batch.epoch;
   const size_t pending_count = --epoch.pending_batch_count;
@@ -145,14 +146,17 @@ void ProcessSession::handle_batch_done(const client::OutgoingBatch& batch, const
     *message.mutable_batch_results()->mutable_error() = encode_error(status);
     channel_->send_message(std::move(message), {});
   }
-  if (!result_timer_ &&
-      (delivered_ids_.size() >= pending_count || delivered_bytes_ >= kMaxUnreportedBytes)) {
+  const bool is_overdue =
+      runtime_.get_time() - result_time_ >= context_.cluster.settings.suspect_timeout;
+  if (!result_timer_ && (delivered_ids_.size() >= pending_count ||
+                         delivered_bytes_ >= kMaxUnreportedBytes || is_overdue)) {
     result_timer_ = runtime_.start_timer({}, [this] { send_batch_results(); });
   }
 }
 
 void ProcessSession::send_batch_results() {
   result_timer_.reset();
+  result_time_ = runtime_.get_time();
   wire::AgentMessage message;
   message.mutable_batch_results()->mutable_ids()->Add(delivered_ids_.begin(), delivered_ids_.end());
   delivered_ids_.clear();

@@ -59,6 +59,7 @@ class ProcessSession {
   std::vector<uint64_t> delivered_ids_;
   size_t delivered_bytes_ = 0;
   std::unique_ptr<Timer> result_timer_;
+  Time result_time_ = runtime_.get_time();
 
   bool has_called_server_ = false;
   std::vector<uint32_t> bypassed_servers_;                 // As last sent.

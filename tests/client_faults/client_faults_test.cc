@@ -117,6 +117,8 @@ TEST_F(ClientFaultsTest, FullReplicasAbortWithNoSpace) {
 TEST_F(ClientFaultsTest, RefusedBatchIsRetriedWhileTheThirdReplicaIsUnreachable) {
   start_cluster(3);
   disconnect_from_client(*server_nodes_[0]);
+  // Otherwise server 2 would relay the batches.
+  simulation_.get_network().block_link(server_nodes_[0]->get_host(), server_nodes_[2]->get_host());
   uint64_t& capacity_bytes = server_nodes_[1]->get_disk().get_options().capacity_bytes;
   const uint64_t original_bytes = std::exchange(capacity_bytes, 1 << 20);
   const auto timer = client_node_.start_timer(10s, [&] { capacity_bytes = original_bytes; });

@@ -5,6 +5,7 @@
 
 #include "common/error.h"
 #include "common/hash.h"
+#include "common/lookup.h"
 
 namespace epochstore::simulation {
 namespace {
@@ -258,7 +259,13 @@ void SimulatedNetwork::send_frame(const EndpointPointer& sender, std::string hea
   queue_.add_to_trace(compute_hash64(header));
   Frame frame{std::move(header), copy_payload(payload)};
   Random& random = queue_.get_random();
-  if (!frame.payload.empty() && random.generate_bool(options_.corruption_probability)) {
+  const size_t* const min_damaged_bytes =
+      sender->peer_host ? find_or_null(min_damaged_bytes_,
+                                       std::pair(sender->host->index, sender->peer_host->index))
+                        : nullptr;
+  if (!frame.payload.empty() &&
+      (random.generate_bool(options_.corruption_probability) ||
+       (min_damaged_bytes && frame.payload.size() >= *min_damaged_bytes))) {
     char& byte = frame.payload.data()[random.generate_below(frame.payload.size())];
     byte = static_cast<char>(byte ^ (1 << random.generate_below(8)));
   }

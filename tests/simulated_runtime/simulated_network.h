@@ -70,6 +70,10 @@ class SimulatedNetwork {
   // A frame above one packet from or to `host` then stalls its connection, as with an MTU mismatch.
   void drop_large_packets(const Host& host) { small_packet_hosts_.insert(host.index); }
   void drop_large_inbound_packets(const Host& host) { small_packet_receivers_.insert(host.index); }
+  // Flips a bit in each payload of at least `min_bytes` from `source` to `target`.
+  void damage_large_frames(const Host& source, const Host& target, size_t min_bytes) {
+    min_damaged_bytes_[{source.index, target.index}] = min_bytes;
+  }
   // Both ends of each connection of `host` get `on_close`, and frames in transit are lost.
   void reset_connections(const Host& host);
 
@@ -124,6 +128,7 @@ class SimulatedNetwork {
   NetworkOptions options_;
   std::map<std::string, Binding> bindings_;
   std::set<std::pair<size_t, size_t>> blocked_links_;
+  std::map<std::pair<size_t, size_t>, size_t> min_damaged_bytes_;  // By link.
   std::set<size_t> isolated_hosts_;
   std::set<size_t> small_packet_hosts_;
   std::set<size_t> small_packet_receivers_;

@@ -230,6 +230,7 @@ class KeyLister {
                                    completion.make_callback());
     std::unique_ptr<Timer> timer;
     const Settings& settings = context_.cluster.settings;
+    const Duration start_time = clock_.get_time();
     Callback<Duration> start_timer = [&](Duration delay) {
       timer = context_.runtime.start_timer(delay, [&] {
         const Duration elapsed = context_.runtime.get_time() - round_.start_time;
@@ -238,7 +239,9 @@ class KeyLister {
             elapsed >= settings.suspect_timeout && context_.transport.is_bypassed(server);
         if (!is_straggler && !is_unreachable) return start_timer(settings.heartbeat_interval);
         // The server may be the only one left, and then deserves a whole unreachable_timeout.
-        if (!is_unreachable) progress_time_ = clock_.get_time();
+        // So does one that has answered pings between the request and this silence.
+        if (!is_unreachable || clock_.get_time() - start_time >= 3 * settings.suspect_timeout)
+          progress_time_ = clock_.get_time();
         completion.make_callback()(
             make_error(ErrorCode::kUnavailable, "server {} does not answer", server));
       });

@@ -554,8 +554,10 @@ void EpochTracker::fill_heartbeat(wire::HeartbeatRequest& heartbeat) {
     entry.set_container(key.first.value);
     entry.set_epoch(key.second);
     entry.set_added_bytes(session.added_bytes);
-    entry.set_has_progress(session.has_progress.exchange(false) ||
-                           session.pending_batch_count != 0 || session.server_wait_count != 0);
+    const bool has_advanced =
+        session.has_progress.exchange(false) || session.server_wait_count != 0;
+    entry.set_is_only_waiting(!has_advanced && session.pending_batch_count != 0);
+    entry.set_has_progress(has_advanced || entry.is_only_waiting());
   }
 }
 

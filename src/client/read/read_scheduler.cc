@@ -25,6 +25,8 @@ constexpr size_t kMaxMixedRequestBytes = size_t{512} << 10;
 constexpr int kMaxRetryDelayFactor = 32;
 // A hedge for cells takes two round trips, and moves k whole fragments.
 constexpr int kCellHedgeDelayFactor = 4;
+// A server that has failed an item this often is not expected to serve it. An outage explains two.
+constexpr int kMaxFailureCount = 4;
 
 std::optional<ReplicaSelector::CellSlots> find_cell_slots(const ObjectId& object,
                                                           const ReadItem& item) {
@@ -53,7 +55,9 @@ struct ReadScheduler::Item {
   absl::InlinedVector<ServerId, 4> tried_servers;
   absl::InlinedVector<Request*, 2> requests;  // Those without a response, oldest first.
   Time queue_time;
-  std::optional<Duration> first_send_time;  // On `clock`.
+  std::optional<Duration> timeout_start_time;  // On `clock`.
+  Time progress_check_time;                    // Responses after it may restart the timeout.
+  std::vector<ServerId> failed_servers;        // Each up to kMaxFailureCount times.
   Status last_error;
   bool is_awaiting_retry = false;
 
@@ -73,6 +77,9 @@ struct ReadScheduler::Item {
            is_lookup() == other.is_lookup();
   }
   bool has_tried(ServerId server) const { return std::ranges::count(tried_servers, server) != 0; }
+  bool is_failing_at(ServerId server) const {
+    return std::ranges::count(failed_servers, server) == kMaxFailureCount;
+  }
 };
 
 struct ReadScheduler::Request {
@@ -83,6 +90,7 @@ struct ReadScheduler::Request {
   std::optional<ReadWindow::Ticket> ticket;  // Empty once the request is abandoned.
   std::unique_ptr<Timer> timer;
   std::optional<std::list<const Request*>::iterator> owner_position;  // In `owner_requests_`.
+  bool was_bypassed = false;                                          // Its server, at `send_time`.
   bool is_stuck = false;  // See ServerState::stuck_request_count.
   uint64_t read_id = 0;   // 0 once the request is cancelled, or if it cannot be.
 };
@@ -285,6 +293,7 @@ void ReadScheduler::start_steal_timer(ServerId server, Duration delay) {
 void ReadScheduler::send_request(Route route, Items items, RequestKind kind) {
   const ServerId server = route.server;
   auto request = std::make_unique<Request>(route, std::move(items), kind, runtime_.get_time());
+  request->was_bypassed = links_.get_link(server).is_bypassed();
   wire::Message message;
   wire::ReadRequest& body = *message.mutable_read();
   *body.mutable_view() = request->items.front()->get_target().encode_view();
@@ -310,7 +319,10 @@ void ReadScheduler::send_request(Route route, Items items, RequestKind kind) {
     }
     item->tried_servers.push_back(server);
     item->requests.push_back(request.get());
-    if (!item->first_send_time) item->first_send_time = item->clock.get_time();
+    if (!item->timeout_start_time) {
+      item->timeout_start_time = item->clock.get_time();
+      item->progress_check_time = request->send_time;
+    }
     byte_count += item->get_window_cost(route);
   }
   request->ticket = get_queue(route).window.add_request(byte_count);
@@ -450,6 +462,7 @@ void ReadScheduler::handle_response(Request& request, const Response& response) 
     runtime_.get_metrics().increment("client_read_failovers_total");
     for (const ItemPointer& item : request.items) {
       item->last_error = error;
+      record_failure(*item, request);
       if (item->is_pending() && is_final_read_error(error.code())) {
         item->call->fail_items(convert_request_error(item->get_target(), error));
       }
@@ -503,13 +516,14 @@ size_t ReadScheduler::accept_results(const Request& request, const Envelope& res
                                                response.payload.slice(offset, size))) {
         corrupt_items.push_back(item);
       }
+      if (item->is_pending()) record_failure(*item, request);
       offset += size;
     } else if (index != 0) {
       // The values exceeded the server's response limit.
       erase_value(item->tried_servers, request.route.server);
     } else {
       // The server is overloaded, which must not count as being unreachable.
-      item->first_send_time = item->clock.get_time();
+      item->timeout_start_time = item->clock.get_time();
       has_deferred_items_ = true;
     }
     if (item->is_pending()) {
@@ -576,11 +590,28 @@ bool ReadScheduler::accept_result(ServerId server, Item& item,
   return has_valid_blocks;
 }
 
+void ReadScheduler::record_failure(Item& item, const Request& request) {
+  if (!request.was_bypassed && !item.is_failing_at(request.route.server)) {
+    item.failed_servers.push_back(request.route.server);
+  }
+}
+
+// An item that waits behind others is not unreachable, so its timeout runs from the last response
+// of a member that may still serve it.
+void ReadScheduler::update_timeout_start(Item& item) {
+  const Time check_time = std::exchange(item.progress_check_time, runtime_.get_time());
+  const auto has_progress = [&](ServerId server) {
+    return servers_[server.value].response_time > check_time && !item.is_failing_at(server);
+  };
+  if (!item.timeout_start_time || std::ranges::any_of(item.tried_servers, has_progress)) {
+    item.timeout_start_time = item.clock.get_time();
+  }
+}
+
 void ReadScheduler::handle_exhausted_item(const ItemPointer& item) {
   const Status& error = item->last_error;
   const Duration timeout = item->call->request.unreachable_timeout;
-  const Duration now = item->clock.get_time();
-  if (!item->first_send_time) item->first_send_time = now;
+  update_timeout_start(*item);
   const bool has_failed_everywhere = item->requests.empty();
   const bool is_unreachable = std::ranges::all_of(item->requests, [this](const Request* request) {
     return is_bypassed(request->route.server);
@@ -589,7 +620,7 @@ void ReadScheduler::handle_exhausted_item(const ItemPointer& item) {
     item->call->fail_items(error);
   } else if (has_failed_everywhere && is_allocation_error(error)) {
     item->call->fail_items(make_allocation_error());
-  } else if (is_unreachable && now - *item->first_send_time >= timeout) {
+  } else if (is_unreachable && item->clock.get_time() - *item->timeout_start_time >= timeout) {
     item->call->fail_items(make_unreadable_error(item->get_request().group, timeout, error));
   } else if (!std::exchange(item->is_awaiting_retry, true)) {
     if (!has_deferred_items_ && retry_delay_factor_ == 1) monitor_.request_refresh();

@@ -119,6 +119,8 @@ class ReadScheduler {
   bool accept_result(ServerId server, Item& item, const wire::ReadResponse::Item& result,
                      const Buffer& bytes);
   void cancel_duplicates(const Request& winner);
+  static void record_failure(Item& item, const Request& request);
+  void update_timeout_start(Item& item);
   void handle_exhausted_item(const ItemPointer& item);
   // Retries the `max_count` items that have waited longest.
   void retry_items(size_t max_count);

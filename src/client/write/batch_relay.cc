@@ -13,6 +13,7 @@ void choose_relay(PendingBatch& pending, const BatchTarget& relay, Time now,
   for (BatchTarget& target : pending.targets) {
     if (target.delivery != Delivery::kQueued || is_impaired(target)) continue;
     target.delivery = Delivery::kRelayed;
+    target.was_relayed = true;
     pending.relay = relay.server;
     pending.relay_time = now;
   }
@@ -28,7 +29,7 @@ bool choose_quorum_relay(PendingBatch& pending, Time now, TargetPredicate is_imp
   for (BatchTarget& target : pending.targets) {
     if (target.delivery == Delivery::kAcknowledged || !is_partitioned(target)) continue;
     target.delivery = Delivery::kRelayed;
-    has_relayed_target = true;
+    target.was_relayed = has_relayed_target = true;
   }
   if (!has_relayed_target) return false;
   relay->delivery = Delivery::kQueued;
@@ -71,9 +72,11 @@ void record_relay_acknowledgements(std::span<const PendingPointer> batches,
   for (const wire::Relay& relay : response.acknowledged_relays()) {
     for (const uint32_t index : relay.batch_indexes()) {
       if (index >= batches.size()) continue;
-      BatchTarget* const target =
-          batches[index]->find_target(ServerId(relay.server()), Delivery::kRelayed);
-      if (target != nullptr) target->delivery = Delivery::kAcknowledged;
+      for (BatchTarget& target : batches[index]->targets) {
+        if (target.server == ServerId(relay.server()) && target.was_relayed) {
+          target.delivery = Delivery::kAcknowledged;
+        }
+      }
     }
   }
 }

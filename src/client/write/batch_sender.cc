@@ -1,6 +1,7 @@
 #include "client/write/batch_sender.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 
 #include "client/write/batch_relay.h"
@@ -20,6 +21,10 @@ namespace {
 constexpr uint64_t kScanTickCount = 10;
 constexpr size_t kMinScannedBatchesPerTick = 1024;  // 1 to 3 ms, mostly cache misses.
 
+// A healthy member can fail a batch twice: a connection closes, and the server takes back the
+// memory of a slow write.
+constexpr uint8_t kMaxFailureCount = 3;
+
 // Whether the same server can accept the batch later.
 bool is_retryable(ErrorCode code) {
   return code == ErrorCode::kUnavailable || code == ErrorCode::kCorruption ||
@@ -29,6 +34,11 @@ bool is_retryable(ErrorCode code) {
 bool has_declined(const BatchTarget& target) {
   return target.delivery == Delivery::kRefused || target.was_unavailable;
 }
+
+// Its link or memory keeps damaging or interrupting this batch, although it may answer other calls.
+bool is_failing(const BatchTarget& target) { return target.failure_count > kMaxFailureCount; }
+
+void increment_count(uint8_t& count) { count += count != UINT8_MAX; }
 
 // Loops over batches take a cache miss for each, and their reference counts keep the CPU from
 // overlapping those.
@@ -72,7 +82,7 @@ void BatchSender::send_batches(std::vector<OutgoingBatch> batches) {
     const PendingPointer pending(block, &(*block)[offset]);
     pending->batch = std::move(batch);
     pending->submit_time = now;
-    pending->active_submit_time = active_time;
+    pending->reachable_time = active_time;
     pending->position = pending_.insert(pending_.end(), pending);
     if (pending->batch.epoch->is_closed) {
       evaluate_batch(*pending);
@@ -112,7 +122,8 @@ void BatchSender::assign_targets(const PendingPointer& pending) {
   }
   pending->targets.reserve(pending->data_count + kParityCount);
   for (const wire::Member& member : monitor_.get_members(pending->batch.group)) {
-    const BatchTarget target{ServerId(member.server()), member.assignment()};
+    const BatchTarget target{.server = ServerId(member.server()),
+                             .assignment = member.assignment()};
     const auto previous = find_previous(target);
     if (previous != previous_targets.end()) {
       pending->targets.push_back(*previous);
@@ -123,6 +134,7 @@ void BatchSender::assign_targets(const PendingPointer& pending) {
     pending->targets.back().domain = domains_[target.server];
     pending->targets.back().slot = member.slot();
     pending->targets.back().is_departing = member.departure_version() != 0;
+    pending->targets.back().is_learner = member.is_learner();
   }
   if (previous_targets.empty()) defer_target(*pending);
   for (const BatchTarget& target : pending->targets) {
@@ -169,37 +181,54 @@ bool BatchSender::can_reach_quorum_without_deferred(const PendingBatch& pending)
 // A member that only this client cannot reach is never replaced. If the quorum needs it, the batch
 // goes through another member.
 void BatchSender::relay_for_quorum(const PendingPointer& pending, Time now) {
-  if (pending->relay || pending->quorum_time ||
-      now < pending->relay_time + settings_.suspect_timeout) {
-    return;
-  }
+  const Duration delay =
+      std::max<Duration>(settings_.suspect_timeout, get_backoff(pending->relay_failure_count));
+  if (pending->relay || pending->quorum_time || now < pending->relay_time + delay) return;
   const int direct_count = pending->count_copies([this](const BatchTarget& target) {
     return !target.is_departing &&
-           (target.delivery == Delivery::kAcknowledged || !is_link_blocked(target.server));
+           (target.delivery == Delivery::kAcknowledged || !has_failed(target));
   });
   if (direct_count >= kMinCopyCount) return;
-  const auto is_unfit_relay = [this](const BatchTarget& target) { return is_impaired(target); };
   // A member that was unavailable may be ready by now, and only the relay can find out.
   const auto is_partitioned = [this](const BatchTarget& target) {
-    return target.delivery != Delivery::kRefused && is_link_blocked(target.server) &&
-           !monitor_.is_suspected(target.server);
+    const bool has_faulty_link =
+        target.delivery == Delivery::kQueued && is_failing(target) && !has_declined(target);
+    return target.delivery != Delivery::kRefused && !monitor_.is_suspected(target.server) &&
+           (has_faulty_link || is_link_blocked(target.server));
   };
-  if (!choose_quorum_relay(*pending, now, is_unfit_relay, is_partitioned)) return;
+  // A slow relay is better than none.
+  if (!choose_quorum_relay(*pending, now, std::bind_front(&BatchSender::is_impaired, this),
+                           is_partitioned) &&
+      !choose_quorum_relay(*pending, now, std::bind_front(&BatchSender::is_unreachable, this),
+                           is_partitioned)) {
+    return;
+  }
   runtime_.get_metrics().increment("client_quorum_relays_total");
   monitor_.request_refresh();
-  queues_[pending->relay->value].batches.push_back(pending);
+  queues_[pending->relay->value].retries.push_back(pending);
 }
 
+bool BatchSender::is_relay_only_route(const PendingBatch& pending) {
+  return std::ranges::all_of(pending.targets, [this](const BatchTarget& target) {
+    return target.delivery != Delivery::kRelayed || is_unreachable(target);
+  });
+}
+
+// A relay answers only once its peers have the whole batch, and limits its own waits. Without
+// another route, it may therefore take any time.
 bool BatchSender::has_relay_failed(PendingBatch& pending, Time now) {
   const auto relay = std::ranges::find(pending.targets, pending.relay, &BatchTarget::server);
-  if (relay == pending.targets.end() || is_impaired(*relay)) return true;
+  if (relay == pending.targets.end() || is_unreachable(*relay)) return true;
+  if (is_relay_only_route(pending)) return false;
   const Time progress_time =
       std::max(pending.relay_time, queues_[relay->server.value].get_progress_time());
-  return now - progress_time >= settings_.lag_timeout;
+  return is_lagging(*relay) || now - progress_time >= settings_.lag_timeout;
 }
 
 bool BatchSender::end_relay(const PendingPointer& pending) {
+  const bool was_needed = is_relay_only_route(*pending);
   const auto servers = clear_relay(*pending);
+  if (was_needed && !servers.empty()) increment_count(pending->relay_failure_count);
   for (const ServerId server : servers) {
     runtime_.get_metrics().increment("client_relay_fallbacks_total");
     queues_[server.value].batches.push_back(pending);
@@ -353,6 +382,7 @@ void BatchSender::handle_write_response(ServerId server, const std::vector<Pendi
     } else {
       target->delivery = Delivery::kAcknowledged;
       target->was_unavailable = false;
+      target->failure_count = 0;
       evaluate_batch(*batches[index]);
     }
   }
@@ -364,6 +394,9 @@ void BatchSender::record_failure(ServerId server, const PendingPointer& pending,
                                  const Status& error) {
   BatchTarget& target = *std::ranges::find(pending->targets, server, &BatchTarget::server);
   if (pending->relay == server) end_relay(pending);
+  increment_count(target.failure_count);
+  target.retry_tick = tick_count_ + static_cast<uint32_t>(get_backoff(target.failure_count) /
+                                                          timeouts_.write_tick_interval);
   if (is_retryable(error.code())) {
     runtime_.get_metrics().increment("client_batch_retries_total");
     target.delivery = Delivery::kQueued;
@@ -371,9 +404,12 @@ void BatchSender::record_failure(ServerId server, const PendingPointer& pending,
     target.was_unavailable |=
         error.code() == ErrorCode::kUnavailable && links_.get_link(server).is_responding();
     queues_[server.value].retries.push_back(pending);
+    // Otherwise, each of its other batches would have to fail as often.
+    if (is_failing(target) && !has_declined(target)) mark_stalled(server);
   } else {
     runtime_.get_metrics().increment("client_batch_refusals_total");
     target.delivery = Delivery::kRefused;
+    target.was_unavailable = true;
   }
   if (!pending->last_error || is_retryable(pending->last_error->code())) {
     pending->last_error = std::make_unique<Status>(error);
@@ -381,12 +417,39 @@ void BatchSender::record_failure(ServerId server, const PendingPointer& pending,
   evaluate_batch(*pending);
 }
 
+Duration BatchSender::get_backoff(int failure_count) const {
+  return std::min<Duration>(failure_count * timeouts_.write_tick_interval, settings_.lag_timeout);
+}
+
+void BatchSender::queue_due_retries(ServerId server) {
+  ServerQueue& queue = queues_[server.value];
+  std::vector<PendingPointer> due_batches;
+  std::erase_if(queue.retries, [&](const PendingPointer& pending) {
+    const BatchTarget* const target = pending->find_target(server, Delivery::kQueued);
+    if (target == nullptr) return true;
+    if (target->retry_tick > tick_count_) return false;
+    due_batches.push_back(pending);
+    return true;
+  });
+  queue.batches.insert(queue.batches.begin(), due_batches.begin(), due_batches.end());
+}
+
 bool BatchSender::is_unreachable(const BatchTarget& target) {
-  return has_declined(target) || links_.get_link(target.server).is_bypassed();
+  return has_declined(target) || is_failing(target) || links_.get_link(target.server).is_bypassed();
+}
+
+bool BatchSender::has_failed(const BatchTarget& target) {
+  return has_declined(target) || is_failing(target) || is_link_blocked(target.server);
 }
 
 bool BatchSender::is_stalled(ServerId server) const {
   return queues_[server.value].lagging_until > runtime_.get_time();
+}
+
+void BatchSender::mark_stalled(ServerId server) {
+  if (is_stalled(server)) return;
+  runtime_.get_metrics().increment("client_lagging_servers_total");
+  queues_[server.value].lagging_until = runtime_.get_time() + timeouts_.lag_penalty;
 }
 
 bool BatchSender::is_link_blocked(ServerId server) {
@@ -415,7 +478,7 @@ bool BatchSender::is_preferred_to(const BatchTarget& member, const BatchTarget& 
 }
 
 bool BatchSender::can_skip(const PendingBatch& pending, const BatchTarget& target) {
-  if (has_declined(target) || is_link_blocked(target.server)) return true;
+  if (has_failed(target)) return true;
   const auto is_preferred_copy = [&](const BatchTarget& other) {
     return other.delivery == Delivery::kAcknowledged &&
            is_preferred_to(other, target, pending.batch.group);
@@ -534,8 +597,7 @@ bool BatchSender::has_impaired_server() {
   for (uint32_t index = 0; index < queues_.size(); ++index) {
     const ServerQueue& queue = queues_[index];
     const ServerId server(index);
-    if (!queue.retries.empty() ||
-        (queue.has_work() && (links_.get_link(server).is_bypassed() || monitor_.is_slow(server)))) {
+    if (!queue.retries.empty() || (queue.has_work() && is_impaired({server}))) {
       return true;
     }
   }
@@ -555,7 +617,11 @@ void BatchSender::scan_batches() {
     const PendingPointer pending = *scan_position_++;
     if (pending->relay && has_relay_failed(*pending, now)) end_relay(pending);
     if (is_any_server_impaired) relay_for_quorum(pending, now);
-    check_deadlines(*pending, now);
+    detect_stalled_members(*pending, now);
+    evaluate_batch(*pending);
+    if (!pending->is_done && now - pending->submit_time >= settings_.suspect_timeout) {
+      check_quorum_timeout(*pending);
+    }
   }
   for (uint32_t index = 0; index < queues_.size(); ++index) {
     std::deque<PendingPointer>& batches = queues_[index].batches;
@@ -578,39 +644,34 @@ void BatchSender::handle_tick() {
   mark_skipped_servers();
   scan_batches();
   for (uint32_t index = 0; index < queues_.size(); ++index) {
-    const ServerId server(index);
-    ServerQueue& queue = queues_[index];
-    queue.batches.insert(queue.batches.begin(), queue.retries.begin(), queue.retries.end());
-    queue.retries.clear();
-    send_queued(server);
+    queue_due_retries(ServerId(index));
+    send_queued(ServerId(index));
   }
   if (!pending_.empty()) start_tick_timer();
 }
 
-void BatchSender::check_deadlines(PendingBatch& pending, Time now) {
+void BatchSender::detect_stalled_members(PendingBatch& pending, Time now) {
   // With a deferred member, a lagging one keeps the batch from its quorum.
   const std::optional<Time> wait_start_time =
       pending.find_deferred_target() != nullptr ? pending.submit_time : pending.quorum_time;
-  if (wait_start_time && now - *wait_start_time >= settings_.lag_timeout) {
-    for (const BatchTarget& target : pending.targets) {
-      // A wait for credit is no lag: other writers may be ahead in the server's queue.
-      ServerQueue& queue = queues_[target.server.value];
-      if (target.delivery == Delivery::kAcknowledged || is_stalled(target.server) ||
-          !queue.has_unacknowledged_frames() ||
-          now - queue.get_progress_time() < settings_.lag_timeout) {
-        continue;
-      }
-      runtime_.get_metrics().increment("client_lagging_servers_total");
-      queue.lagging_until = now + timeouts_.lag_penalty;
+  if (!wait_start_time || now - *wait_start_time < settings_.lag_timeout) return;
+  for (const BatchTarget& target : pending.targets) {
+    // A wait for credit is no lag: other writers may be ahead in the server's queue.
+    const ServerQueue& queue = queues_[target.server.value];
+    if (target.delivery != Delivery::kAcknowledged && queue.has_unacknowledged_frames() &&
+        now - queue.get_progress_time() >= settings_.lag_timeout) {
+      mark_stalled(target.server);
     }
   }
-  evaluate_batch(pending);
-  if (pending.is_done || now - pending.submit_time < settings_.suspect_timeout) return;
+}
 
-  const bool has_timed_out =
-      clock_.get_time() - pending.active_submit_time >= options_.unreachable_timeout;
+// The timeout runs only while too few members are usable. A wait in their queues does not count.
+void BatchSender::check_quorum_timeout(PendingBatch& pending) {
+  const auto has_timed_out = [&] {
+    return clock_.get_time() - pending.reachable_time >= options_.unreachable_timeout;
+  };
   if (!has_current_map(pending)) {
-    if (!has_timed_out) return;
+    if (!has_timed_out()) return;
     complete_batch(pending,
                    make_error(ErrorCode::kTimeout, "no coordinator sent map version {} in {} ms",
                               pending.batch.epoch->min_map_version,
@@ -618,27 +679,39 @@ void BatchSender::check_deadlines(PendingBatch& pending, Time now) {
     return;
   }
 
-  // The batch waits for a quorum. If too few members are usable, a new map may help.
   const auto is_usable = [this](const BatchTarget& target) {
     return !target.is_departing &&
            (target.delivery == Delivery::kAcknowledged || !is_unreachable(target));
   };
+  const int quorum_count = std::min<int>(kMinCopyCount, static_cast<int>(pending.targets.size()));
   const int usable_count = pending.count_copies(is_usable);
-  if (static_cast<size_t>(usable_count) >= std::min<size_t>(kMinCopyCount, pending.targets.size()))
+  if (usable_count >= quorum_count) {
+    pending.reachable_time = clock_.get_time();
     return;
+  }
   if (std::ranges::count(pending.targets, Delivery::kRefused, &BatchTarget::delivery) >=
       kMinCopyCount) {
     complete_batch(pending, *pending.last_error);
     return;
   }
-  monitor_.request_refresh();
+  monitor_.request_refresh();  // A new map may help.
   // A replica that was full may have space now, and the coordinator does not replace it.
   for (BatchTarget& target : pending.targets) {
-    if (target.delivery != Delivery::kRefused) continue;
+    if (target.delivery != Delivery::kRefused || target.retry_tick > tick_count_) continue;
     target.delivery = Delivery::kQueued;
     queues_[target.server.value].retries.push_back(*pending.position);
   }
-  if (!has_timed_out) return;
+  const auto is_reachable_by_relay = [&](const BatchTarget& target) {
+    return is_usable(target) ||
+           (!target.is_departing && !has_declined(target) && !monitor_.is_suspected(target.server));
+  };
+  const auto can_relay = [this](const BatchTarget& target) { return !is_unreachable(target); };
+  if (pending.relay_failure_count == 0 && std::ranges::any_of(pending.targets, can_relay) &&
+      pending.count_copies(is_reachable_by_relay) >= quorum_count) {
+    pending.reachable_time = clock_.get_time();
+    return;
+  }
+  if (!has_timed_out()) return;
   const bool is_coded = pending.data_count != 1;
   complete_batch(
       pending,

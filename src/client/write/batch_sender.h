@@ -28,7 +28,7 @@ class BatchSender {
  private:
   struct ServerQueue {
     std::deque<PendingPointer> batches;    // Entries that are not kQueued are skipped.
-    std::vector<PendingPointer> retries;   // Join `batches` at the next tick.
+    std::vector<PendingPointer> retries;   // Join the front of `batches` after their backoff.
     std::unique_ptr<CreditWindow> window;  // Null before the first write.
     bool is_blocking = false;  // Silent, and the writer has had nothing else to wait for.
     bool is_skipped = false;   // Slow, and the writer has finished with most other servers.
@@ -60,15 +60,21 @@ class BatchSender {
   void handle_write_response(ServerId server, const std::vector<PendingPointer>& batches,
                              const Response& response);
   void record_failure(ServerId server, const PendingPointer& pending, const Status& error);
+  Duration get_backoff(int failure_count) const;
+  void queue_due_retries(ServerId server);
 
   void relay_for_quorum(const PendingPointer& pending, Time now);
+  bool is_relay_only_route(const PendingBatch& pending);
   bool has_relay_failed(PendingBatch& pending, Time now);
   // Queues the batch for the targets that its relay did not reach. Returns whether there are any.
   bool end_relay(const PendingPointer& pending);
 
   bool is_unreachable(const BatchTarget& target);
+  // The same, except for a silence that does not yet block the writer.
+  bool has_failed(const BatchTarget& target);
   // This client's frames to it make no progress.
   bool is_stalled(ServerId server) const;
+  void mark_stalled(ServerId server);
   bool is_lagging(const BatchTarget& target) const {
     return monitor_.is_slow(target.server) || is_stalled(target.server);
   }
@@ -92,7 +98,8 @@ class BatchSender {
   void mark_skipped_servers();
   bool has_impaired_server();
   void scan_batches();
-  void check_deadlines(PendingBatch& pending, Time now);
+  void detect_stalled_members(PendingBatch& pending, Time now);
+  void check_quorum_timeout(PendingBatch& pending);
 
   Runtime& runtime_;
   const Settings& settings_;
@@ -107,7 +114,7 @@ class BatchSender {
   ServerPool links_;
   std::vector<ServerQueue> queues_;  // Indexed by server id.
   ServerDomains domains_;
-  uint64_t tick_count_ = 0;
+  uint32_t tick_count_ = 0;
   Time tick_time_ = runtime_.get_time();
   ActiveClock clock_{runtime_, timeouts_.write_tick_interval};
   std::unique_ptr<Timer> tick_timer_;

@@ -21,6 +21,7 @@ enum class Delivery : uint8_t { kDeferred, kQueued, kRelayed, kSent, kAcknowledg
 
 struct BatchTarget {
   ServerId server;
+  uint32_t retry_tick = 0;  // The backoff after its last failure ends at this tick of the sender.
   uint64_t assignment = 0;  // A server that left the group and rejoined has dropped its batches.
   uint32_t domain = 0;
   uint32_t slot = 0;
@@ -28,6 +29,9 @@ struct BatchTarget {
   bool was_unavailable = false;  // It answered that it cannot take the batch yet.
   bool is_departing = false;     // Its acknowledgement does not count towards the quorum.
   bool is_deferrable = false;    // It is the epoch's deferred member of this group.
+  bool is_learner = false;
+  bool was_relayed = false;   // A relay's acknowledgement counts, also after that relay has ended.
+  uint8_t failure_count = 0;  // Of the direct attempts, whatever part of the batch they delivered.
 };
 
 struct PendingBatch;
@@ -42,9 +46,11 @@ struct PendingBatch {
   std::optional<ServerId> relay;  // Set while any target is kRelayed.
   Time relay_time = Time::min();  // When a relay was last chosen.
   Time submit_time;
-  Duration active_submit_time{};  // On the sender's ActiveClock.
+  // When enough members were last usable for a quorum, on the sender's ActiveClock.
+  Duration reachable_time{};
   std::optional<Time> quorum_time;
   std::unique_ptr<Status> last_error;
+  uint8_t relay_failure_count = 0;  // Of the relays to members that it cannot reach directly.
   bool is_bundle = false;
   bool is_done = false;
   PendingList::iterator position;

@@ -69,7 +69,12 @@ void LeaseMonitor::record_heartbeat(const Principal& principal,
     const OpenEpoch* epoch = context_.state.find_open_epoch(id);
     if (!may_write || !entry.has_progress() || !epoch) continue;
     const auto* process = find_or_null(epoch->get_processes(), heartbeat.client_id());
-    if (process && process->unfinished_count > 0) get_watch(id).progress_time = get_time();
+    if (!process || process->unfinished_count == 0) continue;
+    if (!entry.is_only_waiting()) get_watch(id).progress_time = get_time();
+    const auto& epochs = context_.state.get_containers().at(id.container).get_open_epochs();
+    for (auto later = epochs.find(id.epoch); later != epochs.end(); ++later) {
+      get_watch({id.container, later->first}).stall_start_time = get_time();
+    }
   }
 }
 

@@ -16,7 +16,7 @@ constexpr size_t kMaxEagerWaiterCount = 256;
 
 }  // namespace
 
-Completion<PieceMemory::ReservationPointer> PieceMemory::reserve_memory(const SenderRate& sender,
+Completion<PieceMemory::ReservationPointer> PieceMemory::reserve_memory(SenderRate& sender,
                                                                         ContainerId container,
                                                                         size_t byte_count) {
   Completion<ReservationPointer> completion;
@@ -111,7 +111,8 @@ bool PieceMemory::is_slow(const SenderRate& sender, size_t byte_count,
   const std::chrono::duration<double> write_duration(seconds_per_byte *
                                                      static_cast<double>(byte_count));
   return write_duration >= context_.settings.suspect_timeout &&
-         seconds_per_byte / kMinSlowdown > min_seconds_per_byte;
+         seconds_per_byte / kMinSlowdown >
+             std::min(min_seconds_per_byte, sender.competitor_seconds_per_byte);
 }
 
 bool PieceMemory::is_stalled(const SenderRate& sender) const {
@@ -137,7 +138,7 @@ bool PieceMemory::reclaim_memory(bool for_slow_write, double min_seconds_per_byt
   bool has_stalled_sender = false;
   for (Reservation& reservation : reservations_) {
     if (reservation.is_revoked || reservation.is_slow != for_slow_write) continue;
-    const SenderRate& sender = reservation.sender;
+    SenderRate& sender = reservation.sender;
     // The first frames of a connection are small, and understate its rate.
     const bool is_rate_certain =
         std::max(now_ - reservation.start_time, sender.get_wait_duration(now_)) >=
@@ -149,6 +150,8 @@ bool PieceMemory::reclaim_memory(bool for_slow_write, double min_seconds_per_byt
     if (!should_revoke) continue;
     context_.increment_metric("write_reclaimed_reservations_total");
     has_stalled_sender |= !for_slow_write && is_stalled(sender);
+    sender.competitor_seconds_per_byte =
+        std::min(sender.competitor_seconds_per_byte, min_seconds_per_byte);
     reservation.is_revoked = true;
     reservation.pieces.clear();
   }

@@ -14,7 +14,7 @@ namespace epochstore::server {
 class PieceMemory {
  public:
   struct Reservation {
-    const SenderRate& sender;
+    SenderRate& sender;
     ContainerId container;
     size_t byte_count = 0;
     Time start_time;
@@ -34,14 +34,14 @@ class PieceMemory {
   // Completes from the event loop. `sender` outlives the request and the reservation. A write above
   // a budget takes all of it. The result is null if the sender has to show its rate before it may
   // compete for memory: its pieces are then dropped, and it repeats the write.
-  Completion<ReservationPointer> reserve_memory(const SenderRate& sender, ContainerId container,
+  Completion<ReservationPointer> reserve_memory(SenderRate& sender, ContainerId container,
                                                 size_t byte_count);
   // Also called every heartbeat_interval, because senders become slow as time passes.
   void schedule_admission();
 
  private:
   struct Waiter {
-    const SenderRate& sender;
+    SenderRate& sender;
     ContainerId container;
     size_t byte_count = 0;
     Callback<ReservationPointer> on_reservation;

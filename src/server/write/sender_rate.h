@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <optional>
 
 #include "runtime/runtime.h"
@@ -35,6 +36,10 @@ class SenderRate {
   double get_seconds_per_byte(Time now) const {
     return std::chrono::duration<double>(get_wait_duration(now)).count() / byte_count_;
   }
+
+  // The fastest sender that has taken memory from this one. It remains the reference for this
+  // sender's rate, since its writes can end before the repeated write arrives.
+  double competitor_seconds_per_byte = std::numeric_limits<double>::max();
 
  private:
   // Several retransmission timeouts, so that one of them changes the rate little.

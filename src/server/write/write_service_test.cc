@@ -220,6 +220,22 @@ TEST_F(WriteServiceTest, SlowSenderRepeatsItsWriteWithoutDelayingOthersAgain) {
   EXPECT_TRUE(send_piece(*slow_channel, bytes, 100, bytes.size() - 100).is_ok());
 }
 
+TEST_F(WriteServiceTest, SlowSenderLosesItsPiecesOnlyOnceBesidePeriodicFastWrites) {
+  const Buffer bytes = make_put(1, "key", std::string(4 * get_budget_bytes(), 'x')).bytes;
+  const auto slow_channel = connect_client(0);
+  const auto fast_channel = connect_client(0);
+  show_rate(*fast_channel);
+  const auto send_slow_write = [&] {
+    EXPECT_TRUE(send_piece(*slow_channel, bytes, 0, 100).is_ok());
+    simulation.run_for(1s);
+    EXPECT_TRUE(send_piece(*fast_channel, bytes, 0, 100).is_ok());
+    EXPECT_TRUE(send_piece(*fast_channel, bytes, 100, bytes.size() - 100).is_ok());
+    return send_piece(*slow_channel, bytes, 100, 100).status().code();
+  };
+  EXPECT_EQ(send_slow_write(), ErrorCode::kTimeout);
+  EXPECT_EQ(send_slow_write(), ErrorCode::kOk);
+}
+
 TEST_F(WriteServiceTest, SlowSenderDelaysANewConnectionOnlyBriefly) {
   const Buffer bytes = make_put(1, "key", std::string(4 * get_budget_bytes(), 'x')).bytes;
   const auto slow_channel = connect_client(0);
