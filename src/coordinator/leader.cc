@@ -300,6 +300,7 @@ void Leader::handle_report(ConnectionId connection, wire::ServerReport& report) 
     return;
   }
   profiler_.record_report(*server, report);
+  history_restorer_.record_report(*server, report);
   monitor_.record_report(*server, report,
                          [&](uint64_t container) { pruner_.note_progress(container, *server); });
   witnesses_.record_report(*server, report);
@@ -429,6 +430,7 @@ void Leader::handle_tick() {
     quotas_.handle_tick();
     pins_.handle_tick();
     pruner_.propose_drops();
+    history_restorer_.propose_restorations();
     witness_planner_.handle_tick();
     publisher_.propose_publications();
   }

@@ -14,6 +14,7 @@
 #include "coordinator/leader/server_prober.h"
 #include "coordinator/leader/timer_recorder.h"
 #include "coordinator/leader/witness_planner.h"
+#include "coordinator/log_restore/history_restorer.h"
 #include "coordinator/logged_request_service.h"
 #include "coordinator/placement/membership_planner.h"
 #include "coordinator/query_service.h"
@@ -90,6 +91,7 @@ class Leader {
   WitnessPlanner witness_planner_{context_, monitor_, witnesses_};
   CommitPublisher publisher_;
   DigestPruner pruner_;
+  HistoryRestorer history_restorer_{context_, monitor_};
   ContactTable contacts_{context_};
   LeaseMonitor leases_{context_, contacts_};
   TimerRecorder timer_recorder_{context_};

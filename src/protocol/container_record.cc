@@ -4,7 +4,6 @@
 
 #include "common/error.h"
 #include "protocol/data/catalog.h"
-#include "protocol/data/digest.h"
 
 namespace epochstore {
 namespace {
@@ -46,6 +45,16 @@ uint64_t get_rebuild_id(const wire::ContainerInfo& info) {
   return info.rebuilds().empty() ? 0 : info.rebuilds().rbegin()->id();
 }
 
+uint64_t get_base_number(const wire::LogRevision& revision) {
+  return revision.number() - revision.pin_revision_count();
+}
+
+const wire::GroupHistory& get_group_history(const wire::ContainerDirective& container,
+                                            GroupId group) {
+  const auto found = std::ranges::find(container.groups(), group.value, &wire::GroupHistory::group);
+  return found != container.groups().end() ? *found : wire::GroupHistory::default_instance();
+}
+
 void drop_digests_through(EpochNumber epoch, wire::GroupHistory& history) {
   int drop_count = 0;
   for (const wire::GroupHistory::Commit& commit : history.digests()) {
@@ -76,12 +85,16 @@ void drop_missed_digests_through(EpochNumber epoch, EpochNumber lagging_epoch,
   if (!commits.empty()) *history.mutable_missed() = std::move(missed);
 }
 
+void add_to_total(const Digest& digest, wire::GroupHistory& history) {
+  Digest total = decode_digest(history.total());
+  *history.mutable_total() = encode_digest(total += digest);
+}
+
 void append_commit(EpochNumber epoch, const wire::Digest& digest, wire::GroupHistory& history) {
   wire::GroupHistory::Commit& commit = *history.add_digests();
   commit.set_epoch(epoch);
   *commit.mutable_digest() = digest;
-  Digest total = decode_digest(history.total());
-  *history.mutable_total() = encode_digest(total += decode_digest(digest));
+  add_to_total(decode_digest(digest), history);
 }
 
 Status check_container_successor(const wire::ContainerDirective& stored,

@@ -1,8 +1,10 @@
 // Operations on the container state that coordinators send and servers store.
 #pragma once
 
+#include "common/identifiers.h"
 #include "epochstore/status.h"
 #include "epochstore/types.h"
+#include "protocol/data/digest.h"
 #include "protocol/schema/control_service.pb.h"
 
 namespace epochstore {
@@ -15,6 +17,11 @@ bool contains_epoch(const google::protobuf::RepeatedPtrField<wire::EpochRange>& 
 uint64_t get_commit_unix_ms(const wire::ContainerInfo& info, int index);
 // Returns the id of the container's last wire::LogRebuild, or 0.
 uint64_t get_rebuild_id(const wire::ContainerInfo& info);
+// Omits the last revisions if they changed only pins, since a rebuild replaces all pins.
+uint64_t get_base_number(const wire::LogRevision& revision);
+// Empty for a group that `container` does not list.
+const wire::GroupHistory& get_group_history(const wire::ContainerDirective& container,
+                                            GroupId group);
 
 // Moves the digests of `epoch` and of lower epochs below the floor, and clears `missed`.
 void drop_digests_through(EpochNumber epoch, wire::GroupHistory& history);
@@ -22,6 +29,7 @@ void drop_digests_through(EpochNumber epoch, wire::GroupHistory& history);
 // installed.
 void drop_missed_digests_through(EpochNumber epoch, EpochNumber lagging_epoch,
                                  wire::GroupHistory& history);
+void add_to_total(const Digest& digest, wire::GroupHistory& history);
 // `epoch` is above every epoch of `history`.
 void append_commit(EpochNumber epoch, const wire::Digest& digest, wire::GroupHistory& history);
 

@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "common/id_vector.h"
 #include "common/lookup.h"
+#include "protocol/blocked_history.h"
 #include "protocol/map_delta.h"
 #include "protocol/packed_map.h"
 
@@ -73,7 +74,8 @@ const wire::GroupHistory::Commit* find_missed_commit(const wire::GroupHistory& h
 
 bool is_listed_commit(const wire::GroupHistory& history, EpochNumber epoch) {
   const auto* commit = find_next_commit(history, epoch - 1);
-  return commit != nullptr && commit->epoch() == epoch;
+  return commit != nullptr &&
+         (commit->epoch() == epoch || epoch > get_known_epoch(history, /*committed_epoch=*/epoch));
 }
 
 bool is_complete_through(const wire::GroupHistory& history, EpochNumber installed_through,

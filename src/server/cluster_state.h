@@ -54,6 +54,7 @@ const wire::GroupHistory::Commit* find_next_commit(const wire::GroupHistory& his
 // does not tell, or if the replica is not below the floor.
 const wire::GroupHistory::Commit* find_missed_commit(const wire::GroupHistory& history,
                                                      EpochNumber installed_through);
+// Also true for every epoch that a blocked history leaves unknown.
 bool is_listed_commit(const wire::GroupHistory& history, EpochNumber epoch);
 // Whether a replica that installed `installed_through` holds every committed write up to `epoch`,
 // which is at most the highest committed epoch.

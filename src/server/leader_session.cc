@@ -145,6 +145,8 @@ void LeaderSession::handle_registration(Response& response) {
     fail_registration(verdict);
     return;
   }
+  context_.increment_metric("unconfirmed_replicas_total",
+                            context_.recorder.drop_unconfirmed_replicas(directive));
   refused_log_id_ = 0;
   registration_status_ = {};
   context_.increment_metric("leader_sessions_total");

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/blocked_history.h"
+#include "protocol/cluster_version.h"
 #include "protocol/data/checked_update.h"
 #include "protocol/data/placement.h"
 #include "protocol/data/write_set.h"
@@ -317,7 +319,10 @@ Task<> Sealer::run_reports(SealPointer seal) {
 // record the commit. Its flush writes nothing, and would also succeed on a failed drive.
 Task<bool> Sealer::can_record_commit(const Seal& seal) {
   const wire::SealOrder& order = *find_order(seal);
-  if (!order.has_digest() || order.digest().batch_count() != 0) co_return true;
+  if (!order.has_digest() || order.digest().batch_count() != 0) {
+    co_await context_.recorder.flush_new_groups();
+    co_return true;
+  }
   co_return (co_await context_.store.force_manifest_write()).is_ok();
 }
 
@@ -415,7 +420,8 @@ Task<wire::SealReport::Group> Sealer::build_group_report(Seal& seal, GroupId gro
   const storage::ReplicaState replica_state = store.get_replica_state(replica);
   if (replica_state.is_damaged || catch_up_.is_transferring(replica) ||
       replica_state.durable_through < container.get_history(group).digest_floor() ||
-      !context_.is_replica_complete(container, replica, base_epoch)) {
+      !context_.is_replica_complete(container, replica, base_epoch) ||
+      (is_blocked(container.get_history(group)) && allows_protocol_9(context_.cluster.get_map()))) {
     state.verdict.reset();  // The repair can replace definitions by loss markers.
     co_return report;
   }

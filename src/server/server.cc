@@ -172,6 +172,7 @@ class ServerCore {
     if (unreported_containers_.erase(id) == 0 || context_.cluster.find_container(id) == nullptr)
       return 0;
     wire::ContainerReport container = reconciler_.build_report(id);
+    context_.recorder.add_blocked_replicas(container);
     std::string encoded = container.SerializeAsString();
     if (sent_reports_[id] == encoded) return 0;
     *report.add_containers() = std::move(container);

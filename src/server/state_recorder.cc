@@ -5,39 +5,51 @@
 #include "common/coding.h"
 #include "common/error.h"
 #include "common/lookup.h"
+#include "protocol/blocked_history.h"
+#include "protocol/cluster_version.h"
 #include "protocol/container_record.h"
+#include "server/record_keys.h"
 
 namespace epochstore::server {
 namespace {
-
-// The metadata keys; the last two are followed by a container id.
-constexpr char kClusterKey[] = "cluster";
-constexpr char kRevisionKey[] = "revision";  // The fields of the record that each commit changes.
-constexpr std::string_view kContainerPrefix = "container/";
-constexpr std::string_view kSnapshotsPrefix = "snapshots/";
-
-constexpr size_t kInventoryPageBytes = size_t{1} << 20;
-
-std::string make_key(std::string_view prefix, uint64_t container) {
-  std::string key(prefix);
-  append_fixed(key, container);
-  return key;
-}
-
-// Returns false if `key` has no value.
-bool load_message(const storage::Store& store, const std::string& key,
-                  google::protobuf::MessageLite& message) {
-  const std::string* value = find_or_null(store.get_metadata(), key);
-  if (value == nullptr) return false;
-  EPOCHSTORE_CHECK(message.ParseFromString(*value));  // The store has verified its checksum.
-  return true;
-}
 
 // `source` is a Directive or a ClusterRecord.
 void copy_revision(const auto& source, wire::ClusterRecord& target) {
   *target.mutable_revision() = source.revision();
   target.set_next_container(source.next_container());
   target.set_next_credential(source.next_credential());
+}
+
+void add_pending_epoch(const storage::Store& store, ReplicaId replica, EpochNumber epoch,
+                       wire::GroupHistory::Commit& pending) {
+  pending.set_epoch(epoch);
+  *pending.mutable_digest() = encode_digest(store.get_durable_digest(replica, epoch));
+}
+
+// Whether `history` has the same commits up to `epoch` as `recorded`, which has all of those.
+bool confirms_history(const wire::GroupHistory& history, const wire::GroupHistory& recorded,
+                      EpochNumber epoch) {
+  if (history.digest_floor() > epoch) return false;
+  wire::GroupHistory known = history;
+  remove_placeholders(known);
+  Digest total = decode_digest(known.total());
+  for (const wire::GroupHistory::Commit& commit : known.digests()) {
+    if (commit.epoch() > epoch) total -= decode_digest(commit.digest());
+  }
+  return total == decode_digest(recorded.total());
+}
+
+// No commit writes to a blocked group, so the earlier record stays true. It may be the only one
+// that has the unknown commits.
+void keep_earlier_history(const wire::ContainerDirective& stored, wire::GroupHistory& blocked) {
+  wire::GroupHistory history = get_group_history(stored, GroupId(blocked.group()));
+  const EpochNumber last_epoch = blocked.digests().rbegin()->epoch();
+  const EpochNumber known_epoch = get_known_epoch(history, stored.highest_committed_epoch());
+  if (known_epoch <= get_known_epoch(blocked, last_epoch)) return;
+  history.set_group(blocked.group());
+  remove_placeholders(history);
+  if (known_epoch < last_epoch) append_placeholder(known_epoch + 1, history);
+  blocked = std::move(history);
 }
 
 void add_replicas(const storage::Store& store, ContainerId container,
@@ -59,10 +71,8 @@ void add_replicas(const storage::Store& store, ContainerId container,
       EPOCHSTORE_CHECK(seal.mutable_digest()->ParseFromString(digest));
     }
     for (const GroupId group : pending_groups) {
-      wire::GroupHistory::Commit& pending = *replicas.at(group)->add_pending_epochs();
-      pending.set_epoch(epoch);
-      *pending.mutable_digest() =
-          encode_digest(store.get_durable_digest({container, group}, epoch));
+      add_pending_epoch(store, {container, group}, epoch,
+                        *replicas.at(group)->add_pending_epochs());
     }
   }
 }
@@ -105,6 +115,18 @@ Status StateRecorder::find_contradiction(const wire::Directive& directive) const
     if (const auto stored = load_container(container.container())) {
       RETURN_IF_ERROR(check_container_successor(*stored, container));
     }
+    const auto unverified = load_unverified_container(container);
+    if (!unverified) continue;
+    for (const wire::GroupHistory& history : container.groups()) {
+      // The replica can be neither confirmed nor replaced.
+      const EpochNumber known_epoch = get_known_epoch(history, kMaxEpoch);
+      const wire::GroupHistory& recorded = get_group_history(*unverified, GroupId(history.group()));
+      if (recorded.digest_floor() > known_epoch || find_next_commit(recorded, known_epoch)) {
+        return make_error(ErrorCode::kVersionMismatch,
+                          "it cannot verify the commits above epoch {} in group {} of container {}",
+                          known_epoch, history.group(), container.container());
+      }
+    }
   }
   for (const ReplicaId replica : store_.list_replicas()) {
     const EpochNumber* committed_epoch = find_or_null(committed_epochs, replica.container.value);
@@ -119,9 +141,47 @@ Status StateRecorder::find_contradiction(const wire::Directive& directive) const
   return {};
 }
 
+std::optional<wire::ContainerDirective> StateRecorder::load_unverified_container(
+    const wire::ContainerDirective& container) const {
+  const auto has_not_verified = [this](const wire::LogRebuild& rebuild) {
+    return get_base_number(get_revision()) < rebuild.min_verified_revision();
+  };
+  if (container.omits_groups() ||
+      std::ranges::none_of(container.info().rebuilds(), has_not_verified)) {
+    return std::nullopt;
+  }
+  return load_container(container.container());
+}
+
+size_t StateRecorder::drop_unconfirmed_replicas(const wire::Directive& directive) {
+  size_t count = 0;
+  for (const wire::ContainerDirective& container : directive.containers()) {
+    const auto stored = load_unverified_container(container);
+    if (!stored) continue;
+    const ContainerId id(container.container());
+    const size_t previous_count = count;
+    for (const GroupId group : list_groups()) {
+      const wire::GroupHistory& recorded = get_group_history(*stored, group);
+      if (confirms_history(get_group_history(container, group), recorded,
+                           get_known_epoch(recorded, stored->highest_committed_epoch()))) {
+        continue;
+      }
+      store_.drop_replica({id, group});
+      ++count;
+    }
+    // The record would otherwise prove the empty replicas complete.
+    if (count != previous_count) store_.set_metadata(make_key(kContainerPrefix, id.value), {});
+  }
+  return count;
+}
+
 void StateRecorder::record_directive(const wire::Directive& directive) {
   for (const wire::ContainerDirective& container : directive.containers()) {
-    if (container.has_named_snapshots()) record_snapshots(container);
+    snapshots_.record_snapshots(container);
+    if (container.has_later_snapshots() && allows_protocol_9(cluster_.get_map())) {
+      snapshots_.record_outdated_list(container, get_base_number(get_revision()),
+                                      get_base_number(directive.revision()));
+    }
   }
   if (!directive.is_complete() && directive.revision().number() == get_revision().number()) return;
   copy_revision(directive, record_);
@@ -129,19 +189,29 @@ void StateRecorder::record_directive(const wire::Directive& directive) {
   copy_revision(directive, revision);
   store_.set_metadata(kRevisionKey, revision.SerializeAsString());
   if (!directive.leaderships().empty()) *record_.mutable_leaderships() = directive.leaderships();
-  if (has_map_change(directive)) record_map();
+  std::optional<std::set<GroupId>> previous_groups;
+  if (has_map_change(directive)) {
+    previous_groups = list_groups();
+    record_map();
+  }
   if (has_map_change(directive) || !directive.leaderships().empty()) {
     store_.set_metadata(kClusterKey, record_.SerializeAsString());
   }
 
   for (const wire::ContainerDirective& container : directive.containers()) {
-    record_container(container);
+    record_container(container, previous_groups);
   }
   for (const uint64_t container : directive.deleted_containers()) erase_container(container);
   if (!directive.is_complete()) return;
   for (const uint64_t container : list_containers()) {
     if (cluster_.is_deleted(ContainerId(container))) erase_container(container);
   }
+}
+
+Task<> StateRecorder::flush_new_groups() {
+  const uint64_t assignment = last_assignment_;
+  if (assignment == flushed_assignment_) co_return;
+  if ((co_await store_.flush_metadata()).is_ok()) flushed_assignment_ = assignment;
 }
 
 std::map<GroupId, EpochNumber> StateRecorder::find_complete_epochs(ContainerId container) const {
@@ -162,6 +232,34 @@ std::map<GroupId, EpochNumber> StateRecorder::find_complete_epochs(ContainerId c
   return epochs;
 }
 
+void StateRecorder::add_blocked_replicas(wire::ContainerReport& report) const {
+  const ContainerId id(report.container());
+  std::optional<wire::ContainerDirective> stored;
+  std::map<GroupId, wire::BlockedReplica*> replicas;
+  for (const auto& [group, history] : cluster_.find_container(id)->histories) {
+    if (!is_blocked(history)) continue;
+    if (!stored) stored = load_container(id.value);
+    if (!stored) return;
+    wire::BlockedReplica& replica = *(replicas[group] = report.add_blocked_replicas());
+    *replica.mutable_history() = get_group_history(*stored, group);
+    replica.mutable_history()->set_group(group.value);
+    replica.set_durable_through(store_.get_replica_state({id, group}).durable_through);
+  }
+  if (replicas.empty()) return;
+  for (const auto& [epoch, groups] : store_.list_pending_epochs(id)) {
+    for (const GroupId group : groups) {
+      if (!replicas.contains(group)) continue;
+      add_pending_epoch(store_, {id, group}, epoch, *replicas[group]->add_pending_epochs());
+    }
+  }
+}
+
+std::set<GroupId> StateRecorder::list_groups() const {
+  std::set<GroupId> groups;
+  for (const auto& group : record_.groups()) groups.emplace_hint(groups.end(), group.id());
+  return groups;
+}
+
 // The whole map would add 100 kB to each manifest of a large cluster.
 void StateRecorder::record_map() {
   const wire::ClusterMap& map = cluster_.get_map();
@@ -178,12 +276,14 @@ void StateRecorder::record_map() {
   record_.clear_groups();
   for (const auto& [group, assignment] : cluster_.get_assignments()) {
     wire::ClusterMapDelta::Group& entry = *record_.add_groups();
+    last_assignment_ = std::max(last_assignment_, assignment);
     entry.set_id(group.value);
     *entry.mutable_entry() = cluster_.get_group(group);
   }
 }
 
-void StateRecorder::record_container(wire::ContainerDirective container) {
+void StateRecorder::record_container(wire::ContainerDirective container,
+                                     const std::optional<std::set<GroupId>>& previous_groups) {
   const ContainerId id(container.container());
   if (container.omits_groups()) {
     for (const auto& [group, history] : cluster_.find_container(id)->histories) {
@@ -197,29 +297,38 @@ void StateRecorder::record_container(wire::ContainerDirective container) {
   container.clear_named_snapshots();
   container.clear_has_earlier_snapshots();
   container.clear_has_later_snapshots();
+  container.clear_snapshot_changes();
   container.clear_seals();
   if (container.has_info()) container.mutable_info()->clear_open_epochs();
+  std::optional<wire::ContainerDirective> stored;
   for (wire::GroupHistory& history : *container.mutable_groups()) {
-    drop_digests_through(store_.get_replica_state({id, GroupId(history.group())}).installed_through,
-                         history);
+    if (!is_blocked(history)) {
+      drop_installed_digests(id, history);
+    } else if (!previous_groups || previous_groups->contains(GroupId(history.group()))) {
+      if (!stored) stored = load_container(id.value).value_or(wire::ContainerDirective());
+      keep_earlier_history(*stored, history);
+    }
   }
   store_.set_metadata(make_key(kContainerPrefix, id.value), container.SerializeAsString());
 }
 
-// The stored list changes only with the last page.
-void StateRecorder::record_snapshots(const wire::ContainerDirective& container) {
-  std::string& list = incomplete_snapshot_lists_[container.container()];
-  if (!container.has_earlier_snapshots()) list.clear();
-  container.named_snapshots().AppendToString(&list);
-  if (container.has_later_snapshots()) return;
-  store_.set_metadata(make_key(kSnapshotsPrefix, container.container()), std::move(list));
-  incomplete_snapshot_lists_.erase(container.container());
+// After a rebuild of the log, a member that is down still needs the digests that it has missed.
+void StateRecorder::drop_installed_digests(ContainerId container,
+                                           wire::GroupHistory& history) const {
+  const GroupId group(history.group());
+  const auto is_suspected = [this](const wire::Member& member) {
+    return cluster_.is_suspected(ServerId(member.server()));
+  };
+  if (history.digests().empty() || history.has_missed() ||
+      std::ranges::any_of(cluster_.get_group(group).members(), is_suspected)) {
+    return;
+  }
+  drop_digests_through(store_.get_replica_state({container, group}).installed_through, history);
 }
 
 void StateRecorder::erase_container(uint64_t container) {
-  incomplete_snapshot_lists_.erase(container);
   store_.set_metadata(make_key(kContainerPrefix, container), {});
-  store_.set_metadata(make_key(kSnapshotsPrefix, container), {});
+  snapshots_.erase_container(container);
 }
 
 std::vector<uint64_t> StateRecorder::list_containers() const {
@@ -236,20 +345,6 @@ std::optional<wire::ContainerDirective> StateRecorder::load_container(uint64_t c
   wire::ContainerDirective stored;
   if (!load_message(store_, make_key(kContainerPrefix, container), stored)) return std::nullopt;
   return stored;
-}
-
-uint32_t StateRecorder::load_snapshot_page(uint32_t first_index,
-                                           wire::ContainerDirective& container) const {
-  wire::PinList list;
-  load_message(store_, make_key(kSnapshotsPrefix, container.container()), list);
-  size_t byte_count = 0;
-  for (uint32_t index = first_index; std::cmp_less(index, list.pins_size()); ++index) {
-    if (byte_count >= kInventoryPageBytes) return index;
-    const wire::PinInfo& snapshot = list.pins(static_cast<int>(index));
-    byte_count += snapshot.ByteSizeLong();
-    *container.mutable_named_snapshots()->add_pins() = snapshot;
-  }
-  return 0;
 }
 
 wire::Inventory StateRecorder::build_inventory(const wire::GetInventoryRequest& request) const {
@@ -274,7 +369,7 @@ wire::Inventory StateRecorder::build_inventory(const wire::GetInventoryRequest& 
     wire::Inventory part;
     if (auto container = load_container(id)) {
       part.set_next_page_snapshot_index(
-          load_snapshot_page(request.first_snapshot_index(), *container));
+          snapshots_.load_page(request.first_snapshot_index(), *container));
       *part.add_containers() = *std::move(container);
     }
     add_replicas(store_, ContainerId(id), groups, part);

@@ -2,10 +2,11 @@
 
 #include <map>
 #include <optional>
-#include <string>
+#include <set>
 
 #include "protocol/schema/inventory.pb.h"
 #include "server/cluster_state.h"
+#include "server/snapshot_recorder.h"
 
 namespace epochstore::server {
 
@@ -24,23 +25,36 @@ class StateRecorder {
   // Fails with kVersionMismatch if the complete `directive` contradicts the record or the data, and
   // must then not be applied.
   Status check_directive(const wire::Directive& directive) const;
+  // If the log was rebuilt without verifying this server's record, drops the replicas that may
+  // have a lost commit, and returns their count. Runs in the loop step that applies the checked
+  // `directive`, before it is applied.
+  size_t drop_unconfirmed_replicas(const wire::Directive& directive);
   // Runs in the loop step that applied `directive`.
   void record_directive(const wire::Directive& directive);
+  // Precedes a seal report, so that a rebuild finds the members that have certified a commit. A
+  // failure is ignored, since a full drive must still seal the epochs that free its space.
+  Task<> flush_new_groups();
 
   // By group, an epoch through which the record shows that no commit above `installed_through`
   // wrote to the replica. Between a directive and record_directive(), that is the earlier record.
   std::map<GroupId, EpochNumber> find_complete_epochs(ContainerId container) const;
+  // The container of `report` is known.
+  void add_blocked_replicas(wire::ContainerReport& report) const;
 
   // Returns one page.
   wire::Inventory build_inventory(const wire::GetInventoryRequest& request) const;
 
  private:
   Status find_contradiction(const wire::Directive& directive) const;
+  // Returns the record of the container if the rebuilt log has not verified it.
+  std::optional<wire::ContainerDirective> load_unverified_container(
+      const wire::ContainerDirective& container) const;
+  std::set<GroupId> list_groups() const;
   void record_map();
-  void record_container(wire::ContainerDirective container);
-  void record_snapshots(const wire::ContainerDirective& container);
-  // Returns the index of the first snapshot that does not fit in the page, or 0.
-  uint32_t load_snapshot_page(uint32_t first_index, wire::ContainerDirective& container) const;
+  // `previous_groups` are those of the record before this directive, if it has changed the map.
+  void record_container(wire::ContainerDirective container,
+                        const std::optional<std::set<GroupId>>& previous_groups);
+  void drop_installed_digests(ContainerId container, wire::GroupHistory& history) const;
   void erase_container(uint64_t container);
   std::vector<uint64_t> list_containers() const;
   std::optional<wire::ContainerDirective> load_container(uint64_t container) const;
@@ -49,7 +63,10 @@ class StateRecorder {
   const ClusterState& cluster_;
   const ServerId self_;
   wire::ClusterRecord record_;
-  std::map<uint64_t, std::string> incomplete_snapshot_lists_;  // Encoded, by container.
+  SnapshotRecorder snapshots_{store_};
+  // The highest wire::Member::assignment of the record, and of its last flush.
+  uint64_t last_assignment_ = 0;
+  uint64_t flushed_assignment_ = 0;
 };
 
 }  // namespace epochstore::server

@@ -21,23 +21,6 @@ class LayoutRebuildTest : public ::testing::Test, public TestCluster {
   wire::ClusterMap get_map() {
     return call_leader(parse_text("get_cluster_map <>"))->message.cluster_map();
   }
-
-  std::vector<wire::Inventory> list_inventories() {
-    std::vector<wire::Inventory> inventories;
-    for (const simulation::SimulatedNode* node : server_nodes) {
-      inventories.push_back(call_node(*node, parse_text("get_inventory <>"))->message.inventory());
-    }
-    return inventories;
-  }
-
-  Result<coordinator::RebuiltLog> rebuild_from(const std::vector<wire::Inventory>& inventories,
-                                               const coordinator::ConfirmedCommits& commits = {}) {
-    std::vector<wire::ServerEntry> entries;
-    for (const wire::Inventory& inventory : inventories) {
-      entries.push_back(inventory.cluster().server());
-    }
-    return coordinator::rebuild_log(inventories, entries, commits, /*leadership=*/1);
-  }
 };
 
 TEST_F(LayoutRebuildTest, ClientWithAnOlderMapUsesANewLayout) {
@@ -57,7 +40,8 @@ TEST_F(LayoutRebuildTest, SmallContainerIsStoredOnlyInItsGroups) {
   EXPECT_EQ(check_snapshot(), "epoch 1");
   simulation.run_for(5s);
   std::set<uint32_t> groups;
-  for (const wire::Inventory& inventory : list_inventories()) {
+  const std::vector<wire::Inventory> inventories = *fetch_inventories();
+  for (const wire::Inventory& inventory : inventories) {
     for (const wire::Inventory::Replica& replica : inventory.replicas()) {
       groups.insert(replica.group());
     }
@@ -81,25 +65,44 @@ TEST_F(LayoutRebuildTest, RebuiltLogServesACodedContainer) {
   EXPECT_EQ(check_snapshot(), "epoch 1");
 }
 
-TEST_F(LayoutRebuildTest, GroupsThatNoMemberHasRecordedArePlacedAgainUnlessTheyMayHaveCommits) {
-  create_ocean("data_count: 2");
-  const auto rebuild_without_last_group = [&] {
+// The inventories of the last group's members are as if they had not recorded the new layout.
+TEST_F(LayoutRebuildTest, GroupThatNoMemberHasRecordedIsPlacedOnTheServersWithItsBatches) {
+  create_ocean("data_count: 2 group_count: 1");
+  const auto fetch_without_last_group = [&] {
     simulation.run_for(5s);
-    std::vector<wire::Inventory> inventories = list_inventories();
+    std::vector<wire::Inventory> inventories = *fetch_inventories();
     for (wire::Inventory& inventory : inventories) {
       wire::ClusterRecord& record = *inventory.mutable_cluster();
       if (record.groups().rbegin()->id() + 1 == record.group_count()) {
         record.mutable_groups()->RemoveLast();
       }
     }
-    return rebuild_from(inventories);
+    return inventories;
   };
-  const auto log = rebuild_without_last_group();
-  ASSERT_THAT(log, is_ok());
-  EXPECT_EQ(log->snapshot.map().groups().rbegin()->members_size(), 4);
-  ASSERT_THAT(commit_epoch(1), is_ok());
-  EXPECT_THAT(rebuild_without_last_group().status().message(),
+  std::vector<wire::Inventory> inventories = fetch_without_last_group();
+  EXPECT_EQ(rebuild_from(inventories)->snapshot.map().groups().rbegin()->members_size(), 4);
+
+  const std::vector<uint32_t> holders = {5, 0, 3, 2};  // By slot.
+  for (wire::Inventory& inventory : inventories) {
+    inventory.mutable_containers(0)->MergeFrom(parse_text<wire::ContainerDirective>(
+        "highest_committed_epoch: 1 retained_epochs: 1 total <batch_count: 1 low: 7> "
+        "committed_epochs <first: 1 last: 1>"));
+  }
+  EXPECT_THAT(rebuild_from(inventories)->undecided, ElementsAre(HasSubstr("do not add up")));
+  EXPECT_THAT(rebuild_from({inventories.begin() + 1, inventories.end()}).status().message(),
               HasSubstr("1 groups have no member"));
+  for (uint32_t slot = 0; slot < holders.size(); ++slot) {
+    inventories[holders[slot]].MergeFrom(parse_text<wire::Inventory>(
+        "replicas <container: 1 group: {} slot: {} "
+        "pending_epochs <epoch: 1 digest <batch_count: 1 low: 7>>>",
+        definition.group_count, slot));
+  }
+  const auto log = rebuild_from(inventories);
+  ASSERT_THAT(log, is_ok());
+  EXPECT_THAT(log->undecided, ElementsAre());
+  for (const wire::Member& member : log->snapshot.map().groups().rbegin()->members()) {
+    EXPECT_EQ(member.server(), holders.at(member.slot()));
+  }
 }
 
 TEST_F(LayoutRebuildTest, ConfirmedCommitNeedsEnoughSlotsToDecode) {
@@ -109,7 +112,7 @@ TEST_F(LayoutRebuildTest, ConfirmedCommitNeedsEnoughSlotsToDecode) {
   const wire::GroupEntry entry = get_map().groups(static_cast<int>(group.value));
   // Gives one batch of the sealed epoch 1 to the first members, which have stored these slots.
   const auto confirm_commit = [&](const std::vector<uint32_t>& slots) {
-    std::vector<wire::Inventory> inventories = list_inventories();
+    std::vector<wire::Inventory> inventories = *fetch_inventories();
     for (int index = 0; const uint32_t slot : slots) {
       inventories[entry.members(index++).server()].MergeFrom(parse_text<wire::Inventory>(
           "seals <container: 1 epoch: 1 digest <batch_count: 1 low: 7>> "

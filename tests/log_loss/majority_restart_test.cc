@@ -352,6 +352,24 @@ TEST_F(LostCommitRebuildTest, ServerThatMissed65LeadershipsServesNoLostCommit) {
   EXPECT_THAT(rebuild_log()->undecided, testing::ElementsAre(StartsWith("servers 0, 4, 8 have")));
 }
 
+TEST_F(LostCommitRebuildTest, ServerThatAForcedRebuildAdmitsServesNoLostCommit) {
+  ASSERT_NO_FATAL_FAILURE(reuse_epoch_after_restore(/*leadership_count=*/64));
+  set_rack_running(0, true);
+  const Result<coordinator::RebuiltLog> log = rebuild_log();
+  ASSERT_THAT(log->undecided, testing::ElementsAre(StartsWith("servers 0, 4, 8 have")));
+  ASSERT_EQ(install_log(*log).to_string(), "ok");
+  expect_equal_replicas(/*epoch=*/67);
+  EXPECT_FALSE(list_view_digests(/*rack=*/0, "epoch: 67").empty());
+  EXPECT_EQ(check_snapshot(), "epoch 67");
+}
+
+TEST_F(LostCommitRebuildTest, RebuildTakesNoHistoryFromAnUnverifiedRecordThatTheTotalContradicts) {
+  ASSERT_NO_FATAL_FAILURE(reuse_epoch_after_restore(/*leadership_count=*/64));
+  set_rack_running(0, true);
+  for (const uint32_t rack : {1, 2}) set_rack_running(rack, false);
+  EXPECT_THAT(rebuild_log().status().message(), HasSubstr("that a restore of the log has lost"));
+}
+
 TEST_F(LostCommitRebuildTest, ForcedRebuildAdmitsIntactServersThatMissed65Leaderships) {
   set_rack_running(0, false);
   for (EpochNumber epoch = 2; epoch <= 66; ++epoch) {

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "coordinator/test_messages.h"
 #include "log_loss/test_cluster.h"
 #include "protocol/seal_report.h"
 
@@ -146,6 +147,56 @@ TEST_F(SmallCommitTest, RebuildKeepsACommitThatOnlyTheDigestTotalStillShows) {
   ASSERT_THAT(log->undecided, testing::IsEmpty());
   ASSERT_EQ(install_log(*log).to_string(), "ok");
   EXPECT_EQ(check_snapshot(), "epoch 60");
+}
+
+// The members of a group crash at the commit of epoch 100, with the batches of 30 aborted epochs.
+TEST_F(SmallCommitTest, RebuildFindsAnUninstalledCommitAmongManyAbortedEpochs) {
+  const double commit_count = count_commits();
+  const auto client = make_client();
+  TaskScope tasks;
+  tasks.spawn(write_epoch(*client, 100, /*first_chunk=*/10, /*chunk_count=*/1),
+              [](const Status& /*status*/) {});
+  ASSERT_TRUE(simulation.run_until([&] { return count_commits() > commit_count; }));
+  std::vector<simulation::DiskImage> images;
+  for (auto* node : server_nodes) images.push_back(node->get_disk().capture_image());
+  stop_servers();
+  for (uint32_t server = 0; server < kServerCount; ++server) {
+    server_nodes[server]->get_disk().restore_image(images[server]);
+  }
+  const Images logs = replace_logs({});
+  start_nodes();
+  std::map<uint32_t, std::vector<uint32_t>> holders;  // By group.
+  for (const auto inventories = *fetch_inventories(); const auto& inventory : inventories) {
+    for (const wire::Inventory::Replica& replica : inventory.replicas()) {
+      if (!replica.pending_epochs().empty()) holders[replica.group()].push_back(inventory.server());
+    }
+  }
+  ASSERT_FALSE(holders.empty());
+  const auto& [group, members] = *holders.begin();
+  ASSERT_EQ(members.size(), 3);
+  for (const uint32_t server : members) stop_server(server);
+  replace_logs(logs);
+  start_coordinators();
+  const auto container = *simulation.run_task(client->open_container("ocean"));
+  for (EpochNumber epoch = 110; epoch <= 300; epoch += 10) {
+    const auto writer = *simulation.run_task(
+        container.open_epoch(epoch, {.run_id = "run", .independent = true}));
+    ASSERT_EQ(simulation.run_task(writer->commit()).status().to_string(), "ok");
+  }
+  replace_logs({});
+  start_nodes();
+
+  std::vector<wire::Inventory> inventories = *fetch_inventories();
+  for (EpochNumber epoch = 10; epoch < 40; ++epoch) {
+    inventories[members[0]].add_seals()->MergeFrom(
+        coordinator::parse_text<wire::Inventory::Seal>("container: 1 epoch: {}", epoch));
+    for (wire::Inventory::Replica& replica : *inventories[members[0]].mutable_replicas()) {
+      if (replica.group() != group) continue;
+      *replica.add_pending_epochs() = coordinator::parse_text<wire::GroupHistory::Commit>(
+          "epoch: {0} digest <batch_count: 1 low: {0}>", epoch);
+    }
+  }
+  EXPECT_THAT(rebuild_from(inventories)->undecided, testing::IsEmpty());
 }
 
 }  // namespace

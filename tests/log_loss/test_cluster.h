@@ -168,14 +168,11 @@ class TestCluster {
   }
 
   // From the servers that run.
-  Result<coordinator::RebuiltLog> rebuild_log(const coordinator::ConfirmedCommits& commits = {}) {
+  Result<std::vector<wire::Inventory>> fetch_inventories() {
     std::vector<wire::Inventory> inventories;
-    std::vector<wire::ServerEntry> entries(servers_.size());
     wire::Message request;
     request.mutable_get_inventory();
     for (uint32_t index = 0; index < servers_.size(); ++index) {
-      entries[index].set_address(definition.initial_servers[index].address);
-      entries[index].set_failure_domain(definition.initial_servers[index].failure_domain);
       if (!servers_[index]) continue;
       wire::Inventory& inventory =
           inventories.emplace_back(call_node(*server_nodes[index], request)->message.inventory());
@@ -185,8 +182,24 @@ class TestCluster {
         RETURN_IF_ERROR(coordinator::append_inventory_page(page->message.inventory(), inventory));
       }
     }
+    return inventories;
+  }
+
+  Result<coordinator::RebuiltLog> rebuild_from(const std::vector<wire::Inventory>& inventories,
+                                               const coordinator::ConfirmedCommits& commits = {}) {
+    std::vector<wire::ServerEntry> entries(servers_.size());
+    for (uint32_t index = 0; index < servers_.size(); ++index) {
+      entries[index].set_address(definition.initial_servers[index].address);
+      entries[index].set_failure_domain(definition.initial_servers[index].failure_domain);
+    }
     return coordinator::rebuild_log(inventories, entries, commits,
                                     client_node_.generate_random() | 1);
+  }
+
+  Result<coordinator::RebuiltLog> rebuild_log(const coordinator::ConfirmedCommits& commits = {}) {
+    const Result<std::vector<wire::Inventory>> inventories = fetch_inventories();
+    RETURN_IF_ERROR(inventories);
+    return rebuild_from(*inventories, commits);
   }
 
   Status install_log(const coordinator::RebuiltLog& log) {

@@ -4,6 +4,7 @@
 #include <boost/dynamic_bitset.hpp>
 
 #include "common/lookup.h"
+#include "protocol/cluster_version.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -97,6 +98,8 @@ DigestPruner::Drop DigestPruner::plan_drop(const Container& container,
                                            const ReplicaTracker::Reports& reports,
                                            const GroupHistories::Entry& entry) const {
   if (entry.digest_count == 0) return {};
+  // HistoryRestorer replaces it, and corrects its total.
+  if (entry.is_blocked && allows_protocol_9(context_.get_membership().get_map())) return {};
   const GroupId group = entry.group;
   const bool may_have_excess = entry.digest_count > kMaxDigestCount;
   EpochNumber epoch = kMaxEpoch;

@@ -2,14 +2,27 @@
 
 #include "common/hash.h"
 #include "coordinator/state/witness_set.h"
+#include "protocol/container_record.h"
 #include "protocol/encoded_field.h"
 
 namespace epochstore::coordinator {
 namespace {
 
-// A rebuild of the log needs those that a server's record lags behind the newest one.
-constexpr size_t kRecordedCommitRangeCount = 16;
+constexpr size_t kMinRecordedRangeCount = 16;
 constexpr size_t kTypicalHistoryBytes = 64;
+
+// A rebuild of the log must tell whether a pending epoch has committed. So a witness records every
+// commit that the members of some group may have yet to install.
+std::vector<wire::EpochRange> list_recorded_ranges(const Container& container, bool is_witness) {
+  const Outcomes& outcomes = container.get_outcomes();
+  std::vector<wire::EpochRange> ranges = outcomes.list_committed_ranges(kMinRecordedRangeCount);
+  if (!is_witness || ranges.size() < kMinRecordedRangeCount) return ranges;
+  const EpochNumber min_epoch = container.get_histories().get_min_listed_epoch();
+  if (min_epoch >= ranges.front().first()) return ranges;
+  ranges = outcomes.list_committed_ranges(SIZE_MAX);
+  std::erase_if(ranges, [&](const wire::EpochRange& range) { return range.last() < min_epoch; });
+  return ranges;
+}
 
 wire::ContainerDirective make_shared_fields(const Container& container, bool is_witness) {
   const Retention& retention = container.get_retention();
@@ -31,7 +44,7 @@ wire::ContainerDirective make_shared_fields(const Container& container, bool is_
     fields.mutable_info()->add_open_epochs(commit.epoch());
   }
   *fields.mutable_total() = encode_digest(container.get_total_digest());
-  for (auto& range : outcomes.list_committed_ranges(kRecordedCommitRangeCount)) {
+  for (auto& range : list_recorded_ranges(container, is_witness)) {
     *fields.add_committed_epochs() = std::move(range);
   }
   // A container can retain thousands of epochs, so only the witnesses record all of their times.
@@ -54,8 +67,14 @@ uint64_t compute_groups_token(uint64_t log_id, const Container& container,
                               const std::vector<GroupId>& groups) {
   const EpochNumber epoch = container.get_committed_epoch();
   const Digest& total = container.get_total_digest();
-  const std::array<uint64_t, 5> values = {log_id, epoch, total.sum.high, total.sum.low,
-                                          container.get_histories().count_digests_below(epoch)};
+  const GroupHistories& histories = container.get_histories();
+  const std::array<uint64_t, 7> values = {log_id,
+                                          get_rebuild_id(container.get_info()),
+                                          epoch,
+                                          total.sum.high,
+                                          total.sum.low,
+                                          histories.count_digests_below(epoch),
+                                          histories.get_blocked_count()};
   return compute_hash64(view_bytes(values), compute_hash64(view_bytes(groups))) | 1;
 }
 

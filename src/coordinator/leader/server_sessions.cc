@@ -2,6 +2,7 @@
 
 #include "common/lookup.h"
 #include "coordinator/state/witness_set.h"
+#include "protocol/cluster_version.h"
 #include "protocol/directive_pages.h"
 #include "protocol/packed_map.h"
 
@@ -17,6 +18,8 @@ constexpr size_t kMaxDirectivesPerIteration = 256;
 constexpr size_t kMaxDirectiveBytesPerIteration = size_t{512} << 10;
 // Further named snapshots follow once per heartbeat_interval, so they delay no commit.
 constexpr size_t kSnapshotPageBytes = kMaxQueuedBytes / 2;
+// A server that is further behind gets the whole lists in pages.
+constexpr size_t kMaxChangedSnapshotCount = 8192;
 
 // An unknown field has the same bytes on the wire as the typed one, and lets all recipients share
 // one serialization.
@@ -182,9 +185,9 @@ void ServerSessions::publish_changes(const Changes& changes, bool has_map_change
   for (const auto* ids : {&changes.broadcast_containers, &changes.pinned_containers}) {
     broadcast_changes(*ids);
   }
-  for (const uint64_t container : changes.snapshot_containers) {
+  if (!changes.snapshot_containers.empty() || !changes.snapshots.empty()) {
     for (const ServerId server : list_session_servers()) {
-      sessions_[server]->snapshot_cursors[container].clear();
+      record_snapshot_changes(changes, *sessions_[server]);
     }
   }
   for (const ServerId server : changes.servers) {
@@ -218,6 +221,19 @@ void ServerSessions::record_change(uint64_t id) {
     request_directive(server);
   }
   publish_releases(*container);
+}
+
+// A change goes with the directive of its revision, so a witness that confirms it has recorded it.
+void ServerSessions::record_snapshot_changes(const Changes& changes, Session& session) const {
+  for (const uint64_t id : changes.snapshot_containers) session.snapshot_cursors[id].clear();
+  session.changed_snapshots.insert(changes.snapshots.begin(), changes.snapshots.end());
+  if (session.changed_snapshots.size() <= kMaxChangedSnapshotCount &&
+      allows_protocol_9(context_.get_membership().get_map())) {
+    return;
+  }
+  for (const auto& [id, name] : std::exchange(session.changed_snapshots, {})) {
+    session.snapshot_cursors[id].clear();
+  }
 }
 
 // One pass over the servers, since a majority restart aborts the epochs of all containers at once.
@@ -406,6 +422,15 @@ std::vector<std::string> ServerSessions::encode_containers(ServerId server, Sess
     entries.try_emplace(change->second);
   }
   session.change_count = change_count_;
+  for (const auto& [id, name] : std::exchange(session.changed_snapshots, {})) {
+    const Container* container = find_or_null(context_.state.get_containers(), id);
+    if (!container) continue;
+    const auto* snapshot = find_or_null(container->get_retention().get_named_snapshots(), name);
+    wire::SnapshotChange& change = *entries[id].add_snapshot_changes();
+    if (snapshot) *change.mutable_snapshot() = *snapshot;
+    change.mutable_snapshot()->set_name(name);
+    change.set_is_deleted(snapshot == nullptr);
+  }
   std::vector<std::string> encoded;
   for (auto& [id, entry] : entries) {
     const Container* container = find_or_null(context_.state.get_containers(), id);
@@ -414,6 +439,7 @@ std::vector<std::string> ServerSessions::encode_containers(ServerId server, Sess
       session.groups_tokens.erase(id);
       continue;
     }
+    entry.set_has_later_snapshots(session.snapshot_cursors.contains(id));
     add_seals_(server, *container, entry);
     encoded.push_back(
         encoder_.encode_container(server, *container, std::move(entry), session.groups_tokens[id]));
@@ -437,7 +463,6 @@ std::map<uint64_t, wire::ContainerDirective> ServerSessions::take_snapshot_pages
       byte_count += (*list.add_pins() = next->second).ByteSizeLong();
     }
     page.set_has_earlier_snapshots(!cursor.mapped().empty());
-    page.set_has_later_snapshots(next != snapshots.end());
     if (next != snapshots.end()) cursors[cursor.key()] = next->first;
   }
   return pages;

@@ -72,6 +72,7 @@ class ServerSessions {
     std::set<uint64_t> changed_containers;  // Besides those of `changed_containers_`.
     // By container, the first snapshot name that the server still needs; empty if it needs all.
     std::map<uint64_t, std::string> snapshot_cursors;
+    std::set<SnapshotId> changed_snapshots;
     std::vector<uint64_t> revoked_credentials;
     std::vector<uint64_t> changed_credentials;
     // By container, the wire::ContainerDirective::groups_token that the server has. Never iterated.
@@ -97,6 +98,7 @@ class ServerSessions {
   const Session* find_session(ServerId server) const;
   std::vector<ServerId> list_session_servers() const;
   void record_change(uint64_t container);
+  void record_snapshot_changes(const Changes& changes, Session& session) const;
   void broadcast_changes(const std::set<uint64_t>& containers);
   void publish_releases(const Container& container);
   void schedule_directives();

@@ -3,42 +3,31 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <limits>
+#include <ranges>
 #include <set>
-#include <span>
 
 #include "common/error.h"
 #include "common/lookup.h"
+#include "coordinator/log_restore/history_rebuild.h"
 #include "coordinator/state/age_rules.h"
 #include "coordinator/state/container.h"
+#include "protocol/blocked_history.h"
 #include "protocol/container_record.h"
 #include "protocol/data/catalog.h"
 #include "protocol/data/digest.h"
+#include "protocol/snapshot_list.h"
 
 namespace epochstore::coordinator {
 namespace {
 
-using PendingDigests = std::map<EpochNumber, wire::Digest>;
-
-struct GroupState {
-  wire::GroupHistory history;
-  // A server recorded the history up to this epoch. The rest is inferred from pending batches.
-  EpochNumber recorded_through = 0;
-};
-
-// Replicas hold subsets of what the ranks sent, so only the largest digest can be the certified
-// one.
-PendingDigests find_pending_digests(const ContainerInventory& inventory, GroupId group) {
-  PendingDigests digests;
-  const auto* replicas = find_or_null(inventory.replicas, group);
-  if (!replicas) return digests;
-  for (const auto& [server, replica] : *replicas) {
-    for (const wire::GroupHistory::Commit& pending : replica->pending_epochs()) {
-      wire::Digest& digest = digests[pending.epoch()];
-      if (pending.digest().batch_count() > digest.batch_count()) digest = pending.digest();
+HistoryEvidence collect_pending_epochs(const ContainerInventory& inventory, GroupId group) {
+  HistoryEvidence evidence;
+  if (const auto* replicas = find_or_null(inventory.replicas, group)) {
+    for (const auto& [server, replica] : *replicas) {
+      evidence.add_pending_epochs(replica->pending_epochs());
     }
   }
-  return digests;
+  return evidence;
 }
 
 // Digests are equal in all slots, but a coded record needs `data_count` of them.
@@ -55,143 +44,64 @@ bool has_enough_slots(const ContainerInventory& inventory, GroupId group, EpochN
   return slots.size() >= data_count;
 }
 
-// Returns the group's history in `record`, which may be null, followed by the commits after it.
-GroupState extend_history(const wire::ContainerDirective* record, GroupId group,
-                          const wire::ContainerDirective& newest, const PendingDigests& pending) {
-  GroupState state;
-  state.history.set_group(group.value);
-  if (record) {
-    state.recorded_through = record->highest_committed_epoch();
-    const auto history =
-        std::ranges::find(record->groups(), group.value, &wire::GroupHistory::group);
-    if (history != record->groups().end()) state.history = *history;
-  }
-  for (const auto& [epoch, digest] : pending) {
-    if (epoch > state.recorded_through && contains_epoch(newest.committed_epochs(), epoch)) {
-      append_commit(epoch, digest, state.history);
-    }
-  }
-  return state;
-}
-
-GroupState rebuild_group(const wire::ContainerDirective& newest,
-                         const ContainerInventory& inventory, GroupId group,
-                         const std::vector<ServerId>& servers) {
-  const PendingDigests pending = find_pending_digests(inventory, group);
-  std::vector<GroupState> states;
-  for (const ServerId server : servers) {
-    const auto* record = find_or_null(inventory.records, server);
-    states.push_back(extend_history(record ? *record : nullptr, group, newest, pending));
-  }
-  GroupState result = std::ranges::max(states, {}, &GroupState::recorded_through);
-  // With the lowest floor, every member installs its pending batches instead of discarding them.
-  for (const GroupState& state : states) {
-    if (decode_digest(state.history.total()) == decode_digest(result.history.total()) &&
-        get_last_written(state.history) == get_last_written(result.history) &&
-        state.history.digest_floor() < result.history.digest_floor()) {
-      result.history.set_digest_floor(state.history.digest_floor());
-      *result.history.mutable_digests() = state.history.digests();
-    }
-  }
-  return result;
-}
-
-// Lists each epoch that the group's records do not cover with a digest that no batches match.
-// Replicas then keep their pending batches, and refuse to read those epochs until they have copied
-// them from a member that installed them.
-void block_unrecorded_epochs(const wire::ContainerDirective& newest, GroupState& state) {
-  std::set<EpochNumber> epochs(newest.retained_epochs().begin(), newest.retained_epochs().end());
-  auto& commits = *state.history.mutable_digests();
-  while (!commits.empty() && commits.rbegin()->epoch() > state.recorded_through) {
-    epochs.insert(commits.rbegin()->epoch());
-    commits.RemoveLast();
-  }
-  for (auto epoch = epochs.upper_bound(state.recorded_through); epoch != epochs.end(); ++epoch) {
-    wire::GroupHistory::Commit& commit = *commits.Add();
-    commit.set_epoch(*epoch);
-    commit.mutable_digest()->set_batch_count(std::numeric_limits<uint64_t>::max());
-  }
-}
-
-std::vector<GroupState> rebuild_group_states(const wire::ContainerDirective& newest,
-                                             const ContainerInventory& inventory,
-                                             const GroupSources& sources) {
-  std::vector<GroupState> groups;
+CommitEvidence collect_evidence(const wire::ContainerDirective& newest,
+                                const ContainerInventory& inventory, const GroupSources& sources) {
+  CommitEvidence evidence{.total = decode_digest(newest.total()),
+                          .last_epoch = newest.highest_committed_epoch(),
+                          .committed = newest.committed_epochs()};
+  for (const auto& [epoch, digest] : inventory.sealed_digests) evidence.sealed_epochs.insert(epoch);
   for (const GroupId group : decode_layout(newest.info().layout()).get_group_ids()) {
-    if (sources[group].empty()) continue;
-    groups.push_back(rebuild_group(newest, inventory, group, sources[group]));
-  }
-  return groups;
-}
-
-Digest sum_totals(const std::vector<GroupState>& groups) {
-  Digest total;
-  for (const GroupState& group : groups) total += decode_digest(group.history.total());
-  return total;
-}
-
-// Whether `sum` and some of `epochs` add up to `expected`. Adds those to `selection`.
-bool select_epochs(std::span<const std::pair<EpochNumber, Digest>> epochs, Digest sum,
-                   const Digest& expected, std::vector<EpochNumber>& selection) {
-  if (sum == expected) return true;
-  if (epochs.empty() || sum.batch_count >= expected.batch_count) return false;
-  if (select_epochs(epochs.subspan(1), sum, expected, selection)) return true;
-  sum += epochs[0].second;
-  if (!select_epochs(epochs.subspan(1), sum, expected, selection)) return false;
-  selection.push_back(epochs[0].first);
-  return true;
-}
-
-// A record lists only the newest ranges of commits, but a group's members can have crashed with the
-// batches of an older one. The recorded total then shows which of such pending epochs committed.
-std::vector<EpochNumber> find_unlisted_commits(const wire::ContainerDirective& newest,
-                                               const ContainerInventory& inventory,
-                                               const std::vector<GroupState>& groups) {
-  constexpr size_t kMaxCandidateCount = 24;  // The search doubles with each.
-  std::map<EpochNumber, Digest> sums;
-  for (const GroupState& group : groups) {
-    for (const auto& [epoch, digest] :
-         find_pending_digests(inventory, GroupId(group.history.group()))) {
-      if (epoch > group.recorded_through && epoch <= newest.highest_committed_epoch() &&
-          !contains_epoch(newest.committed_epochs(), epoch)) {
-        sums[epoch] += decode_digest(digest);
+    HistoryEvidence& members = evidence.groups[group] = collect_pending_epochs(inventory, group);
+    for (const ServerId server : sources[group]) {
+      const ContainerInventory::Record* record = find_or_null(inventory.records, server);
+      if (record == nullptr) {
+        members.add_history({}, /*committed_epoch=*/0);
+        continue;
       }
+      members.add_history(get_group_history(*record->container, group),
+                          record->container->highest_committed_epoch(), record->is_verified);
     }
   }
-  std::vector<std::pair<EpochNumber, Digest>> candidates(sums.begin(), sums.end());
-  std::ranges::sort(candidates, {}, [&](const auto& candidate) {
-    return std::pair(!inventory.sealed_digests.contains(candidate.first), candidate.first);
-  });
-  candidates.resize(std::min(candidates.size(), kMaxCandidateCount));
-  std::vector<EpochNumber> epochs;
-  select_epochs(candidates, sum_totals(groups), decode_digest(newest.total()), epochs);
-  return epochs;
+  return evidence;
 }
 
-void rebuild_histories(wire::ContainerDirective newest, const ContainerInventory& inventory,
-                       const GroupSources& sources, stored::Container& container,
-                       std::vector<std::string>& undecided) {
-  std::vector<GroupState> groups = rebuild_group_states(newest, inventory, sources);
-  if (const auto epochs = find_unlisted_commits(newest, inventory, groups); !epochs.empty()) {
-    for (const EpochNumber epoch : epochs) {
-      wire::EpochRange& range = *newest.add_committed_epochs();
-      range.set_first(epoch);
-      range.set_last(epoch);
-    }
-    groups = rebuild_group_states(newest, inventory, sources);
+// Each retained epoch needs a placeholder, since a member can have installed only the earlier ones.
+void block_history(const wire::ContainerDirective& newest, RecordedHistory& group) {
+  append_placeholder(group.known_epoch + 1, group.history);
+  for (const EpochNumber epoch : newest.retained_epochs()) {
+    if (epoch > group.known_epoch + 1) append_placeholder(epoch, group.history);
   }
-  const Digest total = sum_totals(groups);
-  if (total != decode_digest(newest.total()) && !groups.empty()) {
+}
+
+Status add_histories(const wire::ContainerDirective& newest, const ContainerInventory& inventory,
+                     const GroupSources& sources, stored::Container& container,
+                     std::vector<std::string>& undecided) {
+  RebuiltHistories rebuilt = rebuild_histories(collect_evidence(newest, inventory, sources));
+  EpochNumber min_known_epoch = newest.highest_committed_epoch();
+  for (RecordedHistory& group : rebuilt.groups) {
+    if (!rebuilt.is_complete && !group.is_verified) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the digests of container {} do not add up, and the newest record of group "
+                        "{} may have a commit that a restore of the log has lost: start the other "
+                        "servers, or those of servers {} that missed leader changes on empty data "
+                        "directories",
+                        quote_text(newest.info().name()), group.history.group(),
+                        fmt::join(sources[GroupId(group.history.group())], ", "));
+    }
+    if (!rebuilt.is_complete && group.known_epoch < newest.highest_committed_epoch()) {
+      min_known_epoch = std::min(min_known_epoch, group.known_epoch);
+      block_history(newest, group);
+    }
+    if (get_last_written(group.history) != 0) *container.add_histories() = std::move(group.history);
+  }
+  if (min_known_epoch < newest.highest_committed_epoch()) {
     undecided.push_back(fmt::format(
         "container {}: the digests of {} batches do not add up to the recorded sum of {}; epochs "
         "above {} stay unavailable until a server with the missing batches returns",
-        quote_text(newest.info().name()), total.batch_count, newest.total().batch_count(),
-        std::ranges::min(groups, {}, &GroupState::recorded_through).recorded_through));
-    for (GroupState& group : groups) block_unrecorded_epochs(newest, group);
+        quote_text(newest.info().name()), rebuilt.batch_count, newest.total().batch_count(),
+        min_known_epoch));
   }
-  for (GroupState& group : groups) {
-    if (get_last_written(group.history) != 0) *container.add_histories() = std::move(group.history);
-  }
+  return {};
 }
 
 // Maps each to whether its decodable batches add up to the sum that its ranks reported.
@@ -200,7 +110,8 @@ std::map<EpochNumber, bool> list_undecided_epochs(const wire::ContainerDirective
   std::map<EpochNumber, Digest> sums;
   std::set<EpochNumber> undecodable_epochs;
   for (const auto& [group, replicas] : inventory.replicas) {
-    for (const auto& [epoch, digest] : find_pending_digests(inventory, group)) {
+    const HistoryEvidence evidence = collect_pending_epochs(inventory, group);
+    for (const auto& [epoch, digest] : evidence.pending_digests) {
       if (epoch <= newest.highest_committed_epoch()) continue;
       if (!contains_epoch(newest.aborted_epochs(), epoch)) sums[epoch] += decode_digest(digest);
       if (digest.batch_count() != 0 &&
@@ -243,7 +154,9 @@ void rebuild_commit_times(const wire::ContainerDirective& newest,
                           const ContainerInventory& inventory, stored::Retention& retention) {
   std::map<EpochNumber, const wire::CommitTime*> times;
   for (const auto& [server, record] : inventory.records) {
-    for (const wire::CommitTime& time : record->commit_times()) times[time.epoch()] = &time;
+    for (const wire::CommitTime& time : record.container->commit_times()) {
+      times[time.epoch()] = &time;
+    }
   }
   std::map<EpochNumber, uint64_t> uptimes_ms;
   for (const EpochNumber epoch : newest.retained_epochs()) {
@@ -288,7 +201,50 @@ stored::Retention rebuild_retention(const wire::ContainerDirective& newest) {
   return retention;
 }
 
+// A witness lists more ranges of commits than another server. The result has no gap, since a
+// server takes one for a commit that the log lacks.
+void merge_committed_ranges(const wire::ContainerDirective& record, EpochRanges& ranges) {
+  if (ranges.empty() || record.highest_committed_epoch() < ranges[0].first()) return;
+  EpochRanges merged;
+  for (const wire::EpochRange& range : record.committed_epochs()) {
+    if (range.first() >= ranges[0].first()) break;
+    wire::EpochRange& earlier = *merged.Add() = range;
+    earlier.set_last(std::min(range.last(), ranges[0].first() - 1));
+  }
+  merged.MergeFrom(ranges);
+  ranges = std::move(merged);
+}
+
+// A server that has yet to receive the last page of the list records the changes beside it.
+wire::PinList merge_named_snapshots(const ContainerInventory& inventory) {
+  const auto get_list_revision = [](const ContainerInventory::Record& record) {
+    return record.container->has_snapshots_revision() ? record.container->snapshots_revision()
+                                                      : record.revision;
+  };
+  const ContainerInventory::Record base =
+      std::ranges::max(std::views::values(inventory.records), {}, get_list_revision);
+  std::multimap<uint64_t, const wire::SnapshotChange*> changes;  // By revision.
+  for (const auto& [server, record] : inventory.records) {
+    for (const wire::SnapshotChange& change : record.container->snapshot_changes()) {
+      if (change.revision() > get_list_revision(base)) changes.emplace(change.revision(), &change);
+    }
+  }
+  SnapshotList list;
+  list.add_snapshots(base.container->named_snapshots());
+  for (const auto& [revision, change] : changes) list.apply_change(*change);
+  return list.encode_list();
+}
+
 }  // namespace
+
+void merge_records(const ContainerInventory& inventory, wire::ContainerDirective& newest) {
+  for (const auto& [server, record] : inventory.records) {
+    if (record.is_verified) {
+      merge_committed_ranges(*record.container, *newest.mutable_committed_epochs());
+    }
+  }
+  *newest.mutable_named_snapshots() = merge_named_snapshots(inventory);
+}
 
 Status add_confirmed_commit(EpochNumber epoch, const ContainerInventory& inventory,
                             wire::ContainerDirective& newest) {
@@ -319,17 +275,17 @@ Status add_confirmed_commit(EpochNumber epoch, const ContainerInventory& invento
   return {};
 }
 
-stored::Container rebuild_container(const wire::ContainerDirective& newest,
-                                    const ContainerInventory& inventory,
-                                    const GroupSources& sources,
-                                    std::vector<std::string>& undecided) {
+Result<stored::Container> rebuild_container(const wire::ContainerDirective& newest,
+                                            const ContainerInventory& inventory,
+                                            const GroupSources& sources,
+                                            std::vector<std::string>& undecided) {
   stored::Container container;
   *container.mutable_info() = newest.info();
   *container.mutable_total() = newest.total();
   *container.mutable_retention() = rebuild_retention(newest);
   rebuild_commit_times(newest, inventory, *container.mutable_retention());
   rebuild_outcomes(newest, inventory, container, undecided);
-  rebuild_histories(newest, inventory, sources, container, undecided);
+  RETURN_IF_ERROR(add_histories(newest, inventory, sources, container, undecided));
   return container;
 }
 

@@ -14,7 +14,12 @@ namespace epochstore::coordinator {
 
 // The parts of all inventories that concern one container.
 struct ContainerInventory {
-  std::map<ServerId, const wire::ContainerDirective*> records;
+  struct Record {
+    const wire::ContainerDirective* container = nullptr;
+    uint64_t revision = 0;    // Without the last ones that changed only pins.
+    bool is_verified = true;  // See wire::LogRebuild::min_verified_revision.
+  };
+  std::map<ServerId, Record> records;
   std::map<GroupId, std::map<ServerId, const wire::Inventory::Replica*>> replicas;
   std::map<EpochNumber, wire::Digest> sealed_digests;
 };
@@ -27,11 +32,14 @@ using GroupSources = IdVector<GroupId, std::vector<ServerId>>;
 Status add_confirmed_commit(EpochNumber epoch, const ContainerInventory& inventory,
                             wire::ContainerDirective& newest);
 
+// Adds the earlier commits, and the named snapshots, that other records have to `newest`.
+void merge_records(const ContainerInventory& inventory, wire::ContainerDirective& newest);
+
 // `newest` is the container's record at the highest revision. Appends to `undecided` as described
 // for RebuiltLog.
-stored::Container rebuild_container(const wire::ContainerDirective& newest,
-                                    const ContainerInventory& inventory,
-                                    const GroupSources& sources,
-                                    std::vector<std::string>& undecided);
+Result<stored::Container> rebuild_container(const wire::ContainerDirective& newest,
+                                            const ContainerInventory& inventory,
+                                            const GroupSources& sources,
+                                            std::vector<std::string>& undecided);
 
 }  // namespace epochstore::coordinator

@@ -3,12 +3,14 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <optional>
 #include <set>
 
 #include "common/error.h"
 #include "common/lookup.h"
 #include "coordinator/placement/server_loads.h"
 #include "coordinator/state/container.h"
+#include "protocol/container_record.h"
 #include "protocol/failure_domains.h"
 
 namespace epochstore::coordinator {
@@ -25,7 +27,30 @@ struct Listing {
   }
 };
 
+// The servers that have a replica of a group, each with the slot of its coded records.
+using Holders = std::map<ServerId, std::optional<uint32_t>>;
+
+// Makes the holders members of the newly placed `entry`, so that they keep their batches.
+void assign_holders(const Holders& holders, wire::GroupEntry& entry) {
+  auto& members = *entry.mutable_members();
+  std::set<const wire::Member*> assigned;
+  for (const bool has_slot : {true, false}) {
+    for (const auto& [server, slot] : holders) {
+      if (slot.has_value() != has_slot) continue;
+      const auto target = std::ranges::find_if(members, [&](const wire::Member& member) {
+        return !assigned.contains(&member) && member.slot() == slot.value_or(member.slot());
+      });
+      if (target == members.end()) continue;
+      const auto placed = std::ranges::find(members, server.value, &wire::Member::server);
+      if (placed != members.end()) placed->set_server(target->server());
+      target->set_server(server.value);
+      assigned.insert(&*target);
+    }
+  }
+}
+
 struct GroupEvidence {
+  Holders holders;
   std::vector<Listing> listings;  // By descending revision.
   Listing source;                 // Of the group's members.
   // The entries of rebuilt logs that `source` has proved obsolete.
@@ -42,11 +67,7 @@ using ProgressByContainer = std::map<uint64_t, Progress>;
 void add_progress(const wire::Inventory& inventory, GroupId group, ProgressByContainer& progress) {
   std::map<uint64_t, EpochNumber> last_written_epochs;
   for (const wire::ContainerDirective& record : inventory.containers()) {
-    const auto history =
-        std::ranges::find(record.groups(), group.value, &wire::GroupHistory::group);
-    if (history != record.groups().end()) {
-      last_written_epochs[record.container()] = get_last_written(*history);
-    }
+    last_written_epochs[record.container()] = get_last_written(get_group_history(record, group));
   }
   for (const wire::Inventory::Replica& replica : inventory.replicas()) {
     if (replica.group() != group.value) continue;
@@ -71,29 +92,18 @@ class GroupRebuilder {
         map_(*snapshot.mutable_map()),
         groups_(newest_.cluster().group_count()) {}
 
-  Result<GroupSources> rebuild_groups() {
+  Result<RebuiltGroups> rebuild_groups() {
     RETURN_IF_ERROR(collect_listings());
     GroupSources sources(groups_.size());
-    size_t unlisted_count = 0;
     for (const GroupId group : groups_.get_ids()) {
       wire::GroupEntry& entry = *map_.add_groups();
-      if (groups_[group].listings.empty()) {
-        unlisted_count += may_have_commits(group);
-        continue;
-      }
+      if (groups_[group].listings.empty()) continue;
       RETURN_IF_ERROR(choose_source(group));
       entry = *groups_[group].source.entry;
       for (const Listing& listing : groups_[group].listings) {
         if (find_member(entry, listing.get_server()))
           sources[group].push_back(listing.get_server());
       }
-    }
-    if (unlisted_count != 0) {
-      return make_error(
-          ErrorCode::kUnavailable,
-          "{} groups have no member among the {} servers that have a record: start the "
-          "other servers",
-          unlisted_count, inventories_.size());
     }
     if (!has_valid_layouts(map_)) {
       return make_error(ErrorCode::kCorruption, "the record of server {} has malformed layouts",
@@ -103,28 +113,18 @@ class GroupRebuilder {
       RETURN_IF_ERROR(place_unlisted_groups(layout));
     list_absent_servers();
     for (const GroupId group : groups_.get_ids()) {
-      if (!sources[group].empty()) RETURN_IF_ERROR(check_missing_members(group));
+      if (!sources[group].empty()) check_missing_members(group);
     }
     report_needed_servers();
-    return sources;
+    return RebuiltGroups{std::move(sources), std::move(unrecorded_groups_)};
   }
 
  private:
-  bool may_have_commits(GroupId group) const {
-    const auto& layouts = map_.added_layouts();
-    return layouts.empty() || group.value < layouts[0].first_group() ||
-           std::ranges::any_of(
-               newest_.containers(),
-               [&](const wire::ContainerDirective& record) {
-                 return record.highest_committed_epoch() != 0 &&
-                        decode_layout(record.info().layout()).contains_group(group);
-               });
-  }
-
-  // The log can be lost before the members of a new layout's groups have recorded them.
+  // The log can be lost before the members of a new or moved group have recorded it.
   Status place_unlisted_groups(const GroupLayout& layout) {
     const auto is_unlisted = [this](GroupId group) { return groups_[group].listings.empty(); };
-    if (std::ranges::none_of(layout.get_group_ids(), is_unlisted)) return {};
+    const auto unlisted_count = std::ranges::count_if(layout.get_group_ids(), is_unlisted);
+    if (unlisted_count == 0) return {};
     const auto entries =
         place_groups(map_, IdVector<ServerId, double>(map_.servers_size(), 1), layout);
     RETURN_IF_ERROR(entries);
@@ -132,7 +132,13 @@ class GroupRebuilder {
       if (!is_unlisted(group)) continue;
       wire::GroupEntry& entry = *map_.mutable_groups(static_cast<int>(group.value));
       entry = (*entries)[group.value - layout.first_group];
+      assign_holders(groups_[group].holders, entry);
       for (wire::Member& member : *entry.mutable_members()) member.set_assignment(map_.version());
+      unrecorded_groups_[group] =
+          make_error(ErrorCode::kUnavailable,
+                     "{} groups have no member among the {} servers that have a record: start the "
+                     "other servers",
+                     unlisted_count, inventories_.size());
     }
     return {};
   }
@@ -152,6 +158,11 @@ class GroupRebuilder {
                             inventory->server(), group.id(), groups_.size(), map_.servers_size());
         }
         groups_[GroupId(group.id())].listings.push_back({inventory, &group.entry()});
+      }
+      for (const wire::Inventory::Replica& replica : inventory->replicas()) {
+        if (replica.group() >= groups_.size()) continue;
+        auto& slot = groups_[GroupId(replica.group())].holders[ServerId(inventory->server())];
+        if (replica.has_slot()) slot = replica.slot();
       }
     }
     return {};
@@ -232,15 +243,16 @@ class GroupRebuilder {
 
   // A commit needs two copies of a group. Two missing members can hide one, and so can one missing
   // member and a server that joined the group while the other members were down.
-  Status check_missing_members(GroupId group) {
+  void check_missing_members(GroupId group) {
     const GroupEvidence& evidence = groups_[group];
     const wire::ClusterRecord& source = evidence.source.inventory->cluster();
     const bool has_moved = has_former_member(evidence);
     if (has_moved && evidence.listings.size() < kMinCopyCount) {
-      return make_error(ErrorCode::kUnavailable,
-                        "the replicas of group {} have moved to servers that are down or empty: "
-                        "start the other servers",
-                        group);
+      unrecorded_groups_[group] =
+          make_error(ErrorCode::kUnavailable,
+                     "the replicas of group {} have moved to servers that are down or empty: "
+                     "start the other servers",
+                     group);
     }
     const std::vector<ServerId> missing_members = list_missing_members(*evidence.source.entry);
     const bool has_missing_member =
@@ -250,13 +262,13 @@ class GroupRebuilder {
         });
     if (missing_members.size() < kMinCopyCount &&
         !(has_absent_quorum_ && (has_moved || has_missing_member))) {
-      return {};
+      return;
     }
     ++undecided_group_count_;
     needed_servers_.insert(missing_members.begin(), missing_members.end());
     if (has_absent_quorum_) needed_servers_.insert(absent_servers_.begin(), absent_servers_.end());
     // Under the newest known map, a further member has a revision that the rebuilt log lacks.
-    if (source.map_version() == newest_.cluster().map_version()) return {};
+    if (source.map_version() == newest_.cluster().map_version()) return;
     // Otherwise it needs a limit, or it would drop its replica when it returns.
     for (const ServerId server : absent_servers_) {
       if (find_member(*evidence.source.entry, server)) continue;
@@ -264,7 +276,6 @@ class GroupRebuilder {
           revision_limits_.try_emplace(server, source.revision().number()).first->second;
       limit = std::min(limit, source.revision().number());
     }
-    return {};
   }
 
   void report_needed_servers() {
@@ -292,12 +303,13 @@ class GroupRebuilder {
   size_t undecided_group_count_ = 0;
   std::set<ServerId> needed_servers_;
   std::map<ServerId, uint64_t> revision_limits_;
+  std::map<GroupId, Status> unrecorded_groups_;
 };
 
 }  // namespace
 
-Result<GroupSources> rebuild_groups(const Inventories& inventories, stored::Snapshot& snapshot,
-                                    std::vector<std::string>& undecided) {
+Result<RebuiltGroups> rebuild_groups(const Inventories& inventories, stored::Snapshot& snapshot,
+                                     std::vector<std::string>& undecided) {
   return GroupRebuilder(inventories, snapshot, undecided).rebuild_groups();
 }
 

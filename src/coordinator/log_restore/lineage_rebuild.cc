@@ -8,13 +8,13 @@
 #include <set>
 
 #include "common/error.h"
+#include "protocol/container_record.h"
 
 namespace epochstore::coordinator {
 namespace {
 
-// Omits the last revisions if they changed only pins, since a rebuild replaces all pins.
 uint64_t get_base_number(const wire::ClusterRecord& record) {
-  return record.revision().number() - record.revision().pin_revision_count();
+  return epochstore::get_base_number(record.revision());
 }
 
 // Up to get_base_number().
@@ -66,29 +66,38 @@ Status make_fork_error(const Inventories& inventories, uint64_t number) {
       number, fmt::join(sides, " contradicts that of "));
 }
 
-// Only the leaderships of the newest record prove that another one precedes it.
 void report_unverifiable_servers(const Inventories& inventories,
                                  std::vector<std::string>& undecided) {
-  uint64_t first_number = 0;
-  for (const wire::Leadership& leadership :
-       std::views::reverse(inventories.front()->cluster().leaderships())) {
-    if (leadership.id() == 0) break;
-    first_number = leadership.first_number();
-  }
-  first_number = std::min(first_number, get_base_number(inventories.front()->cluster()));
   std::set<uint32_t> servers;
   for (const wire::Inventory* inventory : inventories) {
-    if (get_base_number(inventory->cluster()) < first_number) servers.insert(inventory->server());
+    if (!is_verified_record(inventory->cluster(), inventories.front()->cluster())) {
+      servers.insert(inventory->server());
+    }
   }
   if (servers.empty()) return;
   undecided.push_back(fmt::format(
-      "servers {} have missed too many leader changes to be verified; if the coordinators were "
-      "restored from a backup since they stopped, they can serve a lost commit: then start them on "
-      "empty data directories instead",
+      "servers {} have missed too many leader changes to be verified; they discard each replica "
+      "whose digests the rebuilt log does not confirm, and copy it from the other members",
       fmt::join(servers, ", ")));
 }
 
 }  // namespace
+
+uint64_t get_min_verified_revision(const wire::ClusterRecord& newest) {
+  // Servers of release 0.8.0 recorded no leaderships.
+  if (newest.leaderships().empty()) return newest.revision().number() + 1;
+  uint64_t number = 0;
+  for (const wire::Leadership& leadership : std::views::reverse(newest.leaderships())) {
+    if (leadership.id() == 0) break;
+    number = leadership.first_number();
+  }
+  return std::min(number, get_base_number(newest));
+}
+
+bool is_verified_record(const wire::ClusterRecord& record, const wire::ClusterRecord& newest) {
+  return record.revision().leadership() == newest.revision().leadership() ||
+         get_base_number(record) >= get_min_verified_revision(newest);
+}
 
 Result<stored::Lineage> rebuild_lineage(const Inventories& inventories,
                                         std::vector<std::string>& undecided) {

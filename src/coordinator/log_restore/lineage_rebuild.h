@@ -10,4 +10,9 @@ namespace epochstore::coordinator {
 Result<stored::Lineage> rebuild_lineage(const Inventories& inventories,
                                         std::vector<std::string>& undecided);
 
+// `newest` proves that a record from this revision on precedes it, unless rebuild_lineage() fails.
+uint64_t get_min_verified_revision(const wire::ClusterRecord& newest);
+// Whether `record` is proved to precede `newest`.
+bool is_verified_record(const wire::ClusterRecord& record, const wire::ClusterRecord& newest);
+
 }  // namespace epochstore::coordinator

@@ -11,6 +11,7 @@
 #include "coordinator/log_restore/lineage_rebuild.h"
 #include "coordinator/state/state_machine.h"
 #include "coordinator/state/witness_set.h"
+#include "protocol/blocked_history.h"
 #include "protocol/container_record.h"
 #include "protocol/data/catalog.h"
 
@@ -35,7 +36,7 @@ Result<Inventories> sort_inventories(const std::vector<wire::Inventory>& invento
   std::ranges::sort(sorted, std::greater(), [](const wire::Inventory* inventory) {
     // A backup that never served can have added revisions, but only within pin_revision_count.
     const wire::LogRevision& revision = inventory->cluster().revision();
-    return std::pair(revision.number() - revision.pin_revision_count(), revision.number());
+    return std::pair(get_base_number(revision), revision.number());
   });
   return sorted;
 }
@@ -113,15 +114,31 @@ void rebuild_uptime(stored::Snapshot& snapshot) {
   snapshot.mutable_lineage()->mutable_hold()->set_restart_uptime_ms(snapshot.uptime_ms());
 }
 
-// A server on an older copy of its disk has the record of one that was down. So no set of servers
-// proves that an absent one has no later commit.
-void report_absent_servers(const std::vector<wire::Inventory>& inventories, RebuiltLog& log) {
-  const wire::ClusterMap& map = log.snapshot.map();
+// Those that have not answered, without the removed ones.
+std::set<uint32_t> list_absent_servers(const std::vector<wire::Inventory>& inventories,
+                                       const wire::ClusterMap& map) {
   std::set<uint32_t> servers;
   for (int index = 0; index < map.servers_size(); ++index) {
     if (map.servers(index).state() != wire::ServerEntry::REMOVED) servers.insert(index);
   }
   for (const wire::Inventory& inventory : inventories) servers.erase(inventory.server());
+  return servers;
+}
+
+// The true members of such a group would drop their replicas when they return.
+Status check_unrecorded_groups(const RebuiltGroups& groups, const stored::Snapshot& snapshot) {
+  for (const stored::Container& container : snapshot.containers()) {
+    for (const wire::GroupHistory& history : container.histories()) {
+      const Status* error = find_or_null(groups.unrecorded_groups, GroupId(history.group()));
+      if (error && is_blocked(history)) return *error;
+    }
+  }
+  return {};
+}
+
+// A server on an older copy of its disk has the record of one that was down. So no set of servers
+// proves that an absent one has no later commit.
+void report_absent_servers(const std::set<uint32_t>& servers, RebuiltLog& log) {
   if (servers.empty()) return;
   log.undecided.push_back(
       fmt::format("servers {} do not answer; if another server runs on an older copy of its disk "
@@ -143,10 +160,13 @@ void fence_earlier_launches(const wire::LogRevision& revision, stored::Container
 
 Status rebuild_containers(const Inventories& inventories, const GroupSources& sources,
                           ConfirmedCommits commits, RebuiltLog& log) {
+  const wire::Inventory& newest = *inventories.front();
   std::map<uint64_t, ContainerInventory> containers;
   for (const wire::Inventory* inventory : inventories) {
+    const bool is_verified = is_verified_record(inventory->cluster(), newest.cluster());
     for (const wire::ContainerDirective& record : inventory->containers()) {
-      containers[record.container()].records[ServerId(inventory->server())] = &record;
+      containers[record.container()].records[ServerId(inventory->server())] = {
+          &record, get_base_number(inventory->cluster().revision()), is_verified};
     }
     for (const wire::Inventory::Seal& seal : inventory->seals()) {
       containers[seal.container()].sealed_digests[seal.epoch()] = seal.digest();
@@ -163,7 +183,6 @@ Status rebuild_containers(const Inventories& inventories, const GroupSources& so
       }
     }
   }
-  const wire::Inventory& newest = *inventories.front();
   for (wire::ContainerDirective record : newest.containers()) {
     if (!record.info().has_layout()) {  // Servers of release 0.8.0 recorded none.
       *record.mutable_info()->mutable_layout() =
@@ -174,12 +193,15 @@ Status rebuild_containers(const Inventories& inventories, const GroupSources& so
                         "the record of server {} has container {} in groups that its map lacks",
                         newest.server(), quote_text(record.info().name()));
     }
+    merge_records(containers.at(record.container()), record);
     for (const EpochNumber epoch : commits[record.info().name()]) {
       RETURN_IF_ERROR(add_confirmed_commit(epoch, containers.at(record.container()), record));
     }
     commits.erase(record.info().name());
-    *log.snapshot.add_containers() =
+    Result<stored::Container> container =
         rebuild_container(record, containers.at(record.container()), sources, log.undecided);
+    RETURN_IF_ERROR(container);
+    *log.snapshot.add_containers() = *std::move(container);
   }
   uint64_t next_container = newest.cluster().next_container();
   for (auto entry = containers.lower_bound(next_container); entry != containers.end(); ++entry) {
@@ -248,11 +270,13 @@ Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
   // The same witnesses must record the rebuilt log, or they would accept backups of the lost one.
   *map.mutable_witnesses() = newest.witnesses();
   add_initial_witnesses(map);  // Servers of release 0.8.0 recorded none.
-  const Result<GroupSources> sources = rebuild_groups(*sorted, snapshot, log.undecided);
-  RETURN_IF_ERROR(sources);
-  if (log.undecided.empty()) report_absent_servers(inventories, log);
+  const Result<RebuiltGroups> groups = rebuild_groups(*sorted, snapshot, log.undecided);
+  RETURN_IF_ERROR(groups);
+  const std::set<uint32_t> absent_servers = list_absent_servers(inventories, map);
+  if (log.undecided.empty()) report_absent_servers(absent_servers, log);
   log.undecided.insert(log.undecided.end(), unverifiable.begin(), unverifiable.end());
-  RETURN_IF_ERROR(rebuild_containers(*sorted, *sources, commits, log));
+  RETURN_IF_ERROR(rebuild_containers(*sorted, groups->sources, commits, log));
+  if (!absent_servers.empty()) RETURN_IF_ERROR(check_unrecorded_groups(*groups, snapshot));
 
   // A server that still runs can replace an incarnation that has never reported, but not the
   // absence of one.
@@ -280,6 +304,8 @@ Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
   snapshot.mutable_calls()->set_min_call_count(snapshot.calls().call_count());
   for (stored::Container& container : *snapshot.mutable_containers()) {
     fence_earlier_launches(revision, container);
+    container.mutable_info()->mutable_rebuilds()->rbegin()->set_min_verified_revision(
+        get_min_verified_revision(newest));
   }
   add_unpublished_commits(*sorted, log);
   rebuild_uptime(snapshot);

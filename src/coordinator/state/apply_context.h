@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <string>
 #include <vector>
 
 #include "coordinator/state/certificates.h"
@@ -16,6 +17,8 @@ struct EpochId {
 
   auto operator<=>(const EpochId&) const = default;
 };
+
+using SnapshotId = std::pair<uint64_t /*container*/, std::string /*name*/>;
 
 struct AppliedCommit {
   EpochId id;
@@ -35,7 +38,8 @@ struct Changes {
   std::set<ServerId> servers;     // They joined or left a group, or became witnesses.
   std::set<uint64_t> broadcast_containers;  // A subset of `containers`.
   std::set<uint64_t> pinned_containers;     // They have a new pin.
-  std::set<uint64_t> snapshot_containers;   // Those of `containers` whose named snapshots changed.
+  std::set<uint64_t> snapshot_containers;   // Those of `containers` with all new named snapshots.
+  std::set<SnapshotId> snapshots;           // Created, locked or deleted in `containers`.
   std::set<uint64_t> published_containers;
   std::set<uint64_t> trimmed_containers;  // Their publication released epochs.
   std::vector<EpochId> sealed_epochs;

@@ -300,6 +300,11 @@ Status Container::drop_digests(const stored::DropDigests& command) {
   return {};
 }
 
+void Container::restore_histories(const stored::RestoreHistories& command, ApplyContext& context) {
+  histories_.restore_histories(command, total_digest_);
+  context.changes.broadcast_container(get_id());
+}
+
 Status Container::check_deletion(bool force, uint64_t unix_ms) const {
   const auto& snapshots = retention_.get_named_snapshots();
   for (const auto& [name, snapshot] : snapshots) RETURN_IF_ERROR(check_lock(snapshot, unix_ms));

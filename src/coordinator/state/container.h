@@ -60,6 +60,7 @@ class Container {
   }
   Status commit_epoch(const stored::CommitEpoch& command, ApplyContext& context);
   Status drop_digests(const stored::DropDigests& command);
+  void restore_histories(const stored::RestoreHistories& command, ApplyContext& context);
   Status record_replication(const stored::RecordReplication& command, ApplyContext& context);
   Status record_publication(const stored::RecordPublication& command, ApplyContext& context);
   // See stored::EpochHold.

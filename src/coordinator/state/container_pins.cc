@@ -133,7 +133,7 @@ Result<wire::PinInfo> Container::create_named_snapshot(
   RETURN_IF_ERROR(admit_held_epoch(snapshot.epoch(), /*is_pin=*/false, context));
   retention_.add_named_snapshot(snapshot);
   context.changes.broadcast_container(get_id());
-  context.changes.snapshot_containers.insert(get_id());
+  context.changes.snapshots.emplace(get_id(), request.name());
   return snapshot;
 }
 
@@ -167,7 +167,7 @@ Status Container::delete_named_snapshot(const std::string& name, const Credentia
   RETURN_IF_ERROR(check_lock(*snapshot, context.unix_ms));
   retention_.delete_named_snapshot(name);
   context.changes.broadcast_container(get_id());
-  context.changes.snapshot_containers.insert(get_id());
+  context.changes.snapshots.emplace(get_id(), name);
   return {};
 }
 
@@ -184,7 +184,7 @@ Result<wire::PinInfo> Container::set_snapshot_lock(const std::string& name,
   }
   retention_.add_named_snapshot(*snapshot);
   context.changes.broadcast_container(get_id());
-  context.changes.snapshot_containers.insert(get_id());
+  context.changes.snapshots.emplace(get_id(), name);
   return snapshot;
 }
 

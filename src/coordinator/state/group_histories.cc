@@ -4,7 +4,7 @@
 #include <bit>
 
 #include "common/error.h"
-#include "epochstore/limits.h"
+#include "protocol/blocked_history.h"
 #include "protocol/container_record.h"
 #include "protocol/encoded_field.h"
 #include "protocol/group_digests.h"
@@ -32,6 +32,7 @@ void encode_history(const wire::GroupHistory& history, Entry& entry, std::string
   const auto& commits = history.digests();
   entry.digest_count = static_cast<uint32_t>(commits.size());
   entry.total_size = measure_total_field(history);
+  entry.is_blocked = is_blocked(history);
   entry.first_listed_epoch = commits.empty() ? 0 : commits[0].epoch();
   entry.last_written = get_last_written(history);
   entry.previous_written =
@@ -94,6 +95,7 @@ void GroupHistories::append_commit(EpochNumber epoch, const wire::GroupDigests& 
     *suffix.mutable_total() = encode_digest(digest);
     suffix.AppendToString(&encoded);
     entry.total_size = measure_total_field(suffix);
+    entry.is_blocked = false;
     if (entry.digest_count++ == 0) entry.first_listed_epoch = epoch;
     entry.previous_written = std::exchange(entry.last_written, epoch);
   });
@@ -122,9 +124,43 @@ void GroupHistories::drop_digests(const stored::DropDigests& command) {
     prefix.SerializeToString(&encoded_prefix);
     encoded.replace(0, encoded.size() - entry.total_size, encoded_prefix);
     entry.digest_count = 0;
+    entry.is_blocked = false;
     entry.first_listed_epoch = 0;
     entry.previous_written = entry.last_written;
   });
+}
+
+void GroupHistories::restore_histories(const stored::RestoreHistories& command,
+                                       const Digest& total) {
+  std::vector<Update> updates;
+  for (int index = 0; index < command.histories_size(); ++index) {
+    const Entry* entry = find_entry(GroupId(command.histories(index).group()));
+    if (entry != nullptr && entry->is_blocked) updates.emplace_back(entry->group, index);
+  }
+  if (updates.empty()) return;
+  update_histories(std::move(updates), [&](int index, Entry& entry, std::string& encoded) {
+    encode_history(command.histories(index), entry, encoded);
+  });
+  if (blocked_count_ != 0) return;
+  // The digests of an accepted loss are in no history, and a later rebuild would search for them.
+  Digest remainder = total;
+  for (const Entry& entry : get_entries())
+    remainder -= decode_digest(decode_history(entry).total());
+  if (remainder == Digest()) return;
+  auto entries = get_entries();
+  const GroupId group = std::ranges::max(entries, {}, &Entry::last_written).group;
+  update_histories({{group, 0}}, [&](int /*argument*/, Entry& entry, std::string& encoded) {
+    edit_parsed_history(entry, encoded,
+                        [&](wire::GroupHistory& history) { add_to_total(remainder, history); });
+  });
+}
+
+EpochNumber GroupHistories::get_min_listed_epoch() const {
+  EpochNumber epoch = kMaxEpoch;
+  for (const std::shared_ptr<const Page>& page : pages_) {
+    if (page) epoch = std::min(epoch, page->min_listed_epoch);
+  }
+  return epoch;
 }
 
 const Entry* GroupHistories::find_entry(GroupId group) const {
@@ -187,6 +223,9 @@ void GroupHistories::update_page(std::span<const Update> updates, Updater update
     entry.offset = static_cast<uint32_t>(fields.size() - encoded.size());
     entry.size = static_cast<uint32_t>(encoded.size());
     page.entries.push_back(entry);
+    if (entry.digest_count != 0) {
+      page.min_listed_epoch = std::min(page.min_listed_epoch, entry.first_listed_epoch);
+    }
   };
 
   auto kept = previous.entries.begin();
@@ -216,6 +255,7 @@ void GroupHistories::update_page(std::span<const Update> updates, Updater update
 
 void GroupHistories::count_digests(const Entry& entry, int sign) {
   digest_count_ += sign * int64_t{entry.digest_count};
+  if (entry.is_blocked) blocked_count_ += sign;
   if (entry.digest_count != 0 && entry.last_written == newest_epoch_) newest_digest_count_ += sign;
 }
 

@@ -10,7 +10,9 @@
 #include "common/buffer.h"
 #include "common/identifiers.h"
 #include "coordinator/state/stored.pb.h"
+#include "epochstore/limits.h"
 #include "epochstore/types.h"
+#include "protocol/data/digest.h"
 
 namespace epochstore::coordinator {
 
@@ -29,6 +31,7 @@ class GroupHistories {
     uint32_t size = 0;
     uint32_t digest_count = 0;
     uint32_t total_size = 0;             // Of its last field if that is `total`, and otherwise 0.
+    bool is_blocked = false;             // See protocol/blocked_history.h.
     EpochNumber first_listed_epoch = 0;  // Of the first digest; 0 if there is none.
     EpochNumber last_written = 0;
     EpochNumber previous_written = 0;  // Equals `last_written` if there is no digest.
@@ -41,6 +44,8 @@ class GroupHistories {
   void append_commit(EpochNumber epoch, const wire::GroupDigests& digests);
   // `groups` and `through_epochs` have equal lengths. Ignores groups without a history.
   void drop_digests(const stored::DropDigests& command);
+  // Once no history is blocked, their totals add up to `total`, that of the container.
+  void restore_histories(const stored::RestoreHistories& command, const Digest& total);
 
   // Ascending by group.
   auto get_entries() const {
@@ -50,6 +55,9 @@ class GroupHistories {
     return pages_ | std::views::transform(get_page_entries) | std::views::join;
   }
   size_t get_entry_count() const { return entry_count_; }
+  size_t get_blocked_count() const { return blocked_count_; }
+  // The lowest epoch of any listed digest, or kMaxEpoch.
+  EpochNumber get_min_listed_epoch() const;
   // Null if the group was never written. Takes constant time.
   const Entry* find_entry(GroupId group) const;
   // 0 if the group was never written.
@@ -67,6 +75,7 @@ class GroupHistories {
   // Covers 64 consecutive groups.
   struct Page {
     uint64_t written_groups = 0;  // A bit for each.
+    EpochNumber min_listed_epoch = kMaxEpoch;
     std::vector<Entry> entries;
     Buffer encoded_fields;
   };
@@ -84,6 +93,7 @@ class GroupHistories {
 
   std::vector<std::shared_ptr<const Page>> pages_;  // Null where no group is written.
   size_t entry_count_ = 0;
+  size_t blocked_count_ = 0;
   EpochNumber newest_epoch_ = 0;
   uint64_t digest_count_ = 0;
   uint64_t newest_digest_count_ = 0;  // Of `newest_epoch_`.

@@ -245,6 +245,12 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
       return apply_to_container(command.drop_digests(), [](Container& target, const auto& body) {
         return target.drop_digests(body);
       });
+    case stored::Command::kRestoreHistories:
+      return apply_to_container(command.restore_histories(),
+                                [&](Container& target, const auto& body) {
+                                  target.restore_histories(body, context);
+                                  return Status();
+                                });
     case stored::Command::kRecordReplication:
       return apply_to_container(command.record_replication(),
                                 [&](Container& target, const auto& body) {

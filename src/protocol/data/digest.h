@@ -13,10 +13,13 @@ struct Digest {
   Hash128 sum;
 
   void add_hash(const Hash128& hash) { *this += Digest{1, hash}; }
-  void remove_hash(const Hash128& hash) {
-    --batch_count;
-    sum.high -= hash.high + (sum.low < hash.low ? 1 : 0);
-    sum.low -= hash.low;
+  void remove_hash(const Hash128& hash) { *this -= Digest{1, hash}; }
+
+  Digest& operator-=(const Digest& other) {
+    batch_count -= other.batch_count;
+    sum.high -= other.sum.high + (sum.low < other.sum.low ? 1 : 0);
+    sum.low -= other.sum.low;
+    return *this;
   }
 
   Digest& operator+=(const Digest& other) {

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "common/id_vector.h"
 #include "common/lookup.h"
+#include "protocol/blocked_history.h"
 #include "server/replication/part_stream.h"
 #include "server/replication/transfer_requests.h"
 
@@ -153,6 +155,15 @@ Task<> Salvager::open_streams(Attempt& attempt, const wire::Message& request) {
     }
     // A suspected server that answers may have a disk that has failed only for now.
     if (cluster.is_suspected(server) ? !cluster.is_removed_and_down(server) : !is_open) {
+      attempt.awaited_servers.push_back(server.value);
+    }
+  }
+  // The batches of another group can complete the container's total, which unblocks this one.
+  const ContainerState* container = cluster.find_container(attempt.replica.container);
+  if (container == nullptr || !is_blocked(container->get_history(attempt.replica.group))) co_return;
+  for (const ServerId server : list_ids<ServerId>(cluster.get_map().servers_size())) {
+    if (server != context_.id && !calls.contains(server) && cluster.is_suspected(server) &&
+        !cluster.is_removed_and_down(server)) {
       attempt.awaited_servers.push_back(server.value);
     }
   }
