@@ -66,19 +66,47 @@ Status keep_epoch(Session& session, const wire::ContainerInfo& container, uint64
       status.message());
 }
 
+using GroupMembers = std::map<uint32_t /*group*/, std::vector<uint32_t>>;
+
+// A member of a coded group can have intact fragments of a lost record, and so report no loss.
+// Removes those from `members` that have the loss markers. As for full copies, the command does not
+// wait for a member whose repair fails.
+Status update_unmarked_members(Session& session, const LossSurvey& survey, GroupMembers& members) {
+  cluster::AdminClient& admin = **session.get_admin_client();
+  for (auto& [group, servers] : members) {
+    servers = survey.find_unmarked_members(admin, group, std::move(servers));
+  }
+  std::erase_if(members, [](const auto& entry) { return entry.second.empty(); });
+  if (members.empty()) return {};
+  const auto status = admin.get_cluster_status(cluster::AdminClient::kCallTimeout);
+  RETURN_IF_ERROR(status);
+  if (std::ranges::count(status->problems(), "repair_failed", &wire::Problem::kind) != 0) {
+    members.clear();
+  }
+  return {};
+}
+
 // Repeats the acceptance, which a server forgets at a restart, until each group is rebuilt.
 Status accept_losses(Session& session, const wire::ContainerInfo& container,
                      const GroupLosses& losses, const LossSurvey& survey) {
   ProgressBar progress("rebuilding");
   int unreported_poll_count = 0;
+  GroupMembers unmarked_members;
+  if (decode_layout(container.layout()).is_coded()) {
+    for (const auto& [group, loss] : losses) unmarked_members[group] = survey.list_members(group);
+  }
   for (Result<LossListing> listing = LossListing{losses};;
        listing = list_losses(session, container)) {
     RETURN_IF_ERROR(listing);
     const GroupLosses& remaining = listing->losses;
     const auto unfinished = std::ranges::find_if(
         losses, [&](const auto& entry) { return !listing->is_rebuilt(entry.second.report); });
-    if (remaining.empty() && unfinished == losses.end()) return {};
-    unreported_poll_count = remaining.empty() ? unreported_poll_count + 1 : 0;
+    if (remaining.empty() && unfinished == losses.end()) {
+      RETURN_IF_ERROR(update_unmarked_members(session, survey, unmarked_members));
+      if (unmarked_members.empty()) return {};
+    }
+    unreported_poll_count =
+        remaining.empty() && unfinished != losses.end() ? unreported_poll_count + 1 : 0;
     if (unreported_poll_count == kMaxUnreportedPollCount) {
       return make_error(
           ErrorCode::kUnavailable,

@@ -298,25 +298,61 @@ void LossSurvey::add_absences(wire::AcceptLossRequest& request) const {
   }
 }
 
+std::set<uint64_t> LossSurvey::list_affected_epochs(uint32_t group) const {
+  std::set<uint64_t> epochs;
+  for (const auto& extent : losses_.at(group).report.extents()) {
+    epochs.insert(find_affected_epoch(container_, extent));
+  }
+  return epochs;
+}
+
+cluster::NodeCall LossSurvey::make_verify_call(uint32_t server, uint32_t group, uint64_t epoch,
+                                               bool is_lower_bound) const {
+  cluster::NodeCall call{map_.servers(static_cast<int>(server)).address()};
+  call.request.mutable_verify()->set_group(group);
+  wire::ReadView& view = *call.request.mutable_verify()->mutable_view();
+  view.set_container(container_.id());
+  view.set_epoch(epoch);
+  view.set_is_lower_bound(is_lower_bound);
+  return call;
+}
+
+std::vector<uint32_t> LossSurvey::list_members(uint32_t group) const {
+  std::vector<uint32_t> servers;
+  for (const wire::Member& member : map_.groups(static_cast<int>(group)).members()) {
+    servers.push_back(member.server());
+  }
+  return servers;
+}
+
+std::vector<uint32_t> LossSurvey::find_unmarked_members(AdminClient& admin, uint32_t group,
+                                                        std::vector<uint32_t> servers) const {
+  std::erase_if(servers, [&](uint32_t server) {
+    return std::ranges::none_of(list_affected_epochs(group), [&](uint64_t epoch) {
+      const auto verify_view = [&](bool is_lower_bound) {
+        const cluster::NodeCall call = make_verify_call(server, group, epoch, is_lower_bound);
+        return admin.exchange_with_nodes({call}, std::nullopt).front().status().code();
+      };
+      // Commits may have resumed, and released the epoch.
+      ErrorCode code = verify_view(/*is_lower_bound=*/false);
+      if (code == ErrorCode::kSnapshotReleased) code = verify_view(/*is_lower_bound=*/true);
+      return code == ErrorCode::kCorruption;
+    });
+  });
+  return servers;
+}
+
 bool LossSurvey::is_group_intact(AdminClient& admin, uint32_t group) const {
   const auto& extents = losses_.at(group).report.extents();
   // A loss is accepted as a whole, and the marker of a key range shows in every later view. That
   // matters since commits may have resumed, and released the affected epochs.
   const bool has_key_range = std::ranges::any_of(extents, &wire::LossReport::Extent::is_key_range);
-  std::set<uint64_t> epochs;
-  for (const auto& extent : extents) epochs.insert(find_affected_epoch(container_, extent));
-  for (const uint64_t epoch : epochs) {
+  for (const uint64_t epoch : list_affected_epochs(group)) {
     if (epoch == 0) return false;
-    wire::Message request;
-    request.mutable_verify()->set_group(group);
-    wire::ReadView& view = *request.mutable_verify()->mutable_view();
-    view.set_container(container_.id());
-    view.set_epoch(epoch);
-    view.set_is_lower_bound(has_key_range);
     bool has_intact_replica = false;
-    for (const wire::Member& member : map_.groups(static_cast<int>(group)).members()) {
-      const std::string& address = map_.servers(static_cast<int>(member.server())).address();
-      const auto responses = admin.call_nodes({{address, request}}, std::nullopt);
+    for (const uint32_t server : list_members(group)) {
+      const auto responses =
+          admin.call_nodes({make_verify_call(server, group, epoch, has_key_range)}, std::nullopt);
       if (!responses.front().is_ok()) continue;
       const wire::VerifyResponse& summary = responses.front()->verify_response();
       if (summary.has_lost_key_range() || summary.lost_extent_count() != 0) return false;

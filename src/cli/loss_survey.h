@@ -46,6 +46,11 @@ class LossSurvey {
   // Adds the objects whose names provably do not exist at the lost key ranges of the request's
   // group, and the epochs after which the others were created.
   void add_absences(wire::AcceptLossRequest& request) const;
+  // After the acceptance in a coded group: has `servers` decode it. Returns those that cannot,
+  // which thereby learn that they must copy the replica with the loss markers.
+  std::vector<uint32_t> find_unmarked_members(cluster::AdminClient& admin, uint32_t group,
+                                              std::vector<uint32_t> servers) const;
+  std::vector<uint32_t> list_members(uint32_t group) const;
   // After the acceptance: whether `group` has provably recovered all data of its loss.
   bool is_group_intact(cluster::AdminClient& admin, uint32_t group) const;
   // Groups without a reported loss whose part of the catalog no server could list.
@@ -73,6 +78,9 @@ class LossSurvey {
   LossSurvey(const wire::ContainerInfo& container, const GroupLosses& losses)
       : container_(container), layout_(decode_layout(container.layout())), losses_(losses) {}
 
+  std::set<uint64_t> list_affected_epochs(uint32_t group) const;
+  cluster::NodeCall make_verify_call(uint32_t server, uint32_t group, uint64_t epoch,
+                                     bool is_lower_bound) const;
   cluster::NodeCall make_list_call(const PageQuery& query, uint64_t epoch,
                                    const ObjectId& object) const;
   // Returns the queries that remain after one request for each of `queries`. Unless `exact_listing`

@@ -10,6 +10,7 @@
 #include "protocol/timeouts.h"
 #include "runtime/runtime.h"
 #include "server/cluster_state.h"
+#include "server/disk_monitor.h"
 #include "server/state_recorder.h"
 #include "storage/store.h"
 
@@ -44,6 +45,7 @@ struct MissingData {
 struct ServerContext {
   Runtime& runtime;
   storage::Store& store;
+  DiskMonitor& disk;
   const Settings settings;
   const ServerId id;
   const size_t link_server_count = 1;  // The servers that share this one's link, itself included.
@@ -68,7 +70,6 @@ struct ServerContext {
   // WriteCredit adapts it to the disk's rate.
   size_t max_unflushed_bytes = limits.write_bytes;
   std::optional<Time> last_grant_time;  // Of write credit.
-  bool is_disk_hung = false;
   uint64_t progress_counter = 0;
   uint64_t awaited_log_index = 0;   // Until `cluster` has reached it, each tick sends a heartbeat.
   uint64_t client_write_bytes = 0;  // Since the process started.

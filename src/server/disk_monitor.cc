@@ -31,6 +31,7 @@ Task<T> DiskMonitor::await_operation(Completion<T> operation, CountedErrors coun
     const Status error = get_status(result);
     const bool is_io_error = error.code() == ErrorCode::kIoError;
     needs_probe_ |= is_io_error;
+    io_error_count_ += is_io_error;
     if (counted == CountedErrors::kAll || (counted == CountedErrors::kIoError && is_io_error)) {
       record_error(error);
     }
@@ -78,7 +79,8 @@ void DiskMonitor::handle_tick() {
     runtime_.log(LogLevel::kInfo, "the disk has recovered");
   }
 
-  needs_probe_ |= !last_error_.is_ok() || time_ - last_probe_time_ >= kProbeInterval;
+  needs_probe_ |= !last_error_.is_ok() || !probe_callbacks_.empty() ||
+                  time_ - last_probe_time_ >= kProbeInterval;
   if (needs_probe_ && !is_probing_ && time_ - last_probe_time_ >= error_timeout_ / 2) {
     tasks_.spawn(run_probe());
   }
@@ -99,14 +101,23 @@ Task<Status> DiskMonitor::write_and_read_probe() {
 Task<> DiskMonitor::run_probe() {
   is_probing_ = true;
   last_probe_time_ = time_;
+  auto callbacks = std::exchange(probe_callbacks_, {});
   const Status status = co_await write_and_read_probe();
   std::ignore = co_await remove_file(kProbeFileName);  // Its error counts like any other.
-  if (status.is_ok() || status.code() == ErrorCode::kNoSpace) {
+  const bool has_passed = status.is_ok() || status.code() == ErrorCode::kNoSpace;
+  if (has_passed) {
     last_passed_probe_time_ = last_probe_time_;
   } else {
     record_error(status);
   }
   is_probing_ = needs_probe_ = false;
+  for (auto& callback : callbacks) callback(has_passed ? Status() : status);
+}
+
+Task<Status> DiskMonitor::wait_for_probe() {
+  Completion<Status> completion;
+  probe_callbacks_.emplace_back(completion.make_callback());
+  co_return co_await completion;
 }
 
 Completion<Status> DiskMonitor::create_file(const std::string& name) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "protocol/timeouts.h"
 #include "runtime/active_clock.h"
@@ -24,6 +25,9 @@ class DiskMonitor final : public Disk {
   const std::string& get_failure() const { return failure_; }
   // Whether an operation has been running for longer than Timeouts::disk_operation.
   bool is_hung() const;
+  uint64_t get_io_error_count() const { return io_error_count_; }
+  // Returns the result of a probe that starts after this call. It tells a bad block from a failure.
+  Task<Status> wait_for_probe();
 
   Completion<Status> create_file(const std::string& name) override;
   Completion<Status> write_file(const std::string& name, uint64_t offset, BufferList data) override;
@@ -70,6 +74,8 @@ class DiskMonitor final : public Disk {
   Duration last_error_time_{};
   Duration last_probe_time_{};
   Duration last_passed_probe_time_{};
+  uint64_t io_error_count_ = 0;
+  std::vector<Callback<Status>> probe_callbacks_;  // For the next probe.
   bool needs_probe_ = false;
   bool is_probing_ = false;
   std::string failure_;

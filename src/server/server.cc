@@ -36,8 +36,9 @@ class ServerCore {
   ServerCore(Runtime& runtime, DiskMonitor& disk, storage::Store& store, ServerOptions options)
       : options_(std::move(options)),
         disk_(disk),
-        context_{runtime, store, options_.cluster.settings, options_.id,
-                 count_link_servers(options_)},
+        context_{runtime,     store,
+                 disk,        options_.cluster.settings,
+                 options_.id, count_link_servers(options_)},
         peers_(context_),
         reconciler_(context_, fetches_, [this](ContainerId id) { schedule_update(id); }),
         sealer_(context_, fetches_, reconciler_.get_catch_up(), [this] { schedule_report(); }),
@@ -229,7 +230,6 @@ class ServerCore {
   void handle_tick() {
     detect_pause();
     disk_.handle_tick();
-    context_.is_disk_hung = disk_.is_hung();
     if (session_) session_->handle_tick();
     peers_.check_timeouts();
     reconciler_.get_catch_up().handle_tick();

@@ -52,7 +52,8 @@ class ReplicaExport final : public Export {
     range_.slot = conversion ? conversion->target_slot : source_.replica.state.slot;
     if (conversion && range_.slot != source_.replica.state.slot) {
       converter_.emplace(runtime, source_, conversion->target_slot,
-                         std::move(conversion->find_view));
+                         std::move(conversion->find_view),
+                         /*is_full_copy=*/range_.after_epoch == 0);
     }
   }
 

@@ -236,6 +236,8 @@ def test_three_damaged_fragments_lose_only_their_record(start_coded_cluster):
     [loss] = cluster.accept_loss()
     assert (loss["object"], loss["first_epoch"]) == ("field", 2)
     assert loss["chunk_bytes"] == CHUNK_ROW_COUNT * SHAPE[1]
+    # The three members with intact fragments have the loss marker too.
+    assert read_report("verify", "ocean")["corrupt_replica_count"] == 0
     with cluster.container.acquire_snapshot() as snapshot:
         field = snapshot.open_array("field")
         assert np.array_equal(field[CHUNK_ROW_COUNT:], values[CHUNK_ROW_COUNT:])

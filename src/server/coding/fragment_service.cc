@@ -40,7 +40,7 @@ Task<Result<Reply>> FragmentService::handle_read(InboundConnection& connection,
   CO_RETURN_IF_ERROR(cost);
   // The peer would wait for as long as the target of its transfer waits for it, and so never get to
   // use the other members.
-  if (context_.is_disk_hung) {
+  if (context_.disk.is_hung()) {
     co_return make_error(ErrorCode::kUnavailable, "the disk of server {} does not respond",
                          context_.id);
   }
@@ -56,11 +56,20 @@ Task<Result<Reply>> FragmentService::handle_read(InboundConnection& connection,
                          "server {} has no replica of group {} of container {}", context_.id,
                          replica.group, replica.container);
   }
+  const uint64_t io_error_count = context_.disk.get_io_error_count();
   Result<storage::FragmentList> results =
       co_await (request.has_plain_read() ? read_plain_data(replica, request.plain_read())
                                          : read_fragments(replica, request));
   work_permit.reset();
   CO_RETURN_IF_ERROR(results);
+  // A bad block has destroyed the data, but a disk that fails as a whole may recover.
+  if (context_.disk.get_io_error_count() != io_error_count &&
+      !std::ranges::all_of(*results, [](const auto& result) { return result.has_value(); })) {
+    if (const Status probe = co_await context_.disk.wait_for_probe(); !probe.is_ok()) {
+      co_return make_error(ErrorCode::kUnavailable, "the disk of server {} fails: {}", context_.id,
+                           probe.message());
+    }
+  }
   Reply reply;
   wire::ReadFragmentsResponse& response = *reply.message.mutable_read_fragments_response();
   for (std::optional<Buffer>& result : *results) {

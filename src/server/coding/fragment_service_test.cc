@@ -75,6 +75,21 @@ TEST_F(FragmentServiceTest, DamagedOrUnwrittenPlainDataIsAbsent) {
             "<absent>");
 }
 
+TEST_F(FragmentServiceTest, ReadErrorMeansAbsentDataOnlyIfTheRestOfTheDiskWorks) {
+  const std::string value(100'000, 'd');
+  commit_put(1, "key", value);
+  for (const uint32_t peer : {1, 2}) crash_server(peer);
+  simulation::SimulatedDisk& disk = get_node(0).get_disk();
+  disk.get_options().read_failure_probability = 1;
+  EXPECT_EQ(describe_result(0, make_plain_read(1, "key", {0, 100})), "<unavailable>");
+  disk.get_options().read_failure_probability = 0;
+  for (const auto& [name, contents] : disk.capture_image()) {
+    const size_t offset = contents.find(value.substr(0, 100));
+    if (offset != std::string::npos) disk.add_bad_sector(name, offset);
+  }
+  EXPECT_EQ(describe_result(0, make_plain_read(1, "key", {0, 100})), "<absent>");
+}
+
 TEST_F(FragmentServiceTest, RefusesRequestsWhileTheDiskHangs) {
   commit_put(1, "key", "value");
   simulation::DiskFailure& failure = get_node(0).get_disk().get_options().failure;

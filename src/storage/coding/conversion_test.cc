@@ -170,6 +170,13 @@ TEST_F(ConversionTest, TransferNeverOmitsALiveRecord) {
   EXPECT_FALSE(members_[1]->store->get_replica_state(kReplica).is_damaged);
 }
 
+TEST_F(ConversionTest, TargetsOwnFragmentDoesNotRepairAnUndecodableRecord) {
+  commit_epoch({make_write(0, 0, generate_bytes(random_, 50'000))});
+  for (const uint32_t slot : {3, 4, 5}) members_[slot]->store->drop_replica(kReplica);
+  EXPECT_FALSE(
+      members_[0]->store.import_replica(members_[1]->store, kReplica, 0, ExportTarget{0}).is_ok());
+}
+
 TEST_F(ConversionTest, BatchStreamTellsLostBatchesFromSilentMembers) {
   // The second record supersedes the first, which the stream needs all the same.
   const auto batches = make_epoch({make_write(0, 0, generate_bytes(random_, 9000)),

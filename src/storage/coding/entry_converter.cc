@@ -89,7 +89,7 @@ Task<Result<bool>> EntryConverter::convert_entry(EntryList& list, size_t index,
     // It releases its memory before keep_live_bytes() starts another load.
     RecordLoad load(source_.peers, list.sort_keys[index], entry, *descriptor, pattern);
     if (payload != nullptr) load.set_local_payload(*payload);
-    fragment = co_await load.load_fragment(target_index);
+    fragment = co_await load.load_fragment(target_index, /*requires_all_data=*/is_full_copy_);
   }
   if (fragment.status().code() == ErrorCode::kCorruption) co_return fragment.status();
   if (!fragment.is_ok())

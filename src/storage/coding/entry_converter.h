@@ -23,13 +23,15 @@ using ViewFinder = std::function<EpochNumber(EpochNumber)>;
 // spec/coded_aggregation.pml.
 class EntryConverter {
  public:
-  // `source` outlives the converter.
+  // `source` outlives the converter. A full copy keeps a record coded only if k fragments exist:
+  // the target's own fragment would otherwise repair a replica that cannot read the record.
   EntryConverter(Runtime& runtime, ReplicaReader& source, uint32_t target_slot,
-                 ViewFinder find_view)
+                 ViewFinder find_view, bool is_full_copy)
       : runtime_(runtime),
         source_(source),
         target_slot_(target_slot),
-        find_view_(std::move(find_view)) {}
+        find_view_(std::move(find_view)),
+        is_full_copy_(is_full_copy) {}
 
   // The size of the fragment that replaces the payload of `entry`, or 0.
   uint32_t get_converted_bytes(std::string_view sort_key, const Entry& entry) const;
@@ -52,6 +54,7 @@ class EntryConverter {
   ReplicaReader& source_;
   const uint32_t target_slot_;
   const ViewFinder find_view_;
+  const bool is_full_copy_;
   WorkSlicer slicer_{runtime_};
   bool has_omitted_entry_ = false;
 };

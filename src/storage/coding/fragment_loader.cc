@@ -275,10 +275,15 @@ Status RecordLoad::make_failure(ErrorCode code_if_all_answered) const {
 }
 
 Task<Result<Buffer>> RecordLoad::load_fragment(uint32_t index, bool requires_all_data) {
-  const FragmentSet needed = (requires_all_data ? list_data_fragments() : FragmentSet()).set(index);
   co_await reserve_memory();
+  const FragmentSet needed = FragmentSet().set(index);
   for (const bool asks_slow_members : {false, true}) {
-    const Result<bool> is_loaded = co_await gather_fragments(needed, asks_slow_members);
+    Result<bool> is_loaded = co_await gather_fragments(needed, asks_slow_members);
+    // A decoded fragment has already taken k others.
+    if (is_loaded.is_ok() && *is_loaded && requires_all_data &&
+        loaded_.count() < descriptor_.grid.data_count) {
+      is_loaded = co_await gather_fragments(list_data_fragments(), asks_slow_members);
+    }
     CO_RETURN_IF_ERROR(is_loaded);
     if (*is_loaded) co_return fragments_[index];
   }
