@@ -54,7 +54,8 @@ struct ServerContext {
   ClusterState cluster{id};
   StateRecorder recorder{store, cluster, id};
 
-  std::function<void()> request_directive = [] {};  // See LeaderSession.
+  std::function<void()> request_directive = [] {};          // See LeaderSession.
+  std::function<bool()> has_leader = [] { return false; };  // Likewise.
   // Notified after each directive, and every heartbeat_interval so that waiters see timeouts.
   Notifier state_changed;
   // Notified when the store's buffered bytes fell, and every heartbeat_interval.

@@ -31,6 +31,7 @@ class LeaderSession {
   // Called every heartbeat_interval.
   void handle_tick();
 
+  bool is_registered() const { return phase_ == Phase::kRegistered; }
   // Adds the reason to `status` if the last registration failed.
   void describe_registration(wire::NodeStatus& status) const;
 

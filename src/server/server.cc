@@ -62,6 +62,7 @@ class ServerCore {
     context_.request_directive = [this] {
       if (session_) session_->request_directive();
     };
+    context_.has_leader = [this] { return session_ && session_->is_registered(); };
     schedule_tick();
     return {};
   }

@@ -1,6 +1,4 @@
 // Two of three coordinators resume without the third, with the witnesses as their evidence.
-#include <gtest/gtest-spi.h>
-
 #include "coordinator/state/witness_set.h"
 #include "log_loss/majority_restart_fixture.h"
 
@@ -240,11 +238,10 @@ TEST_F(LostCommitTest, LowerBoundReadGetsThePublishedEpoch) {
   EXPECT_EQ(list_view_digests(/*rack=*/0, "epoch: 1 is_lower_bound: true"), expected_digests);
 }
 
-TEST_F(LostCommitTest, KnownIssueServerDoesNotReportALostReleaseToReaders) {
+TEST_F(LostCommitTest, ServerDoesNotReportALostReleaseToReaders) {
   ASSERT_NO_FATAL_FAILURE(lose_snapshot_deletion());
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_NE(verify_view(0, "epoch: 1").status().code(), ErrorCode::kSnapshotReleased),
-      "kSnapshotReleased");
+  EXPECT_EQ(verify_view(0, "epoch: 1").status().code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(check_snapshot({.epoch = 1}), "epoch 1");
 }
 
 TEST_F(LostCommitTest, ServerInstallsNoTransferThatLacksARetainedEpoch) {

@@ -82,6 +82,23 @@ TEST_F(RebuildTest, KeepsPinnedEpochsUnderANamedSnapshot) {
   EXPECT_EQ(check_snapshot({.name = "recovered-5"}), "epoch 5");
 }
 
+TEST_F(RebuildTest, RecoveredSnapshotsDoNotCountTowardTheQuota) {
+  for (EpochNumber epoch = 2; epoch <= 3; ++epoch) ASSERT_TRUE(commit_epoch(epoch).is_ok());
+  EXPECT_THAT(lose_and_rebuild_log(), IsEmpty());
+  for (EpochNumber epoch = 4; epoch <= 5; ++epoch) ASSERT_TRUE(commit_epoch(epoch).is_ok());
+  const auto list_uncharged_epochs = [this] {
+    simulation.run_for(1s);
+    return coordinator::Container(rebuild_log()->snapshot.containers(0))
+        .get_retention()
+        .list_uncharged_epochs();
+  };
+  EXPECT_THAT(list_uncharged_epochs(), ElementsAre(2, 3));  // The snapshot spin-up has epoch 1.
+  ASSERT_TRUE(call_leader(coordinator::parse_text(
+                              "create_named_snapshot <container: 1 name: 'paper' epoch: 2>"))
+                  .is_ok());
+  EXPECT_THAT(list_uncharged_epochs(), ElementsAre(3));
+}
+
 TEST_F(RebuildTest, AgeRuleRetainsAnEpochFromBeforeTheRebuild) {
   wire::Message request;
   request.mutable_update_container()->set_container(1);

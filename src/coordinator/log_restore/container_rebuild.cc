@@ -196,6 +196,7 @@ stored::Retention rebuild_retention(const wire::ContainerDirective& newest) {
     wire::PinInfo& snapshot = *retention.add_named_snapshots();
     snapshot.set_name(name);
     snapshot.set_epoch(epoch);
+    snapshot.set_is_recovered(true);
     snapshot.set_acquire_unix_ms(newest.info().commit_unix_ms());
   }
   return retention;

@@ -12,6 +12,7 @@
 #include "coordinator/state/state_machine.h"
 #include "coordinator/state/witness_set.h"
 #include "protocol/blocked_history.h"
+#include "protocol/cluster_version.h"
 #include "protocol/container_record.h"
 #include "protocol/data/catalog.h"
 
@@ -303,6 +304,11 @@ Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
   snapshot.mutable_calls()->set_call_count(log.log_index * kCallsPerIndex);
   snapshot.mutable_calls()->set_min_call_count(snapshot.calls().call_count());
   for (stored::Container& container : *snapshot.mutable_containers()) {
+    if (!allows_protocol_9(map)) {
+      for (wire::PinInfo& named : *container.mutable_retention()->mutable_named_snapshots()) {
+        named.clear_is_recovered();
+      }
+    }
     fence_earlier_launches(revision, container);
     container.mutable_info()->mutable_rebuilds()->rbegin()->set_min_verified_revision(
         get_min_verified_revision(newest));

@@ -114,6 +114,7 @@ void Retention::add_named_snapshot(wire::PinInfo snapshot) {
   add_holder(snapshot.epoch());
   std::string name = snapshot.name();
   delete_named_snapshot(name);
+  if (snapshot.is_recovered()) recovered_epochs_.insert(snapshot.epoch());
   snapshots_.emplace(std::move(name), std::move(snapshot));
 }
 
@@ -123,8 +124,11 @@ void Retention::release_pin(uint64_t pin) {
 
 bool Retention::delete_named_snapshot(const std::string& name) {
   const auto snapshot = snapshots_.extract(name);
-  if (snapshot) drop_holder(snapshot.mapped().epoch());
-  return !snapshot.empty();
+  if (!snapshot) return false;
+  const EpochNumber epoch = snapshot.mapped().epoch();
+  if (snapshot.mapped().is_recovered()) recovered_epochs_.extract(epoch);
+  drop_holder(epoch);
+  return true;
 }
 
 std::vector<EpochNumber> Retention::list_retained_epochs() const {
@@ -134,15 +138,16 @@ std::vector<EpochNumber> Retention::list_retained_epochs() const {
 }
 
 std::vector<EpochNumber> Retention::list_uncharged_epochs() const {
-  std::vector<EpochNumber> epochs;
-  std::ranges::set_union(std::views::keys(pins_.get_read_only_pin_counts()), hold_epochs_,
-                         std::back_inserter(epochs));
+  std::set<EpochNumber> epochs = hold_epochs_;
+  epochs.insert(recovered_epochs_.begin(), recovered_epochs_.end());
+  for (const auto& [epoch, count] : pins_.get_read_only_pin_counts()) epochs.insert(epoch);
   std::erase_if(epochs, [this](EpochNumber epoch) {
     return !is_retained(epoch) ||
-           get_reference_count(epoch) !=
-               pins_.get_read_only_pin_count(epoch) + hold_epochs_.count(epoch);
+           get_reference_count(epoch) != pins_.get_read_only_pin_count(epoch) +
+                                             hold_epochs_.count(epoch) +
+                                             recovered_epochs_.count(epoch);
   });
-  return epochs;
+  return {epochs.begin(), epochs.end()};
 }
 
 std::vector<EpochNumber> Retention::list_policy_epochs() const {

@@ -79,8 +79,8 @@ class Retention {
   }
   const PinTable& get_pin_table() const { return pins_; }
   const std::map<uint64_t, stored::Pin>& get_pins() const { return pins_.get_pins(); }
-  // Those that only pins of read-only credentials, or a hold, retain. They do not count toward the
-  // quota, since neither may abort the writer's epochs. Ascending.
+  // Those that only pins of read-only credentials, a hold or recovered snapshots retain. They do
+  // not count toward the quota, since none of these may abort the writer's epochs. Ascending.
   std::vector<EpochNumber> list_uncharged_epochs() const;
   const std::map<std::string, wire::PinInfo>& get_named_snapshots() const { return snapshots_; }
   // Those that the settings retain, by count or by age. Ascending.
@@ -116,6 +116,7 @@ class Retention {
   std::optional<EpochNumber> replicated_epoch_;
   PinTable pins_;
   std::map<std::string, wire::PinInfo> snapshots_;
+  std::multiset<EpochNumber> recovered_epochs_;  // See wire::PinInfo::is_recovered.
   std::map<EpochNumber, size_t> holder_counts_;
   std::optional<stored::SpaceLimit> held_epoch_limit_;
 };

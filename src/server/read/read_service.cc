@@ -140,6 +140,14 @@ bool append_item(Result<RegionData> result, size_t& total_bytes, Reply& reply) {
   return true;
 }
 
+// A client takes `error` as final. But the log can have lost the deletion since the server's last
+// session, and other replicas then still have the data.
+Status report_deletion(const ServerContext& context, const Status& error) {
+  if (context.has_leader()) return error;
+  return make_error(ErrorCode::kUnavailable, "server {} has no leader to confirm that {}",
+                    context.id, error.message());
+}
+
 // kNotFound means absent data or an absent container to the client, so a missing file must not
 // yield it.
 Status convert_store_error(const Status& error) {
@@ -302,7 +310,7 @@ Task<> ReadService::read_window(const wire::ReadRequest& request, int first_inde
                                 const ReadScope& scope, std::vector<Result<RegionData>>& results) {
   // The values of one object and group form a batch, and each other item is one by itself.
   std::vector<uint64_t> batch_ids(results.size());
-  for (int index = first_index; uint64_t& id : batch_ids) {
+  for (int index = first_index; uint64_t & id : batch_ids) {
     const auto& item = request.items(index++);
     id = is_whole_value(item) ? uint64_t{item.object_index()} << 32 | item.group()
                               : uint64_t{1} << 63 | static_cast<uint64_t>(index);
@@ -550,15 +558,17 @@ Status ReadService::open_views(const wire::ReadView& view, const std::vector<Vie
   const ContainerId id(view.container());
   const ContainerState* container = context_.cluster.find_container(id);
   if (container == nullptr) {
-    return make_error(ErrorCode::kNotFound, "container {} does not exist", id);
+    return report_deletion(context_,
+                           make_error(ErrorCode::kNotFound, "container {} does not exist", id));
   }
   const EpochNumber epoch = view.is_lower_bound()
                                 ? std::max(view.epoch(), container->get_published_epoch())
                                 : view.epoch();
   if (epoch != 0 && !container->is_retained(epoch)) {
     context_.increment_metric("reads_of_released_epochs_total");
-    return make_error(ErrorCode::kSnapshotReleased, "epoch {} of container {} is not retained",
-                      epoch, id);
+    return report_deletion(context_,
+                           make_error(ErrorCode::kSnapshotReleased,
+                                      "epoch {} of container {} is not retained", epoch, id));
   }
   for (const ViewKey& key : keys) {
     if (scope.views.contains(key)) continue;
