@@ -65,22 +65,18 @@ TEST_F(LayoutRebuildTest, RebuiltLogServesACodedContainer) {
   EXPECT_EQ(check_snapshot(), "epoch 1");
 }
 
-// The inventories of the last group's members are as if they had not recorded the new layout.
+// The inventories are as if the members of the container's only group had not recorded it.
 TEST_F(LayoutRebuildTest, GroupThatNoMemberHasRecordedIsPlacedOnTheServersWithItsBatches) {
   create_ocean("data_count: 2 group_count: 1");
-  const auto fetch_without_last_group = [&] {
-    simulation.run_for(5s);
-    std::vector<wire::Inventory> inventories = *fetch_inventories();
-    for (wire::Inventory& inventory : inventories) {
-      wire::ClusterRecord& record = *inventory.mutable_cluster();
-      if (record.groups().rbegin()->id() + 1 == record.group_count()) {
-        record.mutable_groups()->RemoveLast();
-      }
-    }
-    return inventories;
-  };
-  std::vector<wire::Inventory> inventories = fetch_without_last_group();
-  EXPECT_EQ(rebuild_from(inventories)->snapshot.map().groups().rbegin()->members_size(), 4);
+  simulation.run_for(5s);
+  const int group = static_cast<int>(definition.group_count);
+  std::vector<wire::Inventory> inventories = *fetch_inventories();
+  for (wire::Inventory& inventory : inventories) {
+    auto& groups = *inventory.mutable_cluster()->mutable_groups();
+    const auto entry = std::ranges::find(groups, group, &wire::ClusterMapDelta::Group::id);
+    if (entry != groups.end()) groups.erase(entry);
+  }
+  EXPECT_EQ(rebuild_from(inventories)->snapshot.map().groups(group).members_size(), 4);
 
   const std::vector<uint32_t> holders = {5, 0, 3, 2};  // By slot.
   for (wire::Inventory& inventory : inventories) {
@@ -92,15 +88,15 @@ TEST_F(LayoutRebuildTest, GroupThatNoMemberHasRecordedIsPlacedOnTheServersWithIt
   EXPECT_THAT(rebuild_from({inventories.begin() + 1, inventories.end()}).status().message(),
               HasSubstr("1 groups have no member"));
   for (uint32_t slot = 0; slot < holders.size(); ++slot) {
-    inventories[holders[slot]].MergeFrom(parse_text<wire::Inventory>(
-        "replicas <container: 1 group: {} slot: {} "
-        "pending_epochs <epoch: 1 digest <batch_count: 1 low: 7>>>",
-        definition.group_count, slot));
+    inventories[holders[slot]].MergeFrom(
+        parse_text<wire::Inventory>("replicas <container: 1 group: {} slot: {} "
+                                    "pending_epochs <epoch: 1 digest <batch_count: 1 low: 7>>>",
+                                    group, slot));
   }
   const auto log = rebuild_from(inventories);
   ASSERT_THAT(log, is_ok());
   EXPECT_THAT(log->undecided, ElementsAre());
-  for (const wire::Member& member : log->snapshot.map().groups().rbegin()->members()) {
+  for (const wire::Member& member : log->snapshot.map().groups(group).members()) {
     EXPECT_EQ(member.server(), holders.at(member.slot()));
   }
 }

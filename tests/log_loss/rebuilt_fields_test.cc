@@ -94,6 +94,8 @@ const std::set<std::string> kUnpopulatedFields = {
     "containers.histories.missed",
     // Set only by a credential.
     "containers.retention.named_snapshots.creator_credential",
+    // Set only by a rebuild.
+    "containers.retention.named_snapshots.is_recovered",
     // Set only by a loss, an upgrade or a refused log.
     "containers.info.last_legacy_epoch",
     "containers.info.original_id",

@@ -179,8 +179,8 @@ TEST_F(SmallCommitTest, RebuildFindsAnUninstalledCommitAmongManyAbortedEpochs) {
   start_coordinators();
   const auto container = *simulation.run_task(client->open_container("ocean"));
   for (EpochNumber epoch = 110; epoch <= 300; epoch += 10) {
-    const auto writer = *simulation.run_task(
-        container.open_epoch(epoch, {.run_id = "run", .independent = true}));
+    const auto writer =
+        *simulation.run_task(container.open_epoch(epoch, {.run_id = "run", .independent = true}));
     ASSERT_EQ(simulation.run_task(writer->commit()).status().to_string(), "ok");
   }
   replace_logs({});

@@ -9,7 +9,7 @@ Status: fixed
 - **Fix:** the rebuilt log admits only revisions whose leadership some record has. A rebuild that includes a record from before the newest one's list needs `--force`, and names its
   server. So an intact server is never locked out: a further rebuild admits it.
 - **Cost:** if such a server returns after a rebuild, the log counts as stale until the server is emptied or the log is rebuilt again.
-- **Limit:** a rebuild from records of 0.8.0 alone has no leaderships, and compares only epoch numbers and sums.
+- **Sibling:** a forced rebuild, or one from records of 0.8.0 alone, [still admitted the commit](forced-rebuild-serves-lost-commit.md).
 
 | Option | Result |
 |---|---|

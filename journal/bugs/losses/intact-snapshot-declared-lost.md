@@ -14,6 +14,6 @@ Status: fixed
 - **Rejected:** keeping each commit that follows a retained epoch, which grows with the retained epochs; and a record on the
   member alone, which knows nothing of the epochs that committed while it was down.
 - **Cost:** up to 8 more digests per group in the directives, while a member lags. `DropDigests` has a new field.
-- **Remaining:** the list serves the lowest member that is not a learner, and `rebuild-log` does not restore it. A member then
+- **Remaining:** the list serves the lowest member that is not a learner ([`rebuild-log` restores it](../log-recovery/rebuild-forgets-missed-commits.md)). Another member
   has only its own record. If all members get disks on which a commit was certified but not installed, nothing verifies its batches.
 - **Tests:** `MissedCommitTest`, `CommitTest.KeepsTheFirstCommitsThatAnAbsentMemberMissed`.

@@ -5,6 +5,7 @@
 #include <map>
 #include <random>
 
+#include "protocol/blocked_history.h"
 #include "protocol/container_record.h"
 #include "protocol/group_digests.h"
 
@@ -77,6 +78,36 @@ TEST(GroupHistoriesTest, RandomCommitsAndDropsMatchParsedHistories) {
     histories.drop_digests(drop);
     expect_equal_histories(histories, model, epoch);
   }
+}
+
+// The loss of epoch 2 is accepted in both groups, so no history gets its digests.
+TEST(GroupHistoriesTest, TotalsAddUpOnceNoHistoryIsBlocked) {
+  const Digest total{9, {3, 4}};
+  stored::Container container;
+  for (const uint32_t group : {0, 70}) {
+    wire::GroupHistory& history = *container.add_histories();
+    history.set_group(group);
+    append_commit(1, encode_digest({2, {0, 5}}), history);
+    append_placeholder(2, history);
+  }
+  GroupHistories histories(container.histories());
+  for (size_t blocked_count = 2; wire::GroupHistory history : container.histories()) {
+    EXPECT_EQ(histories.get_blocked_count(), blocked_count--);
+    EXPECT_EQ(histories.get_min_listed_epoch(), 1);
+    drop_digests_through(2, history);
+    stored::RestoreHistories command;
+    *command.add_histories() = history;
+    histories.restore_histories(command, total);
+    command.mutable_histories(0)->set_digest_floor(1);
+    histories.restore_histories(command, total);  // The group is no longer blocked.
+  }
+  EXPECT_EQ(histories.get_blocked_count(), 0);
+  Digest sum;
+  for (const GroupHistories::Entry& entry : histories.get_entries()) {
+    EXPECT_EQ(entry.last_written, 2);
+    sum += decode_digest(histories.decode_history(entry).total());
+  }
+  EXPECT_EQ(sum, total);
 }
 
 }  // namespace

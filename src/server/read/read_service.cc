@@ -310,7 +310,7 @@ Task<> ReadService::read_window(const wire::ReadRequest& request, int first_inde
                                 const ReadScope& scope, std::vector<Result<RegionData>>& results) {
   // The values of one object and group form a batch, and each other item is one by itself.
   std::vector<uint64_t> batch_ids(results.size());
-  for (int index = first_index; uint64_t & id : batch_ids) {
+  for (int index = first_index; uint64_t& id : batch_ids) {
     const auto& item = request.items(index++);
     id = is_whole_value(item) ? uint64_t{item.object_index()} << 32 | item.group()
                               : uint64_t{1} << 63 | static_cast<uint64_t>(index);

@@ -1,0 +1,11 @@
+# After one forced rebuild, a later one lost the newest epoch
+
+Status: fixed
+
+- **Found by** the model tester of the recovery.
+- **Symptom:** a cluster had recovered from a forced rebuild with differing totals. A later rebuild with all servers reported differing totals again, and blocked every group whose
+  records lagged by a second.
+- **Cause:** a blocked group kept its outdated digest total when its members returned.
+- **Fix:** the leader [restores the true history](../../design/blocked-histories.md), with its total. Once no group is blocked, the totals add up, also after an accepted loss.
+- **Limit:** a total that a forced rebuild left outdated under cluster version 8 stays so.
+- **Tests:** `ForcedRebuildTest.LaterRebuildFindsNoDifference`, and `GroupHistoriesTest.TotalsAddUpOnceNoHistoryIsBlocked`.
