@@ -198,7 +198,8 @@ struct TakeoverOptions {
   std::string run_id;
   bool force = false;  // Also fences an owner that is alive.
   // The run's first epoch replaces all contents, as an import does. The takeover then does not
-  // copy the restart epoch that an operator has chosen.
+  // copy the restart epoch that an operator has chosen. It also fences the run that opened the last
+  // epoch, unless this process belongs to that run.
   bool replaces_contents = false;
   // Without `force`, also fails with kConflict while a run that is no owner is alive or has an
   // undecided epoch.
@@ -218,7 +219,9 @@ struct TakeoverOptions {
 
 struct CommitResult {
   EpochNumber epoch = 0;
-  uint32_t min_copy_count = 0;  // The fewest durable copies of any group at the decision.
+  // 3 if all data that a read at `epoch` needs had three durable copies at the decision, whichever
+  // epoch wrote it. Otherwise 2, which every commit has of its own writes.
+  uint32_t min_copy_count = 0;
   // When this rank had called commit and all its writes were acknowledged.
   std::chrono::steady_clock::time_point acknowledgement_time;
 };

@@ -162,6 +162,27 @@ TEST(ClusterReportTest, ShowsTheCauseAndRemedyOfReportedProblems) {
                         "problem  coordinator-0: EIO\\n\nremedy   replace\n"));
 }
 
+TEST(ClusterReportTest, OutstandingCopyFailsTheCheckButIsNoProblem) {
+  wire::NodeStatus leader;
+  leader.set_is_ready(true);
+  leader.set_is_leader(true);
+  wire::ClusterStatus deferred;
+  deferred.set_replicating_group_count(2);
+  wire::ClusterStatus skipped;
+  skipped.set_degraded_group_count(2);
+  skipped.set_catching_up_group_count(2);
+  for (const wire::ClusterStatus& status : {deferred, skipped}) {
+    cluster::ClusterHealth health{status, {{{cluster::Role::kCoordinator, 0}, "a:1", leader}}};
+    health.problems = cluster::find_problems(health);
+    EXPECT_TRUE(health.is_healthy());
+    EXPECT_FALSE(health.has_all_copies());
+    EXPECT_EQ(health.is_redundant(), status.degraded_group_count() == 0);
+    const Json report = describe_cluster({.path = "/nonexistent/cluster.toml"}, health);
+    EXPECT_EQ(report["degraded_group_count"], 0);
+    EXPECT_EQ(report["replicating_group_count"], 2);
+  }
+}
+
 TEST(ClusterReportTest, CountsFailureDomainsWithoutLetterCase) {
   wire::ClusterStatus status;
   for (const char* domain : {"rack1", "Rack1", "rack2"}) {

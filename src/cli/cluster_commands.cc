@@ -202,7 +202,7 @@ Status run_status(Session& session, const StatusOptions& options) {
       std::cout << (redraws_screen ? "\x1b[H\x1b[2J" : "")
                 << format_cluster_report(report, options.table);
     }
-    if (options.require_healthy && !health.is_healthy()) {
+    if (options.require_healthy && !health.has_all_copies()) {
       return {ErrorCode::kUnavailable, summarize_problems(health)};
     }
     if (!options.watch) break;
@@ -346,7 +346,8 @@ void add_cluster_commands(CommandTable& table) {
   status.parser.add_flag("--watch", status.options.watch, "Refresh every second");
   status.parser.add_flag("--all", status.options.table.include_all_nodes, "List every server");
   add_location_options(status.parser, status.options.table.selection);
-  status.parser.add_flag("--check", status.options.require_healthy, "Exit with 4 unless healthy");
+  status.parser.add_flag("--check", status.options.require_healthy,
+                         "Exit with 4 unless healthy, and no copy is outstanding");
 
   const auto placement = table.add_json_command(
       group, "set-placement", "Give servers replicas by the size of their drives, or equally",

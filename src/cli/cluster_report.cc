@@ -196,8 +196,8 @@ Json describe_cluster(const Config& config, const ClusterHealth& health) {
       report["layouts"].emplace_back(describe_layout(layout.layout()))["container_count"] =
           layout.container_count();
     }
-    report["degraded_group_count"] = status->degraded_group_count();
-    report["replicating_group_count"] = status->replicating_group_count();
+    report["degraded_group_count"] = cluster::count_degraded_groups(*status);
+    report["replicating_group_count"] = cluster::count_replicating_groups(*status);
     report["unavailable_group_count"] = status->unavailable_group_count();
     report["moving_group_count"] = status->moving_group_count();
     report["rebuild"] = describe_rebuild(*status);
@@ -223,7 +223,7 @@ std::string format_cluster_report(const Json& report, const NodeTableOptions& op
     }
   }
   if (const int count = report.value("replicating_group_count", 0); count != 0) {
-    text += fmt::format("deferred {} groups are getting their third copy\n", count);
+    text += fmt::format("copying  {} groups are getting their last copy\n", count);
   }
   if (report.value("placement", "") == "equal" && has_different_drives(report["nodes"])) {
     text +=

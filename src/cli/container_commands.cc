@@ -217,10 +217,7 @@ Status run_set(Session& session, const ContainerArguments& arguments) {
 Status run_delete(Session& session, const ContainerArguments& arguments) {
   const auto container = session.get_container(arguments.name);
   RETURN_IF_ERROR(container);
-  wire::Message request;
-  request.mutable_delete_container()->set_container(container->id());
-  request.mutable_delete_container()->set_force(arguments.force);
-  RETURN_IF_ERROR(session.call_leader(std::move(request)));
+  RETURN_IF_ERROR(session.delete_container(*container, arguments.force));
   print_result({{"name", arguments.name}}, session.use_json(),
                fmt::format("deleted container {}", escape_text(arguments.name)));
   return {};

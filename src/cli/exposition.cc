@@ -19,8 +19,9 @@ constexpr std::string_view kUntypedNames[] = {"server_connection_count", "server
 
 void add_cluster_samples(const wire::ClusterStatus& status, Exposition& exposition) {
   exposition.add_sample("cluster_groups", {}, status.group_count());
-  exposition.add_sample("cluster_degraded_groups", {}, status.degraded_group_count());
-  exposition.add_sample("cluster_replicating_groups", {}, status.replicating_group_count());
+  exposition.add_sample("cluster_degraded_groups", {}, cluster::count_degraded_groups(status));
+  exposition.add_sample("cluster_replicating_groups", {},
+                        cluster::count_replicating_groups(status));
   exposition.add_sample("cluster_unavailable_groups", {}, status.unavailable_group_count());
   exposition.add_sample("cluster_moving_groups", {}, status.moving_group_count());
   exposition.add_sample("cluster_rebuild_remaining_bytes", {},

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <random>
 
+#include "protocol/cluster_version.h"
+
 namespace epochstore::cli {
 
 std::filesystem::path Session::get_config_path() const {
@@ -65,6 +67,25 @@ Result<std::vector<wire::ContainerInfo>> Session::select_containers(
   const auto container = get_container(*name);
   RETURN_IF_ERROR(container);
   return std::vector{*container};
+}
+
+Result<bool> Session::can_delete_conditionally() {
+  wire::Message request;
+  request.mutable_get_cluster_map()->set_should_pack_groups(true);
+  const auto response = call_leader(std::move(request));
+  RETURN_IF_ERROR(response);
+  return allows_protocol_9(response->cluster_map());
+}
+
+Status Session::delete_container(const wire::ContainerInfo& container, bool force) {
+  const Result<bool> is_conditional = can_delete_conditionally();
+  RETURN_IF_ERROR(is_conditional);
+  wire::Message request;
+  wire::DeleteContainerRequest& body = *request.mutable_delete_container();
+  body.set_container(container.id());
+  body.set_force(force);
+  if (*is_conditional) body.set_expected_name(container.name());
+  return call_leader(std::move(request)).status();
 }
 
 Result<wire::EpochList> Session::list_epochs(uint64_t container_id) {

@@ -38,6 +38,9 @@ class Session {
   // The named container, or all without `name`.
   Result<std::vector<wire::ContainerInfo>> select_containers(
       const std::optional<std::string>& name);
+  // Whether delete_container() is refused for a container that has meanwhile got another name.
+  Result<bool> can_delete_conditionally();
+  Status delete_container(const wire::ContainerInfo& container, bool force);
   Result<wire::EpochList> list_epochs(uint64_t container_id);
   Result<wire::PinList> list_pins(uint64_t container_id);
 

@@ -34,18 +34,25 @@ Status check_epochs_are_verifiable(const wire::ContainerInfo& container) {
       *epoch);
 }
 
+// The copy loses this name in the log entry in which it replaces its original.
+std::string make_copy_name(const wire::ContainerInfo& original) {
+  return fmt::format("unfinished-upgrade-{}", original.id());
+}
+
 // An epoch number that a killed command has left open cannot be used again, so no copy is resumed.
-Status delete_unfinished_copies(Session& session, uint64_t original_id) {
-  const auto containers = session.list_containers();
-  RETURN_IF_ERROR(containers);
-  for (const wire::ContainerInfo& container : *containers) {
-    if (container.original_id() != original_id) continue;
-    wire::Message request;
-    request.mutable_delete_container()->set_container(container.id());
-    request.mutable_delete_container()->set_force(true);
-    RETURN_IF_ERROR(session.call_leader(std::move(request)));
-  }
-  return {};
+// The earlier command may also be alive, and finish its copy before the deletion arrives.
+Status delete_unfinished_copy(Session& session, const wire::ContainerInfo& original) {
+  const auto copy = session.get_container(make_copy_name(original));
+  if (copy.status().code() == ErrorCode::kNotFound) return {};
+  RETURN_IF_ERROR(copy);
+  if (copy->original_id() != original.id()) return {};
+  const Result<bool> is_conditional = session.can_delete_conditionally();
+  RETURN_IF_ERROR(is_conditional);
+  if (*is_conditional) return session.delete_container(*copy, /*force=*/true);
+  return make_error(ErrorCode::kConflict,
+                    "another `epochstore upgrade` has begun the copy {}, which this command can "
+                    "safely replace only after `epochstore cluster finalize-upgrade`",
+                    quote_text(copy->name()));
 }
 
 // Each server needs its groups' share of the original's bytes.
@@ -70,7 +77,7 @@ Status check_space(Session& session, const wire::ContainerInfo& original) {
 Result<wire::ContainerInfo> create_copy(Session& session, const wire::ContainerInfo& original) {
   wire::Message request;
   wire::CreateContainerRequest& body = *request.mutable_create_container();
-  body.set_name(fmt::format("unfinished-upgrade-{}", original.id()));
+  body.set_name(make_copy_name(original));
   body.set_original_id(original.id());
   body.mutable_settings()->set_retain_count(original.retained_epochs_size());
   body.mutable_settings()->set_stall_timeout_ms(kCopyTimeoutMs);
@@ -80,18 +87,23 @@ Result<wire::ContainerInfo> create_copy(Session& session, const wire::ContainerI
   return response->container_info();
 }
 
-Status rewrite_container(Session& session, uint64_t id, const UpgradeOptions& options) {
+// Returns false if another command has rewritten or deleted the container since it was listed.
+Result<bool> rewrite_container(Session& session, const wire::ContainerInfo& listed,
+                               const UpgradeOptions& options) {
+  RETURN_IF_ERROR(delete_unfinished_copy(session, listed));
   wire::Message query;
-  query.mutable_get_container()->set_container(id);
+  query.mutable_get_container()->set_container(listed.id());
   query.mutable_get_container()->set_include_usage(true);
   const auto response = session.call_leader(std::move(query));
+  if (response.status().code() == ErrorCode::kNotFound) return false;
   RETURN_IF_ERROR(response);
   const wire::ContainerInfo& original = response->container_info();
   if (!options.assume_current_log) RETURN_IF_ERROR(check_epochs_are_verifiable(original));
   const Result<LossListing> listing = list_losses(session, original);
   RETURN_IF_ERROR(listing);
   if (!listing->losses.empty()) {
-    return {ErrorCode::kDataLost, "it has a loss that is not accepted; see `epochstore loss show`"};
+    return Status(ErrorCode::kDataLost,
+                  "it has a loss that is not accepted; see `epochstore loss show`");
   }
   RETURN_IF_ERROR(check_space(session, original));
   const auto copy = create_copy(session, original);
@@ -107,16 +119,15 @@ Status rewrite_container(Session& session, uint64_t id, const UpgradeOptions& op
   Status status = handle.status();
   if (status.is_ok())
     status = migration::copy_retained_epochs(original, *copy, *handle, report_epoch);
-  wire::Message request;
   if (!status.is_ok()) {
-    request.mutable_delete_container()->set_container(copy->id());
-    request.mutable_delete_container()->set_force(true);
     // If this fails too, the next command deletes the copy.
-    std::ignore = session.call_leader(std::move(request));
+    std::ignore = session.delete_container(*copy, /*force=*/true);
     return status;
   }
+  wire::Message request;
   request.mutable_replace_original()->set_container(copy->id());
-  return session.call_leader(std::move(request)).status();
+  RETURN_IF_ERROR(session.call_leader(std::move(request)));
+  return true;
 }
 
 Status run_upgrade(Session& session, const UpgradeOptions& options) {
@@ -125,13 +136,12 @@ Status run_upgrade(Session& session, const UpgradeOptions& options) {
   size_t rewritten_count = 0;
   for (const wire::ContainerInfo& container : *containers) {
     if (!migration::has_legacy_ids(container)) continue;
-    Status status = delete_unfinished_copies(session, container.id());
-    if (status.is_ok()) status = rewrite_container(session, container.id(), options);
-    if (!status.is_ok()) {
+    const Result<bool> is_rewritten = rewrite_container(session, container, options);
+    if (const Status status = is_rewritten.status(); !status.is_ok()) {
       return make_error(status.code(), "container {}: {}", quote_text(container.name()),
                         status.message());
     }
-    ++rewritten_count;
+    if (*is_rewritten) ++rewritten_count;
   }
   std::cout << fmt::format("rewrote {} containers\n", rewritten_count);
   return {};

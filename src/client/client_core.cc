@@ -8,6 +8,7 @@
 #include "client/pin_pruning.h"
 #include "client/session/container_settings.h"
 #include "client/session/validation.h"
+#include "protocol/cluster_version.h"
 #include "protocol/container_record.h"
 #include "protocol/data/catalog.h"
 
@@ -110,10 +111,13 @@ Task<Result<EpochNumber>> fetch_next_epoch(Context& context, std::shared_ptr<Con
   co_return info->next_epoch();
 }
 
-Task<Status> request_deletion(Context& context, ContainerId id, bool force) {
+Task<Status> request_deletion(Context& context, ContainerId id, std::string name, bool force) {
   wire::Message request;
   request.mutable_delete_container()->set_container(id.value);
   request.mutable_delete_container()->set_force(force);
+  if (allows_protocol_9(context.monitor.get_map())) {
+    request.mutable_delete_container()->set_expected_name(std::move(name));
+  }
   CO_RETURN_IF_ERROR(co_await context.monitor.call(std::move(request), wire::Message::kEmpty));
   context.containers.remove_entry(id);
   co_return Status();
@@ -403,7 +407,7 @@ Task<Status> ClientCore::delete_container(std::string name, bool force) {
   const Result<ContainerClient> container = co_await open_container(std::move(name));
   CO_RETURN_IF_ERROR(container);
   co_return co_await context_->dispatcher.call(
-      request_deletion(*context_, container->get_id(), force));
+      request_deletion(*context_, container->get_id(), container->get_name(), force));
 }
 
 }  // namespace epochstore::client

@@ -6,6 +6,7 @@
 #include "client/session/active_run.h"
 #include "client/session/validation.h"
 #include "common/error.h"
+#include "protocol/cluster_version.h"
 #include "protocol/data/catalog.h"
 
 namespace epochstore::client {
@@ -83,6 +84,8 @@ Task<Result<Takeover>> request_takeover(Context& context, std::shared_ptr<Contai
   body.set_expected_generation(*options.expected_generation);
   body.set_force(options.force);
   body.set_yields_to_active_run(options.yields_to_active_run);
+  body.set_replaces_contents(options.replaces_contents &&
+                             allows_protocol_9(context.monitor.get_map()));
   body.set_replaced_run_id(std::move(options.replaced_run_id));
 
   Completion<Result<Takeover>> completion;

@@ -10,8 +10,21 @@
 
 namespace epochstore::cluster {
 
+uint32_t count_replicating_groups(const wire::ClusterStatus& status) {
+  return status.replicating_group_count() + status.catching_up_group_count();
+}
+
+uint32_t count_degraded_groups(const wire::ClusterStatus& status) {
+  return status.degraded_group_count() - status.catching_up_group_count();
+}
+
+bool ClusterHealth::has_all_copies() const {
+  return is_healthy() && count_replicating_groups(*cluster_status) == 0;
+}
+
 bool ClusterHealth::is_redundant() const {
-  return std::ranges::all_of(problems, &wire::Problem::allows_restart);
+  return std::ranges::all_of(problems, &wire::Problem::allows_restart) &&
+         (!cluster_status.is_ok() || cluster_status->catching_up_group_count() == 0);
 }
 
 std::optional<NodeId> ClusterHealth::find_leader() const {
@@ -60,6 +73,10 @@ void add_node_details(const Config& config, ClusterHealth& health) {
 }
 
 std::string summarize_problems(const ClusterHealth& health) {
+  if (health.is_healthy()) {
+    return fmt::format("{} groups are still getting their last copy",
+                       count_replicating_groups(*health.cluster_status));
+  }
   if (health.problems.size() == 1) return health.problems.front().cause();
   return fmt::format("{} (and {} more problems)", health.problems.at(0).cause(),
                      health.problems.size() - 1);

@@ -36,16 +36,22 @@ struct ClusterHealth {
   std::vector<wire::Problem> notices;  // They call for an action, but the cluster is healthy.
 
   bool is_healthy() const { return problems.empty(); }
+  // It is healthy, and no deferred or skipped copy is outstanding.
+  bool has_all_copies() const;
   // Every node that is not vacated is up, and every group has three complete replicas.
   bool is_redundant() const;
   std::optional<NodeId> find_leader() const;
 };
 
+// The groups that lack a copy, split into those that are getting it on time and the others.
+uint32_t count_replicating_groups(const wire::ClusterStatus& status);
+uint32_t count_degraded_groups(const wire::ClusterStatus& status);
+
 // Sets the fields of `health.nodes` that follow from their addresses, the config and the leader's
 // status.
 void add_node_details(const Config& config, ClusterHealth& health);
 
-// Returns the first problem and the number of others. `health` must have a problem.
+// Returns the first problem and the number of others, or else the number of outstanding copies.
 std::string summarize_problems(const ClusterHealth& health);
 
 }  // namespace epochstore::cluster

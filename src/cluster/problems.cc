@@ -111,7 +111,7 @@ void add_group_problems(const wire::ClusterStatus& status, Problems& problems) {
                                  has_code ? ", or fewer than k of a code k+2" : ""),
                      "bring back the servers and disks that are missing, and erase none of them"));
   }
-  if (const uint32_t count = status.degraded_group_count(); count != 0) {
+  if (const uint32_t count = count_degraded_groups(status); count != 0) {
     problems.push_back(make_problem(
         "groups_degraded",
         fmt::format("{} of {} groups have fewer than three complete replicas up{}", count,

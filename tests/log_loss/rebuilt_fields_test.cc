@@ -40,6 +40,7 @@ const std::set<std::string> kFieldsThatDiffer = {
     "containers.published_epoch",
     "containers.unpublished_commits",
     "containers.retention.replicated_epoch",
+    "containers.retention.replicated_through",
     "containers.retention.held_epoch_limit",
     // Running launches are fenced, and their epochs are aborted.
     "run_processes",

@@ -245,7 +245,11 @@ MUTATIONS: dict[str, list[Edit]] = {
         )
     ],
     "retention_of_replicated_epoch": [
-        Edit("src/coordinator/state/container.cc", "retain_replicated_epoch(epoch, command);", "")
+        Edit(
+            "src/coordinator/state/container.cc",
+            "retain_replicated_epoch(epoch, command, copies->min_copy_count, context);",
+            "",
+        )
     ],
     "base_replication_at_commit": [
         Edit("src/coordinator/commit/certifier.cc", "tally_->is_base_replicated()", "true")

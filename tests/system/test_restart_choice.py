@@ -128,13 +128,55 @@ def test_rollback_replaces_a_choice_without_copying_it(ocean):
     assert load_restart_step() == 2
 
 
-def test_restart_files_come_from_the_chosen_epoch(ocean, output_directory):
-    def put_step(step):
-        path = output_directory / f"output{step}" / f"step{step}"
-        path.parent.mkdir()
-        path.write_text("state")
-        run_command(EXECUTABLE, "put-files", "ocean", path.parent, "--assume-closed")
+def put_step(directory, step, *options, should_succeed=True):
+    path = directory / f"output{step}" / f"step{step}"
+    path.parent.mkdir(exist_ok=True)
+    path.write_text("state")
+    command = [EXECUTABLE, "put-files", "ocean", path.parent, "--assume-closed", *options]
+    return run_command(*command, should_succeed=should_succeed)
 
+
+def test_model_that_restored_another_epoch_cannot_end_the_choice(ocean, output_directory):
+    for step in 1, 2:
+        put_step(output_directory, step)
+    choose_restart(1)
+    token = run_command(EXECUTABLE, "launch", "ocean", "--run-id", "job").strip()
+    for launch in ["--launch", token], []:
+        for statement in [], ["--restored-epoch", 2]:
+            output = put_step(output_directory, 3, *launch, *statement, should_succeed=False)
+            assert "chosen to restart from epoch 1" in output
+    assert (get_restart_choice(), ocean.get_next_epoch()) == (1, 3)
+
+
+def test_model_that_restored_before_a_rollback_cannot_commit(ocean, output_directory):
+    for step in 1, 2:
+        put_step(output_directory, step)
+    run_command(EXECUTABLE, "container", "rollback", "ocean", "--epoch", 1)
+    output = put_step(output_directory, 3, "--restored-epoch", 2, should_succeed=False)
+    assert "the restart epoch is now 3" in output
+    put_step(output_directory, 3, "--restored-epoch", 3)
+
+
+@pytest.mark.parametrize("replacement", ["choice", "command", "library"])
+def test_job_between_two_epochs_is_fenced(ocean, replacement):
+    def commit_step(step):
+        with ocean.open_epoch(ocean.get_next_epoch(), independent=True) as epoch:
+            write_block(epoch, step)
+
+    for step in 1, 2:
+        commit_step(step)
+    if replacement == "choice":
+        choose_restart(1)
+    elif replacement == "command":
+        run_command(EXECUTABLE, "container", "rollback", "ocean", "--epoch", 1, "--force")
+    else:
+        run_command(*make_python_command(ocean, "container.rollback(1)"))
+    with pytest.raises(epochstore.FencedError):
+        commit_step(3)
+    assert load_restart_step() == 1
+
+
+def test_restart_files_come_from_the_chosen_epoch(ocean, output_directory):
     def restore_names(directory_name, *options):
         directory = output_directory / directory_name
         run_command(EXECUTABLE, "get-files", "ocean", directory, *options)
@@ -147,13 +189,13 @@ def test_restart_files_come_from_the_chosen_epoch(ocean, output_directory):
         return int(run_command("sh", "-c", command))
 
     for step in 1, 2, 3:
-        put_step(step)
+        put_step(output_directory, step)
     choose_restart(1)
     assert (restore_names("chosen"), get_job_script_epoch()) == (["step1"], 1)
     assert restore_names("explicit", "--epoch", 2) == ["step2"]
     command = [EXECUTABLE, "get-files", "ocean", output_directory / "refused", "--epoch", 3]
     assert "has restart_from 1" in run_command(*command, should_succeed=False)
-    put_step(4)
+    put_step(output_directory, 4, "--restored-epoch", 1)
     assert (restore_names("newest"), get_job_script_epoch()) == (["step4"], 4)
 
 

@@ -6,6 +6,7 @@ check_upgrade.py --create-archive wrote the first archive, and continued_cluster
 import contextlib
 import json
 import random
+import signal
 import subprocess
 import tarfile
 import time
@@ -131,6 +132,9 @@ def test_interrupted_upgrade(directory):
         crash_during_start(directory, delay_seconds, is_after_election=True)
     with run_cluster(directory):
         check_old_containers_are_refused(directory)
+        kill_upgrade(directory, "sequential", 1, 0)
+        assert "finalize-upgrade" in run_cli(directory, *UPGRADE, "sequential", should_succeed=False)
+        run_cli(directory, "cluster", "finalize-upgrade")
         # Before, within and between the four epochs, and around the replacement.
         for epoch_count, delay_seconds in [(0, 0.02), (1, 0), (1, 0.005), (2, 0.01)]:
             kill_upgrade(directory, "sequential", epoch_count, delay_seconds)
@@ -147,6 +151,23 @@ def test_interrupted_upgrade(directory):
         check_status_shows_the_version_and_the_aborted_epoch(directory)
         check_random_updates_change_only_the_named_object(directory)
         check_names_with_one_old_id_are_independent(directory)
+
+
+def test_upgrade_skips_a_container_that_another_command_has_rewritten(directory):
+    first_name, *_, last_name = sorted(CONTAINER_NAMES)
+    with run_cluster(directory) as client:
+        command = [EXECUTABLE, *UPGRADE, "--config", directory / "cluster.toml"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+            assert first_name in process.stdout.readline()
+            process.send_signal(signal.SIGSTOP)
+            try:
+                assert "rewrote 1 containers" in run_cli(directory, *UPGRADE, last_name)
+            finally:
+                process.send_signal(signal.SIGCONT)
+            process.communicate()
+        assert last_name in client.list_containers()
+        assert process.returncode == 0
+        check_filled_cluster(directory)
 
 
 def list_differences(expected, actual, path=()):
@@ -254,6 +275,7 @@ def test_upgrade_reads_around_damage_that_no_server_has_found(directory):
 
 def test_upgrade_that_finds_a_loss_waits_for_its_acceptance(directory):
     with run_cluster_with_unknown_damage(directory, "*") as client:
+        run_cli(directory, "cluster", "finalize-upgrade")
         command = [EXECUTABLE, *UPGRADE, "damaged", "--config", directory / "cluster.toml"]
         with subprocess.Popen(command) as upgrade:
             wait_until(lambda: count_lost_objects(directory) > 0)

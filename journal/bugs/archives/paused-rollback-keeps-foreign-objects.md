@@ -13,7 +13,6 @@ one that `cluster rebuild-log` had skipped, and committed late. The rollback suc
 
 **Cost.** One request to the coordinator per rollback or import.
 
-**Limit.** The check is the client's. It misses a lower epoch that is admitted afterwards while the copy's own epoch stays open. That needs the process that took over to
-count as silent without its ranks timing out, and was not reproduced. Refusing such an epoch in the coordinator would change how log entries apply.
+The coordinator [refuses a lower epoch](rollback-includes-lower-epoch.md) that would open after this check.
 
 **Test.** `test_rollback_refuses_a_lower_epoch_that_opened_after_its_takeover` in `tests/system/test_rollback.py`.

@@ -24,6 +24,7 @@ struct PutArguments : TreeArguments {
   std::string container;
   WriteArguments write;
   bool assume_closed = false;
+  std::optional<EpochNumber> restored_epoch;
 };
 
 struct GetArguments : TreeArguments {
@@ -47,7 +48,9 @@ Status run_put_files(Session& session, const PutArguments& arguments) {
   const files::ScanOptions options{
       arguments.directory, *filter,
       arguments.assume_closed ? files::ClosedBy::kAssumption : files::ClosedBy::kProof};
-  SharedWrite write{.command = "put-files", .container = arguments.container};
+  SharedWrite write{.command = "put-files",
+                    .container = arguments.container,
+                    .restored_epoch = arguments.restored_epoch};
   RETURN_IF_ERROR(select_token(session, arguments.write, write));
   const bool is_only_process = arguments.write.share.rank_count == 1;
   const bool is_whole_tree = arguments.is_shared || is_only_process;
@@ -140,6 +143,9 @@ void add_file_commands(CommandTable& table) {
   add_tree_options(put.parser, put.options);
   put.parser.add_flag("--assume-closed", put.options.assume_closed,
                       "State that all writers have finished, where no lease can prove it");
+  add_number(put.parser, "--restored-epoch", put.options.restored_epoch,
+             "The epoch that the job restored; refused unless it is still the restart epoch", 0,
+             kMaxEpoch);
 
   const auto get = table.add_json_command(table.get_root(), "get-files",
                                           "Restore the directory tree of an epoch", run_get_files);

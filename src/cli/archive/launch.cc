@@ -101,6 +101,29 @@ Result<Takeover> take_over(const Container& container, const wire::ContainerInfo
   return takeover;
 }
 
+// The store cannot see what an unmodified model has restored, and the commit ends a choice.
+Status check_restored_epoch(const wire::ContainerInfo& info, std::optional<EpochNumber> epoch) {
+  if (!info.has_restart_choice()) {
+    if (!epoch || *epoch == info.highest_committed_epoch()) return {};
+    return make_error(ErrorCode::kFenced,
+                      "--restored-epoch is {}, but the restart epoch is now {}: another job or a "
+                      "rollback has committed since the restore",
+                      *epoch, info.highest_committed_epoch());
+  }
+  const wire::RestartChoice& choice = info.restart_choice();
+  if (choice.has_epoch() && epoch == choice.epoch()) return {};
+  if (!choice.has_epoch()) {
+    return {ErrorCode::kFenced,
+            "the restart epoch is undecided: choose it with `container set --restart-from`"};
+  }
+  return make_error(ErrorCode::kFenced,
+                    "an operator has chosen to restart from epoch {0}, {1}. Only a job that has "
+                    "restored epoch {0} may commit, with --restored-epoch {0}",
+                    choice.epoch(),
+                    epoch ? fmt::format("but --restored-epoch is {}", *epoch)
+                          : "and this job does not state its restored epoch");
+}
+
 class LaunchJoiner {
  public:
   LaunchJoiner(Session& session, const Container& container, const JoinOptions& options,
@@ -114,6 +137,19 @@ class LaunchJoiner {
 
   Result<Launch> join_launch() {
     RETURN_IF_ERROR(refresh_container_info());
+    if (options_.takes_over) return join_ranks();
+    RETURN_IF_ERROR(check_restored_epoch(info_, options_.restored_epoch));
+    Result<Launch> launch = join_ranks();
+    if (!launch.is_ok() || share_.rank != 0) return launch;
+    // A choice may have preceded the join. A later one aborts the epoch.
+    Status status = refresh_container_info();
+    if (status.is_ok()) status = check_restored_epoch(info_, options_.restored_epoch);
+    if (status.is_ok()) return launch;
+    return finish_launch(container_, *launch, share_, status).status();
+  }
+
+ private:
+  Result<Launch> join_ranks() {
     if (!options_.token) return join_next_epoch();
     const auto token = Token::parse_text(*options_.token, container_, info_);
     RETURN_IF_ERROR(token);
@@ -124,7 +160,6 @@ class LaunchJoiner {
     return join_epoch(token->epoch, token->owner_generation + 1);
   }
 
- private:
   Status refresh_container_info() {
     auto info = session_.get_container(container_.get_name());
     RETURN_IF_ERROR(info);
@@ -172,15 +207,18 @@ class LaunchJoiner {
       RETURN_IF_ERROR(takeover);
       return join_epoch(takeover->next_epoch, takeover->owner_generation);
     }
-    if (has_obsolete_launch(info_, name_.job_name)) {
+    // Only a launch that follows a restart choice may open an epoch.
+    const bool has_choice = info_.has_restart_choice();
+    if (has_choice || has_obsolete_launch(info_, name_.job_name)) {
       RETURN_IF_ERROR(issue_launch_token(session_, container_, {}));
       RETURN_IF_ERROR(refresh_container_info());
     }
     // The process that opened an epoch may have exited while the job's other ranks still write.
-    auto ranks = info_.open_epochs().empty()
-                     ? open_ranks(name_, info_.next_epoch(), /*owner_generation=*/0)
-                     : make_error(ErrorCode::kConflict, "another writer has epoch {} open",
-                                  info_.open_epochs(0));
+    auto ranks =
+        info_.open_epochs().empty()
+            ? open_ranks(name_, info_.next_epoch(), has_choice ? info_.owner_generation() : 0)
+            : make_error(ErrorCode::kConflict, "another writer has epoch {} open",
+                         info_.open_epochs(0));
     if (ranks.status().code() == ErrorCode::kConflict) {
       return make_error(ErrorCode::kConflict, "{}: wait until it ends", ranks.status().message());
     }

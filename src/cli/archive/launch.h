@@ -34,6 +34,9 @@ struct JoinOptions {
   uint64_t input_fingerprint = 0;    // The epoch aborts unless this is equal in all processes.
   bool takes_over = false;           // The run becomes the owner, since it replaces all contents.
   bool force = false;
+  // What the job restored before it computed the input. Unless the command takes over, it commits
+  // only if that is still the restart epoch, and needs this while a restart choice is pending.
+  std::optional<EpochNumber> restored_epoch;
 };
 
 struct Launch {

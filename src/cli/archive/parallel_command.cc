@@ -149,7 +149,8 @@ Result<CommitResult> commit_to_container(Session& session, const WriteArguments&
                              .token = write.token,
                              .input_fingerprint = write.input_fingerprint,
                              .takes_over = write.replaces_contents,
-                             .force = arguments.launch.force},
+                             .force = arguments.launch.force,
+                             .restored_epoch = write.restored_epoch},
                             *share);
   RETURN_IF_ERROR(launch);
   return finish_launch(*container, *launch, *share, write.write_share(launch->ranks, *share));
@@ -166,13 +167,11 @@ Result<CommitResult> commit_to_new_container(Session& session, const WriteArgume
   const auto container = session.get_container(write.container);
   RETURN_IF_ERROR(container);
   auto commit = commit_to_container(session, arguments, write);
-  wire::Message request;
   if (!commit.is_ok()) {
-    request.mutable_delete_container()->set_container(container->id());
-    request.mutable_delete_container()->set_force(true);
-    std::ignore = session.call_leader(std::move(request));
+    std::ignore = session.delete_container(*container, /*force=*/true);
     return commit;
   }
+  wire::Message request;
   request.mutable_update_container()->set_container(container->id());
   request.mutable_update_container()->set_name(name);
   const Status status = session.call_leader(std::move(request)).status();

@@ -53,6 +53,7 @@ struct SharedWrite {
   bool prunes_pins = true;  // See open_container().
   std::optional<std::string> token{};
   uint64_t input_fingerprint = 0;  // The epoch aborts unless this is equal in all processes.
+  std::optional<EpochNumber> restored_epoch{};  // See JoinOptions.
   std::function<Status(std::span<Epoch>, const client::WorkShare&)> write_share{};
 };
 

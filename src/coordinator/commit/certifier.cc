@@ -7,6 +7,7 @@
 #include "common/lookup.h"
 #include "coordinator/leader/replica_problems.h"
 #include "coordinator/state/witness_set.h"
+#include "protocol/cluster_version.h"
 #include "protocol/space_remedy.h"
 
 namespace epochstore::coordinator {
@@ -372,6 +373,36 @@ std::optional<std::string> Certifier::find_abort_reason() {
   return fmt::format("epoch_timeout of {} ms passed while it {}", timeout_ms, describe_wait());
 }
 
+// A certificate covers the earlier epochs of its group, but a read needs the other groups too.
+bool Certifier::lacks_earlier_copies(const wire::GroupDigests& written) const {
+  const Container& container = get_container();
+  const Membership& membership = context_.get_membership();
+  const ReplicaTracker::Reports& reports = monitor_.get_replicas().get_reports(id_.container);
+  auto next_written = written.groups().begin();
+  for (const GroupHistories::Entry& entry : container.get_histories().get_entries()) {
+    while (next_written != written.groups().end() && *next_written < entry.group.value) {
+      ++next_written;
+    }
+    if (next_written != written.groups().end() && *next_written == entry.group.value) continue;
+    // Nearly every replica has reported the write, which is cheaper to test than its certificate.
+    const auto is_copy = [&](const Membership::Replica& replica) {
+      return !std::ranges::binary_search(monitor_.get_suspected_servers(), replica.server) &&
+             (reports.get_durable_through(entry.group, replica.server, replica.assignment) >=
+                  entry.last_written ||
+              monitor_.is_caught_up(
+                  container, entry.group,
+                  *find_member(membership.get_group(entry.group), replica.server)));
+    };
+    const auto replicas = membership.get_replicas(entry.group);
+    if (membership.is_stable(entry.group)
+            ? !std::ranges::all_of(replicas, is_copy)
+            : count_copies(container.get_layout().data_count, replicas, is_copy) < kReplicaCount) {
+      return true;
+    }
+  }
+  return false;
+}
+
 stored::Command Certifier::make_commit() const {
   stored::Command command;
   stored::CommitEpoch& commit = *command.mutable_commit_epoch();
@@ -384,6 +415,8 @@ stored::Command Certifier::make_commit() const {
   }
   tally_->add_certificates(commit);
   commit.set_is_base_replicated(scope_->has_all_groups && tally_->is_base_replicated());
+  commit.set_lacks_earlier_copies(allows_protocol_9(context_.get_membership().get_map()) &&
+                                  lacks_earlier_copies(commit.digests()));
   return command;
 }
 

@@ -67,6 +67,8 @@ class Certifier {
   bool can_deliver_in_time(ServerId server);
   std::optional<std::string> describe_batch_loss() const;
   std::optional<std::string> find_abort_reason();
+  // See stored::CommitEpoch.
+  bool lacks_earlier_copies(const wire::GroupDigests& written) const;
   stored::Command make_commit() const;
 
   LeaderContext& context_;

@@ -301,7 +301,10 @@ TEST_F(WriterTimeoutTest, ProgressInALowerEpochIsNoStall) {
   expect_success(make_join(1, 1, 2));
   expect_success(make_join(2, 0, 2));
   expect_success(make_finish(2, 0));
-  EXPECT_EQ(send_heartbeats(20, true).state(), EpochInfo::OPEN);
+  for (int second = 0; second < 20; ++second) {
+    expect_success(parse_text("heartbeat <client_id: 200>"));  // Epoch 1 still waits for rank 0.
+    ASSERT_EQ(send_heartbeats(1, true).state(), EpochInfo::OPEN);
+  }
   EXPECT_EQ(get_epoch(2).state(), EpochInfo::OPEN);
 }
 

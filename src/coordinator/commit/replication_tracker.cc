@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/cluster_version.h"
+
 namespace epochstore::coordinator {
 
 EpochNumber ReplicationTracker::find_replicated_epoch(const Container& container,
@@ -58,17 +60,28 @@ void ReplicationTracker::handle_tick() {
   });
 }
 
+bool ReplicationTracker::awaits_replication(const Container& container, EpochNumber epoch) const {
+  const bool is_tracked = allows_protocol_9(context_.get_membership().get_map()) ||
+                          container.get_retention().get_replicated_epoch();
+  return is_tracked && epoch > container.get_replicated_through();
+}
+
 size_t ReplicationTracker::propose_replication(const Container& container) {
   const uint64_t id = container.get_id();
   const Retention& retention = container.get_retention();
-  if (!retention.get_replicated_epoch() || proposing_containers_.contains(id)) return 0;
+  if (!awaits_replication(container, container.get_committed_epoch()) ||
+      proposing_containers_.contains(id)) {
+    return 0;
+  }
   const std::tuple versions(monitor_.get_replicas().get_progress_version(id),
                             context_.get_membership().get_map().version(),
                             container.get_committed_epoch());
   if (std::exchange(checked_versions_[id], versions) == versions) return 0;
   const std::vector<EpochNumber>& epochs = get_backlog(container).replicated_epochs;
   const EpochNumber epoch = epochs.empty() ? container.get_committed_epoch() : epochs.front();
-  if (retention.find_newest_retained_epoch(epoch) > *retention.get_replicated_epoch()) {
+  // After an upgrade or a rebuild, the log does not know that copies are missing either.
+  const bool is_unknown = !retention.get_replicated_through() && !retention.get_replicated_epoch();
+  if (is_unknown || awaits_replication(container, retention.find_newest_retained_epoch(epoch))) {
     stored::Command command;
     command.mutable_record_replication()->set_container(id);
     command.mutable_record_replication()->set_epoch(epoch);
@@ -81,15 +94,13 @@ size_t ReplicationTracker::propose_replication(const Container& container) {
 }
 
 void ReplicationTracker::describe_epoch(const Container& container, wire::EpochInfo& info) const {
-  const std::optional<EpochNumber> replicated_epoch =
-      container.get_retention().get_replicated_epoch();
-  if (info.state() != wire::EpochInfo::COMMITTED || !replicated_epoch ||
-      info.epoch() <= *replicated_epoch) {
+  if (info.state() != wire::EpochInfo::COMMITTED || !awaits_replication(container, info.epoch())) {
     return;
   }
   const Backlog& backlog = get_backlog(container);
   const std::vector<EpochNumber>& epochs = backlog.replicated_epochs;
-  info.set_is_replication_under_way(backlog.min_on_time_epoch < info.epoch());
+  info.set_is_replication_under_way(container.get_retention().get_replicated_epoch() &&
+                                    backlog.min_on_time_epoch < info.epoch());
   info.set_unreplicated_group_count(
       static_cast<uint32_t>(std::ranges::lower_bound(epochs, info.epoch()) - epochs.begin()));
 }

@@ -9,8 +9,8 @@
 
 namespace epochstore::coordinator {
 
-// Follows the third copies of deferred epochs: logs that an epoch has all its copies, and reports
-// the backlog.
+// Follows the third copies of the epochs that committed with two: logs that an epoch has all its
+// copies, and reports the backlog.
 class ReplicationTracker {
  public:
   ReplicationTracker(LeaderContext& context, const ServerMonitor& monitor)
@@ -36,6 +36,8 @@ class ReplicationTracker {
   const Backlog& get_backlog(const Container& container) const;
   EpochNumber find_replicated_epoch(const Container& container,
                                     const GroupHistories::Entry& entry) const;
+  // Whether the log lacks the fact that the container's epochs up to `epoch` have all their copies.
+  bool awaits_replication(const Container& container, EpochNumber epoch) const;
   // Returns the number of groups that it has visited.
   size_t propose_replication(const Container& container);
 

@@ -126,8 +126,21 @@ TEST_F(ReplicationTrackerTest, DefersAServerThatIsDownAndKeepsTheEpochFromBefore
   stop_coordinator(leader);
   start_coordinator(leader);
   EXPECT_THAT(get_container().retained_epochs(), ElementsAre(1, 20));
+}
+
+TEST_F(ReplicationTrackerTest, ChangeToImmediateKeepsTheReplicatedEpochUntilTheCopiesExist) {
+  servers_[1]->stop_process();
+  for (const EpochNumber epoch : {2, 3}) EXPECT_EQ(commit_epoch(epoch), 2);
   set_deferred(false);
-  EXPECT_THAT(get_container().retained_epochs(), ElementsAre(20));
+  EXPECT_EQ(commit_epoch(4), 2);
+  EXPECT_EQ(get_container().replicated_epoch(), 1);
+  EXPECT_THAT(get_container().retained_epochs(), ElementsAre(1, 4));
+
+  servers_[1]->can_transfer = true;
+  servers_[1]->start_process();
+  simulation_.run_for(2s);
+  EXPECT_FALSE(get_container().has_replicated_epoch());
+  EXPECT_THAT(get_container().retained_epochs(), ElementsAre(4));
 }
 
 TEST_F(ReplicationTrackerTest, NextCommitWaitsForTheThirdCopyAndReleasesTheEpochBefore) {
@@ -214,6 +227,79 @@ TEST_F(ReplicationTrackerTest, ForecastReservesThatCheckpointBesidesAPinnedOne) 
   EXPECT_TRUE(has_space_problem());
   expect_success(make_release(1));
   EXPECT_FALSE(has_space_problem());
+}
+
+// Two groups on three servers, whose container retains two epochs.
+class ImmediateReplicationTest : public ReplicationTrackerTest {
+ protected:
+  ImmediateReplicationTest() : ReplicationTrackerTest(2) {
+    expect_success(parse_text(
+        "update_container <container: 1 settings <retain_count: 2 is_replication_deferred: false>>"));
+    servers_[2]->can_repair = false;
+  }
+
+  // Returns min_copy_count.
+  uint32_t commit_to_second_group(EpochNumber epoch) {
+    join_epoch(epoch);
+    for (const auto& server : servers_) server->batches[{epoch, 1}] = {epoch};
+    return finish_and_wait(epoch, {epoch}).min_copy_count();
+  }
+};
+
+TEST_F(ImmediateReplicationTest, CopyCountCoversTheGroupsOfEarlierEpochs) {
+  EXPECT_EQ(commit_to_second_group(2), 3);
+  EXPECT_EQ(commit_without_server(3, 2).min_copy_count(), 2);
+  EXPECT_EQ(commit_to_second_group(4), 2);
+  EXPECT_EQ(get_epoch(4).unreplicated_group_count(), 1);
+  join_epoch(5);
+  EXPECT_EQ(finish_and_wait(5, {}).min_copy_count(), 2);
+  ASSERT_TRUE(get_container().has_replicated_epoch());
+  EXPECT_EQ(get_container().replicated_epoch(), 0);
+
+  servers_[2]->can_transfer = true;
+  simulation_.run_for(2s);
+  EXPECT_FALSE(get_container().has_replicated_epoch());
+  EXPECT_EQ(commit_to_second_group(6), 3);
+}
+
+TEST_F(ImmediateReplicationTest, CopyCountCoversAReplicaThatWasLostAfterItsCommit) {
+  servers_[2]->stop_process();
+  servers_[2]->batches.erase({1, 0});
+  servers_[2]->installed.erase(0);
+  servers_[2]->start_process();
+  simulation_.run_for(1s);
+  EXPECT_EQ(commit_to_second_group(2), 2);
+}
+
+// Epoch 2 commits with two copies, and gets its third before the server stops.
+TEST_F(ImmediateReplicationTest, ChangeToDeferredRetainsTheLastEpochWithAllCopies) {
+  EXPECT_EQ(commit_without_server(2, 2).min_copy_count(), 2);
+  servers_[2]->can_transfer = true;
+  simulation_.run_for(2s);
+  servers_[2]->stop_process();
+  EXPECT_EQ(commit_epoch(3), 2);
+  set_deferred(true);
+  for (const EpochNumber epoch : {4, 5}) EXPECT_EQ(commit_epoch(epoch), 2);
+  EXPECT_EQ(get_container().replicated_epoch(), 2);
+  EXPECT_THAT(get_container().retained_epochs(), ElementsAre(2, 5));
+}
+
+TEST_F(ImmediateReplicationTest, CatchUpOfASkippedServerIsRoutineUntilItIsOverdue) {
+  commit_without_server(2, 2);
+  EXPECT_EQ(get_cluster_status().degraded_group_count(), 1);
+  EXPECT_EQ(get_cluster_status().catching_up_group_count(), 1);
+  simulation_.run_for(10min);
+  EXPECT_EQ(get_cluster_status().degraded_group_count(), 1);
+  EXPECT_EQ(get_cluster_status().catching_up_group_count(), 0);
+}
+
+TEST_F(ImmediateReplicationTest, CatchUpOfARestartedServerIsNotRoutine) {
+  servers_[2]->stop_process();
+  commit_epoch(2);
+  servers_[2]->start_process();
+  simulation_.run_for(1s);
+  EXPECT_EQ(get_cluster_status().degraded_group_count(), 2);
+  EXPECT_EQ(get_cluster_status().catching_up_group_count(), 0);
 }
 
 }  // namespace

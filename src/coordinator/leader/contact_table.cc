@@ -1,5 +1,7 @@
 #include "coordinator/leader/contact_table.h"
 
+#include <ranges>
+
 #include "common/lookup.h"
 
 namespace epochstore::coordinator {
@@ -77,8 +79,10 @@ void ContactTable::erase_unused_entries() {
         keep_contact(process.record.credential(), client_id);
     }
   }
-  for (const RunDirectory::Run& run : context_.state.get_run_directory().get_runs()) {
-    for (const auto& [number, rank] : run.ranks) keep_contact(rank.credential(), rank.client_id());
+  const auto& directory = context_.state.get_run_directory().get_containers();
+  for (const RunDirectory::Run& run : directory | std::views::values | std::views::join) {
+    for (const RunDirectory::Rank& rank : run.ranks | std::views::values | std::views::join)
+      keep_contact(rank.credential(), rank.client_id());
   }
   cleanup_entry_count_ = 4 * visited_count + kMinCleanupEntryCount;
 }

@@ -49,11 +49,12 @@ uint64_t LeaseMonitor::get_progress_timeout_ms(uint64_t container) const {
 
 void LeaseMonitor::record_progress(EpochId id, std::optional<Duration> lease_timeout) {
   if (!context_.state.find_open_epoch(id)) return;
-  // Later epochs wait for the same rank, and this one may be decided before the next tick.
   const auto& epochs = context_.state.get_containers().at(id.container).get_open_epochs();
-  for (auto entry = epochs.find(id.epoch); entry != epochs.end(); ++entry) {
-    Watch& watch = get_watch({id.container, entry->first});
-    watch.progress_time = get_time();
+  for (const auto& [number, epoch] : epochs) {
+    Watch& watch = get_watch({id.container, number});
+    // Later epochs wait for the same rank, and this one may be decided before the next tick.
+    if (number >= id.epoch) watch.progress_time = get_time();
+    // The process gets a lease in each open epoch that lacks its rank.
     if (lease_timeout)
       watch.lease_check_time = std::min(watch.lease_check_time, get_time() + *lease_timeout);
   }
@@ -151,8 +152,9 @@ std::vector<LeaseMonitor::Lease> LeaseMonitor::list_leases(EpochId id) const {
   const auto* run =
       context_.state.get_run_directory().find_run(id.container, epoch.describe_epoch());
   if (!run) return leases;
-  for (const auto& [number, rank] : run->ranks) {
-    if (rank.epoch() >= id.epoch || epoch.has_joined(number)) continue;
+  for (const auto& [number, processes] : run->ranks) {
+    if (epoch.has_joined(number)) continue;
+    const RunDirectory::Rank& rank = RunDirectory::select_process(processes, id.epoch);
     const milliseconds timeout = std::max(max_timeout, milliseconds(rank.writer_timeout_ms()));
     leases.push_back({{rank.credential(), rank.client_id()}, timeout, &rank});
   }

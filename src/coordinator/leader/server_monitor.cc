@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "coordinator/leader/routine_lag.h"
 #include "coordinator/leader/space_problems.h"
 #include "protocol/problem.h"
 
@@ -60,6 +61,7 @@ void ServerMonitor::handle_tick() {
     const bool is_down = is_suspected(server, now);
     if (is_down) {
       suspected_servers_.push_back(server);
+      servers_[server].up_since_ms = context_.get_uptime_ms();
       if (!std::ranges::binary_search(previous_servers, server)) record_suspicion(server);
     }
     if (membership.get_server(server).state() == wire::ServerEntry::REMOVED ||
@@ -154,6 +156,7 @@ void ServerMonitor::start_session(ServerId id) {
   replicas_.start_session(id);
   server.session = Session{context_.get_membership().get_process(id).incarnation()};
   server.contact_time = server.progress_time = context_.get_time();
+  server.up_since_ms = context_.get_uptime_ms();
   server.due_time = server.contact_time + context_.settings.heartbeat_interval;
   if (!std::exchange(server.was_seen, true)) first_contact_time_ = context_.get_time();
   if (!server.disk_failure_time) std::erase(suspected_servers_, id);
@@ -405,6 +408,10 @@ wire::ClusterStatus ServerMonitor::describe_cluster() const {
         status.set_replicating_group_count(status.replicating_group_count() + 1);
       } else {
         status.set_degraded_group_count(status.degraded_group_count() + 1);
+        if (complete_count >= kMinCopyCount &&
+            is_routine_lag(context_, *this, group, late_members)) {
+          status.set_catching_up_group_count(status.catching_up_group_count() + 1);
+        }
       }
     }
     status.set_unavailable_group_count(status.unavailable_group_count() + (complete_count == 0));

@@ -18,17 +18,35 @@ class TimeoutTest : public ClusterTest {
   }
 
   // Rank 0 then finishes epoch 2, which rank 1 has not joined.
-  void commit_first_epoch_and_open_second(uint64_t second_client_id = 200) {
+  void commit_first_epoch_and_open_second() {
+    commit_first_epoch();
+    finish_rank(2, /*rank=*/0, /*client_id=*/200);
+  }
+
+  void commit_first_epoch() {
     for (const uint32_t rank : {0, 1}) {
       expect_success(make_join(1, rank, 2));
       expect_success(make_finish(1, rank));
     }
     ASSERT_EQ(get_epoch(1, true).state(), EpochInfo::COMMITTED);
     simulation_.run_for(60s);
-    wire::Message join = make_join(2, 0, 2);
-    join.mutable_join_epoch()->mutable_process()->set_client_id(second_client_id);
+  }
+
+  void finish_rank(EpochNumber epoch, uint32_t rank, uint64_t client_id) {
+    wire::Message join = make_join(epoch, rank, 2);
+    join.mutable_join_epoch()->mutable_process()->set_client_id(client_id);
     expect_success(join);
-    expect_success(make_finish(2, 0));
+    expect_success(make_finish(epoch, rank));
+  }
+
+  // `client_id` keeps sending heartbeats.
+  void expect_writer_timeout_of_rank_one(EpochNumber epoch, uint64_t client_id = 200) {
+    for (int second = 0; second < 9; ++second) {
+      expect_success(parse_text("heartbeat <client_id: {}>", client_id));
+      simulation_.run_for(1s);
+    }
+    EXPECT_THAT(get_epoch(epoch).detail(), HasSubstr("writer_timeout of 8000 ms"));
+    EXPECT_THAT(get_epoch(epoch).detail(), HasSubstr("rank 1 (pid 301"));
   }
 
   void send_heartbeat_of_rank_one() { expect_success(parse_text("heartbeat <client_id: 201>")); }
@@ -93,9 +111,62 @@ TEST_F(TimeoutTest, LiveRankMayJoinAfterWriterTimeout) {
 }
 
 TEST_F(TimeoutTest, RelaunchedRunIsNotBlamedForItsEarlierProcesses) {
-  commit_first_epoch_and_open_second(/*second_client_id=*/900);
+  commit_first_epoch();
+  expect_success(
+      parse_text("take_over <container: 1 run_id: 'run' pin: 1 process <client_id: 900>>"));
+  finish_rank(2, /*rank=*/0, /*client_id=*/900);
   simulation_.run_for(25s);
   EXPECT_EQ(get_epoch(2).state(), EpochInfo::OPEN);
+}
+
+TEST_F(TimeoutTest, RestartOfOneRankDoesNotHideTheSilenceOfAnother) {
+  commit_first_epoch();
+  finish_rank(2, /*rank=*/0, /*client_id=*/900);
+  expect_writer_timeout_of_rank_one(2, /*client_id=*/900);
+}
+
+TEST_F(TimeoutTest, EpochThatARestartedRankHasMissedCostsWriterTimeout) {
+  commit_first_epoch_and_open_second();
+  for (const EpochNumber epoch : {3, 4}) {
+    finish_rank(epoch, /*rank=*/0, /*client_id=*/200);
+    finish_rank(epoch, /*rank=*/1, /*client_id=*/900 + epoch);
+  }
+  for (int count = 0; count < 20; ++count) get_epoch(2);  // Causes a log snapshot.
+  restart_leader();
+  simulation_.run_for(4s);
+  expect_writer_timeout_of_rank_one(2, /*client_id=*/904);
+  EXPECT_EQ(get_epoch(4).state(), EpochInfo::COMMITTED);
+}
+
+TEST_F(TimeoutTest, RestartedRankIsNotBlamedForItsEarlierProcess) {
+  commit_first_epoch_and_open_second();
+  finish_rank(2, /*rank=*/1, /*client_id=*/901);
+  finish_rank(3, /*rank=*/0, /*client_id=*/200);
+  for (int second = 0; second < 25; ++second) {
+    expect_success(parse_text("heartbeat <client_id: 901>"));
+    simulation_.run_for(1s);
+  }
+  EXPECT_EQ(get_epoch(3).state(), EpochInfo::OPEN);
+}
+
+TEST_F(TimeoutTest, RankThatDiesAfterJoiningOnlyALaterEpochCostsWriterTimeout) {
+  finish_rank(1, /*rank=*/0, /*client_id=*/200);
+  simulation_.run_for(1s);
+  finish_rank(2, /*rank=*/1, /*client_id=*/201);
+  expect_writer_timeout_of_rank_one(1);
+}
+
+TEST_F(TimeoutTest, RunsOfAnotherContainerDoNotDisableWriterTimeout) {
+  commit_first_epoch();
+  expect_success(parse_text("create_container <name: 'results'>"));
+  for (EpochNumber epoch = 1; epoch <= 7; ++epoch) {
+    wire::Message join = make_join(epoch, 0, 22'000);
+    join.mutable_join_epoch()->set_container(2);
+    join.mutable_join_epoch()->set_run_id(std::to_string(epoch));
+    expect_success(join);
+  }
+  finish_rank(2, /*rank=*/0, /*client_id=*/200);
+  expect_writer_timeout_of_rank_one(2);
 }
 
 TEST_F(TimeoutTest, LeaderChangesDoNotRenewWriterTimeout) {

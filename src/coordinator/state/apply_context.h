@@ -7,6 +7,7 @@
 #include "coordinator/state/certificates.h"
 #include "coordinator/state/membership.h"
 #include "coordinator/state/open_epoch.h"
+#include "protocol/cluster_version.h"
 #include "protocol/permissions.h"
 
 namespace epochstore::coordinator {
@@ -54,6 +55,8 @@ struct Changes {
 };
 
 struct ApplyContext {
+  bool allows_protocol_9() const { return epochstore::allows_protocol_9(membership.get_map()); }
+
   uint64_t unix_ms = 0;
   uint64_t uptime_ms = 0;   // See stored::LogEntry.
   uint64_t outage_ms = 0;   // Likewise.

@@ -44,6 +44,7 @@ Result<CommitCopies> check_certificates(const stored::CommitEpoch& command, cons
   const ServerMask reporters = select_current_reporters(command, membership);
   CommitCopies copies{.map_version = membership.get_map().version(),
                       .servers = ServerMask(membership.get_server_count())};
+  if (command.lacks_earlier_copies()) copies.min_copy_count = kMinCopyCount;
   Digest sum;
   const uint32_t* next_server = command.copy_servers().data();
   for (int index = 0; index < command.copy_counts_size(); ++index) {

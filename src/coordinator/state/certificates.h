@@ -17,7 +17,7 @@ struct CommitCopies {
     auto operator<=>(const MissingCopy&) const = default;
   };
 
-  uint32_t min_copy_count = kReplicaCount;
+  uint32_t min_copy_count = kReplicaCount;  // Also covers the groups of earlier epochs.
   uint64_t map_version = 0;                 // When the commit applied.
   ServerMask servers;                       // All members of those groups.
   std::vector<MissingCopy> missing_copies;  // Ascending.

@@ -92,7 +92,7 @@ stored::Container Container::save_state() const {
   return saved;
 }
 
-Status Container::adopt_control_state(const Container& original) {
+Status Container::adopt_control_state(const Container& original, const ApplyContext& context) {
   for (const Container* container : {&original, &std::as_const(*this)}) {
     if (container->get_open_epochs().empty() && !container->has_unpublished_commit()) continue;
     return make_error(ErrorCode::kConflict, "container {} has an open or unpublished epoch",
@@ -119,6 +119,10 @@ Status Container::adopt_control_state(const Container& original) {
   *saved.mutable_total() = encode_digest(total_digest_);
   Container merged(saved);
   merged.histories_ = std::move(histories_);
+  if (context.allows_protocol_9()) {
+    merged.set_replicated_through(get_replicated_through(), get_committed_epoch(),
+                                  merged.get_settings().is_replication_deferred());
+  }
   *this = std::move(merged);
   return {};
 }
@@ -130,10 +134,16 @@ Status Container::update_settings(const wire::ContainerSettings& settings, Apply
   updated.MergeFrom(settings);  // Copies the fields that are not 0.
   RETURN_IF_ERROR(admit_settings(updated, context));
   *info_.mutable_settings() = std::move(updated);
+  // The other settings may release the newest epoch with all copies.
+  if (context.allows_protocol_9() && get_settings().is_replication_deferred()) {
+    set_replicated_through(get_replicated_through(), get_committed_epoch(), /*is_deferred=*/true);
+  }
   retention_.extend_newest_epochs(get_settings().retain_count());
   retention_.apply_settings(get_settings(),
                             [&](EpochNumber epoch) { retain_until_publication(epoch); });
-  if (!get_settings().is_replication_deferred()) retention_.set_replicated_epoch(std::nullopt);
+  if (!context.allows_protocol_9() && !get_settings().is_replication_deferred()) {
+    retention_.set_replicated_epoch(std::nullopt);
+  }
   context.changes.broadcast_container(get_id());
   return {};
 }
@@ -142,13 +152,17 @@ Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochReque
                                                       ApplyContext& context) {
   RETURN_IF_ERROR(check_join(request));
   const bool is_new_epoch = !get_open_epochs().contains(request.epoch());
+  if (is_new_epoch && context.allows_protocol_9()) RETURN_IF_ERROR(check_restart_choice(request));
   OpenEpoch& epoch = epochs_.find_or_open_epoch(request, context);
   if (!exhausts_numbers(request.epoch(), info_.next_epoch())) {
     info_.set_next_epoch(epochs_.find_next_epoch(request.epoch(), info_));
   }
   const uint64_t timeout_ms = request.writer_timeout_ms() != 0 ? request.writer_timeout_ms()
                                                                : get_settings().writer_timeout_ms();
-  if (is_new_epoch) defer_replication(epoch, context);
+  if (is_new_epoch) {
+    defer_replication(epoch, context);
+    epoch.set_exclusive(context.allows_protocol_9() && runs_.is_owner(request.run_id()));
+  }
   wire::JoinEpochResponse response;
   if (epoch.get_deferral()) *response.mutable_deferral() = *epoch.get_deferral();
   response.set_highest_committed_epoch(get_committed_epoch());
@@ -272,7 +286,7 @@ Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext&
 
   total_digest_ += epoch.get_digest();
   histories_.append_commit(command.epoch(), command.digests());
-  retain_replicated_epoch(epoch, command);
+  retain_replicated_epoch(epoch, command, copies->min_copy_count, context);
   add_unpublished_commit(command.epoch(), context);
   apply_name_change(command.epoch(), command.name_change());
   replace_restart_choice(std::nullopt);
@@ -305,14 +319,19 @@ void Container::restore_histories(const stored::RestoreHistories& command, Apply
   context.changes.broadcast_container(get_id());
 }
 
-Status Container::check_deletion(bool force, uint64_t unix_ms) const {
+Status Container::check_deletion(const wire::DeleteContainerRequest& request,
+                                 uint64_t unix_ms) const {
+  if (!request.expected_name().empty() && request.expected_name() != get_name()) {
+    return make_error(ErrorCode::kConflict, "container {} was renamed to {}, and is not deleted",
+                      quote_text(request.expected_name()), quote_text(get_name()));
+  }
   const auto& snapshots = retention_.get_named_snapshots();
   for (const auto& [name, snapshot] : snapshots) RETURN_IF_ERROR(check_lock(snapshot, unix_ms));
   if (const size_t pin_count = retention_.get_pins().size(); pin_count > 0) {
     return make_error(ErrorCode::kConflict, "container {} has {} pins; release them first",
                       quote_text(get_name()), pin_count);
   }
-  if (force || (snapshots.empty() && get_open_epochs().empty())) return {};
+  if (request.force() || (snapshots.empty() && get_open_epochs().empty())) return {};
   std::vector<std::string> uses;
   if (!snapshots.empty()) {
     uses.push_back(fmt::format("{} named snapshots (first: {})", snapshots.size(),
@@ -334,7 +353,7 @@ wire::ContainerInfo Container::describe_container() const {
   if (!get_open_epochs().empty()) {
     info.set_next_epoch(std::max(info.next_epoch(), get_open_epochs().rbegin()->first + 1));
   }
-  if (const auto epoch = retention_.get_replicated_epoch()) info.set_replicated_epoch(*epoch);
+  if (const auto epoch = find_replicated_epoch()) info.set_replicated_epoch(*epoch);
   runs_.describe_ownership(info);
   return info;
 }

@@ -30,12 +30,13 @@ class Container {
   Status update_container(const wire::UpdateContainerRequest& request, ApplyContext& context);
 
   // See wire::ReplaceOriginalRequest.
-  Status adopt_control_state(const Container& original);
+  Status adopt_control_state(const Container& original, const ApplyContext& context);
 
   Status check_takeover(const wire::TakeOverRequest& request) const {
     return runs_.check_takeover(request, get_open_epochs());
   }
   Result<wire::TakeOverResponse> take_over(const wire::TakeOverRequest& request,
+                                           RunTable::RunPredicate has_requester,
                                            ApplyContext& context);
   void end_run(const wire::EndRunRequest& request) { runs_.end_run(request); }
   void resume_owner(const stored::ResumeOwner& command) { runs_.resume_owner(command); }
@@ -87,7 +88,7 @@ class Container {
 
   // Pins and locks always prevent a deletion; named snapshots and open epochs do so without
   // `force`.
-  Status check_deletion(bool force, uint64_t unix_ms) const;
+  Status check_deletion(const wire::DeleteContainerRequest& request, uint64_t unix_ms) const;
   wire::ContainerInfo describe_container() const;
   void add_commit_times(wire::ContainerInfo& info) const;
   // Updates an earlier description to the published state, and keeps its optional fields.
@@ -118,6 +119,8 @@ class Container {
   const Outcomes& get_outcomes() const { return epochs_.get_outcomes(); }
   const wire::EpochTotals& get_epoch_totals() const { return epochs_.get_totals(); }
   const Retention& get_retention() const { return retention_; }
+  // The commits up to the result have got all their copies.
+  EpochNumber get_replicated_through() const;
   const GroupHistories& get_histories() const { return histories_; }
   // Without the epoch lists of describe_container().
   const wire::ContainerInfo& get_info() const { return info_; }
@@ -159,9 +162,16 @@ class Container {
   void record_writes(const OpenEpoch& epoch, const stored::CommitEpoch& command);
   // The epoch of a new `choice` must be retained.
   void replace_restart_choice(std::optional<wire::RestartChoice> choice);
+  Status check_restart_choice(const wire::JoinEpochRequest& request) const;
   void defer_replication(OpenEpoch& epoch, const ApplyContext& context) const;
   // Precedes the commit of `epoch`.
-  void retain_replicated_epoch(const OpenEpoch& epoch, const stored::CommitEpoch& command);
+  void retain_replicated_epoch(const OpenEpoch& epoch, const stored::CommitEpoch& command,
+                               uint32_t min_copy_count, const ApplyContext& context);
+  // Retains the newest epoch with all copies until `newest_epoch` has them too, if replication is
+  // deferred, or was while copies were missing.
+  void set_replicated_through(EpochNumber epoch, EpochNumber newest_epoch, bool is_deferred);
+  // See wire::ContainerInfo::replicated_epoch.
+  std::optional<EpochNumber> find_replicated_epoch() const;
   // Precedes the commit of `epoch`.
   void add_unpublished_commit(EpochNumber epoch, const ApplyContext& context);
   // Readers of the visible commit keep every epoch that the policy retained at that commit.

@@ -24,7 +24,21 @@ Status Container::check_join(const wire::JoinEpochRequest& request) const {
   RETURN_IF_ERROR(check_rebuild_id(request.rebuild_id()));
   RETURN_IF_ERROR(runs_.check_not_fenced(request));
   RETURN_IF_ERROR(epochs_.check_join(request, info_));
-  return get_open_epochs().contains(request.epoch()) ? Status() : runs_.check_new_epoch(request);
+  if (get_open_epochs().contains(request.epoch())) return {};
+  return runs_.check_new_epoch(request, get_open_epochs());
+}
+
+// Any commit ends the choice, and only a takeover proves that a run began after it.
+Status Container::check_restart_choice(const wire::JoinEpochRequest& request) const {
+  if (!info_.restart_choice().has_epoch() || request.run().owner_generation() != 0 ||
+      runs_.is_owner(request.run_id())) {
+    return {};
+  }
+  return make_error(ErrorCode::kFenced,
+                    "an operator has chosen to restart from epoch {}, and run {} has not taken the "
+                    "container over since: start a checkpointer, call take_over, or end the choice "
+                    "with `epochstore container set --restart-from none`",
+                    info_.restart_choice().epoch(), quote_text(request.run_id()));
 }
 
 void Container::record_writes(const OpenEpoch& epoch, const stored::CommitEpoch& command) {
@@ -75,6 +89,7 @@ Status Container::update_container(const wire::UpdateContainerRequest& request,
 }
 
 Result<wire::TakeOverResponse> Container::take_over(const wire::TakeOverRequest& request,
+                                                    RunTable::RunPredicate has_requester,
                                                     ApplyContext& context) {
   wire::AcquirePinRequest pin;
   pin.set_pin(request.pin());
@@ -95,6 +110,7 @@ Result<wire::TakeOverResponse> Container::take_over(const wire::TakeOverRequest&
   response.set_writer_timeout_ms(request.writer_timeout_ms() != 0
                                      ? request.writer_timeout_ms()
                                      : get_settings().writer_timeout_ms());
+  if (request.replaces_contents()) runs_.fence_active_runs(request.process(), has_requester);
   runs_.record_takeover(request, get_open_epochs(), std::move(response),
                         context.principal.credential_id);
   while (!get_open_epochs().empty()) {

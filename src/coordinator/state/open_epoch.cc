@@ -32,6 +32,7 @@ OpenEpoch::OpenEpoch(const stored::OpenEpoch& saved)
       open_unix_ms_(saved.open_unix_ms()),
       open_map_version_(saved.open_map_version()),
       is_obsolete_(saved.is_obsolete()),
+      is_exclusive_(saved.is_exclusive()),
       seal_leadership_(saved.seal_leadership()),
       digest_(decode_digest(saved.digest())),
       added_bytes_(saved.added_bytes()),
@@ -59,6 +60,7 @@ stored::OpenEpoch OpenEpoch::save_state() const {
   if (open_uptime_ms_) saved.set_open_uptime_ms(*open_uptime_ms_);
   saved.set_open_map_version(open_map_version_);
   saved.set_is_obsolete(is_obsolete_);
+  saved.set_is_exclusive(is_exclusive_);
   saved.set_seal_leadership(seal_leadership_);
   *saved.mutable_digest() = encode_digest(digest_);
   saved.set_added_bytes(added_bytes_);

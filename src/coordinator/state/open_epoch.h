@@ -42,6 +42,8 @@ class OpenEpoch {
   // See stored::OpenEpoch.
   void set_seal_leadership(uint64_t leadership) { seal_leadership_ = leadership; }
   uint64_t get_seal_leadership() const { return seal_leadership_; }
+  void set_exclusive(bool is_exclusive) { is_exclusive_ = is_exclusive; }
+  bool is_exclusive() const { return is_exclusive_; }
 
   void set_open_uptime(uint64_t uptime_ms) { open_uptime_ms_ = uptime_ms; }
   // See EpochTimeline for these two.
@@ -95,6 +97,7 @@ class OpenEpoch {
   std::optional<uint64_t> open_uptime_ms_;
   uint64_t open_map_version_;
   bool is_obsolete_ = false;
+  bool is_exclusive_ = false;
   uint64_t seal_leadership_ = 0;
   std::optional<wire::Deferral> deferral_;
   uint32_t finished_count_ = 0;

@@ -116,5 +116,15 @@ TEST_F(ReplaceOriginalTest, DeletingTheOriginalDeletesItsUnfinishedCopy) {
   EXPECT_TRUE(state_.get_containers().empty());
 }
 
+TEST_F(ReplaceOriginalTest, DeletionOfTheCopyIsRefusedOnceItHasReplacedTheOriginal) {
+  commit_epoch(kCopy, 1);
+  commit_epoch(kCopy, 2);
+  ASSERT_EQ(replace_original(), ErrorCode::kOk);
+  const wire::Message deletion =
+      parse_text("delete_container <container: 2 force: true expected_name: 'copy'>");
+  EXPECT_THAT(apply_command(make_request_command({}, deletion)), has_code(ErrorCode::kConflict));
+  EXPECT_THAT(state_.get_container_by_name("ocean"), is_ok());
+}
+
 }  // namespace
 }  // namespace epochstore::coordinator

@@ -25,6 +25,7 @@ Retention::Retention(const stored::Retention& saved)
   for (const auto& pin : saved.pins()) add_pin(pin);
   for (const auto& snapshot : saved.named_snapshots()) add_named_snapshot(snapshot);
   if (saved.has_replicated_epoch()) set_replicated_epoch(saved.replicated_epoch());
+  if (saved.has_replicated_through()) replicated_through_ = saved.replicated_through();
   if (saved.has_held_epoch_limit()) held_epoch_limit_ = saved.held_epoch_limit();
 }
 
@@ -37,6 +38,7 @@ stored::Retention Retention::save_state() const {
   pins_.save_state(saved);
   for (const auto& [name, snapshot] : snapshots_) *saved.add_named_snapshots() = snapshot;
   if (replicated_epoch_) saved.set_replicated_epoch(*replicated_epoch_);
+  if (replicated_through_) saved.set_replicated_through(*replicated_through_);
   if (held_epoch_limit_) *saved.mutable_held_epoch_limit() = *held_epoch_limit_;
   return saved;
 }

@@ -39,9 +39,12 @@ class Retention {
   void extend_newest_epochs(uint32_t retain_count);
   void apply_settings(const wire::ContainerSettings& settings, DropHandler on_drop = ignore_drop);
 
-  // See wire::ContainerInfo::replicated_epoch. It must be retained or 0, and stays retained.
+  // See stored::Retention for these. The replicated epoch must be retained or 0, and stays
+  // retained.
   void set_replicated_epoch(std::optional<EpochNumber> epoch);
   std::optional<EpochNumber> get_replicated_epoch() const { return replicated_epoch_; }
+  void set_replicated_through(EpochNumber epoch) { replicated_through_ = epoch; }
+  std::optional<EpochNumber> get_replicated_through() const { return replicated_through_; }
 
   // See stored::EpochHold.
   void hold_retained_epochs();
@@ -114,6 +117,7 @@ class Retention {
   std::set<EpochNumber> hold_epochs_;
   std::map<EpochNumber, wire::CommitTime> commit_times_;
   std::optional<EpochNumber> replicated_epoch_;
+  std::optional<EpochNumber> replicated_through_;
   PinTable pins_;
   std::map<std::string, wire::PinInfo> snapshots_;
   std::multiset<EpochNumber> recovered_epochs_;  // See wire::PinInfo::is_recovered.

@@ -53,7 +53,16 @@ Status RunTable::refuse_if_active(const wire::LivenessCheck& liveness, ErrorCode
   return make_error(code, "{} is running {}", run, consequence);
 }
 
-Status RunTable::check_new_epoch(const wire::JoinEpochRequest& request) const {
+Status RunTable::check_new_epoch(const wire::JoinEpochRequest& request,
+                                 const OpenEpochs& open_epochs) const {
+  // The owner's epoch would include the lower one. It stays open after its finished ranks exit.
+  for (auto next = open_epochs.upper_bound(request.epoch()); next != open_epochs.end(); ++next) {
+    const auto& [number, epoch] = *next;
+    if (!epoch.is_exclusive() || epoch.get_run_id() == request.run_id()) continue;
+    return make_error(ErrorCode::kFenced,
+                      "run {} took the container over, and its open epoch {} is above epoch {}",
+                      quote_text(epoch.get_run_id()), number, request.epoch());
+  }
   if (!state_.has_active_run() || request.run_id() == state_.active_run().run_id() ||
       request.run_id() == state_.owner_run_id()) {
     return {};
@@ -169,6 +178,17 @@ void RunTable::fence_run(const std::string& run_id) {
   if (std::ranges::count(runs, hash_run_id(run_id)) > 0) return;
   if (runs.size() == kMaxRunCount) runs.erase(runs.begin());
   runs.Add(hash_run_id(run_id));
+}
+
+void RunTable::fence_active_runs(const wire::ProcessIdentity& requester,
+                                 RunPredicate has_requester) {
+  const auto fence_other_run = [&](const std::string& run_id, const wire::ProcessIdentity& opener) {
+    if (!run_id.empty() && !is_same_process(opener, requester) && !has_requester(run_id)) {
+      fence_run(run_id);
+    }
+  };
+  fence_other_run(state_.active_run().run_id(), state_.active_run().process());
+  fence_other_run(state_.displaced_run().run_id(), state_.displaced_run().process().identity());
 }
 
 void RunTable::record_takeover(const wire::TakeOverRequest& request, const OpenEpochs& open_epochs,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <string>
 #include <vector>
@@ -20,6 +22,7 @@ namespace epochstore::coordinator {
 class RunTable {
  public:
   using OpenEpochs = std::map<EpochNumber, OpenEpoch>;
+  using RunPredicate = absl::FunctionRef<bool(const std::string& run_id)>;
 
   RunTable() = default;
   explicit RunTable(stored::Ownership saved) : state_(std::move(saved)) {}
@@ -27,7 +30,8 @@ class RunTable {
 
   Status check_not_fenced(const wire::JoinEpochRequest& request) const;
   // These two fail with kUnavailable if they need a verdict that the request's LivenessCheck lacks.
-  Status check_new_epoch(const wire::JoinEpochRequest& request) const;
+  Status check_new_epoch(const wire::JoinEpochRequest& request,
+                         const OpenEpochs& open_epochs) const;
   Status check_takeover(const wire::TakeOverRequest& request, const OpenEpochs& open_epochs) const;
   bool is_applied(const wire::TakeOverRequest& request) const;
 
@@ -38,6 +42,9 @@ class RunTable {
   // A timeout or an operator has aborted the epoch, so its run may be considered dead, and
   // replaced.
   void record_lost_epoch(const std::string& run_id, EpochNumber epoch);
+  // Precedes record_takeover(). The runs that wrote last may be between two epochs. Fences them
+  // unless `requester` opened their epoch, or `has_requester` finds it among their other ranks.
+  void fence_active_runs(const wire::ProcessIdentity& requester, RunPredicate has_requester);
   // Requires check_takeover(). Fences the previous owner and the runs of `open_epochs`, and stores
   // `response` with the next generation, for get_takeover().
   void record_takeover(const wire::TakeOverRequest& request, const OpenEpochs& open_epochs,
@@ -48,6 +55,7 @@ class RunTable {
 
   const wire::TakeOverResponse& get_takeover() const { return state_.takeover(); }  // The last.
   uint64_t get_generation() const { return get_takeover().owner_generation(); }
+  bool is_owner(const std::string& run_id) const { return run_id == state_.owner_run_id(); }
   // Whether another run has replaced an owner that was silent, and is not known to have exited.
   bool has_inactive_owner() const {
     return state_.has_owner_process() && !state_.active_run().is_owner();

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "coordinator/placement/server_loads.h"
 #include "coordinator/state/state_machine.h"
 #include "coordinator/test_messages.h"
 
@@ -14,6 +15,11 @@ using enum ErrorCode;
 class RunTableTest : public ::testing::Test {
  protected:
   RunTableTest() {
+    stored::Command format;
+    *format.mutable_format() = *make_initial_map(make_cluster(3, 1));
+    format.mutable_format()->set_cluster_version(9);
+    Changes changes;
+    EXPECT_THAT(state_.apply_command(format, 1000, changes), is_ok());
     EXPECT_THAT(apply_request(parse_text("create_container <name: 'ocean'>")), is_ok());
   }
 
@@ -39,6 +45,24 @@ class RunTableTest : public ::testing::Test {
                                          "is_process_exit: true exited_process <pid: {}>>",
                                          generation, pid)),
                 is_ok());
+  }
+  void end_run(int run, uint64_t generation) {
+    EXPECT_THAT(apply_request(parse_text("end_run <container: 1 run_id: '{}' owner_generation: {}>",
+                                         run, generation)),
+                is_ok());
+  }
+  // Commits the open `epoch`, which has no writes.
+  void commit_epoch(EpochNumber epoch) {
+    ASSERT_THAT(
+        apply_request(parse_text("finish_epoch <container: 1 epoch: {} ranks <session: 1>>", epoch)),
+        is_ok());
+    Changes changes;
+    for (const auto& command :
+         {parse_text<stored::Command>("commit_epoch <container: 1 epoch: {} base_epoch: {}>", epoch,
+                                      get_container().get_committed_epoch()),
+          parse_text<stored::Command>("record_publication <container: 1 epoch: {}>", epoch)}) {
+      ASSERT_THAT(state_.apply_command(command, 1000, changes), is_ok());
+    }
   }
   // Run 1 owns the container, and displaces run 2.
   void displace_run() {
@@ -230,6 +254,70 @@ TEST_F(RunTableTest, ReadOnlyCredentialCannotTakeOverOrEndARun) {
               has_code(kPermissionDenied));
   EXPECT_THAT(apply_request(parse_text("end_run <container: 1 run_id: '1'>"), reader),
               has_code(kPermissionDenied));
+}
+
+TEST_F(RunTableTest, ReplacingTakeoverFencesARunBetweenTwoEpochs) {
+  ASSERT_THAT(join_epoch(1, 1), is_ok());
+  commit_epoch(1);
+  ASSERT_THAT(take_over(2, 0, "replaces_contents: true"), is_ok());
+  end_run(2, 1);
+  EXPECT_THAT(join_epoch(1, 2), has_code(kFenced));
+  EXPECT_THAT(join_epoch(3, 2), is_ok());
+}
+
+TEST_F(RunTableTest, ReplacingTakeoverFencesTheDisplacedRun) {
+  displace_run();
+  ASSERT_THAT(take_over(3, 1, "replaces_contents: true force: true"), is_ok());
+  end_run(3, 2);
+  EXPECT_THAT(join_epoch(2, 2, "queried_epoch: 1"), has_code(kFenced));
+}
+
+// Rank r has pid 300 + r, and rank 1 opens each epoch.
+TEST_F(RunTableTest, JobContinuesAfterARollbackByOneOfItsRanks) {
+  for (const uint32_t rank : {1, 0}) {
+    const uint64_t generation = 1 - rank;
+    const EpochNumber epoch = generation + 1;
+    for (const uint32_t joining_rank : {1, 0}) {
+      wire::Message join = make_join(epoch, joining_rank, 2);
+      join.mutable_join_epoch()->mutable_run();
+      ASSERT_THAT(apply_request(join), is_ok());
+    }
+    ASSERT_THAT(apply_request(make_abort(epoch)), is_ok());
+    ASSERT_THAT(apply_request(parse_text(
+                    "take_over <container: 1 run_id: '9' expected_generation: {} pin: {} "
+                    "process <client_id: 9 host: 'host' pid: {}> replaces_contents: true>",
+                    generation, epoch, 300 + rank)),
+                is_ok());
+    end_run(9, generation + 1);
+  }
+  EXPECT_THAT(apply_request(make_join(3, 0, 2)), is_ok());
+}
+
+TEST_F(RunTableTest, OnlyARunThatBeganAfterARestartChoiceOpensAnEpoch) {
+  for (const int run : {1, 2}) {
+    ASSERT_THAT(join_epoch(run, run), is_ok());
+    commit_epoch(run);
+  }
+  ASSERT_THAT(take_over(3, 0, "replaces_contents: true"), is_ok());
+  ASSERT_THAT(
+      apply_request(parse_text("update_container <container: 1 restart_choice <epoch: 1>>")),
+      is_ok());
+  end_run(3, 1);
+  // Run 4 has read its restart state, but has not written yet.
+  for (const int run : {1, 2, 4}) EXPECT_THAT(join_epoch(run, 3), has_code(kFenced));
+  ASSERT_THAT(take_over(5, 1), is_ok());
+  EXPECT_THAT(join_epoch(5, 3), is_ok());
+}
+
+TEST_F(RunTableTest, NoOtherRunOpensAnEpochBelowAnOpenOneOfTheOwner) {
+  ASSERT_THAT(take_over(1, 0), is_ok());
+  ASSERT_THAT(join_epoch(1, 401), is_ok());
+  EXPECT_THAT(join_epoch(2, 300, make_verdict(1, false)), has_code(kFenced));
+  end_run(1, 1);
+  EXPECT_THAT(join_epoch(2, 300), has_code(kFenced));
+  EXPECT_THAT(join_epoch(2, 402), is_ok());
+  ASSERT_THAT(apply_request(make_abort(401)), is_ok());
+  EXPECT_THAT(join_epoch(2, 300), is_ok());
 }
 
 }  // namespace

@@ -474,7 +474,7 @@ Reply StateMachine::apply_container_request(const Message& request, ApplyContext
   Container& container = **found;
   switch (request.body_case()) {
     case Message::kTakeOver:
-      return make_reply(container.take_over(request.take_over(), context),
+      return make_reply(take_over(container, request.take_over(), context),
                         &Message::mutable_take_over_response);
     case Message::kEndRun:
       container.end_run(request.end_run());
@@ -483,7 +483,8 @@ Reply StateMachine::apply_container_request(const Message& request, ApplyContext
       auto response = container.join_epoch(request.join_epoch(), context);
       if (response.is_ok()) {
         run_directory_.record_join(request.join_epoch(), context.principal.credential_id,
-                                   response->writer_timeout_ms());
+                                   response->writer_timeout_ms(), container.get_open_epochs(),
+                                   context.allows_protocol_9());
       }
       return make_reply(std::move(response), &Message::mutable_join_epoch_response);
     }
@@ -529,8 +530,7 @@ Reply StateMachine::apply_container_request(const Message& request, ApplyContext
       RETURN_IF_ERROR(update_container(container, request.update_container(), context));
       return make_reply(Result(container.describe_container()), &Message::mutable_container_info);
     case Message::kDeleteContainer:
-      RETURN_IF_ERROR(
-          container.check_deletion(request.delete_container().force(), context.unix_ms));
+      RETURN_IF_ERROR(container.check_deletion(request.delete_container(), context.unix_ms));
       return make_reply(delete_container(container, context));
     case Message::kReplaceOriginal:
       return make_reply(replace_original(container, context));
@@ -582,6 +582,20 @@ Status StateMachine::update_container(Container& container,
   return status;
 }
 
+Result<wire::TakeOverResponse> StateMachine::take_over(Container& container,
+                                                       const wire::TakeOverRequest& request,
+                                                       ApplyContext& context) {
+  const uint64_t previous_generation = container.get_runs().get_generation();
+  const auto has_requester = [&](const std::string& run_id) {
+    return run_directory_.has_process(container.get_id(), run_id, request.process());
+  };
+  auto response = container.take_over(request, has_requester, context);
+  if (context.allows_protocol_9() && container.get_runs().get_generation() != previous_generation) {
+    run_directory_.record_takeover(request);
+  }
+  return response;
+}
+
 Status StateMachine::delete_container(const Container& container, ApplyContext& context) {
   const uint64_t id = container.get_id();
   for (const auto& [number, epoch] : container.get_open_epochs()) {
@@ -604,7 +618,7 @@ Status StateMachine::replace_original(Container& copy, ApplyContext& context) {
   const Result<const Container*> original = get_container(copy.get_info().original_id());
   RETURN_IF_ERROR(original);
   const std::string copy_name = copy.get_name();
-  RETURN_IF_ERROR(copy.adopt_control_state(**original));
+  RETURN_IF_ERROR(copy.adopt_control_state(**original, context));
   const uint64_t original_id = (*original)->get_id();
   credentials_.replace_container(original_id, copy.get_id());
   container_ids_.erase(copy_name);

@@ -108,6 +108,9 @@ class StateMachine {
   Status check_new_name(const std::string& name) const;
   Status update_container(Container& container, const wire::UpdateContainerRequest& request,
                           ApplyContext& context);
+  Result<wire::TakeOverResponse> take_over(Container& container,
+                                           const wire::TakeOverRequest& request,
+                                           ApplyContext& context);
   Status delete_container(const Container& container, ApplyContext& context);
   Status replace_original(Container& copy, ApplyContext& context);
 
