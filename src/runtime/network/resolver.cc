@@ -87,10 +87,10 @@ void Resolver::resolve_address(const std::string& address,
   if (!host.is_lookup_running && std::chrono::steady_clock::now() >= host.expiry_time) {
     start_lookup(parts->host, host);
   }
-  if (host.addresses.is_ok()) return on_result(select_addresses(host, parts->port));
+  if (host.addresses.is_ok()) return on_result(add_port(host.addresses, parts->port));
   host.waiters.emplace_back(
       [&host, port = parts->port, on_result = std::move(on_result)]() mutable {
-        on_result(select_addresses(host, port));
+        on_result(add_port(host.addresses, port));
       });
 }
 
@@ -123,15 +123,6 @@ void Resolver::start_lookup(const std::string& name, Host& host) {
       for (Callback<>& waiter : std::exchange(host.waiters, {})) waiter();
     });
   });
-}
-
-Result<SocketAddresses> Resolver::select_addresses(Host& host, uint16_t port) {
-  Result<SocketAddresses> selected = add_port(host.addresses, port);
-  // An address whose packets are dropped gives no error, so each attempt starts with another one.
-  if (selected.is_ok() && !host.has_connected) {
-    std::ranges::rotate(*host.addresses, host.addresses->begin() + 1);
-  }
-  return selected;
 }
 
 }  // namespace epochstore

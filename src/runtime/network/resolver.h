@@ -53,7 +53,6 @@ class Resolver {
 
   void start_lookup(const std::string& name, Host& host);
   static void prefer_address(Host& host, const SocketAddress& reached);
-  static Result<SocketAddresses> select_addresses(Host& host, uint16_t port);
 
   EventLoop& loop_;
   std::map<std::string, Host> hosts_;

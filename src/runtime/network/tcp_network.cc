@@ -12,6 +12,7 @@ namespace epochstore {
 namespace {
 
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(10);
+constexpr auto kFirstAddressTimeout = std::chrono::milliseconds(250);  // As in RFC 8305.
 constexpr size_t kMaxAcceptCountPerIteration = 64;
 constexpr uint64_t kMaxReservedDescriptorCount = 1024;  // For the disk and the application.
 
@@ -111,20 +112,25 @@ std::unique_ptr<Connection> TcpNetwork::connect(const std::string& address) {
     const auto live_socket = weak_socket.lock();
     if (!live_socket) return;
     if (!candidates.is_ok()) return live_socket->fail(candidates.status());
-    start_connecting(*live_socket, address, *std::move(candidates));
+    start_connecting(*live_socket, address, *std::move(candidates), kFirstAddressTimeout);
   });
   return TcpSocket::make_connection(std::move(socket));
 }
 
 void TcpNetwork::start_connecting(TcpSocket& socket, const std::string& address,
-                                  SocketAddresses candidates) {
+                                  SocketAddresses candidates, Duration timeout) {
   const SocketAddress target = candidates.front();
   candidates.erase(candidates.begin());
-  auto on_result = [this, &socket, address, target,
-                    candidates = std::move(candidates)](int error_number) {
+  const bool has_alternative = !candidates.empty();
+  auto on_result = [this, &socket, address, target, timeout,
+                    candidates = std::move(candidates)](int error_number) mutable {
     if (error_number == 0) return resolver_.record_connection(address, target);
     if (candidates.empty()) return socket.fail(make_system_error(error_number, "connect"));
-    start_connecting(socket, address, candidates);
+    if (error_number == ETIME) {
+      candidates.push_back(target);
+      timeout += kFirstAddressTimeout;
+    }
+    start_connecting(socket, address, std::move(candidates), timeout);
   };
   make_room_for_socket();
   ScopedDescriptor descriptor = create_socket(target);
@@ -137,6 +143,7 @@ void TcpNetwork::start_connecting(TcpSocket& socket, const std::string& address,
     return on_result(errno);
   }
   socket.attach(std::move(descriptor), std::move(on_result));
+  if (has_alternative) socket.set_connect_timeout(timeout);
 }
 
 Result<std::unique_ptr<Listener>> TcpNetwork::listen(

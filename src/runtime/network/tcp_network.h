@@ -29,8 +29,10 @@ class TcpNetwork final : public Network {
  private:
   class TcpListener;
 
-  // Tries `candidates` in order until one accepts the connection.
-  void start_connecting(TcpSocket& socket, const std::string& address, SocketAddresses candidates);
+  // Tries `candidates` in order until one accepts the connection. An address whose packets are
+  // dropped gives no error, so after `timeout` it goes last, and the next one gets longer.
+  void start_connecting(TcpSocket& socket, const std::string& address, SocketAddresses candidates,
+                        Duration timeout);
   bool evict_idle_connection();
   void make_room_for_socket();
 

@@ -2,6 +2,7 @@
 
 #include <linux/tcp.h>
 #include <netinet/in.h>
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
 #include <sys/uio.h>
@@ -123,8 +124,21 @@ void TcpSocket::attach(ScopedDescriptor descriptor, Callback<int> on_connect) {
   set_events(role_ == Handshake::Role::kInitiator ? EPOLLIN | EPOLLOUT : EPOLLIN);
 }
 
+void TcpSocket::set_connect_timeout(Duration timeout) {
+  if (is_closed_) return;
+  connect_timer_ = context_.loop.start_timer(timeout, [this] {
+    const auto self = shared_from_this();
+    // After a pause of this process, the timer can precede the socket's event.
+    pollfd request{.fd = descriptor_.get(), .events = POLLOUT};
+    if (poll(&request, 1, /*timeout=*/0) > 0) return;
+    close_descriptor();
+    std::exchange(on_connect_, nullptr)(ETIME);
+  });
+}
+
 void TcpSocket::close() {
   is_closed_ = true;
+  connect_timer_.reset();
   timer_.reset();
   flush_timer_.reset();
   low_water_timer_.reset();
@@ -135,6 +149,7 @@ void TcpSocket::close() {
 }
 
 void TcpSocket::finish_connecting() {
+  connect_timer_.reset();
   int error_number = 0;
   socklen_t size = sizeof error_number;
   getsockopt(descriptor_.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);

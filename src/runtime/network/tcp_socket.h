@@ -48,6 +48,8 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
   // Takes an accepted socket, or a connecting one. `on_connect` gets the latter's error number,
   // and must answer an error by attaching another socket or by calling fail().
   void attach(ScopedDescriptor descriptor, Callback<int> on_connect = nullptr);
+  // Unless the attached socket connects within `timeout`, its `on_connect` gets ETIME.
+  void set_connect_timeout(Duration timeout);
   // For an accepted socket: `callback` runs once, with whether the handshake succeeded.
   void set_handshake_callback(Callback<bool> callback) { on_handshake_ = std::move(callback); }
   // Closes the socket and reports `reason` from the event loop.
@@ -106,6 +108,7 @@ class TcpSocket final : public EventHandler, public std::enable_shared_from_this
   Principal principal_;
   std::optional<KeyRing::UsePosition> secret_use_;
   Callback<int> on_connect_;
+  std::unique_ptr<Timer> connect_timer_;
   Callback<bool> on_handshake_;
   ConnectionHandlers handlers_;
   std::unique_ptr<Timer> timer_;  // The handshake's timeout, then the report of a failure.
