@@ -9,7 +9,8 @@ namespace {
 // The families on which dashboards and alerts may rely.
 constexpr std::pair<std::string_view, std::string_view> kHelpTexts[] = {
     {"certification_seconds", "Time from the start of an epoch's certification to its commit."},
-    {"cluster_degraded_groups", "Groups with fewer than three complete replicas up, unless they are replicating."},
+    {"cluster_degraded_groups",
+     "Groups with fewer than three complete replicas up, unless they are replicating."},
     {"cluster_groups", "Groups in the cluster map."},
     {"cluster_has_leader", "1 if a coordinator leader answers."},
     {"cluster_healthy", "1 if `cluster status` reports a healthy cluster."},
@@ -18,7 +19,8 @@ constexpr std::pair<std::string_view, std::string_view> kHelpTexts[] = {
     {"cluster_problems", "Problems in `cluster status`, by kind."},
     {"cluster_rebuild_bytes_per_second", "Rate of rebuild and catch-up transfers."},
     {"cluster_rebuild_remaining_bytes", "Bytes that rebuild and catch-up have yet to transfer."},
-    {"cluster_replicating_groups", "Groups whose deferred or skipped copy is outstanding, but on time."},
+    {"cluster_replicating_groups",
+     "Groups whose deferred or skipped copy is outstanding, but on time."},
     {"cluster_unavailable_groups", "Groups with no complete replica up."},
     {"container_aborted_epochs_total", "Aborted epochs."},
     {"container_committed_epoch", "The highest committed epoch."},

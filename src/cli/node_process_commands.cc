@@ -47,6 +47,7 @@ wire::NodeStatus get_identity(const NodeConfig& node) {
   identity.set_protocol_version(get_formats().protocol_version);
   identity.set_host(host.data());
   identity.set_data_directory(node.data_directory.native());
+  identity.set_failure_domain(node.failure_domain);
   return identity;
 }
 

@@ -142,12 +142,16 @@ class CallSet {
   std::unique_ptr<Timer> batch_timer_;
 };
 
-// The cluster map is authoritative for servers; the config substitutes while there is no leader.
-std::vector<NodeHealth> list_expected_nodes(const Config& config,
+// The config may predate a replacement or a resize, which the coordinators announce. The cluster
+// map is authoritative for servers; the config substitutes while there is no leader.
+std::vector<NodeHealth> list_expected_nodes(const Config& config, const LeaderChannel& leader,
                                             const Result<wire::ClusterStatus>& cluster_status) {
   std::vector<NodeHealth> nodes;
+  for (uint32_t index = 0; index < leader.get_coordinator_count(); ++index) {
+    nodes.push_back({{Role::kCoordinator, index}, leader.get_addresses()[index], Status()});
+  }
   for (const NodeId node : list_configured_nodes(config)) {
-    if (node.role == Role::kServer && cluster_status.is_ok()) break;
+    if (node.role == Role::kCoordinator || cluster_status.is_ok()) continue;
     nodes.push_back({node, get_node_config(config, node).address, Status()});
   }
   if (!cluster_status.is_ok()) return nodes;
@@ -271,11 +275,7 @@ Result<wire::ClusterStatus> AdminClient::get_cluster_status(Duration timeout) {
 
 ClusterHealth AdminClient::get_health(Duration timeout) {
   ClusterHealth health{.cluster_status = get_cluster_status(timeout)};
-  health.nodes = list_expected_nodes(config_, health.cluster_status);
-  // The config may predate the replacement of a coordinator.
-  for (NodeHealth& node : health.nodes) {
-    if (node.id.role == Role::kCoordinator) node.address = leader_.get_addresses()[node.id.index];
-  }
+  health.nodes = list_expected_nodes(config_, leader_, health.cluster_status);
   wire::Message request;
   request.mutable_get_node_status();
   std::vector<NodeCall> calls;

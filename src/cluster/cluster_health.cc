@@ -41,7 +41,11 @@ void add_node_details(const Config& config, ClusterHealth& health) {
   for (NodeHealth& node : health.nodes) {
     const auto address = split_address(node.address);
     node.host = address.is_ok() ? address->host : node.address;
-    if (node.id.index < get_node_configs(config, node.id.role).size()) {
+    // The config may predate the replacement of a coordinator.
+    if (node.status.is_ok() && !node.status->failure_domain().empty()) {
+      node.rack = node.status->failure_domain();
+    } else if (node.id.index < get_node_configs(config, node.id.role).size() &&
+               get_node_config(config, node.id).address == node.address) {
       node.rack = get_node_config(config, node.id).failure_domain;
     }
     if (node.id.role != Role::kServer) continue;

@@ -156,6 +156,23 @@ class CoordinatorTest(CliTestCase):
         error = self.run_command("coordinator", "--id", 0, exit_code=2)
         self.assertIn("epochstore coordinator resize 3", error)
 
+    def test_older_config_shows_the_current_coordinators_and_racks(self):
+        node = self.start_cluster_with_data(3, 3)["coordinator-0"]
+        self.edit_config("[[coordinators]]\n", '[[coordinators]]\nfailure_domain = "old"\n')
+        old_config = self.copy_config()
+        port = node["address"].rpartition(":")[2]
+        locations = []
+        for host in "127.0.0.2", "127.0.0.3":
+            locations += ["--address", f"{host}:{port}", "--rack", "new"]
+        self.run_command("coordinator", "resize", 5, *locations)
+        location = ["--address", f"127.0.0.4:{port}", "--rack", "new", "--data-directory", "new"]
+        self.run_command("coordinator", "replace", 0, *location)
+        nodes = self.run_json("cluster", "status", *old_config)["nodes"]
+        racks = [node["failure_domain"] for node in nodes if node["role"] == "coordinator"]
+        self.assertEqual(racks, ["new", "old", "old", "new", "new"])
+        start = ["node", "start-maintenance", "--duration", "1h", "--rack", "new", *old_config]
+        self.assertIn("majority", self.run_command(*start, exit_code=None))
+
     def test_replacement_waits_for_coordinators_that_are_starting(self):
         nodes = self.start_cluster_with_data(3, 3)
         self.kill_nodes(*(nodes[f"coordinator-{index}"] for index in range(3)))

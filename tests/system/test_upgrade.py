@@ -133,7 +133,9 @@ def test_interrupted_upgrade(directory):
     with run_cluster(directory):
         check_old_containers_are_refused(directory)
         kill_upgrade(directory, "sequential", 1, 0)
-        assert "finalize-upgrade" in run_cli(directory, *UPGRADE, "sequential", should_succeed=False)
+        assert "finalize-upgrade" in run_cli(
+            directory, *UPGRADE, "sequential", should_succeed=False
+        )
         run_cli(directory, "cluster", "finalize-upgrade")
         # Before, within and between the four epochs, and around the replacement.
         for epoch_count, delay_seconds in [(0, 0.02), (1, 0), (1, 0.005), (2, 0.01)]:

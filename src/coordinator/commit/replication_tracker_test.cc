@@ -233,8 +233,9 @@ TEST_F(ReplicationTrackerTest, ForecastReservesThatCheckpointBesidesAPinnedOne) 
 class ImmediateReplicationTest : public ReplicationTrackerTest {
  protected:
   ImmediateReplicationTest() : ReplicationTrackerTest(2) {
-    expect_success(parse_text(
-        "update_container <container: 1 settings <retain_count: 2 is_replication_deferred: false>>"));
+    expect_success(
+        parse_text("update_container <container: 1 settings <retain_count: 2 "
+                   "is_replication_deferred: false>>"));
     servers_[2]->can_repair = false;
   }
 

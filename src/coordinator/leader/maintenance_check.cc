@@ -5,9 +5,17 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "coordinator/leader/space_problems.h"
 
 namespace epochstore::coordinator {
 namespace {
+
+// Extending the maintenance of a stopped server stops nothing. Any other server that is silent may
+// resume, and then be stopped.
+bool is_already_stopped(const ServerMonitor& monitor, ServerId server) {
+  return monitor.is_suspected(server) &&
+         monitor.get_remaining_maintenance(server) != Duration::zero();
+}
 
 // Names why each of `servers` would not count.
 std::string describe_servers(const ServerMonitor& monitor, const ServerMask& is_requested,
@@ -24,13 +32,19 @@ std::string describe_servers(const ServerMonitor& monitor, const ServerMask& is_
   return fmt::format("{}", fmt::join(texts, ", "));
 }
 
-Status check_groups(const Membership& membership, const ServerMonitor& monitor,
-                    const ServerMask& is_requested, const ServerMask& is_stopped) {
+std::set<GroupId> list_affected_groups(const Membership& membership, const ServerMonitor& monitor,
+                                       const ServerMask& is_requested) {
   std::set<GroupId> groups;
   for (const ServerId server : list_servers(is_requested)) {
-    if (monitor.is_suspected(server)) continue;
+    if (is_already_stopped(monitor, server)) continue;
     groups.insert(membership.get_groups_of(server).begin(), membership.get_groups_of(server).end());
   }
+  return groups;
+}
+
+Status check_groups(const Membership& membership, const ServerMonitor& monitor,
+                    const std::set<GroupId>& groups, const ServerMask& is_requested,
+                    const ServerMask& is_stopped) {
   size_t unsafe_count = 0;
   int min_copy_count = kMinCopyCount;
   std::string example;
@@ -55,6 +69,49 @@ Status check_groups(const Membership& membership, const ServerMonitor& monitor,
                     kMinCopyCount, example);
 }
 
+// A group that is changing its members ends without one of those that check_groups() has counted.
+Status check_moves(const Membership& membership, const std::set<GroupId>& groups,
+                   const ServerMask& is_stopped) {
+  for (const GroupId group : groups) {
+    std::set<uint32_t> stopped_domains;
+    for (const Membership::Replica& replica : membership.get_replicas(group)) {
+      if (is_stopped[replica.server]) stopped_domains.insert(replica.domain);
+    }
+    if (std::ssize(stopped_domains) <= kReplicaCount - kMinCopyCount) continue;
+    return make_error(ErrorCode::kConflict,
+                      "the stop could stop commits: group {} is moving, and {} of its failure "
+                      "domains would be in maintenance",
+                      group, stopped_domains.size());
+  }
+  return {};
+}
+
+// A group that has no room even without the stop is no obstacle, since the operator may be about to
+// install larger drives.
+Status check_space(const Membership& membership, const ServerMonitor& monitor,
+                   const std::set<GroupId>& groups, const ServerMask& is_stopped) {
+  const wire::ClusterStatus status = monitor.describe_cluster();
+  const auto has_room = [&](const wire::Member& member) {
+    return !is_full(monitor.get_space(), status, ServerId(member.server()));
+  };
+  const auto remains_with_room = [&](const wire::Member& member) {
+    return has_room(member) && !is_stopped[ServerId(member.server())];
+  };
+  for (const GroupId group : groups) {
+    const auto& members = membership.get_group(group).members();
+    const auto full_member = std::ranges::find_if_not(members, has_room);
+    if (full_member == members.end() || membership.count_copies(group, has_room) < kMinCopyCount ||
+        membership.count_copies(group, remains_with_room) >= kMinCopyCount) {
+      continue;
+    }
+    return make_error(ErrorCode::kConflict,
+                      "the stop would stop commits: in group {}, server-{} has no room for the "
+                      "next checkpoint",
+                      group, full_member->server());
+  }
+  return {};
+}
+
 Status check_witnesses(const wire::ClusterMap& map, const ServerMonitor& monitor,
                        const WitnessTracker& witnesses, const ServerMask& is_requested,
                        const ServerMask& is_stopped) {
@@ -66,7 +123,7 @@ Status check_witnesses(const wire::ClusterMap& map, const ServerMonitor& monitor
   bool stops_witness = false;
   for (const ServerId server : list_witnesses(map)) {
     if (!is_counted(server)) missing_servers.push_back(server);
-    stops_witness |= is_requested[server] && !monitor.is_suspected(server);
+    stops_witness |= is_requested[server] && !is_already_stopped(monitor, server);
   }
   if (!stops_witness) return {};
   return make_error(ErrorCode::kConflict,
@@ -81,11 +138,12 @@ Status check_coordinators(const LeaderContext& context,
   int remaining_count = 0;
   bool stops_coordinator = false;
   for (int index = 0; index < count; ++index) {
-    if (!request.is_coordinator_ready(index)) continue;
+    const bool is_ready = request.is_coordinator_ready(index);
     const bool is_requested = std::ranges::count(request.coordinators(), index) != 0;
-    stops_coordinator |= is_requested;
-    remaining_count += !is_requested && context.state.get_maintenance().get_coordinator_end_ms(
-                                            index) <= context.get_uptime_ms();
+    const bool is_in_maintenance =
+        context.state.get_maintenance().get_coordinator_end_ms(index) > context.get_uptime_ms();
+    stops_coordinator |= is_requested && (is_ready || !is_in_maintenance);
+    remaining_count += is_ready && !is_requested && !is_in_maintenance;
   }
   if (!stops_coordinator || 2 * remaining_count > count) return {};
   return make_error(ErrorCode::kConflict,
@@ -108,7 +166,10 @@ Status check_maintenance(const LeaderContext& context, const ServerMonitor& moni
   for (const ServerId server : membership.get_server_ids()) {
     if (monitor.get_remaining_maintenance(server) != Duration::zero()) is_stopped[server] = 1;
   }
-  RETURN_IF_ERROR(check_groups(membership, monitor, is_requested, is_stopped));
+  const std::set<GroupId> groups = list_affected_groups(membership, monitor, is_requested);
+  RETURN_IF_ERROR(check_groups(membership, monitor, groups, is_requested, is_stopped));
+  RETURN_IF_ERROR(check_moves(membership, groups, is_stopped));
+  RETURN_IF_ERROR(check_space(membership, monitor, groups, is_stopped));
   RETURN_IF_ERROR(
       check_witnesses(membership.get_map(), monitor, witnesses, is_requested, is_stopped));
   return check_coordinators(context, request);

@@ -25,9 +25,7 @@ void add_full_servers(const SpaceMonitor& space, wire::ClusterStatus& status) {
   for (int id = 0; id < status.servers_size(); ++id) {
     const wire::ClusterStatus::Server& server = status.servers(id);
     const SpaceMonitor::Forecast& forecast = forecasts[ServerId(id)];
-    const bool has_room =
-        server.available_bytes() != 0 && forecast.required_bytes <= forecast.capacity_bytes;
-    if (forecast.capacity_bytes == 0 || has_room || full_count++ != 0) continue;
+    if (!is_full(space, status, ServerId(id)) || full_count++ != 0) continue;
     first_server = fmt::format(
         "server-{} has {} bytes available, and needs {:.0f} of its {:.0f} for the retained epochs "
         "and one more",
@@ -85,6 +83,13 @@ void add_blocked_rebuild(const LeaderContext& context, const SpaceMonitor& space
 }
 
 }  // namespace
+
+bool is_full(const SpaceMonitor& space, const wire::ClusterStatus& status, ServerId server) {
+  const SpaceMonitor::Forecast& forecast = space.get_forecasts()[server];
+  return forecast.capacity_bytes != 0 &&
+         (status.servers(static_cast<int>(server.value)).available_bytes() == 0 ||
+          forecast.required_bytes > forecast.capacity_bytes);
+}
 
 void add_space_problems(const LeaderContext& context, const SpaceMonitor& space,
                         wire::ClusterStatus& status) {

@@ -20,7 +20,10 @@ void WitnessPlanner::start_change() {
   const wire::ClusterMap& map = context_.get_membership().get_map();
   const auto is_usable = [&](ServerId server) {
     if (monitor_.get_space().has_full_manifest(server)) return false;
-    if (!is_witness(map, server)) return tracker_.can_record(server);
+    if (!is_witness(map, server)) {
+      return tracker_.can_record(server) &&
+             monitor_.get_remaining_maintenance(server) == Duration::zero();
+    }
     // A witness keeps its role for as long as a server keeps its replicas.
     return !monitor_.is_lost(server) &&
            tracker_.get_record_delay(server) <= context_.settings.rebuild_delay;

@@ -1,6 +1,7 @@
 #include "coordinator/placement/layout_proposer.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/error.h"
 
@@ -11,6 +12,22 @@ namespace {
 // server for good. This also bounds the leader's step that applies the layout.
 constexpr uint32_t kMaxSizeFactor = 4;
 constexpr uint32_t kPlacedReplicasPerStep = 2048;  // About a millisecond.
+
+// A new group can combine any active servers, whose stops were judged safe only for the old groups.
+Status check_maintenance_domains(const LeaderContext& context) {
+  const Membership& membership = context.get_membership();
+  std::set<uint32_t> domains;
+  for (const ServerId server : membership.get_server_ids()) {
+    if (membership.get_server(server).state() == wire::ServerEntry::ACTIVE &&
+        context.state.get_maintenance().get_server_end_ms(server) > context.get_uptime_ms()) {
+      domains.insert(membership.get_domain(server));
+    }
+  }
+  if (std::ssize(domains) <= kReplicaCount - kMinCopyCount) return {};
+  return make_error(ErrorCode::kConflict,
+                    "no layout can be added while servers of {} failure domains are in maintenance",
+                    domains.size());
+}
 
 }  // namespace
 
@@ -52,6 +69,7 @@ Result<bool> LayoutProposer::continue_placement(uint32_t data_count, uint32_t gr
   if (proposed_layouts_.contains(size)) return true;
   const Membership& membership = context_.get_membership();
   RETURN_IF_ERROR(membership.check_new_layout(data_count, group_count));
+  RETURN_IF_ERROR(check_maintenance_domains(context_));
   if (const uint32_t limit = kMaxSizeFactor * compute_default_group_count(data_count);
       group_count > limit) {
     return make_error(ErrorCode::kLimitExceeded,

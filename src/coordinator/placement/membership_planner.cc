@@ -73,6 +73,8 @@ class Planner {
     bool is_down = false;     // For long enough that a commit should not wait for its return.
     bool is_lost = false;     // For rebuild_delay.
     bool is_leaving = false;  // Lost, draining or removed.
+    // It gets no new replica, since its stop was judged safe only for the groups that it has.
+    bool is_in_maintenance = false;
   };
 
   // Each layout is balanced by itself, since a checkpoint loads the replicas of only one.
@@ -88,7 +90,9 @@ class Planner {
       for (const wire::Member* member : kept) loads.add_replicas(ServerId(member->server()), 1);
     }
     for (const ServerId server : servers_.get_ids()) {
+      // A rebalance reserves the share of a server in maintenance, but a rebuild cannot wait.
       if (servers_[server].is_up && !servers_[server].is_leaving &&
+          (may_rebalance || !servers_[server].is_in_maintenance) &&
           !monitor_.has_stuck_learners(server)) {
         loads.add_candidate(server);
       }
@@ -111,6 +115,7 @@ class Planner {
       Server& server = servers_.emplace_back();
       server.is_up = monitor_.is_up(id);
       server.is_lost = monitor_.is_lost(id);
+      server.is_in_maintenance = monitor_.get_remaining_maintenance(id) != Duration::zero();
       server.is_down = monitor_.get_down_duration(id) >= down_timeout || server.is_lost;
       server.is_leaving =
           server.is_lost || membership_.get_server(id).state() != wire::ServerEntry::ACTIVE;
@@ -495,7 +500,8 @@ class Planner {
     if (moves.empty()) moves = loads.plan_moves(replicas, limits);
     for (const ServerLoads::Move& move : moves) {
       if (is_plan_full()) return;
-      if (!servers_[move.target].is_up || !can_join_group(move.target)) continue;
+      const Server& target = servers_[move.target];
+      if (!target.is_up || target.is_in_maintenance || !can_join_group(move.target)) continue;
       context_.increment_metric("rebalance_learners_total");
       auto& addition = *plan_.changes.add_additions();
       addition.set_group(move.group.value);

@@ -203,6 +203,36 @@ TEST_P(RackTest, UnsafeMaintenanceIsRefused) {
   EXPECT_THAT(set_maintenance({1}, 1000h), has_code(ErrorCode::kLimitExceeded));
 }
 
+TEST_P(RackTest, SilenceOfItsServersDoesNotMakeAMaintenanceSafe) {
+  ASSERT_THAT(set_maintenance(list_rack(0), 1h), is_ok());
+  stop_servers(list_rack(0));
+  stop_servers({1});
+  simulation_.run_for(1s);
+  EXPECT_THAT(set_maintenance({1}, 1h), has_code(ErrorCode::kConflict));
+  EXPECT_THAT(set_maintenance(list_rack(0), 2h), is_ok());
+}
+
+TEST_P(RackTest, ServersInMaintenanceGetNoNewReplicas) {
+  const Servers servers = {0, 1, 2};
+  set_state(servers, "DRAINING");
+  take_move_count();
+  simulation_.run_for(5s);
+  ASSERT_THAT(set_maintenance(servers, 1h), is_ok());
+  set_state(servers, "ACTIVE");
+  set_state({3}, "DRAINING");
+  take_move_count();
+  simulation_.run_for(10s);
+  EXPECT_EQ(count_replicas(servers), 0);
+  for (const uint32_t server : servers) {
+    EXPECT_FALSE(get_cluster_status().servers(static_cast<int>(server)).is_witness());
+  }
+  EXPECT_THAT(call_leader(parse_text("add_layout <data_count: 1 group_count: 7>")),
+              has_code(ErrorCode::kConflict));
+  ASSERT_THAT(set_maintenance(servers, 0h), is_ok());
+  simulation_.run_for(10s);
+  EXPECT_GT(count_replicas(servers), 0);
+}
+
 TEST_P(RackTest, OnlyOneOfTwoConcurrentMaintenancesStarts) {
   const auto make_request = [](uint32_t rack) {
     return parse_text("set_maintenance <servers: {} duration_ms: 60000>", list_rack(rack));
@@ -235,6 +265,19 @@ TEST_F(QuorumTest, MaintenanceKeepsTheWitnessQuorum) {
   expect_success(request);
 }
 
+TEST_F(QuorumTest, MaintenanceKeepsTwoCopiesWithRoom) {
+  start_cluster(3, 1);
+  ASSERT_EQ(commit_epoch(1), 3);
+  const auto request_maintenance = [&] {
+    simulation_.run_for(2s);
+    return call_leader(parse_text("set_maintenance <servers: 0 duration_ms: 9000>"));
+  };
+  servers_[1]->capacity_bytes = 1500;  // It has no room for a second epoch.
+  EXPECT_THAT(request_maintenance().status().message(), HasSubstr("server-1 has no room"));
+  servers_[0]->capacity_bytes = 1500;
+  EXPECT_THAT(request_maintenance(), is_ok());
+}
+
 TEST_F(QuorumTest, RemovedWitnessIsAProblemUntilItIsReplaced) {
   start_cluster(4, 1);
   servers_[0]->stop_process();
@@ -254,6 +297,7 @@ TEST_F(QuorumTest, MaintenanceKeepsTheCoordinatorMajority) {
   EXPECT_THAT(request_maintenance(0, {true, false, true}), has_code(ErrorCode::kConflict));
   EXPECT_THAT(request_maintenance(0, {true, true, true}), is_ok());
   EXPECT_THAT(request_maintenance(1, {true, true, true}), has_code(ErrorCode::kConflict));
+  EXPECT_THAT(request_maintenance(1, {true, false, true}), has_code(ErrorCode::kConflict));
   simulation_.run_for(10s);
   EXPECT_THAT(request_maintenance(1, {true, true, true}), is_ok());
 }

@@ -53,9 +53,9 @@ class RunTableTest : public ::testing::Test {
   }
   // Commits the open `epoch`, which has no writes.
   void commit_epoch(EpochNumber epoch) {
-    ASSERT_THAT(
-        apply_request(parse_text("finish_epoch <container: 1 epoch: {} ranks <session: 1>>", epoch)),
-        is_ok());
+    ASSERT_THAT(apply_request(
+                    parse_text("finish_epoch <container: 1 epoch: {} ranks <session: 1>>", epoch)),
+                is_ok());
     Changes changes;
     for (const auto& command :
          {parse_text<stored::Command>("commit_epoch <container: 1 epoch: {} base_epoch: {}>", epoch,

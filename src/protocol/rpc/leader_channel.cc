@@ -133,4 +133,8 @@ const std::vector<std::string>& LeaderChannel::get_addresses() const {
   return state_->search->get_coordinators().get_addresses();
 }
 
+size_t LeaderChannel::get_coordinator_count() const {
+  return state_->search->get_coordinators().get_count();
+}
+
 }  // namespace epochstore

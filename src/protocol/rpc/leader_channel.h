@@ -26,6 +26,8 @@ class LeaderChannel {
   void cancel_call(CallId id);
   // By coordinator: the configured address, or the one that was announced after a replacement.
   const std::vector<std::string>& get_addresses() const;
+  // The addresses from this index on are those of coordinators that a resize has removed.
+  size_t get_coordinator_count() const;
 
  private:
   struct State;
