@@ -85,6 +85,8 @@ class ToolLaunch:
         if tool == "put-files":
             items = self.write_trees(directory, rank_count)
             commands = [[tool, CONTAINER, directory / str(rank)] for rank in range(rank_count)]
+            if chosen_epoch := driver.run_command("container", "show", CONTAINER)["restart_from"]:
+                commands = [[*command, "--restored-epoch", chosen_epoch] for command in commands]
         else:
             epoch = source_epoch or driver.random.choice(driver.list_intact_epochs())
             items = driver.contents[epoch]["items"]
