@@ -1,5 +1,8 @@
 #include "read_queue.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
 #include <utility>
 
 #include "common/error.h"
@@ -15,28 +18,46 @@ void ReadQueue::add_read(ArrayRead read) {
 }
 
 Status ReadQueue::run_reads(const Snapshot& snapshot) {
-  const MutexLock run_lock(run_mutex_);
   const std::thread::id own_thread = std::this_thread::get_id();
   std::vector<ArrayRead> reads;
   std::map<std::thread::id, size_t> read_counts;
+  bool has_succeeded = false;
+  const absl::Cleanup cleanup = [&] { end_run(read_counts, has_succeeded); };
   MutexLock lock(mutex_);
+  // Only its outcome tells whether the reads that such a run has taken remain.
+  while (has_foreign_run()) run_ended_.wait(lock.get_native_lock());
   for (auto& [thread, queued] : queued_reads_) {
-    if (queued.has_seen_failure && thread != own_thread) continue;
+    if (queued.running_thread || (queued.has_seen_failure && thread != own_thread)) continue;
     reads.insert(reads.end(), queued.reads.begin(), queued.reads.end());
     read_counts[thread] = queued.reads.size();
     queued.unattempted_count = 0;
-    queued.has_seen_failure = thread == own_thread;  // Also if read_many() throws.
+    queued.running_thread = own_thread;
   }
   lock.unlock();
-  if (!reads.empty()) RETURN_IF_ERROR(snapshot.read_many(reads));
-  lock.lock();
-  // Other threads may have appended reads meanwhile.
+  const Status status = reads.empty() ? Status() : snapshot.read_many(reads);
+  has_succeeded = status.is_ok();
+  return status;
+}
+
+bool ReadQueue::has_foreign_run() const {
+  return std::ranges::any_of(queued_reads_, [](const auto& entry) {
+    return entry.second.running_thread.value_or(entry.first) != entry.first;
+  });
+}
+
+void ReadQueue::end_run(const std::map<std::thread::id, size_t>& read_counts, bool has_succeeded) {
+  const MutexLock lock(mutex_);
   for (const auto& [thread, read_count] : read_counts) {
-    std::vector<ArrayRead>& queued = queued_reads_.at(thread).reads;
-    queued.erase(queued.begin(), queued.begin() + static_cast<ptrdiff_t>(read_count));
-    if (queued.empty()) queued_reads_.erase(thread);
+    ThreadReads& queued = queued_reads_.at(thread);
+    queued.running_thread.reset();
+    queued.has_seen_failure = !has_succeeded && thread == std::this_thread::get_id();
+    if (!has_succeeded) continue;
+    // The thread may have appended reads meanwhile.
+    queued.reads.erase(queued.reads.begin(),
+                       queued.reads.begin() + static_cast<ptrdiff_t>(read_count));
+    if (queued.reads.empty()) queued_reads_.erase(thread);
   }
-  return {};
+  run_ended_.notify_all();
 }
 
 Status ReadQueue::check_all_attempted() {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <condition_variable>
 #include <map>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -14,8 +16,8 @@ namespace epochstore::c_api {
 class ReadQueue {
  public:
   void add_read(ArrayRead read);
-  // Makes the reads of all threads. It skips those that another thread has seen fail, since that
-  // thread may have freed their destinations.
+  // Makes the reads of all threads. It skips those that their own thread is making, or has seen
+  // fail, after which it may have freed their destinations.
   Status run_reads(const Snapshot& snapshot);
   // Fails, once, if there are reads that run_reads() has not attempted.
   Status check_all_attempted();
@@ -25,11 +27,15 @@ class ReadQueue {
     std::vector<ArrayRead> reads;
     size_t unattempted_count = 0;
     bool has_seen_failure = false;
+    std::optional<std::thread::id> running_thread;
   };
 
-  // A thread whose reads another one is making must wait for their outcome.
-  Mutex run_mutex_;
+  bool has_foreign_run() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // `read_counts` has the number of each thread's reads that the run has taken.
+  void end_run(const std::map<std::thread::id, size_t>& read_counts, bool has_succeeded);
+
   Mutex mutex_;
+  std::condition_variable run_ended_;
   std::map<std::thread::id, ThreadReads> queued_reads_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -14,10 +14,10 @@ let a program free that memory once the call had returned, also with an error. A
 | keep the reads only after errors that can end | It needs a table of error codes, and still writes into the buffers of the first row. |
 | keep them until their own thread, having seen the failure, queues another read | chosen |
 
-A run therefore makes all queued reads, except those that another thread has seen fail. Runs of one snapshot are serialized, since a thread whose reads another
-is making must wait for their outcome.
+A run therefore makes all queued reads, except those that their own thread is making or has seen fail. It first waits for any run that has taken another thread's reads.
 
-## Cost and limits
+The first version serialized all runs of a snapshot. Four threads that each queued and ran 3,000 small reads then took 2.5 to 3.1 s, against 0.9 to 1.0 s in 0.9.0.
 
-Threads that each queue and run their own reads now wait for each other's runs, although the waiting threads' reads are then made together. One of them can get the error of another's read.
-A retry must come from the thread that saw the failure.
+## Limits
+
+A thread can get the error of another's read. A retry must come from the thread that saw the failure.
