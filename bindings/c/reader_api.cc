@@ -75,7 +75,7 @@ epochstore_status epochstore_release_snapshot(epochstore_snapshot* snapshot) {
   return run_call([&]() -> Status {
     RETURN_IF_NULL(snapshot);
     RETURN_IF_ERROR(snapshot->snapshot.release());
-    return snapshot->read_queue.check_all_attempted();
+    return snapshot->read_queue.drop_unrun_reads();
   });
 }
 

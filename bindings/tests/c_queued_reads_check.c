@@ -61,25 +61,36 @@ static void wait_for_test(void) {
   CHECK(getchar() == '\n');
 }
 
+static void* run_dropped_reads(void* unused) {
+  CHECK(epochstore_run_queued_reads(snapshot) == EPOCHSTORE_INVALID_ARGUMENT);
+  return unused;
+}
+
 // The test pauses the servers between the two calls of wait_for_test().
-static void check_timeout(bool queues_again) {
+static void check_timeout(void) {
   double first[kElementCount] = {0};
   double second[kElementCount] = {0};
   queue_read(first);
   wait_for_test();
   CHECK(epochstore_run_queued_reads(snapshot) == EPOCHSTORE_TIMEOUT);
   wait_for_test();
-  if (queues_again) queue_read(second);
+  run_dropped_reads(NULL);
+  pthread_t thread;
+  CHECK(pthread_create(&thread, NULL, run_dropped_reads, NULL) == 0);
+  pthread_join(thread, NULL);
   epochstore_status status = EPOCHSTORE_TIMEOUT;
-  while (status == EPOCHSTORE_TIMEOUT) status = epochstore_run_queued_reads(snapshot);
+  while (status == EPOCHSTORE_TIMEOUT) {
+    queue_read(second);
+    status = epochstore_run_queued_reads(snapshot);
+  }
   CHECK_OK(status);
-  CHECK(is_filled(first) == !queues_again && is_filled(second) == queues_again);
+  CHECK(!is_filled(first) && is_filled(second));
 }
 
 int main(int argument_count, char** arguments) {
   CHECK(argument_count == 3);
   const char* const check_name = arguments[2];
-  const bool has_outage = strncmp(check_name, "timeout", strlen("timeout")) == 0;
+  const bool has_outage = strcmp(check_name, "timeout") == 0;
   const epochstore_client_options options = {.unreachable_timeout_ms = has_outage ? 3000 : 0};
   epochstore_client* client = NULL;
   epochstore_container* container = NULL;
@@ -89,7 +100,7 @@ int main(int argument_count, char** arguments) {
   CHECK_OK(epochstore_open_array(snapshot, "a", &reader));
   double values[kElementCount];
   if (has_outage) {
-    check_timeout(strcmp(check_name, "timeout_and_new_read") == 0);
+    check_timeout();
   } else if (strcmp(check_name, "omitted_run") == 0) {
     queue_read(values);
     CHECK(epochstore_release_snapshot(snapshot) == EPOCHSTORE_INVALID_ARGUMENT);

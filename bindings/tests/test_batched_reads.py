@@ -60,9 +60,8 @@ def test_no_queued_read_is_dropped(queue_command, check_name):
     run_command(*queue_command, check_name)
 
 
-@pytest.mark.parametrize("check_name", ["timeout", "timeout_and_new_read"])
-def test_queued_reads_after_a_timeout(queue_command, check_name):
-    with start_process(*queue_command, check_name) as process:
+def test_queued_reads_after_a_timeout(queue_command):
+    with start_process(*queue_command, "timeout") as process:
         assert process.stdout.readline() == "ready\n"
         with pause_nodes("server"):
             print(file=process.stdin, flush=True)

@@ -456,12 +456,12 @@ epochstore_status epochstore_read_array(const epochstore_array_reader* reader,
                                         const epochstore_selection* selection, void* data,
                                         size_t byte_count, const int64_t* strides);
 // Queues such a read in the reader's snapshot. Only `data` must stay valid, until
-// epochstore_run_queued_reads() has succeeded, or has failed in the same thread.
+// epochstore_run_queued_reads() has returned.
 epochstore_status epochstore_queue_read(const epochstore_array_reader* reader,
                                         const epochstore_selection* selection, void* data,
                                         size_t byte_count, const int64_t* strides);
-// Concurrently makes the reads that any thread has queued. After a failure, the same thread can
-// call it again to repeat them, or queue new reads, which replace its failed ones.
+// Concurrently makes the reads that any thread has queued. A failure drops them, and also fails the
+// next call of each thread that queued one. A repeated call fails until they are queued again.
 epochstore_status epochstore_run_queued_reads(epochstore_snapshot* snapshot);
 
 epochstore_status epochstore_open_key_value(epochstore_snapshot* snapshot, const char* name,

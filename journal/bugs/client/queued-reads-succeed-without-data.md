@@ -9,7 +9,7 @@ A `run_queued_reads` that was repeated after a `timeout` also succeeded without 
 
 **Cause.** The snapshot had one queue per thread, and a run removed its own thread's queue before it read.
 
-**Fix.** A run makes the reads of all threads, and a read stays queued until it has succeeded. `release` fails if a read was never attempted. See the [design](../../design/queued-reads.md).
+**Fix.** A run makes the reads of all threads, and after a failure it fails until the reads are queued again. `release` fails if a read was never run. See the [design](../../design/queued-reads.md).
 The only other state per thread in the C API is the error message, and no other call holds work that a failure could drop.
 
 **Tests.** `test_no_queued_read_is_dropped` and `test_queued_reads_after_a_timeout` in `bindings/tests/test_batched_reads.py`.
