@@ -1,5 +1,6 @@
 """The xarray engine and both exports return the times and the missing values that were written."""
 
+import contextlib
 import shutil
 
 import cftime
@@ -294,6 +295,42 @@ def test_any_reordered_coordinate_is_refused(container, name, coordinate, is_pip
         second.commit()
     write_dataset(second, dataset[["salinity"]].isel(y=[1, 0]))
     second.commit()
+
+
+@pytest.mark.parametrize(
+    ("change", "is_refused"),
+    [
+        (lambda item: item.isel(y=[1, 0]).transpose(), True),
+        (lambda item: item.isel(y=[1, 0]).chunk(), True),
+        (lambda item: item.isel(x=[1, 0]).set_coords("sst"), True),
+        (lambda item: item.transpose(), False),
+        (lambda item: item.assign_coords(has_ice=("x", [False, True])), False),
+    ],
+)
+def test_only_a_change_of_the_order_is_refused(container, change, is_refused):
+    field = ("y", "x"), [[1, 2], [3, 4]]
+    coordinates = {"lat": field, "x": [0, 1], "has_ice": ("x", [True, False])}
+    dataset = xarray.Dataset({"sst": field, "depth": field}, coordinates)
+    refusal = pytest.raises(epochstore.InvalidArgumentError, match="'depth'")
+    with refusal if is_refused else contextlib.nullcontext(), container.open_epoch(1) as epoch:
+        write_dataset(epoch, dataset.chunk())
+        write_dataset(epoch, change(dataset[["sst"]]))
+
+
+def test_order_of_an_aborted_checkpoint_does_not_count_as_stored(container):
+    dataset = xarray.Dataset({"sst": ("x", [1, 2]), "depth": ("x", [3, 4])}, {"x": [0, 1]})
+    write_dataset(container, dataset)
+    with container.start_checkpointer() as checkpointer:
+        with checkpointer.open_checkpoint() as epoch:
+            write_dataset(epoch, dataset.isel(x=[1, 0]))
+            run_cli("epoch", "abort", container.name, epoch.number)
+        assert checkpointer.wait_for_checkpoint().is_aborted
+        with (
+            pytest.raises(epochstore.InvalidArgumentError, match="'depth'"),
+            checkpointer.open_checkpoint() as epoch,
+        ):
+            write_dataset(epoch, dataset[["sst"]].isel(x=[1, 0]))
+        assert checkpointer.wait_for_checkpoint().is_aborted
 
 
 @pytest.mark.parametrize("options", [{}, {"read_epoch": 1}])

@@ -226,10 +226,13 @@ def test_integer_product_beyond_64_bits_is_refused(container, output_directory, 
         load_with_reader(container, output_directory, reader)
 
 
-def test_marker_is_masked_under_a_float16_scale_factor(container):
+@pytest.mark.parametrize(
+    ("dtype", "marker", "factor_type"), [("i2", -32767, np.float16), ("f8", 1e20, np.float32)]
+)
+def test_marker_is_masked_under_a_narrow_scale_factor(container, dtype, marker, factor_type):
     with container.open_epoch(1) as epoch:
-        array = epoch.require_array("sst", 3, "i2", fill_value=-32767)
-        array.attrs["scale_factor"] = np.float16(0.5)
+        array = epoch.require_array("sst", 3, dtype, fill_value=marker)
+        array.attrs["scale_factor"] = factor_type(0.5)
         array[:2] = [4, -32768]
     assert_array_equal(xarray.load_dataset(container)["sst"], [2, -16384, np.nan])
 

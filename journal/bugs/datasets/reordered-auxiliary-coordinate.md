@@ -9,11 +9,13 @@ So did a dimension coordinate with a NaN, or one whose previous order was in an 
 
 **Cause.** The check covered only variables with the name of their one dimension, and read the previous order from the newest snapshot.
 
-**Fix.** It covers every coordinate, and finds the axes along which its values moved. The container's handle remembers the coordinates of its undecided epochs.
+**Fix.** It covers every coordinate, and finds the axes along which its values moved. The container's handle remembers the coordinates of its undecided epochs, and both they and the stored one count. Where the dataset has an index, only that decides.
 
-**Limits.** It does not remember a coordinate that is a Dask array. New values are still an ordinary update, such as longitudes that are converted and then sorted. After an epoch that reordered a coordinate
+A second model tester broke the first fix: it trusted an aborted epoch's order, ignored dimension names, and refused a mask that had moved under an unchanged index.
+
+**Limits.** It does not remember a coordinate that is a Dask array above 16 MiB. New values are still an ordinary update, such as longitudes that are converted and then sorted. After an epoch that reordered a coordinate
 was aborted by the coordinators, a partial write in the stored order can be refused until the next commit.
 
 **Cost.** With one writer, each call copies the dataset's coordinates, and keeps the copy until a later call.
 
-**Test.** `test_any_reordered_coordinate_is_refused` in `bindings/tests/test_dataset_round_trips.py`.
+**Tests.** `test_any_reordered_coordinate_is_refused` and the two after it in `bindings/tests/test_dataset_round_trips.py`.

@@ -8,35 +8,42 @@ from numpy.typing import NDArray
 
 from .._array import ArrayDescription
 from ..writer import Epoch
-from .model import Schema
+from .model import Schema, Variable
 from .time_bounds import read_stored_array
 from .time_decoding import decode_like_engine, unify_date_types
 
+# A larger Dask array is computed only for a comparison, and not recorded for later datasets.
+_MAX_COMPUTED_BYTES = 16 << 20
+
 
 class _Coordinate(NamedTuple):
+    dimensions: tuple[str, ...]
     attributes: dict[str, Any]
     encoded: Any  # A NumPy or Dask array.
 
 
+def _is_index(name: str, dimensions: tuple[str, ...]) -> bool:
+    return [path.rpartition("/")[2] for path in dimensions] == [name.rpartition("/")[2]]
+
+
 def read_coordinates(schema: Schema) -> dict[str, _Coordinate]:
-    """Returns the variables that label the elements of others. Only Dask arrays are not copied."""
+    """Returns copies of the variables that label the elements of others."""
+    owners: list[Schema | Variable] = [schema, *schema.variables.values()]
     references = {
         reference.rpartition("/")[2]
-        for attributes in (
-            schema.attributes,
-            *(item.attributes for item in schema.variables.values()),
-        )
-        for reference in str(attributes.get("coordinates", "")).split()
+        for owner in owners
+        for reference in str(owner.attributes.get("coordinates", "")).split()
     }
     coordinates = {}
     for name, variable in schema.variables.items():
-        base_name, data = name.rpartition("/")[2], variable.data
-        is_index = [path.rpartition("/")[2] for path in variable.dimensions] == [base_name]
-        is_listed = base_name in references or variable.layout.get("is_global_coordinate")
-        if is_index or (is_listed and variable.dimensions):
-            whole = tuple(slice(0, length) for length in data.shape)
-            encoded = data if hasattr(data, "dask") else np.array(data[whole])
-            coordinates[name] = _Coordinate(variable.attributes, encoded)
+        data, dimensions = variable.data, variable.dimensions
+        is_listed = name.rpartition("/")[2] in references or variable.layout.get(
+            "is_global_coordinate"
+        )
+        if _is_index(name, dimensions) or (is_listed and dimensions):
+            if not hasattr(data, "dask") or data.nbytes <= _MAX_COMPUTED_BYTES:
+                data = np.array(data[tuple(slice(0, length) for length in data.shape)])
+            coordinates[name] = _Coordinate(dimensions, variable.attributes, data)
     return coordinates
 
 
@@ -44,31 +51,46 @@ def find_misordered_arrays(
     epoch: Epoch, schema: Schema, coordinates: dict[str, _Coordinate]
 ) -> dict[str, str]:
     """Returns, by array name, the coordinate that `schema` reorders without that array."""
-    # A dataset that has only coordinates along a dimension corrects the labels on purpose.
-    data_dimensions = {
-        dimension
-        for name, variable in schema.variables.items()
-        if name not in coordinates
-        for dimension in variable.dimensions
-    }
-    names = [
-        name for name in coordinates if data_dimensions & set(schema.variables[name].dimensions)
-    ]
-    if not names:
+    checked = {name: _list_checked_dimensions(schema, coordinates, name) for name in coordinates}
+    if not any(checked.values()):
         return {}
     arrays = [ArrayDescription(*entry) for entry in epoch._handle.list_arrays()]
     other_arrays = [array for array in arrays if array.name not in schema.variables]
     result = {}
-    for name in sorted({array.name for array in arrays}.intersection(names)):
-        dimensions = schema.variables[name].dimensions
-        if not any(set(dimensions) & set(array.dimension_names) for array in other_arrays):
+    for name in sorted(checked.keys() & {array.name for array in arrays}):
+        if not any(checked[name].intersection(array.dimension_names) for array in other_arrays):
             continue
-        previous = _read_previous_coordinate(epoch, name)
-        axes = [] if previous is None else _list_reordered_axes(name, previous, coordinates[name])
+        current = coordinates[name]
+        reordered = checked[name] & {
+            current.dimensions[axis]
+            for previous in _list_previous_coordinates(epoch, name)
+            for axis in _list_reordered_axes(name, previous, current)
+        }
         for array in other_arrays:
-            if any(dimensions[axis] in array.dimension_names for axis in axes):
+            if reordered.intersection(array.dimension_names):
                 result[array.name] = name
     return result
+
+
+def _list_checked_dimensions(
+    schema: Schema, coordinates: dict[str, _Coordinate], name: str
+) -> set[str]:
+    """A dataset that has only the labels corrects them on purpose. An index decides alone."""
+    dimensions = set(coordinates[name].dimensions)
+    label_names = {name}
+    if not _is_index(name, coordinates[name].dimensions):
+        label_names = set(coordinates)
+        dimensions -= {
+            item.dimensions[0]
+            for key, item in coordinates.items()
+            if _is_index(key, item.dimensions)
+        }
+    return dimensions & {
+        dimension
+        for key, variable in schema.variables.items()
+        if key not in label_names
+        for dimension in variable.dimensions
+    }
 
 
 def record_coordinates(epoch: Epoch, coordinates: dict[str, _Coordinate]) -> None:
@@ -78,27 +100,34 @@ def record_coordinates(epoch: Epoch, coordinates: dict[str, _Coordinate]) -> Non
         if number <= epoch._container._handle.get_observed_epoch():
             by_epoch.pop(number, None)
     for name, coordinate in coordinates.items():
-        # A Dask array can exceed the memory, and would keep the pin of its source.
         if isinstance(coordinate.encoded, np.ndarray):
             by_epoch.setdefault(epoch.number, {})[name] = coordinate
 
 
-def _read_previous_coordinate(epoch: Epoch, name: str) -> _Coordinate | None:
-    by_epoch: dict[int, dict[str, _Coordinate]] = epoch._container._undecided_coordinates.copy()
-    numbers = [
-        number for number, item in by_epoch.items() if number <= epoch.number and name in item
+def _list_previous_coordinates(epoch: Epoch, name: str) -> list[_Coordinate]:
+    """An undecided epoch may commit or abort, so its order and the stored one both count."""
+    by_epoch = epoch._container._undecided_coordinates.copy()
+    recorded = {number: item[name] for number, item in by_epoch.items() if name in item}
+    if epoch.number in recorded:
+        return [recorded[epoch.number]]
+    committed_epoch = epoch._container._handle.get_committed_epoch() if recorded else 0
+    stored = read_stored_array(
+        epoch, name, lambda array: _Coordinate(array.dimension_names, dict(array.attrs), array[...])
+    )
+    undecided = [
+        item for number, item in recorded.items() if committed_epoch < number < epoch.number
     ]
-    if numbers and max(numbers) > epoch._container._handle.get_committed_epoch():
-        return by_epoch[max(numbers)][name]
-    return read_stored_array(epoch, name, lambda array: _Coordinate(dict(array.attrs), array[...]))
+    return undecided if stored is None else [stored, *undecided]
 
 
 def _list_reordered_axes(name: str, first: _Coordinate, second: _Coordinate) -> list[int]:
     """Equal labels can be stored as different numbers, such as times since another date."""
-    shape = first.encoded.shape
-    if shape != second.encoded.shape:
+    previous, shape = first.encoded, second.encoded.shape
+    if sorted(first.dimensions) == sorted(set(second.dimensions)):
+        previous = previous.transpose([first.dimensions.index(item) for item in second.dimensions])
+    if previous.shape != shape:
         return []
-    encoded = [np.asarray(item.encoded) for item in (first, second)]
+    encoded = previous, np.asarray(second.encoded)
     # Labels that cannot be decoded or compared are still found if their encoding is unchanged.
     with contextlib.suppress(ArithmeticError, LookupError, TypeError, ValueError):
         labels = unify_date_types(

@@ -105,11 +105,11 @@ def decode_values(
 
 
 def is_masking_inexact(stored_dtype: np.dtype[Any], decoded: xarray.Variable) -> bool:
-    """xarray converts packed integers to a narrow float before it compares them with markers."""
+    """xarray converts packed values to a narrow float before it compares them with markers."""
     return (
-        stored_dtype.kind in "iu"
+        stored_dtype.kind in "iuf"
         and decoded.dtype in ("float16", "float32")
-        and stored_dtype.itemsize >= decoded.dtype.itemsize
+        and not np.can_cast(stored_dtype, decoded.dtype)
         and any(key in decoded.encoding for key in MISSING_VALUE_ATTRIBUTES)
     )
 

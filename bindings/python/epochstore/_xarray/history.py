@@ -7,8 +7,9 @@ attributes, since those of a time or of packed values often change.
 import contextlib
 import math
 import operator
+import threading
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from multiprocessing.pool import ThreadPool
+from concurrent.futures import FIRST_EXCEPTION, Future, wait
 from typing import Any
 
 import numpy as np
@@ -33,8 +34,25 @@ def _map_concurrently(function: Callable[[Any], Any], items: Sequence[Any]) -> l
     """Only this thread receives Ctrl-C, after which a ThreadPoolExecutor would join the others."""
     if len(items) <= 1:
         return list(map(function, items))
-    with ThreadPool(min(THREAD_COUNT, len(items))) as pool:
-        return pool.map(function, items, chunksize=1)
+    futures: list[Future[Any]] = [Future() for _ in items]
+    indexes = iter(range(len(items)))
+
+    def run_items() -> None:
+        for index in indexes:
+            if futures[index].set_running_or_notify_cancel():
+                try:
+                    futures[index].set_result(function(items[index]))
+                except BaseException as error:
+                    futures[index].set_exception(error)
+
+    try:
+        for _ in range(min(THREAD_COUNT, len(items))):
+            threading.Thread(target=run_items, daemon=True).start()
+        wait(futures, return_when=FIRST_EXCEPTION)
+    finally:
+        started = [future for future in futures if not future.cancel()]
+    wait(started)  # Their pins must be known before a failure releases them.
+    return [future.result() for future in started]
 
 
 def pin_epochs(
