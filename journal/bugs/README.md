@@ -25,6 +25,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 |---|---|
 | fixed | [Two mounts that started together on one directory gave one job the other's container](archives/concurrent-mounts-stack.md) |
 | fixed | [A catch-up or rebuild blocked all commits if disks were slower than links](archives/copies-starve-writers.md) |
+| fixed | [A clone or import makes a current field count as outdated](archives/copy-loses-write-epochs.md) |
 | fixed | [A rollback, clone or import of a partly written array needs more space than its source](archives/copy-of-partly-written-array-exceeds-quota.md) |
 | fixed | [`export` confirmed an archive that was not on the disk, or was another cluster's](archives/export-confirms-unsynced-archive.md) |
 | fixed | [`export_netcdf` raised `TypeError` for byte strings with a list of markers](archives/export-fails-on-list-of-byte-markers.md) |
@@ -38,8 +39,10 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [An interrupted rollback made every later increment of its client abort](archives/interrupted-rollback-blocks-later-epochs.md) |
 | fixed | [An interrupted rollback kept owning the container](archives/interrupted-rollback-keeps-ownership.md) |
 | fixed | [A suspended rollback kept another run's objects](archives/paused-rollback-keeps-foreign-objects.md) |
+| fixed | [A parallel copy with `--omit-lost` drops intact keys](archives/ranks-copy-different-plans.md) |
 | fixed | [During a server outage, a reader of the mount survived SIGKILL for a minute](archives/reader-of-mount-cannot-be-killed.md) |
 | fixed | [A repeated export completed an archive that another of its processes had found damaged](archives/repeated-export-republishes-damage.md) |
+| fixed | [A successful rollback had another run's objects](archives/rollback-includes-lower-epoch.md) |
 | fixed | [A signal interrupted only one thread of a copy](archives/signal-interrupts-one-copy-thread.md) |
 | fixed | [The simulator's rollback planned its copy inside the open epoch](archives/simulated-rollback-plans-in-open-epoch.md) |
 | fixed | [A slow listing aborted a parallel rollback](archives/slow-listing-aborts-parallel-rollback.md) |
@@ -49,11 +52,14 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| open | [A coded restart waits for its slowest servers, and repeats its requests under overload](client/coded-restart-waits-for-slow-servers.md) |
 | open | [A failed allocation inside a call aborted the process](client/failed-allocation-aborts-process.md) |
+| open | [A slow reader of large chunks delays other readers, or is disconnected until it fails](client/slow-reader-delays-others.md) |
 | limit | [`require_array` failed in a checkpoint that a server outage had aborted](client/aborted-checkpoint-stops-model.md) |
 | fixed | [An interrupted call took effect after the client's next call](client/abandoned-call-applies-after-later-call.md) |
 | fixed | [An aborted checkpoint checked calls against a guessed array specification](client/aborted-checkpoint-guesses-array-spec.md) |
 | fixed | [An aborted checkpoint waited for `unreachable_timeout` per object](client/aborted-checkpoint-waits-per-object.md) |
+| fixed | [The backlog got a model killed in a Linux container](client/backlog-exceeds-hidden-limit.md) |
 | fixed | [A signal or a second thread committed part of one call](client/call-commits-in-part.md) |
 | fixed | [In an outage, `open_array` of a client's own array stopped the model](client/catalog-change-hides-own-array.md) |
 | fixed | [A signal handler or a second thread crashed a checkpointer](client/checkpointer-reentrancy-crash.md) |
@@ -65,6 +71,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [An empty Fortran section beyond its array stopped the program](client/empty-fortran-section-stops-program.md) |
 | fixed | [An exit waited for a commit that only its own unfinished rank delayed](client/exit-waits-for-own-rank.md) |
 | fixed | [A limit on threads or epoll subscriptions ended the process](client/failed-thread-creation-aborts-process.md) |
+| fixed | [One server's faulty link blocked every checkpoint](client/faulty-link-blocks-commit.md) |
 | fixed | [A finished future kept its client](client/finished-future-keeps-client.md) |
 | fixed | [A thread's first failed allocation ended the process](client/first-bad-alloc-ends-process.md) |
 | fixed | [`connect` hung in a forked child](client/forked-child-blocks-in-openssl.md) |
@@ -73,13 +80,17 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [Fortran threads received each other's string lengths](client/fortran-threads-share-string-lengths.md) |
 | fixed | [A model that freed its MPI communicator died at its next checkpoint](client/freed-communicator-stops-model.md) |
 | fixed | [The second checkpoint of a server outage stopped the model](client/lookup-timeout-stops-model.md) |
+| fixed | [`run_queued_reads` succeeds without filling the destinations](client/queued-reads-succeed-without-data.md) |
 | fixed | [A stuck read waited for a server that answered other requests](client/read-waits-for-server-that-answers-others.md) |
 | fixed | [`copy.copy` of a container failed](client/shallow-copy-of-container-fails.md) |
+| fixed | [A short silence aborted a checkpoint that was older than `unreachable_timeout`](client/short-outage-aborts-long-checkpoint.md) |
 | fixed | [A rollback ignored a signal while its servers were unreachable](client/signal-reaches-one-thread.md) |
 | fixed | [A reader's own suspension counts toward `unreachable_timeout`](client/suspension-counts-toward-read-timeout.md) |
+| fixed | [`EPOCHSTORE_ENCRYPT_LOOPBACK=true` sends plain text, and an abort reason reaches the terminal unescaped](client/unchecked-setting-and-abort-reason.md) |
 | fixed | [`update(tqdm(iterator))` stored only one pair](client/update-drops-pairs-of-wrapped-iterator.md) |
 | fixed | [`update()` of a lazy mapping held all its values in memory](client/update-holds-whole-mapping.md) |
 | fixed | [`update()` stored another key's bytes from a reused buffer](client/update-stores-reused-buffer.md) |
+| fixed | [`should_interrupt` aborted a moved checkpoint after `commit_async`](client/upload-thread-polls-interrupt.md) |
 | fixed | [An epoch's with block ended normally after the exit handler had aborted it](client/with-block-hides-abort-at-exit.md) |
 | fixed | [`asyncio.wrap_future` marked an abort as observed](client/wrapped-future-hides-abort.md) |
 
@@ -120,6 +131,8 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| open | [Open epochs and pinned snapshots block while the coordinators are down](coordinators/outage-blocks-open-epochs.md) |
+| open | [Pipelined small commits take 150 ms each](coordinators/pipelined-commits-wait.md) |
 | limit | [An inherited commit blocked readers while a drive hung](coordinators/inherited-commit-blocks-readers.md) |
 | fixed | [Epochs behind a paused writer delay the commits of other containers](coordinators/blocked-epochs-take-seal-slots.md) |
 | fixed | [A command reported a missing leader while servers were down](coordinators/command-timeout-blames-coordinators.md) |
@@ -134,15 +147,20 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [`cluster status` says healthy while a coordinator's disk hangs](coordinators/hung-coordinator-reported-healthy.md) |
 | fixed | [A job learned the wrong outcome of its checkpoint, or none](coordinators/job-learns-wrong-outcome.md) |
 | fixed | [A leader whose link drops only large packets keeps its leadership](coordinators/leader-drops-large-packets.md) |
+| fixed | [One fault during the addition of coordinators stopped the cluster](coordinators/one-fault-stops-an-addition.md) |
 | fixed | [One user's pins or epoch number blocked the writer](coordinators/one-user-blocks-the-writer.md) |
+| fixed | [Runs in another container disabled `writer_timeout`](coordinators/other-container-disables-writer-timeout.md) |
 | fixed | [A queued epoch committed on the reports of failed drives, and blocked readers](coordinators/queued-epoch-blocks-readers.md) |
 | fixed | [A queued epoch counted a copy on a failed drive](coordinators/queued-epoch-counts-failed-drive.md) |
 | fixed | [`node remove` skipped the drain directly after an election](coordinators/removal-after-election-skips-drain.md) |
 | fixed | [A replaced coordinator runs again once its host has the newest config](coordinators/replaced-coordinator-returns-with-new-config.md) |
+| fixed | [A partition during a removal or a replacement of coordinators left two leaders](coordinators/resize-leaves-two-leaders.md) |
+| fixed | [One restarted rank disabled `writer_timeout`](coordinators/restarted-rank-disables-writer-timeout.md) |
 | fixed | [A live owner was fenced without force after a pause](coordinators/resumed-owner-is-fenced.md) |
 | fixed | [A saturated leader suspects a few live servers](coordinators/saturated-leader-suspects-live-servers.md) |
 | fixed | [Short timeouts aborted the epochs of live ranks](coordinators/short-timeouts-abort-live-ranks.md) |
 | fixed | [A sole coordinator drops a damaged last log entry](coordinators/sole-coordinator-drops-damaged-last-entry.md) |
+| fixed | [An unconfirmed majority restart blocked the cluster after all coordinators had returned](coordinators/staggered-power-on-blocks-cluster.md) |
 | fixed | [A live job was fenced without `force`, a replaced one was not, and a relaunch was refused or delayed](coordinators/takeover-misjudges-live-runs.md) |
 | fixed | [A takeover that timed out ended a later launch's ownership](coordinators/timed-out-takeover-ends-later-owner.md) |
 | fixed | [commit() and wait_for_epoch() ignored their timeouts](coordinators/waits-ignore-their-timeouts.md) |
@@ -152,7 +170,9 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| open | [A packed integer whose product exceeds 64 bits wraps around in the exports](datasets/exported-product-wraps.md) |
 | open | [The engine and the exports disagreed on missing values and packing](datasets/exports-decoded-differently.md) |
+| open | [`open_datatree` fails for a nested grid](datasets/nested-grid-prevents-tree.md) |
 | limit | [Times depended on the Dask chunks of a read](datasets/chunked-read-truncates-times.md) |
 | fixed | [An assignment stored masked elements as data](datasets/assignment-drops-masks.md) |
 | fixed | [Time bounds got the units of another NetCDF group](datasets/bounds-inherit-from-another-group.md) |
@@ -162,27 +182,35 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [`drop_variables="time"` changed the bounds](datasets/dropped-time-changes-bounds.md) |
 | fixed | [The xarray engine returned invented dates and durations](datasets/engine-invents-times.md) |
 | fixed | [The xarray engine read a missing packed integer as a number](datasets/engine-misses-packed-marker.md) |
+| fixed | [The NetCDF export and the mount read a missing `bool` as true](datasets/export-turns-missing-booleans-true.md) |
 | fixed | [The export of an edited import turned missing elements into data](datasets/export-unmasks-edited-import.md) |
+| fixed | [The NetCDF export and the mount read a missing packed integer as a number](datasets/export-unmasks-packed-integers.md) |
 | fixed | [A failed write_dataset() can commit part of its dataset](datasets/failed-write-dataset-commits-in-part.md) |
+| fixed | [`epochs=` labels an epoch with the last one's dimensions, coordinates or packing](datasets/history-mislabels-epochs.md) |
 | fixed | [`import_netcdf` omitted parts of HDF5 files](datasets/import-omits-hdf5-content.md) |
 | fixed | [An integer `scale_factor` truncated values](datasets/integer-scale-factor-truncates.md) |
 | fixed | [Dask workers kept an epoch handle per killed caller](datasets/killed-caller-leaks-worker-ranks.md) |
 | fixed | [A loaded selection kept the client of its closed dataset](datasets/loaded-selection-keeps-client.md) |
 | fixed | [The package failed with the library versions that it declared](datasets/minimum-versions-fail.md) |
+| fixed | [The mount and the Zarr export gave a missing time the reference date](datasets/mount-invents-date.md) |
+| fixed | [Missing text was data in a `char` variable](datasets/mount-unmasks-missing-text.md) |
 | fixed | [`write_dataset` refused bounds with nanosecond resolution](datasets/nanosecond-bounds-refused.md) |
 | fixed | [`export_netcdf` replaced an intact file by one with zeros](datasets/netcdf-export-publishes-zeros.md) |
 | fixed | [`import_netcdf` committed values that the file never had](datasets/netcdf-import-of-changed-file.md) |
 | fixed | [`import_netcdf` committed wrong values from its copy of an open file](datasets/netcdf-import-reads-wrong-copy.md) |
 | fixed | [NetCDF conversions refused valid data, and kept a failed file's space](datasets/netcdf-refusals-and-leaked-space.md) |
 | fixed | [The netCDF4 package misreads a variable whose dimension is hidden by one of its group](datasets/netcdf4-misreads-hidden-dimension.md) |
+| fixed | [Concurrent `write_dataset` calls fail, a group loses its coordinates, and a history ignores Ctrl-C](datasets/ordinary-xarray-calls-fail.md) |
 | fixed | [The exact masking of packed integers missed markers](datasets/packed-integers-lose-marker.md) |
 | fixed | [Pickling blocked while the coordinators were paused](datasets/pickling-blocks-on-paused-nodes.md) |
+| fixed | [`write_dataset` relabels stored variables if it reorders a coordinate that is no stored dimension coordinate](datasets/reordered-auxiliary-coordinate.md) |
 | fixed | [A dataset with a reversed `lat` relabelled the stored variables](datasets/reordered-coordinate-relabels-variables.md) |
 | fixed | [A reversed time coordinate relabelled the stored variables](datasets/reordered-time-relabels-variables.md) |
 | fixed | [Rewriting `time` moved the stored `time_bnds` by 150 years](datasets/rewritten-time-moves-bounds.md) |
 | fixed | [Undecoded bounds kept units that the user had corrected](datasets/undecoded-bounds-keep-stale-units.md) |
 | fixed | [A time variable with unwritten elements made `open_dataset` fail](datasets/unwritten-time-prevents-open.md) |
 | fixed | [`write_dataset` stored 7.5 s as 7,500 s](datasets/verification-multiplies-durations.md) |
+| fixed | [`write_dataset` commits another group's values or masked text, or redefines a repeated coordinate](datasets/write-dataset-commits-other-values.md) |
 | fixed | [write_dataset() stores masked elements of Dask blocks as data](datasets/write-dataset-unmasks-dask-blocks.md) |
 | fixed | [`write_dataset` verified with another decoding than readers use](datasets/write-dataset-verifies-other-decoding.md) |
 | fixed | [The xarray engine returned elements for an empty reversed slice](datasets/xarray-reverses-empty-slice.md) |
@@ -192,6 +220,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| open | [The mount crashes, fails or blocks, and CDO cannot read groups](files/mount-fails-for-ordinary-data.md) |
 | limit | [`put-files` committed a half-written file whose writer no lease revealed](files/put-files-unseen-writer.md) |
 | fixed | [A rank whose `add_files` had no paths committed half a checkpoint](files/add-files-without-paths.md) |
 | fixed | [A concurrent `get-files` hid restored files](files/concurrent-get-files-hides-files.md) |
@@ -199,15 +228,25 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [`get-files` did not restore the modes of directories](files/get-files-directory-modes.md) |
 | fixed | [A failed rename in `get-files` left files of two checkpoints](files/get-files-fails-between-renames.md) |
 | fixed | [`get-files` ignored the operator's restart choice](files/get-files-ignores-restart-choice.md) |
+| fixed | [`get-files` failed below a directory that cannot be listed](files/get-files-needs-listable-parent.md) |
+| fixed | [`get-files` deleted the files of another running `get-files`](files/get-files-removes-sibling-download.md) |
 | fixed | [`put-files` stored a killed writer's HDF5 file that had a user block](files/hdf5-user-block.md) |
 | fixed | [An import made the files of an earlier checkpoint current](files/import-makes-stale-files-current.md) |
 | fixed | [An inherited Slurm step let two MPICH launches share an epoch](files/inherited-slurm-step-hides-mpich-address.md) |
 | fixed | [A killed `get-files` left files of two checkpoints](files/killed-get-files-mixes-checkpoints.md) |
+| fixed | [A failed read of a mounted classic NetCDF file gave zeros](files/mount-short-read-gives-zeros.md) |
+| fixed | [The mount showed an earlier checkpoint's files](files/mount-shows-earlier-files.md) |
 | fixed | [A test's `mpiexec` sometimes failed after its ranks had succeeded](files/mpiexec-fails-at-end-of-input.md) |
+| fixed | [Selecting single files dropped the modes of their directories](files/parents-lose-their-modes.md) |
+| fixed | [A tree with a link and files below it committed, and could not be restored](files/path-below-link-commits.md) |
+| fixed | [After a power loss, restored files had their size and time, but held zeros](files/power-loss-leaves-zeros.md) |
 | fixed | [A `put-files` process could ignore SIGTERM, and join the relaunch](files/put-files-ignores-signal.md) |
 | fixed | [`put-files` aborted with `stall_timeout` while it was checking its files](files/put-files-stalls-while-reading.md) |
 | fixed | [Repeating a killed `get-files` needed space for three checkpoints](files/repeated-get-files-lacks-space.md) |
+| fixed | [Replacing a file gave its group's access to another group](files/replaced-file-changes-group.md) |
+| fixed | [`shared` mode stored a mixture of different files](files/shared-mode-mixes-files.md) |
 | fixed | [The Slurm guide's restart-file script commits epochs that another node count cannot restore](files/slurm-guide-stores-stale-restart-files.md) |
+| fixed | [Move mode let other users read the files of a private directory](files/staging-exposes-private-files.md) |
 | fixed | [An earlier launch committed its files over those of its relaunch](files/superseded-launch-commits.md) |
 | fixed | [A survivor with an expired launch token fenced the relaunch](files/survivor-fences-relaunch.md) |
 | fixed | [A surviving rank can join a relaunch with the same run id and restart count](files/survivor-joins-relaunch.md) |
@@ -217,24 +256,34 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [A cut-off server reports a retained epoch as released](log-recovery/cut-off-server-reports-lost-release.md) |
+| fixed | [A cut-off server reports a retained epoch as released](log-recovery/cut-off-server-reports-lost-release.md) |
 | fixed | [A cut-off server served a lost commit under a reused epoch number](log-recovery/cut-off-server-serves-lost-commit.md) |
 | fixed | [After `rebuild-log`, a repeated export cannot restore a missing manifest](log-recovery/export-after-rebuild-needs-manifest.md) |
+| fixed | [A forced `rebuild-log` lost a confirmed epoch although its servers returned](log-recovery/forced-rebuild-blocks-groups-permanently.md) |
+| fixed | [After one forced rebuild, a later one lost the newest epoch](log-recovery/forced-rebuild-leaves-wrong-totals.md) |
+| fixed | [After a forced `rebuild-log`, servers returned a commit that a restore had lost](log-recovery/forced-rebuild-serves-lost-commit.md) |
 | fixed | [The hold after a restart aborted every checkpoint of a container with a quota](log-recovery/hold-exhausts-quota.md) |
 | fixed | [Two hung drives blocked `snapshot create` although other failure domains worked](log-recovery/hung-witnesses-block-named-snapshot.md) |
+| fixed | [A majority restart gave out the number of an aborted epoch again](log-recovery/majority-restart-reuses-aborted-epoch.md) |
 | fixed | [A new leader held its answers about a commit that had returned](log-recovery/new-leader-forgets-published-commit.md) |
 | fixed | [A client never learned of a commit that was 1,024 decisions old](log-recovery/old-commit-reads-as-unknown.md) |
 | fixed | [One rack's outage during a move left a new leader's log unconfirmed](log-recovery/rack-outage-during-move.md) |
 | fixed | [`rebuild-log --force` aborted a commit that had returned](log-recovery/rebuild-aborts-returned-commit.md) |
 | fixed | [`rebuild-log` admitted a server with a lost commit](log-recovery/rebuild-admits-forked-server.md) |
 | fixed | [`rebuild-log` dropped a commit that 16 later ranges of epochs followed](log-recovery/rebuild-drops-commit-before-epoch-gaps.md) |
+| fixed | [After `rebuild-log`, a snapshot that one server held whole was declared lost](log-recovery/rebuild-forgets-missed-commits.md) |
 | fixed | [A rebuilt log admits a lost commit after 64 leaderships](log-recovery/rebuild-forgets-old-fork.md) |
+| fixed | [One container's changing snapshot names kept another's from the servers](log-recovery/rebuild-loses-snapshot-names.md) |
+| fixed | [`rebuild-log` missed an uninstalled commit among more than 24 pending epochs](log-recovery/rebuild-misses-commit-among-aborted-epochs.md) |
+| fixed | [`rebuild-log` refused intact servers after a new layout or a drain](log-recovery/rebuild-refuses-unrecorded-groups.md) |
 | fixed | [`rebuild-log` restored a group's former members](log-recovery/rebuild-restores-former-members.md) |
 | fixed | [`rebuild-log` counts a rolled-back server as present](log-recovery/rebuild-trusts-rolled-back-server.md) |
 | fixed | [Repeated record requests delayed busy servers](log-recovery/record-requests-delay-busy-servers.md) |
+| fixed | [After `rebuild-log`, the recovered snapshots aborted a job's checkpoints](log-recovery/recovered-snapshots-exhaust-quota.md) |
 | fixed | [A restored log hid a commit that had returned](log-recovery/restored-log-hides-returned-commit.md) |
 | fixed | [A restored coordinator log was served](log-recovery/restored-log-is-served.md) |
 | fixed | [A leader with a stale log aborted a committed epoch](log-recovery/stale-leader-aborts-committed-epoch.md) |
+| fixed | [A stale log told a newer credential that its container was deleted](log-recovery/stale-log-denies-credential.md) |
 | fixed | [A transfer from a cut-off server lacked a retained epoch](log-recovery/transfer-lacks-retained-epoch.md) |
 | fixed | [An unconfirmed backup moved replicas, and a rebuild then lost a confirmed name](log-recovery/unconfirmed-backup-moves-replicas.md) |
 | fixed | [After a first start of 0.9.0 on a stale log, a server refuses the current log](log-recovery/upgrade-of-stale-log-makes-revision.md) |
@@ -245,6 +294,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 |---|---|
 | limit | [A rollback or discard after a loss left records under names that it did not know](losses/unnamed-records-remain.md) |
 | fixed | [A verification kept reading after its caller had disconnected](losses/abandoned-verification-continues.md) |
+| fixed | [`loss accept` left members of a coded group unmarked, and `--omit-lost` failed](losses/accepted-loss-misses-coded-members.md) |
 | fixed | [Damage in different aggregated epochs is declared lost](losses/aggregated-epochs-declared-lost.md) |
 | fixed | [Aggregation dropped a punch over lost data](losses/aggregation-restores-punched-loss.md) |
 | fixed | [One bad sector kept a server from starting](losses/bad-sector-prevents-start.md) |
@@ -258,6 +308,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [Deleting a small array left its loss markers in other groups](losses/deletion-leaves-loss-markers.md) |
 | fixed | [After `loss discard --no-snapshot`, a relaunch silently lacked an array](losses/discard-without-snapshot-hides-object.md) |
 | fixed | [An earlier loss kept a nearly full group from reporting a second one](losses/earlier-loss-hides-second-loss.md) |
+| fixed | [A job between two epochs ended a restart choice](losses/idle-writer-ends-restart-choice.md) |
 | fixed | [A snapshot that one server holds whole was declared lost](losses/intact-snapshot-declared-lost.md) |
 | fixed | [`verify` and salvages of large values exceeded the memory budget](losses/large-values-exceed-memory-in-salvage.md) |
 | fixed | [A restart skips the full checkpoints between a loss of names and a damaged newest checkpoint](losses/late-loss-skips-full-checkpoints.md) |
@@ -266,9 +317,11 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [After `loss accept`, declaring a name marked new data as lost](losses/loss-marker-covers-new-data.md) |
 | fixed | [After two losses, a relaunch loaded step 1 instead of step 19](losses/lost-attributes-skip-checkpoints.md) |
 | fixed | [After `loss accept`, lost data read as zeros or as absent](losses/lost-data-reads-as-absent.md) |
+| fixed | [A peer's read error marked intact coded replicas as damaged](losses/peer-read-error-flags-intact-replicas.md) |
 | fixed | [A restart discarded intact epochs after `loss accept` of recovered data](losses/recovered-loss-keeps-snapshot.md) |
 | fixed | [A run that started before a restart choice ended it](losses/restart-choice-ended-by-earlier-run.md) |
 | fixed | [After `loss discard`, a restart loaded a checkpoint without the lost objects](losses/restart-loads-epoch-of-discard.md) |
+| fixed | [A running unmodified model ended a restart choice](losses/running-model-ends-restart-choice.md) |
 | fixed | [The salvage of a finely written chunk blocked its servers](losses/salvage-of-strided-chunk-blocks-servers.md) |
 | fixed | [The pause after a failed salvage also delayed transfers](losses/salvage-pause-delays-transfer.md) |
 | fixed | [After a salvage, punched elements read as lost again](losses/salvage-restores-punched-loss.md) |
@@ -286,6 +339,12 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | Status | Bug |
 |---|---|
 | open | [A server that is cut off from the coordinators accepts a revoked credential](operations/cut-off-server-accepts-revoked-credential.md) |
+| open | [Ended credentials leak pins, fill the limits or block a reader](operations/ended-credential-harms-others.md) |
+| open | [A lost rack counts as a failure domain, and removals wait without end](operations/lost-rack-counts-as-domain.md) |
+| open | [At a low descriptor limit, nothing commits](operations/low-descriptor-limit.md) |
+| open | [With thousands of containers, a scrape of the metrics times out](operations/metrics-scale-with-containers.md) |
+| fixed | [`mount -- COMMAND` changed arguments in brackets](operations/arguments-lose-brackets.md) |
+| fixed | [The audit log omits writes with the cluster key, and the count of denials at a stop](operations/audit-log-omits-cluster-key.md) |
 | fixed | [A blocked log sink stopped a node](operations/blocked-log-stops-commits.md) |
 | fixed | [`cluster up` resolved host names one at a time, outside its timeout](operations/cluster-up-resolves-names-serially.md) |
 | fixed | [`put` stored standard input for the value `++`, and `ls` printed different attributes alike](operations/command-line-changes-values.md) |
@@ -296,15 +355,20 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [The fault harness accepted any abort, and missed fixed fault sequences](operations/fault-harness-accepts-any-abort.md) |
 | fixed | [A cluster that is formatted again counts its removed servers and gives them replicas](operations/format-places-groups-on-removed-servers.md) |
 | fixed | [A key change locks out servers, or fails a running job](operations/key-change-locks-out.md) |
+| fixed | [`start-maintenance` ignored a silent server and a full drive](operations/maintenance-ignores-silent-and-full-servers.md) |
 | fixed | [`node add --directory site` formats a local drive for root, and `node format` does not repair it](operations/node-add-formats-for-root.md) |
 | fixed | [`cluster down` did not find the nodes that systemd had started](operations/nodes-lose-identity-lock.md) |
 | fixed | [Nodes did not start below a directory that they could not list](operations/parent-directory-sync-prevents-start.md) |
 | fixed | [`cluster status` recommends a command that is refused](operations/remedy-refused-after-losing-most-coordinators.md) |
 | fixed | [Another host's `--data-directory` is resolved through this host's symbolic links](operations/remote-data-directory-resolved-locally.md) |
 | fixed | [The cluster was healthy while a removed server was still a witness](operations/removed-witness-counts-as-healthy.md) |
+| fixed | [Replicas moved onto servers in maintenance](operations/replicas-move-to-servers-in-maintenance.md) |
 | fixed | [Slow name lookups made `cluster status` report every node down](operations/slow-lookup-reports-nodes-down.md) |
+| fixed | [`cluster status --check` succeeded while copies were outstanding, and a routine catch-up was unhealthy](operations/status-check-ignores-outstanding-copies.md) |
+| fixed | [Administrative commands tried only a host's second address](operations/status-tries-only-second-address.md) |
 | fixed | [A client kept its connection to the wrong server after an address swap](operations/swapped-addresses-misdirect-client.md) |
 | fixed | [A server accepted a connection that was meant for a coordinator](operations/swapped-roles-stop-cluster.md) |
+| fixed | [The tools took the coordinators and their racks from an outdated config](operations/tools-list-coordinators-from-config.md) |
 | fixed | [Two unrelated names of one machine count as two failure domains](operations/two-names-of-one-host.md) |
 
 ## pins
@@ -319,6 +383,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [An interrupted open kept its caller's variables](pins/interrupted-open-keeps-caller-pin.md) |
 | fixed | [A larger retain_count releases epochs that both policies cover](pins/larger-retain-count-releases-retained-epochs.md) |
 | fixed | [The lease of a Dask result ends while its reader still needs it](pins/lease-ends-for-live-reader.md) |
+| fixed | [A majority restart lost a pin that no witness had recorded](pins/majority-restart-loses-unrecorded-pin.md) |
 | fixed | [A new leader aborted an epoch instead of ending a silent fenced pin](pins/new-leader-aborts-for-silent-pin.md) |
 | fixed | [A pending Dask task kept unrelated pins](pins/pending-task-keeps-unrelated-pin.md) |
 | fixed | [A persisted Dask dataset lost its pin](pins/persisted-dataset-loses-pin.md) |
@@ -329,6 +394,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A list of retained epochs had a released one](pins/retained-list-has-released-epoch.md) |
 | fixed | [A variable that passed through the client and a second task lost its pin](pins/returned-variable-loses-lease.md) |
 | fixed | [A silent fenced pin delayed a deferred commit by stall_timeout](pins/silent-pin-delays-deferred-commit.md) |
+| fixed | [A pin expired while a stale leader refused its renewals](pins/stale-log-expires-renewed-pin.md) |
 | fixed | [A takeover ended a live run's restart pin, and a rollback released its own source](pins/takeover-and-rollback-end-pins.md) |
 | fixed | [An unpublished commit released a retained epoch](pins/unpublished-commit-releases-epoch.md) |
 
@@ -336,25 +402,34 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| open | [Rebuilds, drains and catch-ups take the links from checkpoints](replication/background-traffic-slows-checkpoints.md) |
+| open | [A coded rebuild crawls beside a silent member, or never ends for a large record](replication/coded-rebuild-crawls.md) |
 | fixed | [A replica stayed behind while its transfers outlasted the digest history](replication/catch-up-outlasts-digest-history.md) |
 | fixed | [A replica certified an epoch before its backlog was durable](replication/certificate-precedes-durable-backlog.md) |
 | fixed | [After a clock jump, a stuck third copy left the cluster "healthy"](replication/clock-jump-hides-missing-copy.md) |
 | fixed | [An epoch committed with both copies in one failure domain](replication/copies-in-one-failure-domain.md) |
+| fixed | [An incremental checkpoint reported three copies of data that had two](replication/copy-count-ignores-earlier-epochs.md) |
 | fixed | [Holes that preceded the manifest damaged all replicas after a restart](replication/early-holes-damage-replicas.md) |
+| fixed | [A full member kept a partitioned writer from relaying](replication/full-member-prevents-relay.md) |
 | fixed | [The slot of a coded group was never rebuilt while its server's disk hung](replication/hung-disk-stalls-coded-rebuild.md) |
+| fixed | [A partitioned writer relayed the same large record for ever](replication/large-relay-repeats.md) |
 | fixed | [Catch-up of large values timed out repeatedly on a slow link](replication/large-values-time-out-in-catch-up.md) |
 | fixed | [A late copy of a request ran after its caller had the answer](replication/late-request-copies.md) |
+| fixed | [A change of the replication mode released the last epoch with three copies](replication/mode-change-releases-replicated-epoch.md) |
 | fixed | [Members that had answered `unavailable` got no relay](replication/no-relay-after-unavailable.md) |
 | fixed | [The placement test failed now and then](replication/placement-test-race.md) |
+| fixed | [Servers repeatedly discarded a slow writer's record](replication/slow-writer-loses-record-repeatedly.md) |
 | fixed | [A learner that cannot catch up blocks a rebuild](replication/stuck-learner-blocks-rebuild.md) |
 
 ## space
 
 | Status | Bug |
 |---|---|
+| open | [Consecutive small commits exceed a quota on 400 servers](space/consecutive-commits-exceed-quota.md) |
 | open | [Repair, catch-up and deletion waited for space that only they could free](space/full-disk-blocks-repair.md) |
 | open | [Deleting a container freed nothing once the manifest had outgrown its files](space/manifest-blocks-deletion-on-full-disk.md) |
 | open | [A modified client bypasses its quota](space/modified-client-bypasses-quota.md) |
+| open | [Checkpoints that fit abort with `no_space`, and a policy that cannot fit is granted](space/planned-space-does-not-suffice.md) |
 | fixed | [A coordinator exits on a full drive and cannot start](space/coordinator-exits-on-full-drive.md) |
 | fixed | [Coordinators still exited on full drives](space/coordinator-reserve-is-exhausted.md) |
 | fixed | [Object declarations bypassed the quota](space/declarations-bypass-quota.md) |
@@ -375,7 +450,10 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| open | [A coded checkpoint of latitude bands stores up to 3.1 bytes per byte](storage/bands-defeat-the-code.md) |
 | open | [The history of one chunk blocked or crashed all its replicas](storage/chunk-history-blocks-event-loop.md) |
+| open | [One read, rebuild, deletion or commit blocks an event loop for seconds](storage/long-steps-block-event-loops.md) |
+| open | [Servers take up to 2.7 times their memory budget](storage/servers-exceed-memory-budget.md) |
 | fixed | [`open_array` brought a deleted array back as zeros](storage/deleted-array-reappears.md) |
 | fixed | [Key lookups aborted servers once the segment locator was full](storage/locator-queues-segment-twice.md) |
 | fixed | [A data directory's lock ended before a killed node's writes](storage/lock-ends-before-pending-write.md) |
@@ -389,6 +467,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | Status | Bug |
 |---|---|
 | limit | [An upgrade from 0.2.0 accepts a restored log that names a released snapshot](upgrades/upgrade-accepts-log-with-released-snapshot.md) |
+| fixed | [A second `upgrade` deleted the container that the first had rewritten](upgrades/concurrent-upgrade-deletes-container.md) |
 | fixed | [Constructed names shared their data in a container from 0.2.0](upgrades/constructed-names-share-an-id.md) |
 | fixed | [Each task listed all names of a container from 0.2.0](upgrades/each-task-lists-upgraded-catalog.md) |
 | fixed | [A repeated export took a damaged archive of 0.3.0 for another container's](upgrades/export-cannot-repair-old-placeholder.md) |
