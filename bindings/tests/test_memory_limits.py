@@ -164,6 +164,34 @@ epoch.commit()
     run_script(container, source)
 
 
+def test_library_thread_without_an_arena_outlives_a_large_record(container, monkeypatch):
+    monkeypatch.setenv("EPOCHSTORE_AGENT", "off")
+    source = """
+import contextlib, mmap, time
+
+def take_address_space():
+    for size in 1 << 20, 1 << 12:
+        with contextlib.suppress(OSError, MemoryError):
+            while True:
+                mappings.append(mmap.mmap(-1, size))
+
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+data, mappings = np.random.default_rng(1).random(3 << 19), []
+limit_address_space(60 << 20)  # An arena needs 64 MiB.
+target = epochstore.connect().open_container(container.name)
+epoch = target.open_epoch(1)
+array = epoch.require_array("field", shape=data.shape, dtype="f8", chunk_shape=data.shape)
+with contextlib.suppress(epochstore.IoError, MemoryError):
+    take_address_space()
+    array[:] = data  # Its record frees the reserve's large mapping.
+take_address_space()  # As further records do.
+time.sleep(1)
+remove_limit()
+target.get_committed_epoch()
+"""
+    run_script(container, source)
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=pytest.fail.Exception,

@@ -43,12 +43,19 @@ Status run_tasks(const WorkShare& share, uint64_t task_count,
     if (!status.is_ok() && !has_failed.exchange(true)) first_error = status;
     if (status.code() == ErrorCode::kInterrupted) is_interrupted = true;
   };
+  const auto try_task = [&](uint32_t thread_index, uint64_t task_index) {
+    try {
+      return run_task(thread_index, task_index);
+    } catch (const std::bad_alloc&) {
+      return make_allocation_error();
+    }
+  };
   const auto run_thread = [&](uint32_t thread_index) {
     const InterruptScope scope(&is_interrupted);
     while (!has_failed) {
       const uint64_t position = started_count++;
       if (position >= own_count) return;
-      Status status = run_task(thread_index, position * share.rank_count + share.rank);
+      Status status = try_task(thread_index, position * share.rank_count + share.rank);
       ++completed_count;
       if (status.is_ok() && thread_index == 0 && share.report_progress) {
         status = share.report_progress(completed_count, own_count);
