@@ -370,6 +370,23 @@ def test_coded_container_holds_and_checks_files(output_directory, monkeypatch):
             assert restore_files(container, output_directory) == contents
 
 
+def test_ranks_can_add_the_same_link_with_a_long_target(output_directory):
+    source = output_directory / "source"
+    source.mkdir()
+    (source / "grid").symlink_to("directory/" * 300)
+    with start_cluster(output_directory / "cluster", server_count=4) as config_path:
+        container = epochstore.connect(config_path).create_container("coded", code="2+2")
+        ranks = [
+            container.open_epoch(1, run_id="job", rank=rank, writer_count=2) for rank in (0, 1)
+        ]
+        for epoch in ranks:
+            epoch.add_files(source)
+        for future in [epoch.commit_async() for epoch in ranks]:
+            future.result()
+        container.acquire_snapshot().restore_files(output_directory / "target")
+    assert os.readlink(output_directory / "target/grid") == os.readlink(source / "grid")
+
+
 @pytest.mark.parametrize("mode", ["copy", "shared", "move", "unknown"])
 @pytest.mark.parametrize("paths", [[], [None], 5])
 def test_rank_without_valid_paths_aborts_the_checkpoint(container, output_directory, mode, paths):

@@ -9,6 +9,7 @@
 #include "client/session/validation.h"
 #include "common/memory_reserve.h"
 #include "protocol/data/catalog.h"
+#include "protocol/data/checked_update.h"
 #include "protocol/data/placement.h"
 
 namespace epochstore::client {
@@ -282,9 +283,12 @@ void RankWriter::add_key_record(WritableObject& object, RecordKind kind, std::st
   writes_.add_key(object.name, key);
   if (kind == RecordKind::kPut) session_->adds_data.store(true, std::memory_order_relaxed);
   session_->logical_bytes += key.size() + value.size();
-  buffer_->add_record(get_group(object.id, key, layout_),
-                      {.kind = kind, .object = object.id, .key = key},
-                      make_value_options(value, layout_.data_count), MemorySource{value});
+  const Record record{.kind = kind, .object = object.id, .key = key};
+  // A server can compare only values that are neither compressed nor coded.
+  const PayloadOptions options = is_checked_record(record)
+                                     ? PayloadOptions{value.size()}
+                                     : make_value_options(value, layout_.data_count);
+  buffer_->add_record(get_group(object.id, key, layout_), record, options, MemorySource{value});
   start_conflict_check_if_due();
 }
 
