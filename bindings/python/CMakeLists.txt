@@ -18,8 +18,9 @@ find_package(nanobind CONFIG REQUIRED)
 
 nanobind_add_module(python_core NB_SUPPRESS_WARNINGS NOMINSIZE ${abi_option}
                     native/basic_index.cc native/blocking_call.cc native/commit_future.cc
-                    native/dataset_rules.cc native/files.cc native/key_value_setter.cc
-                    native/module.cc ../c/allocation.cc ../../src/archive/dataset_rules.cc
+                    native/communicator.cc native/dataset_rules.cc native/files.cc
+                    native/key_value_setter.cc native/module.cc
+                    ../c/allocation.cc ../../src/archive/dataset_rules.cc
                     ../../src/archive/elements.cc ../../src/archive/netcdf_attributes.cc
                     ../../src/common/access_rights.cc ../../src/common/memory_reserve.cc)
 target_include_directories(python_core PRIVATE ${PROJECT_SOURCE_DIR}/src)

@@ -46,7 +46,8 @@ struct CheckpointOutcome {
 // The checkpoints of one launch of a job; see Container::start_checkpointer(). All ranks call the
 // collective methods in the same order, and get the same result. A checkpointer and its epochs are
 // used by one thread at a time. kFenced means that another launch has taken over: the job must
-// stop.
+// stop. An interrupted rank waits for the others in its call, which then fails with kInterrupted on
+// all ranks, and can be repeated.
 class Checkpointer {
  public:
   // Returns the epoch to restart from, or 0 if the container has none.

@@ -161,7 +161,7 @@ class Container:
         self,
         rank: int,
         size: int,
-        reduce_max: Callable[[list[int]], list[int]] | None,
+        reduce_max: Callable[[Any], None] | None,
         force: bool,
         writer_timeout: float | None,
         restart_time_to_live: float | None,
@@ -171,7 +171,7 @@ class Container:
         source: Snapshot,
         rank: int,
         size: int,
-        reduce_max: Callable[[list[int]], list[int]] | None,
+        reduce_max: Callable[[Any], None] | None,
         force: bool,
         thread_count: int | None,
         omit_lost: bool,
@@ -245,6 +245,7 @@ def connect(
     unreachable_timeout: float | None,
     connect_timeout: float | None,
 ) -> Client: ...
+def reduce_in_place(allreduce: Any, in_place: Any, operation: Any, values: Any, /) -> None: ...
 def copy_access_rights(path: bytes, descriptor: int, /) -> None: ...
 def add_files(epoch: Epoch, directory: bytes, paths: list[bytes], mode: int, /) -> None: ...
 def restore_files(

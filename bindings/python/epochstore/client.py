@@ -16,7 +16,7 @@ from ._conversion import check_optional_unsigned, check_unsigned
 from ._lazy_handle import HandleOwner
 from .checkpointer import Checkpointer
 from .errors import InvalidArgumentError, NotFoundError
-from .mpi import Communicator, OwnedCommunicator, reduce_max
+from .mpi import Communicator, OwnedCommunicator, make_max_reduction
 from .reader import Snapshot
 from .retention import AgeRule, Quota, RetainedEpoch, RetentionPolicy
 from .writer import CommitResult, Epoch
@@ -32,10 +32,11 @@ class Takeover(NamedTuple):
 
 def _unpack_communicator(
     communicator: Communicator | None,
-) -> tuple[int, int, Callable[[list[int]], list[int]] | None]:
+) -> tuple[int, int, Callable[[Any], None] | None]:
     if communicator is None:
         return 0, 1, None
-    return communicator.rank, communicator.size, functools.partial(reduce_max, communicator)
+    reduce_max = make_max_reduction(communicator) if communicator.size > 1 else None
+    return communicator.rank, communicator.size, reduce_max
 
 
 class Container(ContainerHandle):

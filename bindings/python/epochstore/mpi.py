@@ -1,8 +1,11 @@
 """What the package needs of mpi4py, which is optional."""
 
+import functools
 import uuid
-from array import array
+from collections.abc import Callable
 from typing import Any, Protocol, TypedDict
+
+from . import _core
 
 
 class Communicator(Protocol):
@@ -53,9 +56,8 @@ class OwnedCommunicator:
             duplicate.Free()
 
 
-def reduce_max(communicator: Communicator, values: list[int]) -> list[int]:
+def make_max_reduction(communicator: Communicator) -> Callable[[Any], None]:
+    """The result runs no Python code of its own, in which a signal handler could raise."""
     from mpi4py import MPI
 
-    maxima = array("q", values)
-    communicator.Allreduce(MPI.IN_PLACE, maxima, MPI.MAX)
-    return maxima.tolist()
+    return functools.partial(_core.reduce_in_place, communicator.Allreduce, MPI.IN_PLACE, MPI.MAX)

@@ -40,7 +40,7 @@ bool BlockingScope::poll_interrupt() {
   if (!has_signal_exception_) {
     acquire_gil(thread_state_);
     current_scope = nullptr;
-    has_signal_exception_ = PyErr_CheckSignals() != 0;
+    has_signal_exception_ = PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0;
     current_scope = this;
     thread_state_ = PyEval_SaveThread();
   }

@@ -16,6 +16,7 @@
 #include "basic_index.h"
 #include "blocking_call.h"
 #include "commit_future.h"
+#include "communicator.h"
 #include "dataset_rules.h"
 #include "epochstore/client.h"
 #include "epochstore/limits.h"
@@ -352,29 +353,6 @@ void bind_snapshot(nb::module_& module) {
           nb::arg("timeout").none());
 }
 
-// `reduce_max` is None, or maps a list of integers to the list of their maxima over all ranks.
-Communicator make_communicator(uint32_t rank, uint32_t size, nb::object reduce_max) {
-  if (reduce_max.is_none()) return {rank, size};
-  // The library copies and destroys the callback without the GIL.
-  const std::shared_ptr<nb::object> function(new nb::object(std::move(reduce_max)),
-                                             [](const nb::object* object) {
-                                               const nb::gil_scoped_acquire gil;
-                                               delete object;
-                                             });
-  return {rank, size, [function](std::span<int64_t> values) -> Status {
-            const nb::gil_scoped_acquire gil;
-            try {
-              const auto maxima = nb::cast<std::vector<int64_t>>(
-                  (*function)(std::vector(values.begin(), values.end())));
-              std::copy_n(maxima.begin(), std::min(maxima.size(), values.size()), values.begin());
-              return {};
-            } catch (nb::python_error& error) {
-              error.restore();  // call_blocking() raises it.
-              return {ErrorCode::kInterrupted, "reduce_max raised an exception"};
-            }
-          }};
-}
-
 void bind_checkpointer(nb::module_& module) {
   nb::class_<Checkpointer>(module, "Checkpointer")
       .def("get_restart_epoch", &Checkpointer::get_restart_epoch)
@@ -678,6 +656,7 @@ NB_MODULE(_core, module) {
   bind_epoch(module);
   bind_readers(module);
   bind_snapshot(module);
+  bind_communicator(module);
   bind_files(module);
   bind_checkpointer(module);
   bind_container(module);

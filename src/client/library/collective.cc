@@ -43,8 +43,9 @@ Status validate_communicator(const Communicator& communicator) {
 
 Status reduce_status(const Communicator& communicator, const Status& status, uint8_t priority,
                      std::span<int64_t> values) {
-  // An interrupted rank is about to exit, and must not block in a collective call.
-  if (communicator.size == 1 || status.code() == ErrorCode::kInterrupted) return status;
+  if (communicator.size == 1) return status;
+  // An interrupted rank leaves its call, so all others must too.
+  if (status.code() == ErrorCode::kInterrupted) priority = UINT8_MAX;
   const int64_t own_status = int64_t{priority} << kPriorityShift |
                              int64_t{communicator.size - communicator.rank} << kRankShift |
                              static_cast<int64_t>(status.code());

@@ -9,7 +9,7 @@ namespace epochstore::client {
 Status validate_communicator(const Communicator& communicator);
 
 // Collective. Returns the `status` of the lowest rank among those with the highest `priority`, and
-// replaces each of `values` by its maximum over all ranks.
+// replaces each of `values` by its maximum over all ranks. kInterrupted has the highest priority.
 Status reduce_status(const Communicator& communicator, const Status& status, uint8_t priority,
                      std::span<int64_t> values = {});
 
