@@ -27,7 +27,7 @@ The pool itself now uses `MADV_COLLAPSE`, since it is released between real chec
 ## How much
 
 The cgroup's own peak is useless: it includes the page cache and earlier backlogs. Each process therefore publishes its backlog and its distance from its own
-peak in two tables in `/dev/shm`, and compares their sums with the memory that is available now. A backlog needs an earlier `commit_async`, because a caller that waits for its
+peak in two tables in `/dev/shm`, and compares their sums with the memory that is available now. It publishes that distance at every checkpoint, [also without a backlog](../bugs/client/backlog-ignores-peaks.md). A backlog needs an earlier `commit_async`, because a caller that waits for its
 commit gains nothing from one, and an import of terabytes must not take half of a host.
 
 ## Memory pressure

@@ -11,6 +11,7 @@
 // - SLOW_STAT_PATH: likewise for lstat().
 // - STOPPING_STAT_PATH: raises SIGSTOP in the first lstat() of such a path.
 // - HIDDEN_PATH: lstat() fails for such a path.
+// - FAILING_STAT_PATH: likewise, but with EIO.
 // - STOPPING_ISATTY: if set, isatty() raises SIGSTOP; a new progress bar calls it.
 // - FILE_SYSTEM_TYPE: fstatfs() reports this number, and every lease is granted.
 // - ONLY_THREAD_INDEX: pthread_create() fails with EAGAIN, except in the call with this index.
@@ -137,6 +138,10 @@ int lstat(const char* path, struct stat* status) {
     (void)raise(SIGSTOP);
   }
   if (is_selected(path, "SLOW_STAT_PATH")) usleep(kDelayMicroseconds);
+  if (is_selected(path, "FAILING_STAT_PATH")) {
+    errno = EIO;
+    return -1;
+  }
   if (is_selected(path, "HIDDEN_PATH")) path = "";
   return fstatat(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);
 }

@@ -113,6 +113,33 @@ def test_shared_option_refuses_different_files_with_equal_times(container, outpu
     assert all("differ from another" in error for error in errors)
 
 
+def test_pattern_omits_no_match_silently(container, output_directory, make_fault_environment):
+    source = output_directory / "source"
+    source.mkdir()
+    make_host_directories(source, 2)
+    (source / "latest").symlink_to("host-0")
+    command = ["put-files", container.name, source, "--include", "*/restart-?"]
+    environment = make_fault_environment(FAILING_STAT_PATH="host-1")
+    assert "Input/output error" in run_cli(*command, exit_code=1, env=environment)
+    assert run_cli(*command)["file_count"] == 2
+
+    (source / "host-1").rename(output_directory / "scratch")
+    (source / "host-1").symlink_to(output_directory / "scratch")
+    assert "host-1/restart-1 only through a symbolic link" in run_cli(*command, exit_code=2)
+    assert run_cli(*command, "--include", "host-1/*")["file_count"] == 2
+    assert run_cli(*command, "--exclude", "host-1")["file_count"] == 1
+    assert run_cli(*command[:-1], "*restart-?")["file_count"] == 1
+
+
+def test_include_that_restores_nothing_is_an_error(container, output_directory):
+    option = make_launch_option(container.name)
+    directories = make_host_directories(output_directory, 2)
+    run_ranks([["put-files", container.name, path, *option] for path in directories])
+    command = ["get-files", container.name, output_directory / "target", "--include", "restart-1"]
+    for options in ("--rank", 0, "--rank-count", 2, "--epoch", 1), ("--exclude", "restart-*"):
+        assert "matches no file" in run_cli(*command, *options, exit_code=3)
+
+
 def test_bad_input_commits_nothing(container, output_directory):
     command = ["put-files", container.name, output_directory]
     assert "is empty" in run_cli(*command, exit_code=2)
@@ -365,6 +392,26 @@ def test_truncated_classic_netcdf_file_is_refused(
     for complete in contents, contents[:data_size], contents[:4] + b"other format" * 9:
         path.write_bytes(complete)
         run_cli(*command)
+
+
+@pytest.mark.parametrize("synced_count", [0, 2])
+def test_classic_netcdf_file_with_uncounted_records_is_refused(
+    container, output_directory, synced_count
+):
+    source = f"""if True:
+        import netCDF4, os, sys
+        file = netCDF4.Dataset("restart.nc", "w", format="NETCDF3_64BIT_OFFSET")
+        file.createDimension("time", None), file.createDimension("cell", 10**5)
+        variable = file.createVariable("state", "f8", ("time", "cell"))
+        for index in range({synced_count} + 1):
+            file.sync()
+            variable[index] = 1
+        file.close() if sys.argv[1] == "close" else os._exit(0)
+    """
+    run_command(sys.executable, "-c", source, "exit", cwd=output_directory)
+    assert "counts only" in run_cli("put-files", container.name, output_directory, exit_code=2)
+    run_command(sys.executable, "-c", source, "close", cwd=output_directory)
+    run_cli("put-files", container.name, output_directory)
 
 
 @pytest.mark.parametrize("kind", ["file", "link"])

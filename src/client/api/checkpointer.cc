@@ -8,6 +8,7 @@
 #include "client/api/warning.h"
 #include "client/context.h"
 #include "client/epoch/sessions.h"
+#include "client/files/staged_files.h"
 #include "client/library/collective.h"
 #include "client/library/library_thread.h"
 #include "client/session/validation.h"
@@ -98,6 +99,7 @@ struct Checkpointer::State : std::enable_shared_from_this<State> {
   bool is_in_collective_step = false;
 
   // The remaining fields agree on all ranks.
+  client::Launch launch;
   EpochNumber restart_epoch = 0;
   bool is_restart_finished = false;
   bool is_run_finished = false;
@@ -120,6 +122,8 @@ Status Checkpointer::State::take_over(const CheckpointerOptions& takeover) {
   restart_pin = std::move(restart->pin);
   options.owner_generation = restart->owner_generation;
   restart_epoch = restart->epoch;
+  launch = {core->container.get_id().value, restart->owner_generation, restart->next_epoch};
+  files::remove_abandoned_staging(".", launch.container_id, launch.first_epoch);
   return {};
 }
 
@@ -146,8 +150,10 @@ Status Checkpointer::State::wait_for_decision() {
       epoch->finish();
     }
     Status own_status = epoch->wait_for_outcome().status();
-    if (own_status.code() == ErrorCode::kInterrupted) return own_status;
-    if (epoch != undecided_epoch) continue;  // A signal handler's call has completed this step.
+    if (epoch != undecided_epoch) {  // A signal handler's call has completed this step.
+      if (own_status.code() == ErrorCode::kInterrupted) return own_status;
+      continue;
+    }
     const auto step = begin_collective_step();
     // A rank that cannot reach the coordinators learns the decision from one that can.
     const Status status = reduce_status(communicator, own_status,
@@ -222,7 +228,12 @@ Result<Snapshot> Checkpointer::open_restart() const {
     return make_error(ErrorCode::kSnapshotReleased, "the restart from epoch {} has finished",
                       state_->restart_epoch);
   }
-  return state_->container.open_unpinned_snapshot(state_->restart_epoch);
+  const Result<Snapshot> snapshot = state_->container.open_unpinned_snapshot(state_->restart_epoch);
+  RETURN_IF_ERROR(snapshot);
+  const auto restart =
+      std::make_shared<Snapshot::State>(state_->core->client, snapshot->get_state().object);
+  restart->launch = state_->launch;
+  return Snapshot(restart);
 }
 
 Status Checkpointer::finish_restart() {
@@ -245,6 +256,7 @@ Result<Checkpoint> Checkpointer::open_checkpoint(bool incremental) {
   if (std::exchange(state_->has_unreported_abort, false) && state_->communicator.rank == 0) {
     print_warning(state_->last_outcome.abort_reason + "; the next checkpoint is a full one");
   }
+  state_->core->client->publish_peak_margin();  // Before any rank can write.
   const auto step = state_->begin_collective_step();
   for (int attempt = 1;; ++attempt) {
     Result<Checkpoint> checkpoint = state_->join_next_epoch(incremental);

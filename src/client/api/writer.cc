@@ -223,6 +223,7 @@ Future<Result<CommitResult>> Epoch::commit_async() {
   Future<Result<CommitResult>> future;
   if (const auto lock = finish_rank(*state_); lock.is_ok()) {
     state_->object->size_backlog();
+    state_->client->publish_peak_margin();
     auto& watch = state_->commit_watch;
     if (!watch) watch = std::make_shared<client::CommitWatch>(state_->client, session);
     future = client::CommitWatch::make_future(watch);

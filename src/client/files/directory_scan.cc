@@ -10,6 +10,7 @@
 #include <cerrno>
 #include <csignal>
 #include <ctime>
+#include <map>
 #include <queue>
 #include <set>
 
@@ -77,7 +78,8 @@ Result<LeaseResult> check_complete(const fs::path& path, struct stat& status, Cl
   RETURN_IF_ERROR(lease);
   // The file of a killed writer is closed too.
   RETURN_IF_ERROR(check_no_hdf5_writer(file->get(), path));
-  RETURN_IF_ERROR(check_netcdf_size(file->get(), static_cast<uint64_t>(status.st_size), path));
+  RETURN_IF_ERROR(check_netcdf_size(file->get(), static_cast<uint64_t>(status.st_size), path,
+                                    closed_by == ClosedBy::kWriter));
   if (*lease >= LeaseResult::kNoWriter || assume_closed) return lease;
   return make_error(ErrorCode::kConflict,
                     "{} may still be open for writing, which only its owner can rule out, on ext4, "
@@ -96,12 +98,27 @@ class DirectoryScanner {
       RETURN_IF_ERROR(add_matches(pattern));
       if (!has_file_) return make_empty_error(pattern);
     }
+    RETURN_IF_ERROR(check_no_omitted_match());
     RETURN_IF_ERROR(check_no_path_below_link());
     RETURN_IF_ERROR(add_parents());
     return writer_search_.check_no_writer();
   }
 
  private:
+  using FileId = std::pair<dev_t, ino_t>;
+
+  // The caller expects these files, but following the link could store or move unrelated ones.
+  Status check_no_omitted_match() const {
+    for (const auto& [id, path] : linked_matches_) {
+      if (selected_ids_.contains(id)) continue;
+      return make_error(ErrorCode::kInvalidArgument,
+                        "a pattern matches {} only through a symbolic link, which no wildcard "
+                        "follows; also give a path that spells out the link, or narrow the pattern",
+                        path.native());
+    }
+    return {};
+  }
+
   // An include can lead through a link that another one has selected. No restore can create both.
   Status check_no_path_below_link() const {
     for (const FileEntry& entry : scan_.tree) {
@@ -174,11 +191,15 @@ class DirectoryScanner {
     const bool is_named = relative_path == pattern.get_text();
     struct stat status{};
     if (::lstat(path.c_str(), &status) != 0) {
-      if (!is_selected || (is_named && errno == ENOENT)) return {};
+      if (errno == ENOENT && (!is_selected || is_named)) return {};
       return make_system_error(errno, "stat " + path.native());
     }
     if (S_ISDIR(status.st_mode)) pending_prefixes_.push(relative_path + '/');
-    if (!is_selected) return {};
+    if (!is_selected) {
+      const auto components = pattern.list_components_below(relative_path);
+      if (!S_ISLNK(status.st_mode) || components.empty()) return {};
+      return find_linked_matches(relative_path, components);
+    }
     // The caller expects the target's contents, and would get a checkpoint without them.
     if (is_named && S_ISLNK(status.st_mode)) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -188,8 +209,37 @@ class DirectoryScanner {
     }
     has_file_ |= !S_ISDIR(status.st_mode);
     if (!paths_.insert(relative_path).second) return {};
+    selected_ids_.emplace(status.st_dev, status.st_ino);
     if (S_ISDIR(status.st_mode) && options_.separates_parents) return {};
     return add_entry(relative_path, status);
+  }
+
+  // Collects what a shell finds for `components` below `relative_path`, which is or follows a link.
+  Status find_linked_matches(const std::string& relative_path,
+                             std::span<const std::string> components) {
+    RETURN_IF_ERROR(report_entry_());
+    if (options_.filter.is_excluded(relative_path)) return {};
+    const fs::path path = options_.directory / relative_path;
+    struct stat status{};
+    if (components.empty()) {
+      if (::lstat(path.c_str(), &status) != 0)
+        return make_system_error(errno, "stat " + path.native());
+      linked_matches_.emplace(FileId(status.st_dev, status.st_ino), path);
+      return {};
+    }
+    if (::stat(path.c_str(), &status) != 0 && errno != ENOENT && errno != ENOTDIR &&
+        errno != ELOOP) {
+      return make_system_error(errno, "stat " + path.native());
+    }
+    if (!S_ISDIR(status.st_mode)) return {};
+    const auto names = list_directory(path);
+    RETURN_IF_ERROR(names);
+    for (const std::string& name : *names) {
+      if (!matches_name(components.front(), name)) continue;
+      RETURN_IF_ERROR(
+          find_linked_matches(fmt::format("{}/{}", relative_path, name), components.subspan(1)));
+    }
+    return {};
   }
 
   Status add_entry(const std::string& relative_path, struct stat status) {
@@ -236,7 +286,9 @@ class DirectoryScanner {
   const ScanOptions& options_;
   const ScanCallback& report_entry_;
   WriterSearch writer_search_;
-  std::set<std::string> paths_;               // Selected by any include.
+  std::set<std::string> paths_;  // Selected by any include.
+  std::set<FileId> selected_ids_;
+  std::map<FileId, fs::path> linked_matches_;
   std::queue<std::string> pending_prefixes_;  // Of the directories that are still to be listed.
   bool has_file_ = false;                     // The current include has selected a file or link.
 };

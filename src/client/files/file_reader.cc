@@ -64,7 +64,8 @@ Status add_parent_entries(const KeyValueReader& index, FileTree& entries) {
 
 }  // namespace
 
-Result<FileTree> read_file_entries(const Snapshot& snapshot, const PathFilter& filter) {
+Result<FileTree> read_file_entries(const Snapshot& snapshot, const PathFilter& filter,
+                                   const client::WorkShare* own_share) {
   const auto index = snapshot.open_key_value(kFileIndexObject);
   if (index.status().code() == ErrorCode::kNotFound) return make_missing_tree_error(snapshot);
   RETURN_IF_ERROR(index);
@@ -74,6 +75,11 @@ Result<FileTree> read_file_entries(const Snapshot& snapshot, const PathFilter& f
   }
   const auto values = index->get_many(keys);
   RETURN_IF_ERROR(values);
+  const auto is_omitted = [&](const FileEntry& entry) {
+    return filter.is_excluded(entry.path) ||
+           (own_share != nullptr && entry.tree_count == own_share->rank_count &&
+            entry.tree_index != own_share->rank);
+  };
   FileTree entries;
   for (auto value = values->begin(); PathPattern pattern : filter.includes) {
     const size_t previous_count = entries.size();
@@ -87,12 +93,17 @@ Result<FileTree> read_file_entries(const Snapshot& snapshot, const PathFilter& f
     if (!found || S_ISDIR(entries.back().mode)) {
       RETURN_IF_ERROR(list_matches(*index, pattern, entries));
     }
+    const size_t match_count = entries.size() - previous_count;
+    entries.erase(std::remove_if(entries.begin() + static_cast<ptrdiff_t>(previous_count),
+                                 entries.end(), is_omitted),
+                  entries.end());
     if (entries.size() == previous_count && !pattern.get_text().empty()) {
-      return make_error(ErrorCode::kNotFound, "{:?} matches no file of epoch {}",
-                        pattern.get_text(), snapshot.get_epoch());
+      return make_error(
+          ErrorCode::kNotFound, "{:?} matches no file of epoch {}{}", pattern.get_text(),
+          snapshot.get_epoch(),
+          match_count == 0 ? "" : ", except for excluded ones or those of other ranks");
     }
   }
-  std::erase_if(entries, [&](const FileEntry& entry) { return filter.is_excluded(entry.path); });
   RETURN_IF_ERROR(add_parent_entries(*index, entries));
   return entries;
 }

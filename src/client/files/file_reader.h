@@ -3,6 +3,7 @@
 #include <functional>
 #include <vector>
 
+#include "client/copy/work_share.h"
 #include "client/files/file_format.h"
 #include "client/files/path_filter.h"
 #include "epochstore/reader.h"
@@ -12,9 +13,11 @@ namespace epochstore::files {
 
 // Returns the entries of all trees that `filter` selects, and their parents. Fails with kNotFound
 // if there is no tree, or if an include matches nothing. The path of a file takes one lookup, and
-// any other include a listing of the keys with its prefix.
+// any other include a listing of the keys with its prefix. If `own_share` has as many ranks as
+// there are trees, only its rank's tree counts.
 Result<FileTree> read_file_entries(const Snapshot& snapshot,
-                                   const PathFilter& filter = {.includes = {PathPattern()}});
+                                   const PathFilter& filter = {.includes = {PathPattern()}},
+                                   const client::WorkShare* own_share = nullptr);
 
 // Returns the entries and their implicit parents in ascending order of their paths, each path once.
 // Fails with kConflict if two trees have different files under one path. Other users get only the

@@ -9,13 +9,12 @@
 #include <cerrno>
 #include <cstdio>
 #include <deque>
-#include <random>
 #include <ranges>
-#include <thread>
 #include <tuple>
 
 #include "client/files/fetch_locks.h"
 #include "client/files/file_reader.h"
+#include "client/files/staged_files.h"
 #include "client/files/temporary_files.h"
 #include "client/files/tree_writer.h"
 #include "client/library/library_thread.h"
@@ -32,10 +31,7 @@ class TreeDownload {
   // With `is_shared`, `tree` includes the files that other processes restore.
   TreeDownload(const Snapshot& snapshot, const FileTree& tree, bool is_shared,
                const client::WorkShare& share)
-      : snapshot_(snapshot),
-        share_(share),
-        id_(DownloadId::make_for_rank(snapshot.get_epoch(), share)),
-        tree_(tree) {
+      : snapshot_(snapshot), share_(share), tree_(tree) {
     uint64_t file_index = 0;
     for (const FileEntry& entry : tree_) {
       if (S_ISDIR(entry.mode)) {
@@ -75,7 +71,8 @@ class TreeDownload {
     const TreeWriter writer(directory, *std::move(root), share_.rank_count);
     auto files = list_absent_files(writer);
     RETURN_IF_ERROR(files);
-    const auto temporary_files = TemporaryFiles::create(directory, id_);
+    const auto temporary_files =
+        TemporaryFiles::create(directory, DownloadId::make_for_rank(snapshot_.get_epoch(), share_));
     RETURN_IF_ERROR(temporary_files);
     for (const FileEntry& entry : directories_) {
       RETURN_IF_ERROR(writer.create_directory(entry));
@@ -94,17 +91,20 @@ class TreeDownload {
   // Fetches the files that no other process of this host is fetching, and waits for the others.
   Status share_directory(const fs::path& directory) const {
     constexpr size_t kMaxLockCount = 256;
-    constexpr auto kLockPollInterval = std::chrono::milliseconds(2);
+    const std::optional<client::Launch>& launch = snapshot_.get_state().launch;
+    const Client::State& client = *snapshot_.get_state().client;
+    if (launch) remove_abandoned_staging(directory, launch->container_id, launch->first_epoch);
     RETURN_IF_ERROR(ensure_directory(directory));
     auto root = open_file(directory, O_PATH | O_DIRECTORY);
     RETURN_IF_ERROR(root);
-    const FetchLocks locks(root->get());
+    FetchLocks locks(root->get(), launch ? launch->owner_generation : 0);
     const TreeWriter writer(directory, *std::move(root), /*process_count=*/1);
     const auto absent_files = list_absent_files(writer);
     RETURN_IF_ERROR(absent_files);
     // The search for abandoned files lists the directory, so one process at a time makes it.
-    const auto temporary_files = TemporaryFiles::create(directory, id_,
-                                                        /*removes_abandoned=*/locks.try_lock("."));
+    const auto temporary_files = TemporaryFiles::create(
+        directory, DownloadId::make_for_restore(snapshot_.get_epoch(), launch),
+        /*removes_abandoned=*/locks.try_lock("."));
     RETURN_IF_ERROR(temporary_files);
     for (const FileEntry& entry : directories_) RETURN_IF_ERROR(writer.create_directory(entry));
 
@@ -124,10 +124,14 @@ class TreeDownload {
         if (*exists) locks.unlock(file.path);
         (*exists ? files_of_others : locked_files).push_back(std::move(file));
       }
-      RETURN_IF_ERROR(fetch_files(writer, locked_files, *temporary_files, std::nullopt));
-      for (const FileEntry& file : locked_files) locks.unlock(file.path);
-      RETURN_IF_ERROR(snapshot_.get_state().client->check_interrupt());
-      if (locked_files.empty() && !pending.empty()) std::this_thread::sleep_for(kLockPollInterval);
+      if (!locked_files.empty()) {
+        const std::shared_ptr<void> heartbeats = locks.start_heartbeats(client);
+        RETURN_IF_ERROR(fetch_files(writer, locked_files, *temporary_files, std::nullopt));
+        for (const FileEntry& file : locked_files) locks.unlock(file.path);
+      } else if (!pending.empty()) {
+        locks.wait_for_holders();
+      }
+      RETURN_IF_ERROR(client.check_interrupt());
     }
     if (files_of_others.size() < absent_files->size()) RETURN_IF_ERROR(sync_directories(writer));
     return check_contents(writer, files_of_others);
@@ -256,7 +260,6 @@ class TreeDownload {
 
   const Snapshot& snapshot_;
   const client::WorkShare& share_;
-  const DownloadId id_;
   const FileTree& tree_;
   FileTree directories_;
   FileTree own_files_;
@@ -267,11 +270,8 @@ class TreeDownload {
 Result<FileTotals> get_files(const Snapshot& snapshot, std::string_view container_name,
                              const fs::path& directory, const PathFilter& filter, bool is_shared,
                              const client::WorkShare& share) {
-  auto entries = read_file_entries(snapshot, filter);
+  auto entries = read_file_entries(snapshot, filter, is_shared ? nullptr : &share);
   RETURN_IF_ERROR(entries);
-  std::erase_if(*entries, [&](const FileEntry& entry) {
-    return !is_shared && entry.tree_count == share.rank_count && entry.tree_index != share.rank;
-  });
   const auto tree = merge_trees(*std::move(entries));
   RETURN_IF_ERROR(tree);
   const TreeDownload download(snapshot, *tree, is_shared, share);
@@ -299,9 +299,7 @@ Result<FileTree> restore_files(const Snapshot& snapshot, const fs::path& directo
   RETURN_IF_ERROR(entries);
   auto tree = merge_trees(*std::move(entries));
   RETURN_IF_ERROR(tree);
-  // TemporaryFiles then takes every process that restores this epoch for another rank of the
-  // launch.
-  const client::WorkShare share{.rank = std::random_device()(), .rank_count = 0};
+  const client::WorkShare share;
   RETURN_IF_ERROR(
       TreeDownload(snapshot, *tree, /*is_shared=*/false, share).share_directory(directory));
   return tree;

@@ -40,17 +40,26 @@ class HeaderParser {
   Result<uint64_t> compute_declared_size() {
     uint64_t record_count = read_count();
     // A writer that streams its records does not count them.
-    if (record_count == ~uint64_t{0} >> (64 - 8 * count_bytes_)) record_count = 0;
+    const bool is_streamed = record_count == ~uint64_t{0} >> (64 - 8 * count_bytes_);
+    if (is_streamed) record_count = 0;
     read_list(kDimensionTag, [&] { dimension_lengths_.push_back(read_count()); });
     skip_attributes();
     read_list(kVariableTag, [&] { read_variable(); });
     RETURN_IF_ERROR(status_);
     if (is_malformed_) return 0;
+    has_counted_records_ = !is_streamed && record_variable_count_ != 0;
     if (record_count == 0 || record_variable_count_ == 0) return std::max(position_, fixed_end_);
     // The records of a single variable have no padding.
     const uint64_t stride = record_variable_count_ == 1 ? last_slab_bytes_ : record_bytes_;
     return std::max(
         {position_, fixed_end_, first_record_end_ + multiply_sizes(record_count - 1, stride)});
+  }
+
+  // Follows compute_declared_size(). The library counts a record only at a sync or close.
+  bool has_uncounted_records(uint64_t declared_size) const {
+    constexpr uint64_t kMaxPaddingBytes = 64 << 10;  // A diskless writer saves whole pages.
+    return has_counted_records_ &&
+           file_size_ > std::max(declared_size, records_start_) + kMaxPaddingBytes;
   }
 
  private:
@@ -121,7 +130,7 @@ class HeaderParser {
     uint64_t& section_end = has_records ? first_record_end_ : fixed_end_;
     section_end = std::max(section_end, end);
     if (!has_records) return;
-    ++record_variable_count_;
+    if (++record_variable_count_ == 1) records_start_ = end - slab_bytes;
     last_slab_bytes_ = slab_bytes;
     record_bytes_ = std::min(record_bytes_ + pad_size(slab_bytes), kMaxSize);
   }
@@ -138,6 +147,8 @@ class HeaderParser {
   uint64_t buffer_offset_ = 0;
   std::vector<uint64_t> dimension_lengths_;  // 0 for the record dimension.
   uint64_t fixed_end_ = 0;
+  bool has_counted_records_ = false;
+  uint64_t records_start_ = 0;
   uint64_t first_record_end_ = 0;
   uint64_t record_variable_count_ = 0;
   uint64_t record_bytes_ = 0;
@@ -146,7 +157,8 @@ class HeaderParser {
 
 }  // namespace
 
-Status check_netcdf_size(int descriptor, uint64_t file_size, const fs::path& path) {
+Status check_netcdf_size(int descriptor, uint64_t file_size, const fs::path& path,
+                         bool is_closed_by_writer) {
   std::array<char, 4> signature{};
   RETURN_IF_ERROR(read_at(descriptor, 0, signature, path));
   const char version = signature.back();
@@ -154,8 +166,15 @@ Status check_netcdf_size(int descriptor, uint64_t file_size, const fs::path& pat
       (version != 1 && version != 2 && version != 5)) {
     return {};
   }
-  const auto size = HeaderParser(descriptor, file_size, path, version).compute_declared_size();
+  HeaderParser parser(descriptor, file_size, path, version);
+  const auto size = parser.compute_declared_size();
   RETURN_IF_ERROR(size);
+  if (!is_closed_by_writer && parser.has_uncounted_records(*size)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is incomplete: it has {} bytes, but its NetCDF header counts only the "
+                      "records of {}; if the rest is unused, cut the file with `truncate -s`",
+                      path.native(), file_size, *size);
+  }
   if (*size <= file_size) return {};
   return make_error(
       ErrorCode::kInvalidArgument,

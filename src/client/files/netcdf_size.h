@@ -9,6 +9,8 @@ namespace epochstore::files {
 
 // Fails with kInvalidArgument if the file is a classic NetCDF file (CDF-1, CDF-2 or CDF-5) that is
 // shorter than its header declares. The NetCDF library would read the missing part as zeros.
-Status check_netcdf_size(int descriptor, uint64_t file_size, const std::filesystem::path& path);
+// Unless `is_closed_by_writer`, it also refuses one with records that its header does not count.
+Status check_netcdf_size(int descriptor, uint64_t file_size, const std::filesystem::path& path,
+                         bool is_closed_by_writer);
 
 }  // namespace epochstore::files

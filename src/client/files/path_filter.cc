@@ -49,6 +49,20 @@ bool PathPattern::selects_path(const std::string& path) const {
          ::fnmatch(text_.c_str(), path.c_str(), FNM_LEADING_DIR | FNM_NOESCAPE) == 0;
 }
 
+std::vector<std::string> PathPattern::list_components_below(const std::string& path) const {
+  const std::filesystem::path pattern(text_);
+  auto component = pattern.begin();
+  for (const std::filesystem::path& name : std::filesystem::path(path)) {
+    if (component == pattern.end() || !matches_name(*component, name)) return {};
+    ++component;
+  }
+  return {component, pattern.end()};
+}
+
+bool matches_name(const std::string& component, const std::string& name) {
+  return ::fnmatch(component.c_str(), name.c_str(), FNM_NOESCAPE) == 0;
+}
+
 Result<PathFilter> PathFilter::parse(std::span<const std::string> includes,
                                      std::span<const std::string> excludes) {
   // It is the result of a search that has found nothing, such as on an unmounted drive.

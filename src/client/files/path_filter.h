@@ -26,11 +26,16 @@ class PathPattern {
   void make_literal() { prefix_bytes_ = text_.size(); }
   bool is_literal_path() const { return !text_.empty() && get_prefix().size() == text_.size(); }
   bool selects_path(const std::string& path) const;
+  // If the leading components match `path` as in a shell, returns the others, and else nothing.
+  std::vector<std::string> list_components_below(const std::string& path) const;
 
  private:
   std::string text_;
   size_t prefix_bytes_ = 0;
 };
+
+// For one component of a PathPattern.
+bool matches_name(const std::string& component, const std::string& name);
 
 // Selects the paths that one of `includes` selects, and none of `excludes`.
 struct PathFilter {

@@ -15,6 +15,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
+fs::path make_staging_root(const fs::path& directory, uint64_t container_id) {
+  return directory / fmt::format("{}{:x}", kStagingPrefix, container_id);
+}
+
 // Ignores errors, since other ranks may be deleting the same files.
 void remove_lower_epochs(const fs::path& directory, EpochNumber epoch) {
   const auto names = list_directory(directory);
@@ -43,8 +47,7 @@ std::error_code create_staging_directory(const fs::path& directory) {
 Result<std::shared_ptr<StagedFiles>> StagedFiles::create(DirectoryScan scan, uint64_t container_id,
                                                          EpochNumber epoch) {
   // The program may change its working directory during the upload.
-  const fs::path root = get_absolute_path(scan.options.directory) /
-                        fmt::format("{}{:x}", kStagingPrefix, container_id);
+  const fs::path root = make_staging_root(get_absolute_path(scan.options.directory), container_id);
   if (std::error_code error; fs::is_symlink(root, error)) {
     return make_error(ErrorCode::kConflict, "{} is a symbolic link", root.native());
   }
@@ -87,6 +90,16 @@ StagedFiles::~StagedFiles() {
   // These succeed for the last rank.
   ::rmdir(directory_.c_str());
   ::rmdir(directory_.parent_path().c_str());
+}
+
+void remove_abandoned_staging(const fs::path& directory, uint64_t container_id, EpochNumber epoch) {
+  for (fs::path path = get_absolute_path(directory); path.has_relative_path();
+       path = path.parent_path()) {
+    const fs::path root = make_staging_root(path, container_id);
+    if (std::error_code error; !fs::is_directory(fs::symlink_status(root, error))) continue;
+    remove_lower_epochs(root, epoch);
+    ::rmdir(root.c_str());
+  }
 }
 
 }  // namespace epochstore::files

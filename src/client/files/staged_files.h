@@ -36,4 +36,10 @@ class StagedFiles {
   const pid_t pid_ = ::getpid();
 };
 
+// Deletes what killed processes have staged in `directory` and its ancestors for the epochs below
+// `epoch`, which must be decided. Those files could otherwise fill the drive for every later
+// launch.
+void remove_abandoned_staging(const std::filesystem::path& directory, uint64_t container_id,
+                              EpochNumber epoch);
+
 }  // namespace epochstore::files

@@ -9,6 +9,7 @@
 #include <charconv>
 #include <climits>
 #include <cstdio>
+#include <random>
 
 #include "common/error.h"
 #include "common/file_io.h"
@@ -19,18 +20,25 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// In a lock file's name, four hexadecimal fields follow the prefix.
+// In a lock file's name, four hexadecimal fields follow the prefix. Without a takeover, the last
+// one is random.
 constexpr std::string_view kPrefix = ".epochstore-";
-enum class Field : uint8_t { kLaunch, kRank, kHost, kRandom };
+enum class Field : uint8_t { kLaunch, kRank, kHost, kTakeover };
 constexpr size_t kFieldLength = 16;
 constexpr size_t kLockNameLength = kPrefix.size() + 4 * kFieldLength;
 constexpr uint64_t kSubdirectoryLaunch = 0;
 
+uint64_t generate_random_field() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>()(device);
+}
+
 std::string make_lock_name(const DownloadId& id) {
   std::array<char, HOST_NAME_MAX + 1> host{};
   ::gethostname(host.data(), HOST_NAME_MAX);
-  return fmt::format("{}{:016x}{:016x}{:016x}{}", kPrefix, id.launch, id.rank,
-                     compute_hash64(host.data()), generate_unique_name());
+  return fmt::format("{}{:016x}{:016x}{:016x}{:016x}", kPrefix, id.launch,
+                     id.rank ? *id.rank : generate_random_field(), compute_hash64(host.data()),
+                     id.takeover ? *id.takeover : generate_random_field());
 }
 
 uint64_t parse_field(std::string_view lock_name, Field field) {
@@ -54,6 +62,13 @@ bool lock_if_abandoned(const ScopedDescriptor& lock, std::string_view name,
   const bool is_peer = (has_subdirectory || is_equal(Field::kLaunch)) && !is_equal(Field::kRank);
   if (is_peer && !is_equal(Field::kHost)) return false;
   return ::flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || (errno != EWOULDBLOCK && !is_peer);
+}
+
+// Whether a later takeover has fenced the launch that created the lock file, even if that still
+// runs.
+bool is_fenced(std::string_view name, const DownloadId& id) {
+  const uint64_t takeover = parse_field(name, Field::kTakeover);
+  return id.takeover && takeover >> 32 == *id.takeover >> 32 && takeover < *id.takeover;
 }
 
 // Returns false with errno set. Another process may have restored the directory as read-only.
@@ -114,7 +129,8 @@ Status remove_temporary_files(const fs::path& directory, std::span<const std::st
   return {};
 }
 
-Status remove_abandoned_files(const fs::path& directory, std::string_view own_name) {
+Status remove_abandoned_files(const fs::path& directory, const DownloadId& id) {
+  const std::string own_name = make_lock_name(id);
   constexpr size_t kMaxOpenLockCount = 256;
   const auto names = list_directory(directory);
   if (!names.is_ok()) return {};  // A shared scratch directory can have mode 1733.
@@ -124,7 +140,8 @@ Status remove_abandoned_files(const fs::path& directory, std::string_view own_na
     for (; name != names->end() && locks.size() < kMaxOpenLockCount; ++name) {
       if (name->size() != kLockNameLength || !is_temporary_name(*name)) continue;
       auto lock = open_file(directory / *name, O_RDWR | O_NOFOLLOW | O_NONBLOCK);
-      if (!lock.is_ok() || !lock_if_abandoned(*lock, *name, own_name)) continue;
+      if (!lock.is_ok()) continue;
+      if (!is_fenced(*name, id) && !lock_if_abandoned(*lock, *name, own_name)) continue;
       // A process with a temporary directory has no other files, which saves the search for them.
       if (remove_abandoned_tree(directory / *name)) {
         ::unlink((directory / *name).c_str());
@@ -161,10 +178,20 @@ DownloadId DownloadId::make_for_subdirectory(std::string_view name,
   return {kSubdirectoryLaunch, compute_hash64(name, share.rank)};
 }
 
+DownloadId DownloadId::make_for_restore(EpochNumber epoch,
+                                        const std::optional<client::Launch>& launch) {
+  DownloadId id{make_for_rank(epoch, {.rank_count = 0}).launch};
+  if (launch) {
+    id.takeover = compute_hash64(std::to_string(launch->container_id)) << 32 |
+                  static_cast<uint32_t>(launch->owner_generation);
+  }
+  return id;
+}
+
 Result<TemporaryFiles> TemporaryFiles::create(const fs::path& directory, const DownloadId& id,
                                               bool removes_abandoned) {
   if (removes_abandoned) {
-    RETURN_IF_ERROR(remove_abandoned_files(directory, make_lock_name(id)));
+    RETURN_IF_ERROR(remove_abandoned_files(directory, id));
   }
   while (true) {
     fs::path path = directory / make_lock_name(id);

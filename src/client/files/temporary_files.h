@@ -1,10 +1,12 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "client/copy/work_share.h"
+#include "client/library/library_thread.h"
 #include "common/file.h"
 
 namespace epochstore::files {
@@ -26,9 +28,15 @@ struct DownloadId {
   static DownloadId make_for_rank(EpochNumber epoch, const client::WorkShare& share);
   // For one that prepares the new subdirectory `name`. Unrelated commands share the directory.
   static DownloadId make_for_subdirectory(std::string_view name, const client::WorkShare& share);
+  // For a call of restore_files(), which counts as another rank of every call that restores
+  // `epoch`.
+  static DownloadId make_for_restore(EpochNumber epoch,
+                                     const std::optional<client::Launch>& launch);
 
   uint64_t launch = 0;
-  uint64_t rank = 0;
+  std::optional<uint64_t> rank;  // Random if unset.
+  // A hash of the container in the upper half, and the owner generation in the lower one.
+  std::optional<uint64_t> takeover;
 };
 
 // Names the temporary files of one get_files() process. While it exists, it locks a file in the

@@ -9,8 +9,7 @@
 
 namespace epochstore::client {
 
-// Decides how much memory a Backlog may hold. Its calls never overlap. The simulator substitutes
-// it.
+// Decides how much memory a Backlog may hold. The simulator substitutes it.
 class BacklogBudget {
  public:
   virtual ~BacklogBudget() = default;
@@ -20,6 +19,9 @@ class BacklogBudget {
   // Records that the backlog has `byte_count`. Returns the delay of the next call, or an error if
   // the application needs that memory.
   virtual Result<Duration> check_pressure(size_t byte_count) = 0;
+  // Tells the job's other processes how far this one is below its peak usage, even if it needs no
+  // backlog itself. Only this call can overlap with others.
+  virtual void publish_peak_margin() {}
 };
 
 // The backlogs of a job step on this host get half of what its processes leave available at their

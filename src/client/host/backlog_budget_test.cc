@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <fstream>
 #include <random>
 
 #include "client/host/memory_probe.h"
+#include "client/host/shared_memory.h"
 #include "common/temporary_directory.h"
 
 namespace epochstore::client {
@@ -169,6 +171,40 @@ TEST_F(BacklogBudgetTest, EarlierBacklogIsNoPartOfThePeak) {
   set_host_available_bytes(8 * kGibibyte);
   ASSERT_TRUE(budget->check_pressure(0).is_ok());
   EXPECT_EQ(fill_backlog(*budget), byte_count);
+}
+
+TEST_F(BacklogBudgetTest, PeakOfAProcessWithoutABacklogCounts) {
+  set_host_available_bytes(8 * kGibibyte);
+  const auto idle = create_budget();
+  set_process_usage(kGibibyte, 7 * kGibibyte);
+  idle->publish_peak_margin();
+  set_process_usage(kGibibyte, kGibibyte);
+  const uint64_t byte_count = fill_backlog(*create_budget());
+  EXPECT_LE(byte_count, kGibibyte);
+  EXPECT_GE(byte_count, kGibibyte - 2 * kStepBytes);
+}
+
+// This one reads the kernel's own peak.
+TEST_F(BacklogBudgetTest, EarlierBacklogHidesNoLowerPeak) {
+  constexpr uint64_t kMebibyte = uint64_t{1} << 20;
+  const auto touch_memory = [](uint64_t byte_count) {
+    const Buffer memory = *map_private_memory(byte_count);
+    std::fill_n(memory.data(), byte_count, 1);
+  };
+  for (const char* name : {"status", "clear_refs"}) {
+    const std::filesystem::path link = directory_.get_path() / "proc/self" / name;
+    std::filesystem::remove(link);
+    std::filesystem::create_symlink(std::filesystem::path("/proc/self") / name, link);
+  }
+  reset_peak_usage("/");
+  const auto budget = create_budget();
+  ASSERT_TRUE(budget->try_reserve(0, 256 * kMebibyte));
+  touch_memory(256 * kMebibyte);
+  ASSERT_TRUE(budget->check_pressure(0).is_ok());
+  touch_memory(192 * kMebibyte);
+  // The smallest backlog needs 288 MiB beside the peak.
+  set_host_available_bytes((288 + 96) * kMebibyte);
+  EXPECT_FALSE(budget->try_reserve(0, kStepBytes));
 }
 
 TEST_F(BacklogBudgetTest, PressureEndsTheBacklogsOfAllProcesses) {

@@ -1,5 +1,6 @@
 #include "client/host/memory_probe.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -141,10 +142,16 @@ uint64_t MemoryProbe::read_available_bytes() const {
   return available_bytes;
 }
 
-MemoryProbe::ProcessUsage MemoryProbe::read_process_usage() const {
-  const std::string lines = read_lines(root_ / "proc/self/status");
+ProcessUsage read_process_usage(const fs::path& root) {
+  const std::string lines = read_lines(root / "proc/self/status");
   return {find_number(lines, "\nVmRSS:").value_or(0) * 1024,
           find_number(lines, "\nVmHWM:").value_or(0) * 1024};
+}
+
+void reset_peak_usage(const fs::path& root) {
+  constexpr std::string_view kResetPeakCommand = "5";
+  const auto file = open_file(root / "proc/self/clear_refs", O_WRONLY);
+  if (file.is_ok()) std::ignore = write_all(file->get(), kResetPeakCommand, "clear_refs");
 }
 
 }  // namespace epochstore::client

@@ -6,22 +6,27 @@
 
 namespace epochstore::client {
 
-// Reads how much memory this process uses and may still take. Thread-safe.
+// `root` contains proc/ and sys/ in this file.
+
+struct ProcessUsage {
+  uint64_t resident_bytes = 0;
+  uint64_t peak_bytes = 0;
+};
+
+ProcessUsage read_process_usage(const std::filesystem::path& root);
+// Lowers `peak_bytes` to `resident_bytes`, if the kernel allows that.
+void reset_peak_usage(const std::filesystem::path& root);
+
+// Reads how much memory this process may still take. Thread-safe.
 class MemoryProbe {
  public:
-  struct ProcessUsage {
-    uint64_t resident_bytes = 0;
-    uint64_t peak_bytes = 0;
-  };
-
-  // `root` contains proc/ and sys/. A scheduler can enforce a limit without a cgroup, so with
+  // A scheduler can enforce a limit without a cgroup, so with
   // `has_scheduler`, memory is available only within a visible limit.
   explicit MemoryProbe(std::filesystem::path root, bool has_scheduler = false);
 
   // The least that the host and each of the process's cgroups can supply, if they drop their page
   // cache. Returns 0 under a limit that cannot be measured this way.
   uint64_t read_available_bytes() const;
-  ProcessUsage read_process_usage() const;
 
  private:
   struct CgroupFiles;

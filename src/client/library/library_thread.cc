@@ -195,6 +195,7 @@ Result<std::shared_ptr<Client::State>> Client::State::start(
   RETURN_IF_ERROR(client::configure_agent(**runtime, *config, core_options));
 
   auto state = std::make_shared<State>();
+  state->backlog_budget_ = core_options.backlog_budget;
   state->fork_count_ = get_fork_count();
   state->cluster_id_ = config->credentials.cluster_id;
   state->loop_ =
@@ -208,6 +209,7 @@ Client::State::~State() {
   if (is_forked()) {
     leak_object(std::move(loop_));
     leak_object(std::move(thread_));
+    leak_object(std::move(backlog_budget_));
     return;
   }
   if (!thread_->is_started()) return;
@@ -225,6 +227,10 @@ client::Dispatcher& Client::State::get_dispatcher() const { return *loop_; }
 
 Task<Result<Metrics::Values>> Client::State::get_metrics() const {
   return get_core().get_metrics();
+}
+
+void Client::State::publish_peak_margin() const {
+  if (backlog_budget_) backlog_budget_->publish_peak_margin();
 }
 
 bool Client::State::is_forked() const { return fork_count_ != get_fork_count(); }

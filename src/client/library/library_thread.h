@@ -23,6 +23,14 @@ class CommitWatch;
 
 inline constexpr Duration kInterruptPollInterval = std::chrono::milliseconds(50);
 
+// The takeover of a checkpointer. It has fenced every lower generation, and decided every lower
+// epoch.
+struct Launch {
+  uint64_t container_id = 0;
+  uint64_t owner_generation = 0;
+  EpochNumber first_epoch = 0;
+};
+
 // While `*flag` is true, the calling thread behaves as if ClientOptions::should_interrupt returned
 // true, and such a result sets `*flag`. One signal thus interrupts all threads that share the flag.
 class InterruptScope {
@@ -62,6 +70,8 @@ struct Client::State {
   client::Dispatcher& get_dispatcher() const;
   const ClusterId& get_cluster_id() const { return cluster_id_; }
   Task<Result<Metrics::Values>> get_metrics() const;
+  // See BacklogBudget.
+  void publish_peak_margin() const;
 
   // In a forked child the library thread does not exist, and its locks may be held.
   bool is_forked() const;
@@ -109,6 +119,7 @@ struct Client::State {
 
   std::shared_ptr<Loop> loop_;
   std::unique_ptr<Thread> thread_ = std::make_unique<Thread>();
+  std::shared_ptr<client::BacklogBudget> backlog_budget_;  // Can be null.
   uint64_t fork_count_ = 0;
   ClusterId cluster_id_{};
 };
@@ -174,6 +185,8 @@ struct Epoch::State : OwnedByClient<std::unique_ptr<client::RankWriter>>,
 
 struct Snapshot::State : OwnedByClient<std::shared_ptr<client::SnapshotReader>> {
   using OwnedByClient::OwnedByClient;
+
+  std::optional<client::Launch> launch;  // That of Checkpointer::open_restart().
 };
 
 }  // namespace epochstore
