@@ -51,5 +51,4 @@ at the approval's replay of the log. The step that aborted the 200 epochs took 7
 ## Limits
 
 - A restart aborts a running checkpoint, also if only one coordinator restarted.
-- A server with a lost revision exits, although it may differ only by a pin.
-- Until it reaches a leader, such a server still answers reads, but [only of published commits](../bugs/log-recovery/cut-off-server-serves-lost-commit.md).
+- Until it reaches a leader and [rejoins](rejoin-after-lost-revisions.md), a server with a lost revision still answers reads, but [only of published commits](../bugs/log-recovery/cut-off-server-serves-lost-commit.md).

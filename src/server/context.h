@@ -11,6 +11,7 @@
 #include "runtime/runtime.h"
 #include "server/cluster_state.h"
 #include "server/disk_monitor.h"
+#include "server/freed_views.h"
 #include "server/state_recorder.h"
 #include "storage/store.h"
 
@@ -53,6 +54,7 @@ struct ServerContext {
   const Timeouts timeouts{settings};
   ClusterState cluster{id};
   StateRecorder recorder{store, cluster, id};
+  FreedViews freed_views{store};
 
   std::function<void()> request_directive = [] {};          // See LeaderSession.
   std::function<bool()> has_leader = [] { return false; };  // Likewise.
@@ -126,7 +128,12 @@ struct ServerContext {
     };
     if (is_published()) co_return Status();
     request_directive();
-    if (co_await wait_until(is_published, timeouts.commit_notice)) co_return Status();
+    // After a majority restart, the commit may be lost instead.
+    const uint64_t restart_count = recorder.get_revision().majority_restart_count();
+    if (co_await wait_until(is_published, timeouts.commit_notice) &&
+        recorder.get_revision().majority_restart_count() == restart_count) {
+      co_return Status();
+    }
     co_return make_error(ErrorCode::kUnavailable,
                          "server {} has not seen the publication of epoch {} of container {}", id,
                          epoch, container);
@@ -136,7 +143,7 @@ struct ServerContext {
   // `replica.container`.
   bool is_replica_complete(const ContainerState& container, ReplicaId replica,
                            EpochNumber epoch) const {
-    return cluster.is_member(replica.group) &&
+    return cluster.is_member(replica.group) && !freed_views.contains_view(replica, epoch) &&
            is_complete_through(container.get_history(replica.group),
                                store.get_replica_state(replica).installed_through, epoch);
   }

@@ -107,12 +107,7 @@ void LeaderSession::register_server() {
 
 void LeaderSession::handle_registration(Response& response) {
   const Status status = response.status();
-  if (status.code() == ErrorCode::kConflict) {
-    phase_ = Phase::kReplaced;
-    registration_status_ = status;
-    context_.runtime.stop_with_error(status);
-    return;
-  }
+  if (status.code() == ErrorCode::kConflict) return stop_server(status);
   if (!status.is_ok()) {
     fail_registration(status);
     return;
@@ -127,26 +122,32 @@ void LeaderSession::handle_registration(Response& response) {
     context_.runtime.stop_with_error(support);
     return;
   }
-  if (has_malformed_map(directive) || directive.log_index() < context_.cluster.get_log_index()) {
+  // A majority restart may have lost entries that this process has seen.
+  const bool follows_restart = directive.revision().majority_restart_count() >
+                               context_.recorder.get_revision().majority_restart_count();
+  const bool is_outdated =
+      !follows_restart && directive.log_index() < context_.cluster.get_log_index();
+  if (has_malformed_map(directive) || is_outdated) {
     fail_registration(make_error(ErrorCode::kUnavailable,
                                  "the leader's log index is {}, below {}; restart this server if "
                                  "the coordinators were restored from a backup",
                                  directive.log_index(), context_.cluster.get_log_index()));
   }
-  if (!directive.is_complete() || directive.has_map_delta() ||
-      directive.log_index() < context_.cluster.get_log_index() ||
+  if (!directive.is_complete() || directive.has_map_delta() || is_outdated ||
       (!directive.has_map() && !context_.cluster.is_synchronized()) ||
       !context_.cluster.has_omitted_groups(directive)) {
     abandon_stale_session();
     return;
   }
   if (const Status verdict = context_.recorder.check_directive(directive); !verdict.is_ok()) {
+    if (verdict.code() == ErrorCode::kConflict) return stop_server(verdict);
     refused_log_id_ = directive.revision().log_id();
     fail_registration(verdict);
     return;
   }
   context_.increment_metric("unconfirmed_replicas_total",
                             context_.recorder.drop_unconfirmed_replicas(directive));
+  if (follows_restart) context_.awaited_log_index = 0;
   refused_log_id_ = 0;
   registration_status_ = {};
   context_.increment_metric("leader_sessions_total");
@@ -163,6 +164,12 @@ void LeaderSession::handle_registration(Response& response) {
       Duration(context_.runtime.generate_random() % context_.timeouts.idle_report_interval.count());
   handlers_.on_directive(directive);
   schedule_report();
+}
+
+void LeaderSession::stop_server(const Status& error) {
+  phase_ = Phase::kReplaced;
+  registration_status_ = error;
+  context_.runtime.stop_with_error(error);
 }
 
 void LeaderSession::fail_registration(const Status& error) {

@@ -40,6 +40,7 @@ class LeaderSession {
 
   void register_server();
   void handle_registration(Response& response);
+  void stop_server(const Status& error);
   void fail_registration(const Status& error);
   void handle_message(Envelope& envelope);
   // Returns whether `page` has become a whole directive.

@@ -5,6 +5,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/coding.h"
 #include "common/error.h"
@@ -16,8 +17,11 @@ namespace epochstore::server {
 inline constexpr char kClusterKey[] = "cluster";
 // The fields of the record that each commit changes.
 inline constexpr char kRevisionKey[] = "revision";
+// The revision at which the server last joined a group.
+inline constexpr char kAssignmentRevisionKey[] = "assignment-revision";
 // These are followed by a container id.
 inline constexpr std::string_view kContainerPrefix = "container/";
+inline constexpr std::string_view kFreedViewsPrefix = "freed-views/";
 inline constexpr std::string_view kSnapshotsPrefix = "snapshots/";
 inline constexpr std::string_view kSnapshotChangesPrefix = "snapshot-changes/";
 
@@ -27,6 +31,17 @@ inline std::string make_key(std::string_view prefix, uint64_t container) {
   std::string key(prefix);
   append_fixed(key, container);
   return key;
+}
+
+inline std::vector<uint64_t> list_key_containers(const storage::MetadataStore& store,
+                                                 std::string_view prefix) {
+  std::vector<uint64_t> containers;
+  for (const auto& [key, value] : store.get_metadata()) {
+    if (!key.starts_with(prefix)) continue;
+    containers.push_back(
+        ByteReader(std::string_view(key).substr(prefix.size())).read_fixed<uint64_t>());
+  }
+  return containers;
 }
 
 // Returns false if `key` has no value.

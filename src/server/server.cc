@@ -107,12 +107,31 @@ class ServerCore {
     }
   }
 
+  // The manifest gets these changes together with the record of `directive`.
+  void undo_lost_revisions(const wire::Directive& directive) {
+    const RejoinPlan plan = *context_.recorder.plan_rejoin(directive);
+    context_.runtime.log(LogLevel::kWarning,
+                         "a majority restart has lost revision {}; undoing commits of {} "
+                         "containers, and fetching released epochs of {}",
+                         context_.recorder.get_revision().number(), plan.rewind_epochs.size(),
+                         plan.freed_epochs.size());
+    context_.increment_metric("rejoins_after_lost_revisions_total");
+    reconciler_.undo_lost_revisions(plan);
+    context_.recorder.forget_lost_commits(plan);
+    recorded_revision_ = 0;
+    for (const auto& container : directive.containers()) {
+      outdated_containers_.emplace(container.container());
+    }
+  }
+
   void apply_directive(const wire::Directive& directive) {
     detect_pause();
+    if (!directive.fork_leaderships().empty()) undo_lost_revisions(directive);
     const bool follows_outage = directive.is_complete() || activity_time_ < outage_end_time_;
     const bool has_new_members = has_relevant_map_change(directive);
     const std::vector<ContainerId> changed_containers =
         context_.cluster.apply_directive(directive, follows_outage);
+    context_.freed_views.erase_unneeded_views(context_.cluster);
     if (has_new_members || directive.is_complete() || !directive.deleted_containers().empty()) {
       reconciler_.drop_unassigned_replicas();
       std::erase_if(sent_reports_,
@@ -138,19 +157,23 @@ class ServerCore {
     }
     context_.recorder.record_directive(directive);
     if (directive.requests_revision_record()) {
-      tasks_.spawn(flush_revision(directive.revision().number()));
+      tasks_.spawn(flush_revision(directive.revision()));
     }
     context_.state_changed.notify_all();
   }
 
   // After a failure, the leader repeats its request.
-  Task<> flush_revision(uint64_t number) {
+  Task<> flush_revision(wire::LogRevision revision) {
     Status status = co_await context_.store.flush_metadata();
     // On a full drive, a forced write that fails gives the next one the blocks of the reserve.
     if (status.code() == ErrorCode::kNoSpace)
       status = co_await context_.store.force_manifest_write();
-    if (!status.is_ok()) co_return;
-    recorded_revision_ = std::max(recorded_revision_, number);
+    // A majority restart since then may have lost the revision, and reuses its number.
+    if (!status.is_ok() || revision.majority_restart_count() !=
+                               context_.recorder.get_revision().majority_restart_count()) {
+      co_return;
+    }
+    recorded_revision_ = std::max(recorded_revision_, revision.number());
     has_unreported_revision_ = true;
     schedule_report();
   }

@@ -92,6 +92,7 @@ bool StateRecorder::has_state() const {
 }
 
 Status StateRecorder::check_directive(const wire::Directive& directive) const {
+  if (!directive.fork_leaderships().empty()) return plan_rejoin(directive).status();
   const Status status = find_contradiction(directive);
   if (status.is_ok()) return {};
   return make_error(status.code(), "the coordinators' log contradicts the state of server {}: {}",
@@ -193,6 +194,10 @@ void StateRecorder::record_directive(const wire::Directive& directive) {
   if (has_map_change(directive)) {
     previous_groups = list_groups();
     record_map();
+    if (allows_protocol_9(cluster_.get_map()) &&
+        !std::ranges::includes(*previous_groups, list_groups())) {
+      store_.set_metadata(kAssignmentRevisionKey, get_revision().SerializeAsString());
+    }
   }
   if (has_map_change(directive) || !directive.leaderships().empty()) {
     store_.set_metadata(kClusterKey, record_.SerializeAsString());
@@ -332,13 +337,7 @@ void StateRecorder::erase_container(uint64_t container) {
 }
 
 std::vector<uint64_t> StateRecorder::list_containers() const {
-  std::vector<uint64_t> containers;
-  for (const auto& [key, value] : store_.get_metadata()) {
-    if (!key.starts_with(kContainerPrefix)) continue;
-    containers.push_back(
-        ByteReader(std::string_view(key).substr(kContainerPrefix.size())).read_fixed<uint64_t>());
-  }
-  return containers;
+  return list_key_containers(store_, kContainerPrefix);
 }
 
 std::optional<wire::ContainerDirective> StateRecorder::load_container(uint64_t container) const {

@@ -10,6 +10,12 @@
 
 namespace epochstore::server {
 
+// What the revisions that a majority restart has lost did to a server's replicas, by container.
+struct RejoinPlan {
+  std::map<ContainerId, EpochNumber> rewind_epochs;  // The last commit before the lost ones.
+  std::map<ContainerId, std::set<EpochNumber>> freed_epochs;  // See FreedViews.
+};
+
 // Keeps this server's part of the coordinators' state in the store's metadata. The store makes that
 // durable together with every installation and aggregation, so after any crash the recorded state
 // is at least as new as the data on disk.
@@ -23,8 +29,12 @@ class StateRecorder {
   uint32_t get_cluster_version() const { return record_.cluster_version(); }
 
   // Fails with kVersionMismatch if the complete `directive` contradicts the record or the data, and
-  // must then not be applied.
+  // must then not be applied. One with `fork_leaderships` fails only like plan_rejoin().
   Status check_directive(const wire::Directive& directive) const;
+  // Fails with kConflict if the lost revisions cannot be undone.
+  Result<RejoinPlan> plan_rejoin(const wire::Directive& directive) const;
+  // Otherwise find_complete_epochs() would count those commits.
+  void forget_lost_commits(const RejoinPlan& plan);
   // If the log was rebuilt without verifying this server's record, drops the replicas that may
   // have a lost commit, and returns their count. Runs in the loop step that applies the checked
   // `directive`, before it is applied.
@@ -49,6 +59,7 @@ class StateRecorder {
   // Returns the record of the container if the rebuilt log has not verified it.
   std::optional<wire::ContainerDirective> load_unverified_container(
       const wire::ContainerDirective& container) const;
+  bool has_lost_assignment(const wire::Directive& directive, uint64_t common_revision) const;
   std::set<GroupId> list_groups() const;
   void record_map();
   // `previous_groups` are those of the record before this directive, if it has changed the map.

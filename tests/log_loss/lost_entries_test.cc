@@ -116,7 +116,9 @@ class LostQueriesTest : public LostEntriesTest {
 
 TEST_F(LostQueriesTest, RunningServersAcceptALowerLogIndex) {
   begin_lost_entries();
-  for (int count = 0; count < 3000; ++count) ASSERT_TRUE(get_epoch(1).is_ok());
+  for (int count = 0; count < 3000; ++count) {
+    ASSERT_EQ(send_request("get_container <container: 1>"), "ok");
+  }
   stop_servers();  // Their registrations tell them the log index.
   start_servers();
   simulation.run_for(2s);

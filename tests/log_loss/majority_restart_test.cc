@@ -63,7 +63,7 @@ TEST_F(MajorityRestartTest, ServesOnlyOnceTheWitnessesHaveRecordedTheRestart) {
 }
 
 // The lost entries have a pin that only rack 0 has recorded.
-TEST_F(MajorityRestartTest, LostPinIsHeldAndItsWitnessesStop) {
+TEST_F(MajorityRestartTest, LostPinIsHeldAndItsWitnessesRejoin) {
   begin_lost_entries();
   for (const uint32_t rack : {1, 2, 3}) set_rack_running(rack, false);
   const auto client = make_client();
@@ -79,7 +79,7 @@ TEST_F(MajorityRestartTest, LostPinIsHeldAndItsWitnessesStop) {
   EXPECT_EQ(check_snapshot({.epoch = 1}), "epoch 1");
 
   start_nodes();
-  EXPECT_THAT(server_nodes[0]->get_stop_error().to_string(), HasSubstr("empty data directory"));
+  EXPECT_EQ(server_nodes[0]->get_stop_error().to_string(), "ok");
   EXPECT_EQ(commit_epoch(5).to_string(), "ok");
   EXPECT_EQ(check_snapshot({.epoch = 1}), "epoch 1");
 }

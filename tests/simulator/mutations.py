@@ -216,6 +216,13 @@ MUTATIONS: dict[str, list[Edit]] = {
             "return !is_awaited(server);",
         )
     ],
+    "finished_removal": [
+        Edit(
+            "src/coordinator/log_approver.cc",
+            "if (is_removal_unfinished(log, roster))",
+            "if (false)",
+        )
+    ],
     "contested_abort": [
         Edit(
             "src/coordinator/state/epoch_table.cc",

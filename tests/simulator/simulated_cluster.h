@@ -35,7 +35,7 @@ class ClusterNode {
   void restart_if_failed();
   // From now on, the node may stop with a disk error.
   void expect_disk_errors() { expects_disk_errors_ = true; }
-  // From now on, a server may stop because a majority restart has lost its revision. It stays down.
+  // From now on, a server may stop because it cannot undo a lost revision. It stays down.
   void expect_lost_revision() { expects_lost_revision_ = true; }
 
   SimulatedNode& get_node() const { return node_; }

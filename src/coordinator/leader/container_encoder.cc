@@ -42,6 +42,8 @@ wire::ContainerDirective make_shared_fields(const Container& container, bool is_
   // As in a client's ContainerInfo, an epoch is open until its commit is published.
   for (const stored::UnpublishedCommit& commit : container.get_unpublished_commits()) {
     fields.mutable_info()->add_open_epochs(commit.epoch());
+    fields.add_unpublished_epochs(commit.epoch());
+    fields.add_unpublished_revisions(commit.revision());
   }
   *fields.mutable_total() = encode_digest(container.get_total_digest());
   for (auto& range : list_recorded_ranges(container, is_witness)) {

@@ -119,7 +119,11 @@ std::vector<std::string> ServerSessions::encode_complete_directive(
     if (credential.is_revoked()) session.revoked_credentials.push_back(id);
     session.changed_credentials.push_back(id);
   }
-  return encode_directive(server, session, /*is_complete=*/true);
+  wire::Directive directive;
+  directive.set_is_complete(true);
+  const auto leaderships = context_.state.get_lineage().list_fork_leaderships(request);
+  directive.mutable_fork_leaderships()->Add(leaderships.begin(), leaderships.end());
+  return encode_directive(server, session, std::move(directive));
 }
 
 wire::Message ServerSessions::make_map_response(const wire::GetClusterMapRequest& request) {
@@ -356,16 +360,15 @@ size_t ServerSessions::send_directive(ServerId server) {
     context_.increment_metric("deferred_directives_total");
     return 0;
   }
-  const std::vector<std::string> pages = encode_directive(server, *session, /*is_complete=*/false);
+  const std::vector<std::string> pages = encode_directive(server, *session, {});
   connections.send_pages(session->connection, /*request_id=*/0, pages);
   return (pages.size() - 1) * kControlPageBytes + pages.back().size();
 }
 
 std::vector<std::string> ServerSessions::encode_directive(ServerId server, Session& session,
-                                                          bool is_complete) {
-  wire::Directive directive;
+                                                          wire::Directive directive) {
+  const bool is_complete = directive.is_complete();
   directive.set_log_index(context_.applied_index);
-  directive.set_is_complete(is_complete);
   directive.set_requests_report(std::exchange(session.needs_report, false));
   directive.set_requests_revision_record(std::exchange(session.needs_revision_record, false));
   directive.set_incarnation(session.incarnation);

@@ -105,8 +105,9 @@ class ServerSessions {
   void send_directives();
   // Returns the bytes that it has sent.
   size_t send_directive(ServerId server);
-  // Returns its pages, and marks its contents as sent.
-  std::vector<std::string> encode_directive(ServerId server, Session& session, bool is_complete);
+  // Completes `directive`, returns its pages, and marks its contents as sent.
+  std::vector<std::string> encode_directive(ServerId server, Session& session,
+                                            wire::Directive directive);
   std::vector<std::string> encode_containers(ServerId server, Session& session,
                                              wire::Directive& directive);
   // The result has only the fields for named snapshots, by container.

@@ -89,9 +89,27 @@ const wire::LogRevision& Lineage::get_revision() const {
 }
 
 std::vector<wire::Leadership> Lineage::list_leaderships(int max_count) const {
+  return list_leaderships(max_count, state_.last_revisions_size());
+}
+
+std::vector<wire::Leadership> Lineage::list_fork_leaderships(
+    const wire::RegisterServerRequest& request) const {
+  if (check_registration(request).code() != ErrorCode::kConflict ||
+      request.revision().number() < state_.rebuild_number()) {
+    return {};
+  }
+  const auto& revisions = state_.last_revisions();
+  const auto restart =
+      std::ranges::upper_bound(revisions, request.revision().majority_restart_count(), {},
+                               &wire::LogRevision::majority_restart_count);
+  // The last one may have left only uncommitted entries, which the server's history lacks.
+  return list_leaderships(/*max_count=*/2, static_cast<int>(restart - revisions.begin()));
+}
+
+std::vector<wire::Leadership> Lineage::list_leaderships(int max_count, int end_index) const {
   const auto& revisions = state_.last_revisions();
   std::vector<wire::Leadership> leaderships;
-  for (int index = std::max(revisions.size() - max_count, 0); index < revisions.size(); ++index) {
+  for (int index = std::max(end_index - max_count, 0); index < end_index; ++index) {
     wire::Leadership& leadership = leaderships.emplace_back();
     leadership.set_id(revisions[index].leadership());
     leadership.set_first_number(
@@ -135,11 +153,12 @@ Status Lineage::check_registration(const wire::RegisterServerRequest& request) c
   }
   if (revision.majority_restart_count() < get_revision().majority_restart_count() &&
       get_unconfirmed_restart_revision() == 0) {
-    return make_error(ErrorCode::kConflict,
-                      "server {} has applied the unconfirmed revision {}, which was lost when a "
-                      "majority of the coordinators restarted with an old disk: once no group is "
-                      "unavailable, start this server on an empty data directory",
-                      request.server(), revision.number());
+    return make_error(
+        ErrorCode::kConflict,
+        "server {} has applied revision {}, which the log has lacked since a majority "
+        "of the coordinators restarted: keep its data directory, which may have a "
+        "needed copy, and start it on another one",
+        request.server(), revision.number());
   }
   return make_error(ErrorCode::kVersionMismatch,
                     "the coordinators' log is stale: it lacks revision {}, which server {} has "

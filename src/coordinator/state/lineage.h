@@ -45,6 +45,10 @@ class Lineage {
   // Fails with kVersionMismatch unless this log has had the server's revision, or with kConflict if
   // a confirmed majority restart has discarded that revision.
   Status check_registration(const wire::RegisterServerRequest& request) const;
+  // For such a conflict, the last leaderships before that restart, from which the server can tell
+  // what to undo. Empty otherwise, and if a rebuild may have left the revision out instead.
+  std::vector<wire::Leadership> list_fork_leaderships(
+      const wire::RegisterServerRequest& request) const;
   // Whether a registration with `result` shows that the server has a later state of this very log.
   bool proves_later_state(const wire::RegisterServerRequest& request, const Status& result) const;
   const auto& get_refusing_servers() const { return state_.refusing_servers(); }
@@ -61,6 +65,8 @@ class Lineage {
   }
 
  private:
+  std::vector<wire::Leadership> list_leaderships(int max_count, int end_index) const;
+
   stored::Lineage state_;
 };
 

@@ -283,7 +283,10 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
 Status StateMachine::register_server(const stored::RegisterServer& command) {
   const ServerId server(command.request().server());
   Status status = lineage_.check_registration(command.request());
-  if (status.is_ok()) status = membership_.register_server(command);
+  if (status.is_ok() || (allows_protocol_9(membership_.get_map()) &&
+                         !lineage_.list_fork_leaderships(command.request()).empty())) {
+    status = membership_.register_server(command);
+  }
   // A server that this log cannot register could never end its refusal.
   if (lineage_.proves_later_state(command.request(), status) &&
       server.value < membership_.get_server_count() &&

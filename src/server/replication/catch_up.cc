@@ -419,7 +419,8 @@ void CatchUp::list_own_commits(ReplicaId replica, wire::OpenTransferRequest& req
 Task<Status> CatchUp::copy_replica(ReplicaId replica, ServerId source) {
   const Job& job = jobs_.at(replica);
   const storage::ReplicaState state = context_.store.get_replica_state(replica);
-  const EpochNumber after_epoch = state.is_damaged ? 0 : state.installed_through;
+  const bool lacks_views = !context_.freed_views.check_replica(replica).is_ok();
+  const EpochNumber after_epoch = state.is_damaged || lacks_views ? 0 : state.installed_through;
   const EpochNumber min_through_epoch = std::max(job.min_through_epoch, state.installed_through);
   wire::Message message;
   wire::OpenTransferRequest& request = *message.mutable_open_transfer();
@@ -464,6 +465,7 @@ Task<Status> CatchUp::copy_replica(ReplicaId replica, ServerId source) {
   const Status status = co_await backlog->second.run_transfer(
       complete_transfer(replica, source, transfer, slot), transfer.through_epoch());
   backlogs_.erase(backlog);
+  if (status.is_ok() && lacks_views) context_.freed_views.erase_replica(replica);
   co_return status;
 }
 

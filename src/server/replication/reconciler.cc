@@ -37,9 +37,9 @@ void Reconciler::reconcile_container(ContainerId id) {
     if (is_over_limit && missing_epoch > state.installed_through) {
       discard_superseded_batches(replica, *container, *missing_epoch, pending);
     }
-    if (missing_epoch || state.is_damaged) {
+    if (missing_epoch || state.is_damaged || !context_.freed_views.check_replica(replica).is_ok()) {
       const bool may_fetch =
-          !state.is_damaged && !is_over_limit &&
+          missing_epoch && !state.is_damaged && !is_over_limit &&
           state.installed_through >= container->get_history(group).digest_floor();
       catch_up_.request_job(replica, missing_epoch.value_or(state.installed_through), may_fetch);
     } else {
@@ -201,10 +201,35 @@ void Reconciler::drop_unassigned_replicas() {
   std::erase_if(initial_epochs_, is_deleted);
 }
 
+void Reconciler::undo_lost_revisions(const RejoinPlan& plan) {
+  storage::Store& store = context_.store;
+  for (const auto& [id, epoch] : plan.rewind_epochs) flushes_.erase(id);
+  std::map<ContainerId, std::set<GroupId>> incomplete_groups;
+  for (const ReplicaId replica : store.list_replicas()) {
+    const EpochNumber* epoch = find_or_null(plan.rewind_epochs, replica.container);
+    if (epoch && store.get_replica_state(replica).installed_through > *epoch) {
+      store.rewind_replica(replica, *epoch);
+    }
+    // Aggregation preserves a replica's last view, but a coded transfer need not have brought it.
+    const auto* freed_epochs = find_or_null(plan.freed_epochs, replica.container);
+    const storage::ReplicaState state = store.get_replica_state(replica);
+    if (freed_epochs && state.installed_through > (state.slot ? 0 : *freed_epochs->begin())) {
+      incomplete_groups[replica.container].insert(replica.group);
+    }
+  }
+  for (const auto& [id, epochs] : plan.freed_epochs) {
+    for (const auto& [group, assignment] : context_.cluster.get_assignments()) {
+      if (catch_up_.is_transferring({id, group})) incomplete_groups[id].insert(group);
+    }
+    context_.freed_views.add_views(id, epochs, incomplete_groups[id]);
+  }
+}
+
 // Returns the entry without `durable_through`, or nothing if the replica is not impaired.
 std::optional<wire::ContainerReport::Group> Reconciler::describe_impairment(ReplicaId replica,
                                                                             bool is_damaged) const {
-  const Status error = catch_up_.get_repair_error(replica);
+  Status error = catch_up_.get_repair_error(replica);
+  if (error.is_ok()) error = context_.freed_views.check_replica(replica);
   const MissingData* missing = find_or_null(context_.missing_data, replica);
   if (!is_damaged && error.is_ok() && !missing) return std::nullopt;
   wire::ContainerReport::Group entry;
@@ -229,6 +254,7 @@ void Reconciler::add_replicas(ContainerId id, const storage::ContainerUsage& usa
     report.set_last_assignment(std::max(report.last_assignment(), assignment));
     if (!container.layout.contains_group(group)) continue;
     storage::ReplicaState state = context_.store.get_replica_state({id, group});
+    state.is_damaged |= !context_.freed_views.check_replica({id, group}).is_ok();
     if (state.is_damaged) state.durable_through = 0;
     replicas.emplace_back(group, state);
     report.set_durable_through(std::max(report.durable_through(), state.durable_through));

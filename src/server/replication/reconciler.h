@@ -17,6 +17,8 @@ class Reconciler {
   void reconcile_container(ContainerId id);
   // Drops the replicas of deleted containers, and of groups from which this server was removed.
   void drop_unassigned_replicas();
+  // Precedes the application of the directive for which `plan` was made.
+  void undo_lost_revisions(const RejoinPlan& plan);
   // The container is known.
   wire::ContainerReport build_report(ContainerId id) const;
 

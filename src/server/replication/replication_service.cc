@@ -89,6 +89,7 @@ Result<std::unique_ptr<storage::Export>> ReplicationService::open_export(
                                 .target_slot = *slot,
                                 .omits_coded_keys = request.omits_coded_keys()});
   }
+  RETURN_IF_ERROR(context_.freed_views.check_replica(replica));
   // A damaged replica qualifies: its export fails if it touches the damage.
   const storage::ReplicaState state = context_.store.get_replica_state(replica);
   if (!context_.cluster.is_assigned(replica) ||
@@ -125,7 +126,7 @@ Task<Result<Reply>> ReplicationService::handle_open_transfer(
   const uint64_t transfer_id = context_.runtime.generate_random();
   const Result<Stream*> stream = add_stream({connection.id, transfer_id});
   CO_RETURN_IF_ERROR(stream);
-  (*stream)->container = id;
+  (*stream)->replica = {id, GroupId(request.group())};
   (*stream)->is_coded = request.has_slot();
   const storage::Export& versions = *((*stream)->versions = *std::move(source));
 
@@ -231,8 +232,11 @@ Task<Result<Reply>> ReplicationService::read_part(Stream& stream,
       reply.payload.push_back(*std::move(part));
       co_return reply;
     }
+    // The stream may have been opened under entries that the log has lost since.
+    CO_RETURN_IF_ERROR(context_.freed_views.check_replica(stream.replica));
     response.set_log_index(context_.cluster.get_log_index());
-    if (const ContainerState* container = context_.cluster.find_container(stream.container)) {
+    if (const ContainerState* container =
+            context_.cluster.find_container(stream.replica.container)) {
       response.mutable_retained_epochs()->Add(container->retained_epochs.begin(),
                                               container->retained_epochs.end());
     }

@@ -34,8 +34,8 @@ class ReplicationService {
   struct Stream {
     explicit Stream(Runtime& runtime) : mutex(runtime, 1), last_request_time(runtime.get_time()) {}
 
-    Semaphore mutex;        // Serializes pipelined requests.
-    ContainerId container;  // Of `versions`.
+    Semaphore mutex;    // Serializes pipelined requests.
+    ReplicaId replica;  // Of `versions`.
     std::unique_ptr<storage::Export> versions;
     std::unique_ptr<storage::BatchExport> batches;
     bool is_query_complete = false;

@@ -62,6 +62,7 @@ Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& cont
     return Status(ErrorCode::kInvalidArgument, "salvage_epochs must be positive and ascending");
   }
   const ContainerState* container = context.cluster.find_container(replica.container);
+  RETURN_IF_ERROR(context.freed_views.check_replica(replica));
   // Aggregation preserves the retained views, and that at `installed_through`.
   if (container == nullptr || !context.cluster.is_assigned(replica) ||
       container->highest_committed_epoch < epochs.back() ||
