@@ -407,7 +407,7 @@ def test_import_keeps_files_current_or_outdated(client, container, output_direct
         run_command(EXECUTABLE, "export", container.name, output_directory / name, "--epoch", epoch)
         run_command(EXECUTABLE, "import", name, output_directory / name)
     assert restore_files(client.open_container(names[1]), output_directory) == {"state": b"1"}
-    with pytest.raises(epochstore.NotFoundError, match="no files of its own"):
+    with pytest.raises(epochstore.NotFoundError, match="earlier epoch of the copy's source"):
         restore_files(client.open_container(names[2]), output_directory)
 
 
@@ -445,7 +445,7 @@ def test_signal_ends_an_upload_that_waits_for_servers(container, output_director
 
 def test_shared_mode_accepts_copies_only_if_they_are_equal(container, output_directory):
     source = """
-        import os, pathlib
+        import contextlib, os, pathlib
         path = pathlib.Path(f"{world.rank}/state")
         path.parent.mkdir()
         with container.start_checkpointer(world) as checkpointer:
@@ -459,6 +459,14 @@ def test_shared_mode_accepts_copies_only_if_they_are_equal(container, output_dir
                         assert "different contents" in str(error)
                 outcome = checkpointer.wait_for_checkpoint()
                 assert outcome.is_aborted == (outcome.epoch == 2)
+            path.write_bytes(b"a")
+            os.utime(path, (1, 1))
+            with checkpointer.open_checkpoint() as checkpoint:
+                if world.rank == 0:  # Only this rank knows of the abort at first.
+                    with contextlib.suppress(epochstore.NotFoundError):
+                        checkpoint.add_files(path.parent, ["absent"])
+                checkpoint.add_files(path.parent, mode="shared")
+            assert checkpointer.wait_for_checkpoint().is_aborted
     """
     run_ranks(container, 2, source, output_directory)
     assert restore_files(container, output_directory) == {"state": b"a" * 2**23 + b"\0"}

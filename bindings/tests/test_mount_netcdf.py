@@ -236,6 +236,7 @@ FACTOR = {"scale_factor": np.float32(1e-4)}
         ([5000, 1 - 2**31], "i4", FACTOR | {"_FillValue": 1 - 2**31}),
         ([2**32 - 2, 2**32 - 1], "u4", FACTOR | {"missing_value": 2**32 - 1}),
         ([2**40 + 1, 2**40], "i8", FACTOR | {"add_offset": np.float32(1), "_FillValue": 2**40}),
+        ([15, 1e20], "f8", FACTOR | {"_FillValue": 1e20}),
         ([True, False], "?", {"_FillValue": False}),
         ([False, True], "?", {"missing_value": True}),
         ([b"ok", b"NA"], "S2", {"missing_value": ["NA"]}),

@@ -20,6 +20,18 @@ Five alternating runs of `get-files` into a new directory on ext4, on a VM with 
 | 4 files of 256 MiB | 1.54 to 1.86 | 1.93 to 2.07 |
 | 10,000 files of 4 KiB | 0.46 to 0.70 | 0.93 to 1.09 |
 
+Four alternating runs on the idle machine:
+
+| Restore | 0.9.0, s | With syncs, s |
+|---|---|---|
+| `get-files`, 8 files of 1.6 GB in all | 0.8 to 1.8 | 3.1 to 5.2 |
+| `restore_files`, the same | 0.8 to 1.9 | 1.2 to 1.7 |
+| `get-files`, 2,000 small files | 0.17 to 0.24 | 0.28 to 0.55 |
+| `restore_files`, the same | 0.20 to 0.30 | 0.41 to 0.74 |
+
+The gap between the first two rows is unexplained. With 0.8 GB, both orders and a load of 60, `get-files` took 1.6 to 1.9 s under `strace`, and `restore_files` 1.3 to 1.5 s. The
+syncs that only `get-files` makes, those of the ancestors, took 12 ms in the one trace that we read. A guess is that the idle runs also waited for the writeback of an earlier step's files.
+
 A slower disk costs more, since a restore can no longer outrun it. tmpfs costs nothing. Nothing ran on Lustre or NFS.
 
 ## Whether ranks see one file

@@ -46,9 +46,10 @@ std::pair<long double, long double> get_range(DataType type) {
 // xarray converts the elements to the type of a float32 `scale_factor` before it compares them with
 // the markers. With an `add_offset`, it converts 32-bit integers to float64.
 bool is_masking_inexact(const ArraySpec& spec, DataType factor_type, const Attributes& attributes) {
-  return (factor_type == DataType::kFloat16 || factor_type == DataType::kFloat32) &&
-         is_integer(spec.data_type) &&
-         spec.element_bytes >= (attributes.contains(kAddOffset) ? 8 : 4) &&
+  const bool is_rounded = spec.data_type == DataType::kFloat64 ||
+                          (is_integer(spec.data_type) &&
+                           spec.element_bytes >= (attributes.contains(kAddOffset) ? 8 : 4));
+  return (factor_type == DataType::kFloat16 || factor_type == DataType::kFloat32) && is_rounded &&
          find_missing_values(spec, attributes).marker.has_value();
 }
 

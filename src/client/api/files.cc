@@ -136,6 +136,10 @@ class FileAdder {
     const files::TreeUpload upload({&rank_}, *scan, {.thread_count = kUploadThreadCount});
     is_equal = is_equal_on_all_ranks(communicator, upload.compute_content_fingerprint());
     if (!is_equal.is_ok() || *is_equal) return is_equal.status();
+    // A rank stops reading once it knows that the epoch has aborted.
+    int64_t is_aborted = rank_.object->is_discarding_updates() ? 1 : 0;
+    RETURN_IF_ERROR(client::share_error(communicator, {}, {&is_aborted, 1}));
+    if (is_aborted != 0) return {};
     return {ErrorCode::kConflict, "the shared files have different contents on different ranks"};
   }
 

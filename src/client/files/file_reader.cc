@@ -113,12 +113,12 @@ Status check_current_files(const Snapshot& snapshot, std::string_view option) {
   if (write_epoch.status().code() == ErrorCode::kNotFound) return make_missing_tree_error(snapshot);
   RETURN_IF_ERROR(write_epoch);
   if (*write_epoch == snapshot.get_epoch()) return {};
+  std::string origin = fmt::format("epoch {}", *write_epoch);
+  if (*write_epoch == 0) origin = "an unknown epoch, such as one of a release before 0.9.0";
+  if (static_cast<int64_t>(*write_epoch) < 0) origin = "an earlier epoch of the copy's source";
   return make_error(ErrorCode::kNotFound,
                     "epoch {} has no files of its own, but those of {}; {} accepts them",
-                    snapshot.get_epoch(),
-                    *write_epoch != 0 ? fmt::format("epoch {}", *write_epoch)
-                                      : "an unknown epoch, such as one of a release before 0.9.0",
-                    option);
+                    snapshot.get_epoch(), origin, option);
 }
 
 Status check_checkpoint_files(const Snapshot& snapshot, std::string_view option) {
