@@ -141,9 +141,10 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
             if isinstance(source, Container):
                 # Without a source, xarray would record the container's name as a path.
                 dataset.encoding["source"] = source.name
-            for variable in dataset.variables.values():
-                if type(variable) is xarray.Variable:
-                    variable.__class__ = _SnapshotVariable
+            if isinstance(source, Container) or self._tree_decoders is not None:
+                for variable in dataset.variables.values():
+                    if type(variable) is xarray.Variable:
+                        variable.__class__ = _SnapshotVariable
             dataset.set_close(_PinReleaser(snapshots if isinstance(source, Container) else []))
             for snapshot in snapshots:
                 snapshot._enable_lease()
