@@ -277,3 +277,11 @@ def test_missing_text_stays_missing_as_characters(container, output_directory, l
     with mount_snapshot(container.name, output_directory / "mount") as mount:
         variable = xarray.load_dataset(mount.path / "arrays.nc")["v"]
     assert variable.isnull().values.tolist() == [False, True, False, False]
+
+
+def test_zarr_export_masks_a_latin1_marker(container, output_directory):
+    attributes = {"missing_value": b"\xe9", "_Encoding": "latin-1"}
+    write_marked_array(container, [b"ok", b"\xe9"], "S2", attributes)
+    run_cli("export", container.name, output_directory / "export.zarr")
+    variable = xarray.load_dataset(output_directory / "export.zarr", engine="zarr")["v"]
+    assert variable.isnull().values.tolist() == [False, True]

@@ -145,6 +145,8 @@ void set_missing_value(const Json& values, Json& attributes) {
 // is JSON text, which matches only decoded strings, so byte strings are declared as Latin-1.
 void add_text_markers(const Attributes& stored, Json& attributes) {
   const bool is_text = stored.contains("_Encoding");
+  const std::set<std::string_view> latin1_names{"latin-1", "latin1", "iso-8859-1", "ISO-8859-1"};
+  const bool is_latin1 = !is_text || latin1_names.contains(get_text(stored, "_Encoding"));
   Json values = Json::array();
   for (const char* name : {kFillValueAttribute, kMissingValueAttribute}) {
     const auto position = stored.find(name);
@@ -153,7 +155,7 @@ void add_text_markers(const Attributes& stored, Json& attributes) {
     if (attribute.data_type.value_or(DataType::kBytes) != DataType::kBytes) continue;
     for (std::string value : split_attribute(attribute)) {
       value.erase(value.find_last_not_of('\0') + 1);
-      const Json text = is_text ? value : convert_latin1_to_utf8(value);
+      const Json text = is_latin1 ? convert_latin1_to_utf8(value) : value;
       if (std::count(values.begin(), values.end(), text) == 0) values.push_back(text);
     }
   }
