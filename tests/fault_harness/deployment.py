@@ -290,8 +290,10 @@ class Deployment:
         def has_committed() -> bool:
             nonlocal first_epoch, committed_epoch
             container = self.query_cluster("container", "show", CONTAINER)
-            first_epoch = first_epoch or container.get("next_epoch")
             committed_epoch = container.get("committed_epoch", 0)
+            if container and first_epoch is None:
+                # next_epoch can jump beyond the numbers that the writers choose.
+                first_epoch = max([committed_epoch, *container["open_epochs"]]) + 1
             return bool(container) and container["committed_epoch"] >= first_epoch
 
         self.wait_until("commit", has_committed)
