@@ -29,7 +29,8 @@ def test_rollback_needs_only_the_library_thread(container, make_fault_environmen
         EPOCHSTORE_AGENT=agent_mode,
         SLURM_JOB_ID=container.name,  # No agent runs for this job.
     )
-    run_command(*make_python_command(container, "container.rollback(1)"), env=environment)
+    source = "container.rollback(1, force=True)"
+    run_command(*make_python_command(container, source), env=environment)
     with container.acquire_snapshot() as snapshot:
         assert [snapshot.open_array(name)[0] for name in "abcd"] == [1] * 4
 

@@ -59,7 +59,10 @@ groups:
           summary: "{{ $labels.node }} is down."
           runbook: docs/guides/runbook/coordinators.md#lost-coordinator
       - alert: EpochStoreServersAwaitRepair
-        expr: count by (instance) (epochstore:node_down and (epochstore_node_groups == 0))
+        expr: >-
+          count by (instance)
+          ((epochstore:node_down or (epochstore_node_disk_failed == 1))
+          and (epochstore_node_groups == 0))
         for: 1h
         labels:
           severity: info

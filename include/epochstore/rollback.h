@@ -8,7 +8,9 @@
 namespace epochstore {
 
 struct RollbackOptions {
-  bool force = false;  // See TakeoverOptions.
+  // Without it, the call fails with kConflict while the owner is alive, or the last writer, unless
+  // this process belongs to that writer's run.
+  bool force = false;
   // Per process, and equal in all of them. Default: 8 for a single process, and otherwise 1.
   std::optional<uint32_t> thread_count;
   // After an accepted loss: leaves out the objects, attributes and keys that `source` has lost,

@@ -21,9 +21,7 @@ constexpr size_t kMaxPrintedProblemCount = 3;  // Of one kind.
 
 std::string_view get_node_state(const NodeHealth& node) {
   if (!node.status.is_ok()) return "down";
-  if (std::ranges::count(node.status->problems(), "disk_failed", &wire::Problem::kind) != 0) {
-    return "disk_failed";
-  }
+  if (node.has_failed_disk()) return "disk_failed";
   if (node.status->is_ready()) return "up";
   return node.id.role == Role::kCoordinator ? "recovering" : "starting";
 }

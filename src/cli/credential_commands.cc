@@ -62,7 +62,10 @@ Config make_client_config(const Config& cluster_config, const wire::CredentialIn
                 .credentials = derive_credentials(cluster_config.credentials, principal),
                 .settings = cluster_config.settings};
   for (const NodeConfig& node : cluster_config.coordinators) {
-    config.coordinators.push_back({.address = node.address});
+    // A coordinator that is down cannot tell the exporter its rack.
+    config.coordinators.push_back(
+        {.address = node.address,
+         .failure_domain = credential.is_monitor() ? node.failure_domain : ""});
   }
   return config;
 }

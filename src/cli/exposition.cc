@@ -83,6 +83,9 @@ void add_node_samples(const cluster::ClusterHealth& health, const cluster::NodeH
                        exposition);
   }
   if (!node.status.is_ok()) return;
+  if (node.id.role == cluster::Role::kServer) {
+    exposition.add_sample("node_disk_failed", labels, node.has_failed_disk() ? 1 : 0);
+  }
   exposition.add_sample("node_ready", labels, node.status->is_ready() ? 1 : 0);
   auto metrics = node.status->metrics();
   std::sort(metrics.begin(), metrics.end(), [](const auto& left, const auto& right) {

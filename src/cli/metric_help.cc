@@ -48,6 +48,7 @@ constexpr std::pair<std::string_view, std::string_view> kHelpTexts[] = {
     {"network_received_bytes_total", "Bytes that the node has received."},
     {"network_sent_bytes_total", "Bytes that the node has sent."},
     {"node_available_bytes", "Space that the server can still use."},
+    {"node_disk_failed", "1 if the server answers, but reports a failed drive."},
     {"node_groups", "Groups of which the server is a member."},
     {"node_in_maintenance", "1 while an operator has allowed the node to stop."},
     {"node_ready", "1 once a server has synchronized, or a coordinator has recovered."},

@@ -10,6 +10,11 @@
 
 namespace epochstore::cluster {
 
+bool NodeHealth::has_failed_disk() const {
+  return status.is_ok() &&
+         std::ranges::count(status->problems(), "disk_failed", &wire::Problem::kind) != 0;
+}
+
 uint32_t count_replicating_groups(const wire::ClusterStatus& status) {
   return status.replicating_group_count() + status.catching_up_group_count();
 }

@@ -27,6 +27,7 @@ struct NodeHealth {
   bool is_vacated = false;
 
   bool is_in_maintenance() const { return remaining_maintenance != Duration::zero(); }
+  bool has_failed_disk() const;
 };
 
 struct ClusterHealth {

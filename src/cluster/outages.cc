@@ -68,8 +68,7 @@ std::vector<Outage> list_outages(const ClusterHealth& health, Predicate is_selec
 bool is_part_of_outage(const ClusterHealth& health, const NodeHealth& node) {
   if (node.id.role != Role::kServer) return false;
   if (!node.status.is_ok()) return !is_handshake_refusal(node.status.status());
-  return node.is_vacated &&
-         std::ranges::count(node.status->problems(), "disk_failed", &wire::Problem::kind) != 0 &&
+  return node.is_vacated && node.has_failed_disk() &&
          !health.cluster_status->servers(static_cast<int>(node.id.index)).is_up();
 }
 

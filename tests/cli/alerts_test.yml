@@ -114,6 +114,23 @@ tests:
             exp_annotations:
               summary: 2 servers are down, and their replicas have been rebuilt.
               runbook: docs/guides/runbook/servers.md#lost-server
+  # A server answers, but its drive has failed, and its replicas are rebuilt.
+  - interval: 1m
+    input_series:
+      - series: 'epochstore_node_up{node="server-0",rack="r1"}'
+        values: 1x70
+      - series: 'epochstore_node_disk_failed{node="server-0",rack="r1"}'
+        values: 1x70
+      - series: 'epochstore_node_groups{node="server-0",rack="r1"}'
+        values: 0x70
+    alert_rule_test:
+      - eval_time: 65m
+        alertname: EpochStoreServersAwaitRepair
+        exp_alerts:
+          - exp_labels: {severity: info}
+            exp_annotations:
+              summary: 1 servers are down, and their replicas have been rebuilt.
+              runbook: docs/guides/runbook/servers.md#lost-server
   # A rack stays down after a maintenance of 35 minutes.
   - interval: 1m
     input_series:

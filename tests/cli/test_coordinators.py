@@ -173,6 +173,14 @@ class CoordinatorTest(CliTestCase):
         start = ["node", "start-maintenance", "--duration", "1h", "--rack", "new", *old_config]
         self.assertIn("majority", self.run_command(*start, exit_code=None))
 
+    def test_monitoring_credential_knows_the_rack_of_a_stopped_coordinator(self):
+        nodes = self.start_cluster_with_data(3, 3)
+        self.edit_config("[[coordinators]]\n", '[[coordinators]]\nfailure_domain = "rack7"\n')
+        self.run_command("credential", "issue", "--access", "monitor", "--output", "monitor.toml")
+        self.kill_nodes(nodes["coordinator-1"])
+        text = self.run_command("metrics", "--config", "monitor.toml").decode()
+        self.assertIn('node_up{node="coordinator-1",host="127.0.0.1",rack="rack7"} 0', text)
+
     def test_replacement_waits_for_coordinators_that_are_starting(self):
         nodes = self.start_cluster_with_data(3, 3)
         self.kill_nodes(*(nodes[f"coordinator-{index}"] for index in range(3)))

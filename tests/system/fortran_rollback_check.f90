@@ -20,7 +20,8 @@ program fortran_rollback_check
   call client%connect()
   call client%open_container(name, container)
   call container%acquire_snapshot(snapshot, 4_int64)
-  call container%rollback(snapshot, new_epoch, epochstore_get_mpi_communicator(MPI_COMM_WORLD))
+  call container%rollback(snapshot, new_epoch, epochstore_get_mpi_communicator(MPI_COMM_WORLD), &
+                          force=.true.)
   if (new_epoch /= 6) error stop 'new_epoch is not 6'
   call snapshot%release()
 

@@ -170,7 +170,9 @@ def test_job_between_two_epochs_is_fenced(ocean, replacement):
     elif replacement == "command":
         run_command(EXECUTABLE, "container", "rollback", "ocean", "--epoch", 1, "--force")
     else:
-        run_command(*make_python_command(ocean, "container.rollback(1)"))
+        command = make_python_command(ocean, "container.rollback(1)")
+        assert "ConflictError" in run_command(*command, should_succeed=False)
+        run_command(*make_python_command(ocean, "container.rollback(1, force=True)"))
     with pytest.raises(epochstore.FencedError):
         commit_step(3)
     assert load_restart_step() == 1

@@ -78,9 +78,10 @@ def test_collective_rollback_in_python_and_fortran(container, install_prefix, ou
         epoch.require_array("tiles", 4)[...] = 9
     expected = read_contents(container)
     write_random_epoch(container, 2)
-    source = (
-        "from mpi4py import MPI\nassert container.rollback(2, communicator=MPI.COMM_WORLD)[0] == 4"
-    )
+    source = """
+        from mpi4py import MPI
+        assert container.rollback(2, communicator=MPI.COMM_WORLD, force=True)[0] == 4
+    """
     mpiexec = Path(sys.executable).with_name("mpiexec")
     run_command(mpiexec, "-n", 3, *make_python_command(container, source))
     assert read_contents(container) == expected
@@ -110,7 +111,7 @@ def test_ranks_with_different_plans_commit_nothing(client, container):
         name = [container.name, "{other.name}"][MPI.COMM_WORLD.rank]
         with epochstore.connect().open_container(name).acquire_snapshot() as snapshot:
             try:
-                container.rollback(snapshot=snapshot, communicator=MPI.COMM_WORLD)
+                container.rollback(snapshot=snapshot, communicator=MPI.COMM_WORLD, force=True)
             except epochstore.InvalidArgumentError as error:
                 assert "different contents" in str(error)
     """
@@ -508,7 +509,7 @@ def test_rollback_refuses_a_lower_epoch_that_opened_after_its_takeover(container
                 super().Allreduce(*arguments, **options)
 
         try:
-            container.rollback(1, communicator=SuspendingCommunicator(MPI.COMM_WORLD))
+            container.rollback(1, communicator=SuspendingCommunicator(MPI.COMM_WORLD), force=True)
         except epochstore.ConflictError as error:
             assert "epoch 2" in str(error)
         else:

@@ -32,8 +32,9 @@ class Container {
   // See wire::ReplaceOriginalRequest.
   Status adopt_control_state(const Container& original, const ApplyContext& context);
 
-  Status check_takeover(const wire::TakeOverRequest& request) const {
-    return runs_.check_takeover(request, get_open_epochs());
+  Status check_takeover(const wire::TakeOverRequest& request,
+                        RunTable::RunPredicate has_requester) const {
+    return runs_.check_takeover(request, get_open_epochs(), has_requester);
   }
   Result<wire::TakeOverResponse> take_over(const wire::TakeOverRequest& request,
                                            RunTable::RunPredicate has_requester,

@@ -100,7 +100,7 @@ Result<wire::TakeOverResponse> Container::take_over(const wire::TakeOverRequest&
   RETURN_IF_ERROR(validate_acquire(pin));
   RETURN_IF_ERROR(check_rebuild_id(request.rebuild_id()));
   if (runs_.is_applied(request)) return runs_.get_takeover();
-  RETURN_IF_ERROR(check_takeover(request));
+  RETURN_IF_ERROR(check_takeover(request, has_requester));
   RETURN_IF_ERROR(acquire_pin(pin, context, /*may_refuse_for_space=*/false));
 
   wire::TakeOverResponse response;

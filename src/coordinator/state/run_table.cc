@@ -93,8 +93,8 @@ bool RunTable::is_applied(const wire::TakeOverRequest& request) const {
          request.expected_generation() + 1 == get_generation();
 }
 
-Status RunTable::check_takeover(const wire::TakeOverRequest& request,
-                                const OpenEpochs& open_epochs) const {
+Status RunTable::check_takeover(const wire::TakeOverRequest& request, const OpenEpochs& open_epochs,
+                                RunPredicate has_requester) const {
   const wire::ActiveRun& active = state_.active_run();
   const bool names_run = !request.replaced_run_id().empty();
   if (names_run || (request.yields_to_active_run() && !request.force())) {
@@ -120,7 +120,10 @@ Status RunTable::check_takeover(const wire::TakeOverRequest& request,
     return refuse_if_active(request.liveness(), ErrorCode::kConflict,
                             "and owns the container: stop it, or take over with force");
   }
-  if (!request.yields_to_active_run()) return {};
+  const bool fences_active_run = request.replaces_contents() &&
+                                 !is_same_process(active.process(), request.process()) &&
+                                 !has_requester(active.run_id());
+  if (!request.yields_to_active_run() && !fences_active_run) return {};
   return refuse_if_active(request.liveness(), ErrorCode::kConflict, "and may open another epoch");
 }
 

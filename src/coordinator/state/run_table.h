@@ -22,6 +22,7 @@ namespace epochstore::coordinator {
 class RunTable {
  public:
   using OpenEpochs = std::map<EpochNumber, OpenEpoch>;
+  // Whether the process that requests a takeover is one of the run's ranks.
   using RunPredicate = absl::FunctionRef<bool(const std::string& run_id)>;
 
   RunTable() = default;
@@ -32,7 +33,8 @@ class RunTable {
   // These two fail with kUnavailable if they need a verdict that the request's LivenessCheck lacks.
   Status check_new_epoch(const wire::JoinEpochRequest& request,
                          const OpenEpochs& open_epochs) const;
-  Status check_takeover(const wire::TakeOverRequest& request, const OpenEpochs& open_epochs) const;
+  Status check_takeover(const wire::TakeOverRequest& request, const OpenEpochs& open_epochs,
+                        RunPredicate has_requester) const;
   bool is_applied(const wire::TakeOverRequest& request) const;
 
   void record_new_epoch(const wire::JoinEpochRequest& request, uint64_t writer_timeout_ms,
@@ -43,7 +45,7 @@ class RunTable {
   // replaced.
   void record_lost_epoch(const std::string& run_id, EpochNumber epoch);
   // Precedes record_takeover(). The runs that wrote last may be between two epochs. Fences them
-  // unless `requester` opened their epoch, or `has_requester` finds it among their other ranks.
+  // unless `requester` belongs to them.
   void fence_active_runs(const wire::ProcessIdentity& requester, RunPredicate has_requester);
   // Requires check_takeover(). Fences the previous owner and the runs of `open_epochs`, and stores
   // `response` with the next generation, for get_takeover().

@@ -259,7 +259,9 @@ TEST_F(RunTableTest, ReadOnlyCredentialCannotTakeOverOrEndARun) {
 TEST_F(RunTableTest, ReplacingTakeoverFencesARunBetweenTwoEpochs) {
   ASSERT_THAT(join_epoch(1, 1), is_ok());
   commit_epoch(1);
-  ASSERT_THAT(take_over(2, 0, "replaces_contents: true"), is_ok());
+  const std::string replaces = "replaces_contents: true ";
+  EXPECT_THAT(take_over(2, 0, replaces + make_verdict(1, true)), has_code(kConflict));
+  ASSERT_THAT(take_over(2, 0, replaces + make_verdict(1, false)), is_ok());
   end_run(2, 1);
   EXPECT_THAT(join_epoch(1, 2), has_code(kFenced));
   EXPECT_THAT(join_epoch(3, 2), is_ok());
@@ -298,7 +300,7 @@ TEST_F(RunTableTest, OnlyARunThatBeganAfterARestartChoiceOpensAnEpoch) {
     ASSERT_THAT(join_epoch(run, run), is_ok());
     commit_epoch(run);
   }
-  ASSERT_THAT(take_over(3, 0, "replaces_contents: true"), is_ok());
+  ASSERT_THAT(take_over(3, 0, "replaces_contents: true force: true"), is_ok());
   ASSERT_THAT(
       apply_request(parse_text("update_container <container: 1 restart_choice <epoch: 1>>")),
       is_ok());
