@@ -385,6 +385,9 @@ wire::ClusterStatus ServerMonitor::describe_cluster() const {
     status.add_remaining_coordinator_maintenance_ms(end_ms - std::min(end_ms, uptime_ms));
   }
   const auto is_server_up = [&](ServerId id) { return status.servers(id.value).is_up(); };
+  const auto get_up_since_ms = [&](ServerId id) {
+    return is_server_up(id) ? std::optional(servers_[id].up_since_ms) : std::nullopt;
+  };
   for (const GroupId group : membership.get_group_ids()) {
     const auto& members = membership.get_group(group).members();
     const MemberMask lagging_members =
@@ -409,7 +412,7 @@ wire::ClusterStatus ServerMonitor::describe_cluster() const {
       } else {
         status.set_degraded_group_count(status.degraded_group_count() + 1);
         if (complete_count >= kMinCopyCount &&
-            is_routine_lag(context_, *this, group, late_members)) {
+            is_routine_lag(context_, replicas_, group, late_members, get_up_since_ms)) {
           status.set_catching_up_group_count(status.catching_up_group_count() + 1);
         }
       }

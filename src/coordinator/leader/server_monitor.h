@@ -81,8 +81,6 @@ class ServerMonitor {
     return std::max(context_.get_time() - servers_[server].due_time, Duration::zero());
   }
   Duration get_due_time(ServerId server) const { return servers_[server].due_time; }
-  // The log's uptime since which the server has had its session, and has not been suspected.
-  uint64_t get_up_since_ms(ServerId server) const { return servers_[server].up_since_ms; }
   Duration get_progress_time(ServerId server) const { return servers_[server].progress_time; }
   // The server is up and has a learner with two complete sources, but for Timeouts::stuck_learner
   // it has copied nothing, or the transfers of one of its learners have failed.
@@ -150,7 +148,7 @@ class ServerMonitor {
     Duration contact_time{};
     Duration due_time{};  // Of its next report, or of the one that never came.
     Duration progress_time{};
-    uint64_t up_since_ms = 0;
+    uint64_t up_since_ms = 0;  // The log's uptime at its last session start or suspicion.
     std::optional<Duration> disk_failure_time;
     std::optional<EpochId> last_missed_commit;
   };
