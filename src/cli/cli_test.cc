@@ -183,6 +183,24 @@ TEST(ClusterReportTest, OutstandingCopyFailsTheCheckButIsNoProblem) {
   }
 }
 
+TEST(ClusterReportTest, DrainWithoutATargetDomainIsAProblem) {
+  wire::ClusterStatus status;
+  status.set_moving_group_count(1);
+  *status.add_layouts()->mutable_layout() = encode_layout({0, 1});
+  for (const char* domain : {"a", "b", "lost"}) {
+    wire::ClusterStatus::Server& server = *status.add_servers();
+    server.mutable_entry()->set_failure_domain(domain);
+    server.set_is_up(status.servers_size() < 3);
+  }
+  const auto has_problem = [&] {
+    return std::ranges::count(cluster::find_problems({status}), "too_few_failure_domains",
+                              &wire::Problem::kind) != 0;
+  };
+  EXPECT_TRUE(has_problem());
+  status.mutable_servers(2)->set_is_up(true);
+  EXPECT_FALSE(has_problem());
+}
+
 TEST(ClusterReportTest, CountsFailureDomainsWithoutLetterCase) {
   wire::ClusterStatus status;
   for (const char* domain : {"rack1", "Rack1", "rack2"}) {

@@ -64,6 +64,10 @@ Status wait_for_rebalance(cluster::LocalCluster& cluster, const ServerIds& ids,
                         get_node_name(node), cluster.get_config().path.parent_path().native());
     }
     const auto& server = get_server(status, id);
+    if (server.entry().state() != wire::ServerEntry::ACTIVE) {
+      return make_error(ErrorCode::kConflict, "server {} was added, but is now drained or removed",
+                        id);
+    }
     return server.is_up() && server.group_count() != 0 && server.incomplete_group_count() == 0 &&
            status.moving_group_count() == 0;
   };
@@ -148,17 +152,18 @@ Result<ServerIds> change_state(AdminClient& admin, const NodeSelection& selectio
   return ids;
 }
 
+Result<bool> is_drained(const wire::ClusterStatus& status, uint32_t id) {
+  if (get_server(status, id).entry().state() != wire::ServerEntry::ACTIVE) {
+    return get_server(status, id).group_count() == 0;
+  }
+  return make_error(ErrorCode::kConflict, "the drain of server {} was undone", id);
+}
+
 Status run_drain(Session& session, const ServerOptions& options) {
   const auto admin = session.get_admin_client();
   RETURN_IF_ERROR(admin);
   const auto ids = change_state(**admin, options.selection, wire::ServerEntry::DRAINING);
   RETURN_IF_ERROR(ids);
-  const auto is_drained = [](const wire::ClusterStatus& status, uint32_t id) -> Result<bool> {
-    if (get_server(status, id).entry().state() != wire::ServerEntry::ACTIVE) {
-      return get_server(status, id).group_count() == 0;
-    }
-    return make_error(ErrorCode::kConflict, "the drain of server {} was undone", id);
-  };
   if (!options.wait.skip_wait) {
     RETURN_IF_ERROR(wait_for_servers(**admin, *ids, options.wait, "draining", is_drained));
   }
@@ -198,7 +203,9 @@ Status empty_servers(AdminClient& admin, const ServerIds& ids, const WaitOptions
   }
   // Until its groups are rebuilt, a server may hold a needed copy and must remain startable.
   const auto is_unneeded = [](const wire::ClusterStatus& current, uint32_t id) -> Result<bool> {
-    return get_server(current, id).group_count() == 0 && !get_server(current, id).is_witness();
+    const Result<bool> is_empty = is_drained(current, id);
+    RETURN_IF_ERROR(is_empty);
+    return *is_empty && !get_server(current, id).is_witness();
   };
   return wait_for_servers(admin, ids, options,
                           remaining_ids != down_ids ? "draining" : "rebuilding", is_unneeded)

@@ -6,6 +6,7 @@
 
 #include "cluster/outages.h"
 #include "common/letter_case.h"
+#include "protocol/group_layout.h"
 #include "protocol/problem.h"
 #include "protocol/quorum.h"
 #include "runtime/network/refusal.h"
@@ -120,6 +121,31 @@ void add_group_problems(const wire::ClusterStatus& status, Problems& problems) {
   }
 }
 
+// A failure domain can be lost after the leader has accepted a drain.
+void add_blocked_move_problem(const wire::ClusterStatus& status, Problems& problems) {
+  if (status.moving_group_count() == 0) return;
+  std::set<std::string_view> domains;
+  for (const auto& server : status.servers()) {
+    if (server.entry().state() == wire::ServerEntry::ACTIVE &&
+        (server.is_up() || server.may_be_registering() || server.group_count() != 0)) {
+      domains.insert(server.entry().failure_domain());
+    }
+  }
+  int required_count = 0;
+  for (const wire::ClusterStatus::Layout& entry : status.layouts()) {
+    required_count = std::max(required_count, decode_layout(entry.layout()).get_member_count());
+  }
+  if (std::ssize(domains) >= required_count) return;
+  problems
+      .emplace_back(make_problem(
+          "too_few_failure_domains",
+          fmt::format("{} groups wait for a new replica, but the running servers that stay are in "
+                      "{} failure domains, and {} are required",
+                      status.moving_group_count(), domains.size(), required_count),
+          "start or add servers in another failure domain, or undo the drain"))
+      .set_allows_restart(true);
+}
+
 // Only a cluster that an earlier release formatted can have this problem.
 void add_domain_problem(const wire::ClusterStatus& status, Problems& problems) {
   std::set<std::string> domains;
@@ -158,6 +184,7 @@ std::vector<wire::Problem> find_problems(const ClusterHealth& health) {
                                     describe_leader_remedy(health)));
   }
   add_group_problems(*status, problems);
+  add_blocked_move_problem(*status, problems);
   add_domain_problem(*status, problems);
   return problems;
 }

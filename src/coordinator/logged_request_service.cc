@@ -4,6 +4,7 @@
 #include "common/lookup.h"
 #include "common/version.h"
 #include "coordinator/leader/maintenance_check.h"
+#include "coordinator/placement/usable_servers.h"
 #include "coordinator/state/request_traits.h"
 
 namespace epochstore::coordinator {
@@ -157,6 +158,10 @@ Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_command
       return prepare_create_named_snapshot(request);
     case Message::kUpdateContainer:
       return prepare_update_container(request);
+    case Message::kSetServerState:
+      RETURN_IF_ERROR(check_remaining_domains(context_.get_membership(), components_.monitor,
+                                              request.message().set_server_state()));
+      return ResponsePlan{};
     case Message::kSetMaintenance:
       RETURN_IF_ERROR(check_maintenance(context_, components_.monitor, components_.witnesses,
                                         request.message().set_maintenance()));

@@ -75,7 +75,7 @@ class LoggedRequestService {
 
   LeaderContext& context_;
   const Components components_;
-  LayoutProposer layouts_{context_};
+  LayoutProposer layouts_{context_, components_.monitor};
   // New layouts, containers and names, which enlarge every server's manifest.
   std::deque<std::pair<Requester, wire::Message>> waiting_requests_;
   size_t unrecorded_manifest_bytes_ = 0;

@@ -3,7 +3,7 @@
 import re
 import unittest
 
-from cli_fixture import wait_until
+from cli_fixture import TIMEOUT_SECONDS, wait_until
 from rack_fixture import RackTestCase, find_base_port
 
 REBUILD_DELAY_MS = 3000
@@ -34,6 +34,14 @@ class RackTest(RackTestCase):
         self.assertEqual(len(self.list_servers()), 6)
         self.run_command("cluster", "up")
         self.check_data()
+
+    def test_removal_ends_when_its_drain_is_undone(self):
+        self.start_racks(3, 1, 2)
+        self.kill_nodes(name="server-1")  # The only target of the replicas of server-0.
+        removal = self.start_command("node", "remove", "server-0")
+        wait_until(lambda: self.list_servers(is_draining=True))
+        self.run_command("node", "undrain", "server-0")
+        self.assertEqual(removal.wait(TIMEOUT_SECONDS), 1)
 
     def test_coordinator_keeps_its_rack_when_the_servers_are_removed(self):
         self.start_racks(4, 1, 1)

@@ -196,14 +196,6 @@ def test_servers_commit_with_few_descriptors(start_cluster):
         require(False, error)
 
 
-@expect_failure(reason="journal/bugs/operations/lost-rack-counts-as-domain.md")
-def test_code_needs_enough_live_failure_domains(start_cluster):
-    start_cluster(4, "rebuild_delay_ms=1000")
-    os.kill(list_server_pids()[3], signal.SIGKILL)
-    wait_until(lambda: get_status()["nodes"][-1]["group_count"] == 0, 0.5)
-    require(not has_succeeded("container", "create", "trial", "--code", "2+2"), "it was created")
-
-
 @expect_failure(reason="journal/bugs/operations/ended-credential-harms-others.md")
 def test_reader_releases_its_pin_after_its_credential_has_ended(container, output_directory):
     container.open_epoch(1).commit()

@@ -1,13 +1,11 @@
-# A lost rack counts as a failure domain, and removals wait without end
+# A lost rack counted as a failure domain, and removals waited without end
 
-Status: open
+Status: fixed
 
-Found by the model tester of the operations. The causes come from reading the code. No fix has been tried.
-
-| Symptom | Cause |
-|---|---|
-| A code is accepted although too few racks are alive. Its groups stay degraded, and block the rack's removal. | `check_new_layout` and `GroupPlacer` count lost servers. |
-| `node remove` never ends if two live racks would remain, and the status is healthy. | `set_server_entries` counts them too, and no problem reports a move without a target. |
-| `node remove` waits after `node undrain`, and retires the server at its next drain. | `is_unneeded` does not check the server's state. |
-
-**Test.** `test_code_needs_enough_live_failure_domains` in `tests/system/test_known_issues.py` shows the first case.
+- **Found by** the model tester of the operations.
+- **Symptom:** with one of four racks lost and rebuilt, the code 2+2 was accepted, and its groups stayed degraded. The removal of a live
+  rack never ended, under a healthy status. `node remove` also waited on after `node undrain`, and retired the server at its next drain.
+- **Cause:** the checks counted every active server, and a lost one stays active. The removal's wait did not look at the server's state.
+- **Fix:** the leader refuses a layout, drain or removal that would need a lost failure domain. If one is lost during a drain, the status
+  has `too_few_failure_domains`. A removal or an addition ends with `conflict` once another command has undone it.
+- **Test:** `LostFailureDomainPermitsNoCodeAndNoDrain`, `DrainWithoutATargetDomainIsAProblem`, `test_removal_ends_when_its_drain_is_undone`.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "common/error.h"
+#include "coordinator/placement/usable_servers.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -77,13 +78,15 @@ Result<bool> LayoutProposer::continue_placement(uint32_t data_count, uint32_t gr
                       group_count, format_code(data_count), limit);
   }
   const GroupLayout layout(membership.get_group_count(), group_count, data_count);
+  const Result<wire::ClusterMap> servers = select_layout_servers(membership, monitor_, layout);
+  RETURN_IF_ERROR(servers);
   if (std::exchange(placer_size_, size) != size || !placer_) {
-    placer_.emplace(membership.get_map(), membership.list_weights(), layout);
+    placer_.emplace(*servers, membership.list_weights(), layout);
   }
   const Status status =
       placer_->place_next_groups(kPlacedReplicasPerStep / layout.get_member_count());
   if (status.is_ok() && !placer_->is_finished()) return false;
-  const bool is_current = placer_->has_same_servers(membership.get_map());
+  const bool is_current = placer_->has_same_servers(*servers);
   if (status.is_ok() && is_current) propose_layout(layout, placer_->take_groups());
   placer_.reset();
   RETURN_IF_ERROR(status);

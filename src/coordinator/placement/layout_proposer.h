@@ -4,7 +4,7 @@
 #include <set>
 #include <utility>
 
-#include "coordinator/leader/leader_context.h"
+#include "coordinator/leader/server_monitor.h"
 #include "coordinator/placement/server_loads.h"
 
 namespace epochstore::coordinator {
@@ -13,7 +13,8 @@ namespace epochstore::coordinator {
 // stores the result, so that no later change to the placement alters how an entry applies.
 class LayoutProposer {
  public:
-  explicit LayoutProposer(LeaderContext& context) : context_(context) {}
+  LayoutProposer(LeaderContext& context, const ServerMonitor& monitor)
+      : context_(context), monitor_(monitor) {}
 
   // Takes one bounded step towards the layout that `request` needs. Returns whether that layout
   // exists or is proposed, or none is needed; otherwise the caller repeats the call in a later loop
@@ -30,6 +31,7 @@ class LayoutProposer {
   void propose_layout(const GroupLayout& layout, const std::vector<wire::GroupEntry>& groups);
 
   LeaderContext& context_;
+  const ServerMonitor& monitor_;
   std::optional<GroupPlacer> placer_;
   LayoutSize placer_size_;
   // Those that have not applied. All ranks of a job may create their container at once.

@@ -132,6 +132,29 @@ TEST_F(LayoutTest, RefusedCreationLeavesNoLayout) {
   EXPECT_EQ(get_map().added_layouts_size(), 0);
 }
 
+TEST_F(LayoutTest, NewLayoutOmitsServersThatAreRebuiltOrNotStarted) {
+  start_cluster(6, 8);
+  servers_[0]->stop_process();
+  wait_until_settled();
+  simulation_.run_for(5s);
+  stop_coordinator(find_leader());
+  expect_success(parse_text("add_server <address: 'absent' failure_domain: 'new'>"));
+  const std::vector<int> counts = count_replicas(*create_container("coded", "data_count: 2"));
+  EXPECT_EQ(counts[0], 0);
+  EXPECT_EQ(counts[6], 0);
+}
+
+TEST_F(LayoutTest, LostFailureDomainPermitsNoCodeAndNoDrain) {
+  start_cluster(4, 8);
+  servers_[3]->stop_process();
+  wait_until_settled();
+  EXPECT_THAT(create_container("coded", "data_count: 2").status().message(),
+              HasSubstr("needs 4 failure domains, and only 3"));
+  EXPECT_THAT(call_leader(parse_text("set_server_state <servers: 2 state: DRAINING>")),
+              has_code(ErrorCode::kConflict));
+  expect_success(parse_text("set_server_state <servers: 3 state: REMOVED>"));
+}
+
 TEST_F(LayoutTest, CodedContainerKeepsItsDomainsAndImmediateReplication) {
   start_coded_cluster(/*server_count=*/6);
   EXPECT_THAT(call_leader(parse_text(
