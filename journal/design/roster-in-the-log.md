@@ -18,7 +18,7 @@ The earlier inference, that most servers answer and no leader does, is deleted.
 
 - The first leader after a resize or a replacement serves one record of the witnesses later, and not at all while too few can write.
 - An interrupted removal has no leader until the missing coordinator returns or is replaced.
-- A removal is refused until the cluster has protocol version 9, since an earlier log has no roster.
+- A resize is refused until the cluster has protocol version 9, since an earlier log has no roster.
 
 ## Limit
 

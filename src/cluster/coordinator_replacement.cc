@@ -91,6 +91,10 @@ Status check_other_coordinators(const Responses& responses, uint32_t index) {
                     answer_count, fmt::join(failures, "; "));
 }
 
+bool has_problem(const wire::NodeStatus& status, std::string_view kind) {
+  return std::ranges::count(status.problems(), kind, &wire::Problem::kind) != 0;
+}
+
 size_t count_other_logs(const Responses& responses, uint32_t index) {
   size_t log_count = 0;
   for (uint32_t other = 0; other < responses.size(); ++other) {
@@ -106,8 +110,7 @@ size_t count_other_logs(const Responses& responses, uint32_t index) {
 bool has_lost_majority(const Responses& responses, uint32_t index, size_t cluster_count) {
   if (responses[index].is_ok() || count_other_answers(responses, index) == 0) return false;
   const auto is_removal_unfinished = [](const Result<wire::Message>& response) {
-    return response.is_ok() && std::ranges::count(response->node_status().problems(),
-                                                  "resize_unfinished", &wire::Problem::kind) != 0;
+    return response.is_ok() && has_problem(response->node_status(), "resize_unfinished");
   };
   return count_other_logs(responses, index) <= cluster_count / 2 ||
          std::ranges::any_of(responses, is_removal_unfinished);
@@ -203,6 +206,19 @@ Status announce_config(AdminClient& admin, const Config& config, size_t quorum) 
                     quorum);
 }
 
+// Returns once a leader of the remaining coordinators serves, so that they tolerate a failure.
+Status finish_removal(AdminClient& admin, const Config& config) {
+  RETURN_IF_ERROR(announce_config(admin, config, config.coordinators.size()));
+  wire::Message request;
+  request.mutable_list_credentials();  // Any query that needs a current log.
+  const Status status = admin.call_leader(std::move(request)).status();
+  if (status.is_ok()) return {};
+  return make_error(status.code(),
+                    "the remaining coordinators have stored the removal, but do not serve yet: {}; "
+                    "see `epochstore cluster status`",
+                    status.message());
+}
+
 // A change needs no joint configuration if the recovery of the new set includes a member of every
 // majority of the old one. That holds for steps of two, except from three to one.
 Status check_new_count(size_t old_count, size_t new_count, size_t address_count) {
@@ -228,12 +244,24 @@ Status check_new_count(size_t old_count, size_t new_count, size_t address_count)
 Status check_remaining_coordinators(AdminClient& admin, size_t count) {
   const ClusterHealth health = admin.get_health();
   RETURN_IF_ERROR(health.cluster_status);
-  // The log of an earlier version cannot tell whether a removal has finished.
-  if (count < admin.get_config().coordinators.size() &&
-      health.cluster_status->cluster_version() < 9) {
+  // The log of an earlier version has no roster.
+  if (health.cluster_status->cluster_version() < 9) {
     return {ErrorCode::kVersionMismatch,
-            "removing coordinators needs protocol version 9: finish the upgrade with `epochstore "
-            "cluster finalize-upgrade`"};
+            "a resize needs protocol version 9: finish the upgrade with `epochstore cluster "
+            "finalize-upgrade`"};
+  }
+  const auto coordinators = std::span(health.nodes).first(admin.get_config().coordinators.size());
+  const bool has_hold = std::ranges::any_of(coordinators, [](const NodeHealth& node) {
+    return node.status.is_ok() && has_problem(*node.status, "epochs_held");
+  });
+  for (const NodeHealth& node : coordinators.subspan(count)) {
+    if (!has_hold || (node.status.is_ok() && node.status->is_ready() && !node.is_log_lagging)) {
+      continue;
+    }
+    return make_error(ErrorCode::kUnavailable,
+                      "{} may have the only copy of a pin since a majority restart: start or "
+                      "replace it first",
+                      get_node_name(node.id));
   }
   for (const NodeHealth& node : std::span(health.nodes).first(count)) {
     if (node.status.is_ok() && node.status->is_ready() && !node.is_log_lagging) continue;
@@ -305,7 +333,7 @@ Result<Config> resize_coordinators(const std::filesystem::path& config_path, siz
   RETURN_IF_ERROR(old_count);
   if (*old_count != config->coordinators.size()) {
     if (count == config->coordinators.size() && count < *old_count) {
-      RETURN_IF_ERROR(announce_config(**admin, *config, count));
+      RETURN_IF_ERROR(finish_removal(**admin, *config));
       return config;
     }
     return make_error(
@@ -330,7 +358,7 @@ Result<Config> resize_coordinators(const std::filesystem::path& config_path, siz
   RETURN_IF_ERROR(check_remaining_coordinators(**admin, std::min(count, *old_count)));
   RETURN_IF_ERROR(save_config(*config));
   // An added coordinator announces the change itself, so no recovery waits for it to start.
-  if (count < *old_count) RETURN_IF_ERROR(announce_config(**admin, *config, count));
+  if (count < *old_count) RETURN_IF_ERROR(finish_removal(**admin, *config));
   return config;
 }
 

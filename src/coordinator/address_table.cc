@@ -80,9 +80,11 @@ Task<Status> CoordinatorAddressTable::load_replacements() {
   co_return co_await store_replacements();
 }
 
-// The recovery among the larger number needs an added coordinator, so only those announce it.
+// The recovery among the larger number needs an added coordinator, so only those announce it. A
+// sole coordinator cannot postpone it: if its disk is old, it would lead without asking anyone.
 void CoordinatorAddressTable::postpone_addition(const Replacements& stored) {
-  if (stored.resize_count() >= resize_count_ || stored.coordinator_count() <= own_index_ ||
+  if (stored.resize_count() >= resize_count_ ||
+      stored.coordinator_count() <= std::max(own_index_, 1U) ||
       stored.coordinator_count() >= generations_.size()) {
     return;
   }

@@ -1,6 +1,7 @@
 #include "coordinator/pin_salvage.h"
 
 #include "common/error.h"
+#include "common/lookup.h"
 #include "coordinator/log_approver.h"
 
 namespace epochstore::coordinator {
@@ -22,6 +23,16 @@ std::string salvage_pins(const consensus::LogState& log) {
       *entry.mutable_pin() = pin;
       entry.set_remaining_ms(pin.expiry_uptime_ms() -
                              std::min(pin.expiry_uptime_ms(), state.get_uptime_ms()));
+    }
+    // Those after the last commit, which is never lost once it is published.
+    for (const EpochNumber epoch : container.get_outcomes().list_recent_epochs(SIZE_MAX)) {
+      if (epoch <= container.get_visible_epoch() ||
+          container.get_outcomes().get_state(epoch) != wire::EpochInfo::ABORTED) {
+        continue;
+      }
+      stored::SalvagedPins::Abort& abort = *salvage.add_aborts();
+      abort.set_container(id);
+      abort.set_epoch(epoch);
     }
   }
   return salvage.SerializeAsString();
@@ -48,6 +59,11 @@ std::optional<stored::RestorePins> report_lost_pins(uint32_t coordinator, const 
   for (const stored::SalvagedPins::Entry& entry : salvage.entries()) {
     if (lineage.has_revision(entry.pin().revision(), entry.pin().leadership())) continue;
     *report.mutable_lost()->add_entries() = entry;
+  }
+  for (const stored::SalvagedPins::Abort& abort : salvage.aborts()) {
+    const Container* container = find_or_null(state.get_containers(), abort.container());
+    if (container && container->is_unused(abort.epoch()))
+      *report.mutable_lost()->add_aborts() = abort;
   }
   return report;
 }

@@ -117,6 +117,22 @@ class CoordinatorTest(CliTestCase):
         self.run_command(*replace, "--lost-hosts-are-off")
         self.check_reads_and_writes()
 
+    def test_removal_waits_for_the_pins_of_absent_coordinators_and_for_a_leader(self):
+        nodes = self.start_cluster_with_data(3, 5)
+        self.kill_nodes(*(nodes[f"coordinator-{index}"] for index in range(5)))
+        for index in range(3):
+            self.start_command("coordinator", "--id", index)
+        wait_until(lambda: "coordinators 3, 4 have not checked" in self.get_status_text())
+        resize = ["coordinator", "resize", 3]
+        self.assertIn("only copy of a pin", self.run_command(*resize, exit_code=4))
+        for index in (3, 4):
+            self.start_command("coordinator", "--id", index)
+        wait_until(lambda: self.run_json("cluster", "status")["healthy"])
+        remaining_node = self.get_nodes()["coordinator-2"]
+        self.run_command(*resize)
+        self.kill_nodes(remaining_node)
+        self.check_reads_and_writes()
+
     def test_number_of_coordinators_changes_online(self):
         nodes = self.start_cluster_with_data(3, 1)
         old_config = self.copy_config()

@@ -1,4 +1,6 @@
 // What survives the entries that a majority restart with an old disk loses.
+#include <gtest/gtest-spi.h>
+
 #include "log_loss/majority_restart_fixture.h"
 
 namespace epochstore::log_loss {
@@ -48,7 +50,10 @@ TEST_F(LostEntriesTest, PinThatNoWitnessRecordedReturnsWithTheAbsentCoordinator)
   lose_request("acquire_pin <container: 1 pin: 7 holder <client_id: 1> time_to_live_ms: 60000>");
   commit_epochs(2, 4);
   EXPECT_EQ(check_snapshot({.epoch = 1}), "epoch 1");
-  EXPECT_EQ(send_request("renew_pin <container: 1 pin: 7>"), "ok");
+  EXPECT_THAT(send_request("renew_pin <container: 1 pin: 7>"), StartsWith("unavailable"));
+  // A lease that was never acquired must learn of that.
+  EXPECT_THAT(send_request("renew_pin <container: 1 pin: 8 client_id: 8>"),
+              StartsWith("snapshot_released"));
   EXPECT_THAT(describe_coordinator_problems(2), HasSubstr("coordinators 2 have not"));
 
   start_coordinators();
@@ -86,6 +91,20 @@ TEST_F(LostEntriesTest, LostRenewalStillExtendsItsPin) {
   EXPECT_THAT(check_snapshot({.epoch = 1}), StartsWith("snapshot_released"));
 }
 
+TEST_F(LostEntriesTest, LostRenewalOfAnUnconfirmedLeaderStillExtendsItsPin) {
+  ASSERT_EQ(send_request("acquire_pin <container: 1 pin: 7 holder <client_id: 1> "
+                         "time_to_live_ms: 15000>"),
+            "ok");
+  stop_servers();
+  stop_coordinators();
+  start_coordinators();
+  lose_request("renew_pin <container: 1 pin: 7 time_to_live_ms: 600000>");
+  commit_epochs(2, 4);
+  start_coordinators();
+  simulation.run_for(30s);
+  EXPECT_EQ(check_snapshot({.epoch = 1}), "epoch 1");
+}
+
 TEST_F(LostEntriesTest, LostPinThatItsReaderHasReleasedDoesNotReturn) {
   lose_request("acquire_pin <container: 1 pin: 7 holder <client_id: 1>>");
   ASSERT_EQ(send_request("release_pin <container: 1 pin: 7>"), "ok");
@@ -94,14 +113,31 @@ TEST_F(LostEntriesTest, LostPinThatItsReaderHasReleasedDoesNotReturn) {
   EXPECT_THAT(check_snapshot({.epoch = 1}), StartsWith("snapshot_released"));
 }
 
-TEST_F(LostEntriesTest, NextEpochIsAboveALostAbort) {
-  begin_lost_entries();
-  stop_servers();
-  ASSERT_TRUE(call_leader(coordinator::make_join(2)).is_ok());
-  ASSERT_EQ(send_request("abort_epoch <container: 1 epoch: 2>"), "ok");
-  end_lost_entries();
-  start_servers();
-  start_majority();
+class LostAbortTest : public LostEntriesTest {
+ protected:
+  LostAbortTest() {
+    begin_lost_entries();
+    stop_servers();
+    EXPECT_TRUE(call_leader(coordinator::make_join(2)).is_ok());
+    EXPECT_EQ(send_request("abort_epoch <container: 1 epoch: 2>"), "ok");
+    end_lost_entries();
+    start_servers();
+    start_majority();
+  }
+
+  ErrorCode join_again() { return call_leader(coordinator::make_join(2)).status().code(); }
+};
+
+TEST_F(LostAbortTest, NumberIsClosedOnceTheAbsentCoordinatorReturns) {
+  start_coordinators();
+  EXPECT_EQ(join_again(), ErrorCode::kEpochAborted);
+}
+
+TEST_F(LostAbortTest, KnownIssueNumberIsClosedWhileACoordinatorIsAbsent) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(join_again(), ErrorCode::kEpochAborted), "kEpochAborted");
+}
+
+TEST_F(LostAbortTest, NextEpochIsHigher) {
   EXPECT_GT(call_leader(parse_text("get_container <container: 1>"))
                 ->message.container_info()
                 .next_epoch(),

@@ -158,6 +158,20 @@ TEST_F(RosterTest, AddedCoordinatorsWaitIfAnEarlierOneMayHaveAnOldDisk) {
   EXPECT_EQ(check_snapshot(), "epoch 2");
 }
 
+TEST_F(RosterTest, FormerSoleCoordinatorDoesNotLeadAloneOnItsOldDisk) {
+  SimulatedNode& node = simulation.add_node("sole:1");
+  options_.cluster.coordinator_addresses = {node.get_name()};
+  start_process(node, 0);
+  node.crash(simulation::CrashKind::kProcess);
+  processes_.erase(&node);
+  options_.cluster.coordinator_addresses = {node.get_name(), "added-1:1", "added-2:1"};
+  options_.resize_count = 1;
+  start_process(node, 0);
+  simulation.run_for(3s);
+  EXPECT_THAT(call_node(node, parse_text("get_node_status <>"))->message.node_status().detail(),
+              testing::HasSubstr("waits for answers from 2 of coordinators [1, 2]"));
+}
+
 TEST_F(RosterTest, CoordinatorsWithFullDrivesStoreTheAddition) {
   for (SimulatedNode* node : coordinator_nodes) node->get_disk().get_options().capacity_bytes = 0;
   request_five_coordinators();

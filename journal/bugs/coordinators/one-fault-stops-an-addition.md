@@ -12,3 +12,4 @@ Status: fixed
 
 Counting empty answers without the condition would let a voter with an old disk and a lagging one elect a leader that lacks a commit:
 `AddedCoordinatorsWaitIfAnEarlierOneMayHaveAnOldDisk`. With one of three down, the cluster still pauses between the starts of the two added ones.
+A sole coordinator that restarts waits for both, since it [must not lead on an old disk](gaps-of-rosters-and-salvaged-pins.md).

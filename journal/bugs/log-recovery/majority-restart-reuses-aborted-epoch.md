@@ -7,6 +7,5 @@ Status: fixed
   aborted because the servers still had the earlier batches.
 - **Cause:** joins and aborts wait for no witness, and the restart kept the old log's next number.
 - **Fix:** the restart raises each container's next number by 100,000, as a rebuild does. It does so on intact disks too, which it cannot tell from old ones.
-- **Rejected:** reporting an abort only after a record quorum, since many aborts are caused by servers that are down. Closing the skipped numbers would stop every program that
-  numbers its own epochs. Such a program can therefore still open a lost number explicitly, as a new epoch.
-- **Test:** `LostEntriesTest.NextEpochIsAboveALostAbort`.
+  A returning coordinator also restores the aborts that only it had. Until then, [an explicit number can open](explicit-number-reopens-lost-abort.md).
+- **Tests:** `LostAbortTest`.

@@ -56,6 +56,10 @@ class Container {
   void abort_open_epochs(std::string_view reason, ApplyContext& context) {
     epochs_.abort_open_epochs(reason, context);
   }
+  // Whether `epoch` is above the highest committed one, and was never opened.
+  bool is_unused(EpochNumber epoch) const;
+  // See coordinator/pin_salvage.h. It has no effect unless is_unused().
+  void restore_abort(EpochNumber epoch, ApplyContext& context);
   void skip_epoch_numbers(uint64_t count) {
     if (info_.next_epoch() >= kMaxEpoch - count) return;
     info_.set_next_epoch(epochs_.find_next_epoch(info_.next_epoch() + count - 1, info_));

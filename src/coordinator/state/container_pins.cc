@@ -79,13 +79,14 @@ void Container::add_pin(stored::Pin pin, ApplyContext& context) {
 }
 
 void Container::record_pin_change(uint64_t pin, const ApplyContext& context) {
-  context.changes.has_pin_change = true;
+  // Without a revision, the pin counts as lost until this leader makes its next one.
+  context.changes.has_pin_change |= !context.is_log_unconfirmed;
   if (allows_protocol_9(context.membership.get_map())) {
     retention_.set_pin_revision(pin, context.revision, context.leadership);
   }
 }
 
-// The reader may have renewed the pin while the log lacked it, so it gets a whole time_to_live.
+// The reader could not renew the pin while the log lacked it, so it gets a whole time_to_live.
 void Container::restore_pin(stored::Pin pin, uint64_t remaining_ms, ApplyContext& context) {
   const uint64_t time_to_live_ms = std::max(remaining_ms, pin.info().time_to_live_ms());
   wire::RenewPinRequest renewal;
@@ -198,15 +199,16 @@ void Container::note_retention_change(const Retention::Summary& previous,
 Status Container::renew_pin(const wire::RenewPinRequest& request, const ApplyContext& context,
                             bool may_lack_pins) {
   RETURN_IF_ERROR(validate_renewal(request));
-  if (may_lack_pins && retention_.get_pin_table().is_unknown(request.pin())) {
-    if (request.time_to_live_ms() == 0) return {};  // restore_pin() includes this renewal.
+  // A lease is its own holder. Its client acquires it again after kSnapshotReleased.
+  const bool is_lease = request.client_id() == request.pin();
+  if (may_lack_pins && !is_lease && retention_.get_pin_table().is_unknown(request.pin())) {
     return make_error(ErrorCode::kUnavailable,
-                      "time_to_live of pin {:016x} cannot change until all coordinators have "
-                      "returned; its epoch stays retained",
+                      "only an absent coordinator can have pin {:016x}; if it does, the snapshot "
+                      "stays readable, and its time_to_live starts again when that one returns",
                       request.pin());
   }
   RETURN_IF_ERROR(retention_.renew_pin(request, context.principal, context.uptime_ms));
-  if (!context.is_log_unconfirmed) record_pin_change(request.pin(), context);
+  record_pin_change(request.pin(), context);
   return {};
 }
 

@@ -162,6 +162,10 @@ void StateMachine::restore_pins(const stored::RestorePins& command, ApplyContext
     Container* container = find_or_null(containers_, entry.container());
     if (container) container->restore_pin(entry.pin(), entry.remaining_ms(), context);
   }
+  for (const stored::SalvagedPins::Abort& abort : command.lost().aborts()) {
+    Container* container = find_or_null(containers_, abort.container());
+    if (container) container->restore_abort(abort.epoch(), context);
+  }
   lineage_.end_coordinator_hold(command.coordinator());
   release_held_epochs_if_due(context);
 }
