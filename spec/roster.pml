@@ -16,7 +16,7 @@
    (set >> 6 & 1))
 #define HAS(set, host) ((set) >> host & 1)
 #define IS_MAJORITY(hosts, set) (2 * COUNT((hosts & set)) > COUNT(set))
-#define RECOVERY_QUORUM(set) ((COUNT(set) + 1) / 2)
+#define RECOVERY_QUORUM(set) (set == 1 -> 0 : (COUNT(set) + 1) / 2)
 
 byte old_set, new_set;
 bool is_removal;
@@ -50,6 +50,13 @@ bool is_roster_recorded, is_old_restart_recorded;
 #define RECORDS_ROSTER true
 #endif
 
+/* Any other coordinator starts with the roster of its disk. */
+#ifdef WITHOUT_CONFIG_OF_SOLE_COORDINATOR
+#define READS_COUNT_FROM_CONFIG false
+#else
+#define READS_COUNT_FROM_CONFIG (old_set == 1)
+#endif
+
 /* The command has seen `answering`, and the operator switches off all other hosts if it asks. */
 #ifdef WITHOUT_STATEMENT_FOR_MAJORITY
 #define LACKS_MAJORITY false
@@ -69,6 +76,7 @@ init {
     if
     :: old_set = 31; new_set = 7; is_removal = true
     :: old_set = 127; new_set = 31; is_removal = true
+    :: old_set = 1; new_set = 7
     :: old_set = 7; new_set = 31
     :: old_set = 31; new_set = 127
     :: old_set = 7; new_set = 11; answering = 3  /* Host 3 replaces host 2. */
@@ -101,7 +109,7 @@ end:
        :: recovered = recovered & ~(1 << host) /* It restarts. */
        :: !has_replaced_disk && HAS(running & old_set, host) ->
           has_replaced_disk = true;
-          switched = switched & ~(1 << host);
+          switched = (READS_COUNT_FROM_CONFIG -> switched : switched & ~(1 << host));
           recovered = recovered & ~(1 << host);
           with_entry = with_entry & ~(1 << host)
        /* An empty voter counts fewer answers than this, which only prevents steps. */

@@ -1,7 +1,7 @@
 # Keeping the leaders of two rosters apart
 
 **Problem.** Pins, deletions and queries need no witness, so only the coordinators can exclude a second leader. [Three sequences](../bugs/coordinators/resize-leaves-two-leaders.md)
-gave the old and the new roster a majority each. `spec/roster.pml` finds each without its rule, and none with all, in 1.3 million states.
+gave the old and the new roster a majority each. `spec/roster.pml` finds each without its rule, and none with all.
 
 | Option | Verdict |
 |---|---|

@@ -14,7 +14,7 @@ These options were compared on paper; only the last was built.
 | keep its pins in memory until the leader has them | A crash in between loses them; `spec/lost_entries.pml` shows it. |
 | **write them into its log file, with the record that replaces the entries** | No further file, and no case without evidence. |
 
-A majority restart skips to the second next multiple of 1,000 terms. A voter salvages when it first sees a term beyond its last entry's thousand, so ordinary elections cost nothing.
+A majority restart skips to the second next multiple of 1,000 terms. A voter salvages when it first adopts a term beyond its last entry's thousand, so ordinary elections cost nothing.
 Each pin has the revision of its last change, and is restored only if the log lacks that revision and has not released the pin.
 
 ## Cost

@@ -81,7 +81,6 @@ class RaftLog final : public ReplicatedLog {
     if (is_awaiting_space_) return;
     space_reports_[message.sender()] = {message.space(), runtime_.get_time()};
     if (message.has_append()) record_leader_term(message.term());
-    salvage_log_if_due(message.term() / kTermsPerEra);
     if (message.has_probe() || message.has_probe_result()) {
       receive_probe_or_answer(message);
     } else if (!core_ || is_installing_) {
@@ -92,6 +91,7 @@ class RaftLog final : public ReplicatedLog {
       receive_snapshot_part(message);
     } else if (message.has_append() && message.term() >= state_.term &&
                has_diverged(state_, get_known_commit_index(), message)) {
+      salvage_log_if_due(message.term());
       discard_log(message.sender());
     } else if (!is_vote_for_incomplete_log(message)) {
       deliver_to_core(std::move(message));
@@ -129,8 +129,9 @@ class RaftLog final : public ReplicatedLog {
     return {};
   }
 
-  void change_voter_count(uint32_t voter_count) override {
-    has_grown_ = voter_count > options_.voter_count && !recovery_ && !provisional_position_;
+  void change_voter_count(uint32_t voter_count, bool is_change_fenced) override {
+    has_grown_ = is_change_fenced && voter_count > options_.voter_count && !recovery_ &&
+                 !provisional_position_;
     options_.voter_count = voter_count;
     space_reports_.assign(voter_count, {});
     confirmation_ = TermConfirmation(voter_count);
@@ -202,7 +203,9 @@ class RaftLog final : public ReplicatedLog {
     schedule_delivery();
   }
 
-  void salvage_log_if_due(uint64_t era) {
+  // This voter has `term`, or is about to adopt it, so it stores no entry of an earlier leader.
+  void salvage_log_if_due(uint64_t term) {
+    const uint64_t era = term / kTermsPerEra;
     if (is_empty() || era <= std::max(salvaged_era_, state_.get_position().term / kTermsPerEra)) {
       return;
     }
@@ -313,6 +316,8 @@ class RaftLog final : public ReplicatedLog {
   }
 
   void deliver_to_core(VoterMessage message) {
+    salvage_log_if_due(message.has_append() || message.has_snapshot() ? message.term()
+                                                                      : state_.term);
     core_->receive_message(std::move(message));
     handle_core_output();
     if (!recovery_ && core_->get_time_to_timeout() <= Duration::zero() && !core_->is_leader()) {

@@ -82,8 +82,9 @@ class ReplicatedLog {
   // Restarts an empty voter as if its disk held `snapshot`. The term grows with `index`.
   virtual Status install_first_snapshot(uint64_t index, std::string snapshot) = 0;
   // Recovers again, among `voter_count` voters. docs/internals/coordinator-recovery.md lists the
-  // changes that are safe.
-  virtual void change_voter_count(uint32_t voter_count) = 0;
+  // changes that are safe. Added voters may join without some earlier ones only if
+  // `is_change_fenced`: the listener then keeps those from a majority restart.
+  virtual void change_voter_count(uint32_t voter_count, bool is_change_fenced) = 0;
 
   virtual const LogState& get_state() const = 0;
   virtual std::optional<uint32_t> get_leader() const = 0;

@@ -119,7 +119,8 @@ class ReplicatedCoordinator final : public Coordinator, private consensus::LogLi
     if (coordinator_count_ == table.coordinator_count()) return;
     coordinator_count_ = table.coordinator_count();
     continuity_.set_coordinator_count(coordinator_count_);
-    if (log_) log_->change_voter_count(coordinator_count_);
+    const bool has_roster = state_.get_lineage().get_roster().coordinator_count() != 0;
+    if (log_) log_->change_voter_count(coordinator_count_, /*is_change_fenced=*/has_roster);
   }
 
   Reply install_log(const wire::InstallLogRequest& part) {
