@@ -61,6 +61,10 @@ class ReplicaExport final : public Export {
 
   uint64_t get_estimated_bytes() const override { return estimate_group_bytes(segments_); }
 
+  uint64_t count_released_bytes() const override {
+    return source_.table.count_released_bytes(source_.replica.segments);
+  }
+
   void set_traffic_class(TrafficClass traffic_class) override {
     source_.peers.policy.traffic_class = traffic_class;
   }

@@ -202,6 +202,7 @@ void CatchUp::update_transfer_limit(ReplicaId replica, ServerId source, const St
 }
 
 bool CatchUp::is_urgent(ReplicaId replica) const {
+  if (const Job* const job = find_or_null(jobs_, replica); job && job->was_evicted) return true;
   const auto count = finished_transfer_counts_.find(replica);
   return (count != finished_transfer_counts_.end() &&
           count->second >= kTransferCountBeforeUrgency) ||
@@ -277,7 +278,10 @@ Task<Status> CatchUp::copy_from_any_source(ReplicaId replica) {
     const bool is_local = status.code() == ErrorCode::kNoSpace ||
                           status.code() == ErrorCode::kIoError ||
                           status.code() == ErrorCode::kNotFound;
-    if (is_local) co_return status;
+    // That source is intact, so it is no reason for a salvage.
+    const bool is_evicted = status.code() == ErrorCode::kSnapshotReleased;
+    job.was_evicted |= is_evicted;
+    if (is_local || is_evicted) co_return status;
     if (status.code() == ErrorCode::kCorruption) error = status;
   }
   co_return error;

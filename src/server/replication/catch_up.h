@@ -54,6 +54,7 @@ class CatchUp {
     Time retry_time;
     std::optional<Time> salvage_time;  // The earliest next one; set once all sources have failed.
     bool has_damaged_source = false;
+    bool was_evicted = false;  // A transfer took so long that its source needed the space.
     Time
         transfer_time;  // With `has_damaged_source`: the earliest next one that no salvage follows.
     Status repair_error;

@@ -11,10 +11,6 @@ namespace {
 
 constexpr size_t kMaxOpenStreamCount = 192;
 
-Status make_unknown_transfer_error(uint64_t transfer_id) {
-  return make_error(ErrorCode::kUnavailable, "transfer {} is not open", transfer_id);
-}
-
 // Returns the `slot` of a request, which only those for a coded group have.
 template <typename Request>
 Result<std::optional<uint32_t>> decode_slot(const ClusterState& cluster, const Request& request) {
@@ -76,6 +72,15 @@ Result<ReplicationService::Stream*> ReplicationService::add_stream(StreamKey key
                       context_.id, streams_.size());
   }
   return (streams_[key] = std::make_shared<Stream>(context_.runtime)).get();
+}
+
+Status ReplicationService::make_closed_stream_error(StreamKey key) const {
+  if (streams_.contains(key) && streams_.at(key)->is_evicted()) {
+    return make_error(ErrorCode::kSnapshotReleased,
+                      "server {} needs the space of the released data that transfer {} has kept",
+                      context_.id, key.second);
+  }
+  return make_error(ErrorCode::kUnavailable, "transfer {} is not open", key.second);
 }
 
 Result<std::unique_ptr<storage::Export>> ReplicationService::open_export(
@@ -147,7 +152,7 @@ Task<Result<Reply>> ReplicationService::handle_read_transfer(
   const StreamKey key{connection.id, request.transfer_id()};
   if (!streams_.contains(key)) {
     if (request.part_index() != 0 || !request.has_batch_query()) {
-      co_return make_unknown_transfer_error(request.transfer_id());
+      co_return make_closed_stream_error(key);
     }
     const Result<Stream*> added = add_stream(key);
     CO_RETURN_IF_ERROR(added);
@@ -165,8 +170,10 @@ Task<Result<Reply>> ReplicationService::handle_read_transfer(
 
   const auto lock = co_await stream->mutex.acquire_permit();
   // A duplicate of part 0 can have opened another stream under the key.
-  const auto is_open = [&] { return streams_.contains(key) && streams_.at(key) == stream; };
-  if (!is_open()) co_return make_unknown_transfer_error(request.transfer_id());
+  const auto is_open = [&] {
+    return streams_.contains(key) && streams_.at(key) == stream && !stream->is_evicted();
+  };
+  if (!is_open()) co_return make_closed_stream_error(key);
   if (request.part_index() != stream->next_part_index) {
     co_return make_error(ErrorCode::kInvalidArgument, "part_index is {}; expected {}",
                          request.part_index(), stream->next_part_index);
@@ -316,6 +323,21 @@ void ReplicationService::expire_transfers() {
   const size_t expired_count = std::erase_if(
       streams_, [&](const auto& entry) { return entry.second->last_request_time <= cutoff; });
   if (expired_count != 0) context_.increment_metric("expired_transfers_total", expired_count);
+  if (!streams_.empty()) evict_streams();
+}
+
+// A segment has the data of all groups, so one slow target can keep whole checkpoints allocated.
+// Its stream ends once the disk lacks the space for as much again.
+void ReplicationService::evict_streams() {
+  const uint64_t available_bytes = context_.store.get_usage().available_bytes;
+  for (auto& [key, stream] : streams_) {
+    if (stream->is_evicted()) continue;
+    const uint64_t released_bytes = stream->versions ? stream->versions->count_released_bytes()
+                                                     : stream->batches->count_released_bytes();
+    if (released_bytes <= available_bytes) continue;
+    context_.increment_metric("evicted_transfers_total");
+    stream = std::make_shared<Stream>(context_.runtime);  // A running read keeps the previous one.
+  }
 }
 
 }  // namespace epochstore::server

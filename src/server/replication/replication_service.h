@@ -30,7 +30,7 @@ class ReplicationService {
   static constexpr size_t kMaxConcurrentReadCount = 8;
   static constexpr int kMaxPreparedPartCount = 16;
 
-  // Has either `versions` or `batches`.
+  // Has either `versions` or `batches`, unless it only records that its space was needed.
   struct Stream {
     explicit Stream(Runtime& runtime) : mutex(runtime, 1), last_request_time(runtime.get_time()) {}
 
@@ -44,11 +44,15 @@ class ReplicationService {
     uint64_t next_part_index = 0;
     std::optional<Result<Reply>> prepared_part;  // The one at `next_part_index`.
     Time last_request_time;
+
+    bool is_evicted() const { return !versions && !batches; }
   };
   using StreamKey = std::pair<uint64_t /*connection id*/, uint64_t /*transfer id*/>;
 
   Result<std::unique_ptr<storage::Export>> open_export(const wire::OpenTransferRequest& request);
   Result<Stream*> add_stream(StreamKey key);
+  Status make_closed_stream_error(StreamKey key) const;
+  void evict_streams();
   Task<> prepare_part(std::shared_ptr<Stream> stream, wire::ReadTransferRequest request);
   Task<Result<Reply>> read_timed_part(Stream& stream, const wire::ReadTransferRequest& request);
   Task<Result<Reply>> read_part(Stream& stream, const wire::ReadTransferRequest& request);

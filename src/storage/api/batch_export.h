@@ -67,6 +67,7 @@ class BatchExport {
   // Of its later fetches of fragments.
   virtual void set_traffic_class(TrafficClass traffic_class) = 0;
   virtual bool is_finished() const = 0;
+  virtual uint64_t count_released_bytes() const = 0;  // See Export.
   // Returns the encodings of the next batches, of about `max_bytes`. The work of a call is bounded,
   // so the result can be empty before the end. The first call makes the selected batches durable,
   // and keeps their segments alive until they are read.

@@ -49,6 +49,8 @@ class Export {
 
   virtual TransferRange get_range() const = 0;
   virtual uint64_t get_estimated_bytes() const = 0;
+  // The space that it keeps allocated, although the store has released it.
+  virtual uint64_t count_released_bytes() const = 0;
   // Of its later fetches of fragments; initially TrafficClass::kBackground.
   virtual void set_traffic_class(TrafficClass traffic_class) = 0;
   // Returns the next self-checksummed part, of about `max_bytes`; an empty one at the end. One

@@ -90,6 +90,20 @@ const Replica& ReplicaTable::get_replica(ReplicaId id) const {
   return replica != nullptr ? **replica : kEmptyReplica;
 }
 
+uint64_t ReplicaTable::count_released_bytes(const Segment& segment) const {
+  if (segment.has_pending_groups()) return 0;
+  const auto* const installed =
+      find_or_null(get_segments(ContainerId(segment.info.container())), segment.info.id());
+  const uint64_t byte_count = segment.get_stored_bytes();
+  return byte_count - std::min(byte_count, installed ? installed->segment->get_stored_bytes() : 0);
+}
+
+uint64_t ReplicaTable::count_released_bytes(const SegmentList& segments) const {
+  uint64_t byte_count = 0;
+  for (const auto& segment : segments) byte_count += count_released_bytes(*segment);
+  return byte_count;
+}
+
 const InstalledSegments& ReplicaTable::get_segments(ContainerId container) const {
   static const InstalledSegments kNoSegments;
   const auto position = segments_.find(container);

@@ -52,6 +52,9 @@ class ReplicaTable {
   // Those that any replica of the container uses.
   const InstalledSegments& get_segments(ContainerId container) const;
   SegmentBytes get_segment_bytes(ContainerId container) const;
+  // The part of `segment` that is allocated only because a reader refers to it.
+  uint64_t count_released_bytes(const Segment& segment) const;
+  uint64_t count_released_bytes(const SegmentList& segments) const;
 
   // These create the replica if needed. All changes of one loop step become durable together.
   const Replica& create_replica(ReplicaId id);

@@ -55,6 +55,10 @@ class SalvageExport final : public Export {
     return estimate_group_bytes(gap_finder_.get_segments());
   }
 
+  uint64_t count_released_bytes() const override {
+    return source_.table.count_released_bytes(source_.replica.segments);
+  }
+
   void set_traffic_class(TrafficClass traffic_class) override {
     source_.peers.policy.traffic_class = traffic_class;
   }

@@ -33,6 +33,7 @@ class InstalledBatches {
   // Releases the holds of each container in which they alone keep more bytes than its installed
   // segments have, since a transfer is then smaller, or more than half of the available space.
   void enforce_space_limit();
+  const ReplicaTable& get_table() const { return table_; }
   void release_holds() { held_segments_.clear(); }
 
  private:

@@ -37,6 +37,14 @@ class SegmentBatchExport final : public BatchExport {
     return has_started_ && unread_segments_.empty() && unsent_batches_.empty();
   }
 
+  uint64_t count_released_bytes() const override {
+    uint64_t byte_count = 0;
+    for (const auto& [key, unread] : unread_segments_) {
+      byte_count += installed_.get_table().count_released_bytes(*unread.segment);
+    }
+    return byte_count;
+  }
+
   Task<Result<BufferList>> read_part(size_t max_bytes) override {
     if (!std::exchange(has_started_, true)) CO_RETURN_IF_ERROR(co_await collect_segments());
     if (unsent_batches_.empty()) CO_RETURN_IF_ERROR(co_await read_next_batches(max_bytes));
