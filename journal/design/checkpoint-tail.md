@@ -94,6 +94,8 @@ The target of 15.5 s is missed narrowly with idle time, and widely without it.
 | Skipping a server before all others if its *writers* get less than 40% of the median rate, instead of a third with its catch-up | Back to back: 14.8, 15.6, 16.5, 20.1. But a server at 60% that was catching up then passed one that lacked a whole epoch, and that commit took 7.4 s (`WritersWaitForASlowHostWhereAnotherMemberCatchesUp`). A third without the catch-up gave 14.8, 17.3, 16.5, 18.8, and one half with it 14.8, 15.6, 18.0, 22.2. |
 | A verdict after 2 or 3 s below 90%, instead of 4 | Not built. In the real samples, the servers that 4 s misses were at most 1.3 s late. |
 
+The [next design](skipped-members.md) replaced the order, and with it change 8.
+
 ## Limits
 
 - **Back to back, skipping only postpones the cost.** A skipped second must be fetched as eight, from the links of the next epoch, and the server that fetches it is skipped again. With 40 servers, two epochs take

@@ -207,6 +207,7 @@ void Leader::answer_heartbeat(const Requester& requester, const wire::HeartbeatR
     contacts_.record_contact(requester.principal, entry.client_id());
     leases_.record_heartbeat(requester.principal, entry);
     quotas_.record_heartbeat(requester.principal, entry);
+    monitor_.record_heartbeat(requester.principal, entry);
   };
   record_heartbeat(heartbeat);
   std::ranges::for_each(heartbeat.merged(), record_heartbeat);
@@ -218,7 +219,7 @@ void Leader::answer_heartbeat(const Requester& requester, const wire::HeartbeatR
   for (const ServerId server : monitor_.get_suspected_servers()) {
     response.add_suspected_servers(server.value);
   }
-  monitor_.get_skip_order().describe(response);
+  monitor_.get_skip_planner().describe_plan(response);
   context_.connections.send_response(requester, message);
 }
 

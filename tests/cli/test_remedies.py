@@ -21,6 +21,7 @@ OTHER_TESTS = {
     "rebuild_no_space": "DrainLeavesRoomForTheNextCheckpoint",
     "repair_failed": "FailedRepairIsAProblemWithItsCause",
     "resize_unfinished": "test_replacement_in_an_unfinished_removal_needs_the_lost_hosts_off",
+    "server_too_slow": "DrainOfAServerThatIsTooSlowEndsItsProblem",
     "upgrade_required": "test_interrupted_upgrade",
     "witness_removed": "RemovedWitnessIsAProblemUntilItIsReplaced",
 }

@@ -34,7 +34,7 @@ TEST_F(SpeedBugTest, KnownIssueRebuildOfLargeRecordsLeavesTheLinksToACheckpoint)
   start_cluster({.server_count = 8,
                  .writer_count = 8,
                  .server_mbit = 20,
-                 .epoch_bytes = 48'000'000,
+                 .epoch_bytes = 96'000'000,
                  .chunk_bytes = 1'000'000,
                  .rack_count = 4});
   run_checkpoint();

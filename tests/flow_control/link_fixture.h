@@ -114,6 +114,11 @@ class LinkFixture : public testing::Test {
     }
   }
 
+  // Commits one value a second to another container, until the test ends.
+  void start_periodic_job() {
+    tasks_.spawn(commit_periodically(*simulation_.run_task(cores_.back().create_container("log"))));
+  }
+
   // Starts one job of `rank_count` processes, each on a host of its own. `rank_bytes` is at
   // most that of the shape's ranks.
   void start_large_job(uint32_t rank_count, uint64_t rank_bytes) {
@@ -285,6 +290,20 @@ class LinkFixture : public testing::Test {
     const MemoryView source{get_payload(1).data(), byte_count};
     EXPECT_EQ((co_await writer->write(*array, selection, source)).to_string(), "ok");
     EXPECT_EQ((co_await writer->commit()).status().to_string(), "ok");
+  }
+
+  Task<> commit_periodically(ContainerClient container) {
+    const EpochOptions options{"run"};
+    for (EpochNumber epoch = 1;; ++epoch) {
+      const auto writer = *co_await container.open_epoch(epoch, options);
+      const ArraySpec spec{DataType::kUint8, {1}, {1}};
+      const auto array = *co_await writer->require_array("array", spec);
+      const Selection selection = Hyperslab{{0}, {1}};
+      const MemoryView source{"x", 1};
+      EXPECT_EQ((co_await writer->write(*array, selection, source)).to_string(), "ok");
+      EXPECT_EQ((co_await writer->commit()).status().to_string(), "ok");
+      co_await client_nodes_.back()->sleep_for(std::chrono::seconds(1));
+    }
   }
 
   Task<> read_other_job(ContainerClient container, uint64_t byte_count, uint32_t rank) {

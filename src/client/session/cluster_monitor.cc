@@ -6,6 +6,7 @@
 
 #include "client/session/map_response.h"
 #include "common/error.h"
+#include "common/lookup.h"
 #include "protocol/packed_map.h"
 #include "protocol/timeouts.h"
 
@@ -97,9 +98,9 @@ const google::protobuf::RepeatedPtrField<wire::Member>& ClusterMonitor::get_memb
   return entry->second.members();
 }
 
-std::optional<uint32_t> ClusterMonitor::find_skip_order(ServerId server) const {
-  const auto entry = skip_orders_.find(server);
-  return entry != skip_orders_.end() ? std::optional(entry->second) : std::nullopt;
+bool ClusterMonitor::may_skip(ServerId server, GroupId group) const {
+  const auto* const groups = find_or_null(awaited_groups_, server);
+  return groups != nullptr && !std::binary_search(groups->begin(), groups->end(), group.value);
 }
 
 void ClusterMonitor::observe_map_version(uint64_t version) {
@@ -124,6 +125,10 @@ void ClusterMonitor::report_silent_server(ServerId server) {
   request_refresh();
 }
 
+void ClusterMonitor::report_skipped_server(ServerId server, bool has_failed) {
+  if (skipped_servers_.emplace(server, has_failed).second) schedule_heartbeat();
+}
+
 void ClusterMonitor::set_lease_timeout(std::optional<Duration> writer_timeout) {
   lease_timeout_ = writer_timeout;
   if (writer_timeout) min_lease_timeout_ = std::min(min_lease_timeout_, *writer_timeout);
@@ -137,6 +142,7 @@ void ClusterMonitor::schedule_heartbeat() {
   Duration period = is_refresh_requested_ ? interval : timeouts.idle_client_heartbeat_interval;
   // The leader applies writer_timeout between the epochs of a run too.
   period = std::min(period, std::max(interval, min_lease_timeout_ / kHeartbeatsPerLease));
+  if (!skipped_servers_.empty()) period = std::min(period, timeouts.writer_heartbeat_interval);
   if (lease_timeout_) {
     period = std::min(
         {period, timeouts.writer_heartbeat_interval, *lease_timeout_ / kHeartbeatsPerLease});
@@ -155,6 +161,12 @@ Task<> ClusterMonitor::send_heartbeat() {
   request.mutable_heartbeat()->set_is_refresh(is_refresh);
   for (const ServerId server : std::exchange(silent_servers_, {}))
     request.mutable_heartbeat()->add_silent_servers(server.value);
+  for (const auto& [server, has_failed] : std::exchange(skipped_servers_, {})) {
+    wire::HeartbeatRequest& heartbeat = *request.mutable_heartbeat();
+    (has_failed ? heartbeat.mutable_skipped_failed_servers()
+                : heartbeat.mutable_skipped_slow_servers())
+        ->Add(server.value);
+  }
   if (handlers_.fill_heartbeat) handlers_.fill_heartbeat(*request.mutable_heartbeat());
 
   const Response response = co_await call(std::move(request), wire::Message::kHeartbeatResponse);
@@ -162,17 +174,11 @@ Task<> ClusterMonitor::send_heartbeat() {
     const wire::HeartbeatResponse& heartbeat = response->message.heartbeat_response();
     suspected_servers_.clear();
     for (const uint32_t server : heartbeat.suspected_servers()) suspected_servers_.emplace(server);
-    const std::set<ServerId> previous_slow_servers = std::exchange(slow_servers_, {});
-    for (const uint32_t server : heartbeat.slow_servers()) {
-      slow_servers_.emplace(server);
-      if (previous_slow_servers.contains(ServerId(server))) continue;
+    const auto previous_groups = std::exchange(awaited_groups_, {});
+    for (const wire::HeartbeatResponse::SlowServer& plan : heartbeat.slow_server_plans()) {
+      awaited_groups_.emplace(plan.server(), plan.awaited_groups());
+      if (previous_groups.contains(ServerId(plan.server()))) continue;
       runtime_.get_metrics().increment("client_lagging_servers_total");
-    }
-    skip_orders_.clear();
-    for (int index = 0;
-         index < std::min(heartbeat.skipped_servers_size(), heartbeat.skip_orders_size());
-         ++index) {
-      skip_orders_.emplace(heartbeat.skipped_servers(index), heartbeat.skip_orders(index));
     }
     observe_map_version(heartbeat.map_version());
   } else if (response.status().code() == ErrorCode::kTimeout && handlers_.on_unreachable) {

@@ -46,9 +46,9 @@ class ClusterMonitor {
   // The reference is valid until the map changes.
   const google::protobuf::RepeatedPtrField<wire::Member>& get_members(GroupId group) const;
   bool is_suspected(ServerId server) const { return suspected_servers_.contains(server); }
-  bool is_slow(ServerId server) const { return slow_servers_.contains(server); }
-  // Of the servers that may lack batches, those with a lower value were skipped first.
-  std::optional<uint32_t> find_skip_order(ServerId server) const;
+  bool is_slow(ServerId server) const { return awaited_groups_.contains(server); }
+  // The server is slow, and is the member that the leader lets `group` give up.
+  bool may_skip(ServerId server, GroupId group) const;
 
   // Fetches the map if `version` is newer than the loaded one.
   void observe_map_version(uint64_t version);
@@ -56,6 +56,8 @@ class ClusterMonitor {
   void request_refresh();
   // Asks the leader to probe a server that owes this client a response.
   void report_silent_server(ServerId server);
+  // Tells the leader that the server lacks a batch, since it has failed or as may_skip() allows.
+  void report_skipped_server(ServerId server, bool has_failed);
   // Sets the shortest writer_timeout of the open epochs; empty if there is none.
   void set_lease_timeout(std::optional<Duration> writer_timeout);
 
@@ -76,9 +78,11 @@ class ClusterMonitor {
   bool is_fetching_map_ = false;
   uint64_t deferred_map_version_ = 0;  // The highest observed during the running fetch.
   std::set<ServerId> suspected_servers_;
-  std::set<ServerId> slow_servers_;
-  std::map<ServerId, uint32_t> skip_orders_;
-  std::set<ServerId> silent_servers_;  // For the next heartbeat.
+  // By slow server; see wire::HeartbeatResponse::SlowServer.
+  std::map<ServerId, google::protobuf::RepeatedField<uint32_t>> awaited_groups_;
+  // These two are for the next heartbeat.
+  std::set<ServerId> silent_servers_;
+  std::set<std::pair<ServerId, bool /*has_failed*/>> skipped_servers_;
 
   std::optional<Duration> lease_timeout_;
   Duration min_lease_timeout_ = Duration::max();  // Of all epochs that this client has joined.

@@ -172,9 +172,10 @@ void BatchSender::update_deferral(PendingBatch& pending) {
 }
 
 bool BatchSender::can_reach_quorum_without_deferred(const PendingBatch& pending) {
-  return pending.count_copies([this](const BatchTarget& target) {
+  return pending.count_copies([&](const BatchTarget& target) {
     return !target.is_departing && !target.is_deferrable &&
-           (target.delivery == Delivery::kAcknowledged || !is_impaired(target));
+           (target.delivery == Delivery::kAcknowledged ||
+            (!is_unreachable(target) && !may_give_up(pending, target)));
   }) >= kMinCopyCount;
 }
 
@@ -458,40 +459,54 @@ bool BatchSender::is_link_blocked(ServerId server) {
          (queues_[server.value].is_blocking ? PeerHealth::kSilent : PeerHealth::kDown);
 }
 
-// Of two impaired members, all writers wait for the same one. Otherwise neither would hold the
-// whole group, and the commit would need a repair. They skip one that makes no progress at all, or
-// else the one that already lacks batches. Between equals, the choice differs between groups, so
-// that they share that load.
-bool BatchSender::is_preferred_to(const BatchTarget& member, const BatchTarget& lagging_member,
-                                  GroupId group) const {
-  // The commit cannot count what a suspected member has acknowledged.
-  if (monitor_.is_suspected(member.server) && !is_stalled(lagging_member.server)) return false;
-  const auto find_order = [this](ServerId server) {
-    return is_stalled(server) ? 0 : monitor_.find_skip_order(server);
+bool BatchSender::may_give_up(const PendingBatch& pending, const BatchTarget& target) const {
+  return is_stalled(target.server) || monitor_.may_skip(target.server, pending.batch.group);
+}
+
+// A learner cannot certify. Of two stalled members, all writers wait for the same one, since
+// otherwise neither would hold the whole group.
+bool BatchSender::can_replace(const BatchTarget& member, const BatchTarget& skipped_member,
+                              GroupId group) const {
+  if (member.is_learner || member.server == skipped_member.server) return false;
+  const auto hash_server = [group](ServerId server) {
+    return compute_hash64({}, uint64_t{group.value} << 32 | server.value);
   };
-  const auto get_priority = [&](ServerId server) {
-    return std::pair(find_order(server),
-                     compute_hash64({}, uint64_t{group.value} << 32 | server.value));
-  };
-  return !find_order(member.server) ||
-         get_priority(member.server) > get_priority(lagging_member.server);
+  return !is_stalled(member.server) ||
+         (is_stalled(skipped_member.server) &&
+          hash_server(member.server) > hash_server(skipped_member.server));
 }
 
 bool BatchSender::can_skip(const PendingBatch& pending, const BatchTarget& target) {
-  if (has_failed(target)) return true;
-  const auto is_preferred_copy = [&](const BatchTarget& other) {
+  // The leader easily suspects a slow server, which would then lose its whole queue at once.
+  const bool is_only_suspected = monitor_.is_slow(target.server) && !has_declined(target) &&
+                                 !is_failing(target) &&
+                                 links_.get_link(target.server).is_responding();
+  if (has_failed(target) && !is_only_suspected) return true;
+  const auto is_copy = [&](const BatchTarget& other) {
     return other.delivery == Delivery::kAcknowledged &&
-           is_preferred_to(other, target, pending.batch.group);
+           can_replace(other, target, pending.batch.group);
   };
   return (queues_[target.server.value].is_skipped || is_stalled(target.server)) &&
-         pending.count_copies(is_preferred_copy) >= kMinCopyCount;
+         may_give_up(pending, target) && pending.count_copies(is_copy) >= kMinCopyCount;
+}
+
+void BatchSender::report_skipped_members(const PendingBatch& pending) {
+  runtime_.get_metrics().increment("client_skipped_replicas_total");
+  for (const BatchTarget& target : pending.targets) {
+    if (target.delivery == Delivery::kAcknowledged || target.delivery == Delivery::kDeferred ||
+        target.is_learner) {
+      continue;
+    }
+    monitor_.report_skipped_server(target.server, has_failed(target) || is_stalled(target.server));
+  }
 }
 
 bool BatchSender::is_awaited(const PendingBatch& pending, const BatchTarget& lagging_member) {
-  return pending.count_copies([&](const BatchTarget& other) {
+  const auto may_be_copy = [&](const BatchTarget& other) {
     return (other.delivery == Delivery::kAcknowledged || !is_unreachable(other)) &&
-           is_preferred_to(other, lagging_member, pending.batch.group);
-  }) < kMinCopyCount;
+           can_replace(other, lagging_member, pending.batch.group);
+  };
+  return !may_give_up(pending, lagging_member) || pending.count_copies(may_be_copy) < kMinCopyCount;
 }
 
 // A batch that waits for one lagging member stays queued for the others, and would take their links
@@ -540,7 +555,7 @@ void BatchSender::evaluate_batch(PendingBatch& pending) {
           return target.delivery == Delivery::kAcknowledged ||
                  target.delivery == Delivery::kDeferred || can_skip(pending, target);
         })) {
-      runtime_.get_metrics().increment("client_skipped_replicas_total");
+      report_skipped_members(pending);
       complete_batch(pending, {});
     }
   } else if (pending.targets.size() - count_targets(Delivery::kRefused) < min_member_count) {

@@ -83,9 +83,11 @@ class BatchSender {
   }
   // The connection has failed, or is silent while the writer has nothing else to wait for.
   bool is_link_blocked(ServerId server);
-  bool is_preferred_to(const BatchTarget& member, const BatchTarget& lagging_member,
-                       GroupId group) const;
+  bool may_give_up(const PendingBatch& pending, const BatchTarget& target) const;
+  bool can_replace(const BatchTarget& member, const BatchTarget& skipped_member,
+                   GroupId group) const;
   bool can_skip(const PendingBatch& pending, const BatchTarget& target);
+  void report_skipped_members(const PendingBatch& pending);
   bool is_awaited(const PendingBatch& pending, const BatchTarget& lagging_member);
   void prioritize_awaited_batches(ServerId lagging_server);
   bool has_current_map(const PendingBatch& pending) const;

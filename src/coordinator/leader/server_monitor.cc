@@ -24,6 +24,17 @@ wire::Problem describe_stuck_learners(ServerId server) {
   return problem;
 }
 
+wire::Problem describe_excess_backlog(ServerId server) {
+  wire::Problem problem = make_problem(
+      "server_too_slow",
+      fmt::format("server-{} is slow and does not catch up between epochs, so writers wait for it",
+                  server),
+      fmt::format("repair its link or disk, or move its replicas with `epochstore node drain {}`",
+                  server));
+  problem.set_allows_restart(true);
+  return problem;
+}
+
 }  // namespace
 
 ServerMonitor::ServerMonitor(LeaderContext& context) : context_(context) { handle_changes({}); }
@@ -40,7 +51,7 @@ void ServerMonitor::handle_changes(const Changes& changes) {
         servers_[copy.server].last_missed_commit = commit.id;
       }
     }
-    skip_order_.handle_commit();
+    skip_planner_.record_commit(commit);
   }
   for (const uint64_t container : changes.containers) {
     if (!context_.state.get_containers().contains(container))
@@ -63,6 +74,10 @@ void ServerMonitor::handle_tick() {
       suspected_servers_.push_back(server);
       servers_[server].up_since_ms = context_.get_uptime_ms();
       if (!std::ranges::binary_search(previous_servers, server)) record_suspicion(server);
+      // It may have the previous leader's verdict.
+      if (!servers_[server].was_seen && get_down_duration(server) != Duration::zero()) {
+        slow_server_detector_.end_session(server);
+      }
     }
     if (membership.get_server(server).state() == wire::ServerEntry::REMOVED ||
         membership.get_groups_of(server).empty()) {
@@ -71,7 +86,7 @@ void ServerMonitor::handle_tick() {
     ++active_count;
     down_count += is_down;
   }
-  update_skip_order();
+  skip_planner_.handle_tick(suspected_servers_);
   if (down_count > std::max<size_t>(kMinCopyCount, active_count / 10)) {
     widespread_suspicion_end_time_ = context_.get_time() + context_.settings.lag_timeout;
   }
@@ -85,32 +100,11 @@ void ServerMonitor::handle_tick() {
   window_start_time_ = context_.get_time();
 }
 
-void ServerMonitor::update_skip_order() {
-  const std::vector<ServerId>& slow_servers = slow_server_detector_.get_slow_servers();
-  const auto has_open_epoch = [](const auto& entry) {
-    return !entry.second.get_open_epochs().empty();
-  };
-  skip_order_.update(
-      {.suspected_servers = suspected_servers_,
-       .slow_servers = slow_servers,
-       .has_open_epoch = (!suspected_servers_.empty() || !slow_servers.empty()) &&
-                         std::ranges::any_of(context_.state.get_containers(), has_open_epoch),
-       .is_very_slow =
-           [this](ServerId server) { return slow_server_detector_.is_very_slow(server); },
-       .is_catching_up = [this](ServerId server) { return is_catching_up(server); }});
-}
-
-// A replica that cannot catch up must not keep writers from skipping other servers for ever.
-bool ServerMonitor::is_catching_up(ServerId server) const {
-  if (!is_up(server) ||
-      context_.get_time() - get_progress_time(server) >= context_.settings.lag_timeout) {
-    return false;
+void ServerMonitor::record_heartbeat(const Principal& principal,
+                                     const wire::HeartbeatRequest& heartbeat) {
+  if (principal.access == Access::kCluster || principal.access == Access::kReadWrite) {
+    skip_planner_.record_heartbeat(heartbeat);
   }
-  const Membership& membership = context_.get_membership();
-  return std::ranges::any_of(membership.get_groups_of(server), [&](GroupId group) {
-    const wire::Member& member = *find_member(membership.get_group(group), server);
-    return !member.is_learner() && replicas_.get_lag(group, member) == ReplicaTracker::Lag::kLate;
-  });
 }
 
 void ServerMonitor::record_learner_waits(Duration elapsed) {
@@ -281,6 +275,7 @@ Duration ServerMonitor::get_inherited_down_duration(ServerId server) const {
 }
 
 void ServerMonitor::collect_timers(TimerSet& timers) const {
+  skip_planner_.collect_timers(timers);
   for (const ServerId id : servers_.get_ids()) {
     if (context_.get_membership().get_groups_of(id).empty()) continue;
     // The time in which a server may still be starting counts too, or short terms would add none.
@@ -378,6 +373,7 @@ wire::ClusterStatus ServerMonitor::describe_cluster() const {
                                          session->remaining_transfer_bytes);
     }
     if (has_stuck_learners(id)) *status.add_problems() = describe_stuck_learners(id);
+    if (skip_planner_.has_excess_backlog(id)) *status.add_problems() = describe_excess_backlog(id);
   }
   const uint64_t uptime_ms = context_.get_uptime_ms();
   for (const uint64_t end_ms :

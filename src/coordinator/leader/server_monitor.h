@@ -6,7 +6,7 @@
 #include "coordinator/leader/leader_context.h"
 #include "coordinator/leader/overload_detector.h"
 #include "coordinator/leader/replica_tracker.h"
-#include "coordinator/leader/skip_order.h"
+#include "coordinator/leader/skip_planner.h"
 #include "coordinator/leader/slow_server_detector.h"
 #include "coordinator/leader/space_monitor.h"
 #include "protocol/rpc/adaptive_timeout.h"
@@ -29,6 +29,7 @@ class ServerMonitor {
   // Calls `on_progress` for each container in which one of the server's replicas has changed.
   void record_report(ServerId server, const wire::ServerReport& report,
                      absl::FunctionRef<void(uint64_t)> on_progress);
+  void record_heartbeat(const Principal& principal, const wire::HeartbeatRequest& heartbeat);
   // The server was probed, so its next report is due now.
   void expect_report(ServerId server);
   void reset_report_delay(ServerId server) { servers_[server].due_time = context_.get_time(); }
@@ -118,8 +119,7 @@ class ServerMonitor {
   stored::Witness make_witness(GroupId group, const wire::Member& member) const;
 
   const SlowServerDetector& get_slow_server_detector() const { return slow_server_detector_; }
-  // As of the last tick.
-  const SkipOrder& get_skip_order() const { return skip_order_; }
+  const SkipPlanner& get_skip_planner() const { return skip_planner_; }
   const ReplicaTracker& get_replicas() const { return replicas_; }
   const SpaceMonitor& get_space() const { return space_; }
   wire::ClusterStatus describe_cluster() const;
@@ -159,8 +159,6 @@ class ServerMonitor {
   // Zero if this leader has seen the server work, or an outage of most servers.
   Duration get_inherited_down_duration(ServerId server) const;
   void record_suspicion(ServerId server) const;
-  void update_skip_order();
-  bool is_catching_up(ServerId server) const;
   void record_learner_waits(Duration elapsed);
   MemberMask find_lagging_members(GroupId group, ReplicaTracker::Lag max_lag,
                                   absl::FunctionRef<bool(ServerId)> is_server_up) const;
@@ -170,7 +168,7 @@ class ServerMonitor {
                            [this] { return context_.get_uptime_ms(); }};
   SpaceMonitor space_{context_, [this](ServerId server) { return is_up(server); }};
   SlowServerDetector slow_server_detector_{context_.settings.slow_server_timeout};
-  SkipOrder skip_order_;
+  SkipPlanner skip_planner_{context_, slow_server_detector_, replicas_};
   OverloadDetector overload_{context_.timeouts.overload_learner_delay};
   IdVector<ServerId, Server> servers_;
   std::vector<ServerId> suspected_servers_;

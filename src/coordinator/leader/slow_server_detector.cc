@@ -1,7 +1,6 @@
 #include "coordinator/leader/slow_server_detector.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace epochstore::coordinator {
 namespace {
@@ -15,13 +14,12 @@ constexpr double kToleratedDelayFraction = 0.25;
 // Beyond this many verdicts, each such fraction of the servers costs a further tolerated delay.
 constexpr double kFreeVerdictCount = 2;
 constexpr double kVerdictFractionPerDelay = 0.015;
-// Below this fraction, waiting for a server costs more than repairing another member.
-constexpr double kVerySlowRateFraction = 1.0 / 3;
 // While the median is below this fraction of its peak, slow writers set the rates, and unevenly.
 constexpr double kMinPeakFraction = 0.5;
 // Servers with this fraction of the evidence get their verdict together with the first one.
 constexpr double kCohortFraction = 0.75;
-constexpr double kSampleWeight = 0.4;
+// A catch-up takes half of the link while writers wait.
+constexpr double kMaxFetchFraction = 0.9;
 constexpr double kSaturatedTimeFraction = 0.9;
 // From this fraction on, the rate during the backlog bounds what a server can be expected to take.
 constexpr double kMinBacklogTimeFraction = 0.25;
@@ -56,7 +54,7 @@ bool SlowServerDetector::Backlog::is_behind(std::chrono::duration<double> min_de
 
 void SlowServerDetector::start_session(ServerId id, const std::string& host_name) {
   if (!servers_.contains(id)) servers_.resize(id.value + 1);
-  end_session(id);
+  if (servers_[id].host != nullptr) end_session(id);
   servers_[id].host = &hosts_[host_name];
   ++servers_[id].host->server_count;
 }
@@ -90,8 +88,6 @@ void SlowServerDetector::record_load(ServerId id, const wire::InboundLoad& load,
   Host& host = *server.host;
   host.sample_rate += rate - std::exchange(server.sample_rate, rate);
   const double host_rate = std::max(host.sample_rate, 0.0) / static_cast<double>(host.server_count);
-  if (is_saturated)
-    server.saturated_rate = std::lerp(server.saturated_rate.value_or(rate), rate, kSampleWeight);
   host.rate_per_server.add_sample(host_rate, backlog_fraction);
   host.was_saturated |= is_saturated;
   if (++new_sample_count_ > servers_.size() / kMedianUpdatesPerInterval) update_median();
@@ -103,10 +99,12 @@ void SlowServerDetector::record_load(ServerId id, const wire::InboundLoad& load,
   // The sources can limit a server that only fetches, so that is no reason for a new verdict.
   const bool is_only_fetching = fetch_rate != 0 && load.batch_count() == start.batch_count();
   if (backlog_fraction < kMinBacklogTimeFraction || is_only_fetching) {
-    server.backlog = {};
+    server.backlog = server.write_backlog = {};
   } else if (is_saturated &&
              median_bytes_per_second_ >= kMinPeakFraction * peak_median_bytes_per_second_) {
     server.backlog.add_sample(elapsed, judged_rate, median_bytes_per_second_);
+    server.write_backlog.add_sample(elapsed, judged_rate, median_bytes_per_second_);
+    if (fetch_rate > kMaxFetchFraction * rate) server.write_backlog = {};
   }
   // Unless the others have been saturated, their rate is that of bursts, and too inexact.
   const bool is_behind =
@@ -131,13 +129,21 @@ void SlowServerDetector::end_session(ServerId id) {
   std::erase(slow_servers_, id);
 }
 
+void SlowServerDetector::restore_verdict(ServerId id) {
+  if (!servers_.contains(id)) servers_.resize(id.value + 1);
+  slow_servers_.push_back(id);
+}
+
 bool SlowServerDetector::is_slow(ServerId server) const {
   return std::ranges::count(slow_servers_, server) != 0;
 }
 
-bool SlowServerDetector::is_very_slow(ServerId server) const {
-  return is_slow(server) && servers_[server].saturated_rate.value_or(0) <
-                                kVerySlowRateFraction * median_bytes_per_second_;
+Duration SlowServerDetector::estimate_delay(ServerId server) const {
+  const Backlog& backlog = servers_[server].write_backlog;
+  const double slowdown = backlog.median_byte_count / std::max(backlog.byte_count, 1.0);
+  const double seconds = std::chrono::duration<double>(backlog.duration).count() * (slowdown - 1);
+  return std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(std::clamp(seconds, 0.0, kMaxEstimateSeconds)));
 }
 
 Duration SlowServerDetector::estimate_transfer_time(uint64_t batch_count) const {
@@ -162,7 +168,7 @@ void SlowServerDetector::update_verdict(ServerId id, Duration sample_duration,
     add_verdicts(id);
   } else {
     server.contrary_duration = {};
-    server.backlog = {};
+    server.backlog = server.write_backlog = {};
     std::erase(slow_servers_, id);
   }
 }

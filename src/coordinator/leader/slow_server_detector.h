@@ -30,10 +30,12 @@ class SlowServerDetector {
   // `fetched_bytes` is the part of the load that its own catch-up and repairs have fetched.
   void record_load(ServerId id, const wire::InboundLoad& load, uint64_t fetched_bytes);
   void end_session(ServerId id);
+  // Continues the previous leader's verdict, before the server's first session.
+  void restore_verdict(ServerId id);
 
   bool is_slow(ServerId server) const;
-  // It is slow, and its recent samples have less than a third of the median's rate.
-  bool is_very_slow(ServerId server) const;
+  // The time in which the server would receive what it has fallen behind in its current backlog.
+  Duration estimate_delay(ServerId server) const;
   const std::vector<ServerId>& get_slow_servers() const { return slow_servers_; }
   // The time in which a healthy server would receive that many batches of the recent mean size.
   // Zero if its rate is unknown, because most servers were never saturated.
@@ -72,9 +74,9 @@ class SlowServerDetector {
     std::optional<wire::InboundLoad> sample_start;
     uint64_t fetched_bytes = 0;  // At `sample_start`.
     double sample_rate = 0;
-    std::optional<double> saturated_rate;  // The moving average of its saturated samples.
     Duration contrary_duration{};
     Backlog backlog;
+    Backlog write_backlog;  // Its end, since the server last received mostly its own catch-up.
   };
 
   Duration get_sample_interval() const { return timeout_ / kSampleCount; }

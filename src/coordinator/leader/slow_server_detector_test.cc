@@ -114,12 +114,11 @@ TEST_F(SlowServerDetectorTest, ACatchUpBesideWritesKeepsAVerdictButCausesNone) {
   EXPECT_THAT(detector_.get_slow_servers(), ElementsAre(ServerId(0)));
 }
 
-TEST_F(SlowServerDetectorTest, AVerdictLastsBelowNinetyPercentAndHasTwoDegrees) {
+TEST_F(SlowServerDetectorTest, AVerdictHasADelayAndLastsBelowNinetyPercent) {
   report_loads(5s, {250, 100}, {1000, 100});
-  EXPECT_TRUE(detector_.is_very_slow(ServerId(0)));
+  EXPECT_NEAR(detector_.estimate_delay(ServerId(0)) / 1.0s, 13, 2);
   report_loads(10s, {800, 100}, {1000, 100});
   EXPECT_TRUE(detector_.is_slow(ServerId(0)));
-  EXPECT_FALSE(detector_.is_very_slow(ServerId(0)));
 }
 
 TEST_F(SlowServerDetectorTest, AStragglerNeedsADelayAndASaturatedMedian) {
