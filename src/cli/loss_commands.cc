@@ -11,6 +11,7 @@
 #include "client/copy/copy_plan.h"
 #include "client/copy/work_share.h"
 #include "client/library/library_thread.h"
+#include "protocol/cluster_version.h"
 
 namespace epochstore::cli {
 namespace {
@@ -105,8 +106,9 @@ Status accept_losses(Session& session, const wire::ContainerInfo& container,
       RETURN_IF_ERROR(update_unmarked_members(session, survey, unmarked_members));
       if (unmarked_members.empty()) return {};
     }
-    unreported_poll_count =
-        remaining.empty() && unfinished != losses.end() ? unreported_poll_count + 1 : 0;
+    const bool is_unreported = remaining.empty() && unfinished != losses.end() &&
+                               !listing->has_undamaged_member(unfinished->second.report);
+    unreported_poll_count = is_unreported ? unreported_poll_count + 1 : 0;
     if (unreported_poll_count == kMaxUnreportedPollCount) {
       return make_error(
           ErrorCode::kUnavailable,
@@ -165,6 +167,10 @@ Status keep_epochs_and_accept(Session& session, const LossArguments& arguments,
   wire::Message request;
   request.mutable_update_container()->set_container(container.id());
   request.mutable_update_container()->set_has_accepted_loss(true);
+  if (allows_protocol_9(survey.get_map())) {
+    for (const auto& [group, loss] : losses)
+      request.mutable_update_container()->add_lost_groups(group);
+  }
   RETURN_IF_ERROR(session.call_leader(std::move(request)));
   RETURN_IF_ERROR(accept_losses(session, container, losses, survey));
   std::erase_if(losses, [&](const auto& entry) {

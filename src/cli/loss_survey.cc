@@ -39,13 +39,22 @@ bool has_catalog_extent(const wire::LossReport& report) {
   });
 }
 
-}  // namespace
-
-bool LossListing::is_rebuilt(const wire::LossReport& report) const {
+bool has_lost_epochs(const std::map<uint32_t, uint64_t>& installed_epochs,
+                     const wire::LossReport& report) {
   const uint64_t* const epoch = find_or_null(installed_epochs, report.group());
   return epoch != nullptr && std::ranges::all_of(report.extents(), [&](const auto& extent) {
            return extent.epoch() <= *epoch;
          });
+}
+
+}  // namespace
+
+bool LossListing::is_rebuilt(const wire::LossReport& report) const {
+  return has_lost_epochs(installed_epochs, report);
+}
+
+bool LossListing::has_undamaged_member(const wire::LossReport& report) const {
+  return has_lost_epochs(max_installed_epochs, report);
 }
 
 Result<LossListing> list_losses(Session& session, const wire::ContainerInfo& container) {
@@ -77,6 +86,7 @@ Result<LossListing> list_losses(Session& session, const wire::ContainerInfo& con
   const size_t data_count = decode_layout(container.layout()).data_count;
   for (auto& [group, epochs] : member_epochs) {
     std::ranges::sort(epochs, std::greater());
+    listing.max_installed_epochs[group] = epochs.front();
     if (epochs.size() >= data_count) listing.installed_epochs[group] = epochs[data_count - 1];
   }
   // Such a member only fails to copy the rebuilt replica.

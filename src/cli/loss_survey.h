@@ -19,9 +19,12 @@ using GroupLosses = std::map<uint32_t, GroupLoss>;  // By group.
 struct LossListing {
   GroupLosses losses;
   std::map<uint32_t, uint64_t> installed_epochs;  // By group, the highest of k undamaged replicas.
+  std::map<uint32_t, uint64_t> max_installed_epochs;  // The same, of one.
 
   // Whether a member has the epochs of `report` again, with or without their lost data.
   bool is_rebuilt(const wire::LossReport& report) const;
+  // The same for a single member of a coded group, which the others can then copy.
+  bool has_undamaged_member(const wire::LossReport& report) const;
 };
 
 // Asks every server that is up for the losses that wait for the operator.
@@ -53,6 +56,7 @@ class LossSurvey {
   std::vector<uint32_t> list_members(uint32_t group) const;
   // After the acceptance: whether `group` has provably recovered all data of its loss.
   bool is_group_intact(cluster::AdminClient& admin, uint32_t group) const;
+  const wire::ClusterMap& get_map() const { return map_; }
   // Groups without a reported loss whose part of the catalog no server could list.
   const std::set<uint32_t>& get_unlisted_groups() const { return unlisted_groups_; }
 

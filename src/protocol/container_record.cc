@@ -85,6 +85,11 @@ void drop_missed_digests_through(EpochNumber epoch, EpochNumber lagging_epoch,
   if (!commits.empty()) *history.mutable_missed() = std::move(missed);
 }
 
+void merge_accepted_losses(const wire::GroupHistory& source, wire::GroupHistory& target) {
+  if (source.accepted_losses().count() <= target.accepted_losses().count()) return;
+  *target.mutable_accepted_losses() = source.accepted_losses();
+}
+
 void add_to_total(const Digest& digest, wire::GroupHistory& history) {
   Digest total = decode_digest(history.total());
   *history.mutable_total() = encode_digest(total += digest);

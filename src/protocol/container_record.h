@@ -29,6 +29,8 @@ void drop_digests_through(EpochNumber epoch, wire::GroupHistory& history);
 // installed.
 void drop_missed_digests_through(EpochNumber epoch, EpochNumber lagging_epoch,
                                  wire::GroupHistory& history);
+// Keeps the higher count.
+void merge_accepted_losses(const wire::GroupHistory& source, wire::GroupHistory& target);
 void add_to_total(const Digest& digest, wire::GroupHistory& history);
 // `epoch` is above every epoch of `history`.
 void append_commit(EpochNumber epoch, const wire::Digest& digest, wire::GroupHistory& history);

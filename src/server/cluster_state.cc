@@ -58,6 +58,14 @@ const wire::GroupHistory& ContainerState::get_history(GroupId group) const {
   return found == histories.end() ? wire::GroupHistory::default_instance() : found->second;
 }
 
+std::map<GroupId, uint64_t> ContainerState::list_loss_counts() const {
+  std::map<GroupId, uint64_t> counts;
+  for (const auto& [group, history] : histories) {
+    if (history.has_accepted_losses()) counts[group] = history.accepted_losses().count();
+  }
+  return counts;
+}
+
 const wire::GroupHistory::Commit* find_next_commit(const wire::GroupHistory& history,
                                                    EpochNumber epoch) {
   const auto& commits = history.digests();
@@ -87,6 +95,15 @@ bool is_complete_through(const wire::GroupHistory& history, EpochNumber installe
   }
   const auto* next = find_next_commit(history, installed_through);
   return next == nullptr || next->epoch() > epoch;
+}
+
+bool has_missed_loss(const wire::GroupHistory& history, const storage::ReplicaState& state,
+                     EpochNumber epoch) {
+  const wire::AcceptedLosses& losses = history.accepted_losses();
+  if (state.loss_count >= losses.count()) return false;
+  // The epochs of earlier acceptances are not recorded.
+  return epoch >
+         (state.loss_count + 1 == losses.count() ? losses.last_epoch() : state.installed_through);
 }
 
 bool ClusterState::has_omitted_groups(const wire::Directive& directive) const {
@@ -186,6 +203,11 @@ const wire::GroupEntry& ClusterState::get_group(GroupId group) const {
 const ContainerState* ClusterState::find_container(ContainerId container) const {
   const auto found = containers_.find(container);
   return found == containers_.end() ? nullptr : &found->second;
+}
+
+uint64_t ClusterState::get_loss_count(ReplicaId replica) const {
+  const ContainerState* container = find_container(replica.container);
+  return container ? container->get_history(replica.group).accepted_losses().count() : 0;
 }
 
 std::optional<uint32_t> ClusterState::find_slot(GroupId group) const {

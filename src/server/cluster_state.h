@@ -45,6 +45,8 @@ struct ContainerState {
   EpochNumber get_published_epoch() const;
   // Empty for a group that was never written.
   const wire::GroupHistory& get_history(GroupId group) const;
+  // Of the groups that have any; see wire::AcceptedLosses.
+  std::map<GroupId, uint64_t> list_loss_counts() const;
 };
 
 // Returns the first listed commit above `epoch`, or null.
@@ -60,6 +62,11 @@ bool is_listed_commit(const wire::GroupHistory& history, EpochNumber epoch);
 // which is at most the highest committed epoch.
 bool is_complete_through(const wire::GroupHistory& history, EpochNumber installed_through,
                          EpochNumber epoch);
+
+// Whether the replica has missed the acceptance of a loss before `epoch`. The commits after an
+// acceptance build on its markers, even those that write other groups.
+bool has_missed_loss(const wire::GroupHistory& history, const storage::ReplicaState& state,
+                     EpochNumber epoch);
 
 // What one server knows of the coordinator's applied state.
 class ClusterState {
@@ -92,6 +99,8 @@ class ClusterState {
   // Null for a container that is deleted or not yet known.
   const ContainerState* find_container(ContainerId container) const;
   bool is_deleted(ContainerId container) const;
+  // See wire::AcceptedLosses.
+  uint64_t get_loss_count(ReplicaId replica) const;
   // The first ignores the container, which only the services can find in a request.
   Status check_request(const Principal& principal, const wire::Message& request,
                        uint64_t unix_ms) const;

@@ -143,9 +143,12 @@ struct ServerContext {
   // `replica.container`.
   bool is_replica_complete(const ContainerState& container, ReplicaId replica,
                            EpochNumber epoch) const {
-    return cluster.is_member(replica.group) && !freed_views.contains_view(replica, epoch) &&
-           is_complete_through(container.get_history(replica.group),
-                               store.get_replica_state(replica).installed_through, epoch);
+    if (!cluster.is_member(replica.group) || freed_views.contains_view(replica, epoch))
+      return false;
+    const wire::GroupHistory& history = container.get_history(replica.group);
+    const storage::ReplicaState state = store.get_replica_state(replica);
+    return is_complete_through(history, state.installed_through, epoch) &&
+           !has_missed_loss(history, state, epoch);
   }
 };
 

@@ -147,6 +147,7 @@ class ServerCore {
       if (container == nullptr) continue;
       context_.store.set_retained_epochs(id, container->highest_committed_epoch,
                                          container->retained_epochs);
+      context_.store.set_expected_loss_counts(id, container->list_loss_counts());
       outdated_containers_.insert(id);
     }
     // Before the waiting reads resume, so that they find the new epoch installed.

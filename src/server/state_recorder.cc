@@ -47,6 +47,7 @@ void keep_earlier_history(const wire::ContainerDirective& stored, wire::GroupHis
   const EpochNumber known_epoch = get_known_epoch(history, stored.highest_committed_epoch());
   if (known_epoch <= get_known_epoch(blocked, last_epoch)) return;
   history.set_group(blocked.group());
+  merge_accepted_losses(blocked, history);
   remove_placeholders(history);
   if (known_epoch < last_epoch) append_placeholder(known_epoch + 1, history);
   blocked = std::move(history);

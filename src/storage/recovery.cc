@@ -227,8 +227,9 @@ Result<std::map<uint64_t, std::shared_ptr<Segment>>> restore_replicas(
     const Replica& replica = table.create_replica(id);
     const EpochNumber durable_through =
         context.recovery_sync_status.is_ok() ? stored.installed_through() : 0;
-    table.set_state(id, {stored.installed_through(), durable_through, stored.is_damaged(),
-                         stored.has_slot() ? std::optional(stored.slot()) : std::nullopt});
+    table.set_state(
+        id, {stored.installed_through(), durable_through, stored.is_damaged(),
+             stored.has_slot() ? std::optional(stored.slot()) : std::nullopt, stored.loss_count()});
     table.raise_tombstone_horizon(id, stored.tombstone_horizon());
     for (const uint64_t segment_id : stored.segments()) {
       if (!segments.contains(segment_id)) {

@@ -102,6 +102,7 @@ class SegmentStore final : public Store {
   }
 
   bool install_epoch(ReplicaId id, EpochNumber epoch, const Digest& expected) override {
+    if (has_missed_loss(id)) return false;
     std::optional<SegmentList> segments = pending_.find_matching_segments(id, epoch, expected);
     if (!segments || epoch <= get_replica_state(id).installed_through) return false;
     // Active readers move to the new epoch, and a hedge must not find this replica's index cold.
@@ -147,9 +148,9 @@ class SegmentStore final : public Store {
     std::erase_if(replica.segments,
                   [epoch](const auto& segment) { return segment->info.min_epoch() > epoch; });
     table_.clear_replica(id);
-    table_.set_state(id,
-                     {epoch, std::min(epoch, replica.state.durable_through),
-                      replica.state.is_damaged && !replica.segments.empty(), replica.state.slot});
+    table_.set_state(id, {epoch, std::min(epoch, replica.state.durable_through),
+                          replica.state.is_damaged && !replica.segments.empty(), replica.state.slot,
+                          replica.state.loss_count});
     table_.add_segments(id, replica.segments);
     for (const auto& segment : replica.segments) {
       if (segment->info.batch_epoch() == 0 && segment->get_max_epoch() > epoch) {
@@ -168,7 +169,15 @@ class SegmentStore final : public Store {
     return {ids.begin(), ids.end()};
   }
   ReplicaState get_replica_state(ReplicaId replica) const override {
-    return table_.get_replica(replica).state;
+    ReplicaState state = table_.get_replica(replica).state;
+    state.is_damaged |= state.installed_through != 0 && has_missed_loss(replica);
+    return state;
+  }
+
+  void set_expected_loss_counts(ContainerId container,
+                                std::map<GroupId, uint64_t> counts) override {
+    expected_loss_counts_.erase(container);
+    if (!counts.empty()) expected_loss_counts_[container] = std::move(counts);
   }
 
   uint64_t estimate_replica_bytes(ReplicaId replica) const override {
@@ -295,6 +304,12 @@ class SegmentStore final : public Store {
   }
 
  private:
+  bool has_missed_loss(ReplicaId replica) const {
+    const auto* const counts = find_or_null(expected_loss_counts_, replica.container);
+    const uint64_t* const count = counts ? find_or_null(*counts, replica.group) : nullptr;
+    return count != nullptr && table_.get_replica(replica).state.loss_count < *count;
+  }
+
   void report_drain() {
     if (drain_timer_ || !context_.options.on_drain) return;
     drain_timer_ = context_.runtime.start_timer({}, [this] {
@@ -419,6 +434,7 @@ class SegmentStore final : public Store {
   FragmentLookup fragment_lookup_{table_, reader_, pending_, installed_};
   Aggregator aggregator_{context_, table_, reader_, fragment_loader_};
   std::map<ContainerId, CheckpointEstimator> checkpoints_;
+  std::map<ContainerId, std::map<GroupId, uint64_t>> expected_loss_counts_;
   Time last_read_time_ = Time::min();
   std::unique_ptr<Timer> drain_timer_;
   std::set<ContainerId> recovered_containers_;

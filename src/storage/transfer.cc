@@ -21,6 +21,7 @@ TransferRange choose_range(const Replica& replica, EpochNumber after_epoch,
   TransferRange range{after_epoch < replica.tombstone_horizon ? 0 : after_epoch,
                       replica.state.installed_through, replica.tombstone_horizon,
                       omittable_after_epoch};
+  range.loss_count = replica.state.loss_count;
   // A compacted record can hold the data of earlier epochs than its own.
   for (const auto& segment : replica.segments) {
     if (segment->info.batch_epoch() != 0) continue;
@@ -188,7 +189,12 @@ class ReplicaImport final : public Import {
     Result<SegmentList> own_segments = find_omitted_segments();
     CO_RETURN_IF_ERROR(own_segments);
 
-    if (is_full) table_.clear_replica(id_);
+    if (is_full) {
+      table_.clear_replica(id_);
+      ReplicaState state = table_.get_replica(id_).state;
+      state.loss_count = range_.loss_count;
+      table_.set_state(id_, state);
+    }
     table_.add_segments(id_, std::move(sink_.get_segments()[id_.group]));
     table_.add_segments(id_, *std::move(own_segments));
     table_.set_installed_through(id_, range_.through_epoch);

@@ -98,6 +98,7 @@ const std::set<std::string> kUnpopulatedFields = {
     // Set only by a rebuild.
     "containers.retention.named_snapshots.is_recovered",
     // Set only by a loss, an upgrade or a refused log.
+    "containers.histories.accepted_losses",
     "containers.info.last_legacy_epoch",
     "containers.info.original_id",
     "containers.info.restart_choice",

@@ -70,13 +70,14 @@ uint64_t compute_groups_token(uint64_t log_id, const Container& container,
   const EpochNumber epoch = container.get_committed_epoch();
   const Digest& total = container.get_total_digest();
   const GroupHistories& histories = container.get_histories();
-  const std::array<uint64_t, 7> values = {log_id,
+  const std::array<uint64_t, 8> values = {log_id,
                                           get_rebuild_id(container.get_info()),
                                           epoch,
                                           total.sum.high,
                                           total.sum.low,
                                           histories.count_digests_below(epoch),
-                                          histories.get_blocked_count()};
+                                          histories.get_blocked_count(),
+                                          histories.get_loss_count()};
   return compute_hash64(view_bytes(values), compute_hash64(view_bytes(groups))) | 1;
 }
 

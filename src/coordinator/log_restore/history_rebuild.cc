@@ -43,6 +43,8 @@ RecordedHistory rebuild_group(GroupId group, const HistoryEvidence& evidence,
       history.set_group(group.value);
     }
   }
+  for (const RecordedHistory& candidate : candidates)
+    merge_accepted_losses(candidate.history, history);
   return result;
 }
 

@@ -82,6 +82,7 @@ Status Container::update_container(const wire::UpdateContainerRequest& request,
   }
   if (request.has_accepted_loss()) {
     info_.set_has_accepted_loss(true);
+    histories_.accept_losses(request.lost_groups(), get_committed_epoch());
     // The operator has seen and confirmed only the omissions of earlier losses.
     if (info_.has_restart_choice()) info_.mutable_restart_choice()->clear_omits_lost();
   }

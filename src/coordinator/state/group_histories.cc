@@ -24,7 +24,7 @@ void parse_message(std::string_view encoded, google::protobuf::MessageLite& mess
 }
 
 uint32_t measure_total_field(const wire::GroupHistory& history) {
-  if (!history.has_total() || history.has_missed()) return 0;
+  if (!history.has_total() || history.has_missed() || history.has_accepted_losses()) return 0;
   return kTotalHeaderBytes + static_cast<uint32_t>(history.total().ByteSizeLong());
 }
 
@@ -33,6 +33,7 @@ void encode_history(const wire::GroupHistory& history, Entry& entry, std::string
   entry.digest_count = static_cast<uint32_t>(commits.size());
   entry.total_size = measure_total_field(history);
   entry.is_blocked = is_blocked(history);
+  entry.loss_count = static_cast<uint16_t>(history.accepted_losses().count());
   entry.first_listed_epoch = commits.empty() ? 0 : commits[0].epoch();
   entry.last_written = get_last_written(history);
   entry.previous_written =
@@ -130,6 +131,21 @@ void GroupHistories::drop_digests(const stored::DropDigests& command) {
   });
 }
 
+void GroupHistories::accept_losses(const google::protobuf::RepeatedField<uint32_t>& groups,
+                                   EpochNumber epoch) {
+  std::vector<Update> updates;
+  for (const uint32_t group : groups) {
+    if (get_last_written(GroupId(group)) != 0) updates.emplace_back(GroupId(group), 0);
+  }
+  update_histories(std::move(updates), [&](int /*argument*/, Entry& entry, std::string& encoded) {
+    edit_parsed_history(entry, encoded, [&](wire::GroupHistory& history) {
+      wire::AcceptedLosses& losses = *history.mutable_accepted_losses();
+      losses.set_count(losses.count() + 1);
+      losses.set_last_epoch(epoch);
+    });
+  });
+}
+
 void GroupHistories::restore_histories(const stored::RestoreHistories& command,
                                        const Digest& total) {
   std::vector<Update> updates;
@@ -139,7 +155,9 @@ void GroupHistories::restore_histories(const stored::RestoreHistories& command,
   }
   if (updates.empty()) return;
   update_histories(std::move(updates), [&](int index, Entry& entry, std::string& encoded) {
-    encode_history(command.histories(index), entry, encoded);
+    edit_parsed_history(entry, encoded, [&](wire::GroupHistory& history) {
+      merge_accepted_losses(std::exchange(history, command.histories(index)), history);
+    });
   });
   if (blocked_count_ != 0) return;
   // The digests of an accepted loss are in no history, and a later rebuild would search for them.
@@ -255,6 +273,7 @@ void GroupHistories::update_page(std::span<const Update> updates, Updater update
 
 void GroupHistories::count_digests(const Entry& entry, int sign) {
   digest_count_ += sign * int64_t{entry.digest_count};
+  loss_count_ += sign * int64_t{entry.loss_count};
   if (entry.is_blocked) blocked_count_ += sign;
   if (entry.digest_count != 0 && entry.last_written == newest_epoch_) newest_digest_count_ += sign;
 }

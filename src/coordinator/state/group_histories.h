@@ -32,6 +32,7 @@ class GroupHistories {
     uint32_t digest_count = 0;
     uint32_t total_size = 0;             // Of its last field if that is `total`, and otherwise 0.
     bool is_blocked = false;             // See protocol/blocked_history.h.
+    uint16_t loss_count = 0;             // The low bits of wire::AcceptedLosses::count.
     EpochNumber first_listed_epoch = 0;  // Of the first digest; 0 if there is none.
     EpochNumber last_written = 0;
     EpochNumber previous_written = 0;  // Equals `last_written` if there is no digest.
@@ -44,6 +45,8 @@ class GroupHistories {
   void append_commit(EpochNumber epoch, const wire::GroupDigests& digests);
   // `groups` and `through_epochs` have equal lengths. Ignores groups without a history.
   void drop_digests(const stored::DropDigests& command);
+  // `epoch` is the highest committed one. Ignores groups without a history.
+  void accept_losses(const google::protobuf::RepeatedField<uint32_t>& groups, EpochNumber epoch);
   // Once no history is blocked, their totals add up to `total`, that of the container.
   void restore_histories(const stored::RestoreHistories& command, const Digest& total);
 
@@ -56,6 +59,7 @@ class GroupHistories {
   }
   size_t get_entry_count() const { return entry_count_; }
   size_t get_blocked_count() const { return blocked_count_; }
+  uint64_t get_loss_count() const { return loss_count_; }  // The sum over the entries.
   // The lowest epoch of any listed digest, or kMaxEpoch.
   EpochNumber get_min_listed_epoch() const;
   // Null if the group was never written. Takes constant time.
@@ -94,6 +98,7 @@ class GroupHistories {
   std::vector<std::shared_ptr<const Page>> pages_;  // Null where no group is written.
   size_t entry_count_ = 0;
   size_t blocked_count_ = 0;
+  uint64_t loss_count_ = 0;
   EpochNumber newest_epoch_ = 0;
   uint64_t digest_count_ = 0;
   uint64_t newest_digest_count_ = 0;  // Of `newest_epoch_`.

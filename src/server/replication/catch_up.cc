@@ -482,7 +482,7 @@ Task<Status> CatchUp::complete_transfer(ReplicaId replica, ServerId source,
   const std::unique_ptr<storage::Import> target = context_.store.open_import(
       replica,
       {transfer.after_epoch(), transfer.through_epoch(), transfer.tombstone_horizon(),
-       transfer.omitted_after_epoch(), slot},
+       transfer.omitted_after_epoch(), slot, transfer.loss_count()},
       jobs_.at(replica).own_commits);
   const Result<wire::ReadTransferResponse> last_part =
       co_await receive_parts(replica, source, transfer.transfer_id(), *target);

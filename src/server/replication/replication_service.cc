@@ -98,6 +98,7 @@ Result<std::unique_ptr<storage::Export>> ReplicationService::open_export(
   // A damaged replica qualifies: its export fails if it touches the damage.
   const storage::ReplicaState state = context_.store.get_replica_state(replica);
   if (!context_.cluster.is_assigned(replica) ||
+      state.loss_count < context_.cluster.get_loss_count(replica) ||
       state.installed_through < request.min_through_epoch() ||
       state.installed_through <= request.after_epoch()) {
     return make_error(ErrorCode::kUnavailable,
@@ -142,6 +143,7 @@ Task<Result<Reply>> ReplicationService::handle_open_transfer(
   response.set_after_epoch(range.after_epoch);
   response.set_through_epoch(range.through_epoch);
   response.set_tombstone_horizon(range.tombstone_horizon);
+  response.set_loss_count(range.loss_count);
   response.set_estimated_bytes(versions.get_estimated_bytes());
   response.set_omitted_after_epoch(range.omitted_after_epoch);
   co_return reply;

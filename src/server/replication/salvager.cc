@@ -118,6 +118,7 @@ Task<Result<Salvager::Copy>> Salvager::run_attempt(Attempt& attempt) {
   if (slot) request.mutable_open_transfer()->set_slot(*slot);
   request.mutable_open_transfer()->set_omits_coded_keys(attempt.omits_coded_keys);
   co_await open_streams(attempt, request);
+  CO_RETURN_IF_ERROR(select_current_streams(attempt));
 
   TaskScope tasks;
   // The merge does not read a stream with few records for long periods.
@@ -127,11 +128,28 @@ Task<Result<Salvager::Copy>> Salvager::run_attempt(Attempt& attempt) {
   Result<Copy> copy = co_await merge_streams(attempt);
   attempt.local_stream.reset();
   attempt.large_input_permit.reset();
-  for (const Stream& stream : attempt.streams) {
-    std::ignore = peers_.call_peer(stream.server, make_transfer_cancellation(stream.transfer_id),
-                                   FailurePolicy::kFailFast);
-  }
+  for (const Stream& stream : attempt.streams) cancel_stream(stream);
   co_return copy;
+}
+
+void Salvager::cancel_stream(const Stream& stream) {
+  std::ignore = peers_.call_peer(stream.server, make_transfer_cancellation(stream.transfer_id),
+                                 FailurePolicy::kFailFast);
+}
+
+// A replica that has missed the acceptance of a loss has data that later commits did not delete.
+Status Salvager::select_current_streams(Attempt& attempt) {
+  const uint64_t own_count = attempt.local_stream->get_range().loss_count;
+  const bool is_outdated = std::ranges::any_of(
+      attempt.streams, [&](const Stream& stream) { return stream.loss_count > own_count; });
+  std::erase_if(attempt.streams, [&](const Stream& stream) {
+    if (!is_outdated && stream.loss_count == own_count) return false;
+    cancel_stream(stream);
+    return true;
+  });
+  if (!is_outdated) return {};
+  return make_error(ErrorCode::kUnavailable, "another member of group {} has an accepted loss",
+                    attempt.replica.group);
 }
 
 Task<> Salvager::open_streams(Attempt& attempt, const wire::Message& request) {
@@ -150,9 +168,10 @@ Task<> Salvager::open_streams(Attempt& attempt, const wire::Message& request) {
     if (call) {
       const Response response = co_await *call;
       is_open = response.is_ok();
-      if (is_open)
-        attempt.streams.push_back(
-            {server, response->message.open_transfer_response().transfer_id()});
+      if (is_open) {
+        const wire::OpenTransferResponse& transfer = response->message.open_transfer_response();
+        attempt.streams.push_back({server, transfer.transfer_id(), transfer.loss_count()});
+      }
     }
     // A suspected server that answers may have a disk that has failed only for now.
     if (cluster.is_suspected(server) ? !cluster.is_removed_and_down(server) : !is_open) {
@@ -225,7 +244,9 @@ Task<Result<Salvager::Copy>> Salvager::merge_streams(Attempt& attempt) {
     }
   }
   const storage::SalvageLoss& loss = merger.get_loss();
-  const storage::TransferRange range = attempt.local_stream->get_range();
+  storage::TransferRange range = attempt.local_stream->get_range();
+  const uint64_t own_count = range.loss_count;
+  range.loss_count = std::max(own_count, context_.cluster.get_loss_count(replica));
   // A later change of the slot drops the replica, which fails the import.
   if (range.slot != context_.cluster.find_coded_slot(replica.group)) {
     co_return make_error(ErrorCode::kConflict, "server {} has changed its slot in group {}",
@@ -258,6 +279,11 @@ Task<Result<Salvager::Copy>> Salvager::merge_streams(Attempt& attempt) {
     co_return report_loss(attempt, loss);
   }
   CO_RETURN_IF_ERROR(import_status);
+  if (own_count < range.loss_count && !attempt.awaited_servers.empty()) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "servers {} may have an accepted loss of group {}",
+                         attempt.awaited_servers, replica.group);
+  }
   if (!loss.extents.empty()) context_.increment_metric("accepted_losses_total");
   co_return copy;
 }

@@ -27,6 +27,7 @@ class Salvager {
   struct Stream {
     ServerId server;
     uint64_t transfer_id = 0;
+    uint64_t loss_count = 0;  // See wire::AcceptedLosses.
     uint64_t next_part_index = 0;
   };
   struct Attempt {
@@ -43,6 +44,8 @@ class Salvager {
 
   Task<Result<Copy>> run_attempt(Attempt& attempt);
   Task<> open_streams(Attempt& attempt, const wire::Message& request);
+  void cancel_stream(const Stream& stream);
+  Status select_current_streams(Attempt& attempt);
   Task<Result<Buffer>> read_part(Stream& stream);
   // Runs `read`. Only one attempt at a time may hold the copies of a large value.
   Task<Result<Buffer>> admit_part(Attempt& attempt, Task<Result<Buffer>> read);

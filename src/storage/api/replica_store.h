@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -28,6 +29,8 @@ struct ReplicaState {
   // or import until it is dropped. Digests are equal in all slots, so the caller must drop a
   // replica whose slot is not the server's.
   std::optional<uint32_t> slot;
+  // How many accepted losses its contents reflect. Only a full import changes it.
+  uint64_t loss_count = 0;
 };
 
 // The installed state of a server's replicas.
@@ -44,6 +47,11 @@ class ReplicaStore {
   // Removes the versions above `epoch`, which is 0 or a preserved view, and keeps pending batches.
   // Aggregation frees those that share a segment with earlier versions.
   virtual void rewind_replica(ReplicaId replica, EpochNumber epoch) = 0;
+
+  // Replaces the container's earlier counts, and is not stored. A replica with a lower `loss_count`
+  // installs no epoch, and is reported as damaged unless it is empty.
+  virtual void set_expected_loss_counts(ContainerId container,
+                                        std::map<GroupId, uint64_t> counts) = 0;
 
   // Replicas with installed or pending data.
   virtual std::vector<ReplicaId> list_replicas() const = 0;

@@ -21,6 +21,7 @@ struct TransferRange {
   // The versions of later epochs are not sent; the target installs its own batches of those.
   EpochNumber omitted_after_epoch = kMaxEpoch;
   std::optional<uint32_t> slot;  // Of the coded records. An import refuses those of any other.
+  uint64_t loss_count = 0;       // See ReplicaState.
 };
 
 // The member of a coded group for which an export is meant. The source reconstructs that slot's

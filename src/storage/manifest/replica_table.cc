@@ -54,6 +54,7 @@ void encode_replica_state(ReplicaId id, const Replica& replica, disk::Manifest::
   stored.set_installed_through(replica.state.installed_through);
   stored.set_tombstone_horizon(replica.tombstone_horizon);
   stored.set_is_damaged(replica.state.is_damaged);
+  stored.set_loss_count(replica.state.loss_count);
   if (replica.state.slot) stored.set_slot(*replica.state.slot);
 }
 

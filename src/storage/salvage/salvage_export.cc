@@ -49,7 +49,8 @@ class SalvageExport final : public Export {
   }
 
   TransferRange get_range() const override {
-    return {0, epochs_.back(), epochs_.back(), kMaxEpoch, target_slot_};
+    return {0,         epochs_.back(), epochs_.back(),
+            kMaxEpoch, target_slot_,   source_.replica.state.loss_count};
   }
   uint64_t get_estimated_bytes() const override {
     return estimate_group_bytes(gap_finder_.get_segments());
