@@ -3,6 +3,8 @@
 #include <limits>
 #include <ranges>
 
+#include "protocol/container_record.h"
+
 namespace epochstore {
 namespace {
 
@@ -25,6 +27,18 @@ EpochNumber get_known_epoch(const wire::GroupHistory& history, EpochNumber commi
     epoch = commit.epoch() - 1;
   }
   return epoch;
+}
+
+bool confirms_record(const wire::GroupHistory& history, const wire::ContainerDirective& record,
+                     GroupId group) {
+  const wire::GroupHistory& recorded = get_group_history(record, group);
+  const EpochNumber epoch = get_known_epoch(recorded, record.highest_committed_epoch());
+  if (history.digest_floor() > epoch) return false;
+  Digest total = decode_digest(history.total());
+  for (const wire::GroupHistory::Commit& commit : history.digests()) {
+    if (commit.epoch() > epoch && !is_placeholder(commit)) total -= decode_digest(commit.digest());
+  }
+  return total == decode_digest(recorded.total());
 }
 
 void append_placeholder(EpochNumber epoch, wire::GroupHistory& history) {

@@ -26,19 +26,6 @@ void add_pending_epoch(const storage::Store& store, ReplicaId replica, EpochNumb
   *pending.mutable_digest() = encode_digest(store.get_durable_digest(replica, epoch));
 }
 
-// Whether `history` has the same commits up to `epoch` as `recorded`, which has all of those.
-bool confirms_history(const wire::GroupHistory& history, const wire::GroupHistory& recorded,
-                      EpochNumber epoch) {
-  if (history.digest_floor() > epoch) return false;
-  wire::GroupHistory known = history;
-  remove_placeholders(known);
-  Digest total = decode_digest(known.total());
-  for (const wire::GroupHistory::Commit& commit : known.digests()) {
-    if (commit.epoch() > epoch) total -= decode_digest(commit.digest());
-  }
-  return total == decode_digest(recorded.total());
-}
-
 // No commit writes to a blocked group, so the earlier record stays true. It may be the only one
 // that has the unknown commits.
 void keep_earlier_history(const wire::ContainerDirective& stored, wire::GroupHistory& blocked) {
@@ -163,11 +150,7 @@ size_t StateRecorder::drop_unconfirmed_replicas(const wire::Directive& directive
     const ContainerId id(container.container());
     const size_t previous_count = count;
     for (const GroupId group : list_groups()) {
-      const wire::GroupHistory& recorded = get_group_history(*stored, group);
-      if (confirms_history(get_group_history(container, group), recorded,
-                           get_known_epoch(recorded, stored->highest_committed_epoch()))) {
-        continue;
-      }
+      if (confirms_record(get_group_history(container, group), *stored, group)) continue;
       store_.drop_replica({id, group});
       ++count;
     }

@@ -95,6 +95,129 @@ TEST_F(ForcedRebuildTest, LaterRebuildFindsNoDifference) {
   EXPECT_EQ(total, decode_digest(log->snapshot.containers(0).total()));
 }
 
+// As after a forced rebuild under cluster version 8, whose blocks only transfers ended.
+TEST(OutdatedTotalTest, LeaderCorrectsItInTheServersRecords) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.create_container("ocean"), is_ok());
+  ASSERT_THAT(cluster.commit_epoch(1), is_ok());
+  cluster.replace_logs({});
+  cluster.start_coordinators();
+  coordinator::RebuiltLog log = *cluster.rebuild_log();
+  log.snapshot.mutable_containers(0)->mutable_histories(1)->clear_total();
+  ASSERT_THAT(cluster.install_log(log), is_ok());
+  log = *cluster.rebuild_log();
+  Digest total;
+  for (const wire::GroupHistory& history : log.snapshot.containers(0).histories()) {
+    total += decode_digest(history.total());
+  }
+  EXPECT_EQ(total, decode_digest(log.snapshot.containers(0).total()));
+}
+
+// The former members that were down during the move have all commits, but too few fragments.
+TEST(MovedCodedGroupTest, RebuildNeedsTheTrueMembers) {
+  for (const int down_count : {1, 2}) {
+    TestCluster cluster(/*server_count=*/14);
+    ASSERT_THAT(cluster.call_leader(
+                    parse_text("create_container <name: 'ocean' data_count: 4 group_count: 1>")),
+                is_ok());
+    ASSERT_THAT(cluster.commit_epoch(1), is_ok());
+    cluster.simulation.run_for(2s);
+    const auto list_members = [&] {
+      const Response map = cluster.call_leader(parse_text("get_cluster_map <>"));
+      const int group = static_cast<int>(cluster.definition.group_count);
+      std::vector<uint32_t> servers;
+      for (const wire::Member& member : map->message.cluster_map().groups(group).members()) {
+        servers.push_back(member.server());
+      }
+      return servers;
+    };
+    const std::vector<uint32_t> former_members = list_members();
+    for (int index = 0; index < down_count; ++index) cluster.stop_server(former_members[index]);
+    wire::Message drain = parse_text("set_server_state <state: DRAINING>");
+    for (const uint32_t server : former_members)
+      drain.mutable_set_server_state()->add_servers(server);
+    ASSERT_THAT(cluster.call_leader(drain), is_ok());
+    cluster.simulation.run_for(60s);
+    const std::vector<uint32_t> true_members = list_members();
+    cluster.replace_logs({});
+    for (const uint32_t server : true_members) cluster.stop_server(server);
+    for (const uint32_t server : former_members) cluster.start_server(server);
+    EXPECT_THAT(cluster.rebuild_log().status().message(), HasSubstr("have moved")) << down_count;
+  }
+}
+
+TEST(EmptyMembersRebuildTest, OriginalDisksKeepTheirReplicasForAFurtherRebuild) {
+  TestCluster cluster(/*server_count=*/9, /*seed=*/1, /*group_count=*/1);
+  ASSERT_THAT(cluster.create_container("ocean"), is_ok());
+  ASSERT_THAT(cluster.commit_epoch(1), is_ok());
+  const auto list_members = [&] {
+    const Response map = cluster.call_leader(parse_text("get_cluster_map <>"));
+    return map->message.cluster_map().groups(0).members();
+  };
+  for (const wire::Member& member : list_members()) {
+    ASSERT_THAT(cluster.call_leader(
+                    parse_text("set_server_state <servers: {} state: DRAINING>", member.server())),
+                is_ok());
+  }
+  cluster.simulation.run_for(60s);
+  const auto members = list_members();
+  cut_power(cluster);
+  std::map<uint32_t, simulation::DiskImage> disks;
+  for (const wire::Member& member : members) disks[member.server()] = {};
+  const auto exchange_disks = [&] {
+    for (auto& [server, image] : disks) {
+      cluster.stop_server(server);
+      simulation::SimulatedDisk& disk = cluster.server_nodes[server]->get_disk();
+      disk.restore_image(std::exchange(image, disk.capture_image()));
+    }
+    cluster.start_nodes();
+  };
+  exchange_disks();
+  EXPECT_THAT(force_rebuild(cluster), Contains(HasSubstr("epochs above 0 stay unavailable")));
+  exchange_disks();
+  for (const auto& [server, image] : disks) {
+    EXPECT_THAT(cluster.describe_problems(*cluster.server_nodes[server]),
+                StartsWith("log_mismatch"));
+  }
+  EXPECT_THAT(force_rebuild(cluster), IsEmpty());
+  EXPECT_EQ(cluster.check_snapshot(), "epoch 1");
+}
+
+TEST(UnverifiedServerRebuildTest, RebuildRefusesToDropTheOnlyCopy) {
+  TestCluster cluster(/*server_count=*/5, /*seed=*/1, /*group_count=*/1);
+  ASSERT_THAT(cluster.create_container("ocean"), is_ok());
+  ASSERT_THAT(cluster.commit_epoch(1), is_ok());
+  ASSERT_THAT(cluster.name_snapshot("spin-up"), is_ok());
+  cluster.simulation.run_for(2s);
+  const auto members = cluster.call_leader(parse_text("get_cluster_map <>"))
+                           ->message.cluster_map()
+                           .groups(0)
+                           .members();
+  cluster.stop_server(members[0].server());
+  for (EpochNumber epoch = 2; epoch <= 67; ++epoch) {
+    cluster.replace_logs(cluster.replace_logs({}));
+    cluster.start_coordinators();
+    ASSERT_THAT(cluster.commit_epoch(epoch, /*first_chunk=*/0, /*chunk_count=*/1), is_ok());
+  }
+  // The leader may have added a member meanwhile.
+  const auto holders = cluster.call_leader(parse_text("get_cluster_map <>"))
+                           ->message.cluster_map()
+                           .groups(0)
+                           .members();
+  for (const wire::Member& member : holders) {
+    if (member.server() == members[0].server()) continue;
+    cluster.stop_server(member.server());
+    cluster.server_nodes[member.server()]->get_disk().restore_image({});
+  }
+  for (const wire::Member& member : holders) {
+    if (member.server() != members[0].server()) cluster.start_server(member.server());
+  }
+  cluster.simulation.run_for(3s);
+  cluster.replace_logs({});
+  cluster.start_nodes();
+  EXPECT_THAT(cluster.rebuild_log().status().message(), HasSubstr("may have the only copy"));
+}
+
 // The leader keeps the first digests that server 0 has missed, which show that it has epoch 2.
 TEST(MissedCommitRebuildTest, MemberThatWasDownServesTheEpochsThatItHolds) {
   for (const EpochNumber last_epoch : {3, 14}) {

@@ -7,5 +7,5 @@ Status: fixed
   records lagged by a second.
 - **Cause:** a blocked group kept its outdated digest total when its members returned.
 - **Fix:** the leader [restores the true history](../../design/blocked-histories.md), with its total. Once no group is blocked, the totals add up, also after an accepted loss.
-- **Limit:** a total that a forced rebuild left outdated under cluster version 8 stays so.
-- **Tests:** `ForcedRebuildTest.LaterRebuildFindsNoDifference`, and `GroupHistoriesTest.TotalsAddUpOnceNoHistoryIsBlocked`.
+- **Sibling,** found by a further model tester: under cluster version 8, transfers end the blocks and leave the totals outdated. After the finalization, each leader checks the rebuilt containers, and logs the correction.
+- **Tests:** `OutdatedTotalTest`, `ForcedRebuildTest.LaterRebuildFindsNoDifference`, and `GroupHistoriesTest.TotalsAddUpOnceNoHistoryIsBlocked`.

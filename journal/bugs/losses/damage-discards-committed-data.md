@@ -12,7 +12,9 @@ Status: fixed
 - **Cost:** one more write and sync per manifest update; no format change. The valid prefix of a torn segment whose trailer
   reached the disk is fetched again.
 - **Remaining:** damage to both manifests of a server counts as the loss of its disk, and a damaged batch table loses that copy of
-  the segment's packed batches.
+  the segment's packed batches. Only the manifest has a replica's holes, tombstone horizon and installed epoch, so its segments alone could restore deleted data. Refusing to start would keep
+  those files, but no tool can use them, and the server would no longer repair itself. Without the table, no digest covers the packed batches; their index could only serve
+  [a salvage that matches records](salvage-withholds-indexed-record.md).
 - **Tests:** `DamagedCommitTest`, `DiskDamageTest`, `ManifestLogTest.DamageAnywhereLosesNoUpdate`.
 - **Changed tests:** `DamageAnywhereLosesNoUpdate` no longer accepts the previous state. The preallocation test has room for two
   snapshots. `ReadsProbeOneOf1800SegmentsPerEpoch` allowed a commit 16 KiB; it now requires exactly its segment and one block per manifest file, 20 KiB.

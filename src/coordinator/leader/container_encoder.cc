@@ -70,14 +70,20 @@ uint64_t compute_groups_token(uint64_t log_id, const Container& container,
   const EpochNumber epoch = container.get_committed_epoch();
   const Digest& total = container.get_total_digest();
   const GroupHistories& histories = container.get_histories();
-  const std::array<uint64_t, 8> values = {log_id,
+  // After a rebuild of the log, that total can change without a commit.
+  const GroupHistories::Entry* first_entry =
+      container.get_info().rebuilds().empty() ? nullptr : histories.find_first_written_entry();
+  const uint64_t first_total =
+      first_entry ? histories.decode_history(*first_entry).total().low() : 0;
+  const std::array<uint64_t, 9> values = {log_id,
                                           get_rebuild_id(container.get_info()),
                                           epoch,
                                           total.sum.high,
                                           total.sum.low,
                                           histories.count_digests_below(epoch),
                                           histories.get_blocked_count(),
-                                          histories.get_loss_count()};
+                                          histories.get_loss_count(),
+                                          first_total};
   return compute_hash64(view_bytes(values), compute_hash64(view_bytes(groups))) | 1;
 }
 

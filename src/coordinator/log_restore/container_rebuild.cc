@@ -247,6 +247,43 @@ void merge_records(const ContainerInventory& inventory, wire::ContainerDirective
   *newest.mutable_named_snapshots() = merge_named_snapshots(inventory);
 }
 
+Status check_unconfirmed_replicas(const stored::Container& container,
+                                  const ContainerInventory& inventory,
+                                  uint64_t min_verified_revision) {
+  for (const wire::GroupHistory& history : container.histories()) {
+    const GroupId group(history.group());
+    const auto* replicas = find_or_null(inventory.replicas, group);
+    if (!replicas) continue;
+    std::vector<ServerId> unconfirmed_servers;
+    uint32_t complete_count = 0;
+    for (const auto& [server, replica] : *replicas) {
+      const ContainerInventory::Record* record = find_or_null(inventory.records, server);
+      if (record && record->revision < min_verified_revision &&
+          !confirms_record(history, *record->container, group)) {
+        unconfirmed_servers.push_back(server);
+        continue;
+      }
+      const auto is_held = [replica](const wire::GroupHistory::Commit& commit) {
+        return commit.epoch() <= replica->installed_through() ||
+               std::ranges::any_of(replica->pending_epochs(), [&](const auto& pending) {
+                 return decode_digest(pending.digest()) == decode_digest(commit.digest());
+               });
+      };
+      complete_count += replica->installed_through() >= history.digest_floor() &&
+                        std::ranges::all_of(history.digests(), is_held);
+    }
+    if (unconfirmed_servers.empty() || complete_count >= container.info().layout().data_count())
+      continue;
+    return make_error(
+        ErrorCode::kUnavailable,
+        "servers {} cannot be verified, and may have the only copy of earlier epochs "
+        "of container {} in group {}: start the other members on their disks, or stop "
+        "these servers and keep their data directories",
+        fmt::join(unconfirmed_servers, ", "), quote_text(container.info().name()), group);
+  }
+  return {};
+}
+
 Status add_confirmed_commit(EpochNumber epoch, const ContainerInventory& inventory,
                             wire::ContainerDirective& newest) {
   if (contains_epoch(newest.committed_epochs(), epoch)) return {};

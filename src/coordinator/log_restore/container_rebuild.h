@@ -35,6 +35,12 @@ Status add_confirmed_commit(EpochNumber epoch, const ContainerInventory& invento
 // Adds the earlier commits, and the named snapshots, that other records have to `newest`.
 void merge_records(const ContainerInventory& inventory, wire::ContainerDirective& newest);
 
+// Fails if a server would drop a replica that it cannot confirm, although no other member holds the
+// group's commits. See wire::LogRebuild for `min_verified_revision`.
+Status check_unconfirmed_replicas(const stored::Container& container,
+                                  const ContainerInventory& inventory,
+                                  uint64_t min_verified_revision);
+
 // `newest` is the container's record at the highest revision. Appends to `undecided` as described
 // for RebuiltLog.
 Result<stored::Container> rebuild_container(const wire::ContainerDirective& newest,

@@ -59,7 +59,7 @@ struct GroupEvidence {
 
 // What the members of one entry hold of one container.
 struct Progress {
-  EpochNumber installed_epoch = 0;
+  std::multiset<EpochNumber, std::greater<>> installed_epochs;  // One for each member.
   EpochNumber written_epoch = 0;  // The last commit that may have added to what they hold.
 };
 using ProgressByContainer = std::map<uint64_t, Progress>;
@@ -72,8 +72,8 @@ void add_progress(const wire::Inventory& inventory, GroupId group, ProgressByCon
   for (const wire::Inventory::Replica& replica : inventory.replicas()) {
     if (replica.group() != group.value) continue;
     const EpochNumber last_written = last_written_epochs[replica.container()];
-    auto& [installed_epoch, written_epoch] = progress[replica.container()];
-    installed_epoch = std::max(installed_epoch, replica.installed_through());
+    auto& [installed_epochs, written_epoch] = progress[replica.container()];
+    installed_epochs.insert(replica.installed_through());
     written_epoch = std::max(written_epoch, std::min(replica.installed_through(), last_written));
     for (const wire::GroupHistory::Commit& pending : replica.pending_epochs()) {
       if (pending.epoch() <= last_written) written_epoch = std::max(written_epoch, pending.epoch());
@@ -207,7 +207,12 @@ class GroupRebuilder {
     return std::ranges::any_of(newest_.containers(), [&](const wire::ContainerDirective& record) {
       const Progress* held = find_or_null(holders, record.container());
       const Progress* other = find_or_null(others, record.container());
-      return held && held->written_epoch > (other ? other->installed_epoch : 0);
+      // A coded record needs `data_count` members.
+      const uint32_t data_count = std::max(record.info().layout().data_count(), 1U);
+      const bool can_decode = other && other->installed_epochs.size() >= data_count;
+      return held &&
+             held->written_epoch >
+                 (can_decode ? *std::next(other->installed_epochs.begin(), data_count - 1) : 0);
     });
   }
 
@@ -247,7 +252,9 @@ class GroupRebuilder {
     const GroupEvidence& evidence = groups_[group];
     const wire::ClusterRecord& source = evidence.source.inventory->cluster();
     const bool has_moved = has_former_member(evidence);
-    if (has_moved && evidence.listings.size() < kMinCopyCount) {
+    // The former members are fewer than a commit needs.
+    if (has_moved &&
+        evidence.listings.size() + 1 < get_layout(map_, group).data_count + kMinCopyCount) {
       unrecorded_groups_[group] =
           make_error(ErrorCode::kUnavailable,
                      "the replicas of group {} have moved to servers that are down or empty: "

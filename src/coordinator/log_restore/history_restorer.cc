@@ -25,6 +25,7 @@ void HistoryRestorer::propose_restorations() {
     return !container || container->get_histories().get_blocked_count() == 0;
   });
   if (!allows_protocol_9(context_.get_membership().get_map())) return;
+  check_next_total();
   for (auto& [id, reports] : reports_) {
     if (reports.has_proposal || !std::exchange(reports.needs_evaluation, false)) continue;
     stored::Command command;
@@ -37,6 +38,23 @@ void HistoryRestorer::propose_restorations() {
         remaining->needs_evaluation = true;
       }
     });
+  }
+}
+
+// Under cluster version 8, transfers ended the blocks, and left the groups' totals outdated. Each
+// call checks one container, since that decodes all of its histories.
+void HistoryRestorer::check_next_total() {
+  const auto& containers = context_.state.get_containers();
+  for (auto next = containers.upper_bound(last_checked_container_); next != containers.end();
+       ++next) {
+    const auto& [id, container] = *next;
+    last_checked_container_ = id;
+    const GroupHistories& histories = container.get_histories();
+    if (container.get_info().rebuilds().empty() || histories.get_blocked_count() != 0) continue;
+    if (histories.compute_remainder(container.get_total_digest()) == Digest()) return;
+    stored::Command command;
+    command.mutable_restore_histories()->set_container(id);
+    return context_.proposer.propose_command(std::move(command));
   }
 }
 

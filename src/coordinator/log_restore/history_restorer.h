@@ -25,12 +25,14 @@ class HistoryRestorer {
     bool has_proposal = false;  // It has not applied.
   };
 
+  void check_next_total();
   stored::RestoreHistories plan_restoration(const Container& container, Reports& reports) const;
   bool is_installed(GroupId group, EpochNumber epoch, Reports& reports) const;
 
   LeaderContext& context_;
   const ServerMonitor& monitor_;
   std::map<uint64_t, Reports> reports_;  // By container.
+  uint64_t last_checked_container_ = 0;
 };
 
 }  // namespace epochstore::coordinator

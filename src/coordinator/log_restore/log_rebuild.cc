@@ -11,7 +11,6 @@
 #include "coordinator/log_restore/lineage_rebuild.h"
 #include "coordinator/state/state_machine.h"
 #include "coordinator/state/witness_set.h"
-#include "protocol/blocked_history.h"
 #include "protocol/cluster_version.h"
 #include "protocol/container_record.h"
 #include "protocol/data/catalog.h"
@@ -126,15 +125,26 @@ std::set<uint32_t> list_absent_servers(const std::vector<wire::Inventory>& inven
   return servers;
 }
 
-// The true members of such a group would drop their replicas when they return.
+// If such a group is written, its true members would drop their replicas when they return.
 Status check_unrecorded_groups(const RebuiltGroups& groups, const stored::Snapshot& snapshot) {
   for (const stored::Container& container : snapshot.containers()) {
     for (const wire::GroupHistory& history : container.histories()) {
       const Status* error = find_or_null(groups.unrecorded_groups, GroupId(history.group()));
-      if (error && is_blocked(history)) return *error;
+      if (error) return *error;
     }
   }
   return {};
+}
+
+// Makes each server refuse the log if it returns on a disk with a later record than its
+// inventory's.
+void limit_server_revisions(const std::vector<wire::Inventory>& inventories,
+                            stored::Lineage& lineage) {
+  for (const wire::Inventory& inventory : inventories) {
+    stored::Lineage::RebuildLimit& limit = *lineage.add_rebuild_limits();
+    limit.set_server(inventory.server());
+    limit.set_max_number(get_base_number(inventory.cluster().revision()));
+  }
 }
 
 // A server on an older copy of its disk has the record of one that was down. So no set of servers
@@ -202,6 +212,8 @@ Status rebuild_containers(const Inventories& inventories, const GroupSources& so
     Result<stored::Container> container =
         rebuild_container(record, containers.at(record.container()), sources, log.undecided);
     RETURN_IF_ERROR(container);
+    RETURN_IF_ERROR(check_unconfirmed_replicas(*container, containers.at(record.container()),
+                                               get_min_verified_revision(newest.cluster())));
     *log.snapshot.add_containers() = *std::move(container);
   }
   uint64_t next_container = newest.cluster().next_container();
@@ -277,7 +289,10 @@ Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
   if (log.undecided.empty()) report_absent_servers(absent_servers, log);
   log.undecided.insert(log.undecided.end(), unverifiable.begin(), unverifiable.end());
   RETURN_IF_ERROR(rebuild_containers(*sorted, groups->sources, commits, log));
-  if (!absent_servers.empty()) RETURN_IF_ERROR(check_unrecorded_groups(*groups, snapshot));
+  if (const Status status = check_unrecorded_groups(*groups, snapshot); !status.is_ok()) {
+    if (!absent_servers.empty()) return status;
+    limit_server_revisions(inventories, *snapshot.mutable_lineage());
+  }
 
   // A server that still runs can replace an incarnation that has never reported, but not the
   // absence of one.

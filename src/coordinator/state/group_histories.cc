@@ -153,7 +153,6 @@ void GroupHistories::restore_histories(const stored::RestoreHistories& command,
     const Entry* entry = find_entry(GroupId(command.histories(index).group()));
     if (entry != nullptr && entry->is_blocked) updates.emplace_back(entry->group, index);
   }
-  if (updates.empty()) return;
   update_histories(std::move(updates), [&](int index, Entry& entry, std::string& encoded) {
     edit_parsed_history(entry, encoded, [&](wire::GroupHistory& history) {
       merge_accepted_losses(std::exchange(history, command.histories(index)), history);
@@ -161,16 +160,26 @@ void GroupHistories::restore_histories(const stored::RestoreHistories& command,
   });
   if (blocked_count_ != 0) return;
   // The digests of an accepted loss are in no history, and a later rebuild would search for them.
-  Digest remainder = total;
-  for (const Entry& entry : get_entries())
-    remainder -= decode_digest(decode_history(entry).total());
-  if (remainder == Digest()) return;
-  auto entries = get_entries();
-  const GroupId group = std::ranges::max(entries, {}, &Entry::last_written).group;
+  const Digest remainder = compute_remainder(total);
+  const Entry* first_entry = find_first_written_entry();
+  if (remainder == Digest() || first_entry == nullptr) return;
+  const GroupId group = first_entry->group;
   update_histories({{group, 0}}, [&](int /*argument*/, Entry& entry, std::string& encoded) {
     edit_parsed_history(entry, encoded,
                         [&](wire::GroupHistory& history) { add_to_total(remainder, history); });
   });
+}
+
+Digest GroupHistories::compute_remainder(Digest total) const {
+  for (const Entry& entry : get_entries()) total -= decode_digest(decode_history(entry).total());
+  return total;
+}
+
+const Entry* GroupHistories::find_first_written_entry() const {
+  for (const Entry& entry : get_entries()) {
+    if (entry.last_written != 0) return &entry;
+  }
+  return nullptr;
 }
 
 EpochNumber GroupHistories::get_min_listed_epoch() const {

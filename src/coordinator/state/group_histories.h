@@ -60,6 +60,10 @@ class GroupHistories {
   size_t get_entry_count() const { return entry_count_; }
   size_t get_blocked_count() const { return blocked_count_; }
   uint64_t get_loss_count() const { return loss_count_; }  // The sum over the entries.
+  // Returns `total` less the totals of all histories.
+  Digest compute_remainder(Digest total) const;
+  // restore_histories() adds the remainder to this one. Null if no group is written.
+  const Entry* find_first_written_entry() const;
   // The lowest epoch of any listed digest, or kMaxEpoch.
   EpochNumber get_min_listed_epoch() const;
   // Null if the group was never written. Takes constant time.

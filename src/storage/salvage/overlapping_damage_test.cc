@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -450,6 +451,23 @@ size_t check_random_histories(double index_copy_loss_probability) {
 
 TEST(OverlappingDamageTest, RandomDamageOfIndependentlyAggregatedStoresLosesNoCompleteUnion) {
   EXPECT_GT(check_random_histories(/*index_copy_loss_probability=*/0), get_seed_count() / 2);
+}
+
+// The first store has lost one segment with its index copy, and the others another without it.
+TEST(OverlappingDamageTest, KnownIssueMemberWithAGapSuppliesARecordThatOthersIndex) {
+  Group group(/*seed=*/1, /*segment_bytes=*/16 << 10);
+  const std::array values = {std::string(20'000, 'a'), std::string(20'000, 'b')};
+  group.commit_records({make_write(0, values[0]), make_write(20'000, values[1])});
+  for (const size_t index : {0, 1, 2}) {
+    group.index_copy_loss_probability = index == 0 ? 1 : 0;
+    group.edit_segments(index, [&](const disk::SegmentInfo& /*info*/, std::string& contents) {
+      if (contents.find(values[index == 0 ? 0 : 1].substr(0, 1000)) != std::string::npos) {
+        contents.clear();
+      }
+    });
+  }
+  const bool has_loss = !group.salvage_stores().extents.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_loss), "has_loss");
 }
 
 TEST(OverlappingDamageTest, RandomDamageOfSegmentsAndIndexCopiesGivesNoWrongAnswer) {
