@@ -217,6 +217,7 @@ TEST_P(CodedRestartTest, AnAgentConnectsToAllServersWhileItListsASnapshot) {
   for (uint32_t field = 0; field < kFieldCount; ++field) {
     ASSERT_TRUE(run(snapshot->open_array(std::to_string(field))).is_ok());
   }
+  simulation_.run_for(10ms);  // The listing does not wait for the other servers' handshakes.
   simulation_.get_network().set_frame_observer({});
   const simulation::Host& agent = hosts_[0].list_agents().front()->get_host();
   for (SimulatedNode* server : server_nodes_) {
