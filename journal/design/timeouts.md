@@ -27,12 +27,13 @@ lost with any election in the 15 minutes between two checkpoints. Two false abor
 
 - An idle client sent a heartbeat every 10 s, which can exceed `writer_timeout`. A client that has joined an epoch now keeps
   five heartbeats per `writer_timeout`: one per 6 s by default.
-- A job that is launched again with the same `run_id` would be blamed for its earlier processes. Its takeover erases them.
+- A job that is launched again with the same `run_id` would be blamed for its earlier processes. An epoch therefore has no such
+  leases while most of its joined ranks have new clients.
 
 Release 0.9.0 inferred a relaunch from any rank's new process, which [hid the other ranks](../bugs/coordinators/restarted-rank-disables-writer-timeout.md).
-We considered keeping the records if some rank had joined from its old process. With two ranks, one restarted and one paused,
-the log then sees exactly what it sees of a relaunch, so no such rule can be right. The cost of deleting the inference: a launch
-that reuses a `run_id` without a takeover, against the manual's advice, aborts an epoch whose ranks join more than `writer_timeout` apart.
+We first deleted that inference, since the manual asks for a new `run_id` per launch. **That was wrong:** within one launch, ranks may
+[connect anew for each epoch](../bugs/coordinators/new-clients-abort-epochs.md). The majority rule leaves
+[one case](../bugs/coordinators/restarted-majority-hides-paused-rank.md) to `stall_timeout`.
 
 The limits on the records apply per container. Evicting from the largest container would bound the total, but another
 container could then still cost a job its records. Runs without a takeover can now take about 6 MB of the snapshot per container.

@@ -91,6 +91,23 @@ Status run_replace(Session& session, const ReplaceOptions& options) {
   return {};
 }
 
+// A maintenance was judged safe only for the current majority. A resize that has to end without a
+// leader cannot ask.
+Status check_no_maintenance(Session& session) {
+  const auto admin = session.get_admin_client();
+  RETURN_IF_ERROR(admin);
+  const Result<wire::ClusterStatus> status = (*admin)->get_cluster_status();
+  for (int index = 0; status.is_ok() && index < status->remaining_coordinator_maintenance_ms_size();
+       ++index) {
+    if (status->remaining_coordinator_maintenance_ms(index) == 0) continue;
+    return make_error(ErrorCode::kConflict,
+                      "coordinator-{} is in maintenance: first run `epochstore node "
+                      "end-maintenance` for its host or rack",
+                      index);
+  }
+  return {};
+}
+
 Status run_resize(Session& session, const ResizeOptions& options) {
   const auto old_config = load_config(session.get_config_path());
   RETURN_IF_ERROR(old_config);
@@ -106,6 +123,7 @@ Status run_resize(Session& session, const ResizeOptions& options) {
     if (!options.data_directories.empty())
       set_data_directory(options.data_directories[index], added_nodes[index]);
   }
+  RETURN_IF_ERROR(check_no_maintenance(session));
   RETURN_IF_ERROR(cluster::resize_coordinators(old_config->path, options.count, added_nodes));
 
   const auto cluster = session.open_local_cluster();

@@ -39,6 +39,23 @@ std::string make_copy_name(const wire::ContainerInfo& original) {
   return fmt::format("unfinished-upgrade-{}", original.id());
 }
 
+// The log lets no copy with a named snapshot replace its original. Fails if it has already done so.
+Status prevent_replacement(Session& session, const wire::ContainerInfo& copy) {
+  wire::Message request;
+  request.mutable_create_named_snapshot()->set_container(copy.id());
+  request.mutable_create_named_snapshot()->set_name(copy.name());
+  const Status status = session.call_leader(request).status();
+  if (status.code() != ErrorCode::kAlreadyExists) RETURN_IF_ERROR(status);
+  request.mutable_get_container()->set_container(copy.id());
+  const auto current = session.call_leader(request);
+  RETURN_IF_ERROR(current);
+  if (current->container_info().name() == copy.name()) return {};
+  request.mutable_delete_named_snapshot()->set_container(copy.id());
+  request.mutable_delete_named_snapshot()->set_name(copy.name());
+  RETURN_IF_ERROR(session.call_leader(request));
+  return {ErrorCode::kConflict, "another `epochstore upgrade` has just rewritten it"};
+}
+
 // An epoch number that a killed command has left open cannot be used again, so no copy is resumed.
 // The earlier command may also be alive, and finish its copy before the deletion arrives.
 Status delete_unfinished_copy(Session& session, const wire::ContainerInfo& original) {
@@ -48,11 +65,8 @@ Status delete_unfinished_copy(Session& session, const wire::ContainerInfo& origi
   if (copy->original_id() != original.id()) return {};
   const Result<bool> is_conditional = session.can_delete_conditionally();
   RETURN_IF_ERROR(is_conditional);
-  if (*is_conditional) return session.delete_container(*copy, /*force=*/true);
-  return make_error(ErrorCode::kConflict,
-                    "another `epochstore upgrade` has begun the copy {}, which this command can "
-                    "safely replace only after `epochstore cluster finalize-upgrade`",
-                    quote_text(copy->name()));
+  if (!*is_conditional) RETURN_IF_ERROR(prevent_replacement(session, *copy));
+  return session.delete_container(*copy, /*force=*/true);
 }
 
 // Each server needs its groups' share of the original's bytes.

@@ -404,10 +404,10 @@ Task<Result<std::vector<std::string>>> ClientCore::list_containers() {
 }
 
 Task<Status> ClientCore::delete_container(std::string name, bool force) {
-  const Result<ContainerClient> container = co_await open_container(std::move(name));
+  const Result<ContainerClient> container = co_await open_container(name);
   CO_RETURN_IF_ERROR(container);
   co_return co_await context_->dispatcher.call(
-      request_deletion(*context_, container->get_id(), container->get_name(), force));
+      request_deletion(*context_, container->get_id(), std::move(name), force));
 }
 
 }  // namespace epochstore::client

@@ -197,6 +197,17 @@ class CoordinatorTest(CliTestCase):
         text = self.run_command("metrics", "--config", "monitor.toml").decode()
         self.assertIn('node_up{node="coordinator-1",host="127.0.0.1",rack="rack7"} 0', text)
 
+    def test_resize_is_refused_during_the_maintenance_of_a_coordinator(self):
+        node = self.start_cluster_with_data(3, 3)["coordinator-0"]
+        location = ["--address", make_other_address(node), "--data-directory", "new"]
+        self.run_command("coordinator", "replace", 0, *location)
+        start = ["node", "start-maintenance", "--duration", "1h", "--timeout-seconds", 60]
+        self.run_command(*start, "--host", "127.0.0.2")
+        port = node["address"].rpartition(":")[2]
+        addresses = [f"--address=127.0.0.{host}:{port}" for host in (3, 4)]
+        error = self.run_command("coordinator", "resize", 5, *addresses, exit_code=1)
+        self.assertIn("coordinator-0 is in maintenance", error)
+
     def test_replacement_waits_for_coordinators_that_are_starting(self):
         nodes = self.start_cluster_with_data(3, 3)
         self.kill_nodes(*(nodes[f"coordinator-{index}"] for index in range(3)))

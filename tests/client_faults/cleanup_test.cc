@@ -45,6 +45,12 @@ TEST_F(ClientFaultsTest, ClientFreesTheStateOfADeletedContainer) {
   EXPECT_TRUE(state.expired());
 }
 
+TEST_F(ClientFaultsTest, ClientDeletesAContainerThatItOpenedUnderAnEarlierName) {
+  start_cluster(3);
+  call_leader("update_container <container: 1 name: 'renamed'>");
+  EXPECT_EQ(run(core_->delete_container("renamed")).to_string(), "ok");
+}
+
 TEST_F(ClientFaultsTest, ClientFreesTheStateOfAContainerThatAnotherHasDeleted) {
   start_cluster(3);
   auto writer = open_epoch(1);

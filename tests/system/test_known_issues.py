@@ -15,7 +15,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from harness import EXECUTABLE, pause_nodes, run_command, wait_until
+from harness import EXECUTABLE, make_python_command, pause_nodes, run_command, wait_until
 from test_read_limits import sum_server_metric
 
 import epochstore
@@ -194,6 +194,22 @@ def test_servers_commit_with_few_descriptors(start_cluster):
                 epoch.require_key_value("table")["key"] = os.urandom(500_000)
     except epochstore.Error as error:
         require(False, error)
+
+
+@expect_failure(reason="journal/bugs/coordinators/restarted-majority-hides-paused-rank.md")
+def test_restart_of_one_of_two_ranks_does_not_hide_the_other(container):
+    timeouts = "--writer-timeout-ms", 1000, "--stall-timeout-ms", 10_000
+    run_command(EXECUTABLE, "container", "set", container.name, *timeouts)
+    options = {"run_id": "job", "writer_count": 2, "independent": True}
+    source = f"""
+        ranks = [container.open_epoch(1, rank=rank, **{options}) for rank in (0, 1)]
+        for future in [rank.commit_async() for rank in ranks]:
+            future.result()
+    """
+    run_command(*make_python_command(container, source))
+    with pytest.raises(epochstore.EpochAbortedError) as abort:
+        container.open_epoch(2, rank=0, **options).commit()
+    require("writer_timeout" in str(abort.value), abort.value)
 
 
 @expect_failure(reason="journal/bugs/operations/ended-credential-harms-others.md")

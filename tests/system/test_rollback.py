@@ -100,6 +100,25 @@ def test_collective_rollback_in_python_and_fortran(container, install_prefix, ou
     assert_array_equal(container.acquire_snapshot(7).open_array("tiles"), [1, 2, 3, 0])
 
 
+def test_job_continues_after_a_collective_rollback_whose_rank_zero_does_not_write(container):
+    source = """
+        from mpi4py import MPI
+
+        def commit_step(step):
+            if MPI.COMM_WORLD.rank == 1:
+                with container.open_epoch(container.get_next_epoch(), overwrite=True) as epoch:
+                    epoch.attrs["step"] = step
+            MPI.COMM_WORLD.barrier()
+
+        commit_step(1)
+        container.rollback(1, communicator=MPI.COMM_WORLD)
+        commit_step(2)
+    """
+    mpiexec = Path(sys.executable).with_name("mpiexec")
+    run_command(mpiexec, "-n", 2, *make_python_command(container, source))
+    assert container.get_committed_epoch() == 3
+
+
 def test_ranks_with_different_plans_commit_nothing(client, container):
     other = client.create_container(f"{container.name}-other")
     for target, first_key in (container, 0), (other, 1):
@@ -503,7 +522,7 @@ def test_rollback_refuses_a_lower_epoch_that_opened_after_its_takeover(container
 
             def Allreduce(self, *arguments, **options):
                 self.call_count += 1
-                if self.call_count == 2 and self.rank == 0:  # Between the takeover and the join.
+                if self.call_count == 4 and self.rank == 0:  # Between the takeover and the join.
                     print(os.getpid(), flush=True)
                     signal.raise_signal(signal.SIGSTOP)
                 super().Allreduce(*arguments, **options)

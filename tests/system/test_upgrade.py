@@ -126,17 +126,15 @@ def kill_upgrade(directory, name, epoch_count, delay_seconds):
         process.kill()
 
 
-def test_interrupted_upgrade(directory):
+@pytest.mark.parametrize("is_finalized", [False, True])
+def test_interrupted_upgrade(directory, is_finalized):
     crash_during_start(directory, 0.01, is_after_election=False)
     for delay_seconds in [0, 0.005, 0.1]:
         crash_during_start(directory, delay_seconds, is_after_election=True)
     with run_cluster(directory):
         check_old_containers_are_refused(directory)
-        kill_upgrade(directory, "sequential", 1, 0)
-        assert "finalize-upgrade" in run_cli(
-            directory, *UPGRADE, "sequential", should_succeed=False
-        )
-        run_cli(directory, "cluster", "finalize-upgrade")
+        if is_finalized:
+            run_cli(directory, "cluster", "finalize-upgrade")
         # Before, within and between the four epochs, and around the replacement.
         for epoch_count, delay_seconds in [(0, 0.02), (1, 0), (1, 0.005), (2, 0.01)]:
             kill_upgrade(directory, "sequential", epoch_count, delay_seconds)
@@ -163,12 +161,13 @@ def test_upgrade_skips_a_container_that_another_command_has_rewritten(directory)
             assert first_name in process.stdout.readline()
             process.send_signal(signal.SIGSTOP)
             try:
-                assert "rewrote 1 containers" in run_cli(directory, *UPGRADE, last_name)
+                run_cli(directory, *UPGRADE, last_name)
             finally:
                 process.send_signal(signal.SIGCONT)
             process.communicate()
         assert last_name in client.list_containers()
-        assert process.returncode == 0
+        # The first command fails if the signal came so late that it had begun the same copy.
+        run_cli(directory, *UPGRADE)
         check_filled_cluster(directory)
 
 
@@ -277,7 +276,6 @@ def test_upgrade_reads_around_damage_that_no_server_has_found(directory):
 
 def test_upgrade_that_finds_a_loss_waits_for_its_acceptance(directory):
     with run_cluster_with_unknown_damage(directory, "*") as client:
-        run_cli(directory, "cluster", "finalize-upgrade")
         command = [EXECUTABLE, *UPGRADE, "damaged", "--config", directory / "cluster.toml"]
         with subprocess.Popen(command) as upgrade:
             wait_until(lambda: count_lost_objects(directory) > 0)

@@ -6,9 +6,12 @@
 
 #include "client/api/collective_copy.h"
 #include "client/api/restart.h"
+#include "client/context.h"
 #include "client/library/collective.h"
 #include "client/library/library_thread.h"
+#include "client/session/active_run.h"
 #include "common/error.h"
+#include "common/hash.h"
 
 namespace epochstore {
 namespace {
@@ -31,6 +34,35 @@ Result<client::CopyPlan> plan_rollback(const Snapshot& source, const Communicato
                     -maxima[1], maxima[0], -maxima[3], maxima[2]);
 }
 
+// Positive.
+int64_t hash_process(wire::ProcessIdentity process) {
+  process.clear_client_id();
+  return static_cast<int64_t>(compute_hash64(process.SerializeAsString()) >> 1 | 1);
+}
+
+// Collective. A takeover spares the last writer only if one of that run's processes requests it.
+// Returns the rank whose process opened the last epoch, or else 0.
+Result<uint32_t> select_takeover_rank(const Container& container,
+                                      const Communicator& communicator) {
+  if (communicator.size == 1) return 0;
+  const auto& [client, handle] = container.get_state();
+  client::Context& context = client->get_core().get_context();
+  Status status;
+  std::array<int64_t, 1> opener{};
+  if (communicator.rank == 0) {
+    const Response info = client->run(
+        context.dispatcher.call(client::fetch_container_info(context.monitor, handle.get_id())));
+    status = info.status();
+    if (info.is_ok())
+      opener[0] = hash_process(info->message.container_info().active_run().process());
+  }
+  RETURN_IF_ERROR(client::share_error(communicator, status, opener));
+  std::array<int64_t, 1> rank{};
+  if (opener[0] == hash_process(context.options.process)) rank[0] = communicator.rank;
+  RETURN_IF_ERROR(client::share_error(communicator, {}, rank));
+  return static_cast<uint32_t>(rank[0]);
+}
+
 std::string make_run_id(int64_t token) { return fmt::format("rollback-{:016x}", token); }
 
 }  // namespace
@@ -41,6 +73,8 @@ Result<CommitResult> rollback(const Container& container, const Snapshot& source
   const client::WorkShare share = client::make_work_share(communicator, options.thread_count);
   const auto plan = plan_rollback(source, communicator, share.thread_count, options.omit_lost);
   RETURN_IF_ERROR(plan);
+  const Result<uint32_t> takeover_rank = select_takeover_rank(container, communicator);
+  RETURN_IF_ERROR(takeover_rank);
 
   std::array<int64_t, 3> shared_values{};
   auto& [token, owner_generation, epoch] = shared_values;
@@ -50,7 +84,7 @@ Result<CommitResult> rollback(const Container& container, const Snapshot& source
     container.get_state().container.abandon_ownership(make_run_id(token), *unreleased_generation);
   };
   Status status;
-  if (communicator.rank == 0) {
+  if (communicator.rank == *takeover_rank) {
     std::random_device device;
     token = std::uniform_int_distribution<int64_t>()(device);
     const Result<Takeover> takeover =

@@ -19,6 +19,20 @@ stored::AbortEpoch make_abort(std::string reason) {
   return abort;
 }
 
+// A job may start a new process or client for each epoch, or be launched again with its run_id. The
+// silence of an absent rank's last client then says nothing about the rank.
+bool keeps_its_clients(const RunDirectory::Run& run, const OpenEpoch& epoch, EpochNumber number) {
+  size_t kept_count = 0;
+  size_t replaced_count = 0;
+  for (const auto& [rank, processes] : run.ranks) {
+    if (!epoch.has_joined(rank)) continue;
+    const RunDirectory::Rank& process = RunDirectory::select_process(processes, number);
+    kept_count += process.epoch() < number;
+    replaced_count += process.epoch() == number && &process != &processes.front();
+  }
+  return kept_count >= replaced_count;
+}
+
 }  // namespace
 
 LeaseMonitor::Watch& LeaseMonitor::get_watch(EpochId id) {
@@ -151,7 +165,7 @@ std::vector<LeaseMonitor::Lease> LeaseMonitor::list_leases(EpochId id) const {
   }
   const auto* run =
       context_.state.get_run_directory().find_run(id.container, epoch.describe_epoch());
-  if (!run) return leases;
+  if (!run || !keeps_its_clients(*run, epoch, id.epoch)) return leases;
   for (const auto& [number, processes] : run->ranks) {
     if (epoch.has_joined(number)) continue;
     const RunDirectory::Rank& rank = RunDirectory::select_process(processes, id.epoch);

@@ -23,9 +23,10 @@ bool is_on_time(const LeaderContext& context, const ReplicaTracker& replicas,
   const wire::EpochInfo epoch = container.describe_epoch(entry.last_written);
   if (epoch.is_replication_deferred() || epoch.open_uptime_ms() <= up_since_ms) return false;
   const uint64_t duration_ms = epoch.decision_uptime_ms() - epoch.open_uptime_ms();
-  return context.get_uptime_ms() < epoch.decision_uptime_ms() +
-                                       kOverdueDurationFactor * duration_ms +
-                                       context.settings.lag_timeout.count();
+  const uint64_t timeout_ms = std::min<uint64_t>(kOverdueDurationFactor * duration_ms,
+                                                 context.settings.rebuild_delay.count());
+  return context.get_uptime_ms() <
+         epoch.decision_uptime_ms() + timeout_ms + context.settings.lag_timeout.count();
 }
 
 }  // namespace

@@ -32,8 +32,9 @@ class TimeoutTest : public ClusterTest {
     simulation_.run_for(60s);
   }
 
-  void finish_rank(EpochNumber epoch, uint32_t rank, uint64_t client_id) {
-    wire::Message join = make_join(epoch, rank, 2);
+  void finish_rank(EpochNumber epoch, uint32_t rank, uint64_t client_id,
+                   uint32_t writer_count = 2) {
+    wire::Message join = make_join(epoch, rank, writer_count);
     join.mutable_join_epoch()->mutable_process()->set_client_id(client_id);
     expect_success(join);
     expect_success(make_finish(epoch, rank));
@@ -112,16 +113,15 @@ TEST_F(TimeoutTest, LiveRankMayJoinAfterWriterTimeout) {
 
 TEST_F(TimeoutTest, RelaunchedRunIsNotBlamedForItsEarlierProcesses) {
   commit_first_epoch();
-  expect_success(
-      parse_text("take_over <container: 1 run_id: 'run' pin: 1 process <client_id: 900>>"));
   finish_rank(2, /*rank=*/0, /*client_id=*/900);
   simulation_.run_for(25s);
   EXPECT_EQ(get_epoch(2).state(), EpochInfo::OPEN);
 }
 
 TEST_F(TimeoutTest, RestartOfOneRankDoesNotHideTheSilenceOfAnother) {
-  commit_first_epoch();
-  finish_rank(2, /*rank=*/0, /*client_id=*/900);
+  for (const uint32_t rank : {0, 1, 2}) finish_rank(1, rank, 200 + rank, /*writer_count=*/3);
+  finish_rank(2, /*rank=*/0, /*client_id=*/900, /*writer_count=*/3);
+  finish_rank(2, /*rank=*/2, /*client_id=*/202, /*writer_count=*/3);
   expect_writer_timeout_of_rank_one(2, /*client_id=*/900);
 }
 

@@ -40,6 +40,7 @@ class Container {
                                            RunTable::RunPredicate has_requester,
                                            ApplyContext& context);
   void end_run(const wire::EndRunRequest& request) { runs_.end_run(request); }
+  void fence_run(const std::string& run_id) { runs_.fence_run(run_id); }
   void resume_owner(const stored::ResumeOwner& command) { runs_.resume_owner(command); }
   void suspend_owner(const stored::SuspendOwner& command) { runs_.suspend_owner(command); }
 
@@ -68,6 +69,8 @@ class Container {
   Status drop_digests(const stored::DropDigests& command);
   void restore_histories(const stored::RestoreHistories& command, ApplyContext& context);
   Status record_replication(const stored::RecordReplication& command, ApplyContext& context);
+  // Called once, when the cluster begins to use protocol version 9.
+  void adopt_replication_state();
   Status record_publication(const stored::RecordPublication& command, ApplyContext& context);
   // See stored::EpochHold.
   void hold_retained_epochs() { retention_.hold_retained_epochs(); }

@@ -23,6 +23,16 @@ std::optional<EpochNumber> Container::find_replicated_epoch() const {
   return retention_.find_newest_retained_epoch(*epoch);
 }
 
+// The servers' reports cannot prove this while one of them is down.
+void Container::adopt_replication_state() {
+  if (!get_settings().is_replication_deferred() || retention_.get_replicated_epoch()) return;
+  // The log has recorded the third copy of a deferred epoch, but not that of an immediate one.
+  const wire::EpochInfo newest = describe_epoch(get_committed_epoch());
+  if (newest.is_replication_deferred() || newest.min_copy_count() >= kReplicaCount) {
+    retention_.set_replicated_through(get_committed_epoch());
+  }
+}
+
 void Container::set_replicated_through(EpochNumber epoch, EpochNumber newest_epoch,
                                        bool is_deferred) {
   retention_.set_replicated_through(epoch);

@@ -51,6 +51,7 @@ class RunTable {
   // `response` with the next generation, for get_takeover().
   void record_takeover(const wire::TakeOverRequest& request, const OpenEpochs& open_epochs,
                        wire::TakeOverResponse response, uint64_t credential);
+  void fence_run(const std::string& run_id);
   void end_run(const wire::EndRunRequest& request);
   void resume_owner(const stored::ResumeOwner& command);
   void suspend_owner(const stored::SuspendOwner& command);
@@ -81,7 +82,6 @@ class RunTable {
                     uint64_t writer_timeout_ms, uint64_t credential);
   // The displaced run, if any, becomes the active one.
   void deactivate_run();
-  void fence_run(const std::string& run_id);
   void erase_lost_epoch(const std::string& run_id);
   void record_process_exit(const wire::ProcessIdentity& process);
 

@@ -322,5 +322,19 @@ TEST_F(RunTableTest, NoOtherRunOpensAnEpochBelowAnOpenOneOfTheOwner) {
   EXPECT_THAT(join_epoch(2, 300), is_ok());
 }
 
+TEST_F(RunTableTest, ReplacingTakeoverFencesARunWhoseOpenerHasExited) {
+  wire::Message join = make_join(1, 0, 2);
+  join.mutable_join_epoch()->mutable_run();
+  ASSERT_THAT(apply_request(join), is_ok());
+  ASSERT_THAT(apply_request(make_join(1, 1, 2)), is_ok());
+  ASSERT_THAT(apply_request(make_abort(1)), is_ok());
+  ASSERT_THAT(apply_request(parse_text("end_run <container: 1 is_process_exit: true "
+                                       "exited_process <host: 'host' pid: 300>>")),
+              is_ok());
+  ASSERT_THAT(take_over(2, 0, "replaces_contents: true"), is_ok());
+  end_run(2, 1);
+  EXPECT_THAT(apply_request(make_join(2, 1, 2)), has_code(kFenced));
+}
+
 }  // namespace
 }  // namespace epochstore::coordinator

@@ -457,9 +457,14 @@ Reply StateMachine::apply_cluster_request(const stored::Request& command, ApplyC
                                                    membership_.get_server_count(), uptime_ms_));
     case Message::kSetPlacement:
       return make_reply(membership_.set_placement(request.set_placement().placement()));
-    case Message::kFinalizeUpgrade:
-      return make_reply(
-          membership_.finalize_upgrade(request.finalize_upgrade().protocol_version()));
+    case Message::kFinalizeUpgrade: {
+      const bool allowed_protocol_9 = context.allows_protocol_9();
+      RETURN_IF_ERROR(membership_.finalize_upgrade(request.finalize_upgrade().protocol_version()));
+      if (!allowed_protocol_9 && context.allows_protocol_9()) {
+        for (auto& [id, container] : containers_) container.adopt_replication_state();
+      }
+      return make_reply(Status());
+    }
     case Message::kIssueCredential:
       return make_reply(
           credentials_.issue_credential(request.issue_credential(), containers_, context),
@@ -596,9 +601,20 @@ Result<wire::TakeOverResponse> StateMachine::take_over(Container& container,
   const auto has_requester = [&](const std::string& run_id) {
     return run_directory_.has_process(container.get_id(), run_id, request.process());
   };
+  const bool had_active_run = container.get_runs().get_state().has_active_run();
   auto response = container.take_over(request, has_requester, context);
-  if (context.allows_protocol_9() && container.get_runs().get_generation() != previous_generation) {
-    run_directory_.record_takeover(request);
+  if (!context.allows_protocol_9() ||
+      container.get_runs().get_generation() == previous_generation) {
+    return response;
+  }
+  run_directory_.record_takeover(request);
+  // The exit of the process that opened its last epoch makes a run inactive, but ends no other
+  // rank.
+  const RunDirectory::Runs* runs =
+      find_or_null(run_directory_.get_containers(), container.get_id());
+  if (request.replaces_contents() && !had_active_run && runs && !runs->empty() &&
+      !has_requester(runs->back().run_id)) {
+    container.fence_run(runs->back().run_id);
   }
   return response;
 }

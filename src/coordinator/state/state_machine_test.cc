@@ -515,6 +515,29 @@ TEST_F(StateMachineTest, RenewalOvertakesAProposedExpiry) {
       kConflict);
 }
 
+TEST_F(StateMachineTest, DeferredContainerKeepsItsReplicatedEpochThroughTheFinalization) {
+  expect_success(parse_text(
+      "update_container <container: 1 settings <retain_count: 1 is_replication_deferred: true>>"));
+  commit_epoch(1);
+  ASSERT_THAT(
+      apply_command(parse_text<stored::Command>("record_replication <container: 1 epoch: 1>")),
+      is_ok());
+  for (uint32_t server = 0; server < 4; ++server) {
+    ASSERT_THAT(apply_command(parse_text<stored::Command>(
+                    "register_server <request <server: {} start_nonce: 2 "
+                    "protocol_version: 9> allow_takeover: true>",
+                    server)),
+                is_ok());
+  }
+  expect_success(parse_text("finalize_upgrade <protocol_version: 9>"));
+  seal_epoch(2);
+  stored::Command commit = make_commit(2, {0, 1});
+  std::ranges::fill(*commit.mutable_commit_epoch()->mutable_reporter_incarnations(), 2);
+  ASSERT_THAT(apply_command(commit), is_ok());
+  publish_epoch(2);
+  EXPECT_THAT(list_retained_epochs(), ElementsAre(1, 2));
+}
+
 TEST_F(StateMachineTest, DeletingNamedSnapshotsOrOpenEpochsNeedsForce) {
   const wire::Message deletion = parse_text("delete_container <container: 1>");
   commit_epoch(1);
