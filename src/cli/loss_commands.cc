@@ -19,6 +19,7 @@ namespace {
 constexpr auto kPollInterval = std::chrono::milliseconds(500);
 // Consecutive listings in which a group is neither reported as lost nor rebuilt.
 constexpr int kMaxUnreportedPollCount = 20;
+constexpr auto kReportTimeout = kMaxUnreportedPollCount * kPollInterval;
 
 struct LossArguments {
   std::string container;
@@ -215,11 +216,23 @@ std::string make_verdict(const wire::ContainerInfo& container, const Json& recor
 Status run_command(Session& session, const LossArguments& arguments, bool should_accept) {
   const auto container = session.get_container(arguments.container);
   RETURN_IF_ERROR(container);
-  auto listing = list_losses(session, *container);
-  RETURN_IF_ERROR(listing);
-  GroupLosses& losses = listing->losses;
-  const auto survey = LossSurvey::create(session, *container, losses);
-  RETURN_IF_ERROR(survey);
+  GroupLosses losses;
+  std::optional<LossSurvey> survey;
+  // The status reports the first group's loss while the salvages of others are still running.
+  const auto deadline = std::chrono::steady_clock::now() + kReportTimeout;
+  while (true) {
+    auto listing = list_losses(session, *container);
+    RETURN_IF_ERROR(listing);
+    losses = std::move(listing->losses);
+    auto result = LossSurvey::create(session, *container, losses);
+    RETURN_IF_ERROR(result);
+    survey.emplace(*std::move(result));
+    if (!should_accept || survey->get_unlisted_groups().empty() ||
+        std::chrono::steady_clock::now() >= deadline) {
+      break;
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
   if (should_accept)
     RETURN_IF_ERROR(keep_epochs_and_accept(session, arguments, *container, losses, *survey));
   Json record = describe_losses(*container, losses, *survey);

@@ -68,6 +68,12 @@ void LeaderSession::handle_tick() {
   send_report(/*is_tick=*/true);
 }
 
+bool LeaderSession::has_leader() const {
+  return phase_ == Phase::kRegistered &&
+         context_.runtime.get_time() - answered_request_time_ <
+             2 * context_.timeouts.idle_report_interval + context_.settings.suspect_timeout;
+}
+
 void LeaderSession::describe_registration(wire::NodeStatus& status) const {
   if (registration_status_.is_ok()) return;
   status.set_detail("registration failed: " + registration_status_.to_string());
@@ -102,7 +108,10 @@ void LeaderSession::register_server() {
     request.add_token_containers(id.value);
     request.add_groups_tokens(container.groups_token);
   }
-  leader_.call(std::move(message), [this](Response response) { handle_registration(response); });
+  leader_.call(std::move(message), [this, time = context_.runtime.get_time()](Response response) {
+    if (response.is_ok()) answered_request_time_ = time;
+    handle_registration(response);
+  });
 }
 
 void LeaderSession::handle_registration(Response& response) {
@@ -278,7 +287,9 @@ void LeaderSession::send_report(bool is_tick) {
       schedule_report();
     });
   } else if (report.is_heartbeat()) {
-    leader_.call(std::move(message), [](const Response& /*response*/) {});
+    leader_.call(std::move(message), [this, now](const Response& response) {
+      if (response.is_ok()) answered_request_time_ = now;
+    });
   } else {
     leader_.send(std::move(message));
   }

@@ -31,7 +31,8 @@ class LeaderSession {
   // Called every heartbeat_interval.
   void handle_tick();
 
-  bool is_registered() const { return phase_ == Phase::kRegistered; }
+  // Whether the leader has answered a recent request. A session can outlive its leader in a pause.
+  bool has_leader() const;
   // Adds the reason to `status` if the last registration failed.
   void describe_registration(wire::NodeStatus& status) const;
 
@@ -71,6 +72,7 @@ class LeaderSession {
   std::string sent_disk_error_;
   uint64_t sent_capacity_bytes_ = 0;
   Time heartbeat_time_;
+  Time answered_request_time_;  // When the last one that the leader has answered was sent.
   // Of the last heartbeat, or report of changed counters. The detection of slow servers needs them
   // at regular intervals.
   Time periodic_report_time_;

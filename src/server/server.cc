@@ -62,7 +62,7 @@ class ServerCore {
     context_.request_directive = [this] {
       if (session_) session_->request_directive();
     };
-    context_.has_leader = [this] { return session_ && session_->is_registered(); };
+    context_.has_leader = [this] { return session_ && session_->has_leader(); };
     schedule_tick();
     return {};
   }

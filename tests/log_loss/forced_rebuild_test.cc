@@ -218,6 +218,29 @@ TEST(UnverifiedServerRebuildTest, RebuildRefusesToDropTheOnlyCopy) {
   EXPECT_THAT(cluster.rebuild_log().status().message(), HasSubstr("may have the only copy"));
 }
 
+// Only server 2 records the deletion, and the first rebuild lacks it.
+TEST(MissedReleaseRebuildTest, FurtherRebuildAdmitsTheServerThatHasFreedAnEpoch) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.create_container("ocean"), is_ok());
+  for (EpochNumber epoch = 1; epoch <= 2; ++epoch)
+    ASSERT_THAT(cluster.commit_epoch(epoch), is_ok());
+  ASSERT_THAT(cluster.call_leader(parse_text("acquire_pin <container: 1 pin: 7 epoch: 1>")),
+              is_ok());
+  ASSERT_THAT(cluster.commit_epoch(3), is_ok());
+  cluster.simulation.run_for(2s);
+  for (const uint32_t server : {0, 1}) cluster.stop_server(server);
+  ASSERT_THAT(cluster.call_leader(coordinator::make_release(7)), is_ok());
+  cluster.simulation.run_for(2s);
+  cut_power(cluster);
+  for (const uint32_t server : {0, 1}) cluster.start_server(server);
+  force_rebuild(cluster);
+  ASSERT_EQ(cluster.check_snapshot({.name = "recovered-1"}), "epoch 1");
+  cluster.start_nodes();
+  EXPECT_THAT(force_rebuild(cluster), IsEmpty());
+  EXPECT_EQ(cluster.check_snapshot(), "epoch 3");
+  EXPECT_THAT(cluster.check_snapshot({.epoch = 1}), StartsWith("snapshot_released"));
+}
+
 // The leader keeps the first digests that server 0 has missed, which show that it has epoch 2.
 TEST(MissedCommitRebuildTest, MemberThatWasDownServesTheEpochsThatItHolds) {
   for (const EpochNumber last_epoch : {3, 14}) {

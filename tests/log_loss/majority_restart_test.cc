@@ -244,6 +244,17 @@ TEST_F(LostCommitTest, ServerDoesNotReportALostReleaseToReaders) {
   EXPECT_EQ(check_snapshot({.epoch = 1}), "epoch 1");
 }
 
+TEST_F(LostCommitTest, ServerThatResumesFromAPauseReportsNoRelease) {
+  for (const EpochNumber epoch : {2, 3}) ASSERT_EQ(commit_epoch(epoch).to_string(), "ok");
+  simulation.run_for(2s);
+  ASSERT_EQ(verify_view(0, "epoch: 1").status().code(), ErrorCode::kSnapshotReleased);
+  block_coordinator_links();
+  server_nodes[0]->pause();
+  simulation.run_for(10s);
+  server_nodes[0]->resume();
+  EXPECT_EQ(verify_view(0, "epoch: 1").status().code(), ErrorCode::kUnavailable);
+}
+
 TEST_F(LostCommitTest, ServerInstallsNoTransferThatLacksARetainedEpoch) {
   const auto expected_digests = list_view_digests(/*rack=*/1, "epoch: 1");
   ASSERT_FALSE(expected_digests.empty());

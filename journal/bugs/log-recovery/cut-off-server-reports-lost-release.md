@@ -8,5 +8,6 @@ Status: fixed
 - **Cause:** a client takes one server's `snapshot_released` as final.
 - **Fix:** only a server that has a session with a leader reports a released epoch or a deleted container, since that leader's log has its record. Another one answers `unavailable`, so the client
   asks the other replicas.
+- **Sibling,** found by the model tester of the recovery: a session outlives its leader in a pause. The leader must now have answered a request of the last two heartbeats and `suspect_timeout`, about 3 s.
 - **Cost:** while no leader is reachable, a read of a released epoch or a deleted container waits for one, up to the client's `unreachable_timeout`.
-- **Test:** `LostCommitTest.ServerDoesNotReportALostReleaseToReaders`.
+- **Test:** `LostCommitTest.ServerDoesNotReportALostReleaseToReaders`, and the test that follows it.

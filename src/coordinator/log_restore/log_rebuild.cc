@@ -41,6 +41,36 @@ Result<Inventories> sort_inventories(const std::vector<wire::Inventory>& invento
   return sorted;
 }
 
+// Whether an operator has chosen to keep `epoch`.
+bool is_chosen_epoch(const wire::ContainerDirective& container, EpochNumber epoch) {
+  const wire::RestartChoice& choice = container.info().restart_choice();
+  return (choice.has_epoch() && choice.epoch() == epoch) ||
+         std::ranges::any_of(container.named_snapshots().pins(), [epoch](const auto& snapshot) {
+           return snapshot.epoch() == epoch && !snapshot.name().starts_with("recovered-");
+         });
+}
+
+// A release needs no witness. So a forced rebuild can have kept an epoch that the servers which it
+// lacked have freed, and that is no sign of another history.
+void apply_missed_releases(const Inventories& inventories, wire::Inventory& newest) {
+  std::map<uint64_t, wire::ContainerDirective*> containers;
+  for (auto& container : *newest.mutable_containers())
+    containers[container.container()] = &container;
+  for (const wire::Inventory* inventory : inventories) {
+    for (const wire::ContainerDirective& older : inventory->containers()) {
+      wire::ContainerDirective* const* entry = find_or_null(containers, older.container());
+      if (!entry || older.info().rebuilds_size() >= (*entry)->info().rebuilds_size()) continue;
+      const auto is_released = [&](EpochNumber epoch) {
+        return epoch < older.highest_committed_epoch() &&
+               !std::ranges::binary_search(older.retained_epochs(), epoch) &&
+               !is_chosen_epoch(**entry, epoch);
+      };
+      auto& epochs = *(*entry)->mutable_retained_epochs();
+      epochs.erase(std::remove_if(epochs.begin(), epochs.end(), is_released), epochs.end());
+    }
+  }
+}
+
 Status check_common_history(const Inventories& inventories) {
   const wire::Inventory& newest = *inventories.front();
   std::map<uint64_t, const wire::ContainerDirective*> containers;
@@ -260,8 +290,11 @@ Status append_inventory_page(const wire::Inventory& page, wire::Inventory& inven
 Result<RebuiltLog> rebuild_log(const std::vector<wire::Inventory>& inventories,
                                const std::vector<wire::ServerEntry>& configured_servers,
                                const ConfirmedCommits& commits, uint64_t leadership) {
-  const Result<Inventories> sorted = sort_inventories(inventories);
+  Result<Inventories> sorted = sort_inventories(inventories);
   RETURN_IF_ERROR(sorted);
+  wire::Inventory newest_inventory = *sorted->front();
+  apply_missed_releases(*sorted, newest_inventory);
+  sorted->front() = &newest_inventory;
   std::vector<std::string> unverifiable;
   const Result<stored::Lineage> recorded_lineage = rebuild_lineage(*sorted, unverifiable);
   RETURN_IF_ERROR(recorded_lineage);
