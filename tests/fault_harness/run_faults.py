@@ -14,6 +14,7 @@ from deployment import Deployment, HarnessError
 from faults import FaultInjector, log_message
 from loop_disk import LoopDisk, can_mount_loop_devices
 from network import can_create_namespaces
+from slow_rack import fail_rack_beside_slow_server, limit_links
 
 # Small values make rebuild, log compaction, scrubbing and multi-segment epochs frequent.
 DEFAULT_SETTINGS = {
@@ -44,6 +45,7 @@ def parse_options() -> argparse.Namespace:
         ("pause-ms", 50, "between a writer's epochs, and between a reader's rounds"),
         ("writer-timeout-ms", 2000, "the container's writer_timeout"),
         ("max-fault-seconds", 4, "the longest duration of an episode's faults"),
+        ("slow-rack-gap-seconds", 0, "replaces the episodes by slow_rack.py, with this bound"),
         ("timeout-seconds", 180, "a longer wait for a commit or for health is a hang"),
     ]:
         parser.add_argument(f"--{name}", type=int, default=default, help=description)
@@ -92,12 +94,18 @@ def run_job(deployment: Deployment, injector: FaultInjector) -> None:
         deployment.disk = LoopDisk(deployment.directory / "data")
     deployment.start_cluster()
     deployment.run_client("setup")
+    has_slow_rack = options.slow_rack_gap_seconds and deployment.network.uses_namespaces
+    if has_slow_rack:
+        limit_links(deployment, True)
     writers = [
         deployment.start_client("writer", index) for index in range(options.writer_processes)
     ]
     readers = [deployment.start_client("reader", index) for index in range(options.readers)]
     deployment.wait_for_progress()
-    injector.run_episodes(options.episodes)
+    if has_slow_rack:
+        fail_rack_beside_slow_server(deployment)
+    else:
+        injector.run_episodes(options.episodes)
     for _ in range(options.power_cuts):
         injector.cut_power()
     injector.cycle_power_without_coordinator()
