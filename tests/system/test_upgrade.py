@@ -156,6 +156,9 @@ def test_interrupted_upgrade(directory, is_finalized):
 def test_upgrade_skips_a_container_that_another_command_has_rewritten(directory):
     first_name, *_, last_name = sorted(CONTAINER_NAMES)
     with run_cluster(directory) as client:
+        for row in json.loads(run_cli(directory, "snapshot", "list", last_name, "--json")):
+            if row["pin"]:  # It would prevent any deletion.
+                run_cli(directory, "snapshot", "release", last_name, row["pin"])
         command = [EXECUTABLE, *UPGRADE, "--config", directory / "cluster.toml"]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
             assert first_name in process.stdout.readline()
@@ -166,9 +169,7 @@ def test_upgrade_skips_a_container_that_another_command_has_rewritten(directory)
                 process.send_signal(signal.SIGCONT)
             process.communicate()
         assert last_name in client.list_containers()
-        # The first command fails if the signal came so late that it had begun the same copy.
-        run_cli(directory, *UPGRADE)
-        check_filled_cluster(directory)
+        assert client.open_container(last_name).get_committed_epoch() == 9
 
 
 def list_differences(expected, actual, path=()):
