@@ -27,6 +27,8 @@ entry, or a part of it.
 | [runs](design/runs.md) | the base rule, the takeover and the checkpointer | |
 | [restart-after-loss](design/restart-after-loss.md) | keeping launches apart after lost data or a lost log | the search for an intact epoch, by [restart-choice](design/restart-choice.md) |
 | [restart-choice](design/restart-choice.md) | an operator chooses the restart epoch; the write epoch of an object | |
+| [earlier-runs](design/earlier-runs.md) | keeping earlier runs from a restart choice or a rollback | |
+| [copy-counts](design/copy-counts.md) | what a copy count covers | |
 | [timeouts](design/timeouts.md) | timeouts across leaders; one table, clock and connection class | |
 | [pin-lifetime](design/pin-lifetime.md) | time to live, and the pins of killed readers | |
 | [ordinary-pins](design/ordinary-pins.md) | restart pins, borrowers, and the pins of Dask datasets | |
@@ -45,6 +47,10 @@ entry, or a part of it.
 | [log-identity](design/log-identity.md) | detecting a stale log, and rebuilding it from the servers | |
 | [witnesses](design/witnesses.md) | intersecting quorums for confirming a change and for accepting a log | |
 | [majority-restart](design/majority-restart.md) | resuming with a bare majority of the coordinators, and changing their number | |
+| [roster-in-the-log](design/roster-in-the-log.md) | one leader through a resize or a replacement | |
+| [salvaged-pins](design/salvaged-pins.md) | keeping a pin that only an absent coordinator knows | |
+| [rejoin-after-lost-revisions](design/rejoin-after-lost-revisions.md) | a server with lost revisions keeps its data | |
+| [blocked-histories](design/blocked-histories.md) | completing a forced rebuild of the log | |
 | [log-migration](design/log-migration.md) | old log formats in a frozen copy of the state machine | |
 | [coordinator-liveness](design/coordinator-liveness.md) | three ways in which the coordinators stalled | the leader's handover, by [control-plane](design/control-plane.md) |
 | [control-plane](design/control-plane.md) | gateways, so that overload only queues | |
@@ -74,6 +80,8 @@ entry, or a part of it.
 | [checkpoint-tail](measurements/checkpoint-tail.md) | why a few of 400 servers finished late | |
 | [slow-servers](design/slow-servers.md) | the leader decides which server writers skip | verdicts once most servers have finished, by [checkpoint-tail](design/checkpoint-tail.md) |
 | [checkpoint-tail](design/checkpoint-tail.md) | early verdicts, late skipping, and commits without optional repairs | |
+| [skipped-members](design/skipped-members.md) | the leader states the one member that a group gives up | |
+| [write-progress](design/write-progress.md) | what counts as progress of a write or read | |
 | [relayed-writes](design/relayed-writes.md) | three copies from the client, or one that a server relays | the choice by a setting alone, by [link-scheduler](design/link-scheduler.md) |
 | [own-link-limit](design/own-link-limit.md) | how a host finds out that it should send one copy | |
 | [network-threads](design/network-threads.md) | threads for large transfers, and one write connection per server | |
@@ -146,6 +154,8 @@ entry, or a part of it.
 | [dask-writes](design/dask-writes.md) | one epoch from many Dask workers | |
 | [copies](design/copies.md) | rollback, archives and restart files | |
 | [complete-copies](design/complete-copies.md) | relaunches, incomplete trees and damaged archives | relaunches, by [launch-tokens](design/launch-tokens.md) |
+| [exact-restores](design/exact-restores.md) | restored and mounted files are exact, or an error | |
+| [queued-reads](design/queued-reads.md) | the queue of reads in C and Fortran | |
 | [launch-tokens](design/launch-tokens.md) | identifying a launch; existing and unfinished files | |
 
 ## Code

@@ -23,6 +23,8 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| fixed | [Without `force`, the API's rollback fenced a live writer](archives/api-rollback-fences-live-writer.md) |
+| fixed | [A collective rollback fenced its own job](archives/collective-rollback-fences-own-job.md) |
 | fixed | [Two mounts that started together on one directory gave one job the other's container](archives/concurrent-mounts-stack.md) |
 | fixed | [A catch-up or rebuild blocked all commits if disks were slower than links](archives/copies-starve-writers.md) |
 | fixed | [A clone or import makes a current field count as outdated](archives/copy-loses-write-epochs.md) |
@@ -43,6 +45,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [During a server outage, a reader of the mount survived SIGKILL for a minute](archives/reader-of-mount-cannot-be-killed.md) |
 | fixed | [A repeated export completed an archive that another of its processes had found damaged](archives/repeated-export-republishes-damage.md) |
 | fixed | [A successful rollback had another run's objects](archives/rollback-includes-lower-epoch.md) |
+| fixed | [A rollback did not fence a job whose opening process had exited](archives/rollback-misses-run-with-exited-opener.md) |
 | fixed | [A signal interrupted only one thread of a copy](archives/signal-interrupts-one-copy-thread.md) |
 | fixed | [The simulator's rollback planned its copy inside the open epoch](archives/simulated-rollback-plans-in-open-epoch.md) |
 | fixed | [A slow listing aborted a parallel rollback](archives/slow-listing-aborts-parallel-rollback.md) |
@@ -56,10 +59,13 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | open | [A failed allocation inside a call aborted the process](client/failed-allocation-aborts-process.md) |
 | open | [A slow reader of large chunks delays other readers, or is disconnected until it fails](client/slow-reader-delays-others.md) |
 | limit | [`require_array` failed in a checkpoint that a server outage had aborted](client/aborted-checkpoint-stops-model.md) |
+| limit | [The backlog can exhaust a hidden cgroup that another container shares](client/backlog-ignores-hidden-sibling.md) |
+| limit | [gfortran copies a component section, which can overflow the stack](client/fortran-copies-component-section.md) |
 | fixed | [An interrupted call took effect after the client's next call](client/abandoned-call-applies-after-later-call.md) |
 | fixed | [An aborted checkpoint checked calls against a guessed array specification](client/aborted-checkpoint-guesses-array-spec.md) |
 | fixed | [An aborted checkpoint waited for `unreachable_timeout` per object](client/aborted-checkpoint-waits-per-object.md) |
 | fixed | [The backlog got a model killed in a Linux container](client/backlog-exceeds-hidden-limit.md) |
+| fixed | [The backlog ignored memory peaks that the job had already reached](client/backlog-ignores-peaks.md) |
 | fixed | [A signal or a second thread committed part of one call](client/call-commits-in-part.md) |
 | fixed | [In an outage, `open_array` of a client's own array stopped the model](client/catalog-change-hides-own-array.md) |
 | fixed | [A signal handler or a second thread crashed a checkpointer](client/checkpointer-reentrancy-crash.md) |
@@ -68,6 +74,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A pending commit's future hung in a forked child](client/commit-future-hangs-in-forked-child.md) |
 | fixed | [Copies of a client lost what distinguished the original](client/copies-of-clients.md) |
 | fixed | [A key of a deleted container read as absent](client/deleted-container-reads-as-absent-key.md) |
+| fixed | [`delete_container` sent a cached name, and then always failed](client/deletion-uses-cached-name.md) |
 | fixed | [An empty Fortran section beyond its array stopped the program](client/empty-fortran-section-stops-program.md) |
 | fixed | [An exit waited for a commit that only its own unfinished rank delayed](client/exit-waits-for-own-rank.md) |
 | fixed | [A limit on threads or epoll subscriptions ended the process](client/failed-thread-creation-aborts-process.md) |
@@ -79,6 +86,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [Fortran's `queue_read` wrote to other memory than its target](client/fortran-queued-read-misses-target.md) |
 | fixed | [Fortran threads received each other's string lengths](client/fortran-threads-share-string-lengths.md) |
 | fixed | [A model that freed its MPI communicator died at its next checkpoint](client/freed-communicator-stops-model.md) |
+| fixed | [An interrupt inside `open_checkpoint()` hung an MPI job's last checkpoint](client/interrupt-breaks-collective.md) |
 | fixed | [The second checkpoint of a server outage stopped the model](client/lookup-timeout-stops-model.md) |
 | fixed | [`run_queued_reads` succeeds without filling the destinations](client/queued-reads-succeed-without-data.md) |
 | fixed | [A stuck read waited for a server that answered other requests](client/read-waits-for-server-that-answers-others.md) |
@@ -93,6 +101,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [`should_interrupt` aborted a moved checkpoint after `commit_async`](client/upload-thread-polls-interrupt.md) |
 | fixed | [An epoch's with block ended normally after the exit handler had aborted it](client/with-block-hides-abort-at-exit.md) |
 | fixed | [`asyncio.wrap_future` marked an abort as observed](client/wrapped-future-hides-abort.md) |
+| fixed | [A write under `ulimit -v` ended the process](client/write-takes-memory-reserve.md) |
 
 ## conflicts
 
@@ -133,6 +142,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 |---|---|
 | open | [Open epochs and pinned snapshots block while the coordinators are down](coordinators/outage-blocks-open-epochs.md) |
 | open | [Pipelined small commits take 150 ms each](coordinators/pipelined-commits-wait.md) |
+| open | [If most ranks are restarted, a paused one costs `stall_timeout`](coordinators/restarted-majority-hides-paused-rank.md) |
 | limit | [An inherited commit blocked readers while a drive hung](coordinators/inherited-commit-blocks-readers.md) |
 | fixed | [Epochs behind a paused writer delay the commits of other containers](coordinators/blocked-epochs-take-seal-slots.md) |
 | fixed | [A command reported a missing leader while servers were down](coordinators/command-timeout-blames-coordinators.md) |
@@ -142,11 +152,14 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A rollback without force stopped a live run after a resumed owner had ended](coordinators/ended-owner-unprotects-live-run.md) |
 | fixed | [A rename that failed for lack of space lost a coordinator's log](coordinators/failed-rename-loses-coordinator-log.md) |
 | fixed | [A follower that stalls repeatedly suspends all writers' timeouts](coordinators/flapping-follower-suspends-writer-timeout.md) |
+| fixed | [The first version of the roster and of the salvaged pins had six gaps](coordinators/gaps-of-rosters-and-salvaged-pins.md) |
 | fixed | [A paused coordinator aborted an epoch with a short stall_timeout](coordinators/gateway-failover-exceeds-stall-timeout.md) |
 | fixed | [A late dependency disabled the timeouts of the lower epoch](coordinators/held-finish-disables-timeouts.md) |
 | fixed | [`cluster status` says healthy while a coordinator's disk hangs](coordinators/hung-coordinator-reported-healthy.md) |
 | fixed | [A job learned the wrong outcome of its checkpoint, or none](coordinators/job-learns-wrong-outcome.md) |
 | fixed | [A leader whose link drops only large packets keeps its leadership](coordinators/leader-drops-large-packets.md) |
+| fixed | [Running servers refused the leader after a majority restart had lost only queries](coordinators/lost-queries-delay-majority-restart.md) |
+| fixed | [Ranks that connect for each checkpoint lost every epoch after the first](coordinators/new-clients-abort-epochs.md) |
 | fixed | [One fault during the addition of coordinators stopped the cluster](coordinators/one-fault-stops-an-addition.md) |
 | fixed | [One user's pins or epoch number blocked the writer](coordinators/one-user-blocks-the-writer.md) |
 | fixed | [Runs in another container disabled `writer_timeout`](coordinators/other-container-disables-writer-timeout.md) |
@@ -215,6 +228,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [`write_dataset` verified with another decoding than readers use](datasets/write-dataset-verifies-other-decoding.md) |
 | fixed | [The xarray engine returned elements for an empty reversed slice](datasets/xarray-reverses-empty-slice.md) |
 | fixed | [A missing `float16` time in a Zarr export is read as the reference date](datasets/zarr-float16-time-read-as-date.md) |
+| fixed | [The Zarr export did not mask a Latin-1 marker](datasets/zarr-unmasks-latin1-marker.md) |
 
 ## files
 
@@ -222,8 +236,10 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 |---|---|
 | open | [The mount crashes, fails or blocks, and CDO cannot read groups](files/mount-fails-for-ordinary-data.md) |
 | limit | [`put-files` committed a half-written file whose writer no lease revealed](files/put-files-unseen-writer.md) |
+| fixed | [An abort made equal shared copies count as different](files/abort-makes-copies-different.md) |
 | fixed | [A rank whose `add_files` had no paths committed half a checkpoint](files/add-files-without-paths.md) |
 | fixed | [A concurrent `get-files` hid restored files](files/concurrent-get-files-hides-files.md) |
+| fixed | [Equal symbolic links with long targets aborted the checkpoint](files/equal-long-links-abort.md) |
 | fixed | [`put-files` stored the mixture that a killed `get-files` had left](files/get-files-cleanup-mixes-checkpoints.md) |
 | fixed | [`get-files` did not restore the modes of directories](files/get-files-directory-modes.md) |
 | fixed | [A failed rename in `get-files` left files of two checkpoints](files/get-files-fails-between-renames.md) |
@@ -232,13 +248,18 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [`get-files` deleted the files of another running `get-files`](files/get-files-removes-sibling-download.md) |
 | fixed | [`put-files` stored a killed writer's HDF5 file that had a user block](files/hdf5-user-block.md) |
 | fixed | [An import made the files of an earlier checkpoint current](files/import-makes-stale-files-current.md) |
+| fixed | [`get-files --include` succeeded without the requested file](files/include-restores-nothing.md) |
 | fixed | [An inherited Slurm step let two MPICH launches share an epoch](files/inherited-slurm-step-hides-mpich-address.md) |
 | fixed | [A killed `get-files` left files of two checkpoints](files/killed-get-files-mixes-checkpoints.md) |
+| fixed | [The staged files of a killed launch left no space for any relaunch](files/killed-move-fills-drive.md) |
+| fixed | [After a killed `restore_files`, a job on other hosts committed no checkpoint](files/killed-restore-blocks-checkpoints.md) |
 | fixed | [A failed read of a mounted classic NetCDF file gave zeros](files/mount-short-read-gives-zeros.md) |
 | fixed | [The mount showed an earlier checkpoint's files](files/mount-shows-earlier-files.md) |
 | fixed | [A test's `mpiexec` sometimes failed after its ranks had succeeded](files/mpiexec-fails-at-end-of-input.md) |
 | fixed | [Selecting single files dropped the modes of their directories](files/parents-lose-their-modes.md) |
 | fixed | [A tree with a link and files below it committed, and could not be restored](files/path-below-link-commits.md) |
+| fixed | [A pattern omitted the files below a linked or unreadable directory](files/pattern-omits-files.md) |
+| fixed | [A paused process blocked `restore_files` on its host for ever](files/paused-restore-blocks-others.md) |
 | fixed | [After a power loss, restored files had their size and time, but held zeros](files/power-loss-leaves-zeros.md) |
 | fixed | [A `put-files` process could ignore SIGTERM, and join the relaunch](files/put-files-ignores-signal.md) |
 | fixed | [`put-files` aborted with `stall_timeout` while it was checking its files](files/put-files-stalls-while-reading.md) |
@@ -256,14 +277,18 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| open | [A program can open an aborted number again while the only coordinator with that abort is absent](log-recovery/explicit-number-reopens-lost-abort.md) |
 | fixed | [A cut-off server reports a retained epoch as released](log-recovery/cut-off-server-reports-lost-release.md) |
 | fixed | [A cut-off server served a lost commit under a reused epoch number](log-recovery/cut-off-server-serves-lost-commit.md) |
 | fixed | [After `rebuild-log`, a repeated export cannot restore a missing manifest](log-recovery/export-after-rebuild-needs-manifest.md) |
 | fixed | [A forced `rebuild-log` lost a confirmed epoch although its servers returned](log-recovery/forced-rebuild-blocks-groups-permanently.md) |
+| fixed | [After a forced `rebuild-log`, a group's true members dropped their replicas](log-recovery/forced-rebuild-drops-true-members.md) |
 | fixed | [After one forced rebuild, a later one lost the newest epoch](log-recovery/forced-rebuild-leaves-wrong-totals.md) |
+| fixed | [After a forced `rebuild-log` had missed a release, no rebuild admitted the returning servers](log-recovery/forced-rebuild-misses-release.md) |
 | fixed | [After a forced `rebuild-log`, servers returned a commit that a restore had lost](log-recovery/forced-rebuild-serves-lost-commit.md) |
 | fixed | [The hold after a restart aborted every checkpoint of a container with a quota](log-recovery/hold-exhausts-quota.md) |
 | fixed | [Two hung drives blocked `snapshot create` although other failure domains worked](log-recovery/hung-witnesses-block-named-snapshot.md) |
+| fixed | [A server with a lost revision was told to discard committed data](log-recovery/lost-revision-strands-server.md) |
 | fixed | [A majority restart gave out the number of an aborted epoch again](log-recovery/majority-restart-reuses-aborted-epoch.md) |
 | fixed | [A new leader held its answers about a commit that had returned](log-recovery/new-leader-forgets-published-commit.md) |
 | fixed | [A client never learned of a commit that was 1,024 decisions old](log-recovery/old-commit-reads-as-unknown.md) |
@@ -292,8 +317,10 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| open | [A salvage reports a loss although a member has the intact record](losses/salvage-withholds-indexed-record.md) |
 | limit | [A rollback or discard after a loss left records under names that it did not know](losses/unnamed-records-remain.md) |
 | fixed | [A verification kept reading after its caller had disconnected](losses/abandoned-verification-continues.md) |
+| fixed | [`loss accept` failed directly after the status had reported the loss](losses/acceptance-precedes-other-reports.md) |
 | fixed | [`loss accept` left members of a coded group unmarked, and `--omit-lost` failed](losses/accepted-loss-misses-coded-members.md) |
 | fixed | [Damage in different aggregated epochs is declared lost](losses/aggregated-epochs-declared-lost.md) |
 | fixed | [Aggregation dropped a punch over lost data](losses/aggregation-restores-punched-loss.md) |
@@ -321,6 +348,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A restart discarded intact epochs after `loss accept` of recovered data](losses/recovered-loss-keeps-snapshot.md) |
 | fixed | [A run that started before a restart choice ended it](losses/restart-choice-ended-by-earlier-run.md) |
 | fixed | [After `loss discard`, a restart loaded a checkpoint without the lost objects](losses/restart-loads-epoch-of-discard.md) |
+| fixed | [A disk that returned after `loss accept` put lost objects into later epochs](losses/returning-disk-undoes-accepted-loss.md) |
 | fixed | [A running unmodified model ended a restart choice](losses/running-model-ends-restart-choice.md) |
 | fixed | [The salvage of a finely written chunk blocked its servers](losses/salvage-of-strided-chunk-blocks-servers.md) |
 | fixed | [The pause after a failed salvage also delayed transfers](losses/salvage-pause-delays-transfer.md) |
@@ -340,7 +368,6 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 |---|---|
 | open | [A server that is cut off from the coordinators accepts a revoked credential](operations/cut-off-server-accepts-revoked-credential.md) |
 | open | [Ended credentials leak pins, fill the limits or block a reader](operations/ended-credential-harms-others.md) |
-| open | [A lost rack counts as a failure domain, and removals wait without end](operations/lost-rack-counts-as-domain.md) |
 | open | [At a low descriptor limit, nothing commits](operations/low-descriptor-limit.md) |
 | open | [With thousands of containers, a scrape of the metrics times out](operations/metrics-scale-with-containers.md) |
 | fixed | [`mount -- COMMAND` changed arguments in brackets](operations/arguments-lose-brackets.md) |
@@ -351,11 +378,15 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A host list drops hosts after a comment, and `node add` replaces a linked config](operations/config-input-loses-hosts-and-links.md) |
 | fixed | [A drive mounted at `data/NODE` beside the config escapes the check for unmounted drives](operations/default-directory-on-unmounted-drive.md) |
 | fixed | [Machines with one short host name were taken for one machine](operations/equal-short-host-names.md) |
+| fixed | [A failed drive had no alert once its replicas were rebuilt](operations/failed-drive-ends-all-alerts.md) |
 | fixed | [A changed failure_domain was ignored unless the address changed too](operations/failure-domain-change-ignored.md) |
 | fixed | [The fault harness accepted any abort, and missed fixed fault sequences](operations/fault-harness-accepts-any-abort.md) |
 | fixed | [A cluster that is formatted again counts its removed servers and gives them replicas](operations/format-places-groups-on-removed-servers.md) |
 | fixed | [A key change locks out servers, or fails a running job](operations/key-change-locks-out.md) |
+| fixed | [A new layout was placed on dead servers, and on some that had never started](operations/layout-uses-absent-servers.md) |
+| fixed | [A lost rack counted as a failure domain, and removals waited without end](operations/lost-rack-counts-as-domain.md) |
 | fixed | [`start-maintenance` ignored a silent server and a full drive](operations/maintenance-ignores-silent-and-full-servers.md) |
+| fixed | [With a monitoring credential, a coordinator that was down had no rack](operations/monitor-credential-omits-coordinator-rack.md) |
 | fixed | [`node add --directory site` formats a local drive for root, and `node format` does not repair it](operations/node-add-formats-for-root.md) |
 | fixed | [`cluster down` did not find the nodes that systemd had started](operations/nodes-lose-identity-lock.md) |
 | fixed | [Nodes did not start below a directory that they could not list](operations/parent-directory-sync-prevents-start.md) |
@@ -363,6 +394,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [Another host's `--data-directory` is resolved through this host's symbolic links](operations/remote-data-directory-resolved-locally.md) |
 | fixed | [The cluster was healthy while a removed server was still a witness](operations/removed-witness-counts-as-healthy.md) |
 | fixed | [Replicas moved onto servers in maintenance](operations/replicas-move-to-servers-in-maintenance.md) |
+| fixed | [`coordinator resize` made a granted maintenance unsafe](operations/resize-voids-maintenance.md) |
 | fixed | [Slow name lookups made `cluster status` report every node down](operations/slow-lookup-reports-nodes-down.md) |
 | fixed | [`cluster status --check` succeeded while copies were outstanding, and a routine catch-up was unhealthy](operations/status-check-ignores-outstanding-copies.md) |
 | fixed | [Administrative commands tried only a host's second address](operations/status-tries-only-second-address.md) |
@@ -418,8 +450,10 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A change of the replication mode released the last epoch with three copies](replication/mode-change-releases-replicated-epoch.md) |
 | fixed | [Members that had answered `unavailable` got no relay](replication/no-relay-after-unavailable.md) |
 | fixed | [The placement test failed now and then](replication/placement-test-race.md) |
+| fixed | [After a rack's loss, commits waited for everything that a slow server had ever missed](replication/slow-server-backlog-stops-commits.md) |
 | fixed | [Servers repeatedly discarded a slow writer's record](replication/slow-writer-loses-record-repeatedly.md) |
 | fixed | [A learner that cannot catch up blocks a rebuild](replication/stuck-learner-blocks-rebuild.md) |
+| fixed | [Writers skipped a second member of a group, and the commit waited for repairs](replication/writers-skip-second-member.md) |
 
 ## space
 
@@ -443,6 +477,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [Each quota check scanned all groups, and two suspected stalls](space/quota-checks-scan-all-groups.md) |
 | fixed | [An epoch that awaited its successor's publication counted against the quota](space/superseded-epoch-exceeds-quota.md) |
 | fixed | [Range tombstones accumulated behind a snapshot, and slowed every read](space/tombstones-accumulate-behind-snapshot.md) |
+| fixed | [Transfers to a slow server filled the healthy servers' disks](space/transfer-fills-healthy-disks.md) |
 | fixed | [A container could exceed its quota while groups moved or copies were deferred](space/used-bytes-errs-low.md) |
 | fixed | [Large write sets pause coordinators on full drives](space/write-sets-pause-full-coordinators.md) |
 
@@ -471,6 +506,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [Constructed names shared their data in a container from 0.2.0](upgrades/constructed-names-share-an-id.md) |
 | fixed | [Each task listed all names of a container from 0.2.0](upgrades/each-task-lists-upgraded-catalog.md) |
 | fixed | [A repeated export took a damaged archive of 0.3.0 for another container's](upgrades/export-cannot-repair-old-placeholder.md) |
+| fixed | [The finalization made a deferred container release its last epoch with three copies](upgrades/finalization-releases-replicated-epoch.md) |
 | fixed | [In a container from 0.2.0, the loss of a container attribute did not end](upgrades/lost-attributes-of-0-2-0.md) |
 | fixed | [Intact attributes read as lost after their migration](upgrades/migration-loses-intact-attributes.md) |
 | fixed | [Credential files of 0.2.0 with a removed setting no longer loaded](upgrades/old-credential-files-refused.md) |
