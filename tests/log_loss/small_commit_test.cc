@@ -183,6 +183,7 @@ TEST_F(SmallCommitTest, RebuildFindsAnUninstalledCommitAmongManyAbortedEpochs) {
         *simulation.run_task(container.open_epoch(epoch, {.run_id = "run", .independent = true}));
     ASSERT_EQ(simulation.run_task(writer->commit()).status().to_string(), "ok");
   }
+  simulation.run_for(3s);  // A record that lags would still list the commit.
   replace_logs({});
   start_nodes();
 
