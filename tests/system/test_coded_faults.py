@@ -11,7 +11,14 @@ import subprocess
 import numpy as np
 import pytest
 from copy_support import run_cli
-from harness import EXECUTABLE, has_exited, run_command, start_process, wait_until
+from harness import (
+    EXECUTABLE,
+    has_exited,
+    make_python_command,
+    run_command,
+    start_process,
+    wait_until,
+)
 
 import epochstore
 
@@ -221,6 +228,31 @@ def test_two_damaged_fragments_of_each_record_are_repaired_without_a_salvage(sta
     assert cluster.sum_counter("salvaged_replicas_total") == 0
     cluster.erase_servers(sorted(damaged_servers)[:2])
     cluster.check_newest_epoch()
+
+
+def test_loss_is_accepted_while_empty_epochs_commit(start_coded_cluster):
+    cluster = start_coded_cluster("4+2", group_count=1)
+    cluster.commit_box()
+    cluster.commit_box(np.s_[:, 100:])
+    values = cluster.commit_box(np.s_[:, 200:])
+    cluster.wait_until_intact()
+    cluster.stop_nodes()
+    for row in values[:3]:
+        assert len(cluster.damage_bytes(row[-32:].tobytes())) == 1
+    cluster.start_nodes()
+    run_cli("verify", "ocean", exit_code=EXIT_CODE_DAMAGE)
+    source = """
+        while True:
+            container.open_epoch(container.get_next_epoch(), independent=True).commit()
+    """
+    with start_process(*make_python_command(cluster.container, source)):
+        wait_until(lambda: cluster.container.get_committed_epoch() > 6)
+        command = "timeout", 100, EXECUTABLE, "loss", "accept", "ocean"
+        wait_until(lambda: "data_lost" in str(read_report("cluster", "status")["problem_details"]))
+        run_command(*command)
+    with cluster.container.acquire_snapshot() as snapshot:
+        field = snapshot.open_array("field")
+        assert np.array_equal(field[CHUNK_ROW_COUNT:], values[CHUNK_ROW_COUNT:])
 
 
 def test_three_damaged_fragments_lose_only_their_record(start_coded_cluster):

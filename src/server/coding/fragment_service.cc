@@ -107,10 +107,16 @@ bool FragmentService::has_retained_view(ReplicaId replica, EpochNumber epoch) co
   const ContainerState* const container = context_.cluster.find_container(replica.container);
   if (container == nullptr) return false;
   const auto retained_epoch = std::ranges::lower_bound(container->retained_epochs, epoch);
-  return retained_epoch != container->retained_epochs.end() &&
-         context_.is_replica_complete(*container, replica, *retained_epoch) &&
-         (*retained_epoch == epoch ||
-          context_.store.get_replica_state(replica).installed_through <= epoch);
+  if (retained_epoch == container->retained_epochs.end()) return false;
+  const wire::GroupHistory& history = container->get_history(replica.group);
+  const storage::ReplicaState state = context_.store.get_replica_state(replica);
+  // An acceptance counts only at `epoch`. Its own salvage reads an epoch from before it, which
+  // commits to other groups may have released.
+  return context_.cluster.is_member(replica.group) &&
+         !context_.freed_views.contains_view(replica, *retained_epoch) &&
+         is_complete_through(history, state.installed_through, *retained_epoch) &&
+         !has_missed_loss(history, state, epoch) &&
+         (*retained_epoch == epoch || state.installed_through <= epoch);
 }
 
 Task<Result<storage::FragmentList>> FragmentService::read_plain_data(
