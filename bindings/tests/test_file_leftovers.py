@@ -3,9 +3,11 @@
 import contextlib
 import os
 import signal
+import sys
+import textwrap
 
 import pytest
-from harness import make_python_command, run_command, start_process
+from harness import make_python_command, run_command, start_cluster, start_process
 
 RESTART_SOURCE = """
     with container.start_checkpointer(force=True).open_restart() as snapshot:
@@ -91,3 +93,20 @@ def test_restart_removes_the_moved_files_of_a_killed_launch(
             with checkpointer.open_restart() as snapshot:
                 snapshot.restore_files(directory / "input")
         assert not list(directory.glob(".epochstore-*"))
+
+
+def test_launch_keeps_the_moved_files_of_another_cluster(output_directory):
+    source = """
+        import epochstore, os, pathlib, sys
+        container = epochstore.connect(sys.argv[1]).create_container("ocean")
+        container.open_epoch(int(sys.argv[2])).commit()
+        checkpoint = (checkpointer := container.start_checkpointer()).open_checkpoint()
+        pathlib.Path("state").write_text("1")
+        checkpoint.add_files(".", ["state"], mode="move")
+        os._exit(0)
+    """
+    for epoch in 1, 5:
+        with start_cluster(output_directory / str(epoch)) as config_path:
+            arguments = "-c", textwrap.dedent(source), config_path, epoch
+            run_command(sys.executable, *arguments, cwd=output_directory)
+    assert len(list(output_directory.glob(".epochstore-staging-*/*/*"))) == 2

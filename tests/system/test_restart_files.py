@@ -412,6 +412,8 @@ def test_classic_netcdf_file_with_uncounted_records_is_refused(
     assert "counts only" in run_cli("put-files", container.name, output_directory, exit_code=2)
     run_command(sys.executable, "-c", source, "close", cwd=output_directory)
     run_cli("put-files", container.name, output_directory)
+    os.truncate(output_directory / "restart.nc", 8 << 20)  # As with an initial size.
+    run_cli("put-files", container.name, output_directory)
 
 
 @pytest.mark.parametrize("kind", ["file", "link"])

@@ -122,7 +122,8 @@ Status Checkpointer::State::take_over(const CheckpointerOptions& takeover) {
   restart_pin = std::move(restart->pin);
   options.owner_generation = restart->owner_generation;
   restart_epoch = restart->epoch;
-  launch = {core->container.get_id().value, restart->owner_generation, restart->next_epoch};
+  launch = {files::hash_container({core->client->get_cluster_id(), core->container.get_id()}),
+            restart->owner_generation, restart->next_epoch};
   files::remove_abandoned_staging(".", launch.container_id, launch.first_epoch);
   return {};
 }

@@ -58,7 +58,8 @@ class FileAdder {
     CO_RETURN_IF_ERROR(scan);
     if (mode == FileMode::kCopy) co_return upload_files(rank_, *scan);
     const auto staged_files = files::StagedFiles::create(
-        *std::move(scan), session_.epoch->container->id.value, session_.epoch->epoch);
+        *std::move(scan), files::hash_container(rank_.object->get_container_identity()),
+        session_.epoch->epoch);
     CO_RETURN_IF_ERROR(staged_files);
     rank_.deferred_updates.emplace_back(
         [&rank = rank_, staged = *staged_files] { return upload_files(rank, staged->get_scan()); });

@@ -55,11 +55,18 @@ class HeaderParser {
         {position_, fixed_end_, first_record_end_ + multiply_sizes(record_count - 1, stride)});
   }
 
-  // Follows compute_declared_size(). The library counts a record only at a sync or close.
-  bool has_uncounted_records(uint64_t declared_size) const {
+  // Follows compute_declared_size(). The library counts a record only at a sync or close. A file
+  // with an initial size has zeros after its records.
+  Result<bool> has_uncounted_records(uint64_t declared_size) const {
     constexpr uint64_t kMaxPaddingBytes = 64 << 10;  // A diskless writer saves whole pages.
-    return has_counted_records_ &&
-           file_size_ > std::max(declared_size, records_start_) + kMaxPaddingBytes;
+    if (!has_counted_records_) return false;
+    std::string block(kMaxPaddingBytes, '\0');
+    for (uint64_t offset = std::max(declared_size, records_start_) + kMaxPaddingBytes;
+         offset < file_size_; offset += block.size()) {
+      RETURN_IF_ERROR(read_at(descriptor_, offset, block, path_));
+      if (block.find_first_not_of('\0') != std::string::npos) return true;
+    }
+    return false;
   }
 
  private:
@@ -169,7 +176,10 @@ Status check_netcdf_size(int descriptor, uint64_t file_size, const fs::path& pat
   HeaderParser parser(descriptor, file_size, path, version);
   const auto size = parser.compute_declared_size();
   RETURN_IF_ERROR(size);
-  if (!is_closed_by_writer && parser.has_uncounted_records(*size)) {
+  const Result<bool> has_uncounted_records =
+      is_closed_by_writer ? Result<bool>(false) : parser.has_uncounted_records(*size);
+  RETURN_IF_ERROR(has_uncounted_records);
+  if (*has_uncounted_records) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} is incomplete: it has {} bytes, but its NetCDF header counts only the "
                       "records of {}; if the rest is unused, cut the file with `truncate -s`",

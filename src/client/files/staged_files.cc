@@ -9,6 +9,7 @@
 #include "client/files/temporary_files.h"
 #include "common/error.h"
 #include "common/file_io.h"
+#include "common/hash.h"
 
 namespace epochstore::files {
 namespace {
@@ -43,6 +44,11 @@ std::error_code create_staging_directory(const fs::path& directory) {
 }
 
 }  // namespace
+
+uint64_t hash_container(const client::ContainerIdentity& identity) {
+  return compute_hash64(std::string(identity.cluster.begin(), identity.cluster.end()),
+                        identity.container.value);
+}
 
 Result<std::shared_ptr<StagedFiles>> StagedFiles::create(DirectoryScan scan, uint64_t container_id,
                                                          EpochNumber epoch) {

@@ -7,8 +7,13 @@
 #include <vector>
 
 #include "client/files/directory_scan.h"
+#include "client/session/container_identity.h"
 
 namespace epochstore::files {
+
+// The `container_id` of the functions below. Clusters can share a directory, and each numbers its
+// containers from 1.
+uint64_t hash_container(const client::ContainerIdentity& identity);
 
 // The files that a checkpoint has taken over. They wait for their upload in
 // DIRECTORY/.epochstore-staging-CONTAINER/EPOCH/, and the destructor deletes them.
