@@ -9,7 +9,7 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import pytest
-from harness import EXECUTABLE, compile_program, run_command, wait_until
+from harness import EXECUTABLE, compile_program, make_python_command, run_command, wait_until
 from test_guides import read_examples
 
 import epochstore
@@ -146,9 +146,13 @@ def test_retention_guide(container):
     commands = read_examples("retention.md", "sh").replace("ocean", container.name)
     run_command("bash", "-ec", commands, env=environment)
     assert container.get_retention() == (4, [(3600, 86400), (86400, 30 * 86400)])
-    for step in range(1, 9):
-        with container.open_epoch(step) as epoch:
-            epoch.require_array("temperature", (4,))[...] = 1 if step == 1 else float("nan")
+    # The guide stops the model first.
+    model_source = """
+        for step in range(1, 9):
+            with container.open_epoch(step) as epoch:
+                epoch.require_array("temperature", (4,))[...] = 1 if step == 1 else float("nan")
+    """
+    run_command(*make_python_command(container, model_source))
     run_command(
         sys.executable,
         "-c",
