@@ -117,6 +117,7 @@ entry, or a part of it.
 | [salvage](design/salvage.md) | repair without an intact replica, and lost data | |
 | [name-digest](design/name-digest.md) | proving that a loss hides no name, and spares a later one | |
 | [salvage](design/salvage.md) | repair without an intact replica, and lost data | most gaps, by [index-copies](design/index-copies.md) |
+| [accepted-loss-count](design/accepted-loss-count.md) | replacing a replica that has missed the acceptance of a loss | |
 | [index-copies](design/index-copies.md) | a second copy of each index, instead of proofs by digest | |
 
 ## Reads
@@ -202,5 +203,6 @@ entry, or a part of it.
 | [scale-simulator](measurements/scale-simulator.md) | simulated launches and commits of up to 40,000 processes | |
 | [earlier-manual-figures](measurements/earlier-manual-figures.md) | copy rates, blocked time and deferred replication before 0.9.0 | |
 | [benchmark-cost](measurements/benchmark-cost.md) | the cost of generating and verifying the payload | |
+| [fix-costs-0.10.0](measurements/fix-costs-0.10.0.md) | the fixes of 0.10.0 against 0.9.0, and the rolling upgrade between them | |
 | [fix-costs](measurements/fix-costs.md) | version 0.5.0 against 0.4.0 | |
 | [loss-redesign-costs](measurements/loss-redesign-costs.md) | the redesigns of 0.9.0 against 0.8.0 | |

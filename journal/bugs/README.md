@@ -23,6 +23,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| open | [A job's second collective rollback fences it, if it has several writers but not rank 0](archives/second-rollback-fences-own-job.md) |
 | fixed | [Without `force`, the API's rollback fenced a live writer](archives/api-rollback-fences-live-writer.md) |
 | fixed | [A collective rollback fenced its own job](archives/collective-rollback-fences-own-job.md) |
 | fixed | [Two mounts that started together on one directory gave one job the other's container](archives/concurrent-mounts-stack.md) |
@@ -317,6 +318,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| open | [A salvage ignores the only intact copy on a disk from before an accepted loss](losses/salvage-ignores-earlier-disk.md) |
 | open | [A salvage reports a loss although a member has the intact record](losses/salvage-withholds-indexed-record.md) |
 | limit | [A rollback or discard after a loss left records under names that it did not know](losses/unnamed-records-remain.md) |
 | fixed | [A verification kept reading after its caller had disconnected](losses/abandoned-verification-continues.md) |
@@ -330,6 +332,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [The salvage of a coded group needed space for a plain copy on every member](losses/coded-salvage-needs-plain-copy.md) |
 | fixed | [A coded salvage overran the buffer of its part](losses/coded-salvage-overflows-part.md) |
 | fixed | [Every source of a coded salvage fetched every record](losses/coded-salvage-repeats-fetches.md) |
+| fixed | [A commit during `loss accept` leaves a coded group unavailable](losses/commit-strands-coded-acceptance.md) |
 | fixed | [A restart discards an epoch that `rebuild-log --commit` has kept](losses/confirmed-commit-is-no-full-checkpoint.md) |
 | fixed | [One bad byte made a server discard intact committed data](losses/damage-discards-committed-data.md) |
 | fixed | [Deleting a small array left its loss markers in other groups](losses/deletion-leaves-loss-markers.md) |

@@ -7,8 +7,10 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -16,6 +18,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from harness import EXECUTABLE, make_python_command, pause_nodes, run_command, wait_until
+from test_losses import damage_blocks, lose_blocks, make_block, stop_cluster
 from test_read_limits import sum_server_metric
 
 import epochstore
@@ -248,3 +251,56 @@ def test_scrape_does_not_call_the_leader_per_container(start_cluster):
     request_count = -count_requests() + count_requests()
     assert request_count > 0
     require(request_count < 100, request_count)
+
+
+@expect_failure(reason="journal/bugs/losses/salvage-ignores-earlier-disk.md", is_strict=False)
+def test_salvage_uses_a_disk_from_before_an_accepted_loss(start_cluster, output_directory):
+    container = start_cluster(3).create_container("ocean", group_count=1)
+    for step in 1, 2:
+        with container.open_epoch(step) as epoch:
+            epoch.require_array(str(step), 40_000, "u1")[:] = make_block(step)
+    disk, copy = output_directory / "cluster/data/server-0", output_directory / "original"
+    run_command(EXECUTABLE, "verify", "ocean")
+    stop_cluster()
+    shutil.copytree(disk, copy)
+    run_command(EXECUTABLE, "cluster", "up")
+    lose_blocks(output_directory / "cluster", {2: 2})
+    damage_blocks(output_directory / "cluster", {1: 1})
+    shutil.rmtree(disk)
+    copy.rename(disk)
+    run_command(EXECUTABLE, "cluster", "up", "--no-wait")
+
+    def has_outcome():
+        has_succeeded("verify", "ocean", "--epoch", 1)
+        kinds = {problem["kind"] for problem in get_status()["problem_details"]}
+        require("data_lost" not in kinds, kinds)
+        return not kinds
+
+    wait_until(has_outcome, 0.5)
+
+
+@expect_failure(reason="journal/bugs/archives/second-rollback-fences-own-job.md")
+def test_job_continues_after_two_collective_rollbacks(container):
+    source = """
+        from mpi4py import MPI
+        world = MPI.COMM_WORLD
+
+        def commit_epoch():
+            number = world.bcast(container.get_next_epoch())
+            options = {"run_id": "job", "writer_count": 2, "overwrite": True}
+            try:
+                if world.rank != 0:
+                    container.open_epoch(number, rank=world.rank - 1, **options).commit()
+            except epochstore.FencedError:
+                print("fenced")
+            world.barrier()
+
+        commit_epoch()
+        for number in 1, 2:
+            container.rollback(number, communicator=world)
+        commit_epoch()
+    """
+    mpiexec = Path(sys.executable).with_name("mpiexec")
+    command = mpiexec, "-n", 3, *make_python_command(container, source)
+    output = run_command(*command, stdin=subprocess.DEVNULL)
+    require("fenced" not in output, output)

@@ -1,0 +1,47 @@
+# What the fixes of 0.10.0 cost
+
+Commit 01e9f8ab against f3474d04 (0.9.0), in three alternating runs each on an otherwise idle virtual machine with 32 cores. Each cell lists all runs, in their order. Every run had new random data. No link was limited,
+so these runs say nothing about the skipping of slow servers at full size.
+
+## Checkpoints
+
+`epochstore-bench checkpoint --servers 12 --writers 2000 --writer-processes 50 --readers 30 --epochs 5`, in `/dev/shm`. No run had an abort or a violation. The machine's host was busy during the first run of 0.9.0.
+
+| Workload | Figure | 0.9.0 | 0.10.0 |
+|---|---|---|---|
+| three copies, 2 GB of tiles | checkpoint, ms | 1,650, 829, 771 | 790, 808, 769 |
+| | commit, ms | 66, 45, 44 | 45, 50, 27 |
+| | read p99, ms | 24, 27, 26 | 30, 26, 26 |
+| | restart, GB/s | 2.9, 3.2, 3.2 | 3.1, 3.2, 3.2 |
+| 8+2, 2 GB of tiles | checkpoint, ms | 624, 490, 484 | 509, 524, 472 |
+| | commit, ms | 53, 50, 51 | 50, 53, 51 |
+| | read p99, ms | 51, 39, 40 | 42, 41, 42 |
+| | restart, GB/s | 1.1, 1.2, 1.1 | 1.1, 1.1, 1.2 |
+| 200 MB of keys | checkpoint, ms | 457, 383, 380 | 397, 415, 384 |
+| | commit, ms | 114, 112, 102 | 103, 90, 115 |
+| | read p99, ms | 115, 114, 119 | 124, 104, 101 |
+| | restart, MB/s | 439, 434, 428 | 378, 445, 437 |
+
+## Other interfaces
+
+Six servers on the machine's disk; seconds.
+
+| Workload | 0.9.0 | 0.10.0 |
+|---|---|---|
+| `add_files`, eight files of 80 to 320 MB | 1.52, 1.54, 1.45 | 1.72, 1.69, 1.55 |
+| `get-files` of them | 0.86, 0.80, 0.77 | 1.19, 1.05, 1.03 |
+| `restore_files` of them, directly afterwards | 0.84, 0.87, 0.88 | 3.37, 2.95, 3.37 |
+| 48 `write_dataset` calls with a 2-D coordinate | 4.74, 3.78, 3.98 | 4.10, 3.89, 3.87 |
+| 50 point series through 48 epochs | 2.48, 2.49, 2.52 | 2.76, 2.48, 2.41 |
+| 300 small commits from Python | 2.56, 2.71, 2.38 | 2.67, 2.47, 2.47 |
+| four C threads, 3,000 queued reads each | 0.83, 0.89, 0.88 | 1.05, 0.98, 0.98 |
+
+Restores now wait for the disk. In an earlier series with the opposite order, `restore_files` took 1.2 to 1.7 s and `get-files` 3.1 to 5.2 s, so the second restore is the slow one, probably because the disk limits its sustained rate.
+In that series, 2,000 small files took about twice as long as with 0.9.0. The cause of the slower `add_files` was not examined; the earlier series showed no difference.
+
+## The rolling upgrade
+
+A cluster of 0.9.0 with 14 servers and three coordinators was upgraded, downgraded, upgraded again and finalized, under checkpointers of both releases that verified each epoch and a held snapshot. 19 nodes were killed, eight of them leaders,
+and restarted with the release of the step, so that the cluster was mixed.
+
+With three copies and with 4+2, one run each, 577 and 567 checkpoints committed. None aborted or read back wrongly, and the slowest took 1.0 s.
