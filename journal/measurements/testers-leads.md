@@ -61,3 +61,55 @@ machine, unless the row says otherwise. Leads that already had a bug file are om
 |---|---|
 | a read of a 2+2 container did not end within 100 s, with one of four racks cut off from the coordinators, one server just erased, and the others just resumed from a pause (`history`) | seen once at `4ab146de`, without logs; did not repeat in 19 runs, in 112 further such erasures, or in two runs of later commits |
 | 60 coded epochs that could not commit, with three of 12 servers down, delayed another container's commit by 66 s, and again after a leader change (`history`) | follows from the turns that finished epochs take; not changed |
+
+## Leads of the model testers of 0.10.0
+
+Nine model testers ran: three on 0.9.0, and six on the fixes. Their finds have bug files. These leads were read or seen once, and have no script.
+
+| Area | Lead |
+|---|---|
+| recovery | A second `rebuild-log` may drop an operator's snapshot whose name starts with `recovered-`, since `is_chosen_epoch` tests the prefix. |
+| | The `loss accept` of 0.9.0 raises no count, so a returning disk still undoes it. Its `coordinator replace` lacks the guard for a lost majority. |
+| | One accepted loss keeps a rebuild's totals from adding up, so groups that only lagged need an acceptance too. |
+| | An interrupted `loss accept` cannot resume the marking of coded members, and an unreachable member counts as marked. |
+| | A server whose record a forced rebuild cannot verify keeps the only copy of a snapshot, but does not serve it. |
+| | After a rejoin, a reused number once aborted with "the digests differ". Blocked coded groups are hardly tested. |
+| | Digests that differ in `verify` start no repair, and reach neither the status nor an alert. `verify` counts members, not failure domains. |
+| coordinators | A released pin returns if 8,192 further releases precede an absent coordinator's report. |
+| | After a drive is wiped, `replicated_epoch` can name an epoch that now has two copies. |
+| | An epoch that was open for an hour suppresses the alert for its routine catch-up for ten hours. |
+| | After the finalization, a pending restart choice refuses the `put-files` of 0.9.0, with an error that names an option which it lacks. |
+| | A killed `upgrade` can leave its protecting snapshot on the upgraded container. |
+| writes | A server that returned on a slow link stretched one checkpoint from 3 s to 55 s, also in 0.9.0. Below about 10 Mbit/s, a catch-up floods its own link. |
+| | Long, nearly empty epochs may end the skipping of a slow server early. A new client skips none under a leader of 0.9.0. |
+| | The certifier repairs both members if two lack batches. A late acknowledgement of a relay is matched by server, not by assignment. |
+| | One silent peer blocks an expansion, and with it the aggregation of all containers. |
+| datasets | `write_dataset` of `temperature.isel(z=0)` replaces the coordinate `z` by a scalar. A Dask block that is smaller than its chunk is broadcast. |
+| | Text with its own `_FillValue` and a `None` gets a new marker, so the old marker's elements become data. |
+| | Categorical, period and interval values raise a `TypeError` that names no variable. A transposed history that is then indexed by scalars twice raised `IndexError`. |
+| tools | An empty `--config` or `--directory` falls back to `EPOCHSTORE_CONFIG`, so `cluster down --directory ""` stops that cluster. |
+| | A parallel clone by processes of both releases mixes the write epochs -1 and 0. |
+| | `EpochStoreNoLeader` is pending during `log_unconfirmed`, although a coordinator leads. |
+
+They also checked the arguments for limits that were said to have no fix, mostly by reading.
+
+| Verdict | Limit |
+|---|---|
+| holds | an upgrade from 0.2.0 on an old log; unseen writers of `put-files`; lost updates without `read_epoch`; rounded floating-point times; missing `cftime` dates and masked 64-bit integers in exports; a revoked credential at a cut-off server; a restart of two of three coordinators |
+| holds in part | `open_array` during an outage could wait; opening a container need not wait for an inherited commit; vouching processes could replace the witnesses after an election |
+| does not hold | a salvage could match a member's records by order key; a full server could reserve its index copies; two infinite markers could be exported as one; nodes could sign their handshake; read-only pins could have their own budget; a majority restart need not abort the running checkpoint |
+| has no argument | the timeouts of 400 servers on starved processors, and of launches on slowed nodes; two unfinished migrations from 0.2.0 |
+
+### Tests that the fixes made weaker
+
+| Test | Change |
+|---|---|
+| `GroupsThatNoMemberHasRecorded...` in `layout_test.cc` | A rebuild no longer refuses an unrecorded, written group while all servers answer. It needs `--force`, and `EmptyMembersRebuildTest` checks that the original disks keep their data. |
+| `RestartOfOneRankDoesNotHideTheSilenceOfAnother` | It has three ranks. The case with two is an open bug. |
+| the simulator's required counters | A rejoin replaces the exit of a server. |
+| `AnAgentConnectsToAllServersWhileItListsASnapshot` | It waits 10 ms for handshakes. |
+| `AVerdictHasADelayAndLastsBelowNinetyPercent` | It lost the check of a flag that no longer exists. |
+| `test_upgrade_skips_a_container_that_another_command_has_rewritten` | It no longer checks the exit code of the first command. |
+| the rollbacks from Fortran and under a thread limit | They pass `force`. |
+
+The three new runs of the fault harness with slow links allow 120 s between commits, and showed up to 54 s. The limit of `BusyHostTest.NeitherTheHosts...`, 17.5 s, lies within its spread over seeds, 16.5 to 18.7 s.
