@@ -10,4 +10,7 @@ Found by the model tester of the [fix for returning disks](returning-disk-undoes
 
 **Fix.** The peer checks the acceptance at the requested epoch, and only the commits through the retained one.
 
+**Remaining.** If a member crashes during the command and epochs commit meanwhile, the intact data stays readable. In one such run, the repeated command failed, and the status reported a further lost epoch until
+the servers restarted, after which no further value was lost. The cause was not examined.
+
 **Test.** `test_loss_is_accepted_while_empty_epochs_commit` in `tests/system/test_coded_faults.py`.
