@@ -56,6 +56,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| open | [A coded read can outlast `unreachable_timeout` if a third member is silent or has a failing disk](client/coded-read-ignores-timeout.md) |
 | open | [A coded restart waits for its slowest servers, and repeats its requests under overload](client/coded-restart-waits-for-slow-servers.md) |
 | open | [A failed allocation inside a call aborted the process](client/failed-allocation-aborts-process.md) |
 | open | [A slow reader of large chunks delays other readers, or is disconnected until it fails](client/slow-reader-delays-others.md) |

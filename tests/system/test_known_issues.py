@@ -7,6 +7,7 @@ import contextlib
 import json
 import os
 import re
+import select
 import shutil
 import signal
 import subprocess
@@ -17,7 +18,14 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from harness import EXECUTABLE, make_python_command, pause_nodes, run_command, wait_until
+from harness import (
+    EXECUTABLE,
+    make_python_command,
+    pause_nodes,
+    run_command,
+    start_process,
+    wait_until,
+)
 from test_losses import damage_blocks, lose_blocks, make_block, stop_cluster
 from test_read_limits import sum_server_metric
 
@@ -304,3 +312,33 @@ def test_job_continues_after_two_collective_rollbacks(container):
     command = mpiexec, "-n", 3, *make_python_command(container, source)
     output = run_command(*command, stdin=subprocess.DEVNULL)
     require("fenced" not in output, output)
+
+
+@expect_failure(reason="journal/bugs/client/coded-read-ignores-timeout.md", is_strict=False)
+def test_coded_read_times_out_without_enough_members(start_cluster):
+    container = start_cluster(8).create_container("ocean", code="4+2")
+    values = np.random.default_rng(1).random((512, 4096))
+    with container.open_epoch(1) as epoch:
+        epoch.require_array("state", values.shape, chunk_shape=(8, 4096))[...] = values
+    source = """
+        reader = epochstore.connect(unreachable_timeout=4).open_container("ocean")
+        array = reader.acquire_snapshot().open_array("state")
+        input("ready\\n")
+        try:
+            array[...]
+        except epochstore.TimeoutError:
+            print("timeout", flush=True)
+    """
+    pids = list_server_pids()
+    with start_process(*make_python_command(container, source)) as process:
+        assert process.stdout.readline() == "ready\n"
+        for pid, number in zip(
+            pids, [signal.SIGKILL, signal.SIGKILL, signal.SIGSTOP], strict=False
+        ):
+            os.kill(pid, number)
+        try:
+            print(file=process.stdin, flush=True)
+            require(select.select([process.stdout], [], [], 25)[0], "the read took over 25 s")
+            assert process.stdout.readline() == "timeout\n"
+        finally:
+            os.kill(pids[2], signal.SIGKILL)
