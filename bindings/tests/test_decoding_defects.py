@@ -207,23 +207,46 @@ def test_integer_scale_factor_changes_no_value(container, output_directory, read
         assert_array_equal(actual[name].values, expected, name, strict=True)
 
 
-WRAPPING_BUG = pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/datasets/exported-product-wraps.md",
-)
-
-
 @pytest.mark.parametrize(
-    "reader", ["engine", *(pytest.param(name, marks=WRAPPING_BUG) for name in ("netcdf", "zarr"))]
+    ("dtype", "value", "factor", "fits_64_bits"),
+    [
+        ("i8", 2**62, np.int64(1000), False),
+        ("i8", -(2**63), np.int8(-1), False),
+        ("i4", -(2**31), np.int64(2**40), False),
+        ("u8", 2**63, np.uint8(2), False),
+        ("u8", 2**63 - 1, np.uint8(2), True),
+        ("i8", -(2**62), np.int8(2), True),
+    ],
 )
-def test_integer_product_beyond_64_bits_is_refused(container, output_directory, reader):
+def test_integer_product_is_exact_or_refused(
+    container, output_directory, dtype, value, factor, fits_64_bits
+):
     with container.open_epoch(1) as epoch:
-        array = epoch.require_array("count", 2, "i8")
-        array.attrs["scale_factor"] = np.int64(1000)
-        array[:] = [1, 2**62]
-    with pytest.raises((epochstore.InvalidArgumentError, AssertionError), match="count"):
-        load_with_reader(container, output_directory, reader)
+        array = epoch.require_array("count", 3, dtype, chunk_shape=(2,))
+        array.attrs["scale_factor"] = factor
+        array[:] = np.array([1, 0, value], dtype)
+    expected = [int(factor), 0, value * int(factor)]
+    assert load_export(container, output_directory / "zarr")["count"].values.tolist() == expected
+    for reader in "engine", "netcdf":
+        if fits_64_bits:
+            actual = load_with_reader(container, output_directory, reader)
+            assert actual["count"].values.tolist() == expected
+            continue
+        with pytest.raises(InvalidArgumentError, match=r"count.*whose product"):
+            load_with_reader(container, output_directory, reader)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/datasets/exports-decoded-differently.md",
+)
+def test_two_infinite_markers_are_masked_in_zarr(container, output_directory):
+    with container.open_epoch(1) as epoch:
+        array = epoch.require_array("depth", 3, "f8")
+        array.attrs.update({"_FillValue": np.inf, "missing_value": -np.inf})
+        array[:] = [1, np.inf, -np.inf]
+    assert_array_equal(load_export(container, output_directory)["depth"], [1, np.nan, np.nan])
 
 
 @pytest.mark.parametrize(

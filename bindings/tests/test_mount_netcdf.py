@@ -186,6 +186,25 @@ def test_xarray_dataset(container, output_directory):
     assert_mount_equals_export(container, output_directory)
 
 
+def test_variable_whose_products_would_wrap_is_omitted(container, output_directory):
+    with container.open_epoch(1) as epoch:
+        for name, dtype, value in (
+            ("wide", "i8", 2**62),
+            ("unsigned", "u8", 2**62),
+            ("low", "i8", 4),
+        ):
+            array = epoch.require_array(name, 1, dtype)
+            array.attrs["scale_factor"] = np.int8(3)
+            array[:] = value
+    with mount_snapshot(container.name, output_directory / "mount") as mount:
+        actual = xarray.load_dataset(mount.path / "arrays.nc")
+        assert "wide" in mount.stop()
+    assert {name: item.item() for name, item in actual.items()} == {
+        "unsigned": 3 * 2**62,
+        "low": 12,
+    }
+
+
 def test_imported_marker_is_rounded_to_its_variable(container, output_directory):
     with netCDF4.Dataset(output_directory / "input.nc", "w") as file:
         file.createDimension("x", 2)

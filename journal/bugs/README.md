@@ -185,7 +185,6 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [A packed integer whose product exceeds 64 bits wraps around in the exports](datasets/exported-product-wraps.md) |
 | open | [The engine and the exports disagreed on missing values and packing](datasets/exports-decoded-differently.md) |
 | open | [`open_datatree` fails for a nested grid](datasets/nested-grid-prevents-tree.md) |
 | limit | [Times depended on the Dask chunks of a read](datasets/chunked-read-truncates-times.md) |
@@ -200,6 +199,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [The NetCDF export and the mount read a missing `bool` as true](datasets/export-turns-missing-booleans-true.md) |
 | fixed | [The export of an edited import turned missing elements into data](datasets/export-unmasks-edited-import.md) |
 | fixed | [The NetCDF export and the mount read a missing packed integer as a number](datasets/export-unmasks-packed-integers.md) |
+| fixed | [A packed integer whose product exceeds 64 bits wraps around in the exports](datasets/exported-product-wraps.md) |
 | fixed | [A failed write_dataset() can commit part of its dataset](datasets/failed-write-dataset-commits-in-part.md) |
 | fixed | [`epochs=` labels an epoch with the last one's dimensions, coordinates or packing](datasets/history-mislabels-epochs.md) |
 | fixed | [`import_netcdf` omitted parts of HDF5 files](datasets/import-omits-hdf5-content.md) |

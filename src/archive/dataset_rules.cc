@@ -232,6 +232,16 @@ bool needs_float_scale_factor(const ArraySpec& spec, const Attributes& attribute
           find_missing_values(spec, attributes).marker.has_value());
 }
 
+std::optional<Number> find_scalar_number(const Attributes& attributes, const std::string& name) {
+  const auto entry = attributes.find(name);
+  if (entry == attributes.end()) return std::nullopt;
+  const DataType type = entry->second.data_type.value_or(DataType::kBytes);
+  if (type == DataType::kBytes || split_attribute(entry->second).size() != 1) {
+    return std::nullopt;
+  }
+  return decode_number(type, entry->second.bytes);
+}
+
 std::vector<std::string> split_attribute(const Attribute& attribute) {
   const std::string& bytes = attribute.bytes;
   const size_t size =

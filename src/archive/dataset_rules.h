@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "archive/elements.h"
 #include "epochstore/types.h"
 
 // The rules of docs/reference/datasets.md for dimension names, time bounds and missing values. The
@@ -83,6 +84,8 @@ std::string_view get_text(const Attributes& attributes, const std::string& name)
 // Returns the attribute's elements in the data type of `spec`, if that represents all of them.
 std::vector<std::string> cast_attribute(const ArraySpec& spec, const Attributes& attributes,
                                         const std::string& name);
+// Returns the value of an attribute that has exactly one number.
+std::optional<Number> find_scalar_number(const Attributes& attributes, const std::string& name);
 // Returns the attribute's strings, or its numbers as elements of its own type.
 std::vector<std::string> split_attribute(const Attribute& attribute);
 

@@ -11,6 +11,7 @@
 #include "archive/elements.h"
 #include "archive/unpacker.h"
 #include "common/error.h"
+#include "protocol/data/data_types.h"
 
 namespace epochstore::archive {
 namespace {
@@ -126,6 +127,59 @@ class MissingElementScan final : public ArrayScan {
   std::atomic<bool> has_rounded_element_ = false;
 };
 
+bool is_in_range(long double value, DataType type) {
+  const auto [min_value, max_value] = get_range(type);
+  return value >= min_value && value <= max_value;
+}
+
+class ProductScan final : public ArrayScan {
+ public:
+  ProductScan(DataType type, long double factor) : type_(type), factor_(factor) {}
+
+  void add_elements(std::string_view elements) override {
+    const size_t element_bytes = get_data_type_info(type_).element_bytes;
+    auto [max_element, min_element] = get_range(type_);
+    for (size_t offset = 0; offset < elements.size(); offset += element_bytes) {
+      const long double element =
+          decode_number(type_, elements.substr(offset, element_bytes)).real();
+      min_element = std::min(min_element, element);
+      max_element = std::max(max_element, element);
+    }
+    if (elements.empty()) return;
+    for (const long double product : {min_element * factor_, max_element * factor_}) {
+      if (!is_in_range(product, DataType::kInt64)) exceeds_int64_ = true;
+      if (!is_in_range(product, DataType::kUint64)) exceeds_uint64_ = true;
+    }
+  }
+  bool is_decided() const override { return exceeds_int64_ && exceeds_uint64_; }
+  void add_defects(const std::string& name, DecodingDefects& defects) const override {
+    if (exceeds_int64_) defects.wrapped_products[name] = exceeds_uint64_;
+  }
+
+ private:
+  const DataType type_;
+  const long double factor_;
+  std::atomic<bool> exceeds_int64_ = false;
+  std::atomic<bool> exceeds_uint64_ = false;
+};
+
+// Returns null unless xarray multiplies the array in an integer type that may be too narrow.
+std::unique_ptr<ArrayScan> create_product_scan(const client::PlannedObject& array) {
+  const Attributes& attributes = array.attributes;
+  const DataType type = apply_unsigned_attribute(array.array.value().data_type, attributes);
+  const std::optional<Number> factor = find_scalar_number(attributes, "scale_factor");
+  if (!factor || !is_integer(attributes.at("scale_factor").data_type.value()) ||
+      !is_integer(type) || attributes.contains("add_offset") || Unpacker(array).has_markers()) {
+    return nullptr;
+  }
+  const auto [min_element, max_element] = get_range(type);
+  if (is_in_range(min_element * factor->real(), DataType::kInt64) &&
+      is_in_range(max_element * factor->real(), DataType::kInt64)) {
+    return nullptr;
+  }
+  return std::make_unique<ProductScan>(type, factor->real());
+}
+
 bool may_have_missing_elements(const client::PlannedObject& array) {
   const ArraySpec& spec = array.array.value();
   return is_unpackable(spec.data_type) && std::ranges::count(spec.shape, 0) == 0 &&
@@ -141,7 +195,8 @@ bool is_masked_in_float64(const client::PlannedObject& array) {
 
 std::unique_ptr<ArrayScan> create_array_scan(
     const client::PlannedObject& object, const std::map<std::string, Attributes>& time_attributes) {
-  if (!object.array || !may_have_missing_elements(object)) return nullptr;
+  if (!object.array) return nullptr;
+  if (!may_have_missing_elements(object)) return create_product_scan(object);
   if (const auto entry = time_attributes.find(object.name); entry != time_attributes.end()) {
     return std::make_unique<MissingElementScan>(object, entry->second);
   }

@@ -72,6 +72,11 @@ bool is_finite(Number number) {
 
 }  // namespace
 
+std::pair<long double, long double> get_range(DataType type) {
+  const long double count = std::ldexp(1.0L, 8 * get_data_type_info(type).element_bytes);
+  return is_signed(type) ? std::pair(-count / 2, count / 2 - 1) : std::pair(0.0L, count - 1);
+}
+
 Number decode_number(DataType type, std::string_view element) {
   if (type == DataType::kBool) return element.front() != 0 ? 1 : 0;
   if (is_float(type)) return decode_float(element);

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "epochstore/types.h"
 
@@ -23,6 +24,9 @@ inline bool is_float(DataType type) {
 inline bool is_complex(DataType type) {
   return type == DataType::kComplex64 || type == DataType::kComplex128;
 }
+
+// Returns the smallest and the largest value of an integer type.
+std::pair<long double, long double> get_range(DataType type);
 
 // In the following, no type is kBytes.
 

@@ -26,23 +26,6 @@ Attribute join_elements(DataType type, const std::vector<std::string>& elements)
   return attribute;
 }
 
-// Returns the value of an attribute that has exactly one number.
-std::optional<Number> find_number(const Attributes& attributes, const std::string& name) {
-  const auto entry = attributes.find(name);
-  if (entry == attributes.end()) return std::nullopt;
-  const DataType type = entry->second.data_type.value_or(DataType::kBytes);
-  if (type == DataType::kBytes || split_attribute(entry->second).size() != 1) {
-    return std::nullopt;
-  }
-  return decode_number(type, entry->second.bytes);
-}
-
-// Returns the smallest and the largest value of an integer type.
-std::pair<long double, long double> get_range(DataType type) {
-  const long double count = std::ldexp(1.0L, 8 * get_data_type_info(type).element_bytes);
-  return is_signed(type) ? std::pair(-count / 2, count / 2 - 1) : std::pair(0.0L, count - 1);
-}
-
 // xarray converts the elements to the type of a float32 `scale_factor` before it compares them with
 // the markers. With an `add_offset`, it converts 32-bit integers to float64.
 bool is_masking_inexact(const ArraySpec& spec, DataType factor_type, const Attributes& attributes) {
@@ -55,7 +38,7 @@ bool is_masking_inexact(const ArraySpec& spec, DataType factor_type, const Attri
 
 // xarray unpacks in the type of `scale_factor`.
 void widen_scale_factor(const ArraySpec& spec, Attributes& attributes) {
-  const std::optional<Number> number = find_number(attributes, kScaleFactor);
+  const std::optional<Number> number = find_scalar_number(attributes, kScaleFactor);
   if (!number) return;
   Attribute& factor = attributes.at(kScaleFactor);
   factor.is_scalar = true;
@@ -176,7 +159,8 @@ Result<Attributes> convert_variable_attributes(const ArraySpec& spec, Attributes
   if (!is_imported(kScaleFactor)) widen_scale_factor(spec, attributes);
   if (is_complex(type)) {
     for (const auto& [name, neutral_value] : {std::pair(kScaleFactor, 1), {kAddOffset, 0}}) {
-      if (!is_imported(kScaleFactor) && find_number(attributes, name) == Number(neutral_value)) {
+      if (!is_imported(kScaleFactor) &&
+          find_scalar_number(attributes, name) == Number(neutral_value)) {
         attributes.erase(name);
       }
       if (attributes.contains(name) && !is_imported(name)) {

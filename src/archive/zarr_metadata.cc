@@ -395,6 +395,11 @@ ZarrMetadata make_zarr_metadata(const client::CopyPlan& plan, const Layout& layo
         rounded != defects.rounded_integers.end()) {
       prevent_rounding(rounded->second, document["attributes"]);
     }
+    // As in prevent_rounding(), a list makes xarray compute in Python integers.
+    if (defects.wrapped_products.contains(object.name)) {
+      Json& factor = document["attributes"]["scale_factor"];
+      if (!factor.is_array()) factor = Json::array({factor});
+    }
     if (const auto bounds = bounds_names.find(object.name); bounds != bounds_names.end()) {
       document["attributes"]["bounds"] = node_names.convert_name(bounds->second);
       if (bounds->second.empty()) document["attributes"].erase("bounds");

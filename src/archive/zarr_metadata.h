@@ -29,6 +29,9 @@ struct DecodingDefects {
   std::set<std::string> undecodable_times;
   // Integers that xarray would change by masking them in float64; true if one is missing.
   std::map<std::string, bool> rounded_integers;
+  // Integers whose product with an integer `scale_factor` exceeds int64, in which xarray would
+  // compute it; true if one exceeds the range of uint64 too.
+  std::map<std::string, bool> wrapped_products;
 };
 
 ZarrMetadata make_zarr_metadata(const client::CopyPlan& plan, const Layout& layout,

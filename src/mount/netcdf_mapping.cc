@@ -401,6 +401,11 @@ class Mapper {
       }
       return {};
     }
+    if (const auto wrapped = defects.wrapped_products.find(array.name);
+        wrapped != defects.wrapped_products.end() &&
+        (wrapped->second || attributes.at("scale_factor").data_type != DataType::kUint64)) {
+      return make_refusal("its products with the integer scale_factor would wrap around in xarray");
+    }
     if (!defects.undecodable_times.empty()) {
       archive::prevent_time_decoding(time_attributes_.at(array.name), attributes);
     }

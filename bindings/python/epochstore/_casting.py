@@ -7,7 +7,7 @@ floating-point dtype.
 import array
 import numbers
 import reprlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NoReturn
 
 import numpy as np
@@ -71,6 +71,21 @@ def check_exact_masking(subject: str, values: NDArray[Any], markers: Sequence[An
             f"{subject} has dtype float64, in which the value {valid[is_marker][0]} equals its "
             "marker of missing values"
         )
+
+
+def check_exact_products(
+    subject: str, values: NDArray[Any], packing: Mapping[str, Any], dtype: np.dtype[Any]
+) -> None:
+    """xarray multiplies by the integer scale_factor of `packing` in `dtype`, which can wrap."""
+    kind = {"true": "u", "false": "i"}.get(str(packing.get("_Unsigned")), values.dtype.kind)
+    packed = values.view(f"{kind}{values.dtype.itemsize}")
+    factor = np.asarray(packing["scale_factor"]).item()
+    for value in (int(packed.min()), int(packed.max())) if packed.size else ():
+        if not np.iinfo(dtype).min <= value * factor <= np.iinfo(dtype).max:
+            raise InvalidArgumentError(
+                f"{subject} has the value {value}, whose product with scale_factor {factor} "
+                f"exceeds {dtype}"
+            )
 
 
 def create_array(subject: str, value: Any) -> NDArray[Any]:

@@ -1,6 +1,6 @@
 # A packed integer whose product exceeds 64 bits wraps around in the exports
 
-Status: open
+Status: fixed
 
 Found by the developers.
 
@@ -8,7 +8,10 @@ Found by the developers.
 
 **Cause.** xarray multiplies in the factor's integer type.
 
-**Fixed in part.** The engine checks the values of each read, and refuses one that would wrap. The exports and the mount would have to scan the array, as they do for masked 64-bit integers.
+**Fix.** The engine checks the values of each read, and refuses one that would wrap. The exports and the mount scan such an array, as they do for masked 64-bit integers.
+`export_netcdf` refuses it, and the mount omits it. A Zarr export is a backup and cannot refuse, so its factor becomes a list, with which xarray computes in Python integers.
 A floating-point factor is no fix, since it rounds values that fit.
 
-**Test.** `test_integer_product_beyond_64_bits_is_refused` in `bindings/tests/test_decoding_defects.py`.
+**Cost.** An unmasked integer array whose type and integer factor allow such a product is read once more.
+
+**Tests.** `test_integer_product_is_exact_or_refused` in `bindings/tests/test_decoding_defects.py`, and `test_variable_whose_products_would_wrap_is_omitted` in `test_mount_netcdf.py`.

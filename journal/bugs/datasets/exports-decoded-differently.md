@@ -64,7 +64,10 @@ encoding, and its encoder divides by it in floating point. The `TypeError` thus 
 | `scale_factor = 1` | `ValueError` | |
 | decimal strings with a `missing_value` | text, not numbers | text; NetCDF loses the mask |
 
+**Two infinite markers** need the unpacked representation of the third attempt for `float64`, and so a new archive format. The JSON number `1e999` is infinite to Python,
+but nlohmann's parser, which this project uses too, refuses the whole document. Neither was built.
+
 **Limit.** xarray misreads an unchanged imported variable as it misread the imported file.
 
 **Tests.** `bindings/tests/test_dataset_round_trips.py`, `bindings/tests/test_decoding_defects.py` and `bindings/tests/test_zarr_decoding.py`.
-`test_dates_beside_a_missing_cftime_element_are_decoded` is expected to fail, as is `test_masked_integers_of_zarr_are_saved_exactly` with masking.
+`test_dates_beside_a_missing_cftime_element_are_decoded` and `test_two_infinite_markers_are_masked_in_zarr` are expected to fail, as is `test_masked_integers_of_zarr_are_saved_exactly` with masking.

@@ -1,7 +1,8 @@
 """Keeps xarray's own coders from returning wrong values for a NetCDF export.
 
-They decode a missing cftime element as the reference date, and mask 64-bit integers in float64. The
-export changes attributes of such variables without changing their meaning in the CF conventions.
+They decode a missing cftime element as the reference date, mask 64-bit integers in float64, and let
+integer products wrap around. The export changes attributes of such variables without changing their
+meaning in the CF conventions, or refuses them.
 """
 
 import contextlib
@@ -11,7 +12,7 @@ from typing import Any
 import numpy as np
 from xarray.coding.times import decode_cf_datetime
 
-from .._casting import check_exact_masking
+from .._casting import check_exact_masking, check_exact_products
 from ..errors import InvalidArgumentError
 from .model import MISSING_VALUE_ATTRIBUTES, Schema, Variable
 from .time_bounds import find_bounds_parents
@@ -22,6 +23,10 @@ _OVERRIDE_ATTRIBUTE = "_epochstore_overrides"
 _UPPER_CASE_FLAG = "SINCE"
 _UNUSED_MARKER_PREFIX = "_epochstore_unused_"
 _PACKING_KEYS = ("scale_factor", "add_offset")
+_ROUNDING_REFUSAL = (
+    "xarray would round its 64-bit integers to mask the missing ones; pass drop_variables, use "
+    "`epochstore export`, or accept the rounding by setting its attribute scale_factor to 1.0"
+)
 # Malformed attributes give a reader the same error, and must not prevent the conversion.
 _DECODING_ERRORS = (AttributeError, KeyError, OverflowError, TypeError, ValueError)
 
@@ -35,14 +40,10 @@ def find_attribute_overrides(schema: Schema, slab_bytes: int) -> dict[str, dict[
         if digest is not None and digest == variable.compute_digest(slab_bytes):
             is_implicit = variable.layout.get("has_implicit_marker")
             if is_implicit and _list_markers(variable) == [_get_default_marker(variable)]:
-                result[name] = overrides or _omit_markers(variable)
+                result[name] = _omit_markers(variable) if isinstance(overrides, str) else overrides
             continue
-        if overrides is None:
-            raise InvalidArgumentError(
-                f"cannot export variable {name!r}: xarray would round its 64-bit integers to mask "
-                "the missing ones; pass drop_variables, use `epochstore export`, or accept the "
-                "rounding by setting its attribute scale_factor to 1.0"
-            )
+        if isinstance(overrides, str):
+            raise InvalidArgumentError(f"cannot export variable {name!r}: {overrides}")
         result[name] = overrides
     return result
 
@@ -116,10 +117,13 @@ def _find_parents(schema: Schema) -> dict[str, str]:
     )
 
 
-def _list_defects(schema: Schema, slab_bytes: int) -> Iterator[tuple[str, dict[str, Any] | None]]:
-    """Yields each variable that xarray would misread, with its overrides, or None if none help."""
+def _list_defects(schema: Schema, slab_bytes: int) -> Iterator[tuple[str, dict[str, Any] | str]]:
+    """Yields each variable that xarray would misread, with its overrides or a refusal's reason."""
     parents = _find_parents(schema)
     for name, variable in schema.variables.items():
+        if reason := _describe_wrapped_product(variable, slab_bytes):
+            yield name, f"{reason} in xarray; pass drop_variables, or use `epochstore export`"
+            continue
         inherited = schema.variables[parents[name]].attributes if name in parents else {}
         attributes = inherited | variable.attributes
         time_attributes = {key: attributes[key] for key in TIME_KEYS if key in attributes}
@@ -133,9 +137,31 @@ def _list_defects(schema: Schema, slab_bytes: int) -> Iterator[tuple[str, dict[s
             overrides = time_attributes | {"units": units, _OVERRIDE_ATTRIBUTE: " ".join(flags)}
         masking = _find_masking_overrides(name, variable, slab_bytes)
         if masking is None:
-            yield name, None
+            yield name, _ROUNDING_REFUSAL
         elif overrides or masking:
             yield name, overrides | masking
+
+
+def _describe_wrapped_product(variable: Variable, slab_bytes: int) -> str | None:
+    if (
+        variable.data.dtype.kind not in "iu"
+        or variable.attributes.keys() & _PACKING_KEYS != {"scale_factor"}
+        or _list_markers(variable)
+    ):
+        return None
+    try:
+        packing = variable.convert_netcdf_attributes(False, set())
+    except ValueError:  # The export refuses these attributes.
+        return None
+    factor = np.asarray(packing["scale_factor"])
+    if factor.size != 1 or factor.dtype not in ("int64", "uint64"):
+        return None  # A narrower integer type holds all products.
+    try:
+        for values in variable.read_slabs(slab_bytes):
+            check_exact_products("it", values, packing, factor.dtype)
+    except InvalidArgumentError as error:
+        return str(error)
+    return None
 
 
 def _has_missing_cftime(

@@ -13,7 +13,7 @@ from xarray.backends import AbstractDataStore, BackendArray, StoreBackendEntrypo
 from xarray.coding.variables import lazy_elemwise_func  # type: ignore[attr-defined]
 from xarray.core import indexing
 
-from .._casting import check_exact_masking
+from .._casting import check_exact_masking, check_exact_products
 from .._schema.model import Schema, Variable, join_path
 from .._schema.time_bounds import (
     _Arrays,
@@ -29,7 +29,7 @@ from .._schema.time_decoding import (
     is_date_unit,
     is_masking_inexact,
 )
-from ..errors import DataLostError, InvalidArgumentError
+from ..errors import DataLostError
 from ..reader import ArrayReader, Snapshot
 from .vectorized_read import read_vectorized
 
@@ -43,7 +43,7 @@ class _LazyArray(BackendArray):
         self.dtype = reader.dtype
         self._reader = reader
         self._masked_integers: list[Any] = []
-        self._integer_factor: tuple[int, np.dtype[Any], np.dtype[Any]] | None = None
+        self._integer_packing: tuple[Mapping[str, Any], np.dtype[Any]] | None = None
 
     def require_exact_masking(self, missing_values: Iterable[Any]) -> None:
         """xarray masks integers in float64, so reads must refuse those that it would round."""
@@ -51,23 +51,14 @@ class _LazyArray(BackendArray):
 
     def require_exact_products(self, encoding: Mapping[str, Any], dtype: np.dtype[Any]) -> None:
         """xarray multiplies by an integer scale_factor in `dtype`, which can wrap around."""
-        kind = {"true": "u", "false": "i"}.get(str(encoding.get("_Unsigned")), self.dtype.kind)
-        packed_dtype = np.dtype(f"{kind}{self.dtype.itemsize}")
-        self._integer_factor = np.asarray(encoding["scale_factor"]).item(), packed_dtype, dtype
+        self._integer_packing = dict(encoding), dtype
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
         values = self._read_selection(key)
-        if self._integer_factor and values.size:
-            factor, packed_dtype, dtype = self._integer_factor
-            packed = values.view(packed_dtype)
-            for value in int(packed.min()), int(packed.max()):
-                if not np.iinfo(dtype).min <= value * factor <= np.iinfo(dtype).max:
-                    raise InvalidArgumentError(
-                        f"variable {self._reader.name!r} has the value {value}, whose product with "
-                        f"scale_factor {factor} exceeds {dtype}; pass mask_and_scale=False"
-                    )
+        subject = f"unless mask_and_scale is False, variable {self._reader.name!r}"
+        if self._integer_packing:
+            check_exact_products(subject, values, *self._integer_packing)
         if self._masked_integers:
-            subject = f"unless mask_and_scale is False, variable {self._reader.name!r}"
             check_exact_masking(subject, values, self._masked_integers)
         return values
 
