@@ -46,6 +46,8 @@ bool EventQueue::run_next_event(Duration deadline) {
   if (event.process && !event.process->is_alive) return true;
   if (event.process && event.process->is_paused) {
     event.process->deferred_callbacks.push_back(std::move(event.callback));
+  } else if (event_runner_) {
+    event_runner_(event.callback);
   } else {
     event.callback();
   }

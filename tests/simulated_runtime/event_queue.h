@@ -35,6 +35,8 @@ class EventQueue {
   // Returns false, and advances the clock to `deadline`, if no event is due until then.
   bool run_next_event(Duration deadline);
   void drop_events();
+  // `runner` must call each event's callback that it gets. Empty: the queue calls them itself.
+  void set_event_runner(Callback<Callback<>&> runner) { event_runner_ = std::move(runner); }
 
   // Covers the time of every event and the values added. Equal for two runs of one seed.
   uint64_t get_trace_hash() const { return trace_hash_; }
@@ -54,6 +56,7 @@ class EventQueue {
   };
 
   Random random_;
+  Callback<Callback<>&> event_runner_;
   Duration elapsed_{0};
   uint64_t next_sequence_ = 0;
   uint64_t event_count_ = 0;
