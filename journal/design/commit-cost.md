@@ -21,6 +21,17 @@ certificate and in each later report. A commit of 8 bytes took ten times as long
 
 `spec/directives.pml` has no violation in 2.9 million states, and each of its four switches has one.
 
+## What every server must know
+
+Postponing broke three things that had relied on the broadcast: [pipelined seals](../bugs/coordinators/pipelined-commits-wait.md), and
+[lookups and a takeover's pin](../bugs/coordinators/outage-blocks-open-epochs.md) during an outage of the coordinators. For the lookups:
+
+| Option | Verdict |
+|---|---|
+| broadcast at every join, or while an epoch is open | every small commit would again cost a frame per server |
+| fall back to an older epoch after a timeout | a lookup could miss an object whose commit the client has seen |
+| look up at `catalog_epoch`, and broadcast the publications that raise it | chosen. Every response that tells a writer of a commit has that field, so cached lookups also outlive pipelined commits. |
+
 ## Options that were rejected
 
 - **Telling each server only of its own containers.** `rebuild-log` takes the containers from the newest record, which could then lack a commit of

@@ -86,7 +86,7 @@ Task<Result<ContainerClient>> fetch_container(Context& context, wire::Message re
   }
   CO_RETURN_IF_ERROR(co_await context.monitor.load_layout(decode_layout(info.layout())));
   const ContainerRegistry::Entry entry = context.containers.find_or_add_entry(info);
-  entry.state->observe_epoch(info.highest_committed_epoch());
+  entry.state->observe_description(info);
   co_await prune_listed_pins(context, info);
   co_return ContainerClient(context, entry.state, entry.default_caller);
 }
@@ -99,7 +99,7 @@ Task<Result<wire::ContainerInfo>> fetch_container_info(Context& context,
       co_await context.monitor.call(std::move(request), wire::Message::kContainerInfo);
   CO_RETURN_IF_ERROR(response);
   wire::ContainerInfo& info = *response->message.mutable_container_info();
-  info.set_highest_committed_epoch(state->observe_epoch(info.highest_committed_epoch()));
+  info.set_highest_committed_epoch(state->observe_description(info));
   co_return std::move(info);
 }
 
@@ -183,7 +183,7 @@ Task<> request_commit_notification(Context& context, std::shared_ptr<ContainerSt
   const Response response =
       co_await context.monitor.call(std::move(request), wire::Message::kContainerInfo);
   if (response.is_ok()) {
-    container->observe_epoch(response->message.container_info().highest_committed_epoch());
+    container->observe_description(response->message.container_info());
   }
   const auto waiters = container->commit_waiters.extract(epoch);
   for (const auto& [id, on_result] : waiters.mapped()) on_result(response.status());

@@ -8,6 +8,7 @@
 #include "common/coding.h"
 #include "common/hash.h"
 #include "protocol/data/placement.h"
+#include "protocol/timeouts.h"
 
 namespace epochstore::client {
 namespace {
@@ -34,10 +35,31 @@ void add_declarations(const FinishingRank& rank) {
   }
 }
 
+Task<bool> claim_records(Context& context, const RankSession& rank, Hash128 fingerprint,
+                         Duration unreachable_timeout) {
+  EpochSession& epoch = *rank.epoch;
+  wire::Message request;
+  wire::ClaimDeclarationsRequest& claim = *request.mutable_claim_declarations();
+  claim.set_container(epoch.container->id.value);
+  claim.set_epoch(epoch.epoch);
+  claim.set_session(rank.id);
+  claim.set_fingerprint_high(fingerprint.high);
+  claim.set_fingerprint_low(fingerprint.low);
+
+  ++epoch.server_wait_count;
+  const absl::Cleanup end_wait = [&] { --epoch.server_wait_count; };
+  const Response response = co_await context.monitor.call(
+      std::move(request), wire::Message::kClaimDeclarationsResponse, unreachable_timeout);
+  if (response.status().code() == ErrorCode::kTimeout) epoch.has_unanswered_claim = true;
+  co_return !response.is_ok() || !response->message.claim_declarations_response().is_redundant();
+}
+
+// The finish needs the coordinators anyway.
 Task<> claim_and_finish(Context& context, FinishingRank rank) {
-  const Result<bool> is_selected =
-      co_await claim_records(context, rank.session, compute_fingerprint(rank.declarations));
-  if (!*is_selected) {
+  const bool is_selected =
+      co_await claim_records(context, *rank.session, compute_fingerprint(rank.declarations),
+                             context.options.unreachable_timeout);
+  if (!is_selected) {
     context.runtime.get_metrics().increment("client_omitted_declarations_total",
                                             static_cast<double>(rank.declarations.size()));
   } else {
@@ -67,22 +89,12 @@ Task<> wait_and_record_name_digest(Context& context, std::shared_ptr<RankSession
 
 }  // namespace
 
-Task<Result<bool>> claim_records(Context& context, std::shared_ptr<RankSession> rank,
-                                 Hash128 fingerprint) {
-  EpochSession& epoch = *rank->epoch;
-  wire::Message request;
-  wire::ClaimDeclarationsRequest& claim = *request.mutable_claim_declarations();
-  claim.set_container(epoch.container->id.value);
-  claim.set_epoch(epoch.epoch);
-  claim.set_session(rank->id);
-  claim.set_fingerprint_high(fingerprint.high);
-  claim.set_fingerprint_low(fingerprint.low);
-
-  ++epoch.server_wait_count;
-  const absl::Cleanup end_wait = [&] { --epoch.server_wait_count; };
-  const Response response =
-      co_await context.monitor.call(std::move(request), wire::Message::kClaimDeclarationsResponse);
-  co_return !response.is_ok() || !response->message.claim_declarations_response().is_redundant();
+Task<Result<bool>> claim_file_records(Context& context, std::shared_ptr<RankSession> rank,
+                                      Hash128 fingerprint) {
+  if (rank->epoch->has_unanswered_claim) co_return true;
+  const Duration timeout = std::min(context.options.unreachable_timeout,
+                                    Timeouts(context.cluster.settings).max_leaderless_hold);
+  co_return co_await claim_records(context, *rank, fingerprint, timeout);
 }
 
 void record_name_digest_after_commit(Context& context, std::shared_ptr<RankSession> rank) {

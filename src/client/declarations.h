@@ -35,9 +35,11 @@ struct FinishingRank {
 void declare_and_finish(Context& context, FinishingRank rank);
 
 // Returns false if the leader knows another rank that sends the records with this `fingerprint`,
-// and otherwise true. Of N ranks, about ln N get true. Runs on the loop.
-Task<Result<bool>> claim_records(Context& context, std::shared_ptr<RankSession> rank,
-                                 Hash128 fingerprint);
+// and otherwise true. Of N ranks, about ln N get true. A claim only saves records, so an epoch
+// waits for absent coordinators only once, and only as long as an election can take. Runs on the
+// loop.
+Task<Result<bool>> claim_file_records(Context& context, std::shared_ptr<RankSession> rank,
+                                      Hash128 fingerprint);
 
 // Once the epoch of `rank` has committed, lists its objects in the background, and reports their
 // name digest. A failure only leaves the digest as it was.

@@ -65,14 +65,14 @@ Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMa
       map_version_(state.get_membership().get_map().version()),
       monitor_(context_),
       sessions_(
-          context_, monitor_,
+          context_, monitor_, catalogs_,
           [this](ServerId server, const Container& container, wire::ContainerDirective& directive) {
             commits_.add_seal_orders(server, container, directive);
             directive.set_requests_analysis(quotas_.is_awaiting_analysis(container));
           }),
       verifier_(context_, witnesses_, continuity, std::move(roster), has_no_predecessor),
       commits_(context_, verifier_, monitor_, sessions_, quotas_),
-      publisher_(context_, witnesses_, continuity),
+      publisher_(context_, witnesses_, catalogs_, continuity),
       pruner_(context_, monitor_, sessions_),
       pins_(context_),
       membership_(context_, monitor_),
@@ -332,6 +332,7 @@ void Leader::handle_entry(std::vector<Reply> replies, const Changes& changes) {
   for (const auto* credentials : {&changes.revoked_credentials, &changes.expired_credentials}) {
     for (const uint64_t id : *credentials) context_.connections.close_connections_of(id);
   }
+  catalogs_.handle_changes(changes);
   publisher_.handle_changes(changes);
   queries_.handle_changes(changes);
   sessions_.publish_changes(changes, has_map_changed);
@@ -339,7 +340,6 @@ void Leader::handle_entry(std::vector<Reply> replies, const Changes& changes) {
   if (has_map_changed) witnesses_.handle_map_change();
   commits_.handle_changes(changes, has_map_changed);
   leases_.handle_changes(changes);
-  catalogs_.handle_changes(changes);
   profiler_.handle_changes(changes);
   context_.proposer.complete_entry(std::move(replies));
   propose_registrations();

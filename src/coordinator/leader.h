@@ -82,6 +82,7 @@ class Leader {
   ServerMonitor monitor_;
   ServerProfiler profiler_{context_, monitor_,
                            [this](EpochId id) { return commits_.find_sealed_servers(id); }};
+  CatalogMonitor catalogs_{context_.state};
   ServerSessions sessions_;
   ServerProber prober_{context_, monitor_, sessions_};
   QuotaMonitor quotas_{context_, monitor_, sessions_};
@@ -96,7 +97,6 @@ class Leader {
   LeaseMonitor leases_{context_, contacts_};
   TimerRecorder timer_recorder_{context_};
   ActiveRunMonitor active_runs_{context_, contacts_};
-  CatalogMonitor catalogs_{context_.state};
   PinMonitor pins_;
   MembershipDriver membership_;
   QueryService queries_;

@@ -75,6 +75,8 @@ const std::set<std::string> kUnpopulatedFields = {
     "containers.info.owner_generation",
     "containers.info.active_run",
     "containers.info.pins_to_check",
+    "containers.info.catalog_epoch",
+    "containers.info.run_openers",
     "containers.info.stored_bytes",
     "containers.info.logical_bytes",
     "containers.info.used_bytes",

@@ -19,6 +19,7 @@ class SmallCommitTest : public testing::Test, public TestCluster {
       : TestCluster(kServerCount, /*seed=*/1, /*group_count=*/256, /*domain_count=*/4) {
     EXPECT_EQ(create_container("ocean").to_string(), "ok");
     EXPECT_EQ(commit_epoch(1).to_string(), "ok");
+    container_ = *simulation.run_task(client_->open_container("ocean"));
     simulation.run_for(3s);
     simulation.get_network().set_frame_observer(
         [this](const auto& /*source*/, const auto& target, std::string_view header) {
@@ -42,6 +43,32 @@ class SmallCommitTest : public testing::Test, public TestCluster {
     return commit_epoch(epoch, /*first_chunk=*/epoch, /*chunk_count=*/1);
   }
 
+  void pause_coordinators() {
+    for (simulation::SimulatedNode* node : coordinator_nodes) node->pause();
+  }
+
+  std::unique_ptr<client::RankWriter> open_epoch(EpochNumber epoch) {
+    return *simulation.run_task(
+        container_->open_epoch(epoch, {.run_id = "run", .independent = true}));
+  }
+
+  static Task<Status> put_key(client::RankWriter& writer, std::string name, std::string key) {
+    const auto table = co_await writer.require_key_value(name);
+    CO_RETURN_IF_ERROR(table);
+    co_return co_await writer.put(**table, key, "value");
+  }
+
+  // The names reach the catalog groups of most servers.
+  void expect_new_objects(client::RankWriter& writer) {
+    for (int index = 0; index < 40; ++index) {
+      const std::string name = fmt::format("table{}", index);
+      ASSERT_EQ(simulation.run_task(put_key(writer, name, "key")).to_string(), "ok");
+    }
+    EXPECT_EQ(simulation.run_task(writer.list_objects()).status().to_string(), "ok");
+  }
+
+  const std::unique_ptr<client::ClientCore> client_ = make_client();
+  std::optional<client::ContainerClient> container_;
   // Both are by the index of the simulated host.
   std::set<size_t> sealed_servers_;
   std::map<size_t, wire::ContainerDirective> directives_;  // The last of each server.
@@ -65,7 +92,71 @@ TEST_F(SmallCommitTest, PinInformsEveryServer) {
   EXPECT_EQ(count_informed_servers(2), kServerCount);
 }
 
-// Without a pin, as for a writer's catalog lookup.
+TEST_F(SmallCommitTest, PipelinedCommitsWaitForNoPostponedDirective) {
+  constexpr size_t kEpochCount = 20;
+  std::vector<std::unique_ptr<client::RankWriter>> writers;
+  for (EpochNumber epoch = 2; writers.size() <= kEpochCount; ++epoch) {
+    client::RankWriter& writer = *writers.emplace_back(open_epoch(epoch));
+    ASSERT_TRUE(simulation.run_task(put_key(writer, "table", std::to_string(epoch))).is_ok());
+    if (epoch == 2) ASSERT_TRUE(simulation.run_task(writer.commit()).is_ok());
+  }
+  TaskScope commits;
+  size_t commit_count = 0;
+  for (size_t index = kEpochCount; index > 0; --index) {
+    if (index == 1) simulation.run_for(1s);
+    commits.spawn(writers[index]->commit(),
+                  [&](const auto& result) { commit_count += result.is_ok(); });
+  }
+  EXPECT_TRUE(
+      simulation.run_until([&] { return commit_count == kEpochCount; }, kEpochCount * 30ms));
+}
+
+TEST_F(SmallCommitTest, OpenEpochNeedsNoCoordinatorAfterACommit) {
+  ASSERT_EQ(commit_one_chunk(2).to_string(), "ok");
+  const auto writer = open_epoch(3);
+  pause_coordinators();
+  expect_new_objects(*writer);
+}
+
+TEST_F(SmallCommitTest, OpenEpochNeedsNoCoordinatorAfterACommitThatAddsAnObject) {
+  auto writer = open_epoch(2);
+  ASSERT_TRUE(simulation.run_task(put_key(*writer, "table", "key")).is_ok());
+  ASSERT_TRUE(simulation.run_task(writer->commit()).is_ok());
+  writer = open_epoch(3);
+  pause_coordinators();
+  expect_new_objects(*writer);
+}
+
+TEST_F(SmallCommitTest, OpenEpochNeedsNoCoordinatorAfterLearningOfALaterCommit) {
+  const auto own_writer = open_epoch(2);
+  const auto writer = open_epoch(4);
+  ASSERT_TRUE(simulation.run_task(own_writer->commit()).is_ok());
+  EXPECT_EQ(simulation.run_task(writer->list_objects())->size(), 1);
+  ASSERT_EQ(commit_one_chunk(3).to_string(), "ok");
+  ASSERT_EQ(*simulation.run_task(container_->get_committed_epoch()), 3);
+  EXPECT_LT(count_informed_servers(2), kServerCount * 3 / 4);
+  pause_coordinators();
+  expect_new_objects(*writer);
+}
+
+TEST_F(SmallCommitTest, TakeoverInformsEveryServerOfThePublicationOfItsSnapshot) {
+  const double commit_count = count_commits();
+  const auto client = make_client();
+  TaskScope tasks;
+  tasks.spawn(write_epoch(*client, 2, /*first_chunk=*/2, /*chunk_count=*/1),
+              [](const Status& /*status*/) {});
+  ASSERT_TRUE(simulation.run_until([&] { return count_commits() > commit_count; }));
+  const auto takeover = simulation.run_task(
+      container_->take_over({.run_id = "relaunch", .force = true, .expected_generation = 0}));
+  ASSERT_EQ(takeover->snapshot->get_epoch(), 2);
+  simulation.run_for(20ms);
+  EXPECT_EQ(count_informed_servers(2), kServerCount);
+  for (const auto& [server, directive] : directives_) {
+    EXPECT_THAT(directive.unpublished_epochs(), testing::IsEmpty()) << server;
+  }
+}
+
+// Without a pin.
 TEST_F(SmallCommitTest, ServerAsksForTheCommitThatAReadNeeds) {
   for (EpochNumber epoch = 2; epoch < 10; ++epoch) {
     ASSERT_EQ(commit_one_chunk(epoch).to_string(), "ok");

@@ -3,7 +3,6 @@
 A test that measures a time or a size may pass by chance, and is not strict.
 """
 
-import contextlib
 import json
 import os
 import re
@@ -11,7 +10,6 @@ import select
 import shutil
 import signal
 import subprocess
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -21,7 +19,6 @@ import pytest
 from harness import (
     EXECUTABLE,
     make_python_command,
-    pause_nodes,
     run_command,
     start_process,
     wait_until,
@@ -111,22 +108,6 @@ def test_coded_rebuild_does_not_wait_for_a_silent_member(start_cluster):
     require("groups_degraded" not in kinds, kinds)
 
 
-@expect_failure(reason="journal/bugs/coordinators/outage-blocks-open-epochs.md")
-def test_add_files_waits_for_absent_coordinators_at_most_once(container, output_directory):
-    for index in range(6):
-        (output_directory / str(index)).mkdir()
-        (output_directory / f"{index}/tile").write_text("state")
-    target = epochstore.connect(unreachable_timeout=2).open_container(container.name)
-    epoch = target.open_epoch(1, run_id="job", rank=0, writer_count=2)
-    with pause_nodes("coordinator"), contextlib.suppress(epochstore.TimeoutError):
-        start_time = time.monotonic()
-        epoch.add_files(output_directory)
-    seconds = time.monotonic() - start_time
-    with contextlib.suppress(epochstore.TimeoutError):
-        epoch.abort()
-    require(seconds < 6, seconds)
-
-
 @expect_failure(reason="journal/bugs/storage/bands-defeat-the-code.md")
 def test_latitude_bands_get_the_gain_of_the_code(start_cluster, output_directory):
     container = start_cluster(10).create_container("ocean", code="8+2")
@@ -138,25 +119,6 @@ def test_latitude_bands_get_the_gain_of_the_code(start_cluster, output_directory
     ratio = sum_server_metric("client_write_bytes_total") / values.nbytes
     assert ratio > 1
     require(ratio <= 1.35, ratio)
-
-
-@expect_failure(reason="journal/bugs/coordinators/pipelined-commits-wait.md", is_strict=False)
-def test_pipelined_commits_do_not_wait_for_probes(start_cluster):
-    client = start_cluster(36, "server_memory_bytes=67108864", group_count=360)
-    container = client.create_container("ocean")
-    first, futures = container.open_epoch(1), []
-    for number in range(2, 22):
-        epoch = container.open_epoch(number)
-        epoch.require_key_value("table")[str(number)] = b"value"
-        futures.append(epoch.commit_async())
-    time.sleep(1)
-    start_time = time.monotonic()
-    first.commit()
-    futures[-1].result()
-    seconds = (time.monotonic() - start_time) / len(futures)
-    for future in futures:
-        future.result()
-    require(seconds < 0.05, seconds)
 
 
 @expect_failure(reason="journal/bugs/storage/servers-exceed-memory-budget.md", is_strict=False)
@@ -285,33 +247,6 @@ def test_salvage_uses_a_disk_from_before_an_accepted_loss(start_cluster, output_
         return not kinds
 
     wait_until(has_outcome, 0.5)
-
-
-@expect_failure(reason="journal/bugs/archives/second-rollback-fences-own-job.md")
-def test_job_continues_after_two_collective_rollbacks(container):
-    source = """
-        from mpi4py import MPI
-        world = MPI.COMM_WORLD
-
-        def commit_epoch():
-            number = world.bcast(container.get_next_epoch())
-            options = {"run_id": "job", "writer_count": 2, "overwrite": True}
-            try:
-                if world.rank != 0:
-                    container.open_epoch(number, rank=world.rank - 1, **options).commit()
-            except epochstore.FencedError:
-                print("fenced")
-            world.barrier()
-
-        commit_epoch()
-        for number in 1, 2:
-            container.rollback(number, communicator=world)
-        commit_epoch()
-    """
-    mpiexec = Path(sys.executable).with_name("mpiexec")
-    command = mpiexec, "-n", 3, *make_python_command(container, source)
-    output = run_command(*command, stdin=subprocess.DEVNULL)
-    require("fenced" not in output, output)
 
 
 @expect_failure(reason="journal/bugs/client/coded-read-ignores-timeout.md", is_strict=False)

@@ -247,3 +247,18 @@ def test_reader_follows_servers_that_swapped_addresses(output_directory, monkeyp
                 time.sleep(1)  # The reader connects to the addresses of its stale map.
             output, error = reader.communicate(timeout=TIMEOUT_SECONDS)
         assert output == "200\n", error
+
+
+def test_add_files_waits_for_absent_coordinators_at_most_once(container, output_directory):
+    for index in range(6):
+        (output_directory / str(index)).mkdir()
+        (output_directory / f"{index}/tile").write_text("state")
+    target = epochstore.connect(unreachable_timeout=2).open_container(container.name)
+    epoch = target.open_epoch(1, run_id="job", rank=0, writer_count=2)
+    with pause_nodes("coordinator"), contextlib.suppress(epochstore.TimeoutError):
+        start_time = time.monotonic()
+        epoch.add_files(output_directory)
+    seconds = time.monotonic() - start_time
+    with contextlib.suppress(epochstore.TimeoutError):
+        epoch.abort()
+    assert seconds < 8

@@ -75,7 +75,7 @@ class FileAdder {
     client::RankWriter& writer = *rank.object;
     if (writer.is_discarding_updates()) return false;
     if (writer.get_session()->writer_count == 1) return true;
-    return rank.client->run(rank.client->get_dispatcher().call(client::claim_records(
+    return rank.client->run(rank.client->get_dispatcher().call(client::claim_file_records(
         writer.get_context(), writer.get_session(), compute_hash128("files/" + name))));
   }
 

@@ -281,14 +281,8 @@ Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request)
     const wire::JoinEpochResponse& body = response->message.join_epoch_response();
     join->origin.set_open_unix_ms(body.open_unix_ms());
     *join->origin.mutable_opening_position() = body.opening_position();
-    join->container->observe_epoch(body.highest_committed_epoch());
     if (body.has_accepted_loss()) join->container->has_accepted_loss = true;
-    if (body.has_catalog_epoch()) {
-      join->container->catalog.set_unchanged_range(body.catalog_epoch(),
-                                                   body.highest_committed_epoch());
-      if (body.has_accepted_loss())
-        join->container->catalog.limit_unchanged_range(body.catalog_epoch());
-    }
+    join->container->observe_epoch(body.highest_committed_epoch(), body);
     const std::shared_ptr<EpochSession> session = open_session(*join);
     session->writer_timeout = decode_writer_timeout(body.writer_timeout_ms());
     if (body.progress_timeout_ms() != 0) {  // Heartbeats report the progress too.
@@ -491,7 +485,11 @@ Task<> EpochTracker::request_decision(std::shared_ptr<EpochSession> session,
     const ErrorCode code = response.status().code();
     if (response.is_ok() || code == ErrorCode::kNotFound) {
       session->has_conflict = response.is_ok() && response->message.epoch_info().has_conflict();
-      record_outcome(*session, decode_outcome(*session, response));
+      Result<CommitResult> outcome = decode_outcome(*session, response);
+      if (outcome.is_ok()) {
+        session->container->observe_epoch(session->epoch, response->message.epoch_info());
+      }
+      record_outcome(*session, std::move(outcome));
       co_return;
     }
     // No other error says anything about the epoch, which may still commit.

@@ -34,7 +34,7 @@ struct ContainerState {
   const GroupLayout layout;
   // The highest committed epoch that this client has seen. Only the loop changes it.
   std::atomic<EpochNumber> observed_epoch = 0;
-  std::atomic<bool> has_accepted_loss = false;  // See wire::ContainerInfo; as of the last join.
+  std::atomic<bool> has_accepted_loss = false;  // See wire::ContainerInfo.
   // Callers of wait_for_epoch(), by epoch and a random id. Belongs to the loop.
   std::map<EpochNumber, std::map<uint64_t, std::function<void(Status)>>> commit_waiters;
   mutable CatalogCache catalog;
@@ -43,6 +43,21 @@ struct ContainerState {
     if (epoch > observed_epoch) observed_epoch = epoch;
     return observed_epoch;
   }
+  // `response` is a JoinEpochResponse, a ContainerInfo or the EpochInfo of a commit.
+  EpochNumber observe_epoch(EpochNumber epoch, const auto& response) {
+    if (response.has_catalog_epoch()) {
+      const EpochNumber catalog_epoch = std::min(response.catalog_epoch(), epoch);
+      catalog.set_unchanged_range(catalog_epoch, epoch);
+      if (has_accepted_loss) catalog.limit_unchanged_range(catalog_epoch);
+    }
+    return observe_epoch(epoch);
+  }
+  EpochNumber observe_description(const wire::ContainerInfo& info) {
+    if (info.has_accepted_loss()) has_accepted_loss = true;
+    return observe_epoch(info.highest_committed_epoch(), info);
+  }
+  // The lower bound of a lookup in the catalog of `observed_epoch`.
+  EpochNumber get_catalog_epoch() const { return catalog.find_catalog_epoch(observed_epoch); }
 };
 
 // Whether `status` says that an epoch has not committed and never will.
@@ -80,7 +95,8 @@ struct EpochSession : BatchEpoch {
   GroupList written_groups;          // By all ranks of this client.
   RankWrites::PartNames part_names;  // Of the ranks' updates, for the message of a conflict.
   bool is_abort_requested = false;
-  bool has_conflict = false;  // The cause of the abort in `outcome`.
+  bool has_unanswered_claim = false;  // See claim_file_records().
+  bool has_conflict = false;          // The cause of the abort in `outcome`.
   std::optional<Result<CommitResult>> outcome;
   Status last_unreachable_error;
   Notifier on_change;  // Of `outcome` or `last_unreachable_error`.

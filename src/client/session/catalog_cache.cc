@@ -53,10 +53,19 @@ std::optional<ObjectState> CatalogPages::find_object(std::string_view name) cons
       *std::partition_point(pages_.begin(), pages_.end() - 1, ends_before_name), name);
 }
 
+EpochNumber CatalogCache::find_first_equal_epoch(EpochNumber epoch) const {
+  return epoch <= last_unchanged_epoch_ ? std::min(epoch, first_unchanged_epoch_) : epoch;
+}
+
+EpochNumber CatalogCache::find_catalog_epoch(EpochNumber epoch) const {
+  const MutexLock lock(mutex_);
+  return find_first_equal_epoch(epoch);
+}
+
 std::optional<ObjectState> CatalogCache::find_object(std::string_view name,
                                                      EpochNumber min_epoch) const {
   const MutexLock lock(mutex_);
-  if (min_epoch <= last_unchanged_epoch_) min_epoch = std::min(min_epoch, first_unchanged_epoch_);
+  min_epoch = find_first_equal_epoch(min_epoch);
   if (min_epoch == 0) return ObjectState();
   const auto entry = current_.entries.find(name);
   if (entry != current_.entries.end() && entry->second.epoch >= min_epoch)
@@ -107,7 +116,7 @@ void CatalogCache::add_object(std::string_view name, EpochNumber epoch, ObjectSt
 
 void CatalogCache::add_listing(EpochNumber epoch, CatalogPages listing) {
   const MutexLock lock(mutex_);
-  if (epoch < current_.listing_epoch) return;
+  if (epoch < find_first_equal_epoch(current_.listing_epoch)) return;
   current_.listing_epoch = epoch;
   if (listing.is_complete()) complete_listing_ = listing;
   current_.listing = std::move(listing);

@@ -85,6 +85,9 @@ class CatalogCache {
   void add_listing(EpochNumber epoch, CatalogPages listing);
   // The catalog is the same at all epochs from `first_epoch` to `last_epoch`.
   void set_unchanged_range(EpochNumber first_epoch, EpochNumber last_epoch);
+  // Returns the lowest epoch that is known to have the catalog of `epoch`. A lookup has that lower
+  // bound, since a server may not have heard of the later commits.
+  EpochNumber find_catalog_epoch(EpochNumber epoch) const;
   // Ends the unchanged range below `first_epoch`. A loss can invalidate what a leader has reported.
   void limit_unchanged_range(EpochNumber first_epoch);
   void clear_entries();
@@ -103,6 +106,8 @@ class CatalogCache {
     CatalogPages listing;
     EpochNumber listing_epoch = 0;
   };
+
+  EpochNumber find_first_equal_epoch(EpochNumber epoch) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   mutable Mutex mutex_;
   Contents current_ ABSL_GUARDED_BY(mutex_);

@@ -132,6 +132,8 @@ void CommitDriver::select_epoch(uint64_t id) {
   }
   if (find_certifier(lowest)) return;
   certifications_[id] = {std::make_unique<Certifier>(context_, monitor_, lowest, progress->scope)};
+  // A server that got the seal order before the previous commit has reported an older base_epoch.
+  sessions_.request_container_directives(id, progress->scope->servers);
   load_reports(id, certifications_[id]);
   schedule_evaluation(id);
 }

@@ -45,8 +45,8 @@ void refresh_descriptions(const Container& container, wire::Message& response) {
 }  // namespace
 
 CommitPublisher::CommitPublisher(LeaderContext& context, WitnessTracker& witnesses,
-                                 const LogContinuity& continuity)
-    : context_(context), witnesses_(witnesses), continuity_(continuity) {
+                                 const CatalogMonitor& catalogs, const LogContinuity& continuity)
+    : context_(context), witnesses_(witnesses), catalogs_(catalogs), continuity_(continuity) {
   for (const auto& [id, container] : context.state.get_containers()) request_record(container);
 }
 
@@ -118,6 +118,7 @@ void CommitPublisher::send_responses(uint64_t container, std::vector<Requester> 
       return record_lost_epochs(container, make_callback());
     }
   }
+  if (reply.is_ok()) catalogs_.add_catalog_epoch(container, *reply);
   const std::vector<const Container*> awaited = list_awaited_containers(container, reply);
   if (awaited.empty()) return context_.connections.send_responses(requesters, reply);
   const auto has_published_state = [this](const Container* state) {
@@ -190,7 +191,10 @@ void CommitPublisher::release_responses(uint64_t container, EpochNumber publishe
   const Container* state = find_or_null(context_.state.get_containers(), container);
   while (!responses->empty() && responses->front().committed_epoch <= published_epoch) {
     PendingResponse& pending = *responses->front().pending;
-    if (state && pending.reply.is_ok()) refresh_descriptions(*state, *pending.reply);
+    if (state && pending.reply.is_ok()) {
+      refresh_descriptions(*state, *pending.reply);
+      catalogs_.add_catalog_epoch(container, *pending.reply);
+    }
     if (--pending.awaited_container_count == 0) complete_response(pending, pending.reply);
     responses->pop_front();
   }

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "coordinator/leader/catalog_monitor.h"
 #include "coordinator/leader/witness_tracker.h"
 #include "coordinator/log_continuity.h"
 
@@ -21,7 +22,7 @@ class CommitPublisher {
   // What a client gets if a publication takes longer than suspect_timeout.
   enum class Fallback : uint8_t { kNone, kPublishedState };
 
-  CommitPublisher(LeaderContext& context, WitnessTracker& witnesses,
+  CommitPublisher(LeaderContext& context, WitnessTracker& witnesses, const CatalogMonitor& catalogs,
                   const LogContinuity& continuity);
 
   // A restored log may lack a publication that clients know of. So a leader hides no commit from
@@ -63,6 +64,7 @@ class CommitPublisher {
 
   LeaderContext& context_;
   WitnessTracker& witnesses_;
+  const CatalogMonitor& catalogs_;
   const LogContinuity& continuity_;
   bool has_recorded_lost_epochs_ = false;
   // The rest is by container.

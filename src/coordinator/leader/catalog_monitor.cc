@@ -14,12 +14,10 @@ constexpr size_t kMaxClaimCount = 65'536;
 // An epoch commits only after the reports of complete copies, so none of its changes is missed.
 void CatalogMonitor::record_report(const wire::SealReport& report) {
   const Container* container = find_or_null(state_.get_containers(), report.container());
-  if (container == nullptr) return;
-  EpochNumber& catalog_epoch =
-      catalog_epochs_.try_emplace(report.container(), container->get_committed_epoch())
-          .first->second;
+  if (container == nullptr || !container->get_open_epochs().contains(report.epoch())) return;
+  catalog_epochs_.try_emplace(report.container(), container->get_committed_epoch());
   if (std::ranges::any_of(report.groups(), &wire::SealReport::Group::has_catalog_change)) {
-    catalog_epoch = std::max(catalog_epoch, report.epoch());
+    changing_epochs_.insert({report.container(), report.epoch()});
   }
 }
 
@@ -36,6 +34,16 @@ EpochNumber CatalogMonitor::get_catalog_epoch(uint64_t container,
   return epoch != nullptr ? std::min(*epoch, highest_committed_epoch) : highest_committed_epoch;
 }
 
+void CatalogMonitor::add_catalog_epoch(uint64_t container, wire::Message& response) const {
+  if (response.has_container_info()) {
+    wire::ContainerInfo& info = *response.mutable_container_info();
+    info.set_catalog_epoch(get_catalog_epoch(info.id(), info.highest_committed_epoch()));
+  } else if (response.epoch_info().state() == wire::EpochInfo::COMMITTED) {
+    wire::EpochInfo& info = *response.mutable_epoch_info();
+    info.set_catalog_epoch(get_catalog_epoch(container, info.epoch()));
+  }
+}
+
 bool CatalogMonitor::claim_declarations(const wire::ClaimDeclarationsRequest& request) {
   const Container* container = find_or_null(state_.get_containers(), request.container());
   if (container == nullptr || !container->get_open_epochs().contains(request.epoch())) return true;
@@ -48,10 +56,15 @@ bool CatalogMonitor::claim_declarations(const wire::ClaimDeclarationsRequest& re
 }
 
 void CatalogMonitor::handle_changes(const Changes& changes) {
+  for (const AppliedCommit& commit : changes.commits) {
+    if (changing_epochs_.contains(commit.id))
+      catalog_epochs_[commit.id.container] = commit.id.epoch;
+  }
   for (const uint64_t container : changes.containers) {
     if (!state_.get_containers().contains(container)) catalog_epochs_.erase(container);
   }
   for (const EpochId& id : changes.decided_epochs) {
+    changing_epochs_.erase(id);
     lowest_sessions_.erase(lowest_sessions_.lower_bound({id, 0, 0}),
                            lowest_sessions_.upper_bound({id, UINT64_MAX, UINT64_MAX}));
   }

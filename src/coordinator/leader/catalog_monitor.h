@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <tuple>
 
 #include "coordinator/leader/leader_context.h"
@@ -19,6 +20,8 @@ class CatalogMonitor {
   void record_accepted_loss(uint64_t container);
   // See JoinEpochResponse.catalog_epoch.
   EpochNumber get_catalog_epoch(uint64_t container, EpochNumber highest_committed_epoch) const;
+  // Sets `catalog_epoch` in the description of `container`, or of one of its commits.
+  void add_catalog_epoch(uint64_t container, wire::Message& response) const;
   // Returns false if a rank with a lower session has claimed the same declarations. The lowest
   // session is therefore granted by every leader, however requests are lost or repeated.
   bool claim_declarations(const wire::ClaimDeclarationsRequest& request);
@@ -30,6 +33,7 @@ class CatalogMonitor {
   const StateMachine& state_;
   // By container: no epoch above it that has committed has changed the catalog.
   std::map<uint64_t, EpochNumber> catalog_epochs_;
+  std::set<EpochId> changing_epochs_;  // Undecided, and reported to change the catalog.
   std::map<ClaimKey, uint64_t> lowest_sessions_;
 };
 

@@ -14,9 +14,11 @@ class ServerProfilerTest : public ClusterTest {
   ServerProfilerTest() { start_cluster(8, 16); }
 
   EpochInfo query_epoch(EpochNumber epoch) {
-    return call_leader(
-               parse_text("get_epoch <container: 1 epoch: {} include_profile: true>", epoch))
-        ->message.epoch_info();
+    EpochInfo info =
+        call_leader(parse_text("get_epoch <container: 1 epoch: {} include_profile: true>", epoch))
+            ->message.epoch_info();
+    info.clear_catalog_epoch();  // Each leader knows its own bound.
+    return info;
   }
   wire::ServerProfiles get_servers(EpochNumber epoch) {
     return query_epoch(epoch).profile().servers();

@@ -44,6 +44,15 @@ wire::CredentialInfo describe_for_server(const wire::CredentialInfo& credential)
 
 }  // namespace
 
+ServerSessions::ServerSessions(LeaderContext& context, ServerMonitor& monitor,
+                               const CatalogMonitor& catalogs, SealSource add_seals)
+    : context_(context), monitor_(monitor), catalogs_(catalogs), add_seals_(std::move(add_seals)) {
+  map_changes_.record_map(context.get_membership().get_map());
+  for (const auto& [id, container] : context.state.get_containers()) {
+    containers_[id].published_epoch = container.get_published_epoch();
+  }
+}
+
 ServerSessions::Session* ServerSessions::find_session(ServerId server) {
   return sessions_.contains(server) && sessions_[server] ? &*sessions_[server] : nullptr;
 }
@@ -189,6 +198,7 @@ void ServerSessions::publish_changes(const Changes& changes, bool has_map_change
   for (const auto* ids : {&changes.broadcast_containers, &changes.pinned_containers}) {
     broadcast_changes(*ids);
   }
+  broadcast_changes(record_publications(changes));
   if (!changes.snapshot_containers.empty() || !changes.snapshots.empty()) {
     for (const ServerId server : list_session_servers()) {
       record_snapshot_changes(changes, *sessions_[server]);
@@ -225,6 +235,20 @@ void ServerSessions::record_change(uint64_t id) {
     request_directive(server);
   }
   publish_releases(*container);
+}
+
+// A takeover pins a commit before its publication.
+std::set<uint64_t> ServerSessions::record_publications(const Changes& changes) {
+  std::set<uint64_t> ids;
+  for (const uint64_t id : changes.published_containers) {
+    const Container* container = find_or_null(context_.state.get_containers(), id);
+    if (!container) continue;
+    const EpochNumber epoch = container->get_published_epoch();
+    const EpochNumber needed_epoch = std::max(catalogs_.get_catalog_epoch(id, epoch),
+                                              container->get_retention().get_newest_held_epoch());
+    if (needed_epoch > std::exchange(containers_.at(id).published_epoch, epoch)) ids.insert(id);
+  }
+  return ids;
 }
 
 // A change goes with the directive of its revision, so a witness that confirms it has recorded it.
@@ -297,6 +321,15 @@ void ServerSessions::request_postponed_directive(ServerId server) {
                             context_.get_membership().get_server_count();
   if (is_behind && context_.get_time() - session.directive_time >= interval) {
     request_directive(server);
+  }
+}
+
+void ServerSessions::request_container_directives(uint64_t container, const ServerMask& servers) {
+  const ContainerChanges* changes = find_or_null(containers_, container);
+  if (!changes) return;
+  for (const ServerId server : list_servers(servers)) {
+    const Session* session = find_session(server);
+    if (session && session->change_count < changes->change_number) request_directive(server);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "coordinator/leader/catalog_monitor.h"
 #include "coordinator/leader/container_encoder.h"
 #include "coordinator/leader/leader_context.h"
 #include "coordinator/leader/server_monitor.h"
@@ -17,17 +18,16 @@ namespace epochstore::coordinator {
 // only the ids of what changed, so a slow server costs bounded memory.
 //
 // Each directive has all changes since the previous one. A commit triggers one only for the
-// witnesses and the members of its groups. The others get it with a later heartbeat, when a
-// reader pins an epoch of that container, or when they ask (journal/design/commit-cost.md).
+// witnesses and the members of its groups. The others get it with a later heartbeat, when a pin, a
+// catalog lookup or their next seal report depends on it, or when they ask
+// (journal/design/commit-cost.md).
 class ServerSessions {
  public:
   // Adds the seal orders for one server and container.
   using SealSource = Callback<ServerId, const Container&, wire::ContainerDirective&>;
 
-  ServerSessions(LeaderContext& context, ServerMonitor& monitor, SealSource add_seals)
-      : context_(context), monitor_(monitor), add_seals_(std::move(add_seals)) {
-    map_changes_.record_map(context.get_membership().get_map());
-  }
+  ServerSessions(LeaderContext& context, ServerMonitor& monitor, const CatalogMonitor& catalogs,
+                 SealSource add_seals);
 
   // The server has no session. The caller sends encode_complete_directive() at once.
   void open_session(ServerId server, ConnectionId connection);
@@ -52,6 +52,8 @@ class ServerSessions {
   void request_directive(ServerId server);
   void request_directives(const ServerMask& servers);
   void request_postponed_directive(ServerId server);
+  // Only for those of `servers` that have not been sent the container's last change.
+  void request_container_directives(uint64_t container, const ServerMask& servers);
   // The report is due from the moment at which the directive is sent.
   void request_report(ServerId server);
   void request_revision_record(ServerId server);
@@ -85,6 +87,7 @@ class ServerSessions {
   struct ContainerChanges {
     uint64_t change_number = 0;  // Of its last change.
     bool is_broadcast = false;   // A directive with that change was requested for every server.
+    EpochNumber published_epoch = 0;  // As of the last publish_changes().
     // By retained epoch, the servers that the next commit wrote to. Its release frees space there.
     std::map<EpochNumber, std::vector<bool>> overwritten_servers;
   };
@@ -100,6 +103,8 @@ class ServerSessions {
   void record_change(uint64_t container);
   void record_snapshot_changes(const Changes& changes, Session& session) const;
   void broadcast_changes(const std::set<uint64_t>& containers);
+  // Returns the containers whose publication a reader or a writer may need on any server.
+  std::set<uint64_t> record_publications(const Changes& changes);
   void publish_releases(const Container& container);
   void schedule_directives();
   void send_directives();
@@ -118,6 +123,7 @@ class ServerSessions {
 
   LeaderContext& context_;
   ServerMonitor& monitor_;
+  const CatalogMonitor& catalogs_;
   SealSource add_seals_;
   ContainerEncoder encoder_{context_};
   IdVector<ServerId, std::optional<Session>> sessions_;

@@ -95,6 +95,10 @@ class Retention {
   // A committed epoch is held while it has a pin or a name.
   bool is_held(EpochNumber epoch) const { return holder_counts_.contains(epoch); }
   size_t get_held_count() const { return holder_counts_.size(); }
+  // Returns 0 if none is held.
+  EpochNumber get_newest_held_epoch() const {
+    return holder_counts_.empty() ? 0 : holder_counts_.rbegin()->first;
+  }
   // Names the oldest held epochs and the newest, with one holder of each, and how to end a pin.
   std::string describe_holders(bool omits_read_only_pins = false) const;
   // The last limit, which applies until a new leader has the servers' reports.
