@@ -53,7 +53,8 @@ class ContainerClient {
   ContainerClient create_separate_handle() const;
 
   // Only reports an operator's restart choice; api/restart.h carries it out.
-  Task<Result<Takeover>> take_over(TakeoverOptions options) const;
+  Task<Result<Takeover>> take_over(TakeoverOptions options,
+                                   std::vector<uint64_t> calling_openers = {}) const;
   Task<Status> release_ownership(std::string run_id, uint64_t owner_generation) const;
   // Starts release_ownership() in the background, for a destructor.
   void abandon_ownership(std::string run_id, uint64_t owner_generation) const;

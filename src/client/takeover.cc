@@ -65,7 +65,8 @@ Task<> run_takeover(Context& context, std::shared_ptr<TakeoverCall> call, wire::
 
 Task<Result<Takeover>> request_takeover(Context& context, std::shared_ptr<ContainerState> container,
                                         std::shared_ptr<CallerState> caller,
-                                        TakeoverOptions options) {
+                                        TakeoverOptions options,
+                                        std::vector<uint64_t> calling_openers) {
   wire::Message request;
   if (!options.expected_generation) {
     request.mutable_get_container()->set_container(container->id.value);
@@ -86,6 +87,8 @@ Task<Result<Takeover>> request_takeover(Context& context, std::shared_ptr<Contai
   body.set_yields_to_active_run(options.yields_to_active_run);
   body.set_replaces_contents(options.replaces_contents &&
                              allows_protocol_9(context.monitor.get_map()));
+  if (body.replaces_contents())
+    body.mutable_calling_openers()->Assign(calling_openers.begin(), calling_openers.end());
   body.set_replaced_run_id(std::move(options.replaced_run_id));
 
   Completion<Result<Takeover>> completion;
@@ -98,12 +101,13 @@ Task<Result<Takeover>> request_takeover(Context& context, std::shared_ptr<Contai
 
 }  // namespace
 
-Task<Result<Takeover>> ContainerClient::take_over(TakeoverOptions options) const {
+Task<Result<Takeover>> ContainerClient::take_over(TakeoverOptions options,
+                                                  std::vector<uint64_t> calling_openers) const {
   CO_RETURN_IF_ERROR(validate_name("run_id", options.run_id));
   CO_RETURN_IF_ERROR(validate_timeout("writer_timeout", options.writer_timeout));
   CO_RETURN_IF_ERROR(validate_timeout("restart_time_to_live", options.restart_time_to_live));
   co_return co_await context_->dispatcher.call(
-      request_takeover(*context_, state_, caller_, std::move(options)));
+      request_takeover(*context_, state_, caller_, std::move(options), std::move(calling_openers)));
 }
 
 Task<Status> ContainerClient::release_ownership(std::string run_id,

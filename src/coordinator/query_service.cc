@@ -171,6 +171,9 @@ std::optional<Reply> QueryService::query_container(const Requester& requester,
     if (request.get_container().include_commit_times()) {
       container.add_commit_times(*response.mutable_container_info());
     }
+    if (request.get_container().include_run_openers()) {
+      container.get_runs().add_run_openers(*response.mutable_container_info());
+    }
     if (request.get_container().include_usage()) {
       monitor_.get_space().describe_usage(*response.mutable_container_info());
     }

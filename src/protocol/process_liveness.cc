@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/file.h"
+#include "common/hash.h"
 
 namespace epochstore {
 namespace {
@@ -44,6 +45,11 @@ std::vector<std::string> read_stat_fields(pid_t pid) {
 }
 
 }  // namespace
+
+uint64_t hash_process(wire::ProcessIdentity process) {
+  process.clear_client_id();
+  return compute_hash64(process.SerializeAsString()) >> 1 | 1;
+}
 
 bool is_proven_dead(const wire::ProcessIdentity& process) {
   const auto pid = static_cast<pid_t>(process.pid());

@@ -119,6 +119,48 @@ def test_job_continues_after_a_collective_rollback_whose_rank_zero_does_not_writ
     assert container.get_committed_epoch() == 3
 
 
+def test_every_run_of_a_job_continues_after_two_collective_rollbacks(container):
+    source = """
+        from mpi4py import MPI
+        world = MPI.COMM_WORLD
+
+        def commit_epochs():
+            for rank in 1, 2:
+                if world.rank == rank:
+                    container.open_epoch(container.get_next_epoch(), overwrite=True).commit()
+                world.barrier()
+            number = world.bcast(container.get_next_epoch())
+            options = {"run_id": "job", "writer_count": 2, "overwrite": True}
+            if world.rank != 0:
+                container.open_epoch(number, rank=world.rank - 1, **options).commit()
+            world.barrier()
+
+        commit_epochs()
+        for number in 3, 4:
+            container.rollback(number, communicator=world)
+        commit_epochs()
+    """
+    mpiexec = Path(sys.executable).with_name("mpiexec")
+    python_command = make_python_command(container, source)
+    run_command(mpiexec, "-n", 3, python_command[0], "-m", "mpi4py", *python_command[1:])
+    assert container.get_committed_epoch() == 8
+
+
+def test_run_that_did_not_write_last_cannot_undo_a_rollback(container):
+    for step in 1, 2:
+        with container.open_epoch(step) as epoch:
+            epoch.attrs["step"] = step
+    source = """
+        container.open_epoch(3).commit()
+        container.rollback(2)
+    """
+    run_command(*make_python_command(container, source))
+    for condition in "overwrite", "independent":
+        with pytest.raises(epochstore.FencedError, match="began before a rollback"):
+            container.open_epoch(5, **{condition: True})
+    container.open_epoch(5, read_epoch=4).commit()
+
+
 def test_ranks_with_different_plans_commit_nothing(client, container):
     other = client.create_container(f"{container.name}-other")
     for target, first_key in (container, 0), (other, 1):

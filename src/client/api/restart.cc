@@ -15,8 +15,11 @@ namespace {
 class RunStarter {
  public:
   RunStarter(std::shared_ptr<Container::State> core, const TakeoverOptions& options,
-             const Communicator& communicator)
-      : core_(std::move(core)), options_(options), communicator_(communicator) {}
+             const Communicator& communicator, std::span<const uint64_t> calling_openers)
+      : core_(std::move(core)),
+        options_(options),
+        communicator_(communicator),
+        calling_openers_(calling_openers.begin(), calling_openers.end()) {}
 
   Result<Restart> start_run() {
     const Status status = take_over_and_copy();
@@ -63,7 +66,8 @@ class RunStarter {
     std::array<int64_t, 5> values{0, 0, 0, kNoChoice, 0};
     auto& [epoch, next_epoch, owner_generation, chosen_epoch, omits_lost] = values;
     if (communicator_.rank == 0) {
-      const Result<Takeover> takeover = core_->client->run(core_->container.take_over(options));
+      const Result<Takeover> takeover =
+          core_->client->run(core_->container.take_over(options, calling_openers_));
       status = takeover.status();
       if (status.is_ok()) {
         granted_generation_ = takeover->owner_generation;
@@ -106,6 +110,7 @@ class RunStarter {
   const std::shared_ptr<Container::State> core_;
   const TakeoverOptions& options_;
   const Communicator& communicator_;
+  const std::vector<uint64_t> calling_openers_;
   Restart restart_;
   std::optional<RestartChoice> choice_;
   std::optional<uint64_t> granted_generation_;  // Only on rank 0.
@@ -114,8 +119,9 @@ class RunStarter {
 }  // namespace
 
 Result<Restart> start_run(const std::shared_ptr<Container::State>& container,
-                          const TakeoverOptions& options, const Communicator& communicator) {
-  return RunStarter(container, options, communicator).start_run();
+                          const TakeoverOptions& options, const Communicator& communicator,
+                          std::span<const uint64_t> calling_openers) {
+  return RunStarter(container, options, communicator, calling_openers).start_run();
 }
 
 }  // namespace epochstore::client

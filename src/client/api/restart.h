@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 
 #include "epochstore/client.h"
 
@@ -22,8 +23,9 @@ struct Restart {
 //
 // If an operator has chosen a restart epoch, a copy of that one is committed first. The job cannot
 // just read the chosen epoch: a checkpoint replaces only what it writes, so the next one would keep
-// the arrays and keys of the abandoned epochs.
+// the arrays and keys of the abandoned epochs. See wire::TakeOverRequest for `calling_openers`.
 Result<Restart> start_run(const std::shared_ptr<Container::State>& container,
-                          const TakeoverOptions& options, const Communicator& communicator);
+                          const TakeoverOptions& options, const Communicator& communicator,
+                          std::span<const uint64_t> calling_openers = {});
 
 }  // namespace epochstore::client

@@ -1,5 +1,6 @@
 #include "epochstore/rollback.h"
 
+#include <algorithm>
 #include <array>
 #include <random>
 #include <tuple>
@@ -9,9 +10,8 @@
 #include "client/context.h"
 #include "client/library/collective.h"
 #include "client/library/library_thread.h"
-#include "client/session/active_run.h"
 #include "common/error.h"
-#include "common/hash.h"
+#include "protocol/process_liveness.h"
 
 namespace epochstore {
 namespace {
@@ -34,33 +34,33 @@ Result<client::CopyPlan> plan_rollback(const Snapshot& source, const Communicato
                     -maxima[1], maxima[0], -maxima[3], maxima[2]);
 }
 
-// Positive.
-int64_t hash_process(wire::ProcessIdentity process) {
-  process.clear_client_id();
-  return static_cast<int64_t>(compute_hash64(process.SerializeAsString()) >> 1 | 1);
-}
-
-// Collective. A takeover spares the last writer only if one of that run's processes requests it.
-// Returns the rank whose process opened the last epoch, or else 0.
-Result<uint32_t> select_takeover_rank(const Container& container,
-                                      const Communicator& communicator) {
-  if (communicator.size == 1) return 0;
+// Collective. See wire::TakeOverRequest::calling_openers.
+Result<std::vector<uint64_t>> list_calling_openers(const Container& container,
+                                                   const Communicator& communicator) {
+  if (communicator.size == 1) return std::vector<uint64_t>();
   const auto& [client, handle] = container.get_state();
   client::Context& context = client->get_core().get_context();
   Status status;
-  std::array<int64_t, 1> opener{};
+  std::vector<int64_t> openers;
   if (communicator.rank == 0) {
-    const Response info = client->run(
-        context.dispatcher.call(client::fetch_container_info(context.monitor, handle.get_id())));
-    status = info.status();
-    if (info.is_ok())
-      opener[0] = hash_process(info->message.container_info().active_run().process());
+    wire::Message request;
+    request.mutable_get_container()->set_container(handle.get_id().value);
+    request.mutable_get_container()->set_include_run_openers(true);
+    const Response response = client->run(context.dispatcher.call(
+        context.monitor.call(std::move(request), wire::Message::kContainerInfo)));
+    status = response.status();
+    if (response.is_ok()) {
+      const auto& hashes = response->message.container_info().run_openers();
+      openers.assign(hashes.begin(), hashes.end());
+    }
   }
-  RETURN_IF_ERROR(client::share_error(communicator, status, opener));
-  std::array<int64_t, 1> rank{};
-  if (opener[0] == hash_process(context.options.process)) rank[0] = communicator.rank;
-  RETURN_IF_ERROR(client::share_error(communicator, {}, rank));
-  return static_cast<uint32_t>(rank[0]);
+  openers.resize(kMaxRecentRunCount);
+  RETURN_IF_ERROR(client::share_error(communicator, status, openers));
+  const auto own_hash = static_cast<int64_t>(hash_process(context.options.process));
+  std::ranges::replace_if(openers, [&](int64_t opener) { return opener != own_hash; }, 0);
+  RETURN_IF_ERROR(client::share_error(communicator, {}, openers));
+  std::erase(openers, 0);
+  return std::vector<uint64_t>(openers.begin(), openers.end());
 }
 
 std::string make_run_id(int64_t token) { return fmt::format("rollback-{:016x}", token); }
@@ -73,8 +73,8 @@ Result<CommitResult> rollback(const Container& container, const Snapshot& source
   const client::WorkShare share = client::make_work_share(communicator, options.thread_count);
   const auto plan = plan_rollback(source, communicator, share.thread_count, options.omit_lost);
   RETURN_IF_ERROR(plan);
-  const Result<uint32_t> takeover_rank = select_takeover_rank(container, communicator);
-  RETURN_IF_ERROR(takeover_rank);
+  const auto calling_openers = list_calling_openers(container, communicator);
+  RETURN_IF_ERROR(calling_openers);
 
   std::array<int64_t, 3> shared_values{};
   auto& [token, owner_generation, epoch] = shared_values;
@@ -84,14 +84,16 @@ Result<CommitResult> rollback(const Container& container, const Snapshot& source
     container.get_state().container.abandon_ownership(make_run_id(token), *unreleased_generation);
   };
   Status status;
-  if (communicator.rank == *takeover_rank) {
+  if (communicator.rank == 0) {
     std::random_device device;
     token = std::uniform_int_distribution<int64_t>()(device);
-    const Result<Takeover> takeover =
-        container.take_over({.run_id = make_run_id(token),
-                             .force = options.force,
-                             .replaces_contents = true,
-                             .restart_time_to_live = client::kUnusedPinTimeToLive});
+    const Result<client::Restart> takeover =
+        client::start_run(std::make_shared<Container::State>(container.get_state()),
+                          {.run_id = make_run_id(token),
+                           .force = options.force,
+                           .replaces_contents = true,
+                           .restart_time_to_live = client::kUnusedPinTimeToLive},
+                          {}, *calling_openers);
     status = takeover.status();
     if (status.is_ok()) {
       unreleased_generation = takeover->owner_generation;

@@ -102,10 +102,8 @@ Status ActiveRunMonitor::add_verdict(wire::Message& request) const {
     status = container->check_join(request.join_epoch());
   } else {
     set_verdict(runs, *request.mutable_take_over()->mutable_liveness());
-    status = container->check_takeover(request.take_over(), [&](const std::string& run_id) {
-      return context_.state.get_run_directory().has_process(container->get_id(), run_id,
-                                                            request.take_over().process());
-    });
+    status = container->check_takeover(
+        request.take_over(), context_.state.list_calling_runs(*container, request.take_over()));
   }
   return status.code() == ErrorCode::kUnavailable ? status : Status();
 }

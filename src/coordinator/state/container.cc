@@ -183,6 +183,7 @@ Result<wire::JoinEpochResponse> Container::join_epoch(const wire::JoinEpochReque
   if (request.has_run()) {
     if (is_new_epoch) {
       runs_.record_new_epoch(request, timeout_ms, context.principal.credential_id);
+      if (context.allows_protocol_9()) runs_.record_recent_run(request);
     }
     response.set_is_active_process(runs_.is_active_client(request.process().client_id()));
   }

@@ -33,11 +33,11 @@ class Container {
   Status adopt_control_state(const Container& original, const ApplyContext& context);
 
   Status check_takeover(const wire::TakeOverRequest& request,
-                        RunTable::RunPredicate has_requester) const {
-    return runs_.check_takeover(request, get_open_epochs(), has_requester);
+                        const RunTable::RunSet& calling_runs) const {
+    return runs_.check_takeover(request, get_open_epochs(), calling_runs);
   }
   Result<wire::TakeOverResponse> take_over(const wire::TakeOverRequest& request,
-                                           RunTable::RunPredicate has_requester,
+                                           const RunTable::RunSet& calling_runs,
                                            ApplyContext& context);
   void end_run(const wire::EndRunRequest& request) { runs_.end_run(request); }
   void fence_run(const std::string& run_id) { runs_.fence_run(run_id); }

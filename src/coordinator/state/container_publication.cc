@@ -90,6 +90,7 @@ void Container::refresh_description(wire::ContainerInfo& info) const {
   hide_unpublished_commits(info);
   if (!previous.retained_commit_unix_ms().empty()) add_commit_times(info);
   info.mutable_pins_to_check()->Swap(previous.mutable_pins_to_check());
+  info.mutable_run_openers()->Swap(previous.mutable_run_openers());
   info.set_stored_bytes(previous.stored_bytes());
   info.set_logical_bytes(previous.logical_bytes());
   info.set_used_bytes(previous.used_bytes());

@@ -90,7 +90,7 @@ Status Container::update_container(const wire::UpdateContainerRequest& request,
 }
 
 Result<wire::TakeOverResponse> Container::take_over(const wire::TakeOverRequest& request,
-                                                    RunTable::RunPredicate has_requester,
+                                                    const RunTable::RunSet& calling_runs,
                                                     ApplyContext& context) {
   wire::AcquirePinRequest pin;
   pin.set_pin(request.pin());
@@ -101,7 +101,7 @@ Result<wire::TakeOverResponse> Container::take_over(const wire::TakeOverRequest&
   RETURN_IF_ERROR(validate_acquire(pin));
   RETURN_IF_ERROR(check_rebuild_id(request.rebuild_id()));
   if (runs_.is_applied(request)) return runs_.get_takeover();
-  RETURN_IF_ERROR(check_takeover(request, has_requester));
+  RETURN_IF_ERROR(check_takeover(request, calling_runs));
   RETURN_IF_ERROR(acquire_pin(pin, context, /*may_refuse_for_space=*/false));
 
   wire::TakeOverResponse response;
@@ -111,7 +111,7 @@ Result<wire::TakeOverResponse> Container::take_over(const wire::TakeOverRequest&
   response.set_writer_timeout_ms(request.writer_timeout_ms() != 0
                                      ? request.writer_timeout_ms()
                                      : get_settings().writer_timeout_ms());
-  if (request.replaces_contents()) runs_.fence_active_runs(request.process(), has_requester);
+  if (request.replaces_contents()) runs_.fence_earlier_runs(calling_runs);
   runs_.record_takeover(request, get_open_epochs(), std::move(response),
                         context.principal.credential_id);
   while (!get_open_epochs().empty()) {

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "common/lookup.h"
+#include "coordinator/state/write_history.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -165,17 +166,21 @@ const Rank& RunDirectory::select_process(const Processes& processes, EpochNumber
   return next == processes.begin() ? *next : *std::prev(next);
 }
 
-bool RunDirectory::has_process(uint64_t container, const std::string& run_id,
-                               const wire::ProcessIdentity& process) const {
+std::set<uint64_t> RunDirectory::list_runs_of(uint64_t container,
+                                              const wire::ProcessIdentity& process) const {
   const auto is_process = [&](const Processes& processes) {
     return processes.back().pid() == process.pid() &&
            processes.back().host() == std::string_view(process.host()).substr(0, kMaxHostBytes);
   };
   const Runs* runs = find_or_null(containers_, container);
-  return runs && std::ranges::any_of(*runs, [&](const Run& run) {
-           return run.run_id == run_id &&
-                  std::ranges::any_of(std::views::values(run.ranks), is_process);
-         });
+  if (!runs) return {};
+  std::set<uint64_t> hashes;
+  for (const Run& run : *runs) {
+    if (std::ranges::any_of(std::views::values(run.ranks), is_process)) {
+      hashes.insert(hash_run_id(run.run_id));
+    }
+  }
+  return hashes;
 }
 
 }  // namespace epochstore::coordinator

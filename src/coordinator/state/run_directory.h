@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -45,9 +46,8 @@ class RunDirectory {
   const Run* find_run(uint64_t container, const wire::EpochInfo& epoch) const;
   // The process that is expected to join `epoch`.
   static const Rank& select_process(const Processes& processes, EpochNumber epoch);
-  // Whether `process` currently stands for a rank of the run.
-  bool has_process(uint64_t container, const std::string& run_id,
-                   const wire::ProcessIdentity& process) const;
+  // Returns hash_run_id() of the runs in which `process` currently stands for a rank.
+  std::set<uint64_t> list_runs_of(uint64_t container, const wire::ProcessIdentity& process) const;
   const std::map<uint64_t, Runs>& get_containers() const { return containers_; }
 
  private:

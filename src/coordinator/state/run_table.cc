@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "coordinator/state/write_history.h"
 #include "protocol/data/catalog.h"
+#include "protocol/process_liveness.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -12,6 +13,15 @@ namespace {
 auto find_lost_epoch(const stored::Ownership& state, const std::string& run_id) {
   return std::find_if(state.lost_epochs().begin(), state.lost_epochs().end(),
                       [run = hash_run_id(run_id)](const auto& lost) { return lost.run() == run; });
+}
+
+// A run's joins mostly find it at the end.
+auto find_recent_run(const stored::Ownership& state, const std::string& run_id) {
+  const auto& runs = state.recent_runs();
+  const auto found =
+      std::find_if(runs.rbegin(), runs.rend(),
+                   [run = hash_run_id(run_id)](auto& entry) { return entry.run() == run; });
+  return found == runs.rend() ? runs.end() : std::prev(found.base());
 }
 
 EpochNumber get_last_epoch(const stored::Ownership::RunEpoch& lost) {
@@ -35,11 +45,24 @@ Status RunTable::check_not_fenced(const wire::JoinEpochRequest& request) const {
   const bool is_fenced =
       generation != 0 ? generation != get_generation() || has_other_owner
                       : std::ranges::count(state_.fenced_runs(), hash_run_id(request.run_id())) > 0;
-  if (!is_fenced) return {};
+  if (!is_fenced) return generation != 0 ? Status() : check_not_outdated(request);
   return make_error(ErrorCode::kFenced,
                     "run {} is fenced: another launch took the container over, and "
                     "owner_generation is now {}",
                     quote_text(request.run_id()), get_generation());
+}
+
+Status RunTable::check_not_outdated(const wire::JoinEpochRequest& request) const {
+  const auto is_unchecked = [](const auto& rank) { return rank.overwrite() || rank.independent(); };
+  const auto run = find_recent_run(state_, request.run_id());
+  if (run == state_.recent_runs().end() || !run->is_outdated() ||
+      std::ranges::none_of(request.ranks(), is_unchecked)) {
+    return {};
+  }
+  return make_error(ErrorCode::kFenced,
+                    "run {} began before a rollback, import, launch or restart choice, which "
+                    "overwrite or independent could undo: pass read_epoch, or use a new run_id",
+                    quote_text(request.run_id()));
 }
 
 Status RunTable::refuse_if_active(const wire::LivenessCheck& liveness, ErrorCode code,
@@ -94,7 +117,7 @@ bool RunTable::is_applied(const wire::TakeOverRequest& request) const {
 }
 
 Status RunTable::check_takeover(const wire::TakeOverRequest& request, const OpenEpochs& open_epochs,
-                                RunPredicate has_requester) const {
+                                const RunSet& calling_runs) const {
   const wire::ActiveRun& active = state_.active_run();
   const bool names_run = !request.replaced_run_id().empty();
   if (names_run || (request.yields_to_active_run() && !request.force())) {
@@ -120,9 +143,8 @@ Status RunTable::check_takeover(const wire::TakeOverRequest& request, const Open
     return refuse_if_active(request.liveness(), ErrorCode::kConflict,
                             "and owns the container: stop it, or take over with force");
   }
-  const bool fences_active_run = request.replaces_contents() &&
-                                 !is_same_process(active.process(), request.process()) &&
-                                 !has_requester(active.run_id());
+  const bool fences_active_run =
+      request.replaces_contents() && !calling_runs.contains(hash_run_id(active.run_id()));
   if (!request.yields_to_active_run() && !fences_active_run) return {};
   return refuse_if_active(request.liveness(), ErrorCode::kConflict, "and may open another epoch");
 }
@@ -157,6 +179,50 @@ void RunTable::record_new_epoch(const wire::JoinEpochRequest& request, uint64_t 
   state_.set_active_epoch(request.epoch());
 }
 
+void RunTable::record_recent_run(const wire::JoinEpochRequest& request) {
+  if (request.run().owner_generation() != 0) return;
+  auto& runs = *state_.mutable_recent_runs();
+  stored::Ownership::RecentRun run;
+  if (const auto previous = find_recent_run(state_, request.run_id()); previous != runs.cend()) {
+    run = *previous;
+    runs.erase(previous);
+  } else if (runs.size() == kMaxRecentRunCount) {
+    runs.erase(runs.begin());
+  }
+  run.set_run(hash_run_id(request.run_id()));
+  run.set_opener(hash_process(request.process()));
+  runs.Add(std::move(run));
+}
+
+std::vector<stored::Ownership::RecentRun> RunTable::list_recent_runs() const {
+  std::vector<stored::Ownership::RecentRun> runs;
+  const auto add_run = [&](const std::string& run_id, const wire::ProcessIdentity& opener) {
+    if (run_id.empty()) return;
+    runs.emplace_back().set_run(hash_run_id(run_id));
+    runs.back().set_opener(hash_process(opener));
+  };
+  add_run(state_.active_run().run_id(), state_.active_run().process());
+  add_run(state_.displaced_run().run_id(), state_.displaced_run().process().identity());
+  runs.insert(runs.end(), state_.recent_runs().rbegin(), state_.recent_runs().rend());
+  return runs;
+}
+
+void RunTable::add_calling_runs(const wire::TakeOverRequest& request, RunSet& runs) const {
+  std::set<uint64_t> callers(request.calling_openers().begin(), request.calling_openers().end());
+  callers.insert(hash_process(request.process()));
+  for (const stored::Ownership::RecentRun& run : list_recent_runs()) {
+    if (callers.contains(run.opener())) runs.insert(run.run());
+  }
+}
+
+void RunTable::add_run_openers(wire::ContainerInfo& info) const {
+  std::set<uint64_t> openers;
+  for (const stored::Ownership::RecentRun& run : list_recent_runs()) {
+    if (openers.size() < kMaxRecentRunCount) openers.insert(run.opener());
+  }
+  info.mutable_run_openers()->Assign(openers.begin(), openers.end());
+}
+
 void RunTable::record_commit(const std::string& run_id, EpochNumber epoch) {
   const auto lost = find_lost_epoch(state_, run_id);
   if (lost != state_.lost_epochs().end() && get_last_epoch(*lost) < epoch) erase_lost_epoch(run_id);
@@ -183,15 +249,14 @@ void RunTable::fence_run(const std::string& run_id) {
   runs.Add(hash_run_id(run_id));
 }
 
-void RunTable::fence_active_runs(const wire::ProcessIdentity& requester,
-                                 RunPredicate has_requester) {
-  const auto fence_other_run = [&](const std::string& run_id, const wire::ProcessIdentity& opener) {
-    if (!run_id.empty() && !is_same_process(opener, requester) && !has_requester(run_id)) {
-      fence_run(run_id);
-    }
-  };
-  fence_other_run(state_.active_run().run_id(), state_.active_run().process());
-  fence_other_run(state_.displaced_run().run_id(), state_.displaced_run().process().identity());
+void RunTable::fence_earlier_runs(const RunSet& calling_runs) {
+  for (const std::string& run_id :
+       {state_.active_run().run_id(), state_.displaced_run().run_id()}) {
+    if (!run_id.empty() && !calling_runs.contains(hash_run_id(run_id))) fence_run(run_id);
+  }
+  for (stored::Ownership::RecentRun& run : *state_.mutable_recent_runs()) {
+    run.set_is_outdated(!calling_runs.contains(run.run()));
+  }
 }
 
 void RunTable::record_takeover(const wire::TakeOverRequest& request, const OpenEpochs& open_epochs,
@@ -200,6 +265,10 @@ void RunTable::record_takeover(const wire::TakeOverRequest& request, const OpenE
   if (!state_.owner_run_id().empty()) fence_run(state_.owner_run_id());
   auto& runs = *state_.mutable_fenced_runs();
   runs.erase(std::remove(runs.begin(), runs.end(), hash_run_id(request.run_id())), runs.end());
+  if (const auto run = find_recent_run(state_, request.run_id());
+      run != state_.recent_runs().end()) {
+    state_.mutable_recent_runs()->erase(run);
+  }
   response.set_owner_generation(get_generation() + 1);
   *state_.mutable_takeover() = response;
   state_.set_takeover_pin(request.pin());

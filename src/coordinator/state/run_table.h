@@ -1,8 +1,7 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,8 +21,7 @@ namespace epochstore::coordinator {
 class RunTable {
  public:
   using OpenEpochs = std::map<EpochNumber, OpenEpoch>;
-  // Whether the process that requests a takeover is one of the run's ranks.
-  using RunPredicate = absl::FunctionRef<bool(const std::string& run_id)>;
+  using RunSet = std::set<uint64_t>;  // See hash_run_id().
 
   RunTable() = default;
   explicit RunTable(stored::Ownership saved) : state_(std::move(saved)) {}
@@ -34,19 +32,22 @@ class RunTable {
   Status check_new_epoch(const wire::JoinEpochRequest& request,
                          const OpenEpochs& open_epochs) const;
   Status check_takeover(const wire::TakeOverRequest& request, const OpenEpochs& open_epochs,
-                        RunPredicate has_requester) const;
+                        const RunSet& calling_runs) const;
   bool is_applied(const wire::TakeOverRequest& request) const;
+  // Adds the runs whose last epoch was opened by a process that takes part in `request`.
+  void add_calling_runs(const wire::TakeOverRequest& request, RunSet& runs) const;
 
   void record_new_epoch(const wire::JoinEpochRequest& request, uint64_t writer_timeout_ms,
                         uint64_t credential);
+  void record_recent_run(const wire::JoinEpochRequest& request);
   // All ranks of the run have taken part in `epoch`, so none is still absent from a lower one.
   void record_commit(const std::string& run_id, EpochNumber epoch);
   // A timeout or an operator has aborted the epoch, so its run may be considered dead, and
   // replaced.
   void record_lost_epoch(const std::string& run_id, EpochNumber epoch);
-  // Precedes record_takeover(). The runs that wrote last may be between two epochs. Fences them
-  // unless `requester` belongs to them.
-  void fence_active_runs(const wire::ProcessIdentity& requester, RunPredicate has_requester);
+  // Precedes record_takeover(), if that replaces the contents. Fences the runs that wrote last, and
+  // leaves the other earlier ones only the epochs that the conflict check covers.
+  void fence_earlier_runs(const RunSet& calling_runs);
   // Requires check_takeover(). Fences the previous owner and the runs of `open_epochs`, and stores
   // `response` with the next generation, for get_takeover().
   void record_takeover(const wire::TakeOverRequest& request, const OpenEpochs& open_epochs,
@@ -70,11 +71,15 @@ class RunTable {
   std::vector<stored::Ownership::Process> list_monitored_processes() const;
   bool is_active_client(uint64_t client_id) const;
   void describe_ownership(wire::ContainerInfo& info) const;
+  void add_run_openers(wire::ContainerInfo& info) const;
 
  private:
   // Of fenced runs, and of lost epochs. An older run is fenced only if it carries its generation.
   static constexpr int kMaxRunCount = 1024;
 
+  // Most recent first. The active runs are missing from `recent_runs` before protocol version 9.
+  std::vector<stored::Ownership::RecentRun> list_recent_runs() const;
+  Status check_not_outdated(const wire::JoinEpochRequest& request) const;
   // Returns `code` with `consequence` if the active run is alive.
   Status refuse_if_active(const wire::LivenessCheck& liveness, ErrorCode code,
                           std::string_view consequence) const;

@@ -5,6 +5,7 @@
 #include "coordinator/placement/server_loads.h"
 #include "coordinator/state/state_machine.h"
 #include "coordinator/test_messages.h"
+#include "protocol/process_liveness.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -293,6 +294,33 @@ TEST_F(RunTableTest, JobContinuesAfterARollbackByOneOfItsRanks) {
     end_run(9, generation + 1);
   }
   EXPECT_THAT(apply_request(make_join(3, 0, 2)), is_ok());
+}
+
+TEST_F(RunTableTest, NoEarlierRunEvadesTheConflictCheckAfterARollback) {
+  const auto join_with = [this](int run, EpochNumber epoch, std::string_view condition) {
+    return apply_request(
+        parse_text("join_epoch <container: 1 epoch: {0} run_id: '{1}' writer_count: 1 "
+                   "process <client_id: {1} pid: {1}> ranks <session: 1 {2}> run <>>",
+                   epoch, run, condition));
+  };
+  for (const int run : {1, 2, 3, 4}) {
+    ASSERT_THAT(join_epoch(run, run), is_ok());
+    commit_epoch(run);
+  }
+  const uint64_t opener = hash_process(parse_text<wire::ProcessIdentity>("pid: 2"));
+  ASSERT_THAT(
+      take_over(5, 0,
+                fmt::format("replaces_contents: true force: true calling_openers: {}", opener)),
+      is_ok());
+  end_run(5, 1);
+  EXPECT_THAT(join_with(1, 5, "read_epoch: 4"), is_ok());
+  for (const char* condition : {"overwrite: true", "independent: true"}) {
+    EXPECT_THAT(join_with(1, 6, condition), has_code(kFenced));
+  }
+  EXPECT_THAT(join_with(2, 6, "overwrite: true"), is_ok());
+  EXPECT_THAT(join_with(6, 7, "overwrite: true"), is_ok());
+  ASSERT_THAT(take_over(3, 1), is_ok());
+  EXPECT_THAT(join_with(3, 8, "overwrite: true"), is_ok());
 }
 
 TEST_F(RunTableTest, OnlyARunThatBeganAfterARestartChoiceOpensAnEpoch) {

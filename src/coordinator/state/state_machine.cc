@@ -594,15 +594,21 @@ Status StateMachine::update_container(Container& container,
   return status;
 }
 
+RunTable::RunSet StateMachine::list_calling_runs(const Container& container,
+                                                 const wire::TakeOverRequest& request) const {
+  if (!request.replaces_contents()) return {};
+  RunTable::RunSet runs = run_directory_.list_runs_of(container.get_id(), request.process());
+  container.get_runs().add_calling_runs(request, runs);
+  return runs;
+}
+
 Result<wire::TakeOverResponse> StateMachine::take_over(Container& container,
                                                        const wire::TakeOverRequest& request,
                                                        ApplyContext& context) {
   const uint64_t previous_generation = container.get_runs().get_generation();
-  const auto has_requester = [&](const std::string& run_id) {
-    return run_directory_.has_process(container.get_id(), run_id, request.process());
-  };
+  const RunTable::RunSet calling_runs = list_calling_runs(container, request);
   const bool had_active_run = container.get_runs().get_state().has_active_run();
-  auto response = container.take_over(request, has_requester, context);
+  auto response = container.take_over(request, calling_runs, context);
   if (!context.allows_protocol_9() ||
       container.get_runs().get_generation() == previous_generation) {
     return response;
@@ -613,7 +619,7 @@ Result<wire::TakeOverResponse> StateMachine::take_over(Container& container,
   const RunDirectory::Runs* runs =
       find_or_null(run_directory_.get_containers(), container.get_id());
   if (request.replaces_contents() && !had_active_run && runs && !runs->empty() &&
-      !has_requester(runs->back().run_id)) {
+      !calling_runs.contains(hash_run_id(runs->back().run_id))) {
     container.fence_run(runs->back().run_id);
   }
   return response;

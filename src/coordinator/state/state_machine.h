@@ -64,6 +64,9 @@ class StateMachine {
   uint64_t get_outage_ms() const { return outage_ms_; }
   const Membership& get_membership() const { return membership_; }
   const MaintenanceTable& get_maintenance() const { return maintenance_; }
+  // The runs that a takeover spares if it replaces the contents, since their own processes ask.
+  RunTable::RunSet list_calling_runs(const Container& container,
+                                     const wire::TakeOverRequest& request) const;
   const RunDirectory& get_run_directory() const { return run_directory_; }
   const stored::Timers& get_timers() const { return timers_; }
   const std::map<uint64_t, Container>& get_containers() const { return containers_; }

@@ -9,6 +9,7 @@
 #include "epochstore/retention.h"
 #include "protocol/data/catalog.h"
 #include "protocol/group_layout.h"
+#include "protocol/process_liveness.h"
 
 namespace epochstore::coordinator {
 namespace {
@@ -88,6 +89,8 @@ Status validate_join(const wire::JoinEpochRequest& request) {
 
 Status validate_takeover(const wire::TakeOverRequest& request) {
   RETURN_IF_ERROR(validate_name("run_id", request.run_id()));
+  RETURN_IF_ERROR(
+      check_limit("calling_openers", request.calling_openers_size(), kMaxRecentRunCount));
   return check_limit("writer_timeout_ms", request.writer_timeout_ms(), kMaxDurationMs);
 }
 
