@@ -137,6 +137,20 @@ TEST_F(CodedReadTest, ThreeSilentMembersAreNoDamage) {
   EXPECT_EQ(sum_metric("storage_damaged_replicas_total"), 0);
 }
 
+// The other members fail slowly, so each item always has a request at one of them.
+TEST_F(CodedReadTest, TimesOutIfTwoMembersAreDeadAndAThirdIsSilent) {
+  ASSERT_EQ(verify_tiles(kTileSide).to_string(), "ok");
+  for (const uint32_t server : {0, 1})
+    server_nodes_[server]->crash(simulation::CrashKind::kProcess);
+  server_nodes_[2]->pause();
+  // Without a timeout, the read succeeds then.
+  const auto timer = client_node_.start_timer(40s, [&] { server_nodes_[2]->resume(); });
+  const Duration duration =
+      measure_duration([&] { EXPECT_EQ(verify_tiles(77).code(), ErrorCode::kTimeout); });
+  EXPECT_GE(duration / 1s, 10);
+  EXPECT_LT(duration / 1s, 20);
+}
+
 TEST_F(CodedReadTest, AHedgeAvoidsAnOwnerThatOnlyAnswersPings) {
   ASSERT_EQ(verify_tiles(kTileSide).to_string(), "ok");
   server_nodes_[0]->get_disk().get_options().failure = simulation::DiskFailure::kHung;

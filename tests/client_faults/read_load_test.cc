@@ -1,4 +1,5 @@
 // Reads from servers that other clients keep busy. All durations are simulated.
+#include "common/coding.h"
 #include "tests/client_faults/client_fixture.h"
 
 namespace epochstore::client {
@@ -54,6 +55,25 @@ class ReadLoadTest : public ClientFaultsTest {
     }
   }
 
+  // Returns the seconds in which one client reads the whole array.
+  double read_array() {
+    const auto snapshot = *run(container_->acquire_snapshot({}));
+    const ReadableObject array = *run(snapshot->open_array("array"));
+    const Selection selection = Hyperslab{{0}, {kDataBytes}};
+    std::string bytes(kDataBytes, '\0');
+    const Duration duration = measure_duration([&] {
+      EXPECT_TRUE(run(snapshot->read(array, selection, {bytes.data(), bytes.size()})).is_ok());
+    });
+    EXPECT_TRUE(bytes == data_);
+    return std::chrono::duration<double>(duration).count();
+  }
+
+  std::string generate_data() {
+    std::string data;
+    while (data.size() < kDataBytes) append_fixed(data, client_node_.generate_random());
+    return data;
+  }
+
   double get_sent_bytes(uint32_t server) {
     return server_nodes_[server]->get_metrics().get_series("client_read_bytes_total");
   }
@@ -96,6 +116,29 @@ TEST_F(ReadLoadTest, CutRecordsAreCompressedWhileTheLinksAreTheLimit) {
   commit_data(std::move(data), true);
   run_restart();
   EXPECT_LT(get_sent_bytes(0) + get_sent_bytes(1) + get_sent_bytes(2), 0.65 * kDataBytes);
+}
+
+// Requests to all servers at once would fill the link for seconds, and make them seem silent.
+TEST_F(ReadLoadTest, AReaderWithASlowLinkReceivesItsDataOnce) {
+  start_cluster(100, 5min, 300);
+  commit_data(generate_data(), false);
+  client_node_.attach_link(
+      std::make_shared<simulation::SimulatedLink>(simulation::LinkOptions{5'000'000, 2'000'000}));
+  EXPECT_LT(read_array(), 13);  // The link needs 10 s.
+  EXPECT_LT(simulation_.sum_metrics()["client_read_bytes_total"], 1.15 * kDataBytes);
+}
+
+// Once the other members have finished, only this one supplies latency samples, so it is not late.
+TEST_F(ReadLoadTest, IdleMembersDecodeTheCellsOfASlowDisk) {
+  container_options_.code = "4+2";
+  start_cluster(7);
+  commit_data(generate_data(), false);
+  simulation_.run_for(10s);
+  for (SimulatedNode* const node : server_nodes_) {
+    auto& options = node->get_disk().get_options();
+    options.min_latency = options.max_latency = node == server_nodes_[0] ? 250ms : 25ms;
+  }
+  EXPECT_LT(read_array(), 2.5);  // The slow disk needs 7.5 s for its share.
 }
 
 TEST_F(ReadLoadTest, DeferredReadsDoNotBackOffWhileOthersAreServed) {

@@ -245,11 +245,11 @@ TEST_P(CodedRestartTest, SlowOwnersKeepServingTheirCells) {
   EXPECT_GT(simulation_.sum_metrics()["client_read_stolen_items_total"], 0);
 }
 
-// Decoding their cells would take k times the work, from servers that are as busy.
-TEST_P(CodedRestartTest, CellsWaitWhileManyOwnersAreSilent) {
+// Decoding the cells would take k times the work, from servers that are as busy.
+TEST_P(CodedRestartTest, CellsWaitWhileMostMembersAreSilent) {
   const auto set_links_blocked = [&](bool is_blocked) {
     for (const simulation::AgentHost& host : hosts_) {
-      for (SimulatedNode* server : std::span(server_nodes_).first(4)) {
+      for (SimulatedNode* server : std::span(server_nodes_).first(kServerCount - 3)) {
         const simulation::Host& agent = host.list_agents().front()->get_host();
         if (is_blocked) {
           simulation_.get_network().block_link(server->get_host(), agent);

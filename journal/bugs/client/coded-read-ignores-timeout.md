@@ -1,15 +1,16 @@
-# A coded read can outlast `unreachable_timeout` if a third member is silent or has a failing disk
+# A coded read could outlast `unreachable_timeout` if a third member was silent or had a failing disk
 
-Status: open
+Status: fixed
 
 Found by the developers, when they repeated the script of [a peer's read errors](../losses/peer-read-error-flags-intact-replicas.md) on the merged fixes. Release 0.9.0 times out.
 
-**Symptom.** Two members of a 4+2 group are dead, and a third is paused or fails its reads. With a timeout of 8 s, a read had not ended after 40 s, and in one run after 280 s. It keeps sending about 40 requests a second.
-With three dead members it times out.
+**Symptom.** Two members of a 4+2 group are dead, and a third is paused or fails its reads. With a timeout of 8 s, a read had not ended after 40 s, and in one run after 280 s.
+With three dead members it timed out.
 
-**Probable cause.** Since [progress is judged per item](../../design/write-progress.md), `ReadScheduler::update_timeout_start` restarts an item's timeout at any response of a tried member that has not failed that item four times.
-A request that is abandoned, or that goes to a bypassed member, counts as no failure. This was not confirmed, and no fix has been tried.
+**Cause.** An item timed out only while none of its requests was at a live member. Each live member took 5 s to fail its decoding, and the item had moved on to the next by then.
+Also, since [progress is judged per item](../../design/write-progress.md), any response restarted the timeout, even one with only errors, and errors from a suspected server counted as no failure.
 
-**Why that change stays.** Before it, one short silence failed a long read. This bug needs three faults in one group.
+**Fix.** Only a response that completes an item is progress, and every error that a server sends counts as a failure. A degraded route is unreachable while its group has fewer than k members
+that are not bypassed. A request on such a route, or an abandoned degraded one, does not suspend the timeout, which is checked before each further attempt to decode.
 
-**Test.** `test_coded_read_times_out_without_enough_members` in `tests/system/test_known_issues.py`.
+**Test.** `CodedReadTest.TimesOutIfTwoMembersAreDeadAndAThirdIsSilent`, and `test_coded_read_times_out_without_enough_members` with real processes.

@@ -1,13 +1,10 @@
 #include "client/read/read_scheduler.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
-#include <map>
 #include <set>
 
 #include "client/read/read_error.h"
-#include "client/read/ticking_clock.h"
+#include "client/read/scheduled_read.h"
 #include "common/error.h"
 #include "common/hash.h"
 #include "protocol/coding/erasure_code.h"
@@ -17,16 +14,13 @@
 namespace epochstore::client {
 namespace {
 
-// Up to this size, saving a request is worth more than an even load.
-constexpr size_t kSharedRequestBytes = size_t{64} << 10;
 // A larger request serves one process, since the agent copies the results of any further one.
 constexpr size_t kMaxMixedRequestBytes = size_t{512} << 10;
 // While servers defer requests, retries back off to this many heartbeat intervals.
 constexpr int kMaxRetryDelayFactor = 32;
-// A hedge for cells takes two round trips, and moves k whole fragments.
-constexpr int kCellHedgeDelayFactor = 4;
-// A server that has failed an item this often is not expected to serve it. An outage explains two.
-constexpr int kMaxFailureCount = 4;
+// An item can wait for several members in turn before its timeout takes effect.
+constexpr int kWaitsPerTimeout = 8;
+constexpr int kDecodingSampleCount = 8;  // What `decoding_latency_` roughly spans.
 
 std::optional<ReplicaSelector::CellSlots> find_cell_slots(const ObjectId& object,
                                                           const ReadItem& item) {
@@ -37,6 +31,12 @@ std::optional<ReplicaSelector::CellSlots> find_cell_slots(const ObjectId& object
            static_cast<uint8_t>(rotation.get_slot(data_count))}};
 }
 
+// All clients visit the chunks in this order, so the readers of a record need it at about the same
+// time, and it is read from a disk or decoded once. The keys exceed all process ids.
+uint64_t compute_chunk_order(const ObjectId& object, std::string_view key) {
+  return uint64_t{1} << 63 | object.low >> 32 << 31 | compute_hash64(key, object.low) >> 33;
+}
+
 template <typename Values>
 void erase_value(Values& values, typename Values::value_type value) {
   values.erase(std::remove(values.begin(), values.end(), value), values.end());
@@ -44,59 +44,9 @@ void erase_value(Values& values, typename Values::value_type value) {
 
 }  // namespace
 
-struct ReadScheduler::Item {
-  const std::shared_ptr<ReadCall> call;
-  const TickingClock& clock;
-  const uint32_t index;
-  const ReplicaPolicy policy;
-  const std::optional<ReplicaSelector::CellSlots> cell_slots;
-
-  std::optional<ServerId> queue_server;  // The server in whose `own_items` it waits.
-  absl::InlinedVector<ServerId, 4> tried_servers;
-  absl::InlinedVector<Request*, 2> requests;  // Those without a response, oldest first.
-  Time queue_time;
-  std::optional<Duration> timeout_start_time;  // On `clock`.
-  Time progress_check_time;                    // Responses after it may restart the timeout.
-  std::vector<ServerId> failed_servers;        // Each up to kMaxFailureCount times.
-  Status last_error;
-  bool is_awaiting_retry = false;
-
-  const ReadTarget& get_target() const { return call->request.target; }
-  const ReadItem& get_request() const { return call->request.items[index]; }
-  uint64_t get_process_id() const { return call->request.process_id; }
-  size_t get_cost() const { return get_request().get_cost(); }
-  size_t get_window_cost(Route route) const {
-    return get_cost() * (route.is_degraded ? get_request().cells.grid.data_count : 1);
-  }
-  bool is_pending() const { return call->is_pending(index); }
-  bool is_lookup() const { return get_target().object == kCatalogObject; }
-  // A process that opens its objects does not wait behind the reads of those that already have.
-  bool is_urgent() const { return is_lookup() || call->request.is_urgent; }
-  bool can_share_request(const Item& other) const {
-    return get_target().has_same_view(other.get_target()) && is_urgent() == other.is_urgent() &&
-           is_lookup() == other.is_lookup();
-  }
-  bool has_tried(ServerId server) const { return std::ranges::count(tried_servers, server) != 0; }
-  bool is_failing_at(ServerId server) const {
-    return std::ranges::count(failed_servers, server) == kMaxFailureCount;
-  }
-};
-
-struct ReadScheduler::Request {
-  Route route;
-  Items items;  // They have one view.
-  RequestKind kind = RequestKind::kOrdinary;
-  Time send_time;
-  std::optional<ReadWindow::Ticket> ticket;  // Empty once the request is abandoned.
-  std::unique_ptr<Timer> timer;
-  std::optional<std::list<const Request*>::iterator> owner_position;  // In `owner_requests_`.
-  bool was_bypassed = false;                                          // Its server, at `send_time`.
-  bool is_stuck = false;  // See ServerState::stuck_request_count.
-  uint64_t read_id = 0;   // 0 once the request is cancelled, or if it cannot be.
-};
-
 void ReadScheduler::start_read(const std::shared_ptr<ReadCall>& call) {
   const ReadTarget& target = call->request.target;
+  max_wait_ = std::min(timeouts_.peer_call, call->request.unreachable_timeout / kWaitsPerTimeout);
   // One allocation for all, since a read of small values has thousands.
   struct Block {
     std::shared_ptr<TickingClock> clock;
@@ -113,9 +63,12 @@ void ReadScheduler::start_read(const std::shared_ptr<ReadCall>& call) {
     const bool is_hot = !item.region.empty() && selector_.count_access(compute_hash64(
                                                     item.key, target.object.low + target.epoch));
     const ReplicaPolicy policy = is_hot ? ReplicaPolicy::kSpread : target.policy;
+    const uint64_t queue_key = item.cells.selects_all()
+                                   ? call->request.process_id
+                                   : compute_chunk_order(target.object, item.key);
     unassigned_items_.emplace_back(
         block, &block->items.emplace_back(call, *block->clock, index, policy,
-                                          find_cell_slots(target.object, item)));
+                                          find_cell_slots(target.object, item), queue_key));
   }
   schedule_dispatch();
 }
@@ -134,21 +87,35 @@ void ReadScheduler::dispatch_items() {
   selector_.update_map(map);
   servers_.resize(std::max(servers_.size(), static_cast<size_t>(map.servers_size())));
   for (const ServerId server : changed_servers_) {
-    if (is_bypassed(server)) reassign_queue(server);
+    if (!is_bypassed(server)) continue;
+    reassign_queue({server, false});
+    if (servers_[server.value].degraded_queue) reassign_queue({server, true});
   }
   const Time now = runtime_.get_time();
-  for (const ItemPointer& item : std::exchange(unassigned_items_, {})) queue_item(item, now);
+  for (const ItemPointer& item : std::exchange(unassigned_items_, {})) assign_item(item, now);
 
+  while (inbound_window_.is_open() && !blocked_servers_.empty()) {
+    const ServerId server = blocked_servers_.front();
+    blocked_servers_.pop_front();
+    servers_[server.value].is_blocked = false;
+    fill_windows(server, /*should_steal=*/false);
+    mark_changed(server);
+  }
   const std::vector<ServerId> servers = std::exchange(changed_servers_, {});
   for (const bool should_steal : {false, true}) {
     for (const ServerId server : servers) {
       servers_[server.value].is_changed = false;
-      for (const Route route : {Route{server, false}, Route{server, true}}) {
-        if (route.is_degraded && !servers_[server.value].degraded_queue) continue;
-        for (Items items; !(items = take_items(route, should_steal)).empty();) {
-          send_request(route, std::move(items), RequestKind::kOrdinary);
-        }
-      }
+      fill_windows(server, should_steal);
+    }
+  }
+  schedule_balancing();
+}
+
+void ReadScheduler::fill_windows(ServerId server, bool should_steal) {
+  for (const Route route : {Route{server, false}, Route{server, true}}) {
+    if (route.is_degraded && !servers_[server.value].degraded_queue) continue;
+    for (Items items; !(items = take_items(route, should_steal)).empty();) {
+      send_request(route, std::move(items), RequestKind::kOrdinary);
     }
   }
 }
@@ -165,55 +132,87 @@ ReadScheduler::Queue& ReadScheduler::get_queue(Route route) {
   return *state.degraded_queue;
 }
 
-void ReadScheduler::queue_item(const ItemPointer& item, Time now) {
+void ReadScheduler::assign_item(const ItemPointer& item, Time now) {
   item->call->poll_cancellation();
-  if (!item->is_pending() || item->queue_server) return;
+  if (!item->is_pending() || item->queue_route) return;
   const auto is_avoided = [&](ServerId server) {
-    return is_bypassed(server) ||
-           (item->cell_slots && servers_[server.value].stuck_request_count != 0);
+    const Route route = get_route(server, *item);
+    // An overloaded owner can be silent too, and decoding its cells would add to the overload.
+    const bool is_owner = item->cell_slots && !route.is_degraded;
+    const ServerState& state = servers_[server.value];
+    return (is_owner ? is_bypassed(server) : is_silent(server)) ||
+           state.queue.stuck_request_count != 0 ||
+           (route.is_degraded && state.degraded_queue &&
+            state.degraded_queue->stuck_request_count != 0);
   };
-  item->queue_server = choose_replica(*item, item->policy, is_avoided, now);
-  if (!item->queue_server) return handle_exhausted_item(item);
-  Queue& queue = get_queue(get_route(*item->queue_server, *item));
-  if (item->is_urgent()) {
-    queue.own_items.push_front(item->get_process_id(), item);
-  } else {
-    queue.own_items.push_back(item->get_process_id(), item);
+  while (const auto server = choose_replica(*item, item->policy, is_avoided, now)) {
+    const Route route = get_route(*server, *item);
+    const bool is_probe = !is_reachable(route, *item);
+    // An unreachable route gets one request at a time. The other items wait for a retry, so that
+    // their timeouts run.
+    const Queue& queue = get_queue(route);
+    if (is_probe && (queue.stuck_request_count != 0 ||
+                     queue.queued_bytes >= queue.window.get_request_bytes())) {
+      item->tried_servers.push_back(*server);
+      continue;
+    }
+    if (route.is_degraded && item->has_failed_decoding && enforce_timeout(*item)) return;
+    return enqueue_item(item, route, now);
   }
+  handle_exhausted_item(item);
+}
+
+void ReadScheduler::enqueue_item(const ItemPointer& item, Route route, Time now) {
+  Queue& queue = get_queue(route);
+  if (item->is_urgent()) {
+    queue.own_items.push_front(item);
+  } else {
+    queue.own_items.push_back(item->queue_key, item);
+  }
+  item->queue_route = route;
   item->queue_time = now;
-  servers_[item->queue_server->value].queued_bytes += item->get_cost();
-  selector_.add_outstanding_bytes(*item->queue_server, item->get_cost());
-  mark_changed(*item->queue_server);
+  queue.queued_bytes += item->get_window_cost(route);
+  queued_cell_count_ += item->cell_slots && !route.is_degraded;
+  selector_.add_outstanding_bytes(route.server, item->get_cost());
+  mark_changed(route.server);
   for (const auto& [server, is_learner, slot] : selector_.get_members(item->get_request().group)) {
-    if (server == item->queue_server || is_learner) continue;
+    if (server == route.server || is_learner) continue;
     if (item->cell_slots && slot != item->cell_slots->owner) continue;
-    get_queue(get_route(server, *item)).stealable_items.push_back(/*process_id=*/0, item);
+    servers_[server.value].queue.stealable_items.push_back(/*key=*/0, item);
     mark_changed(server);
   }
 }
 
-// An overloaded server can be silent too.
 bool ReadScheduler::is_bypassed(ServerId server) {
-  const PeerHealth health = links_.get_link(server).get_health();
-  return health == PeerHealth::kDown || (health == PeerHealth::kSilent && !are_owners_overloaded());
+  const ServerLink& link = links_.get_link(server);
+  const PeerHealth health = link.get_health();
+  return health == PeerHealth::kDown ||
+         (health == PeerHealth::kSilent &&
+          link.get_silence() >= std::min<Duration>(max_wait_, settings_.lag_timeout));
+}
+
+bool ReadScheduler::is_reachable(Route route, const Item& item) {
+  if (is_bypassed(route.server)) return false;
+  return !route.is_degraded ||
+         std::cmp_greater_equal(
+             std::ranges::count_if(selector_.get_members(item.get_request().group),
+                                   [&](const auto& member) { return !is_bypassed(member.server); }),
+             item.get_data_count());
 }
 
 void ReadScheduler::dequeue_item(Item& item) {
-  if (!item.queue_server) return;
-  servers_[item.queue_server->value].queued_bytes -= item.get_cost();
-  selector_.remove_outstanding_bytes(*item.queue_server, item.get_cost());
-  item.queue_server.reset();
+  const std::optional<Route> route = std::exchange(item.queue_route, std::nullopt);
+  if (!route) return;
+  get_queue(*route).queued_bytes -= item.get_window_cost(*route);
+  queued_cell_count_ -= item.cell_slots && !route->is_degraded;
+  selector_.remove_outstanding_bytes(route->server, item.get_cost());
 }
 
-void ReadScheduler::reassign_queue(ServerId server) {
-  ServerState& state = servers_[server.value];
-  for (Queue* const queue : {&state.queue, state.degraded_queue.get()}) {
-    for (; queue != nullptr && !queue->own_items.empty(); queue->own_items.pop_front()) {
-      ItemPointer& item = queue->own_items.front();
-      if (item->queue_server != server) continue;
-      dequeue_item(*item);
-      unassigned_items_.push_back(std::move(item));
-    }
+void ReadScheduler::reassign_queue(Route route) {
+  for (auto& items = get_queue(route).own_items; !items.empty(); items.pop_front()) {
+    if (items.front()->queue_route != route) continue;
+    dequeue_item(*items.front());
+    unassigned_items_.push_back(std::move(items.front()));
   }
 }
 
@@ -224,8 +223,8 @@ std::optional<ServerId> ReadScheduler::choose_replica(const Item& item, ReplicaP
   query.cells = item.cell_slots;
   if (query.policy == ReplicaPolicy::kSpread) query.random = runtime_.generate_random();
   const auto can_share_request = [&](ServerId server) {
-    const size_t queued_bytes = servers_[server.value].queued_bytes;
-    return queued_bytes != 0 && queued_bytes + item.get_cost() <= kSharedRequestBytes;
+    const size_t queued_bytes = servers_[server.value].queue.queued_bytes;
+    return queued_bytes != 0 && queued_bytes + item.get_cost() <= Request::kSmallBytes;
   };
   return selector_.choose_server(query, is_avoided, can_share_request);
 }
@@ -241,16 +240,18 @@ ReadScheduler::Items ReadScheduler::take_items(Route route, bool should_steal) {
   if (window.is_empty() && now - state.response_time > settings_.suspect_timeout) {
     window.reset_size();
   }
-  // A bypassed server has the items that no other can serve, whose timeouts must start.
-  const bool can_steal = !is_bypassed(server) && state.stuck_request_count == 0;
-  const bool can_send =
-      should_steal ? can_steal && window.is_open() : is_bypassed(server) || window.is_open();
+  bool can_send = window.is_open() &&
+                  (!should_steal || (!is_silent(server) && state.queue.stuck_request_count == 0));
+  if (can_send && !inbound_window_.is_open()) {
+    can_send = false;
+    if (!std::exchange(state.is_blocked, true)) blocked_servers_.push_back(server);
+  }
   Items items;
   for (size_t byte_count = 0; !queue.empty(); queue.pop_front()) {
     Item& item = *queue.front();
     item.call->poll_cancellation();
     if (!item.is_pending()) dequeue_item(item);
-    if (should_steal ? !item.queue_server || item.has_tried(server) : item.queue_server != server) {
+    if (should_steal ? !item.queue_route || item.has_tried(server) : item.queue_route != route) {
       continue;
     }
     // A stolen record is read from two disks if its neighbours use the preferred replica.
@@ -293,7 +294,7 @@ void ReadScheduler::start_steal_timer(ServerId server, Duration delay) {
 void ReadScheduler::send_request(Route route, Items items, RequestKind kind) {
   const ServerId server = route.server;
   auto request = std::make_unique<Request>(route, std::move(items), kind, runtime_.get_time());
-  request->was_bypassed = links_.get_link(server).is_bypassed();
+  request->was_unreachable = is_silent(server) || !is_reachable(route, *request->items.front());
   wire::Message message;
   wire::ReadRequest& body = *message.mutable_read();
   *body.mutable_view() = request->items.front()->get_target().encode_view();
@@ -324,13 +325,15 @@ void ReadScheduler::send_request(Route route, Items items, RequestKind kind) {
       item->progress_check_time = request->send_time;
     }
     byte_count += item->get_window_cost(route);
+    request->cost += item->get_cost();
   }
-  request->ticket = get_queue(route).window.add_request(byte_count);
-  if (request->items.front()->cell_slots && !route.is_degraded) {
-    request->owner_position = owner_requests_.insert(owner_requests_.end(), request.get());
-  }
+  Queue& queue = get_queue(route);
+  request->ticket = queue.window.add_request(byte_count);
+  request->position = queue.send_times.insert(queue.send_times.end(), request->send_time);
+  request->inbound_bytes = request->cost;
+  inbound_window_.add_request(request->cost);
   selector_.add_outstanding_bytes(server, byte_count);
-  start_request_timer(*request, get_hedge_delay(*request->items.front()));
+  start_request_timer(*request, get_hedge_delay(*request));
   runtime_.get_metrics().increment("client_read_requests_total");
   links_.get_link(server).call(std::move(message), {}, wire::Message::kReadResponse,
                                [this, request = std::move(request)](const Response& response) {
@@ -338,122 +341,25 @@ void ReadScheduler::send_request(Route route, Items items, RequestKind kind) {
                                });
 }
 
-void ReadScheduler::start_request_timer(Request& request, Duration delay) {
-  delay = std::min(delay, timeouts_.max_hedge_delay);
-  request.timer = runtime_.start_timer(delay, [this, &request, delay] {
-    const Time now = runtime_.get_time();
-    // A server that answers requests does not count as stuck, however long its queue is, unless it
-    // answers ones that were sent much later.
-    const ServerState& state = servers_[request.route.server.value];
-    const Time progress_time = std::max(request.send_time, state.response_time);
-    const Duration timeout = request.items.front()->cell_slots && are_owners_overloaded()
-                                 ? timeouts_.peer_call
-                                 : Duration(settings_.lag_timeout);
-    if (is_bypassed(request.route.server) || now - progress_time >= timeout ||
-        state.answered_send_time >= request.send_time + timeout) {
-      return abandon_request(request);
-    }
-    if (!request.route.is_degraded &&
-        now - request.send_time >= get_hedge_delay(*request.items.front())) {
-      hedge_items(request);
-    }
-    start_request_timer(request, 2 * delay);
-  });
-}
-
-Duration ReadScheduler::get_hedge_delay(const Item& item) const {
-  return latency_.get_hedge_delay() * (item.cell_slots ? kCellHedgeDelayFactor : 1);
-}
-
-// Then the cause is load, as at the start of a restart, and k fragments per hedge would add to it.
-bool ReadScheduler::are_many_owners_late(Duration min_delay) const {
-  const Time max_send_time = runtime_.get_time() - min_delay;
-  std::set<ServerId> servers;
-  for (const Request* request : owner_requests_) {
-    if (request->send_time > max_send_time || servers.size() > kParityCount) break;
-    servers.insert(request->route.server);
-  }
-  return servers.size() > kParityCount;
-}
-
-// Counts failure domains, since all servers of a failed rack are late, whatever the load.
-bool ReadScheduler::are_owners_overloaded() const {
-  const Time max_send_time = runtime_.get_time() - timeouts_.max_hedge_delay;
-  const auto& servers = monitor_.get_map().servers();
-  std::set<std::string_view> domains;
-  for (const Request* request : owner_requests_) {
-    if (request->send_time > max_send_time || domains.size() > kParityCount) break;
-    // The map of a restored log can lack the server.
-    const auto index = static_cast<int>(request->route.server.value);
-    if (index < servers.size()) domains.insert(servers[index].failure_domain());
-  }
-  return domains.size() > kParityCount;
-}
-
-// A hedge needs room in the window, and the server declines it unless it is idle. Hedges therefore
-// add to no overload. Catalog lookups are too small to add to one, and are exempt.
-void ReadScheduler::hedge_items(const Request& request) {
-  const Time now = runtime_.get_time();
-  const bool is_lookup = request.items.front()->is_lookup();
-  if (!is_lookup && next_probe_time_ > now) return;
-  const Duration late_delay =
-      std::min(get_hedge_delay(*request.items.front()) / 2, timeouts_.max_hedge_delay);
-  if (request.owner_position && are_many_owners_late(late_delay)) return;
-  std::map<Route, Items> hedges;
-  for (const ItemPointer& item : request.items) {
-    // If a hedge is late itself, its own request hedges again.
-    if (!item->is_pending() || item->queue_server || item->requests.back() != &request) continue;
-    const auto is_busy = [&](ServerId server) {
-      return is_bypassed(server) ||
-             (!is_lookup && !get_queue(get_route(server, *item)).window.is_open());
-    };
-    // At random, so that one busy replica does not decline every attempt.
-    const auto server = choose_replica(*item, ReplicaPolicy::kSpread, is_busy, now);
-    if (server && !is_busy(*server)) hedges[get_route(*server, *item)].push_back(item);
-  }
-  for (auto& [route, items] : hedges) {
-    runtime_.get_metrics().increment("client_read_hedges_total");
-    send_request(route, std::move(items), is_lookup ? RequestKind::kOrdinary : RequestKind::kHedge);
-    if (next_probe_time_ && !is_lookup) return delay_next_probe();
-  }
-}
-
-// The random part lets the late requests take turns.
-void ReadScheduler::delay_next_probe() {
-  const Duration delay = timeouts_.max_hedge_delay / 2;
-  next_probe_time_ =
-      runtime_.get_time() + delay + delay * static_cast<int>(runtime_.generate_random() % 64) / 64;
-}
-
-// The request leaves the window and its items go elsewhere. Its response still counts.
-void ReadScheduler::abandon_request(Request& request) {
-  runtime_.get_metrics().increment("client_read_abandoned_requests_total");
-  request.timer.reset();
-  request.is_stuck = request.owner_position.has_value();
-  servers_[request.route.server.value].stuck_request_count += request.is_stuck;
-  release_window(request);
-  if (!is_bypassed(request.route.server) && !request.route.is_degraded) {
-    selector_.record_late_request(request.route.server, request.send_time, runtime_.get_time());
-  }
-  unassigned_items_.insert(unassigned_items_.end(), request.items.begin(), request.items.end());
-  reassign_queue(request.route.server);
-}
-
 void ReadScheduler::release_window(Request& request) {
-  if (const auto position = std::exchange(request.owner_position, std::nullopt)) {
-    owner_requests_.erase(*position);
-  }
   if (const auto ticket = std::exchange(request.ticket, std::nullopt)) {
-    get_queue(request.route).window.remove_request(*ticket);
+    Queue& queue = get_queue(request.route);
+    queue.window.remove_request(*ticket);
+    queue.send_times.erase(request.position);
     selector_.remove_outstanding_bytes(request.route.server, ticket->byte_count);
   }
   mark_changed(request.route.server);
+  release_inbound_bytes(request);
+}
+
+void ReadScheduler::release_inbound_bytes(Request& request) {
+  inbound_window_.remove_request(std::exchange(request.inbound_bytes, 0));
   schedule_dispatch();
 }
 
 void ReadScheduler::handle_response(Request& request, const Response& response) {
   request.timer.reset();
-  servers_[request.route.server.value].stuck_request_count -= request.is_stuck;
+  get_queue(request.route).stuck_request_count -= request.is_stuck;
   for (const ItemPointer& item : request.items) {
     erase_value(item->requests, &request);
   }
@@ -462,28 +368,34 @@ void ReadScheduler::handle_response(Request& request, const Response& response) 
     runtime_.get_metrics().increment("client_read_failovers_total");
     for (const ItemPointer& item : request.items) {
       item->last_error = error;
-      record_failure(*item, request);
+      // An outage is no failure of the item.
+      if (!request.was_unreachable) item->record_failure(request.route);
       if (item->is_pending() && is_final_read_error(error.code())) {
         item->call->fail_items(convert_request_error(item->get_target(), error));
       }
       unassigned_items_.push_back(item);
     }
   } else if (response->message.read_response().is_declined()) {
-    if (request.read_id != 0) delay_next_probe();
+    if (request.read_id != 0) {
+      decline_latency_ = runtime_.get_time() - request.send_time;
+      delay_next_probe();
+    }
     for (const ItemPointer& item : request.items) {
       erase_value(item->tried_servers, request.route.server);
       if (item->requests.empty()) unassigned_items_.push_back(item);
     }
   } else {
     servers_[request.route.server.value].response_time = runtime_.get_time();
-    // A deferral is quick, but must not widen the window.
-    if (!response->message.read_response().items().empty()) record_latency(request);
     if (request.kind == RequestKind::kHedge) next_probe_time_.reset();
     monitor_.observe_map_version(response->message.read_response().map_version());
     const size_t served_count = accept_results(request, *response);
+    // A deferral or an error is quick, but must not widen the windows.
+    if (served_count != 0) record_latency(request);
     cancel_duplicates(request);
-    // The served items have made room for as many deferred ones.
-    if (has_deferred_items_ || retry_delay_factor_ > 1) retry_items(served_count);
+    // The served items have made room for as many that were deferred, or waited for this probe.
+    if (has_deferred_items_ || retry_delay_factor_ > 1 || request.was_unreachable) {
+      retry_items(served_count);
+    }
   }
   release_window(request);
 }
@@ -496,11 +408,20 @@ void ReadScheduler::record_latency(const Request& request) {
     if (latency < latency_.get_hedge_delay())
       selector_.record_timely_response(request.route.server, request.send_time);
     latency_.add_sample(latency);
+  } else {
+    decoding_latency_ = get_decoding_latency();
+    decoding_latency_ += (latency - decoding_latency_) / kDecodingSampleCount;
+    decoding_time_ = state.response_time;
   }
+  Queue& queue = get_queue(request.route);
+  queue.served_time = state.response_time;
+  queue.latency = latency;
   if (request.ticket) {
-    get_queue(request.route)
-        .window.record_latency(*request.ticket, latency, latency_.get_target_latency());
+    queue.window.record_latency(*request.ticket, latency, latency_.get_target_latency());
   }
+  if (request.has_silence) return;
+  state.has_lagged = false;
+  inbound_window_.record_response(request.cost);
 }
 
 size_t ReadScheduler::accept_results(const Request& request, const Envelope& response) {
@@ -516,7 +437,7 @@ size_t ReadScheduler::accept_results(const Request& request, const Envelope& res
                                                response.payload.slice(offset, size))) {
         corrupt_items.push_back(item);
       }
-      if (item->is_pending()) record_failure(*item, request);
+      if (item->is_pending()) item->record_failure(request.route);
       offset += size;
     } else if (index != 0) {
       // The values exceeded the server's response limit.
@@ -546,18 +467,20 @@ void ReadScheduler::cancel_duplicates(const Request& winner) {
       if (item->is_pending() || loser->read_id == 0 || !visited_ids.insert(loser->read_id).second) {
         continue;
       }
-      if (loser->send_time < winner.send_time && !loser->route.is_degraded) {
+      if (loser->send_time < winner.send_time && !item->cell_slots) {
         selector_.record_late_request(loser->route.server, loser->send_time, runtime_.get_time());
-        // No other server steals cells, so the penalty must move those that wait.
-        if (item->cell_slots) reassign_queue(loser->route.server);
       }
-      if (std::ranges::any_of(loser->items, &Item::is_pending)) continue;
-      wire::Message message;
-      message.mutable_read()->set_cancelled_read_id(std::exchange(loser->read_id, 0));
-      links_.get_link(loser->route.server)
-          .call(std::move(message), {}, wire::Message::kReadResponse, [](const Response&) {});
+      cancel_if_useless(*loser);
     }
   }
+}
+
+void ReadScheduler::cancel_if_useless(Request& request) {
+  if (request.read_id == 0 || std::ranges::any_of(request.items, &Item::is_pending)) return;
+  wire::Message message;
+  message.mutable_read()->set_cancelled_read_id(std::exchange(request.read_id, 0));
+  links_.get_link(request.route.server)
+      .call(std::move(message), {}, wire::Message::kReadResponse, [](const Response&) {});
 }
 
 bool ReadScheduler::accept_result(ServerId server, Item& item,
@@ -590,39 +513,39 @@ bool ReadScheduler::accept_result(ServerId server, Item& item,
   return has_valid_blocks;
 }
 
-void ReadScheduler::record_failure(Item& item, const Request& request) {
-  if (!request.was_bypassed && !item.is_failing_at(request.route.server)) {
-    item.failed_servers.push_back(request.route.server);
-  }
-}
-
-// An item that waits behind others is not unreachable, so its timeout runs from the last response
-// of a member that may still serve it.
-void ReadScheduler::update_timeout_start(Item& item) {
+// An item that waits behind others is not unreachable, so its timeout runs from the last time that
+// a member which may still serve it has served another. Decoding fails alike on all members.
+bool ReadScheduler::enforce_timeout(Item& item) {
   const Time check_time = std::exchange(item.progress_check_time, runtime_.get_time());
-  const auto has_progress = [&](ServerId server) {
-    return servers_[server.value].response_time > check_time && !item.is_failing_at(server);
+  const auto has_progress = [&](const ReplicaSelector::Member& member) {
+    const Route route = get_route(member.server, item);
+    return get_queue(route).served_time > check_time && !item.is_failing_at(member.server) &&
+           !(route.is_degraded && item.has_failed_decoding && !is_reachable(route, item));
   };
-  if (!item.timeout_start_time || std::ranges::any_of(item.tried_servers, has_progress)) {
+  const auto is_promising = [&](const Request* request) {
+    return is_reachable(request->route, item) && (request->ticket || !request->route.is_degraded);
+  };
+  const GroupId group = item.get_request().group;
+  if (!item.timeout_start_time || std::ranges::any_of(selector_.get_members(group), has_progress)) {
     item.timeout_start_time = item.clock.get_time();
   }
+  const Duration timeout = item.call->request.unreachable_timeout;
+  if (item.clock.get_time() - *item.timeout_start_time < timeout ||
+      std::ranges::any_of(item.requests, is_promising)) {
+    return false;
+  }
+  item.call->fail_items(make_unreadable_error(group, timeout, item.last_error));
+  return true;
 }
 
 void ReadScheduler::handle_exhausted_item(const ItemPointer& item) {
   const Status& error = item->last_error;
-  const Duration timeout = item->call->request.unreachable_timeout;
-  update_timeout_start(*item);
   const bool has_failed_everywhere = item->requests.empty();
-  const bool is_unreachable = std::ranges::all_of(item->requests, [this](const Request* request) {
-    return is_bypassed(request->route.server);
-  });
   if (has_failed_everywhere && is_refusal(error.code())) {
     item->call->fail_items(error);
   } else if (has_failed_everywhere && is_allocation_error(error)) {
     item->call->fail_items(make_allocation_error());
-  } else if (is_unreachable && item->clock.get_time() - *item->timeout_start_time >= timeout) {
-    item->call->fail_items(make_unreadable_error(item->get_request().group, timeout, error));
-  } else if (!std::exchange(item->is_awaiting_retry, true)) {
+  } else if (!enforce_timeout(*item) && !std::exchange(item->is_awaiting_retry, true)) {
     if (!has_deferred_items_ && retry_delay_factor_ == 1) monitor_.request_refresh();
     retry_items_.push_back(item);
     if (retry_timer_) return;

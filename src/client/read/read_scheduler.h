@@ -2,15 +2,17 @@
 
 #include <deque>
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "client/read/cyclic_queue.h"
+#include "client/read/inbound_window.h"
 #include "client/read/read_call.h"
 #include "client/read/read_latency.h"
 #include "client/read/read_window.h"
 #include "client/read/replica_selector.h"
-#include "client/read/round_robin_queue.h"
 #include "client/session/cluster_monitor.h"
 #include "client/session/server_link.h"
 #include "protocol/timeouts.h"
@@ -22,18 +24,17 @@ class TickingClock;
 // Reads items from replicas, for one process or for all processes of an agent's thread. Used on the
 // loop only. See journal/design/restart-reads.md.
 //
-// An item waits in the queue of its preferred replica until that server's ReadWindow has room, and
-// one request then takes the waiting items of all objects and processes, which take turns at the
-// front. A server whose own queue is empty steals the items that have waited long elsewhere, so
+// An item waits in the queue of its preferred replica until that server's ReadWindow and the
+// client's InboundWindow have room. One request then takes the waiting items of all objects and
+// processes. A server whose own queue is empty steals the items that have waited long elsewhere, so
 // each gets work at its own pace. The items of a late request are hedged: sent again to a replica
 // that is idle. The request that loses is cancelled.
 //
 // The preferred replica of an item with a CellFilter is the owner of those cells. At any other
 // member the item is *degraded*: it costs k fragments, and waits for that member's peers. Degraded
 // items therefore have a queue and a window of their own, and their delay is no evidence against
-// their server. Cells are hedged later, and only their owner steals them. While the owners of many
-// failure domains are late, cells leave only those that are down, since each degraded item would
-// add to the overload. See journal/design/coded-reads.md.
+// their server. Cells leave an owner that is not down only if k other members are far ahead of it,
+// so an even overload causes no decoding. See journal/design/restart-balancing.md.
 class ReadScheduler {
  public:
   ReadScheduler(Runtime& runtime, const Settings& settings, ClusterMonitor& monitor,
@@ -60,10 +61,20 @@ class ReadScheduler {
     kVerification,
   };
   struct Queue {
-    // It keeps the entries of items that have left it, until those reach the front.
-    RoundRobinQueue<ItemPointer> own_items;
-    RoundRobinQueue<ItemPointer> stealable_items;  // Like `own_items`, but the oldest is first.
+    // Whole items have their process as the key, so that processes take turns. Cells have their
+    // chunk. The queue keeps the entries of items that have left it, until it visits those.
+    CyclicQueue<ItemPointer> own_items;
+    CyclicQueue<ItemPointer> stealable_items;  // Like `own_items`, but the oldest is first.
+    size_t queued_bytes = 0;                   // The window cost of `own_items`.
     ReadWindow window;
+    std::list<Time> send_times;   // Of the requests in `window`, oldest first.
+    int stuck_request_count = 0;  // See Request::is_stuck.
+    Time served_time;             // Of the last response that completed an item.
+    Duration latency{};           // Of that response.
+
+    // These estimate how long one request takes now, and how long all items do.
+    Duration get_delay(Time now) const;
+    Duration get_backlog(Time now) const;
   };
   // Names a Queue.
   struct Route {
@@ -75,41 +86,73 @@ class ReadScheduler {
   struct ServerState {
     Queue queue;
     std::unique_ptr<Queue> degraded_queue;  // Null until it is needed.
-    size_t queued_bytes = 0;                // Of the `own_items` of both.
     Time response_time;
     // The latest `send_time` of a request that it has answered, and that was not degraded.
     Time answered_send_time;
     std::unique_ptr<Timer> steal_timer;
-    int stuck_request_count = 0;  // Abandoned requests for its own cells, without a response yet.
     bool is_changed = false;
+    bool has_lagged = false;  // Since its last timely response.
+    bool is_blocked = false;  // It is in `blocked_servers_`.
   };
+  // The time that an owner needs for its requests and its queue.
+  struct Backlog {
+    Duration duration{};
+    ServerId server;
+  };
+  struct Hedge {
+    Items items;
+    size_t byte_count = 0;  // Their window cost, if they come from a queue.
+  };
+  using Hedges = std::map<Route, Hedge>;
 
   // Assigns `unassigned_items_`, and fills the windows of `changed_servers_`, in the next loop
   // step.
   void schedule_dispatch();
   void dispatch_items();
+  void fill_windows(ServerId server, bool should_steal);
   void mark_changed(ServerId server);
   Route get_route(ServerId server, const Item& item) const;
   Queue& get_queue(Route route);
-  void queue_item(const ItemPointer& item, Time now);
+  void assign_item(const ItemPointer& item, Time now);
+  void enqueue_item(const ItemPointer& item, Route route, Time now);
   void dequeue_item(Item& item);
-  void reassign_queue(ServerId server);
+  void reassign_queue(Route route);
   std::optional<ServerId> choose_replica(const Item& item, ReplicaPolicy policy,
                                          ReplicaSelector::Predicate is_avoided, Time now);
+  bool is_silent(ServerId server) { return links_.get_link(server).is_bypassed(); }
+  // Whether `server` is down, or has been silent for longer than an overload explains.
   bool is_bypassed(ServerId server);
+  // False if the server is bypassed, or if fewer than k members remain for a degraded item.
+  bool is_reachable(Route route, const Item& item);
   // Returns the items of the next request, or none.
   Items take_items(Route route, bool should_steal);
   void start_steal_timer(ServerId server, Duration delay);
 
   void send_request(Route route, Items items, RequestKind kind);
+  void release_window(Request& request);
+  void release_inbound_bytes(Request& request);
+
+  // These move work away from slow servers, and are in read_balancing.cc.
   void start_request_timer(Request& request, Duration delay);
-  Duration get_hedge_delay(const Item& item) const;
-  bool are_many_owners_late(Duration min_delay) const;
-  bool are_owners_overloaded() const;
+  void check_request(Request& request);
+  bool should_abandon(const Request& request, Time now);
+  void abandon_request(Request& request);
+  // Whether `member` is healthy, and answers within `max_delay`.
+  bool is_prompt(ServerId member, Duration max_delay, Time now);
+  bool is_idle(ServerId member, Duration max_delay, Time now);
+  // Whether `is_usable` holds for as many members other than `server` as `item` needs.
+  bool has_other_members(const Item& item, ServerId server, ReplicaSelector::Predicate is_usable);
+  Duration get_decoding_latency() const;
+  // Returns the wait for an owner beyond which k times the work is worth it.
+  Duration get_max_owner_delay() const;
+  Duration get_hedge_delay(const Request& request) const;
   void hedge_items(const Request& request);
   void delay_next_probe();
-  void abandon_request(Request& request);
-  void release_window(Request& request);
+  void schedule_balancing();
+  void balance_owners();
+  // Moves cells into `hedges`, until `backlog` has fallen to `target_duration`. Returns false
+  // if no cells have k idle members.
+  bool move_cells(Backlog backlog, Duration target_duration, Hedges& hedges);
 
   void handle_response(Request& request, const Response& response);
   void record_latency(const Request& request);
@@ -119,8 +162,9 @@ class ReadScheduler {
   bool accept_result(ServerId server, Item& item, const wire::ReadResponse::Item& result,
                      const Buffer& bytes);
   void cancel_duplicates(const Request& winner);
-  static void record_failure(Item& item, const Request& request);
-  void update_timeout_start(Item& item);
+  void cancel_if_useless(Request& request);
+  // Returns whether it has failed the item's call.
+  bool enforce_timeout(Item& item);
   void handle_exhausted_item(const ItemPointer& item);
   // Retries the `max_count` items that have waited longest.
   void retry_items(size_t max_count);
@@ -137,12 +181,22 @@ class ReadScheduler {
   std::vector<ServerId> changed_servers_;
   std::unique_ptr<Timer> dispatch_timer_;
   uint64_t next_read_id_ = 1;
-  std::list<const Request*> owner_requests_;  // Those for cells in a window, oldest first.
-  std::weak_ptr<TickingClock> clock_;         // It runs while any item exists.
+  std::weak_ptr<TickingClock> clock_;  // It runs while any item exists.
+
+  // A fraction of the last call's unreachable_timeout. No request waits longer for a silent server.
+  Duration max_wait_{};
+
+  InboundWindow inbound_window_;
+  std::deque<ServerId> blocked_servers_;  // They wait for room in `inbound_window_`.
+  size_t queued_cell_count_ = 0;          // The items that wait for their owners.
+  std::unique_ptr<Timer> balancing_timer_;
 
   ReadLatency latency_{timeouts_};
+  Duration decoding_latency_{};  // An average of the degraded requests.
+  Time decoding_time_;           // Of its last sample.
   // Set from a declined hedge until an accepted one. Meanwhile hedges go out one at a time.
   std::optional<Time> next_probe_time_;
+  Duration decline_latency_{};  // Of the last declined hedge.
 
   std::deque<ItemPointer> retry_items_;
   bool has_deferred_items_ = false;  // Since the last retry.

@@ -11,6 +11,8 @@ namespace epochstore::client {
 // still give them to another replica.
 class ReadWindow {
  public:
+  static constexpr size_t kMaxRequestBytes = size_t{2} << 20;
+
   // What was known when a request was sent.
   struct Ticket {
     size_t byte_count = 0;
@@ -19,6 +21,7 @@ class ReadWindow {
 
   bool is_open() const { return transit_bytes_ < window_bytes_; }
   bool is_empty() const { return transit_bytes_ == 0; }
+  size_t get_transit_bytes() const { return transit_bytes_; }
   // A client with a small share of the server has one request outstanding, and any other has two or
   // more. Smaller requests would cost more CPU per byte.
   size_t get_request_bytes() const {
@@ -44,7 +47,6 @@ class ReadWindow {
   static constexpr size_t kMinWindowBytes = size_t{64} << 10;
   static constexpr size_t kMaxWindowBytes = size_t{32} << 20;
   static constexpr size_t kMinRequestBytes = size_t{256} << 10;
-  static constexpr size_t kMaxRequestBytes = size_t{2} << 20;
 
   size_t window_bytes_ = kMinWindowBytes;
   size_t transit_bytes_ = 0;

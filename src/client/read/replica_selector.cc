@@ -60,10 +60,8 @@ std::optional<ServerId> ReplicaSelector::choose_server(const Query& query, Predi
     const auto [server, is_learner, slot] = members[(index + rotation) % members.size()];
     if (std::ranges::count(query.excluded_servers, server) != 0) continue;
     const ServerState& state = servers_[server.value];
-    // At the start of a restart all servers are late. Leaving an owner multiplies the bytes by k,
-    // and makes others late, so it takes the highest penalty.
-    const bool is_slow =
-        state.is_slow(query.now) && (!query.cells || state.penalty == max_penalty_);
+    // Leaving an owner multiplies the bytes by k, so no penalty does that.
+    const bool is_slow = !query.cells && state.is_slow(query.now);
     const size_t preference = query.cells ? get_slot_preference(*query.cells, slot) : index;
     const std::tuple rank(is_avoided(server), is_learner, is_slow,
                           !has_affinity && !can_share_request(server),

@@ -29,6 +29,7 @@ class ServerLink {
   // kDown also while the leader suspects the server.
   PeerHealth get_health() const;
   bool is_bypassed() const { return get_health() >= PeerHealth::kSilent; }
+  Duration get_silence() const { return connection_.get_silence(); }
   // Connections fail repeatedly. The link probes the server until it answers again.
   bool is_down() const { return connection_.get_health() == PeerHealth::kDown; }
   // In a response callback: whether the server sent the error, or the connection has failed.
