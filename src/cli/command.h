@@ -58,15 +58,23 @@ class CommandTable {
   void add_directory_option(CLI::App& parser) {
     parser
         .add_option("--directory", global_options_.directory, "Directory that holds cluster.toml")
+        ->check(check_path_is_not_empty)
         ->excludes("--config");
   }
 
   Status run_selected_command() { return selected_command_(); }
 
  private:
+  // The value of an unset shell variable must not select the cluster of EPOCHSTORE_CONFIG.
+  static std::string check_path_is_not_empty(const std::string& path) {
+    return path.empty() ? "the path is empty" : "";
+  }
+
   void add_config_option(CLI::App& parser) {
-    parser.add_option("--config", global_options_.config_path,
-                      "Config or credential file (default: $EPOCHSTORE_CONFIG)");
+    parser
+        .add_option("--config", global_options_.config_path,
+                    "Config or credential file (default: $EPOCHSTORE_CONFIG)")
+        ->check(check_path_is_not_empty);
   }
 
   CLI::App& root_;

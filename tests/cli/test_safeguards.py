@@ -96,6 +96,13 @@ class SafeguardTest(CliTestCase):
         for role in ("server", "coordinator"):
             self.assertIn("cluster.toml", self.run_command(role, "--id", 0, exit_code=2))
 
+    def test_empty_path_does_not_select_the_default_cluster(self):
+        self.create_container()
+        for option in ("--config", "--directory"):
+            error = self.run_command("cluster", "down", option, "", exit_code=2)
+            self.assertIn(f"{option}: the path is empty", error)
+        self.run_command("container", "show", "ocean")
+
     def test_histogram_buckets_ascend(self):
         self.create_container()
         self.run_command("put", "ocean", "table", "key", "value")
