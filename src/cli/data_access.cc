@@ -5,6 +5,8 @@
 #include <atomic>
 #include <csignal>
 
+#include "cli/output.h"
+
 namespace epochstore::cli {
 namespace {
 
@@ -73,8 +75,12 @@ Status read_snapshot(const Session& session, const SnapshotSelector& selector,
   RETURN_IF_ERROR(snapshot);
   const Status read_status = read(*snapshot);
   const CleanupScope cleanup;
-  const Status release_status = snapshot->release();
-  return read_status.is_ok() ? release_status : read_status;
+  // The read's result is complete, and the host prunes the pin of a process that has exited.
+  if (const Status status = snapshot->release(); !status.is_ok()) {
+    print_warning(fmt::format("cannot release the pin of epoch {}: {}", snapshot->get_epoch(),
+                              status.to_string()));
+  }
+  return read_status;
 }
 
 void add_index_option(CLI::App& parser, const std::string& name, Shape& values,

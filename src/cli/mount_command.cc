@@ -27,10 +27,6 @@ struct MountOptions {
   bool allow_earlier_epoch = false;
 };
 
-void print_warning(const std::string& message) {
-  std::cerr << "epochstore: " + escape_message(message) + '\n';
-}
-
 // Mounts on one directory stack, and the last one would answer for the paths of all. The result
 // excludes any other mount there for as long as it is open.
 Result<ScopedDescriptor> lock_empty_directory(const fs::path& directory) {

@@ -209,4 +209,8 @@ void ProgressBar::show_progress(double completed, double total, std::string_view
   is_drawn_ = true;
 }
 
+void print_warning(const std::string& message) {
+  std::cerr << "epochstore: " + escape_message(message) + '\n';
+}
+
 }  // namespace epochstore::cli

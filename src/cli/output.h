@@ -68,4 +68,7 @@ inline const char* format_replication(bool is_deferred) {
   return is_deferred ? "deferred" : "immediate";
 }
 
+// Prints one line to standard error. Thread-safe.
+void print_warning(const std::string& message);
+
 }  // namespace epochstore::cli

@@ -8,9 +8,11 @@
 #include <sys/eventfd.h>
 #include <sys/uio.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <chrono>
+#include <csignal>
 #include <cstdlib>
 #include <optional>
 #include <set>
@@ -26,8 +28,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr size_t kReadThreadCount = 32;
-// A signal to a reader ends only a read that has taken this long, since many programs do not expect
-// EINTR from a file. Without a reply, even SIGKILL would wait for unreachable servers.
+// A signal that terminates a reader ends a read that has taken this long. Without a reply, even
+// SIGKILL would wait for unreachable servers.
 constexpr std::chrono::milliseconds kStalledReadDuration{1000};
 constexpr std::string_view kClassicSignature = "CDF";
 constexpr double kCacheSeconds = 1e9;  // Nothing ever changes.
@@ -47,6 +49,23 @@ void allow_direct_io_mappings(std::span<iovec> init_reply) {
   auto& reply = *static_cast<fuse_init_out*>(init_reply[1].iov_base);
   reply.flags |= FUSE_INIT_EXT;
   reply.flags2 |= kAllowMmapFlag;
+}
+
+// The kernel interrupts a request for any signal, and never restarts the call. Most programs do not
+// expect EINTR from a file, so a suspension or a timer must not end a read.
+bool has_pending_termination(pid_t thread_id) {
+  const auto status = read_whole_file(fmt::format("/proc/{}/status", thread_id), 1 << 20);
+  if (!status.is_ok()) return true;  // The thread is in another process namespace.
+  uint64_t pending_signals = 0;
+  for (const std::string_view field : {"\nSigPnd:", "\nShdPnd:"}) {
+    const size_t position = status->find(field);
+    if (position == std::string::npos) return true;
+    pending_signals |= std::strtoull(&(*status)[position + field.size()], nullptr, 16);
+  }
+  // The kernel turns any fatal signal without a core dump into SIGKILL.
+  return std::ranges::any_of(
+      std::array{SIGKILL, SIGINT, SIGQUIT, SIGTERM, SIGHUP, SIGABRT},
+      [&](int number) { return (pending_signals >> (number - 1) & 1) != 0; });
 }
 
 class SessionServer final : public FuseServer {
@@ -133,13 +152,19 @@ class SessionServer final : public FuseServer {
 
   void end_interrupted_reads() {
     const MutexLock lock(mutex_);
-    std::erase_if(pending_reads_, [now = Clock::now()](const auto& entry) {
-      const auto& [request, start_time] = entry.second;
-      if (now - start_time < kStalledReadDuration || fuse_req_interrupted(request) == 0)
-        return false;
-      fuse_reply_err(request, EINTR);
-      return true;
-    });
+    const Clock::time_point now = Clock::now();
+    for (auto entry = pending_reads_.begin(); entry != pending_reads_.end();) {
+      auto& [request, check_time] = entry->second;
+      if (now >= check_time && fuse_req_interrupted(request) != 0) {
+        if (has_pending_termination(fuse_req_ctx(request)->pid)) {
+          fuse_reply_err(request, EINTR);
+          entry = pending_reads_.erase(entry);
+          continue;
+        }
+        check_time = now + kStalledReadDuration;
+      }
+      ++entry;
+    }
   }
 
   struct stat describe_node(fuse_ino_t inode) const {
@@ -211,15 +236,21 @@ class SessionServer final : public FuseServer {
                    std::function<void(const Result<ReadBuffers>&)> reply) {
     MutexLock lock(mutex_);
     const uint64_t read_id = next_read_id_++;
-    pending_reads_[read_id] = {request, Clock::now()};
+    pending_reads_[read_id] = {request, Clock::now() + kStalledReadDuration};
     lock.unlock();
     read_threads_->submit_job([=, this, reply = std::move(reply)] {
+      if (!is_read_pending(read_id)) return;
       const auto buffers = read_file(tree_.get_node(inode), offset, size, cache_);
       MutexLock reply_lock(mutex_);
       if (pending_reads_.erase(read_id) == 0) return;
       reply_lock.unlock();
       reply(buffers);
     });
+  }
+
+  bool is_read_pending(uint64_t read_id) {
+    const MutexLock lock(mutex_);
+    return pending_reads_.contains(read_id);
   }
 
   void reply_to_read(fuse_req_t request, fuse_ino_t inode, const Result<ReadBuffers>& buffers) {
@@ -278,7 +309,7 @@ class SessionServer final : public FuseServer {
   Mutex mutex_;
   std::set<fuse_ino_t> cached_inodes_ ABSL_GUARDED_BY(mutex_);  // These use the page cache.
   uint64_t next_read_id_ ABSL_GUARDED_BY(mutex_) = 0;
-  // Whoever removes a read replies to it.
+  // With the time of the next check for a signal. Whoever removes a read replies to it.
   std::map<uint64_t, std::pair<fuse_req_t, Clock::time_point>> pending_reads_
       ABSL_GUARDED_BY(mutex_);
   std::set<std::pair<fuse_ino_t, ErrorCode>> reported_errors_ ABSL_GUARDED_BY(mutex_);

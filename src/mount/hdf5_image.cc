@@ -27,6 +27,8 @@ constexpr uint64_t kLeadingPaddingBytes = 4 << 20;
 constexpr uint64_t kTrailingPaddingBytes = 4096;
 constexpr const char* kFileName = "arrays.nc";
 constexpr unsigned kCreationOrderFlags = H5P_CRT_ORDER_TRACKED | H5P_CRT_ORDER_INDEXED;
+// HDF5 tracks the order of at most 65,535 attributes, including those that NetCDF hides.
+constexpr size_t kMaxOrderedAttributeCount = 65'500;
 
 // Throws the innermost error of the library, which create_hdf5_image() turns into a Status.
 template <typename Value>
@@ -96,10 +98,12 @@ Handle create_list_space(hsize_t length) {
 }
 
 // NetCDF lists the members and attributes of an object in their order of creation.
-Handle create_object_properties(hid_t property_class) {
+Handle create_object_properties(hid_t property_class, size_t attribute_count = 0) {
   Handle properties(H5Pcreate(property_class));
   check_result(H5Pset_obj_track_times(properties, false));
-  check_result(H5Pset_attr_creation_order(properties, kCreationOrderFlags));
+  if (attribute_count <= kMaxOrderedAttributeCount) {
+    check_result(H5Pset_attr_creation_order(properties, kCreationOrderFlags));
+  }
   if (property_class != H5P_DATASET_CREATE) {
     check_result(H5Pset_link_creation_order(properties, kCreationOrderFlags));
   }
@@ -142,15 +146,18 @@ class ImageWriter {
   }
 
   void write_metadata() {
-    const Handle file(
-        H5Fcreate(kFileName, H5F_ACC_TRUNC, create_object_properties(H5P_FILE_CREATE), access_));
+    const Handle file(H5Fcreate(
+        kFileName, H5F_ACC_TRUNC,
+        create_object_properties(H5P_FILE_CREATE, model_.groups.front().attributes.size()),
+        access_));
     const absl::Cleanup close_types = [&] { user_types_.clear(); };
     write_text_attribute(file, "_NCProperties",
                          fmt::format("version=2,epochstore={}", get_build_version()));
     for (const NetcdfGroup& group : model_.groups) {
       if (group.path.empty()) continue;
-      const Handle created(H5Gcreate2(file, group.path.c_str(), H5P_DEFAULT,
-                                      create_object_properties(H5P_GROUP_CREATE), H5P_DEFAULT));
+      const Handle created(H5Gcreate2(
+          file, group.path.c_str(), H5P_DEFAULT,
+          create_object_properties(H5P_GROUP_CREATE, group.attributes.size()), H5P_DEFAULT));
     }
     for (const NetcdfUserType& type : model_.user_types) {
       check_result(H5Tcommit2(file, type.path.c_str(),
@@ -176,7 +183,10 @@ class ImageWriter {
       const Handle space = create_space(shape);
       if (!shape.empty()) {
         const std::vector<hsize_t> origin(shape.size());
-        check_result(H5Sselect_elements(space, H5S_SELECT_SET, 1, origin.data()));
+        const std::vector<hsize_t> count(shape.size(), 1);
+        // H5Sselect_elements() of HDF5 1.14 corrupts the heap with 32 dimensions.
+        check_result(H5Sselect_hyperslab(space, H5S_SELECT_SET, origin.data(), nullptr,
+                                         count.data(), nullptr));
       }
       const std::array<char, 16> element{};
       check_result(H5Dwrite(dataset, Handle(H5Dget_type(dataset)), create_space({}), space,
@@ -262,7 +272,8 @@ class ImageWriter {
   void create_variable(hid_t file, size_t index) const {
     const NetcdfVariable& variable = model_.variables[index];
     const Handle type = get_type(variable.type);
-    const Handle properties = create_object_properties(H5P_DATASET_CREATE);
+    const Handle properties =
+        create_object_properties(H5P_DATASET_CREATE, variable.attributes.size());
     if (!variable.type.is_string) set_fill_value(properties, type, variable);
     const Handle dataset(H5Dcreate2(file, dataset_paths_[index].c_str(), type,
                                     create_space(get_shape(variable)), H5P_DEFAULT, properties,

@@ -514,6 +514,7 @@ class Mapper {
   }
 
   // Imported dimensions come first, then those of the arrays, and then those of characters.
+  // Those of the root group precede all others, since CDO takes their ids for indexes.
   void sort_dimensions(const std::vector<archive::DimensionNames>& dimension_names) {
     std::vector<std::string> paths;
     for (const auto& [path, layout] : dimension_layouts_) paths.push_back(path);
@@ -521,7 +522,10 @@ class Mapper {
     for (const NetcdfDimension& dimension : model_.dimensions) paths.push_back(dimension.path);
     std::vector<NetcdfDimension> sorted;
     std::vector<size_t> new_indexes(model_.dimensions.size());
-    for (const std::string& path : sort_names(paths, dimension_layouts_)) {
+    paths = sort_names(paths, dimension_layouts_);
+    std::ranges::stable_partition(
+        paths, [](const std::string& path) { return split_path(path).first.empty(); });
+    for (const std::string& path : paths) {
       const auto node = dimension_indexes_.extract(path);
       if (!node) continue;
       new_indexes[node.mapped()] = sorted.size();

@@ -30,6 +30,7 @@ from numpy.testing import assert_array_equal
 from test_losses import lose_blocks, make_block
 
 import epochstore
+from epochstore.dataset import export_netcdf
 
 SHAPE = (6, 40, 50)
 
@@ -213,6 +214,73 @@ def test_reader_that_waits_for_the_servers_can_be_killed(ocean, directory):
                 reader.kill()
             assert [reader.wait(20) for reader in readers] == [-signal.SIGKILL] * len(readers)
         assert_array_equal(read_with_xarray(path, "temperature"), expected)
+
+
+def test_only_a_terminating_signal_ends_a_stalled_read(ocean, directory):
+    commit_fields(ocean)
+    with mount_snapshot("ocean", directory) as mount, contextlib.ExitStack() as stack:
+        path = mount.path / "arrays.nc"
+        with pause_nodes("server"):
+            suspended = stack.enter_context(start_process("sha256sum", path))
+            script = "import signal, sys; signal.signal(2, signal.default_int_handler); "
+            script += "file = open(sys.argv[1], 'rb', 0)\nwhile file.read(4096): pass"
+            interrupted = stack.enter_context(start_process(sys.executable, "-c", script, path))
+            time.sleep(2)
+            suspended.send_signal(signal.SIGSTOP)
+            interrupted.send_signal(signal.SIGINT)
+            assert interrupted.wait(20) == -signal.SIGINT
+            time.sleep(2)
+            suspended.send_signal(signal.SIGCONT)
+        output, error = suspended.communicate(timeout=TIMEOUT_SECONDS)
+        assert output == run_command("sha256sum", path), error
+
+
+def test_failed_release_keeps_the_exit_code_of_the_command(ocean, directory, output_directory):
+    commit_fields(ocean)
+    credential = output_directory / "reader.toml"
+    run_cli("credential", "issue", "ocean", "--access", "read-only", "--output", credential)
+    script = f"{EXECUTABLE} credential revoke 1 && sleep 2 && exit 7"
+    arguments = "--config", credential, "--", "sh", "-c", script
+    with start_mount_process("ocean", directory, *arguments) as process:
+        _, error = process.communicate(timeout=TIMEOUT_SECONDS)
+    assert process.returncode == 7, error
+    assert "cannot release the pin of epoch" in error
+
+
+def test_many_attributes(container, directory):
+    attributes = {f"a{index}": index for index in range(66_000)}
+    with container.open_epoch(1) as epoch:
+        epoch.attrs.update(attributes)
+    with (
+        mount_snapshot(container.name, directory) as mount,
+        netCDF4.Dataset(mount.path / "arrays.nc") as file,
+    ):
+        assert set(file.ncattrs()) == attributes.keys()
+        assert (file.a0, file.a65999) == (0, 65_999)
+
+
+def test_array_with_32_dimensions(container, directory):
+    with container.open_epoch(1) as epoch:
+        epoch.require_array("field", (2, *[1] * 31), "i2")[...] = 7
+    with (
+        mount_snapshot(container.name, directory) as mount,
+        netCDF4.Dataset(mount.path / "arrays.nc") as file,
+    ):
+        assert file["field"][...].ravel().tolist() == [7, 7]
+
+
+def test_cdo_reads_the_root_group_beside_other_groups(container, directory, output_directory):
+    with container.open_epoch(1) as epoch:
+        epoch.require_array("ice/h", (3, 5), "f4")[...] = 1
+        epoch.require_array("name", 2, "S4")[...] = b"buoy"
+        epoch.require_array("sst", 7, "f4")[...] = 2
+    with container.acquire_snapshot() as snapshot:
+        export_netcdf(snapshot, output_directory / "export.nc")
+    with mount_snapshot(container.name, directory) as mount:
+        for path in output_directory / "export.nc", mount.path / "arrays.nc":
+            with netCDF4.Dataset(path) as file:
+                assert [item._dimid for item in file.dimensions.values()] == [0, 1, 2]
+            assert run_command("cdo", "-s", "output", "-selname,sst", path).split() == ["2"] * 7
 
 
 def test_many_small_variables(container, directory):

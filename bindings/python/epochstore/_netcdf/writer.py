@@ -95,8 +95,8 @@ class _FileWriter:
                 nc.query_int("nc_set_fill", self._file_id, nc.NC_NOFILL)
             self._define_groups()
             self._define_dimensions()
-            layouts = {name: variable.layout for name, variable in schema.variables.items()}
-            self._variables = {name: self._define_variable(name) for name in _sort_names(layouts)}
+            names = self._sort_variable_names()
+            self._variables = {name: self._define_variable(name) for name in names}
             self._key_value_ids = {
                 name: self._define_key_value_object(name, source)
                 for name, source in schema.key_value_objects.items()
@@ -181,8 +181,16 @@ class _FileWriter:
             is_growing = is_unlimited and name in written_names
             self._fixed_lengths[name] = 0 if is_growing else lengths[name]
         self._rename_hiding_dimensions()
-        for name, length in self._fixed_lengths.items():
-            self._define_dimension(name, length)
+        for name in self._sort_variable_names():
+            variable = self._schema.variables[name]
+            for dimension in self._list_dimensions(variable)[len(variable.dimensions) :]:
+                self._fixed_lengths[dimension] = variable.data.dtype.itemsize
+        # Those of the root group come first, since CDO takes their ids for indexes.
+        for name in sorted(self._fixed_lengths, key=lambda name: "/" in name):
+            self._define_dimension(name, self._fixed_lengths[name])
+
+    def _sort_variable_names(self) -> list[str]:
+        return _sort_names({name: item.layout for name, item in self._schema.variables.items()})
 
     def _rename_hiding_dimensions(self) -> None:
         """See src/archive/dataset_rules.h."""
@@ -249,9 +257,6 @@ class _FileWriter:
                 type_id = nc.NC_STRING if _is_text(variable) else nc.NC_CHAR
             else:
                 type_id = self._require_numeric_type(dtype, variable.layout.get("user_type"))
-            has_character_dimension = len(dimensions) > len(variable.dimensions)
-            if has_character_dimension and dimensions[-1] not in self._dimension_ids:
-                self._define_dimension(dimensions[-1], dtype.itemsize)
             group_id, base_name = self._resolve_path(subject, name)
             dimension_ids = np.array([self._dimension_ids[item] for item in dimensions], np.intc)
             variable_id = nc.query_int(
@@ -272,7 +277,7 @@ class _FileWriter:
             self._write_attributes(name, ids, self._convert_attributes(name, variable), layouts)
             if self._is_hdf5:  # A later rename would change the order of the attributes.
                 self._rename_pending_fill_value(name, ids)
-        return _FileVariable(ids, type_id, has_character_dimension)
+        return _FileVariable(ids, type_id, len(dimensions) > len(variable.dimensions))
 
     def _convert_attributes(self, name: str, variable: Variable) -> dict[str, Any]:
         layouts = variable.layout.get("attributes", {})
