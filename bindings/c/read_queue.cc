@@ -24,42 +24,71 @@ Status read_many(const Snapshot& snapshot, const std::vector<ArrayRead>& reads) 
 
 void ReadQueue::add_read(ArrayRead read) {
   const MutexLock lock(mutex_);
+  const void* const destination = read.destination.data;
   ThreadState& own = threads_[std::this_thread::get_id()];
   own.reads.push_back(std::move(read));
-  if (std::exchange(own.has_seen_failure, false)) own.failure = {};
-  last_failure_ = {};
+  has_queued_since_failure_ = true;
+  for (auto& [thread, state] : threads_) {
+    state.dropped_destinations.erase(destination);
+    // A thread that knows of the failure may also go on with other reads.
+    if (state.dropped_destinations.empty() || (&state == &own && own.has_seen_failure)) {
+      state.failure = {};
+      state.dropped_destinations.clear();
+    }
+  }
 }
 
 Status ReadQueue::run_reads(const Snapshot& snapshot) {
   const ThreadId own_thread = std::this_thread::get_id();
   MutexLock lock(mutex_);
-  // The outcome of such a run is also that of this one.
-  while (has_foreign_run()) run_ended_.wait(lock.get_native_lock());
   ThreadState& own = threads_[own_thread];
+  const uint64_t awaited_id_limit = own.reads.empty() ? next_run_id_ : 0;
+  const uint64_t initial_failure_count = failure_count_;
+  // The outcome of these runs is also that of this one.
+  while (has_foreign_run() ||
+         (!active_run_ids_.empty() && *active_run_ids_.begin() < awaited_id_limit)) {
+    run_ended_.wait(lock.get_native_lock());
+  }
+  const bool has_awaited_run_failed =
+      awaited_id_limit != 0 && failure_count_ != initial_failure_count;
+  Status awaited_status = has_awaited_run_failed ? last_failure_ : Status();
+
   std::vector<ArrayRead> reads;
+  std::map<ThreadId, std::set<const void*>> destinations;
   for (const auto& [thread, state] : threads_) {
+    for (const ArrayRead& read : state.reads) destinations[thread].insert(read.destination.data);
     reads.insert(reads.end(), state.reads.begin(), state.reads.end());
   }
+  const auto run_id = active_run_ids_.insert(next_run_id_++).first;
   for (auto& [thread, state] : threads_) {
     if (!std::exchange(state.reads, {}).empty()) state.running_thread = own_thread;
   }
   lock.unlock();
   const Status status = read_many(snapshot, reads);
   lock.lock();
+  active_run_ids_.erase(run_id);
   run_ended_.notify_all();
   for (auto& [thread, state] : threads_) {
-    if (state.running_thread != own_thread) continue;
-    state.running_thread.reset();
-    if (status.is_ok()) continue;
-    state.failure = status;
-    state.has_seen_failure = false;
+    if (state.running_thread == own_thread) state.running_thread.reset();
   }
-  if (!status.is_ok()) last_failure_ = status;
+  if (!status.is_ok()) {
+    ++failure_count_;
+    has_queued_since_failure_ = false;
+    for (auto& [thread, dropped] : destinations) {
+      ThreadState& state = threads_.at(thread);
+      state.dropped_destinations.merge(dropped);
+      state.has_seen_failure = false;
+      state.failure = status;
+    }
+    last_failure_ = status;
+  }
   if (!own.failure.is_ok()) {
     return std::exchange(own.has_seen_failure, true) ? make_repetition_error(own.failure)
                                                      : own.failure;
   }
-  return reads.empty() && !last_failure_.is_ok() ? make_repetition_error(last_failure_) : status;
+  if (!awaited_status.is_ok()) return awaited_status;
+  return reads.empty() && !has_queued_since_failure_ ? make_repetition_error(last_failure_)
+                                                     : status;
 }
 
 bool ReadQueue::has_foreign_run() const {

@@ -55,6 +55,25 @@ static void check_threads(void* (*run_thread)(void*)) {
   for (int index = 0; index < kThreadCount; ++index) CHECK(is_filled(values[index]));
 }
 
+static pthread_barrier_t barrier;
+static double shared_values[kElementCount];
+
+// As in an OpenMP loop whose only iteration goes to one thread.
+static void* run_shared_read(void* values) {
+  for (int round = 0; round < kRoundCount; ++round) {
+    // NOLINTNEXTLINE(bugprone-posix-return): one thread gets a negative result.
+    if (pthread_barrier_wait(&barrier) == PTHREAD_BARRIER_SERIAL_THREAD) {
+      for (int index = 0; index < kElementCount; ++index) shared_values[index] = 0;
+      queue_read(shared_values);
+    }
+    pthread_barrier_wait(&barrier);
+    CHECK_OK(epochstore_run_queued_reads(snapshot));
+    CHECK(is_filled(shared_values));
+  }
+  pthread_barrier_wait(&barrier);
+  return queue_read(values);
+}
+
 static void wait_for_test(void) {
   puts("ready");
   fflush(stdout);
@@ -87,10 +106,27 @@ static void check_timeout(void) {
   CHECK(!is_filled(first) && is_filled(second));
 }
 
+static void check_retry_by_another_thread(void) {
+  double values[kElementCount] = {0};
+  queue_read(values);
+  wait_for_test();
+  CHECK(epochstore_run_queued_reads(snapshot) == EPOCHSTORE_TIMEOUT);
+  wait_for_test();
+  epochstore_status status = EPOCHSTORE_TIMEOUT;
+  while (status == EPOCHSTORE_TIMEOUT) {
+    pthread_t thread;
+    CHECK(pthread_create(&thread, NULL, queue_read, values) == 0);
+    pthread_join(thread, NULL);
+    status = epochstore_run_queued_reads(snapshot);
+  }
+  CHECK_OK(status);
+  CHECK(is_filled(values));
+}
+
 int main(int argument_count, char** arguments) {
   CHECK(argument_count == 3);
   const char* const check_name = arguments[2];
-  const bool has_outage = strcmp(check_name, "timeout") == 0;
+  const bool has_outage = strstr(check_name, "timeout") != NULL;
   const epochstore_client_options options = {.unreachable_timeout_ms = has_outage ? 3000 : 0};
   epochstore_client* client = NULL;
   epochstore_container* container = NULL;
@@ -99,8 +135,13 @@ int main(int argument_count, char** arguments) {
   CHECK_OK(epochstore_acquire_snapshot(container, NULL, &snapshot));
   CHECK_OK(epochstore_open_array(snapshot, "a", &reader));
   double values[kElementCount];
-  if (has_outage) {
+  if (strcmp(check_name, "timeout") == 0) {
     check_timeout();
+  } else if (strcmp(check_name, "timeout_and_other_thread") == 0) {
+    check_retry_by_another_thread();
+  } else if (strcmp(check_name, "shared_read") == 0) {
+    pthread_barrier_init(&barrier, NULL, kThreadCount);
+    check_threads(run_shared_read);
   } else if (strcmp(check_name, "omitted_run") == 0) {
     queue_read(values);
     CHECK(epochstore_release_snapshot(snapshot) == EPOCHSTORE_INVALID_ARGUMENT);

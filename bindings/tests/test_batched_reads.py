@@ -55,13 +55,14 @@ def queue_command(container, install_prefix, output_directory):
     return program, container.name
 
 
-@pytest.mark.parametrize("check_name", ["one_run", "run_per_thread", "omitted_run"])
+@pytest.mark.parametrize("check_name", ["one_run", "run_per_thread", "shared_read", "omitted_run"])
 def test_no_queued_read_is_dropped(queue_command, check_name):
     run_command(*queue_command, check_name)
 
 
-def test_queued_reads_after_a_timeout(queue_command):
-    with start_process(*queue_command, "timeout") as process:
+@pytest.mark.parametrize("check_name", ["timeout", "timeout_and_other_thread"])
+def test_queued_reads_after_a_timeout(queue_command, check_name):
+    with start_process(*queue_command, check_name) as process:
         assert process.stdout.readline() == "ready\n"
         with pause_nodes("server"):
             print(file=process.stdin, flush=True)
