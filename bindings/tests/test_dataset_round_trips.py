@@ -4,6 +4,7 @@ import contextlib
 import shutil
 
 import cftime
+import dask.array
 import netCDF4
 import numpy as np
 import pytest
@@ -369,3 +370,16 @@ def test_write_dataset_takes_another_number_after_a_race(container, monkeypatch,
     answers = iter([lambda: 1, get_number_after_refusal])
     monkeypatch.setattr(container, "get_next_epoch", lambda: next(answers)())
     assert write_dataset(container, xarray.Dataset({"mean": 1})).epoch == 2
+
+
+def test_short_dask_block_is_refused(container):
+    block = dask.array.from_delayed(dask.delayed(np.ones)((1, 3)), (4, 3), float)
+    with pytest.raises(epochstore.InvalidArgumentError, match=r"'sst'.*\(1, 3\)"):
+        write_dataset(container, xarray.Dataset({"sst": (("time", "x"), block)}))
+
+
+@pytest.mark.parametrize("marker", ["NA", "\u00e9tendu", b"NA"])
+def test_missing_text_gets_the_marker_of_its_variable(container, marker):
+    values = np.array([marker[:1], marker, None], object)
+    write_dataset(container, xarray.Dataset({"name": ("x", values, {"_FillValue": marker})}))
+    assert xarray.load_dataset(container)["name"].isnull().values.tolist() == [False, True, True]

@@ -208,15 +208,35 @@ def test_group_keeps_its_auxiliary_coordinates(container):
     assert list(xarray.load_dataset(container, group="nest").coords) == ["lat"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ValueError, reason="journal/bugs/datasets/nested-grid-prevents-tree.md"
-)
-def test_tree_opens_with_a_nested_grid_of_another_length(container):
+@pytest.mark.parametrize("epochs", [None, slice(None)])
+@pytest.mark.parametrize("dimension_names", [None, ["x"]])
+def test_tree_opens_with_a_nested_grid_of_another_length(container, dimension_names, epochs):
+    lengths = {"sst": 4, "nest/sst": 2, "nest/inner/sst": 2, "nest/other/sst": 4}
     with container.open_epoch(1) as epoch:
-        epoch.require_array("sst", 4)
-        epoch.require_array("nest/sst", 2)
+        for path, length in lengths.items():
+            epoch.require_array(path, length, dimension_names=dimension_names)[:] = length
+    with xarray.open_datatree(container, epochs=epochs) as tree:
+        name = tree["sst"].dims[-1]
+        for path, length in lengths.items():
+            assert tree[path].dims[-1] == (name if length == 4 else f"{name}_2")
+            assert tree[path].values.ravel().tolist() == [length] * length
+    assert list_pins(container) == []
+
+
+def test_nested_grid_keeps_its_coordinate(container):
+    with container.open_epoch(1) as epoch:
+        for path, length in ("x", 4), ("nest/x", 2):
+            epoch.require_array(path, length, dimension_names=[path])[:] = range(length, 2 * length)
+        epoch.require_array("nest/sst", 2, dimension_names=["nest/x"])[:] = [20, 30]
     with xarray.open_datatree(container) as tree:
-        assert tree["nest/sst"].shape == (2,)
+        assert tree["nest/sst"].sel(x_2=3) == 30
+
+
+def test_group_opens_with_a_scalar_that_has_the_name_of_a_dimension(container):
+    with container.open_epoch(1) as epoch:
+        epoch.require_array("nest/sst", 2, dimension_names=["time"])
+        epoch.require_array("nest/time", ())
+    assert xarray.load_dataset(container, group="nest")["sst"].dims == ("time_dim",)
 
 
 def test_bounds_inherit_the_units_of_their_own_epoch(container):

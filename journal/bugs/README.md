@@ -91,7 +91,9 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [An interrupt inside `open_checkpoint()` hung an MPI job's last checkpoint](client/interrupt-breaks-collective.md) |
 | fixed | [The second checkpoint of a server outage stopped the model](client/lookup-timeout-stops-model.md) |
 | fixed | [`run_queued_reads` succeeds without filling the destinations](client/queued-reads-succeed-without-data.md) |
+| fixed | [`run_queued_reads` succeeded while another thread was still making the read](client/queued-run-returns-before-data.md) |
 | fixed | [A stuck read waited for a server that answered other requests](client/read-waits-for-server-that-answers-others.md) |
+| fixed | [After one failure, `run_queued_reads` kept failing in a thread that did not queue again itself](client/requeued-reads-keep-failing.md) |
 | fixed | [`copy.copy` of a container failed](client/shallow-copy-of-container-fails.md) |
 | fixed | [A short silence aborted a checkpoint that was older than `unreachable_timeout`](client/short-outage-aborts-long-checkpoint.md) |
 | fixed | [A rollback ignored a signal while its servers were unreachable](client/signal-reaches-one-thread.md) |
@@ -186,7 +188,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | Status | Bug |
 |---|---|
 | open | [The engine and the exports disagreed on missing values and packing](datasets/exports-decoded-differently.md) |
-| open | [`open_datatree` fails for a nested grid](datasets/nested-grid-prevents-tree.md) |
+| open | [The check of a coordinate's order misses an array that the same epoch has written](datasets/order-check-misses-own-epoch.md) |
 | limit | [Times depended on the Dask chunks of a read](datasets/chunked-read-truncates-times.md) |
 | fixed | [An assignment stored masked elements as data](datasets/assignment-drops-masks.md) |
 | fixed | [Time bounds got the units of another NetCDF group](datasets/bounds-inherit-from-another-group.md) |
@@ -210,11 +212,13 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [The mount and the Zarr export gave a missing time the reference date](datasets/mount-invents-date.md) |
 | fixed | [Missing text was data in a `char` variable](datasets/mount-unmasks-missing-text.md) |
 | fixed | [`write_dataset` refused bounds with nanosecond resolution](datasets/nanosecond-bounds-refused.md) |
+| fixed | [`open_datatree` failed for a nested grid](datasets/nested-grid-prevents-tree.md) |
 | fixed | [`export_netcdf` replaced an intact file by one with zeros](datasets/netcdf-export-publishes-zeros.md) |
 | fixed | [`import_netcdf` committed values that the file never had](datasets/netcdf-import-of-changed-file.md) |
 | fixed | [`import_netcdf` committed wrong values from its copy of an open file](datasets/netcdf-import-reads-wrong-copy.md) |
 | fixed | [NetCDF conversions refused valid data, and kept a failed file's space](datasets/netcdf-refusals-and-leaked-space.md) |
 | fixed | [The netCDF4 package misreads a variable whose dimension is hidden by one of its group](datasets/netcdf4-misreads-hidden-dimension.md) |
+| fixed | [Four more ways in which a dataset relabelled the stored variables](datasets/order-check-misses-cases.md) |
 | fixed | [Concurrent `write_dataset` calls fail, a group loses its coordinates, and a history ignores Ctrl-C](datasets/ordinary-xarray-calls-fail.md) |
 | fixed | [The exact masking of packed integers missed markers](datasets/packed-integers-lose-marker.md) |
 | fixed | [Pickling blocked while the coordinators were paused](datasets/pickling-blocks-on-paused-nodes.md) |
@@ -222,6 +226,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A dataset with a reversed `lat` relabelled the stored variables](datasets/reordered-coordinate-relabels-variables.md) |
 | fixed | [A reversed time coordinate relabelled the stored variables](datasets/reordered-time-relabels-variables.md) |
 | fixed | [Rewriting `time` moved the stored `time_bnds` by 150 years](datasets/rewritten-time-moves-bounds.md) |
+| fixed | [`write_dataset` broadcast a short Dask block, and unmasked text that had its own marker](datasets/short-block-is-broadcast.md) |
 | fixed | [Undecoded bounds kept units that the user had corrected](datasets/undecoded-bounds-keep-stale-units.md) |
 | fixed | [A time variable with unwritten elements made `open_dataset` fail](datasets/unwritten-time-prevents-open.md) |
 | fixed | [`write_dataset` stored 7.5 s as 7,500 s](datasets/verification-multiplies-durations.md) |
@@ -236,7 +241,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [The mount crashes, fails or blocks, and CDO cannot read groups](files/mount-fails-for-ordinary-data.md) |
+| open | [A classic NetCDF file with uncounted records can still be stored](files/uncounted-records-are-stored.md) |
 | limit | [`put-files` committed a half-written file whose writer no lease revealed](files/put-files-unseen-writer.md) |
 | fixed | [An abort made equal shared copies count as different](files/abort-makes-copies-different.md) |
 | fixed | [A rank whose `add_files` had no paths committed half a checkpoint](files/add-files-without-paths.md) |
@@ -255,6 +260,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A killed `get-files` left files of two checkpoints](files/killed-get-files-mixes-checkpoints.md) |
 | fixed | [The staged files of a killed launch left no space for any relaunch](files/killed-move-fills-drive.md) |
 | fixed | [After a killed `restore_files`, a job on other hosts committed no checkpoint](files/killed-restore-blocks-checkpoints.md) |
+| fixed | [The mount crashed, failed or blocked, and CDO could not read groups](files/mount-fails-for-ordinary-data.md) |
 | fixed | [A failed read of a mounted classic NetCDF file gave zeros](files/mount-short-read-gives-zeros.md) |
 | fixed | [The mount showed an earlier checkpoint's files](files/mount-shows-earlier-files.md) |
 | fixed | [A test's `mpiexec` sometimes failed after its ranks had succeeded](files/mpiexec-fails-at-end-of-input.md) |
@@ -381,6 +387,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [`put` stored standard input for the value `++`, and `ls` printed different attributes alike](operations/command-line-changes-values.md) |
 | fixed | [A host list drops hosts after a comment, and `node add` replaces a linked config](operations/config-input-loses-hosts-and-links.md) |
 | fixed | [A drive mounted at `data/NODE` beside the config escapes the check for unmounted drives](operations/default-directory-on-unmounted-drive.md) |
+| fixed | [An empty `--config` or `--directory` selected the cluster of `EPOCHSTORE_CONFIG`](operations/empty-path-selects-default-cluster.md) |
 | fixed | [Machines with one short host name were taken for one machine](operations/equal-short-host-names.md) |
 | fixed | [A failed drive had no alert once its replicas were rebuilt](operations/failed-drive-ends-all-alerts.md) |
 | fixed | [A changed failure_domain was ignored unless the address changed too](operations/failure-domain-change-ignored.md) |

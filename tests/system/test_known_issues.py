@@ -201,13 +201,6 @@ def test_reader_releases_its_pin_after_its_credential_has_ended(container, outpu
         require(False, error)
 
 
-@expect_failure(reason="journal/bugs/files/mount-fails-for-ordinary-data.md")
-def test_mount_accepts_many_attributes(container, output_directory):
-    with container.open_epoch(1) as epoch:
-        epoch.attrs.update({f"a{index}": index for index in range(66_000)})
-    require(has_succeeded("mount", container.name, output_directory, "--", "true"), "it failed")
-
-
 @expect_failure(reason="journal/bugs/operations/metrics-scale-with-containers.md")
 def test_scrape_does_not_call_the_leader_per_container(start_cluster):
     client = start_cluster(3)
@@ -277,3 +270,16 @@ def test_coded_read_times_out_without_enough_members(start_cluster):
             assert process.stdout.readline() == "timeout\n"
         finally:
             os.kill(pids[2], signal.SIGKILL)
+
+
+@expect_failure(reason="journal/bugs/files/uncounted-records-are-stored.md")
+def test_small_uncounted_record_is_refused(container, output_directory):
+    source = """if True:
+        import netCDF4, os
+        file = netCDF4.Dataset("restart.nc", "w", format="NETCDF3_64BIT_OFFSET")
+        file.createDimension("time", None), file.createDimension("cell", 6000)
+        file.createVariable("state", "f8", ("time", "cell"))[0] = 1
+        os._exit(0)
+    """
+    run_command(sys.executable, "-c", source, cwd=output_directory)
+    require(not has_succeeded("put-files", container.name, output_directory), "it committed")

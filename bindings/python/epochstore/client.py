@@ -11,7 +11,7 @@ from typing import Any, Literal, NamedTuple, Self
 
 from . import _core
 from ._commit_future import mark_awaited_failures
-from ._container_handle import ContainerHandle
+from ._container_handle import ContainerHandle, DatasetState
 from ._conversion import check_optional_unsigned, check_unsigned
 from ._lazy_handle import HandleOwner
 from .checkpointer import Checkpointer
@@ -46,7 +46,8 @@ class Container(ContainerHandle):
         self, client: "Client", name: str, identity: str, handle: _core.Container | None = None
     ) -> None:
         source = handle or functools.partial(client._reopen_container, name, identity)
-        super().__init__(source, name, identity, client._key.cluster_identity)
+        dataset_state = client._dataset_states.setdefault(identity, DatasetState())
+        super().__init__(source, name, identity, client._key.cluster_identity, dataset_state)
         self._client = client
         self._pickled_epoch = 0  # The observed epoch of the container that this is a copy of.
 
@@ -336,6 +337,7 @@ class Client(HandleOwner[_core.Client]):
         self._is_connection_shared = handle is None
         # By container identity, for a shared connection.
         self._container_handles: dict[str, _core.Container] = {}
+        self._dataset_states = weakref.WeakValueDictionary[str, DatasetState]()  # By identity.
 
     def create_container(
         self,

@@ -72,9 +72,9 @@ def write_dataset(
         write_schema(epoch, schema, _SLAB_BYTES)
         return None
     coordinate_names = frozenset(map(str, dataset.coords))
-    return _commit_schema(
-        DatasetCommit(epoch, schema, _SLAB_BYTES, coordinate_names, read_epoch, overwrite)
-    )
+    commit = DatasetCommit(epoch, schema, _SLAB_BYTES, coordinate_names, read_epoch, overwrite)
+    with epoch._dataset_state.commit_lock:
+        return _commit_schema(commit)
 
 
 def _commit_schema(commit: DatasetCommit) -> CommitResult:

@@ -386,7 +386,7 @@ class Epoch:
         with self._lock:
             self._handle.abort(reason, None)
             self._is_aborted = True
-            self._container._undecided_coordinates.pop(self.number, None)
+            self._container._dataset_state.undecided_coordinates.pop(self.number, None)
 
     def __enter__(self) -> Self:
         return self
@@ -439,7 +439,10 @@ class Epoch:
         self._is_finished = True
 
     def _check_dimensions(self) -> None:
-        if not self._dataset_dimensions or not self._declares_all_arrays:
+        if (
+            not (self._dataset_dimensions or self._misordered_arrays)
+            or not self._declares_all_arrays
+        ):
             return
         entries = self._read_stored_state(self._handle.list_arrays)
         if entries is None:
@@ -449,8 +452,9 @@ class Epoch:
         if self._misordered_arrays:
             name, coordinate = min(self._misordered_arrays.items())
             raise InvalidArgumentError(
-                f"a dataset has reordered the coordinate {coordinate!r}, which would relabel the "
-                f"elements of variable {name!r}; replace or delete that in the same epoch"
+                f"a dataset has reordered the coordinate {coordinate!r} or changed its dimensions, "
+                f"which would relabel the elements of variable {name!r}; replace or delete that in "
+                "the same epoch, or drop the coordinate from the dataset"
             )
 
     def _read_stored_state(self, read: Callable[[], _Result]) -> _Result | None:
@@ -518,7 +522,7 @@ class Epoch:
         self.commit()
 
     def _abort_quietly(self, reason: str) -> None:
-        self._container._undecided_coordinates.pop(self.number, None)
+        self._container._dataset_state.undecided_coordinates.pop(self.number, None)
         # If the abort is not delivered, the epoch still aborts after writer_timeout.
         if self._lock.acquire(timeout=CLEANUP_TIMEOUT_SECONDS):
             try:

@@ -1,4 +1,4 @@
-"""Finds the stored arrays whose elements a reordered coordinate variable would relabel."""
+"""Finds the stored arrays whose elements a changed coordinate variable would relabel."""
 
 import contextlib
 from typing import Any, NamedTuple
@@ -14,6 +14,8 @@ from .time_decoding import decode_like_engine, unify_date_types
 
 # A larger Dask array is computed only for a comparison, and not recorded for later datasets.
 _MAX_COMPUTED_BYTES = 16 << 20
+# Far less than the offset of a staggered grid, which has other labels.
+_MAX_ERROR_PER_SPACING = 0.05
 
 
 class _Coordinate(NamedTuple):
@@ -24,6 +26,19 @@ class _Coordinate(NamedTuple):
 
 def _is_index(name: str, dimensions: tuple[str, ...]) -> bool:
     return [path.rpartition("/")[2] for path in dimensions] == [name.rpartition("/")[2]]
+
+
+def _join_characters(coordinate: _Coordinate) -> _Coordinate:
+    """A NetCDF `char` variable has the characters of each label along its last dimension."""
+    dimensions, attributes, encoded = coordinate
+    characters = np.ascontiguousarray(encoded)
+    return _Coordinate(
+        dimensions[:-1], attributes, characters.view(f"S{encoded.shape[-1]}")[..., 0]
+    )
+
+
+def _has_characters(data: Any) -> bool:
+    return bool(data.dtype == "S1" and len(data.shape) > 1 and data.shape[-1] > 0)
 
 
 def read_coordinates(schema: Schema) -> dict[str, _Coordinate]:
@@ -40,23 +55,37 @@ def read_coordinates(schema: Schema) -> dict[str, _Coordinate]:
         is_listed = name.rpartition("/")[2] in references or variable.layout.get(
             "is_global_coordinate"
         )
-        if _is_index(name, dimensions) or (is_listed and dimensions):
+        has_characters = _has_characters(data) and not variable.layout.get("is_single_bytes")
+        if is_listed or _is_index(name, dimensions[:-1] if has_characters else dimensions):
             if not hasattr(data, "dask") or data.nbytes <= _MAX_COMPUTED_BYTES:
                 data = np.array(data[tuple(slice(0, length) for length in data.shape)])
-            coordinates[name] = _Coordinate(dimensions, variable.attributes, data)
+            coordinate = _Coordinate(dimensions, variable.attributes, data)
+            coordinates[name] = _join_characters(coordinate) if has_characters else coordinate
     return coordinates
 
 
 def find_misordered_arrays(
     epoch: Epoch, schema: Schema, coordinates: dict[str, _Coordinate]
 ) -> dict[str, str]:
-    """Returns, by array name, the coordinate that `schema` reorders without that array."""
+    """Returns, by array name, the coordinate that `schema` changes without that array."""
     checked = {name: _list_checked_dimensions(schema, coordinates, name) for name in coordinates}
-    if not any(checked.values()):
+    auxiliary = {name for name, item in coordinates.items() if not _is_index(name, item.dimensions)}
+    if not auxiliary and not any(checked.values()):
         return {}
     arrays = [ArrayDescription(*entry) for entry in epoch._handle.list_arrays()]
     other_arrays = [array for array in arrays if array.name not in schema.variables]
-    result = {}
+    # A selection such as isel(z=0) keeps the coordinate, but not along its own dimension.
+    replaced_indexes = {
+        stored.dimension_names[0]: stored.name
+        for stored in arrays
+        if stored.name in auxiliary
+        and _is_index(stored.name, stored.dimension_names[: stored.ndim - _has_characters(stored)])
+    }
+    result = {
+        array.name: replaced_indexes[dimension]
+        for array in other_arrays
+        for dimension in replaced_indexes.keys() & array.dimension_names
+    }
     for name in sorted(checked.keys() & {array.name for array in arrays}):
         if not any(checked[name].intersection(array.dimension_names) for array in other_arrays):
             continue
@@ -95,7 +124,7 @@ def _list_checked_dimensions(
 
 def record_coordinates(epoch: Epoch, coordinates: dict[str, _Coordinate]) -> None:
     """Later datasets cannot read them from the servers until `epoch` has committed."""
-    by_epoch = epoch._container._undecided_coordinates
+    by_epoch = epoch._container._dataset_state.undecided_coordinates
     for number in by_epoch.copy():
         if number <= epoch._container._handle.get_observed_epoch():
             by_epoch.pop(number, None)
@@ -106,7 +135,7 @@ def record_coordinates(epoch: Epoch, coordinates: dict[str, _Coordinate]) -> Non
 
 def _list_previous_coordinates(epoch: Epoch, name: str) -> list[_Coordinate]:
     """An undecided epoch may commit or abort, so its order and the stored one both count."""
-    by_epoch = epoch._container._undecided_coordinates.copy()
+    by_epoch = epoch._container._dataset_state.undecided_coordinates.copy()
     recorded = {number: item[name] for number, item in by_epoch.items() if name in item}
     if epoch.number in recorded:
         return [recorded[epoch.number]]
@@ -122,6 +151,8 @@ def _list_previous_coordinates(epoch: Epoch, name: str) -> list[_Coordinate]:
 
 def _list_reordered_axes(name: str, first: _Coordinate, second: _Coordinate) -> list[int]:
     """Equal labels can be stored as different numbers, such as times since another date."""
+    if _has_characters(first.encoded) and len(first.dimensions) > len(second.dimensions):
+        first = _join_characters(first)
     previous, shape = first.encoded, second.encoded.shape
     if sorted(first.dimensions) == sorted(set(second.dimensions)):
         previous = previous.transpose([first.dimensions.index(item) for item in second.dimensions])
@@ -145,7 +176,8 @@ def _list_permuted_axes(first: NDArray[Any], second: NDArray[Any]) -> list[int]:
     """If both have the same values in different orders, returns the axes along which they moved."""
     if first.dtype.kind == second.dtype.kind == "f":
         dtype = min(first.dtype, second.dtype, key=lambda item: item.itemsize)
-        first, second = first.astype(dtype), second.astype(dtype)
+        first = first.astype(dtype)
+        second = _remove_rounding_errors(second.astype(dtype), first)
     if _are_equal(first, second) or not _are_equal(np.sort(first, None), np.sort(second, None)):
         return []
 
@@ -157,6 +189,16 @@ def _list_permuted_axes(first: NDArray[Any], second: NDArray[Any]) -> list[int]:
         axis for axis in axes if not _are_equal(sort_slices(first, axis), sort_slices(second, axis))
     ]
     return moved or list(axes)
+
+
+def _remove_rounding_errors(labels: NDArray[Any], reference: NDArray[Any]) -> NDArray[Any]:
+    """Returns the values of `reference` in the order of `labels`, if they differ by rounding."""
+    order, values = np.argsort(labels, None), np.sort(reference, None)
+    spacings = np.diff(np.unique(values[np.isfinite(values)]))
+    tolerance = spacings.min() * _MAX_ERROR_PER_SPACING if spacings.size else 0
+    if not np.allclose(labels.ravel()[order], values, rtol=0, atol=tolerance, equal_nan=True):
+        return labels
+    return values[np.argsort(order)].reshape(labels.shape)
 
 
 def _are_equal(first: NDArray[Any], second: NDArray[Any]) -> bool:

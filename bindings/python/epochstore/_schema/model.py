@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 
 from .. import _core
 from .._conversion import RESERVED_PREFIX, decode_attribute, encode_attribute, encode_dtype
+from .._dimensions import make_unique_name
 from ..errors import InvalidArgumentError, NotFoundError
 from ..reader import ArrayReader, Snapshot
 
@@ -341,6 +342,10 @@ def _shorten_names(schema: Schema) -> None:
     paths = {path for variable in schema.variables.values() for path in variable.dimensions}
     counts = collections.Counter(path.rpartition("/")[2] for path in paths)
     names = {path: name for path in paths if counts[name := path.rpartition("/")[2]] == 1}
+    ranks = {path.rpartition("/")[2]: item.data.ndim for path, item in schema.variables.items()}
+    for path, name in names.items():
+        if ranks.get(name) == 0:  # xarray refuses a dimension with the name of a scalar.
+            names[path] = make_unique_name(f"{name}_dim", {*ranks, *paths, *names.values()})
     for variable in schema.variables.values():
         variable.dimensions = tuple(names.get(path, path) for path in variable.dimensions)
     schema.dimensions = {

@@ -3,9 +3,10 @@
 import contextlib
 import multiprocessing
 import os
+import posixpath
 import uuid
 import weakref
-from collections.abc import Iterable, Mapping
+from collections.abc import Hashable, Iterable, Mapping
 from typing import Any
 
 import xarray
@@ -13,6 +14,7 @@ from xarray.backends import BackendEntrypoint
 from xarray.backends.common import datatree_from_dict_with_io_cleanup
 
 from .._dask_process import is_in_dask_task
+from .._dimensions import make_unique_name
 from .._lifetime import CLEANUP_TIMEOUT_SECONDS, run_cleanup
 from .._schema.model import join_path, list_groups, read_snapshot_schema
 from ..client import Client, Container, connect, resolve_config_path
@@ -185,7 +187,28 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
 
     def open_datatree(self, filename_or_obj: Any, **options: Any) -> xarray.DataTree:
         datasets = self.open_groups_as_dict(filename_or_obj, **options)
-        return datatree_from_dict_with_io_cleanup(datasets)
+        return datatree_from_dict_with_io_cleanup(_rename_conflicting_dimensions(datasets))
+
+
+def _rename_conflicting_dimensions(
+    datasets: Mapping[str, xarray.Dataset],
+) -> dict[str, xarray.Dataset]:
+    """A tree needs one length per name along each path. `datasets` lists parents first."""
+    result = {}
+    inherited_sizes: dict[str, dict[Hashable, int]] = {}
+    for path, dataset in datasets.items():
+        sizes = inherited_sizes.get(posixpath.dirname(path), {})
+        used_names = {str(name) for name in (*dataset.variables, *dataset.sizes)}
+        new_names = {}
+        for name, length in dataset.sizes.items():
+            if sizes.get(name, length) != length:
+                other_names = {str(other) for other, size in sizes.items() if size != length}
+                new_names[name] = make_unique_name(f"{name}_{length}", used_names | other_names)
+                used_names.add(new_names[name])
+        result[path] = dataset.rename(new_names) if new_names else dataset
+        result[path].set_close(dataset._close)
+        inherited_sizes[path] = sizes | dict(result[path].sizes)
+    return result
 
 
 def _open_source(source: Any, config_path: str | os.PathLike[str] | None) -> Container | Snapshot:

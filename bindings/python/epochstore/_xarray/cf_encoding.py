@@ -132,6 +132,15 @@ def _select_valid_values(variable: xarray.Variable) -> NDArray[Any]:
     return np.asarray(variable.values[variable.notnull().values], variable.dtype)
 
 
+def _check_block(name: str, block: NDArray[Any], block_info: Any) -> NDArray[Any]:
+    """Dask does not check what a task returns, and a write would broadcast it."""
+    if np.shape(block) != (shape := block_info[None]["chunk-shape"]):
+        raise InvalidArgumentError(
+            f"variable {name!r} has a Dask block of shape {np.shape(block)}; expected {shape}"
+        )
+    return _fill_masked_block(name, block)
+
+
 def _fill_masked_block(name: str, block: NDArray[Any]) -> NDArray[Any]:
     """xarray replaces masked elements by NaN or NaT in a NumPy array, but not in a Dask block."""
     mask = np.ma.getmask(block)
@@ -148,9 +157,9 @@ def _fill_masked_block(name: str, block: NDArray[Any]) -> NDArray[Any]:
 
 def _encode_variable(name: str, variable: xarray.Variable, slab_bytes: int) -> Variable:
     if variable.chunks is not None and variable.dtype.kind in "biufcmMS":
-        fill = functools.partial(_fill_masked_block, name)
+        check = functools.partial(_check_block, name)
         meta = np.asarray(variable.data._meta)
-        variable = variable.copy(data=variable.data.map_blocks(fill, meta=meta))
+        variable = variable.copy(data=variable.data.map_blocks(check, meta=meta))
     if variable.dtype.kind in "OSTU" and not _is_time(variable):
         numbers = _convert_number_objects(name, variable)
         if numbers is None:
@@ -272,10 +281,16 @@ def _encode_strings(name: str, variable: xarray.Variable) -> Variable:
     if any(item.endswith(b"\0") for item in items):
         raise InvalidArgumentError(f"a value of {subject} ends with NUL, which is the padding byte")
 
-    marker = ""
+    marker = b""
     if not is_valid.all():
-        marker = make_unique_name("", {item.decode("latin-1") for item in items})
-        attributes["_FillValue"] = marker if is_text else marker.encode()
+        own_marker = attributes.get("_FillValue")
+        if isinstance(own_marker, str) and is_text:
+            marker = encode_text(f"the _FillValue of {subject}", own_marker)
+        elif isinstance(own_marker, bytes) and not is_text:
+            marker = own_marker
+        else:
+            marker = make_unique_name("", {item.decode("latin-1") for item in items}).encode()
+            attributes["_FillValue"] = marker.decode() if is_text else marker
     # xarray would decode the last dimension of an array of width 1 as the characters of a string.
     width = max(2, len(marker), max(map(len, items), default=0))
     values = np.full(objects.shape, marker, f"S{width}")
