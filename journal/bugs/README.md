@@ -23,13 +23,13 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [A job's second collective rollback fences it, if it has several writers but not rank 0](archives/second-rollback-fences-own-job.md) |
 | fixed | [Without `force`, the API's rollback fenced a live writer](archives/api-rollback-fences-live-writer.md) |
 | fixed | [A collective rollback fenced its own job](archives/collective-rollback-fences-own-job.md) |
 | fixed | [Two mounts that started together on one directory gave one job the other's container](archives/concurrent-mounts-stack.md) |
 | fixed | [A catch-up or rebuild blocked all commits if disks were slower than links](archives/copies-starve-writers.md) |
 | fixed | [A clone or import makes a current field count as outdated](archives/copy-loses-write-epochs.md) |
 | fixed | [A rollback, clone or import of a partly written array needs more space than its source](archives/copy-of-partly-written-array-exceeds-quota.md) |
+| fixed | [A run that had not written last could undo a rollback](archives/earlier-run-undoes-rollback.md) |
 | fixed | [`export` confirmed an archive that was not on the disk, or was another cluster's](archives/export-confirms-unsynced-archive.md) |
 | fixed | [`export_netcdf` raised `TypeError` for byte strings with a list of markers](archives/export-fails-on-list-of-byte-markers.md) |
 | fixed | [The last process of an export missed damage that keeps a file's size and times](archives/export-silent-damage-between-ranks.md) |
@@ -47,6 +47,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A repeated export completed an archive that another of its processes had found damaged](archives/repeated-export-republishes-damage.md) |
 | fixed | [A successful rollback had another run's objects](archives/rollback-includes-lower-epoch.md) |
 | fixed | [A rollback did not fence a job whose opening process had exited](archives/rollback-misses-run-with-exited-opener.md) |
+| fixed | [A job's second collective rollback fenced it, if it had several writers but not rank 0](archives/second-rollback-fences-own-job.md) |
 | fixed | [A signal interrupted only one thread of a copy](archives/signal-interrupts-one-copy-thread.md) |
 | fixed | [The simulator's rollback planned its copy inside the open epoch](archives/simulated-rollback-plans-in-open-epoch.md) |
 | fixed | [A slow listing aborted a parallel rollback](archives/slow-listing-aborts-parallel-rollback.md) |
@@ -56,7 +57,6 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [A coded read can outlast `unreachable_timeout` if a third member is silent or has a failing disk](client/coded-read-ignores-timeout.md) |
 | open | [A coded restart waits for its slowest servers, and repeats its requests under overload](client/coded-restart-waits-for-slow-servers.md) |
 | open | [A failed allocation inside a call aborted the process](client/failed-allocation-aborts-process.md) |
 | open | [A slow reader of large chunks delays other readers, or is disconnected until it fails](client/slow-reader-delays-others.md) |
@@ -73,6 +73,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A signal handler or a second thread crashed a checkpointer](client/checkpointer-reentrancy-crash.md) |
 | fixed | [A process that a daemon thread had forked aborted its own epoch](client/child-of-daemon-thread-aborts-its-epoch.md) |
 | fixed | [A client kept the state of every deleted container](client/client-keeps-deleted-containers.md) |
+| fixed | [A coded read could outlast `unreachable_timeout` if a third member was silent or had a failing disk](client/coded-read-ignores-timeout.md) |
 | fixed | [A pending commit's future hung in a forked child](client/commit-future-hangs-in-forked-child.md) |
 | fixed | [Copies of a client lost what distinguished the original](client/copies-of-clients.md) |
 | fixed | [A key of a deleted container read as absent](client/deleted-container-reads-as-absent-key.md) |
@@ -144,8 +145,6 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [Open epochs and pinned snapshots block while the coordinators are down](coordinators/outage-blocks-open-epochs.md) |
-| open | [Pipelined small commits take 150 ms each](coordinators/pipelined-commits-wait.md) |
 | open | [If most ranks are restarted, a paused one costs `stall_timeout`](coordinators/restarted-majority-hides-paused-rank.md) |
 | limit | [An inherited commit blocked readers while a drive hung](coordinators/inherited-commit-blocks-readers.md) |
 | fixed | [Epochs behind a paused writer delay the commits of other containers](coordinators/blocked-epochs-take-seal-slots.md) |
@@ -167,6 +166,8 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [One fault during the addition of coordinators stopped the cluster](coordinators/one-fault-stops-an-addition.md) |
 | fixed | [One user's pins or epoch number blocked the writer](coordinators/one-user-blocks-the-writer.md) |
 | fixed | [Runs in another container disabled `writer_timeout`](coordinators/other-container-disables-writer-timeout.md) |
+| fixed | [Open epochs and pinned snapshots blocked while the coordinators were down](coordinators/outage-blocks-open-epochs.md) |
+| fixed | [Pipelined small commits took 150 ms each](coordinators/pipelined-commits-wait.md) |
 | fixed | [A queued epoch committed on the reports of failed drives, and blocked readers](coordinators/queued-epoch-blocks-readers.md) |
 | fixed | [A queued epoch counted a copy on a failed drive](coordinators/queued-epoch-counts-failed-drive.md) |
 | fixed | [`node remove` skipped the drain directly after an election](coordinators/removal-after-election-skips-drain.md) |
