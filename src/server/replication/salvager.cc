@@ -7,6 +7,7 @@
 #include "common/id_vector.h"
 #include "common/lookup.h"
 #include "protocol/blocked_history.h"
+#include "protocol/cluster_version.h"
 #include "server/replication/part_stream.h"
 #include "server/replication/transfer_requests.h"
 
@@ -74,6 +75,7 @@ Result<std::unique_ptr<storage::Export>> open_salvage_stream(ServerContext& cont
                       replica.group, replica.container);
   }
   const wire::GroupHistory& history = container->get_history(replica.group);
+  request.sends_origins = allows_protocol_9(context.cluster.get_map());
   request.digest_floor = history.digest_floor();
   for (const auto& commit : history.digests()) {
     request.commit_digests[commit.epoch()] = decode_digest(commit.digest());
@@ -118,7 +120,7 @@ Task<Result<Salvager::Copy>> Salvager::run_attempt(Attempt& attempt) {
   if (slot) request.mutable_open_transfer()->set_slot(*slot);
   request.mutable_open_transfer()->set_omits_coded_keys(attempt.omits_coded_keys);
   co_await open_streams(attempt, request);
-  CO_RETURN_IF_ERROR(select_current_streams(attempt));
+  CO_RETURN_IF_ERROR(check_loss_counts(attempt));
 
   TaskScope tasks;
   // The merge does not read a stream with few records for long periods.
@@ -137,17 +139,14 @@ void Salvager::cancel_stream(const Stream& stream) {
                                  FailurePolicy::kFailFast);
 }
 
-// A replica that has missed the acceptance of a loss has data that later commits did not delete.
-Status Salvager::select_current_streams(Attempt& attempt) {
+// A replica that has missed the acceptance of a loss takes a full copy instead.
+Status Salvager::check_loss_counts(const Attempt& attempt) {
   const uint64_t own_count = attempt.local_stream->get_range().loss_count;
-  const bool is_outdated = std::ranges::any_of(
-      attempt.streams, [&](const Stream& stream) { return stream.loss_count > own_count; });
-  std::erase_if(attempt.streams, [&](const Stream& stream) {
-    if (!is_outdated && stream.loss_count == own_count) return false;
-    cancel_stream(stream);
-    return true;
-  });
-  if (!is_outdated) return {};
+  if (std::ranges::none_of(attempt.streams,
+                           [&](const Stream& stream) { return stream.loss_count > own_count; })) {
+    return {};
+  }
+  for (const Stream& stream : attempt.streams) cancel_stream(stream);
   return make_error(ErrorCode::kUnavailable, "another member of group {} has an accepted loss",
                     attempt.replica.group);
 }
@@ -215,14 +214,23 @@ Task<Result<Buffer>> Salvager::admit_part(Attempt& attempt, Task<Result<Buffer>>
   co_return part;
 }
 
-std::vector<storage::SalvageMerger::PartReader> Salvager::make_readers(Attempt& attempt) {
+storage::SalvageMerger Salvager::make_merger(Attempt& attempt, std::set<std::string> objects) {
+  const uint64_t own_count = attempt.local_stream->get_range().loss_count;
+  const auto make_reader = [&](Stream& stream) {
+    return [this, &attempt, &stream] { return admit_part(attempt, read_part(stream)); };
+  };
   std::vector<storage::SalvageMerger::PartReader> readers;
   readers.emplace_back([&] {
     return admit_part(attempt, attempt.local_stream->read_part(context_.limits.part_bytes));
   });
-  for (Stream& stream : attempt.streams)
-    readers.emplace_back([&] { return admit_part(attempt, read_part(stream)); });
-  return readers;
+  for (Stream& stream : attempt.streams) {
+    if (stream.loss_count == own_count) readers.emplace_back(make_reader(stream));
+  }
+  storage::SalvageMerger merger(attempt.replica.group, std::move(readers), std::move(objects));
+  for (Stream& stream : attempt.streams) {
+    if (stream.loss_count < own_count) merger.add_outdated_source(make_reader(stream));
+  }
+  return merger;
 }
 
 Task<Result<Salvager::Copy>> Salvager::merge_streams(Attempt& attempt) {
@@ -233,7 +241,7 @@ Task<Result<Salvager::Copy>> Salvager::merge_streams(Attempt& attempt) {
   if (!attempt.awaited_servers.empty()) acceptance.reset();
   if (acceptance) objects.insert(acceptance->objects().begin(), acceptance->objects().end());
 
-  storage::SalvageMerger merger(replica.group, make_readers(attempt), std::move(objects));
+  storage::SalvageMerger merger = make_merger(attempt, std::move(objects));
   if (acceptance) {
     for (const auto& absence : acceptance->absences()) {
       for (const std::string& object : absence.objects())

@@ -45,11 +45,11 @@ class Salvager {
   Task<Result<Copy>> run_attempt(Attempt& attempt);
   Task<> open_streams(Attempt& attempt, const wire::Message& request);
   void cancel_stream(const Stream& stream);
-  Status select_current_streams(Attempt& attempt);
+  Status check_loss_counts(const Attempt& attempt);
   Task<Result<Buffer>> read_part(Stream& stream);
   // Runs `read`. Only one attempt at a time may hold the copies of a large value.
   Task<Result<Buffer>> admit_part(Attempt& attempt, Task<Result<Buffer>> read);
-  std::vector<storage::SalvageMerger::PartReader> make_readers(Attempt& attempt);
+  storage::SalvageMerger make_merger(Attempt& attempt, std::set<std::string> objects);
   // Fails with kDataLost if the copy would be incomplete, unless the operator has accepted that.
   Task<Result<Copy>> merge_streams(Attempt& attempt);
   Status report_loss(const Attempt& attempt, const storage::SalvageLoss& loss);

@@ -41,6 +41,7 @@ struct SalvageRequest {
   // The stream only names the keys that it could send as fragments, which saves fetching k
   // fragments of each record. The member that merges takes them from its own stream.
   bool omits_coded_keys = false;
+  bool sends_origins = false;  // And withheld records. A merger of release 0.9.0 knows neither.
 };
 
 // The source of a transfer; it keeps its segments alive.

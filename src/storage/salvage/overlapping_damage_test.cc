@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -453,21 +452,104 @@ TEST(OverlappingDamageTest, RandomDamageOfIndependentlyAggregatedStoresLosesNoCo
   EXPECT_GT(check_random_histories(/*index_copy_loss_probability=*/0), get_seed_count() / 2);
 }
 
-// The first store has lost one segment with its index copy, and the others another without it.
-TEST(OverlappingDamageTest, KnownIssueMemberWithAGapSuppliesARecordThatOthersIndex) {
+// Empties the segments that contain `payload`. With `has_gap`, their index copies are lost too.
+void lose_payload(Group& group, size_t store_index, const std::string& payload, bool has_gap) {
+  group.index_copy_loss_probability = has_gap ? 1 : 0;
+  group.edit_segments(store_index, [&](const disk::SegmentInfo& /*info*/, std::string& contents) {
+    if (contents.find(payload.substr(0, 1000)) != std::string::npos) contents.clear();
+  });
+}
+
+TEST(OverlappingDamageTest, MemberWithAGapSuppliesAWriteThatOthersIndex) {
   Group group(/*seed=*/1, /*segment_bytes=*/16 << 10);
   const std::array values = {std::string(20'000, 'a'), std::string(20'000, 'b')};
   group.commit_records({make_write(0, values[0]), make_write(20'000, values[1])});
-  for (const size_t index : {0, 1, 2}) {
-    group.index_copy_loss_probability = index == 0 ? 1 : 0;
-    group.edit_segments(index, [&](const disk::SegmentInfo& /*info*/, std::string& contents) {
-      if (contents.find(values[index == 0 ? 0 : 1].substr(0, 1000)) != std::string::npos) {
-        contents.clear();
-      }
-    });
+  for (const size_t index : {0, 1, 2}) lose_payload(group, index, values[index != 0], index == 0);
+  EXPECT_TRUE(group.salvage_stores().extents.empty());
+  EXPECT_TRUE(group.read_array(1, {0, 40'000}) == values[0] + values[1]);
+}
+
+TEST(OverlappingDamageTest, MemberWithAGapSuppliesAValueThatOthersIndex) {
+  for (const size_t size : {size_t{20'000}, size_t{3} * kSalvageWindowBytes}) {
+    Group group(/*seed=*/1, /*segment_bytes=*/16 << 10);
+    const std::array values = {generate_bytes(group.random, size),
+                               generate_bytes(group.random, size)};
+    group.commit_records({{RecordKind::kPut, kPutObject, "a", {}, values[0]},
+                          {RecordKind::kPut, kPutObject, "b", {}, values[1]}});
+    for (const size_t index : {0, 1, 2}) lose_payload(group, index, values[index != 0], index == 0);
+    ASSERT_TRUE(group.salvage_stores().extents.empty()) << size;
+    EXPECT_TRUE(group.read_value("a") == values[0] && group.read_value("b") == values[1]) << size;
   }
-  const bool has_loss = !group.salvage_stores().extents.empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_loss), "has_loss");
+}
+
+// Every store lacks one of two versions from one epoch, and only the first still has the other.
+TEST(OverlappingDamageTest, MemberWithAGapSuppliesNoOverwrittenRecord) {
+  const std::array values = {std::string(20'000, 'a'), std::string(20'000, 'b')};
+  for (const bool is_value : {false, true}) {
+    for (const size_t lost_index : {0, 1}) {
+      Group group(/*seed=*/1, /*segment_bytes=*/16 << 10);
+      const auto make_record = [&](const std::string& value) {
+        return is_value ? OwnedRecord{RecordKind::kPut, kPutObject, "a", {}, value}
+                        : make_write(0, value);
+      };
+      group.commit_records({make_record(values[0]), make_record(values[1])});
+      const OwnedRecord visible =
+          std::ranges::max(group.committed_records, {}, &OwnedRecord::order);
+      for (const size_t index : {0, 1, 2}) {
+        lose_payload(group, index, values[lost_index], /*has_gap=*/index == 0);
+        if (index != 0) lose_payload(group, index, values[1 - lost_index], /*has_gap=*/false);
+      }
+      EXPECT_EQ(group.salvage_stores().extents.empty(), visible.payload != values[lost_index])
+          << is_value << lost_index;
+    }
+  }
+}
+
+TEST(OverlappingDamageTest, OutdatedDiskSuppliesOnlyTheUnreadableRecords) {
+  Group group(/*seed=*/1, /*segment_bytes=*/16 << 10);
+  const std::array values = {std::string(20'000, 'a'), std::string(20'000, 'b'),
+                             std::string(20'000, 'c'), std::string(20'000, 'd')};
+  group.commit_records(
+      {make_write(0, values[0]), {RecordKind::kPut, kPutObject, "b", {}, values[1]}});
+  group.commit_records({make_write(20'000, values[2])});
+  group.keep_outdated_disk(0);
+  const auto lose_everywhere = [&](const std::string& payload) {
+    for (const size_t index : {0, 1, 2}) lose_payload(group, index, payload, /*has_gap=*/false);
+  };
+  lose_everywhere(values[2]);
+  ASSERT_FALSE(group.salvage_stores().extents.empty());
+
+  group.uses_outdated_disk = true;
+  lose_everywhere(values[0]);
+  lose_everywhere(values[1]);
+  EXPECT_TRUE(group.salvage_stores().extents.empty());
+  EXPECT_TRUE(group.read_array(2, {0, 20'000}) == values[0]);
+  EXPECT_TRUE(group.read_value("b") == values[1]);
+  EXPECT_EQ(group.read_array(2, {20'000, 1}), "data_lost");
+
+  group.commit_records({make_write(0, values[3])});
+  lose_everywhere(values[3]);
+  EXPECT_FALSE(group.salvage_stores().extents.empty());
+  EXPECT_EQ(group.read_array(3, {0, 1}), "data_lost");
+}
+
+TEST(OverlappingDamageTest, RandomDamageWithAnOutdatedDiskGivesNoWrongAnswer) {
+  for (uint64_t seed = get_first_seed();
+       seed < get_first_seed() + get_seed_count() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Group group(seed);
+    group.index_copy_loss_probability = group.random.pick_value({0.0, 0.4});
+    RandomHistory history(group);
+    history.commit_epochs();
+    group.keep_outdated_disk(2);
+    for (int round = 0; round < 3; ++round) {
+      group.uses_outdated_disk = round != 0;
+      history.damage_stores();
+      group.salvage_stores();
+      check_retained_views(group, /*has_loss=*/true);
+      if (group.random.generate_bool()) history.commit_epochs();
+    }
+  }
 }
 
 TEST(OverlappingDamageTest, RandomDamageOfSegmentsAndIndexCopiesGivesNoWrongAnswer) {

@@ -44,6 +44,7 @@ class SalvageExport final : public Export {
         epochs_(request.epochs),
         target_slot_(request.target_slot),
         omits_coded_keys_(request.omits_coded_keys),
+        sends_origins_(request.sends_origins),
         gap_finder_(source_, pending, request) {
     EPOCHSTORE_CHECK(!epochs_.empty() && std::ranges::is_sorted(epochs_));
   }
@@ -158,6 +159,7 @@ class SalvageExport final : public Export {
 
   // Adds records to `part_`, or sets `is_finished_`.
   Task<Status> run_step() {
+    if (unsent_value_.begin == unsent_value_.end) is_withholding_ = false;
     if (!gap_finder_.is_finished()) {
       if (const std::optional<Gap> gap = co_await gap_finder_.run_step()) add_gap(*gap);
     } else if (unsent_value_.begin != unsent_value_.end) {
@@ -250,7 +252,23 @@ class SalvageExport final : public Export {
          written_epoch <= find_last_unknown_epoch(epochs))) {
       record.order.rank |= kTentativeFlag;
     }
+    if (is_withholding_) record.order.rank |= kWithheldFlag;
     part_.add_record(versions_.sort_key, record, layout);
+  }
+
+  bool has_origin(const Entry& entry) const {
+    return sends_origins_ && entry.segment->info.batch_epoch() != 0 && !entry.is_coded() &&
+           (entry.kind == RecordKind::kWrite || entry.kind == RecordKind::kPut);
+  }
+
+  // `runs` is empty for a value.
+  void add_origin(const Entry& entry, const RunList& runs, EpochRange epochs) {
+    if (!has_origin(entry)) return;
+    add_record({.kind = runs.empty() ? RecordKind::kLostValue : RecordKind::kLostRegion,
+                .order = entry.order,
+                .region = runs.empty() ? "" : encode_region(runs),
+                .payload = encode_origin(entry.order)},
+               epochs, SalvageTag::kOrigin);
   }
 
   // They are passed on, since they also apply to keys that only other copies know.
@@ -291,9 +309,11 @@ class SalvageExport final : public Export {
     const Entry* const entry = find_visible_update(versions_, object_versions_, epochs.last);
     if (entry == nullptr) co_return add_key_erasure(epochs);
     const OrderKey& order = entry->order;
-    if (order.epoch < epochs.first ||
-        (order.epoch <= find_last_unknown_epoch(epochs) && is_incomplete_epoch(order.epoch))) {
-      co_return;
+    if (order.epoch < epochs.first) co_return;
+    if (order.epoch <= find_last_unknown_epoch(epochs) && is_incomplete_epoch(order.epoch)) {
+      if (!has_origin(*entry) || entry->segment->is_index_copy()) co_return;
+      is_withholding_ = true;
+      add_origin(*entry, {}, epochs);
     }
     if (entry->get_decoded_bytes() <= kSalvageWindowBytes && !entry->is_coded()) {
       const Result<BufferList> payloads = co_await source_.watch_for_damage(
@@ -307,6 +327,7 @@ class SalvageExport final : public Export {
       }
     }
     add_record({.kind = RecordKind::kLostValue, .order = order}, epochs, SalvageTag::kUnreadable);
+    add_origin(*entry, {}, epochs);
     add_record({.kind = RecordKind::kLostRegion,
                 .order = order,
                 .region = encode_region({{0, entry->get_decoded_bytes()}})},
@@ -361,7 +382,7 @@ class SalvageExport final : public Export {
   }
 
   // Adds one kWrite with the data of `parts`, unless some of it is unreadable. All `parts` have the
-  // same get_tentative_epoch().
+  // same get_tentative_epoch(), or are withheld.
   Task<bool> add_write(std::span<const VisiblePart> parts, EpochRange epochs) {
     const RunList runs = unite_part_runs(parts);
     const Buffer data = Buffer::allocate(count_bytes(runs));
@@ -389,6 +410,7 @@ class SalvageExport final : public Export {
     united.runs = unite_part_runs(pieces);
     if (co_await add_write({&united, 1}, epochs) || !peer_status_.is_ok()) co_return;
     if (pieces.size() == 1) {
+      if (!is_withholding_) add_origin(*part.entry, united.runs, epochs);
       co_return add_unreadable_runs(united.runs, get_unreadable_epoch(part, epochs), epochs);
     }
     co_await add_pieces(part, pieces.first(pieces.size() / 2), epochs);
@@ -433,6 +455,7 @@ class SalvageExport final : public Export {
     std::map<EpochNumber, std::vector<VisiblePart>> writes;  // Both by tentative epoch.
     std::map<std::pair<EpochNumber, RecordKind>, std::vector<Run>> other_runs;
     std::map<EpochNumber, std::vector<Run>> unreadable_runs;  // By get_unreadable_epoch().
+    std::vector<VisiblePart> withheld_writes;
     ChunkOverlay overlay(versions_.sort_key, object_versions_, epochs.last, {window},
                          &list_positions_);
     overlay.add_versions(
@@ -440,7 +463,11 @@ class SalvageExport final : public Export {
     while (const VisiblePart* const part = overlay.run_step()) {
       if (slicer_.add_cost(overlay.get_step_cost())) co_await slicer_.start_next_slice();
       const Entry& entry = *part->entry;
-      if (part->runs.empty() || !is_chunk_update(entry) || !is_sent_update(entry, epochs)) continue;
+      if (part->runs.empty() || !is_chunk_update(entry)) continue;
+      if (!is_sent_update(entry, epochs)) {
+        if (has_origin(entry) && !entry.segment->is_index_copy()) withheld_writes.push_back(*part);
+        continue;
+      }
       const EpochNumber epoch = get_tentative_epoch(*part, epochs);
       if (entry.kind == RecordKind::kWrite &&
           (entry.is_coded() ? !undecodable_records_.contains(entry.order)
@@ -448,6 +475,7 @@ class SalvageExport final : public Export {
         writes[epoch].push_back(*part);
         continue;
       }
+      add_origin(entry, part->runs, epochs);
       std::vector<Run>& runs = entry.kind == RecordKind::kWrite
                                    ? unreadable_runs[get_unreadable_epoch(*part, epochs)]
                                    : other_runs[{epoch, entry.kind}];
@@ -463,6 +491,10 @@ class SalvageExport final : public Export {
                  epochs);
     }
     for (const auto& [epoch, parts] : writes) co_await add_writes(parts, epochs);
+    if (withheld_writes.empty()) co_return Status();
+    is_withholding_ = true;
+    for (const VisiblePart& part : withheld_writes) add_origin(*part.entry, part.runs, epochs);
+    co_await add_writes(withheld_writes, epochs);
     co_return Status();
   }
 
@@ -486,9 +518,11 @@ class SalvageExport final : public Export {
   const std::vector<EpochNumber> epochs_;
   const std::optional<uint32_t> target_slot_;
   const bool omits_coded_keys_;
+  const bool sends_origins_;
   GapFinder gap_finder_;
   TransferPartBuilder part_;
   bool is_finished_ = false;
+  bool is_withholding_ = false;  // The records that are being added.
   Status peer_status_;
   WorkSlicer slicer_{runtime_};
   std::vector<Gap> gaps_;

@@ -61,15 +61,55 @@ bool is_gap(const TransferRecord& entry) {
 }
 
 bool is_valid_salvage_record(const TransferRecord& entry) {
-  if (!is_gap(entry)) return is_valid_record(entry.record);
+  if (!is_gap(entry)) {
+    Record record = entry.record;
+    if (entry.form != RecordForm::kStored &&
+        static_cast<SalvageTag>(record.order.rank & kSalvageTagMask) == SalvageTag::kOrigin) {
+      record.payload = {};
+    }
+    return is_valid_record(record);
+  }
   return entry.record.region.size() == 2 * sizeof(EpochNumber) &&
          entry.record.payload.size() >= kObjectPrefixBytes &&
          entry.sort_key <= entry.record.payload;
 }
 
+// Streams ascend by this: the sort key, the requested epoch and the window.
+std::tuple<std::string_view, EpochNumber, uint32_t> get_position(const TransferRecord& entry) {
+  if (entry.form == RecordForm::kStored) return {entry.sort_key, 0, 0};
+  return {entry.sort_key, entry.record.order.epoch, get_window_index(entry.record)};
+}
+
+bool is_readable(const Record& record, RecordKind kind) {
+  return record.kind == kind && has_tag(record, SalvageTag::kChange);
+}
 bool is_unreadable(const Record& record) { return has_tag(record, SalvageTag::kUnreadable); }
 bool is_unknown_erasure(const Record& record) {
   return has_tag(record, SalvageTag::kUnknownErasure);
+}
+
+// Returns the runs of `withheld_change` that have the same origin as an unreadable record of one
+// source, by the epoch of that origin.
+std::map<EpochNumber, RunList> match_origins(std::span<const Record> withheld_change,
+                                             std::span<const Record> unreadable_origins) {
+  std::multimap<std::string_view, std::string_view> withheld_regions;  // By origin.
+  for (const Record& record : withheld_change) {
+    if (record.kind == RecordKind::kLostRegion && has_tag(record, SalvageTag::kOrigin)) {
+      withheld_regions.emplace(record.payload, record.region);
+    }
+  }
+  std::map<EpochNumber, RunList> matches;
+  for (const Record& origin : unreadable_origins) {
+    if (origin.kind != RecordKind::kLostRegion) continue;
+    for (auto [region, end] = withheld_regions.equal_range(origin.payload); region != end;
+         ++region) {
+      std::ranges::copy(
+          intersect_runs(*decode_region(origin.region), *decode_region(region->second)),
+          std::back_inserter(matches[get_written_epoch(origin)]));
+    }
+  }
+  for (auto& [epoch, runs] : matches) runs = unite_runs(std::move(runs));
+  return matches;
 }
 
 // Returns the index entry that `record` would have in the output, at its written epoch.
@@ -109,28 +149,32 @@ Task<Status> SalvageMerger::load_records(Source& source) {
   co_return Status();
 }
 
-Task<Status> SalvageMerger::read_gaps() {
-  for (Source& source : sources_) {
-    CO_RETURN_IF_ERROR(co_await load_records(source));
-    while (!source.is_finished && is_gap(source.records.back())) {
-      const auto& [sort_key, gap, form] = source.records.back();
-      GapSet& gaps = source.gaps[gap.order.epoch];
-      gaps.ranges.push_back({std::string(sort_key), std::string(gap.payload)});
-      gaps.last_epoch = std::max(gaps.last_epoch, get_written_epoch(gap));
-      ByteReader reader(gap.region);
-      const EpochRange epochs{reader.read_fixed<EpochNumber>(), reader.read_fixed<EpochNumber>()};
-      std::vector<IncompleteRange>& ranges = source.incomplete_ranges[gap.order.epoch];
-      if (!ranges.empty() && ranges.back().keys == gaps.ranges.back() &&
-          ranges.back().epochs.last + 1 == epochs.first) {
-        ranges.back().epochs.last = epochs.last;
-      } else {
-        ranges.push_back({gaps.ranges.back(), epochs});
-      }
-      source.records.pop_back();
-      CO_RETURN_IF_ERROR(co_await load_records(source));
+Task<Status> SalvageMerger::read_source_gaps(Source& source) {
+  CO_RETURN_IF_ERROR(co_await load_records(source));
+  while (!source.is_finished && is_gap(source.records.back())) {
+    const auto& [sort_key, gap, form] = source.records.back();
+    GapSet& gaps = source.gaps[gap.order.epoch];
+    gaps.ranges.push_back({std::string(sort_key), std::string(gap.payload)});
+    gaps.last_epoch = std::max(gaps.last_epoch, get_written_epoch(gap));
+    ByteReader reader(gap.region);
+    const EpochRange epochs{reader.read_fixed<EpochNumber>(), reader.read_fixed<EpochNumber>()};
+    std::vector<IncompleteRange>& ranges = source.incomplete_ranges[gap.order.epoch];
+    if (!ranges.empty() && ranges.back().keys == gaps.ranges.back() &&
+        ranges.back().epochs.last + 1 == epochs.first) {
+      ranges.back().epochs.last = epochs.last;
+    } else {
+      ranges.push_back({gaps.ranges.back(), epochs});
     }
-    for (auto& [epoch, gaps] : source.gaps) gaps.ranges = unite_ranges(std::move(gaps.ranges));
+    source.records.pop_back();
+    CO_RETURN_IF_ERROR(co_await load_records(source));
   }
+  for (auto& [epoch, gaps] : source.gaps) gaps.ranges = unite_ranges(std::move(gaps.ranges));
+  co_return Status();
+}
+
+Task<Status> SalvageMerger::read_gaps() {
+  for (Source& source : sources_) CO_RETURN_IF_ERROR(co_await read_source_gaps(source));
+  for (Source& source : outdated_sources_) CO_RETURN_IF_ERROR(co_await read_source_gaps(source));
   first_source_lacks_keys_ = !sources_.front().gaps.empty();
   for (const auto& [epoch, first_gaps] : sources_.front().gaps) {
     GapSet common{find_lost_ranges(epoch), first_gaps.last_epoch};
@@ -171,21 +215,20 @@ Ranges SalvageMerger::find_lost_ranges(EpochNumber requested_epoch) {
 }
 
 Task<Result<bool>> SalvageMerger::read_change() {
-  const auto get_position = [](const Source& source) {
-    const auto& [sort_key, record, form] = source.records.back();
-    if (form == RecordForm::kStored) return std::tuple(sort_key, EpochNumber{0}, uint32_t{0});
-    return std::tuple(sort_key, record.order.epoch, get_window_index(record));
+  const auto get_next_position = [](const Source& source) {
+    return get_position(source.records.back());
   };
   const Source* lowest = nullptr;
   for (const Source& source : sources_) {
     if (source.is_finished) continue;
-    if (lowest == nullptr || get_position(source) < get_position(*lowest)) lowest = &source;
+    if (lowest == nullptr || get_next_position(source) < get_next_position(*lowest))
+      lowest = &source;
   }
   if (lowest == nullptr) {
     finish_known_name({}, 0);
     co_return false;
   }
-  const auto [sort_key, epoch, window_index] = get_position(*lowest);
+  const auto [sort_key, epoch, window_index] = get_next_position(*lowest);
   finish_known_name(sort_key, epoch);
   if (sort_key_.empty() || get_object(sort_key) != get_object(sort_key_)) {
     add_lost_keys(get_object(sort_key));
@@ -205,25 +248,20 @@ Task<Result<bool>> SalvageMerger::read_change() {
   epoch_ = epoch;
   for (Source& source : sources_) {
     while (!source.is_finished &&
-           get_position(source) == std::tuple(std::string_view(sort_key_), epoch_, window_index)) {
-      Record record = source.records.back().record;
-      const bool is_tentative = (record.order.rank & kTentativeFlag) != 0;
-      record.order.rank &= ~kTentativeFlag;
+           get_next_position(source) ==
+               std::tuple(std::string_view(sort_key_), epoch_, window_index)) {
+      const Record& record = source.records.back().record;
       if (&source == &sources_.front()) {
         first_source_lacks_data_ |=
             record.kind == RecordKind::kLostValue || record.kind == RecordKind::kLostRegion;
         first_source_lacks_keys_ |= record.kind == RecordKind::kLostKeys;
       }
-      if (stored_key_source_ != nullptr) {
-        if (&source == stored_key_source_)
-          part_.add_record(sort_key_, source.records.back().record);
-      } else if (has_tag(record, SalvageTag::kOmittedKey)) {
-        is_key_omitted_ = true;
-      } else if (has_tag(record, SalvageTag::kValuePart)) {
-        add_value_part(record);
-      } else {
-        (is_tentative ? source.tentative_change : source.change).push_back(record);
-        source.change_part_count = source.parts.size();
+      if (stored_key_source_ == nullptr) {
+        is_key_omitted_ |=
+            static_cast<SalvageTag>(record.order.rank & kSalvageTagMask) == SalvageTag::kOmittedKey;
+        take_record(source);
+      } else if (&source == stored_key_source_) {
+        part_.add_record(sort_key_, record);
       }
       source.records.pop_back();
       CO_RETURN_IF_ERROR(co_await load_records(source));
@@ -233,7 +271,53 @@ Task<Result<bool>> SalvageMerger::read_change() {
     co_return make_error(ErrorCode::kUnavailable, "the salvage of group {} needs an omitted key",
                          group_);
   }
+  CO_RETURN_IF_ERROR(co_await read_outdated_changes(window_index));
   co_return true;
+}
+
+void SalvageMerger::take_record(Source& source) {
+  Record record = source.records.back().record;
+  const uint32_t flags = record.order.rank & ~kSalvageTagMask;
+  record.order.rank &= kSalvageTagMask;
+  if (has_tag(record, SalvageTag::kOmittedKey)) return;
+  if ((flags & kWithheldFlag) != 0) {
+    source.withheld_change.push_back(record);
+  } else if (has_tag(record, SalvageTag::kValuePart)) {
+    return add_value_part(record);
+  } else if (has_tag(record, SalvageTag::kOrigin)) {
+    source.origins.push_back(record);
+  } else {
+    ((flags & kTentativeFlag) != 0 ? source.tentative_change : source.change).push_back(record);
+  }
+  source.change_part_count = source.parts.size();
+}
+
+// An outdated stream is read only as far as the last unreadable record.
+Task<Status> SalvageMerger::read_outdated_changes(uint32_t window_index) {
+  if (outdated_sources_.empty() || std::ranges::none_of(sources_, [](const Source& source) {
+        return std::ranges::any_of(source.change, is_unreadable) ||
+               std::ranges::any_of(source.tentative_change, is_unreadable);
+      })) {
+    co_return Status();
+  }
+  const std::tuple position(std::string_view{sort_key_}, epoch_, window_index);
+  for (Source& source : outdated_sources_) {
+    while (!source.is_finished && get_position(source.records.back()) <= position) {
+      if (get_position(source.records.back()) == position) take_record(source);
+      source.records.pop_back();
+      CO_RETURN_IF_ERROR(co_await load_records(source));
+    }
+  }
+  co_return Status();
+}
+
+void SalvageMerger::clear_change(Source& source) {
+  source.change.clear();
+  source.tentative_change.clear();
+  source.withheld_change.clear();
+  source.origins.clear();
+  source.change_part_count = 0;
+  if (source.parts.size() > 1) source.parts.erase(source.parts.begin(), source.parts.end() - 1);
 }
 
 Task<Result<Buffer>> SalvageMerger::read_part(size_t max_bytes) {
@@ -247,12 +331,8 @@ Task<Result<Buffer>> SalvageMerger::read_part(size_t max_bytes) {
     resolve_tentative_values();
     merge_value();
     merge_chunk();
-    for (Source& source : sources_) {
-      source.change.clear();
-      source.tentative_change.clear();
-      source.change_part_count = 0;
-      if (source.parts.size() > 1) source.parts.erase(source.parts.begin(), source.parts.end() - 1);
-    }
+    std::ranges::for_each(sources_, clear_change);
+    std::ranges::for_each(outdated_sources_, clear_change);
   }
   while (!objects_.empty() && part_.get_size() < max_bytes) {
     add_lost_keys(objects_.extract(objects_.begin()).value());
@@ -493,6 +573,41 @@ std::optional<CompressedPayload> SalvageMerger::take_value(EpochNumber written_e
       .value_or(CompressedPayload{{}, data});
 }
 
+// Searches the outdated and the withheld records for the unreadable value of `written_epoch`. The
+// parts of a copy go to `partial_values_`.
+std::optional<Record> SalvageMerger::find_value_copy(EpochNumber written_epoch) {
+  const auto is_copy = [&](const Record& record) {
+    return is_readable(record, RecordKind::kPut) && get_written_epoch(record) == written_epoch;
+  };
+  for (const Source& source : outdated_sources_) {
+    for (const std::vector<Record>* records : {&source.change, &source.tentative_change}) {
+      if (const auto copy = std::ranges::find_if(*records, is_copy); copy != records->end()) {
+        return *copy;
+      }
+    }
+  }
+  std::set<std::string_view> origins;
+  for (const Source& source : sources_) {
+    for (const Record& origin : source.origins) {
+      if (origin.kind == RecordKind::kLostValue && get_written_epoch(origin) == written_epoch) {
+        origins.insert(origin.payload);
+      }
+    }
+  }
+  for (const Source& source : sources_) {
+    if (std::ranges::none_of(source.withheld_change, [&](const Record& record) {
+          return has_tag(record, SalvageTag::kOrigin) && origins.contains(record.payload);
+        })) {
+      continue;
+    }
+    for (const Record& record : source.withheld_change) {
+      if (is_copy(record)) return record;
+      if (has_tag(record, SalvageTag::kValuePart)) add_value_part(record);
+    }
+  }
+  return std::nullopt;
+}
+
 void SalvageMerger::merge_value() {
   std::optional<Record> update;
   std::optional<Record> unreadable_update;
@@ -507,6 +622,9 @@ void SalvageMerger::merge_value() {
         update = record;
       }
     }
+  }
+  if (!update && unreadable_update && is_unreadable(*unreadable_update)) {
+    update = find_value_copy(get_written_epoch(*unreadable_update));
   }
   std::optional<CompressedPayload> value;
   if (unreadable_update && (!update || update->kind == RecordKind::kLostValue)) {
@@ -576,8 +694,7 @@ void SalvageMerger::merge_chunk() {
   for (const RecordKind kind : {RecordKind::kWrite, RecordKind::kPunch, RecordKind::kLostRegion}) {
     for (const Source& source : sources_) {
       for (const Record& record : source.change) {
-        if (record.kind == kind && has_tag(record, SalvageTag::kChange))
-          add_unclaimed_part(record, {{0, kMaxChunkBytes}});
+        if (is_readable(record, kind)) add_unclaimed_part(record, {{0, kMaxChunkBytes}});
       }
     }
   }
@@ -608,16 +725,38 @@ void SalvageMerger::merge_chunk() {
       add_unclaimed_part(record, runs);
     }
   }
-  for (const auto& [unreadable_record, runs] : unreadable_parts) {
-    for (const Source& source : sources_) {
+  const auto add_tentative_copies = [&](const Source& source) {
+    for (const auto& [unreadable_record, runs] : unreadable_parts) {
       for (const Record& record : source.tentative_change) {
-        if (record.kind == RecordKind::kWrite && has_tag(record, SalvageTag::kChange) &&
+        if (is_readable(record, RecordKind::kWrite) &&
             has_current_data(source, get_written_epoch(record),
                              get_written_epoch(unreadable_record))) {
           add_unclaimed_part(record, runs);
         }
       }
     }
+  };
+  const auto add_copies = [&](const std::vector<Record>& records, const RunList& runs) {
+    for (const Record& record : records) {
+      if (is_readable(record, RecordKind::kWrite)) add_unclaimed_part(record, runs);
+    }
+  };
+  std::ranges::for_each(sources_, add_tentative_copies);
+  const auto add_withheld_copies = [&](const std::vector<Record>& records, const Source& other) {
+    for (const auto& [epoch, withheld_runs] : match_origins(records, other.origins)) {
+      for (const auto& [unreadable_record, runs] : unreadable_parts) {
+        if (get_written_epoch(unreadable_record) != epoch) continue;
+        add_copies(records, intersect_runs(runs, withheld_runs));
+      }
+    }
+  };
+  for (const Source& source : sources_) {
+    if (source.withheld_change.empty()) continue;
+    for (const Source& other : sources_) add_withheld_copies(source.withheld_change, other);
+  }
+  for (const Source& source : outdated_sources_) {
+    for (const auto& [unreadable_record, runs] : unreadable_parts) add_copies(source.change, runs);
+    add_tentative_copies(source);
   }
   const RunList unsupplied_runs = unclaimed_runs;
   for (const auto& [record, runs] : unreadable_parts) add_unclaimed_part(record, runs);

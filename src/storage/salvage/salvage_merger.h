@@ -43,7 +43,10 @@ class SalvageMerger {
   // source mentions, that it overlaps.
   SalvageMerger(GroupId group, std::vector<PartReader> readers, std::set<std::string> objects);
 
-  // Precedes the first part. `object` does not exist at the requested `epoch`, so its kLostKeys
+  // Precedes the first part. Adds the stream of a copy that has missed the acceptance of a loss. It
+  // can have data that later commits did not delete, so it only supplies unreadable records.
+  void add_outdated_source(PartReader reader) { outdated_sources_.push_back({std::move(reader)}); }
+  // Likewise. `object` does not exist at the requested `epoch`, so its kLostKeys
   // records end there.
   void add_absent_object(EpochNumber epoch, std::string object) {
     absent_objects_.emplace(epoch, std::move(object));
@@ -86,14 +89,21 @@ class SalvageMerger {
     Gaps gaps;
     std::vector<Record> change;            // Its records of the current window.
     std::vector<Record> tentative_change;  // The tentative ones, without kTentativeFlag.
+    std::vector<Record> withheld_change;   // The withheld ones, without either flag.
+    std::vector<Record> origins;           // Of its unreadable records.
     std::map<EpochNumber, std::vector<IncompleteRange>> incomplete_ranges;  // By requested epoch.
   };
 
   Task<Status> load_records(Source& source);
+  Task<Status> read_source_gaps(Source& source);
   Task<Status> read_gaps();
   std::vector<SortKeyRange> find_lost_ranges(EpochNumber requested_epoch);
   // Moves to the lowest sort key, epoch and window of any source. Returns false at the end.
   Task<Result<bool>> read_change();
+  // Adds the next record of `source` to its change.
+  void take_record(Source& source);
+  Task<Status> read_outdated_changes(uint32_t window_index);
+  static void clear_change(Source& source);
   void add_record(const Record& record, EpochNumber epoch, uint64_t sequence);
   void add_chunk_part(const Record& record, const RunList& record_runs, const RunList& runs,
                       uint64_t sequence);
@@ -110,6 +120,7 @@ class SalvageMerger {
   const ObjectRangeTombstones& get_range_tombstones();
   void add_value_part(const Record& record);
   std::optional<CompressedPayload> take_value(EpochNumber written_epoch);
+  std::optional<Record> find_value_copy(EpochNumber written_epoch);
   void merge_value();
   void record_catalog_update(const Record& update);
   bool has_current_data(const Source& source, EpochNumber written_epoch,
@@ -118,6 +129,7 @@ class SalvageMerger {
 
   const GroupId group_;
   std::vector<Source> sources_;
+  std::vector<Source> outdated_sources_;
   std::set<std::string> objects_;  // Those that add_lost_keys() has yet to see.
   std::set<std::pair<EpochNumber, std::string>> absent_objects_;
   std::map<std::string, EpochNumber> creations_;

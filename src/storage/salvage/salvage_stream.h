@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 
+#include "common/coding.h"
 #include "epochstore/limits.h"
 #include "protocol/data/region_slice.h"
 #include "storage/format/transfer_part.h"
@@ -21,6 +22,9 @@
 //
 // A record is tentative if its copy has a gap in a later epoch up to the requested one, where an
 // unknown record may hide it. The merger decides that with the records of the other copies.
+//
+// A record is withheld if its copy has a gap in the record's own epoch. The merger uses it only for
+// an unreadable record of another copy that has the same origin.
 namespace epochstore::storage {
 
 enum class SalvageTag : uint8_t {
@@ -38,10 +42,25 @@ enum class SalvageTag : uint8_t {
   kUnknownErasure = 4,
   // A kLostValue in place of all records of a key; see SalvageRequest::omits_coded_keys.
   kOmittedKey = 5,
+  // A kLostRegion or kLostValue that gives the order key of an unreadable or withheld record. Only
+  // a record that is still in its batch has one, since merges and salvages reuse order keys.
+  kOrigin = 6,
 };
 
 // Is added to the tag of a tentative record.
 inline constexpr uint32_t kTentativeFlag = 8;
+// Likewise for a withheld one.
+inline constexpr uint32_t kWithheldFlag = 16;
+inline constexpr uint32_t kSalvageTagMask = kTentativeFlag - 1;
+
+// The payload of a SalvageTag::kOrigin record.
+inline std::string encode_origin(const OrderKey& order) {
+  std::string origin;
+  append_fixed(origin, order.epoch);
+  append_fixed(origin, order.rank);
+  append_fixed(origin, order.sequence);
+  return origin;
+}
 
 // `written_epoch` is the stored epoch of a record, and the highest one of a gap. A readable chunk
 // update has one only if it is tentative.
@@ -59,7 +78,7 @@ inline constexpr uint32_t kSalvageWindowBytes = uint32_t{1} << 20;
 
 // Returns 0 for a record that does not describe a chunk.
 inline uint32_t get_window_index(const Record& record) {
-  const auto tag = static_cast<SalvageTag>(record.order.rank & ~kTentativeFlag);
+  const auto tag = static_cast<SalvageTag>(record.order.rank & kSalvageTagMask);
   if (!updates_chunk(record.kind) || tag == SalvageTag::kValuePart) return 0;
   RunList runs;
   std::ignore = decode_region_slice(record.region, {0, kMaxChunkBytes}, 1, runs);

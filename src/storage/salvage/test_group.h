@@ -97,6 +97,15 @@ class Group {
     });
   }
 
+  // Keeps a copy of the disk that this store has now; see `uses_outdated_disk`.
+  void keep_outdated_disk(size_t store_index) {
+    stores[store_index].wait_until_idle();
+    outdated_store_.emplace(simulation, "outdated");
+    outdated_store_->crash_node();
+    outdated_store_->get_disk().restore_image(stores[store_index].get_disk().capture_image());
+    outdated_store_->restart_node();
+  }
+
   // Salvages the first store, accepts any loss, and copies the result to the others.
   SalvageLoss salvage_stores() {
     const auto part_bytes = random.pick_value<size_t>({1, 4096, 1 << 20});
@@ -105,6 +114,8 @@ class Group {
       objects.insert(make_sort_key(kReplica.group, object).substr(kGroupPrefixBytes));
     }
     SalvageMerger merger(kReplica.group, open_streams(part_bytes), std::move(objects));
+    if (uses_outdated_disk)
+      merger.add_outdated_source(open_stream(outdated_store_.value(), part_bytes));
     const std::unique_ptr<Import> import =
         stores[0]->open_import(kReplica, {0, retained_epochs.back(), retained_epochs.back()});
     for (Buffer part; !(part = *simulation.run_task(merger.read_part(part_bytes))).empty();) {
@@ -154,6 +165,7 @@ class Group {
   std::vector<EpochNumber> retained_epochs;
   // Of losing a segment's index copy together with the segment, which gives its store a gap.
   double index_copy_loss_probability = 0;
+  bool uses_outdated_disk = false;  // In salvages.
 
  private:
   // Below a probability of 1, some blocks of the copy can stay intact.
@@ -167,17 +179,21 @@ class Group {
     contents[random.generate_below(size)] ^= 1;
   }
 
+  SalvageMerger::PartReader open_stream(const TestStore& store, size_t part_bytes) {
+    const SalvageRequest request{
+        .epochs = retained_epochs, .commit_digests = digests_, .sends_origins = true};
+    return [stream = store->open_salvage_export(kReplica, request), part_bytes] {
+      return stream->read_part(part_bytes);
+    };
+  }
+
   std::vector<SalvageMerger::PartReader> open_streams(size_t part_bytes) {
     std::vector<SalvageMerger::PartReader> readers;
-    const SalvageRequest request{retained_epochs, 0, digests_};
-    for (const TestStore& store : stores) {
-      readers.emplace_back([stream = store->open_salvage_export(kReplica, request), part_bytes] {
-        return stream->read_part(part_bytes);
-      });
-    }
+    for (const TestStore& store : stores) readers.push_back(open_stream(store, part_bytes));
     return readers;
   }
 
+  std::optional<TestStore> outdated_store_;
   std::map<EpochNumber, Digest> digests_;
 };
 
