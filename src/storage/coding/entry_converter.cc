@@ -13,14 +13,17 @@ void add_checksums(Entry& entry, BufferList& buffers) {
   entry.checksums = buffers.emplace_back(Buffer::copy_from(checksums)).view();
 }
 
-// Since the export began, the replica can have expanded `record`, and merged the result into a
-// write with a higher order key.
+// Since the export began, the replica can have expanded a record of `epoch`, and merged the result
+// into a write with a higher order key.
+bool may_be_merge_of(const Entry& write, EpochNumber epoch) {
+  return !write.is_coded() && write.segment->info.batch_epoch() == 0 &&
+         write.segment->get_min_source_epoch() <= epoch;
+}
+
 bool may_have_bytes_of(const Entry& version, const Entry& record) {
   if (version.kind != RecordKind::kWrite) return false;
   return version.order == record.order ||
-         (version.order > record.order && !version.is_coded() &&
-          version.segment->info.batch_epoch() == 0 &&
-          version.segment->get_min_source_epoch() <= record.order.epoch);
+         (version.order > record.order && may_be_merge_of(version, record.order.epoch));
 }
 
 }  // namespace
@@ -38,6 +41,9 @@ uint32_t EntryConverter::get_converted_bytes(std::string_view sort_key, const En
 }
 
 Task<Status> EntryConverter::convert_entries(EntryList& list, AccessPattern pattern) {
+  std::erase_if(livenesses_, [&](const auto& entry) {
+    return std::get<std::string>(entry.first) != list.sort_keys.front();
+  });
   std::vector<size_t> indexes;
   std::vector<Entry> coded_entries;
   for (size_t index = 0; index < list.entries.size(); ++index) {
@@ -106,20 +112,24 @@ Task<Result<bool>> EntryConverter::keep_live_bytes(EntryList& list, size_t index
                                                    AccessPattern pattern, bool should_expand) {
   Entry& entry = list.entries[index];
   const std::string& sort_key = list.sort_keys[index];
-  const EpochNumber view = find_view_(entry.order.epoch);
-  const Replica current = source_.table.get_replica(source_.id);
-  if (current.generation != source_.replica.generation) {
-    co_return make_error(ErrorCode::kConflict, "group {} was replaced during its transfer",
-                         source_.id.group);
+  CurrentVersions versions;
+  std::deque<Entry> live_entries;
+  std::vector<VisiblePart> parts;
+  EpochNumber view = 0;
+  {
+    const Semaphore::Permit permit = co_await overlay_permits_.acquire_permit();
+    if (slicer_.add_cost(WorkSlicer::kEntryCost)) co_await slicer_.start_next_slice();
+    view = find_view_(entry.order.epoch);
+    const Result<std::optional<bool>> is_live = co_await check_liveness(sort_key, entry, view);
+    CO_RETURN_IF_ERROR(is_live);
+    if (*is_live == true && !should_expand) co_return true;
+    if (*is_live != false) {
+      view = find_view_(entry.order.epoch);
+      CO_RETURN_IF_ERROR(co_await load_versions(sort_key, {entry.order.epoch, view}, versions));
+      parts = co_await find_live_parts(entry, versions, view, live_entries);
+      versions.key.entries = std::vector<Entry>();
+    }
   }
-  KeyVersions object_key{sort_key.substr(0, kObjectPrefixBytes)};
-  KeyVersions versions{sort_key};
-  for (KeyVersions* const key : {&object_key, &versions}) {
-    CO_RETURN_IF_ERROR(co_await find_versions(source_.reader, current.segments,
-                                              {entry.order.epoch, view}, {&key, 1}, key->blocks));
-  }
-  const std::vector<VisiblePart> parts =
-      co_await find_live_parts(entry, versions, ObjectRangeTombstones(std::move(object_key)), view);
   if (!parts.empty() && !should_expand) co_return true;
   has_omitted_entry_ |= parts.empty();
   runtime_.get_metrics().increment(parts.empty() ? "storage_omitted_coded_records_total"
@@ -133,23 +143,76 @@ Task<Result<bool>> EntryConverter::keep_live_bytes(EntryList& list, size_t index
   co_return true;
 }
 
-Task<std::vector<VisiblePart>> EntryConverter::find_live_parts(
-    const Entry& record, const KeyVersions& versions, ObjectRangeTombstones object_versions,
-    EpochNumber view) {
+Task<Status> EntryConverter::load_versions(const std::string& sort_key, EpochRange epochs,
+                                           CurrentVersions& versions) {
+  const Replica& current = source_.table.get_replica(source_.id);
+  if (current.generation != source_.replica.generation) {
+    co_return make_error(ErrorCode::kConflict, "group {} was replaced during its transfer",
+                         source_.id.group);
+  }
+  versions = {current.segments, {sort_key}, {sort_key.substr(0, kObjectPrefixBytes)}};
+  for (KeyVersions* const key : {&versions.object, &versions.key}) {
+    CO_RETURN_IF_ERROR(
+        co_await find_versions(source_.reader, versions.segments, epochs, {&key, 1}, key->blocks));
+  }
+  const size_t entry_count = versions.segments.size() + versions.key.entries.size();
+  if (slicer_.add_cost(entry_count * WorkSlicer::kEntryCost)) co_await slicer_.start_next_slice();
+  co_return Status();
+}
+
+Task<Result<std::optional<bool>>> EntryConverter::check_liveness(const std::string& sort_key,
+                                                                 const Entry& record,
+                                                                 EpochNumber view) {
+  if (record.kind != RecordKind::kWrite) co_return std::optional<bool>();
+  const LivenessKey key(sort_key, record.order.epoch, view);
+  if (!livenesses_.contains(key)) {
+    CurrentVersions versions;
+    CO_RETURN_IF_ERROR(co_await load_versions(sort_key, {record.order.epoch, view}, versions));
+    Liveness liveness;
+    const ObjectRangeTombstones tombstones(std::move(versions.object));
+    const RunList runs = get_enclosing_runs(versions.key.entries);
+    if (runs.empty()) co_return std::optional(false);
+    ChunkOverlay overlay(sort_key, tombstones, view, runs);
+    overlay.add_versions(versions.key.entries);
+    while (const VisiblePart* const part = overlay.run_step()) {
+      if (!part->runs.empty() && part->entry->kind == RecordKind::kWrite) {
+        if (part->entry->order.epoch == record.order.epoch) {
+          liveness.visible_orders.insert(part->entry->order);
+        }
+        liveness.has_merged_write |= may_be_merge_of(*part->entry, record.order.epoch);
+      }
+      if (slicer_.add_cost(overlay.get_step_cost())) co_await slicer_.start_next_slice();
+    }
+    livenesses_.emplace(key, std::move(liveness));
+  }
+  const Liveness& liveness = livenesses_.at(key);
+  if (liveness.visible_orders.contains(record.order)) co_return std::optional(true);
+  co_return liveness.has_merged_write ? std::nullopt : std::optional(false);
+}
+
+Task<std::vector<VisiblePart>> EntryConverter::find_live_parts(const Entry& record,
+                                                               CurrentVersions& versions,
+                                                               EpochNumber view,
+                                                               std::deque<Entry>& entries) {
   std::vector<VisiblePart> parts;
+  const ObjectRangeTombstones tombstones(versions.object);
   if (record.kind == RecordKind::kPut) {
-    const Entry* const visible = find_visible_update(versions, object_versions, view);
+    const Entry* const visible = find_visible_update(versions.key, tombstones, view);
     const RunList runs{{0, record.get_decoded_bytes()}};
     if (visible != nullptr && visible->order == record.order)
-      parts.push_back({visible, runs, runs});
+      parts.push_back({&entries.emplace_back(*visible), runs, runs});
     co_return parts;
   }
   RunList written_runs;
   if (!decode_region(record.region, written_runs)) co_return parts;
-  ChunkOverlay overlay(versions.sort_key, object_versions, view, written_runs);
-  overlay.add_versions(versions.entries);
+  ChunkOverlay overlay(versions.key.sort_key, tombstones, view, written_runs);
+  overlay.add_versions(versions.key.entries);
+  const Entry* last_entry = nullptr;
   while (const VisiblePart* const part = overlay.run_step()) {
-    if (!part->runs.empty() && may_have_bytes_of(*part->entry, record)) parts.push_back(*part);
+    if (!part->runs.empty() && may_have_bytes_of(*part->entry, record)) {
+      if (std::exchange(last_entry, part->entry) != part->entry) entries.push_back(*part->entry);
+      parts.emplace_back(*part).entry = &entries.back();
+    }
     if (slicer_.add_cost(overlay.get_step_cost())) co_await slicer_.start_next_slice();
   }
   co_return parts;

@@ -1,6 +1,10 @@
 #pragma once
 
+#include <deque>
 #include <functional>
+#include <map>
+#include <set>
+#include <tuple>
 
 #include "runtime/work_slicer.h"
 #include "storage/manifest/replica_reader.h"
@@ -39,16 +43,34 @@ class EntryConverter {
   Task<Status> convert_entries(EntryList& list, AccessPattern pattern);
 
  private:
+  // The versions of one key in the replica as it is now, from a record's epoch through its view.
+  struct CurrentVersions {
+    SegmentList segments;
+    KeyVersions key;
+    KeyVersions object;
+  };
+  // Which of one epoch's records a view of a chunk shows. That never changes, and spares each dead
+  // record an overlay of its own.
+  struct Liveness {
+    std::set<OrderKey> visible_orders;
+    bool has_merged_write = false;  // It can have the bytes of a record without a visible order.
+  };
+  using LivenessKey = std::tuple<std::string /*sort_key*/, EpochNumber, EpochNumber /*view*/>;
+
   uint32_t get_target_index(std::string_view sort_key, const Descriptor& descriptor) const;
   // Both return false if the entry is to be omitted. `payload` is null if it has not been read.
   Task<Result<bool>> convert_entry(EntryList& list, size_t index, const Buffer* payload,
                                    AccessPattern pattern);
   Task<Result<bool>> keep_live_bytes(EntryList& list, size_t index, AccessPattern pattern,
                                      bool should_expand);
-  // The parts point into `versions`.
-  Task<std::vector<VisiblePart>> find_live_parts(const Entry& record, const KeyVersions& versions,
-                                                 ObjectRangeTombstones object_versions,
-                                                 EpochNumber view);
+  Task<Status> load_versions(const std::string& sort_key, EpochRange epochs,
+                             CurrentVersions& versions);
+  // Returns nothing if only find_live_parts() can tell.
+  Task<Result<std::optional<bool>>> check_liveness(const std::string& sort_key, const Entry& record,
+                                                   EpochNumber view);
+  // The parts point into `entries`, and those into `versions`.
+  Task<std::vector<VisiblePart>> find_live_parts(const Entry& record, CurrentVersions& versions,
+                                                 EpochNumber view, std::deque<Entry>& entries);
 
   Runtime& runtime_;
   ReplicaReader& source_;
@@ -56,6 +78,9 @@ class EntryConverter {
   const ViewFinder find_view_;
   const bool is_full_copy_;
   WorkSlicer slicer_{runtime_};
+  // The conversions of a part run concurrently, but only one holds a key's versions and an overlay.
+  Semaphore overlay_permits_{runtime_, 1};
+  std::map<LivenessKey, Liveness> livenesses_;
   bool has_omitted_entry_ = false;
 };
 
