@@ -152,11 +152,7 @@ class SegmentStore final : public Store {
                           replica.state.is_damaged && !replica.segments.empty(), replica.state.slot,
                           replica.state.loss_count});
     table_.add_segments(id, replica.segments);
-    for (const auto& segment : replica.segments) {
-      if (segment->info.batch_epoch() == 0 && segment->get_max_epoch() > epoch) {
-        table_.add_epoch_limit(*segment, id.group, epoch);
-      }
-    }
+    table_.add_epoch_limit(id, epoch);
     table_.raise_tombstone_horizon(id, std::min(epoch, replica.tombstone_horizon));
     table_.report_change(id.container);
     installed_.drop_replica(id);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
+#include <ranges>
 
 #include "common/error.h"
 #include "common/lookup.h"
@@ -17,6 +18,8 @@ constexpr auto kMinExpansionDelay = std::chrono::seconds(10);
 constexpr auto kMaxExpansionDelay = std::chrono::minutes(5);
 // A merge of small segments scans the others too only if that costs at most this much more.
 constexpr uint64_t kMaxScanRatio = 16;
+// The segments that get holes in one step of the event loop.
+constexpr size_t kMaxPunchCount = 2048;
 
 }  // namespace
 
@@ -262,11 +265,26 @@ Task<bool> Aggregator::run_step(ContainerId container, ContainerState& state) {
   co_return should_analyze || has_compacted;
 }
 
+// Returns whether it has punched any. `usages` is then outdated.
+Task<bool> Aggregator::punch_segments(ContainerId container, ContainerState& state,
+                                      std::span<const SegmentUsage> usages) {
+  std::vector<SegmentUsage> chosen = choose_segments_to_punch(context_, usages);
+  if (chosen.empty()) co_return false;
+  while (true) {
+    std::map<uint64_t, std::string> hole_maps;
+    for (const SegmentUsage& usage : chosen | std::views::take(kMaxPunchCount)) {
+      hole_maps.emplace(usage.segment->info.id(), usage.live->hole_map);
+    }
+    table_.add_holes(container, std::move(hole_maps));
+    if (chosen.size() <= kMaxPunchCount) co_return true;
+    co_await context_.runtime.sleep_for({});
+    chosen = choose_segments_to_punch(context_, list_usages(container, state));
+  }
+}
+
 Task<bool> Aggregator::run_compaction(ContainerId container, ContainerState& state,
                                       std::span<const SegmentUsage> usages) {
-  const std::vector<SegmentUsage> punched = choose_segments_to_punch(context_, usages);
-  for (const SegmentUsage& usage : punched) table_.add_holes(*usage.segment, usage.live->hole_map);
-  if (!punched.empty()) {
+  if (co_await punch_segments(container, state, usages)) {
     // A tombstone is obsolete once the versions that it hides are removed.
     state.needs_analysis |= state.has_tombstones;
     co_return true;
@@ -595,7 +613,7 @@ Task<Status> Aggregator::move_extents(ContainerId container, ContainerState& sta
                         std::move(compactor.get_sink().get_segments()[removal.id.group]));
   }
   table_.keep_payloads_until_recorded(segment_id);
-  table_.add_holes(*installed->segment, move.punched_info.holes());
+  table_.add_holes(container, {{segment_id, move.punched_info.holes()}});
   co_return Status();
 }
 

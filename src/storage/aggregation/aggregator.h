@@ -60,6 +60,8 @@ class Aggregator {
   Task<> resume_waiting_containers();
   // Both return whether they did any work.
   Task<bool> run_step(ContainerId container, ContainerState& state);
+  Task<bool> punch_segments(ContainerId container, ContainerState& state,
+                            std::span<const SegmentUsage> usages);
   Task<bool> run_compaction(ContainerId container, ContainerState& state,
                             std::span<const SegmentUsage> usages);
   Task<> analyze_container(ContainerId container, ContainerState& state);

@@ -294,43 +294,59 @@ void ReplicaTable::list_pending_segment(const std::shared_ptr<Segment>& segment)
   start_persisting();
 }
 
-void ReplicaTable::add_holes(const Segment& segment, std::string hole_map) {
-  disk::SegmentInfo info = segment.info;
-  info.set_holes(std::move(hole_map));
-  replace_segment(segment, info);
-}
-
-void ReplicaTable::add_epoch_limit(const Segment& segment, GroupId group, EpochNumber last_epoch) {
-  disk::SegmentInfo info = segment.info;
-  for (const disk::SegmentInfo::EpochLimit& limit : info.epoch_limits()) {
-    if (limit.group() == group.value && limit.last_epoch() <= last_epoch) return;
+void ReplicaTable::add_holes(ContainerId container, std::map<uint64_t, std::string> hole_maps) {
+  std::vector<disk::SegmentInfo> infos;
+  infos.reserve(hole_maps.size());
+  for (auto& [segment_id, hole_map] : hole_maps) {
+    infos.emplace_back(get_segments(container).at(segment_id).segment->info)
+        .set_holes(std::move(hole_map));
   }
-  disk::SegmentInfo::EpochLimit& limit = *info.add_epoch_limits();
-  limit.set_group(group.value);
-  limit.set_last_epoch(last_epoch);
-  replace_segment(segment, info);
+  replace_segments(container, std::move(infos));
 }
 
-void ReplicaTable::replace_segment(const Segment& segment,
-                                   const disk::SegmentInfo& successor_info) {
-  std::shared_ptr<Segment> predecessor;
-  std::shared_ptr<Segment> successor;
-  const ContainerId container(segment.info.container());
+void ReplicaTable::add_epoch_limit(ReplicaId id, EpochNumber last_epoch) {
+  const auto is_sufficient = [&](const disk::SegmentInfo::EpochLimit& limit) {
+    return limit.group() == id.group.value && limit.last_epoch() <= last_epoch;
+  };
+  std::vector<disk::SegmentInfo> infos;
+  for (const auto& segment : get_replica(id).segments) {
+    if (segment->info.batch_epoch() != 0 || segment->get_max_epoch() <= last_epoch ||
+        std::ranges::any_of(segment->info.epoch_limits(), is_sufficient)) {
+      continue;
+    }
+    disk::SegmentInfo::EpochLimit& limit = *infos.emplace_back(segment->info).add_epoch_limits();
+    limit.set_group(id.group.value);
+    limit.set_last_epoch(last_epoch);
+  }
+  replace_segments(id.container, std::move(infos));
+}
+
+// Passes each replica's segments once, however many are replaced.
+void ReplicaTable::replace_segments(ContainerId container,
+                                    std::vector<disk::SegmentInfo> successor_infos) {
+  if (successor_infos.empty()) return;
+  boost::unordered_flat_map<const Segment*, std::shared_ptr<Segment>> successors;
+  SegmentList predecessors;  // Their release follows the whole replacement.
+  for (disk::SegmentInfo& info : successor_infos) {
+    InstalledSegment& installed = segments_.at(container).at(info.id());
+    Segment& segment = *predecessors.emplace_back(installed.segment->shared_from_this());
+    const std::shared_ptr<Segment>& successor = successors[&segment] =
+        segment.make_successor(std::move(info));
+    installed.segment = successor.get();
+    update_byte_counts(installed);
+    changes_.segments[successor->info.id()] = successor->info;
+    if (context_.on_listed_segment) context_.on_listed_segment(successor);
+  }
   for (auto entry = replicas_.lower_bound({container, GroupId(0)});
        entry != replicas_.end() && entry->first.container == container; ++entry) {
-    SegmentList& segments = entry->second.segments;
-    const auto position = std::ranges::find(segments, &segment, &std::shared_ptr<Segment>::get);
-    if (position == segments.end()) continue;
-    if (!successor) successor = (*position)->make_successor(successor_info);
-    change_replica(entry->first);
-    predecessor = std::exchange(*position, successor);
+    bool is_changed = false;
+    for (std::shared_ptr<Segment>& segment : entry->second.segments) {
+      const std::shared_ptr<Segment>* const successor = find_or_null(successors, segment.get());
+      if (successor == nullptr) continue;
+      if (!std::exchange(is_changed, true)) change_replica(entry->first);
+      segment = *successor;
+    }
   }
-  if (!successor) return;
-  InstalledSegment& installed = segments_.at(container).at(successor->info.id());
-  installed.segment = successor.get();
-  update_byte_counts(installed);
-  changes_.segments[successor->info.id()] = successor->info;
-  if (context_.on_listed_segment) context_.on_listed_segment(successor);
 }
 
 void ReplicaTable::release_file(ReleasedFile file) {
@@ -506,13 +522,14 @@ disk::Manifest ReplicaTable::make_snapshot() const {
   for (const auto& [key, value] : metadata_) add_metadata_entry(key, value, snapshot);
   std::map<uint64_t, const Segment*> segments;
   for (const auto& [id, segment] : pending_segments_) segments.emplace(id, segment.lock().get());
+  for (const auto& [container, installed_segments] : segments_) {
+    for (const auto& [id, installed] : installed_segments)
+      segments.try_emplace(id, installed.segment);
+  }
   for (const auto& [id, replica] : replicas_) {
     disk::Manifest::Replica& stored = *snapshot.add_replicas();
     encode_replica_state(id, replica, stored);
-    for (const auto& segment : replica.segments) {
-      stored.add_segments(segment->info.id());
-      segments.try_emplace(segment->info.id(), segment.get());
-    }
+    for (const auto& segment : replica.segments) stored.add_segments(segment->info.id());
   }
   for (const auto& [id, segment] : segments) {
     EPOCHSTORE_CHECK(segment != nullptr);  // take_edit() has removed the released ones.

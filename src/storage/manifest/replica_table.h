@@ -26,7 +26,7 @@ struct SegmentBytes {
 };
 
 struct InstalledSegment {
-  const Segment* segment = nullptr;
+  Segment* segment = nullptr;
   uint32_t replica_count = 0;
   SegmentBytes counted_bytes;  // Its part of the container's sum.
 };
@@ -82,10 +82,10 @@ class ReplicaTable {
   void set_metadata(const std::string& key, std::string value);
   const Metadata& get_metadata() const { return metadata_; }
 
-  // Replaces `segment` in all replicas by one with the holes of `hole_map`.
-  void add_holes(const Segment& segment, std::string hole_map);
-  // Removes the replica's entries above `last_epoch` from `segment`, one of bare payloads.
-  void add_epoch_limit(const Segment& segment, GroupId group, EpochNumber last_epoch);
+  // Replaces the container's segments in all replicas by ones with the holes of these maps.
+  void add_holes(ContainerId container, std::map<uint64_t /*segment_id*/, std::string> hole_maps);
+  // Removes the replica's entries above `last_epoch` from its segments of bare payloads.
+  void add_epoch_limit(ReplicaId id, EpochNumber last_epoch);
   // Fails if the file system cannot punch holes, and then postpones them.
   Task<Status> check_hole_support(const Segment& segment);
   // A replica that releases payloads of this segment still needs them if it restarts before the
@@ -114,7 +114,7 @@ class ReplicaTable {
   void describe_segment(const std::shared_ptr<Segment>& segment);
   // Call after the segment's size or `replica_count` changed.
   void update_byte_counts(InstalledSegment& installed);
-  void replace_segment(const Segment& segment, const disk::SegmentInfo& successor_info);
+  void replace_segments(ContainerId container, std::vector<disk::SegmentInfo> successor_infos);
   void remove_reference(const Segment& segment);
   void start_persisting();
   Task<> run_persistence();

@@ -52,7 +52,8 @@ class ManifestLogTest : public ::testing::TestWithParam<int> {
         return;
       case 5:
         if (segment && !segment->has_pending_groups()) {
-          table_.add_holes(*segment, segment->info.holes() + '\1');
+          table_.add_holes(ContainerId(segment->info.container()),
+                           {{segment->info.id(), segment->info.holes() + '\1'}});
         }
         return;
       case 6:
