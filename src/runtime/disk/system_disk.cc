@@ -13,6 +13,7 @@
 
 #include "common/error.h"
 #include "runtime/disk/data_directory.h"
+#include "runtime/disk/disk_quota.h"
 #include "runtime/disk/io_queue.h"
 
 namespace epochstore {
@@ -48,13 +49,16 @@ Result<std::vector<FileInfo>> read_directory(const std::filesystem::path& path) 
   return files;
 }
 
-// Creates unnamed files, since statvfs() shows no quota, and some file systems count no inodes.
+// Creates files, since some file systems count no inodes. Each keeps its inode while it is open,
+// and read_directory() omits the name that a crash can leave.
 bool has_free_inodes(const ScopedDescriptor& directory) {
+  const std::string name = fmt::format("{}-PROBE", kIdentityFileName);
   std::array<ScopedDescriptor, kMinFreeInodeCount> files;
   for (ScopedDescriptor& file : files) {
     file = ScopedDescriptor(
-        openat(directory.get(), ".", O_TMPFILE | O_WRONLY | O_CLOEXEC, S_IRUSR | S_IWUSR));
+        openat(directory.get(), name.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
     if (!file.is_open()) return errno != ENOSPC && errno != EDQUOT;
+    unlinkat(directory.get(), name.c_str(), 0);
   }
   return true;
 }
@@ -166,8 +170,10 @@ class SystemDisk final : public Disk {
       // Free blocks are of no use without a file to hold them.
       if (may_lack_inodes_ && has_free_inodes(directory_)) may_lack_inodes_ = false;
       if (may_lack_inodes_) space.f_bavail = 0;
-      return DiskSpace{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize,
+      DiskSpace result{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize,
                        (space.f_flag & ST_RDONLY) != 0};
+      for (const dqblk& quota : read_disk_quotas(directory_)) apply_disk_quota(quota, result);
+      return result;
     });
   }
 
