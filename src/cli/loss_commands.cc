@@ -12,6 +12,7 @@
 #include "client/copy/work_share.h"
 #include "client/library/library_thread.h"
 #include "protocol/cluster_version.h"
+#include "protocol/data/catalog.h"
 
 namespace epochstore::cli {
 namespace {
@@ -71,20 +72,39 @@ Status keep_epoch(Session& session, const wire::ContainerInfo& container, uint64
 using GroupMembers = std::map<uint32_t /*group*/, std::vector<uint32_t>>;
 
 // A member of a coded group can have intact fragments of a lost record, and so report no loss.
-// Removes those from `members` that have the loss markers. As for full copies, the command does not
-// wait for a member whose repair fails.
-Status update_unmarked_members(Session& session, const LossSurvey& survey, GroupMembers& members) {
-  cluster::AdminClient& admin = **session.get_admin_client();
-  for (auto& [group, servers] : members) {
-    servers = survey.find_unmarked_members(admin, group, std::move(servers));
-  }
-  std::erase_if(members, [](const auto& entry) { return entry.second.empty(); });
+// Removes those from `members` that have the loss markers, or have left the group. As for full
+// copies, the command does not wait for a member that is down or whose repair fails. Those move to
+// `skipped_servers`.
+Status update_unmarked_members(Session& session, const wire::ContainerInfo& container,
+                               const LossSurvey& survey, GroupMembers& members,
+                               std::set<uint32_t>& skipped_servers) {
   if (members.empty()) return {};
+  cluster::AdminClient& admin = **session.get_admin_client();
   const auto status = admin.get_cluster_status(cluster::AdminClient::kCallTimeout);
   RETURN_IF_ERROR(status);
-  if (std::ranges::count(status->problems(), "repair_failed", &wire::Problem::kind) != 0) {
-    members.clear();
+  wire::Message request;
+  request.mutable_get_cluster_map();
+  const auto response = session.call_leader(std::move(request));
+  RETURN_IF_ERROR(response);
+  const std::string subject = fmt::format("container {}:", quote_text(container.name()));
+  const bool has_failed_repair =
+      std::ranges::any_of(status->problems(), [&](const wire::Problem& problem) {
+        return problem.kind() == "repair_failed" && problem.cause().starts_with(subject);
+      });
+  const auto skip_server = [&](uint32_t server) {
+    skipped_servers.insert(server);
+    return true;
+  };
+  for (auto& [group, servers] : members) {
+    const auto& entries = response->cluster_map().groups(static_cast<int>(group)).members();
+    std::erase_if(servers, [&](uint32_t server) {
+      return std::ranges::count(entries, server, &wire::Member::server) == 0 ||
+             (!status->servers(static_cast<int>(server)).is_up() && skip_server(server));
+    });
+    servers = survey.find_unmarked_members(admin, group, std::move(servers));
+    if (has_failed_repair) std::erase_if(servers, skip_server);
   }
+  std::erase_if(members, [](const auto& entry) { return entry.second.empty(); });
   return {};
 }
 
@@ -94,6 +114,7 @@ Status accept_losses(Session& session, const wire::ContainerInfo& container,
   ProgressBar progress("rebuilding");
   int unreported_poll_count = 0;
   GroupMembers unmarked_members;
+  std::set<uint32_t> skipped_servers;
   if (decode_layout(container.layout()).is_coded()) {
     for (const auto& [group, loss] : losses) unmarked_members[group] = survey.list_members(group);
   }
@@ -104,8 +125,9 @@ Status accept_losses(Session& session, const wire::ContainerInfo& container,
     const auto unfinished = std::ranges::find_if(
         losses, [&](const auto& entry) { return !listing->is_rebuilt(entry.second.report); });
     if (remaining.empty() && unfinished == losses.end()) {
-      RETURN_IF_ERROR(update_unmarked_members(session, survey, unmarked_members));
-      if (unmarked_members.empty()) return {};
+      RETURN_IF_ERROR(
+          update_unmarked_members(session, container, survey, unmarked_members, skipped_servers));
+      if (unmarked_members.empty()) break;
     }
     const bool is_unreported = remaining.empty() && unfinished != losses.end() &&
                                !listing->has_undamaged_member(unfinished->second.report);
@@ -143,6 +165,13 @@ Status accept_losses(Session& session, const wire::ContainerInfo& container,
                            static_cast<double>(losses.size()));
     std::this_thread::sleep_for(kPollInterval);
   }
+  if (!skipped_servers.empty()) {
+    std::cerr << fmt::format(
+        "servers {} are down or fail to repair, so they may lack the loss markers; once "
+        "`cluster status` is healthy, run `epochstore verify {}`\n",
+        fmt::join(skipped_servers, ", "), escape_text(container.name()));
+  }
+  return {};
 }
 
 // Removes the groups that were repaired without a loss from `losses`, which `survey` describes.

@@ -338,7 +338,8 @@ std::vector<uint32_t> LossSurvey::list_members(uint32_t group) const {
 std::vector<uint32_t> LossSurvey::find_unmarked_members(AdminClient& admin, uint32_t group,
                                                         std::vector<uint32_t> servers) const {
   std::erase_if(servers, [&](uint32_t server) {
-    return std::ranges::none_of(list_affected_epochs(group), [&](uint64_t epoch) {
+    return std::ranges::all_of(list_affected_epochs(group), [&](uint64_t epoch) {
+      if (epoch == 0) return true;
       const auto verify_view = [&](bool is_lower_bound) {
         const cluster::NodeCall call = make_verify_call(server, group, epoch, is_lower_bound);
         return admin.exchange_with_nodes({call}, std::nullopt).front().status().code();
@@ -346,7 +347,7 @@ std::vector<uint32_t> LossSurvey::find_unmarked_members(AdminClient& admin, uint
       // Commits may have resumed, and released the epoch.
       ErrorCode code = verify_view(/*is_lower_bound=*/false);
       if (code == ErrorCode::kSnapshotReleased) code = verify_view(/*is_lower_bound=*/true);
-      return code == ErrorCode::kCorruption;
+      return code == ErrorCode::kOk;
     });
   });
   return servers;

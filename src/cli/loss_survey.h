@@ -49,8 +49,8 @@ class LossSurvey {
   // Adds the objects whose names provably do not exist at the lost key ranges of the request's
   // group, and the epochs after which the others were created.
   void add_absences(wire::AcceptLossRequest& request) const;
-  // After the acceptance in a coded group: has `servers` decode it. Returns those that cannot,
-  // which thereby learn that they must copy the replica with the loss markers.
+  // After the acceptance in a coded group: has `servers` decode it. Returns those that cannot
+  // or do not answer. The former thereby learn that they must copy the replica with the markers.
   std::vector<uint32_t> find_unmarked_members(cluster::AdminClient& admin, uint32_t group,
                                               std::vector<uint32_t> servers) const;
   std::vector<uint32_t> list_members(uint32_t group) const;
