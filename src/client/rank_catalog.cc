@@ -60,7 +60,8 @@ RankCatalog::Entry& RankCatalog::add_entry(const Object& object) {
 
 void RankCatalog::declare_object(WritableObject& object) {
   if (std::exchange(object.is_declared, true)) return;
-  rank_.epoch->catalog.add_user(object.name, object.array, object.absent_at);
+  rank_.epoch->catalog.add_user(object.name, object.array, object.absent_at,
+                                object.has_rotated_cells);
 }
 
 void RankCatalog::record_deletion(WritableObject& object, bool was_found) {
@@ -105,6 +106,7 @@ std::vector<Declaration> RankCatalog::list_declarations(RankWrites& writes) {
     value.set_expects_object(!entry.is_required);
     value.set_is_creation(entry.is_created);
     value.set_write_epoch(entry.object->write_epoch.value_or(rank_.epoch->epoch));
+    value.set_has_rotated_cells(entry.object->has_rotated_cells);
     *value.mutable_spec() = encode_object_spec(entry.object->array);
     if (entry.object->array == entry.base) value.clear_base();
     add_declaration(RecordKind::kPut, value);

@@ -24,6 +24,7 @@ struct WritableObject {
   ObjectId id;
   std::optional<ArraySpec> array;  // Empty for a key-value object.
   EpochNumber absent_at = 0;       // See wire::CatalogValue.
+  bool has_rotated_cells = false;  // Likewise.
   bool is_deleted = false;
   bool has_records = false;
   bool is_declared = false;  // The rank has required or updated it, and not only opened it.

@@ -223,9 +223,10 @@ Task<Status> RankWriter::update_chunks(WritableObject& array, const Selection& s
   if (!is_writable()) co_return co_await get_closed_error();
   CO_RETURN_IF_ERROR(check_object(array));
   const auto layout = source != nullptr ? std::optional(MemoryLayout(*source)) : std::nullopt;
-  const CellGrid grid = layout_.data_count == 1
-                            ? CellGrid()
-                            : make_chunk_grid(array.array.value(), layout_.data_count);
+  const CellGrid grid =
+      layout_.data_count == 1
+          ? CellGrid()
+          : make_chunk_grid(array.array.value(), layout_.data_count, array.has_rotated_cells);
   CO_RETURN_IF_ERROR(
       validate_pieces(context_.write_buffer, array.array.value(), selection, layout, grid));
   const auto splitter = split_selection(array.array.value(), selection, layout);

@@ -14,9 +14,9 @@ namespace epochstore::client {
 namespace {
 
 RankWriter::Object make_object(std::string_view name, std::optional<ArraySpec> array,
-                               EpochNumber absent_at = 0) {
+                               EpochNumber absent_at = 0, bool has_rotated_cells = false) {
   return std::make_shared<WritableObject>(std::string(name), get_object_id(name), std::move(array),
-                                          absent_at);
+                                          absent_at, has_rotated_cells);
 }
 
 // Sets the fields of `spec` that a request can omit, and that `requested` has.
@@ -68,7 +68,8 @@ Task<Result<RankWriter::Object>> RankWriter::find_object(std::string_view name, 
   }
   CO_RETURN_IF_ERROR(state);
   if (state->exists) {
-    co_return make_object(name, std::move(state->array), state->absent_at);
+    co_return make_object(name, std::move(state->array), state->absent_at,
+                          state->has_rotated_cells);
   }
   catalog_.record_absence(name, {std::max(min_epoch, state->absent_at), state->may_have_remains});
   co_return Object();
@@ -122,6 +123,8 @@ Task<Result<RankWriter::Object>> RankWriter::require_object(std::string_view nam
   }
   Result<Object> object = co_await find_object(name);
   const bool exists = object.is_ok() && *object;
+  const bool should_rotate_cells =
+      completed && layout_.data_count != 1 && session_->epoch->container->allows_rotated_cells;
   if (exists) {
     // Without servers, an earlier call may have assumed defaults for the fields that it omitted.
     if (auto& spec = (*object)->array; requested && spec && is_discarding_updates()) {
@@ -129,12 +132,13 @@ Task<Result<RankWriter::Object>> RankWriter::require_object(std::string_view nam
     }
     CO_RETURN_IF_ERROR(check_compatible(name, requested, (*object)->array));
   } else if (object.status().code() == ErrorCode::kDataLost) {
-    object = make_object(name, std::move(completed));
+    object = make_object(name, std::move(completed), 0, should_rotate_cells);
     CO_RETURN_IF_ERROR(co_await redefine_lost_object(*object));
   } else {
     CO_RETURN_IF_ERROR(object);
     if (!catalog_.find_entry(name)) CO_RETURN_IF_ERROR(co_await erase_remaining_records(name));
-    *object = make_object(name, std::move(completed), catalog_.get_absence(name).absent_at);
+    *object = make_object(name, std::move(completed), catalog_.get_absence(name).absent_at,
+                          should_rotate_cells);
   }
   RankCatalog::Entry& entry = catalog_.add_entry(*object);
   entry.is_required = true;

@@ -146,7 +146,7 @@ Task<Result<ReadableObject>> SnapshotReader::open_object(std::string_view name) 
     CO_RETURN_IF_ERROR(state);
     if (state->exists) {
       co_return ReadableObject{get_object_id(name), std::move(state->array), std::string(name),
-                               state->write_epoch};
+                               state->write_epoch, state->has_rotated_cells};
     }
   }
   co_return make_error(ErrorCode::kNotFound, "object {} does not exist at epoch {}",
@@ -295,7 +295,7 @@ Task<Result<bool>> SnapshotReader::read_pieces(ReadTarget target, const Readable
     return store_piece(pieces.extract(number).mapped(), data.parts, destination.data, pool);
   };
   target.fill_value = spec.fill_value;
-  target.grid = make_chunk_grid(spec, target.layout.data_count);
+  target.grid = make_chunk_grid(spec, target.layout.data_count, array.has_rotated_cells);
   target.omits_lost_bytes = array.omits_lost_bytes;
   // Such a read shares no record with a neighbour's, and every rank may be making it.
   const auto* slab = std::get_if<Hyperslab>(&selection);

@@ -29,7 +29,8 @@ struct ReadableObject {
   std::optional<ArraySpec> array;  // Empty for a key-value object.
   std::string name;
   EpochNumber write_epoch = 0;
-  bool omits_lost_bytes = false;  // See wire::ReadView.
+  bool has_rotated_cells = false;  // See wire::CatalogValue.
+  bool omits_lost_bytes = false;   // See wire::ReadView.
 };
 
 // See Snapshot, ArrayReader and KeyValueReader. Thread-safe; any number of tasks may run at once.

@@ -143,14 +143,22 @@ Status check_compatible(std::string_view name, const std::optional<ArraySpec>& r
 
 Result<std::optional<ArraySpec>> decode_catalog_entry(std::string_view name,
                                                       const std::string& value,
-                                                      EpochNumber* write_epoch) {
-  if (wire::CatalogValue decoded; decoded.ParseFromString(value) && decoded.has_spec()) {
-    if (write_epoch != nullptr) *write_epoch = decoded.write_epoch();
+                                                      wire::CatalogValue& decoded) {
+  if (decoded.ParseFromString(value) && decoded.has_spec()) {
     Result<std::optional<ArraySpec>> spec = decode_object_spec(decoded.spec());
     if (spec.is_ok()) return spec;
   }
   return make_error(ErrorCode::kCorruption, "the catalog entry of object {} is malformed",
                     quote_text(name));
+}
+
+Result<std::optional<ArraySpec>> decode_catalog_entry(std::string_view name,
+                                                      const std::string& value,
+                                                      EpochNumber* write_epoch) {
+  wire::CatalogValue decoded;
+  Result<std::optional<ArraySpec>> spec = decode_catalog_entry(name, value, decoded);
+  if (write_epoch != nullptr) *write_epoch = decoded.write_epoch();
+  return spec;
 }
 
 Result<std::string> encode_attribute(const Attribute& attribute) {

@@ -6,6 +6,7 @@
 
 #include "epochstore/status.h"
 #include "epochstore/types.h"
+#include "protocol/schema/catalog.pb.h"
 
 namespace epochstore::client {
 
@@ -25,6 +26,9 @@ Status check_compatible(std::string_view name, const std::optional<ArraySpec>& r
 Result<std::optional<ArraySpec>> decode_catalog_entry(std::string_view name,
                                                       const std::string& value,
                                                       EpochNumber* write_epoch = nullptr);
+Result<std::optional<ArraySpec>> decode_catalog_entry(std::string_view name,
+                                                      const std::string& value,
+                                                      wire::CatalogValue& decoded);
 
 Result<std::string> encode_attribute(const Attribute& attribute);
 Result<Attribute> decode_attribute(std::string_view name, const std::string& value);

@@ -27,12 +27,13 @@ std::optional<std::string> EpochCatalog::find_name(uint64_t object_hash) const {
 }
 
 void EpochCatalog::add_user(std::string_view name, const std::optional<ArraySpec>& array,
-                            EpochNumber absent_at) {
+                            EpochNumber absent_at, bool has_rotated_cells) {
   const MutexLock lock(mutex_);
   Declaration& declaration = declarations_[std::string(name)];
   ++declaration.user_count;
   declaration.array = array;
   declaration.absent_at = absent_at;
+  declaration.has_rotated_cells = has_rotated_cells;
 }
 
 void EpochCatalog::update_spec(std::string_view name, const std::optional<ArraySpec>& array) {
@@ -47,8 +48,10 @@ void EpochCatalog::record_deletion(std::string_view name, bool was_user) {
 
 void EpochCatalog::record_final_spec(std::string_view name, const std::optional<ArraySpec>& array) {
   const MutexLock lock(mutex_);
-  final_states_[std::string(name)] = {
-      .exists = true, .array = array, .absent_at = declarations_[std::string(name)].absent_at};
+  ObjectState& state = final_states_[std::string(name)];
+  state = declarations_[std::string(name)].get_state();
+  state.exists = true;
+  state.array = array;
 }
 
 ObjectStates EpochCatalog::take_final_states() {

@@ -22,8 +22,8 @@ class EpochCatalog {
   // Returns the name that a local rank has used and that has this WriteSet hash.
   std::optional<std::string> find_name(uint64_t object_hash) const;
   // A rank starts to use the object, changes its shape, or deletes it.
-  void add_user(std::string_view name, const std::optional<ArraySpec>& array,
-                EpochNumber absent_at);
+  void add_user(std::string_view name, const std::optional<ArraySpec>& array, EpochNumber absent_at,
+                bool has_rotated_cells);
   void update_spec(std::string_view name, const std::optional<ArraySpec>& array);
   void record_deletion(std::string_view name, bool was_user);
   // A rank finishes with the object. If the epoch commits, all ranks that kept it agree on `array`.
@@ -39,9 +39,13 @@ class EpochCatalog {
     size_t user_count = 0;
     std::optional<ArraySpec> array;
     EpochNumber absent_at = 0;
+    bool has_rotated_cells = false;
 
     ObjectState get_state() const {
-      return {.exists = user_count != 0, .array = array, .absent_at = absent_at};
+      return {.exists = user_count != 0,
+              .array = array,
+              .absent_at = absent_at,
+              .has_rotated_cells = has_rotated_cells};
     }
   };
 

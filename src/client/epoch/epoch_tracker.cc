@@ -9,6 +9,7 @@
 #include "common/error.h"
 #include "common/lookup.h"
 #include "epochstore/limits.h"
+#include "protocol/cluster_version.h"
 #include "protocol/data/catalog.h"
 
 namespace epochstore::client {
@@ -283,6 +284,7 @@ Task<> EpochTracker::run_join(std::shared_ptr<Join> join, wire::Message request)
     *join->origin.mutable_opening_position() = body.opening_position();
     if (body.has_accepted_loss()) join->container->has_accepted_loss = true;
     join->container->observe_epoch(body.highest_committed_epoch(), body);
+    join->container->allows_rotated_cells = allows_protocol_9(monitor_.get_map());
     const std::shared_ptr<EpochSession> session = open_session(*join);
     session->writer_timeout = decode_writer_timeout(body.writer_timeout_ms());
     if (body.progress_timeout_ms() != 0) {  // Heartbeats report the progress too.

@@ -34,7 +34,8 @@ struct ContainerState {
   const GroupLayout layout;
   // The highest committed epoch that this client has seen. Only the loop changes it.
   std::atomic<EpochNumber> observed_epoch = 0;
-  std::atomic<bool> has_accepted_loss = false;  // See wire::ContainerInfo.
+  std::atomic<bool> has_accepted_loss = false;     // See wire::ContainerInfo.
+  std::atomic<bool> allows_rotated_cells = false;  // By the cluster version, as of the last join.
   // Callers of wait_for_epoch(), by epoch and a random id. Belongs to the loop.
   std::map<EpochNumber, std::map<uint64_t, std::function<void(Status)>>> commit_waiters;
   mutable CatalogCache catalog;

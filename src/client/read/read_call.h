@@ -98,6 +98,8 @@ inline wire::ReadRequest::Item& append_read_item(wire::ReadRequest& request, uin
   if (!item.cells.selects_all()) {
     wire::CellFilter& cells = *entry.mutable_cells();
     cells.set_cell_bytes(item.cells.grid.cell_bytes);
+    cells.set_row_bytes(item.cells.grid.row_bytes);
+    cells.set_plane_row_count(item.cells.grid.plane_row_count);
     cells.set_data_count(item.cells.grid.data_count);
     cells.set_index(item.cells.index);
     cells.set_byte_count(item.byte_count);

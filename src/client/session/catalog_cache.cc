@@ -17,13 +17,14 @@ constexpr size_t kMaxEntryCount = 65'536;
 Result<ObjectState> decode_object_state(std::string_view name,
                                         const std::optional<std::string>& value) {
   if (!value) return ObjectState();
-  EpochNumber write_epoch = 0;
-  auto spec = decode_catalog_entry(name, *value, &write_epoch);
+  wire::CatalogValue decoded;
+  auto spec = decode_catalog_entry(name, *value, decoded);
   RETURN_IF_ERROR(spec);
   return ObjectState{.exists = true,
                      .array = *std::move(spec),
-                     .absent_at = decode_absent_epoch(*value),
-                     .write_epoch = write_epoch};
+                     .absent_at = decoded.absent_at(),
+                     .write_epoch = decoded.write_epoch(),
+                     .has_rotated_cells = decoded.has_rotated_cells()};
 }
 
 std::optional<ObjectState> find_listed_object(const CatalogListing& listing,

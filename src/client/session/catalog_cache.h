@@ -24,6 +24,7 @@ struct ObjectState {
   EpochNumber absent_at = 0;  // See wire::CatalogValue. Also for a name that does not exist.
   // See wire::CatalogValue. Outdated in a CatalogCache, whose entries outlive their epoch.
   EpochNumber write_epoch = 0;
+  bool has_rotated_cells = false;  // See wire::CatalogValue.
 };
 using ObjectStates = std::map<std::string, ObjectState>;  // By object name.
 

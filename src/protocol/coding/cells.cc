@@ -2,30 +2,37 @@
 
 #include <functional>
 #include <numeric>
+#include <utility>
 
 #include "common/buffer.h"
 #include "common/hash.h"
-#include "protocol/coding/erasure_code.h"
+#include "epochstore/limits.h"
 
 namespace epochstore {
+namespace {
 
-RunList CellGrid::filter_runs(const RunList& runs, uint32_t fragment_index) const {
-  const uint32_t period_bytes = cell_bytes * data_count;
-  RunList result;
-  for (const Run& run : runs) {
-    for (uint32_t cell = run.offset - run.offset % period_bytes + fragment_index * cell_bytes;
-         cell < run.get_end(); cell += period_bytes) {
-      const uint32_t begin = std::max(cell, run.offset);
-      const uint32_t end = std::min(cell + cell_bytes, run.get_end());
-      if (begin < end) append_run(result, begin, end - begin);
-    }
+// Smaller cells cost more to gather than to send.
+constexpr size_t kMinCellBytes = 256;
+
+// A row is the fewest last dimensions that fill a cell, and a plane adds the next dimension above
+// length 1. Cells are as small as possible, since parity is as long as the longest fragment.
+CellGrid make_rotated_grid(const ArraySpec& spec, uint32_t data_count) {
+  size_t unit_bytes = 1;  // No cell divides a unit.
+  size_t row_bytes = spec.element_bytes;
+  auto length = spec.chunk_shape.rbegin();
+  const auto end = spec.chunk_shape.rend();
+  for (; length != end && (row_bytes < kMinCellBytes || *length == 1); ++length) {
+    if (*length != 1) unit_bytes = std::exchange(row_bytes, row_bytes * *length);
   }
-  return result;
+  row_bytes = std::max(row_bytes, kMinCellBytes);
+  const size_t cell_count = row_bytes / kMinCellBytes;
+  const size_t cell_bytes = round_up(round_up(row_bytes, cell_count) / cell_count, unit_bytes);
+  return {data_count, static_cast<uint32_t>(std::min(cell_bytes, row_bytes)),
+          static_cast<uint32_t>(row_bytes), static_cast<uint32_t>(length != end ? *length : 1)};
 }
 
-CellGrid make_chunk_grid(const ArraySpec& spec, uint32_t data_count) {
-  // Smaller cells cost more to gather than to send.
-  constexpr size_t kMinCellBytes = 256;
+// A cell is one row of the chunk, or enough rows for kMinCellBytes.
+CellGrid make_unrotated_grid(const ArraySpec& spec, uint32_t data_count) {
   // With fewer, the longest fragment, and so the parity, exceeds the mean by more than an eighth.
   constexpr size_t kMinCellsPerFragment = 8;
   constexpr size_t kFallbackCellBytes = 1024;
@@ -38,6 +45,77 @@ CellGrid make_chunk_grid(const ArraySpec& spec, uint32_t data_count) {
     cell_bytes = round_up(kFallbackCellBytes, spec.element_bytes);
   }
   return {data_count, static_cast<uint32_t>(cell_bytes)};
+}
+
+}  // namespace
+
+bool CellGrid::has_valid_rotation() const {
+  return is_rotated() ? cell_bytes <= row_bytes && plane_row_count != 0 &&
+                            uint64_t{row_bytes} * plane_row_count <= kMaxChunkBytes
+                      : plane_row_count == 0;
+}
+
+uint32_t CellGrid::get_fragment_index(uint32_t offset) const {
+  return CellLocator(*this).find_cell(offset).fragment_index;
+}
+
+RunList CellGrid::filter_runs(const RunList& runs, uint32_t fragment_index) const {
+  const uint64_t period_bytes = uint64_t{cell_bytes} * data_count;
+  CellLocator locator(*this);
+  RunList result;
+  for (const Run& run : runs) {
+    for (uint64_t offset = run.offset; offset < run.get_end(); offset = locator.get_row_end()) {
+      const CellLocator::Cell first = locator.find_cell(static_cast<uint32_t>(offset));
+      const uint64_t end = std::min<uint64_t>(locator.get_row_end(), run.get_end());
+      const uint64_t skipped_count = fragment_index - first.fragment_index +
+                                     (fragment_index < first.fragment_index ? data_count : 0);
+      for (uint64_t cell = first.begin + skipped_count * cell_bytes; cell < end;
+           cell += period_bytes) {
+        const uint64_t begin = std::max(cell, offset);
+        append_run(result, static_cast<uint32_t>(begin),
+                   static_cast<uint32_t>(std::min(cell + cell_bytes, end) - begin));
+      }
+    }
+  }
+  return result;
+}
+
+void CellGrid::count_fragment_bytes(uint32_t begin, uint32_t end,
+                                    std::span<uint32_t> byte_counts) const {
+  uint64_t offset = begin;
+  uint64_t equal_bytes = 0;
+  // Any `data_count` planes' worth of bytes gives the fragments equal shares. So do the rows within
+  // one plane, and the cells within one row.
+  const auto skip_periods = [&](uint64_t unit_bytes, uint64_t limit) {
+    if (limit - offset < unit_bytes * data_count) return;
+    const uint64_t byte_count = (limit - offset) / (unit_bytes * data_count) * unit_bytes;
+    equal_bytes += byte_count;
+    offset += byte_count * data_count;
+  };
+  const uint64_t plane_bytes = uint64_t{row_bytes} * plane_row_count;
+  CellLocator locator(*this);
+  while (offset < end) {
+    if (is_rotated() && end - offset >= uint64_t{row_bytes} * data_count) {
+      skip_periods(plane_bytes, end);
+      skip_periods(row_bytes, std::min<uint64_t>(offset - offset % plane_bytes + plane_bytes, end));
+    }
+    auto [fragment_index, cell_begin] = locator.find_cell(static_cast<uint32_t>(offset));
+    const uint64_t row_end = std::min<uint64_t>(locator.get_row_end(), end);
+    uint64_t max_length = cell_begin + cell_bytes - offset;
+    for (skip_periods(cell_bytes, row_end); offset < row_end; max_length = cell_bytes) {
+      const uint64_t length = std::min(max_length, row_end - offset);
+      byte_counts[fragment_index] += static_cast<uint32_t>(length);
+      offset += length;
+      if (++fragment_index == data_count) fragment_index = 0;
+    }
+  }
+  if (equal_bytes == 0) return;
+  for (uint32_t& count : byte_counts.first(data_count)) count += static_cast<uint32_t>(equal_bytes);
+}
+
+CellGrid make_chunk_grid(const ArraySpec& spec, uint32_t data_count, bool has_rotated_cells) {
+  return has_rotated_cells ? make_rotated_grid(spec, data_count)
+                           : make_unrotated_grid(spec, data_count);
 }
 
 CellGrid make_value_grid(size_t value_bytes, uint32_t data_count) {

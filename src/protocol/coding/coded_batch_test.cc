@@ -1,3 +1,4 @@
+#include <fmt/ranges.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -132,6 +133,24 @@ TEST(Descriptor, DecodesAndVerifiesEveryFragment) {
 }
 
 // The hash covers the encoding of the descriptor, and through it the cells and the parity.
+TEST(Descriptor, HasFixedEncodingsOfARotatedGrid) {
+  Descriptor descriptor{{2, 256, 512, 16},
+                        {{{2304, 2304, 1}, {2048, 2048, 2}, {2304, 2304, 3}, {2304, 2304, 4}}}};
+  const std::string checksums = "01000000020000000300000004000000";
+  const auto check_encoding = [&](const std::string& expected) {
+    const std::string encoded = descriptor.encode();
+    EXPECT_EQ(
+        fmt::format("{:02x}", fmt::join(std::vector<uint8_t>(encoded.begin(), encoded.end()), "")),
+        expected + checksums);
+    EXPECT_TRUE(Descriptor::decode(encoded) == descriptor);
+  };
+  check_encoding("c280028004108010800200");
+  descriptor.fragments[1].stored_bytes -= 100;
+  check_encoding("82800280041080108002000064");
+  descriptor.grid.plane_row_count = 0;
+  EXPECT_FALSE(Descriptor::decode(descriptor.encode()));
+}
+
 TEST(CodedBatch, HasFixedHashes) {
   const std::string data = make_data(40'000);
   const std::array records{make_put("key", data)};

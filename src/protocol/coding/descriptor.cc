@@ -8,12 +8,16 @@
 #include "epochstore/limits.h"
 #include "protocol/compression/payload_codec.h"
 
-// descriptor: data count (1 byte), cell size (varint); per data fragment the decoded size and the
-//             bytes that compression saved (varints); per fragment its checksum (4)
+// descriptor: data count and flags (1 byte); cell size; with kRotationFlag the row size, the rows
+//             per plane, and the lowest decoded size; per data fragment the rest of its decoded
+//             size and, without kPlainFlag, the bytes that compression saved; per fragment its
+//             checksum (4). All sizes are varints.
 namespace epochstore {
 namespace {
 
 constexpr size_t kMaxRecordBytes = std::max(kMaxValueBytes, kMaxChunkBytes);
+constexpr uint32_t kRotationFlag = 0x80;
+constexpr uint32_t kPlainFlag = 0x40;  // Only with kRotationFlag, since release 0.9.0 has neither.
 
 size_t get_block_table_bytes(const FragmentInfo& info) {
   return info.stored_bytes == info.decoded_bytes
@@ -31,16 +35,27 @@ std::optional<Descriptor> Descriptor::decode(std::string_view encoded) {
   ByteReader reader(encoded);
   Descriptor descriptor;
   CellGrid& grid = descriptor.grid;
-  grid.data_count = reader.read_fixed<uint8_t>();
+  const uint32_t first_byte = reader.read_fixed<uint8_t>();
+  grid.data_count = first_byte & ~(kRotationFlag | kPlainFlag);
+  const bool is_plain = (first_byte & kPlainFlag) != 0;
+  uint32_t min_bytes = 0;
   grid.cell_bytes = reader.read_varint<uint32_t>();
+  if ((first_byte & kRotationFlag) != 0) {
+    grid.row_bytes = reader.read_varint<uint32_t>();
+    grid.plane_row_count = reader.read_varint<uint32_t>();
+    min_bytes = reader.read_varint<uint32_t>();
+    if (!grid.is_rotated() || !grid.has_valid_rotation()) return std::nullopt;
+  } else if (is_plain) {
+    return std::nullopt;
+  }
   if (grid.data_count < 2 || grid.data_count > kMaxDataCount || grid.cell_bytes == 0 ||
       grid.cell_bytes > kMaxRecordBytes) {
     return std::nullopt;
   }
   uint32_t parity_bytes = 0;
   for (FragmentInfo& info : std::span(descriptor.fragments).first(grid.data_count)) {
-    info.decoded_bytes = reader.read_varint<uint32_t>();
-    const auto saved_bytes = reader.read_varint<uint32_t>();
+    info.decoded_bytes = min_bytes + reader.read_varint<uint32_t>();
+    const uint32_t saved_bytes = is_plain ? 0 : reader.read_varint<uint32_t>();
     info.stored_bytes = info.decoded_bytes - saved_bytes;
     if (saved_bytes > info.decoded_bytes || info.stored_bytes < get_block_table_bytes(info)) {
       return std::nullopt;
@@ -58,13 +73,27 @@ std::optional<Descriptor> Descriptor::decode(std::string_view encoded) {
   return descriptor;
 }
 
+uint8_t Descriptor::decode_data_count(std::string_view encoded) {
+  return static_cast<uint8_t>(encoded.front()) & ~(kRotationFlag | kPlainFlag);
+}
+
 std::string Descriptor::encode() const {
   std::array<char, get_max_encoded_bytes(kMaxDataCount)> buffer;
-  char* output = write_fixed(buffer.data(), static_cast<uint8_t>(grid.data_count));
+  const bool is_plain = grid.is_rotated() && count_stored_bytes() == count_decoded_bytes();
+  const uint32_t flags = (grid.is_rotated() ? kRotationFlag : 0) | (is_plain ? kPlainFlag : 0);
+  char* output = write_fixed(buffer.data(), static_cast<uint8_t>(grid.data_count | flags));
   output = write_varint(output, grid.cell_bytes);
+  uint32_t min_bytes = 0;
+  if (grid.is_rotated()) {
+    min_bytes =
+        std::ranges::min(get_data_fragments(), {}, &FragmentInfo::decoded_bytes).decoded_bytes;
+    output = write_varint(output, grid.row_bytes);
+    output = write_varint(output, grid.plane_row_count);
+    output = write_varint(output, min_bytes);
+  }
   for (const FragmentInfo& info : get_data_fragments()) {
-    output = write_varint(output, info.decoded_bytes);
-    output = write_varint(output, info.decoded_bytes - info.stored_bytes);
+    output = write_varint(output, info.decoded_bytes - min_bytes);
+    if (!is_plain) output = write_varint(output, info.decoded_bytes - info.stored_bytes);
   }
   for (const FragmentInfo& info : std::span(fragments).first(get_fragment_count())) {
     output = write_fixed(output, info.checksum);

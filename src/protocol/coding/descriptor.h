@@ -44,10 +44,12 @@ struct Descriptor {
 
   // Returns nothing unless `encoded` is the encoding of a consistent descriptor.
   static std::optional<Descriptor> decode(std::string_view encoded);
+  // Reads only the first byte of `encoded`, which is not empty.
+  static uint8_t decode_data_count(std::string_view encoded);
   std::string encode() const;
   // Each size is below 2^28, and so takes at most 4 bytes.
   static constexpr size_t get_max_encoded_bytes(size_t data_count) {
-    return 1 + 4 * (1 + 2 * data_count) + sizeof(uint32_t) * (data_count + kParityCount);
+    return 1 + 4 * (4 + 2 * data_count) + sizeof(uint32_t) * (data_count + kParityCount);
   }
 
   uint32_t get_fragment_count() const { return grid.data_count + kParityCount; }

@@ -19,7 +19,9 @@ struct CellFilter {
 
   static CellFilter decode(const wire::CellFilter& encoded) {
     if (encoded.data_count() == 0) return {};
-    return {{encoded.data_count(), encoded.cell_bytes()}, encoded.index()};
+    return {{encoded.data_count(), encoded.cell_bytes(), encoded.row_bytes(),
+             encoded.plane_row_count()},
+            encoded.index()};
   }
   bool selects_all() const { return grid.data_count == 1; }
   void filter_runs(RunList& runs) const {

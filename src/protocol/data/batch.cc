@@ -5,7 +5,7 @@
 
 #include "common/error.h"
 #include "epochstore/limits.h"
-#include "protocol/coding/cells.h"
+#include "protocol/coding/descriptor.h"
 #include "protocol/compression/payload_codec.h"
 
 // batch:  hash (16 bytes), size (4), version (1), session (8), then varints container, epoch,
@@ -73,7 +73,7 @@ size_t count_record_bytes(const Record& record, size_t checksum_bytes,
 
 // Sets the code and the slot of `batch` from a coded record. Returns false if they were different.
 bool assign_slot(const Record& record, BatchView& batch) {
-  const auto data_count = static_cast<uint8_t>(record.descriptor.front());
+  const uint8_t data_count = Descriptor::decode_data_count(record.descriptor);
   const auto slot = static_cast<uint8_t>(
       SlotRotation(record.object, record.key, data_count).get_slot(record.fragment_index));
   if (batch.is_coded()) return batch.data_count == data_count && batch.slot == slot;

@@ -59,6 +59,7 @@ struct CatalogChange {
   bool replaces_any_base = false;
   bool expects_no_object = false;
   bool expects_object = false;
+  bool has_rotated_cells = false;
 };
 
 Result<CatalogChange> decode_catalog_change(std::string_view name, const std::string& encoded) {
@@ -70,7 +71,8 @@ Result<CatalogChange> decode_catalog_change(std::string_view name, const std::st
       CatalogChange change{.base = *base,
                            .replaces_any_base = value.replaces_any_base(),
                            .expects_no_object = value.expects_no_object(),
-                           .expects_object = value.expects_object()};
+                           .expects_object = value.expects_object(),
+                           .has_rotated_cells = value.has_rotated_cells()};
       if (value.has_spec()) change.spec.emplace(*spec);
       return change;
     }
@@ -255,7 +257,8 @@ bool has_catalog_change(const std::optional<std::string>& previous,
   return !committed.is_ok() || std::ranges::any_of(updates, [&](const CatalogUpdate& update) {
     if (update.value == *previous) return false;
     const Result<CatalogChange> change = decode_catalog_change({}, update.value);
-    return !change.is_ok() || change->spec != committed->spec;
+    return !change.is_ok() || change->spec != committed->spec ||
+           change->has_rotated_cells != committed->has_rotated_cells;
   });
 }
 

@@ -63,8 +63,10 @@ Status validate_cells(const wire::CellFilter& cells, size_t region_bytes) {
   const uint64_t value_end = uint64_t{cells.index()} * cells.cell_bytes() + cells.byte_count();
   if (cells.data_count() >= 2 && cells.data_count() <= kMaxDataCount &&
       cells.index() < cells.data_count() && cells.byte_count() != 0 &&
+      CellFilter::decode(cells).grid.has_valid_rotation() &&
       (region_bytes == 0
-           ? cells.byte_count() <= cells.cell_bytes() && value_end <= kMaxValueBytes
+           ? cells.row_bytes() == 0 && cells.byte_count() <= cells.cell_bytes() &&
+                 value_end <= kMaxValueBytes
            : cells.byte_count() <= region_bytes && cells.cell_bytes() >= kMinChunkCellBytes &&
                  cells.cell_bytes() <= kMaxChunkBytes)) {
     return {};

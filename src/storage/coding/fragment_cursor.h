@@ -28,7 +28,6 @@ class FragmentCursor {
 
  private:
   void advance_to(uint32_t offset);
-  void count_range(uint32_t begin, uint32_t end);
 
   CellGrid grid_;
   RegionCursor region_;
