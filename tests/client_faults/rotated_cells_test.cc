@@ -1,6 +1,7 @@
 // Coded arrays that are written in latitude bands, by clients with and without rotated cells.
 #include <random>
 
+#include "client/epoch/sessions.h"
 #include "tests/client_faults/coded_fixture.h"
 
 namespace epochstore::client {
@@ -18,6 +19,7 @@ class RotatedCellsTest : public CodedClusterTest {
   // ignores `has_rotated_cells`, and declares the array without it.
   void commit_bands(EpochNumber epoch, uint64_t band_count, bool is_old_release = false) {
     const auto writer = open_epoch(epoch);
+    if (is_old_release) writer->get_session()->epoch->container->allows_rotated_cells = false;
     const auto array = *run(writer->require_array("bands", spec_));
     if (is_old_release) array->has_rotated_cells = false;
     for (uint64_t row = 0; row < band_count; ++row) {

@@ -17,7 +17,8 @@ constexpr size_t kMinCellBytes = 256;
 // A row is the fewest last dimensions that fill a cell, and a plane adds the next dimension above
 // length 1. Cells are as small as possible, since parity is as long as the longest fragment.
 CellGrid make_rotated_grid(const ArraySpec& spec, uint32_t data_count) {
-  size_t unit_bytes = 1;  // No cell divides a unit.
+  // No cell divides a unit, since fill values and the codec need whole elements.
+  size_t unit_bytes = spec.element_bytes;
   size_t row_bytes = spec.element_bytes;
   auto length = spec.chunk_shape.rbegin();
   const auto end = spec.chunk_shape.rend();

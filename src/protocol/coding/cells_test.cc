@@ -94,7 +94,8 @@ TEST(CellGrid, HasFixedRotatedSizes) {
   EXPECT_EQ(make_rotated_grid({50, 32, 32}, 4), (CellGrid{8, 256, 4096, 50})) << "short rows";
   EXPECT_EQ(make_rotated_grid({9, 7, 1, 100, 3, 1}, 4), (CellGrid{8, 300, 1200, 7}));
   EXPECT_EQ(make_rotated_grid({100'000}, 24), (CellGrid{8, 264, 2'400'000, 1})) << "whole elements";
-  EXPECT_EQ(make_rotated_grid({}, 4096), (CellGrid{8, 256, 4096, 1})) << "a large scalar";
+  EXPECT_EQ(make_rotated_grid({4, 3}, 2500), (CellGrid{8, 2500, 2500, 3})) << "large elements";
+  EXPECT_EQ(make_rotated_grid({}, 4096), (CellGrid{8, 4096, 4096, 1})) << "a large scalar";
   EXPECT_EQ(make_rotated_grid({3}, 8), (CellGrid{8, 256, 256, 1})) << "less than a cell";
 }
 
