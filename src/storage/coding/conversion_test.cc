@@ -177,6 +177,26 @@ TEST_F(ConversionTest, TargetsOwnFragmentDoesNotRepairAnUndecodableRecord) {
       members_[0]->store.import_replica(members_[1]->store, kReplica, 0, ExportTarget{0}).is_ok());
 }
 
+// The target's own fragment arrives after the source has asked the others, and before they answer.
+TEST_F(ConversionTest, FullTransferEndsAfterALateFragmentOvertakesItsHedges) {
+  using namespace std::chrono_literals;
+  commit_epoch({make_write(0, 0, generate_bytes(random_, 50'000))});
+  TestMember& target = get_owner(0);
+  TestMember& source = get_owner(1);
+  for (const auto& member : members_) {
+    member->store.wait_until_idle();
+    if (member.get() == &source) continue;
+    auto& disk = member->store.get_disk().get_options();
+    disk.min_latency = disk.max_latency = member.get() == &target ? 70ms : 200ms;
+  }
+  const auto timer =
+      source.store.get_runtime().start_timer(30ms, [&] { target.is_suspected = true; });
+  const auto output = source.store->open_export(kReplica, 0, kMaxEpoch, ExportTarget{target.slot});
+  EXPECT_EQ(simulation_.run_task(output->read_part(1 << 20)).status().to_string(), "ok");
+  EXPECT_GT(sum_metric("storage_hedged_fetches_total"), 0);
+  EXPECT_EQ(sum_metric("storage_decoded_fragments_total"), 0);
+}
+
 TEST_F(ConversionTest, BatchStreamTellsLostBatchesFromSilentMembers) {
   // The second record supersedes the first, which the stream needs all the same.
   const auto batches = make_epoch({make_write(0, 0, generate_bytes(random_, 9000)),

@@ -185,6 +185,7 @@ Task<Result<bool>> RecordLoad::gather_fragments(FragmentSet needed, bool asks_sl
     timer = runtime.start_timer(delay, [&] { progress.notify_all(); });
   };
   TaskScope requests;
+  pending_.reset();  // An earlier call has cancelled the hedges that it did not need.
   while (!can_supply(needed)) {
     const FragmentSet missing = ~loaded_ & ~absent_;
     FragmentSet chosen = choose_requests(needed, list_candidates(false) & missing);
