@@ -189,8 +189,9 @@ TEST_F(ConversionTest, FullTransferEndsAfterALateFragmentOvertakesItsHedges) {
     auto& disk = member->store.get_disk().get_options();
     disk.min_latency = disk.max_latency = member.get() == &target ? 70ms : 200ms;
   }
+  get_owner(2).is_suspected = get_owner(3).is_suspected = true;
   const auto timer =
-      source.store.get_runtime().start_timer(30ms, [&] { target.is_suspected = true; });
+      source.store.get_runtime().start_timer(30ms, [&] { get_owner(2).is_suspected = false; });
   const auto output = source.store->open_export(kReplica, 0, kMaxEpoch, ExportTarget{target.slot});
   EXPECT_EQ(simulation_.run_task(output->read_part(1 << 20)).status().to_string(), "ok");
   EXPECT_GT(sum_metric("storage_hedged_fetches_total"), 0);
