@@ -123,17 +123,15 @@ const char* PieceSource::operator()(std::span<const Run> ranges, char* output) c
   }
   const ChunkPiece::Block& block = piece_.blocks.front();
   const char* const source = data_.empty() ? memory_ + block.memory_offset : data_.data();
-  // The rows of a fragment are at equal distances, which the processor does not foresee.
-  const uint32_t lead_bytes =
-      ranges.size() > 2 ? kPrefetchRowCount * (ranges[2].offset - ranges[1].offset) : 0;
-  for (const Run& range : ranges) {
+  for (size_t index = 0; const Run& range : ranges) {
     // A short copy waits for each cache line that it writes, and the output is rarely cached.
-    if (range.length < kPrefetchBytes) {
-      prefetch_bytes({output + kPrefetchBytes, range.length});
-      if (lead_bytes != 0 && range.get_end() + lead_bytes < piece_.byte_count) {
-        const char* const row = source + get_memory_offset(piece_, range.offset + lead_bytes);
-        prefetch_bytes({row, std::min(range.length, block.length) + kCacheLineBytes - 1});
-      }
+    if (range.length < kPrefetchBytes) prefetch_bytes({output + kPrefetchBytes, range.length});
+    // The processor does not foresee the cells of a fragment.
+    const size_t lead_index = index++ + kPrefetchRowCount;
+    if (lead_index < ranges.size() && ranges[lead_index].length < kPrefetchBytes) {
+      const Run& lead = ranges[lead_index];
+      prefetch_bytes({source + get_memory_offset(piece_, lead.offset),
+                      std::min(lead.length, block.length) + kCacheLineBytes - 1});
     }
     output = gather_box_range(piece_.loops, block.length, source, range, output);
   }

@@ -15,8 +15,12 @@ namespace {
 constexpr size_t kMinCellBytes = 256;
 
 // A row is the fewest last dimensions that fill a cell, and a plane adds the next dimension above
-// length 1. Cells are as small as possible, since parity is as long as the longest fragment.
+// length 1. Parity is as long as the longest fragment, so a record should have many cells.
 CellGrid make_rotated_grid(const ArraySpec& spec, uint32_t data_count) {
+  // Models keep all levels on one rank, and each level gives its record a cell. Larger cells then
+  // suffice, which cost less to copy.
+  constexpr size_t kManyPlaneCount = 40;
+  constexpr size_t kLargeCellBytes = 1024;
   // No cell divides a unit, since fill values and the codec need whole elements.
   size_t unit_bytes = spec.element_bytes;
   size_t row_bytes = spec.element_bytes;
@@ -26,10 +30,14 @@ CellGrid make_rotated_grid(const ArraySpec& spec, uint32_t data_count) {
     if (*length != 1) unit_bytes = std::exchange(row_bytes, row_bytes * *length);
   }
   row_bytes = std::max(row_bytes, kMinCellBytes);
-  const size_t cell_count = row_bytes / kMinCellBytes;
+  const size_t plane_row_count = length != end ? *length++ : 1;
+  const bool has_many_planes =
+      std::accumulate(length, end, size_t{1}, std::multiplies()) >= kManyPlaneCount;
+  const size_t cell_count = has_many_planes ? round_up(row_bytes, kLargeCellBytes) / kLargeCellBytes
+                                            : row_bytes / kMinCellBytes;
   const size_t cell_bytes = round_up(round_up(row_bytes, cell_count) / cell_count, unit_bytes);
   return {data_count, static_cast<uint32_t>(std::min(cell_bytes, row_bytes)),
-          static_cast<uint32_t>(row_bytes), static_cast<uint32_t>(length != end ? *length : 1)};
+          static_cast<uint32_t>(row_bytes), static_cast<uint32_t>(plane_row_count)};
 }
 
 // A cell is one row of the chunk, or enough rows for kMinCellBytes.

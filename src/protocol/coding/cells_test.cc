@@ -90,7 +90,9 @@ CellGrid make_rotated_grid(Shape chunk_shape, uint32_t element_bytes, uint32_t d
 
 TEST(CellGrid, HasFixedRotatedSizes) {
   EXPECT_EQ(make_rotated_grid({64, 16, 32}, 8), (CellGrid{8, 256, 256, 16}));
-  EXPECT_EQ(make_rotated_grid({50, 90, 90}, 8), (CellGrid{8, 360, 720, 90}));
+  EXPECT_EQ(make_rotated_grid({50, 90, 90}, 8), (CellGrid{8, 720, 720, 90})) << "many planes";
+  EXPECT_EQ(make_rotated_grid({5, 10, 64, 256}, 8), (CellGrid{8, 1024, 2048, 64}));
+  EXPECT_EQ(make_rotated_grid({39, 90, 90}, 8), (CellGrid{8, 360, 720, 90}));
   EXPECT_EQ(make_rotated_grid({50, 32, 32}, 4), (CellGrid{8, 256, 4096, 50})) << "short rows";
   EXPECT_EQ(make_rotated_grid({9, 7, 1, 100, 3, 1}, 4), (CellGrid{8, 300, 1200, 7}));
   EXPECT_EQ(make_rotated_grid({100'000}, 24), (CellGrid{8, 264, 2'400'000, 1})) << "whole elements";
@@ -127,8 +129,9 @@ double compute_coded_ratio(const CellGrid& grid, const Shape& chunk_shape, uint3
 TEST(CellGrid, RotatedCellsGiveEveryLargeBoxTheGainOfTheCode) {
   std::mt19937 random(1);
   const std::vector<Shape> chunk_shapes = {
-      {64, 16, 32},  {50, 32, 32}, {50, 64, 128}, {72, 24, 40}, {1, 256, 256}, {1, 64, 4096},
-      {10, 64, 512}, {32, 16, 64}, {128, 128, 3}, {512, 64, 8}, {33, 90, 90},  {1, 1, 1 << 19}};
+      {64, 16, 32},  {50, 32, 32},  {50, 64, 128},  {72, 24, 40},  {1, 256, 256},
+      {1, 64, 4096}, {10, 64, 512}, {32, 16, 64},   {128, 128, 3}, {512, 64, 8},
+      {39, 90, 90},  {41, 90, 90},  {1, 1, 1 << 19}};
   for (uint32_t data_count = 2; data_count <= kMaxDataCount; ++data_count) {
     const double code_ratio = 1 + 1.0 * kParityCount / data_count;
     std::vector<double> excesses;
@@ -141,6 +144,10 @@ TEST(CellGrid, RotatedCellsGiveEveryLargeBoxTheGainOfTheCode) {
         const uint64_t max_count = random() % 2 == 0 ? length : std::min<uint64_t>(length, 9);
         count.push_back(random() % 3 == 0 ? length : 1 + random() % max_count);
         start.push_back(random() % (length - count.back() + 1));
+      }
+      if (chunk_shape[0] >= 40) {  // A rank has all levels of such a chunk.
+        start[0] = 0;
+        count[0] = chunk_shape[0];
       }
       if (count[0] * count[1] * count[2] * element_bytes <= 16 << 10) continue;
       excesses.push_back(
