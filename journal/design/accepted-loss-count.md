@@ -19,7 +19,7 @@ Only the last was built. The others failed on paper.
 ## Rules
 
 `loss accept` raises the log's count before any server accepts. A replica with a lower count is treated as damaged. It also installs nothing, supplies no transfer, and serves only the epochs from before
-the acceptance. A full copy takes its source's count. A salvage uses only the members with the highest count, and takes the log's once all members have answered.
+the acceptance. A full copy takes its source's count. A salvage lets only the members with the highest count [decide](salvage-suppliers.md), and takes the log's once all members have answered.
 
 So an interrupted acceptance needs no cleanup. If the disk returns first, the salvage finds all data, and the loss ends.
 

@@ -42,7 +42,7 @@ issues. A lost tombstone is no longer a loss, and a real loss is exact.
 
 **The last row is worse than the proofs.** Each store there loses at least one file, and up to a third of them, so a segment and its copy often go together. That
 member has a gap as before, and supplies nothing of those epochs, although the two others may lack one of its intact records. This needs at least four
-damaged files on three servers. Damage in proportion to the bytes rarely hits a copy. Matching such records by their order keys was not built, since it starts another proof.
+damaged files on three servers. Damage in proportion to the bytes rarely hits a copy. Such records are now [matched by their order keys](salvage-suppliers.md).
 
 ## Cost
 

@@ -1,15 +1,16 @@
-# A salvage ignores the only intact copy on a disk from before an accepted loss
+# A salvage ignored the only intact copy on a disk from before an accepted loss
 
-Status: open
+Status: fixed
 
 Found by the model tester of the [fix for returning disks](returning-disk-undoes-accepted-loss.md), which caused it.
 
-**Symptom.** A loss of epoch 2 is accepted, and one member returns on its original disk. Both other members have a corrupt piece of one value of epoch 1. The status is `data_lost`, although a read of epoch 1 gets the value from
-the returned disk. A second `loss accept` overwrites that disk. Release 0.9.0 repairs the value.
+**Symptom.** A loss of epoch 2 is accepted, and one member returns on its original disk. Both other members have a corrupt piece of one value of epoch 1. The status was `data_lost`, although a read of epoch 1 got the value from
+the returned disk. A second `loss accept` overwrote that disk. Release 0.9.0 repairs the value.
 
-**Cause.** `Salvager::select_current_streams` drops every stream with a lower count of accepted losses, also for the epochs before them.
+**Cause.** The salvage dropped every stream with a lower count of accepted losses, also for the epochs before them.
 
-**Why the fix stays.** The earlier bug needed only the returning disk, and gave wrong answers silently. This one needs two further corruptions of one value, and is reported. A fix would use such a stream for the records that the
-current members index but cannot read, like [that of withheld records](salvage-withholds-indexed-record.md). It has not been tried.
+**Fix.** Such a stream [supplies the records](../../design/salvage-suppliers.md) that the current members index but cannot read. It decides nothing else, so it undoes no acceptance.
 
-**Test.** `test_salvage_uses_a_disk_from_before_an_accepted_loss` in `tests/system/test_known_issues.py`.
+**Limit.** It fills no key range of which the current members have all lost the index and its copy.
+
+**Tests.** `OverlappingDamageTest.OutdatedDiskSuppliesOnlyTheUnreadableRecords`, `RandomDamageWithAnOutdatedDiskGivesNoWrongAnswer`, and `test_salvage_uses_a_disk_from_before_an_accepted_loss`.
