@@ -98,8 +98,10 @@ Status update_unmarked_members(Session& session, const wire::ContainerInfo& cont
   for (auto& [group, servers] : members) {
     const auto& entries = response->cluster_map().groups(static_cast<int>(group)).members();
     std::erase_if(servers, [&](uint32_t server) {
-      return std::ranges::count(entries, server, &wire::Member::server) == 0 ||
-             (!status->servers(static_cast<int>(server)).is_up() && skip_server(server));
+      if (std::ranges::count(entries, server, &wire::Member::server) == 0) return true;
+      const wire::ClusterStatus::Server& member = status->servers(static_cast<int>(server));
+      return !member.is_up() &&
+             (member.entry().state() == wire::ServerEntry::REMOVED || skip_server(server));
     });
     servers = survey.find_unmarked_members(admin, group, std::move(servers));
     if (has_failed_repair) std::erase_if(servers, skip_server);

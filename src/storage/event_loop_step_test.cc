@@ -105,6 +105,7 @@ TEST_F(ManyRecordsTest, TransferOmitsTheFreedColumnsOfAChunkInShortSteps) {
   constexpr uint32_t kColumnCount = 2048;
   constexpr uint32_t kRowCount = 256;
   start_group(4, {.memory_bytes = 1 << 30});
+  coding_.chunk_cell_bytes = kColumnCount * 4;
   std::vector<OwnedRecord> columns;
   for (uint32_t column = 0; column < kColumnCount; ++column) {
     RunList runs;

@@ -13,6 +13,7 @@ from deployment import Deployment, HarnessError
 
 ARCHIVE_CONTAINER = "archive"
 PIECE_BYTES = 16384  # The unit of payload checksums.
+ROW_CELL_BYTES = 256
 
 
 def flip_bit(directory: Path, container_id: int, marker: bytes) -> bool:
@@ -36,14 +37,21 @@ def divide_elements(dividend: int, divisor: int) -> int:
 
 
 def list_fragment_markers(value: bytes, data_count: int) -> list[bytes]:
-    """Returns the end of each fragment that an incompressible value can have.
+    """Returns 64 bytes of each fragment that an incompressible value can have.
 
-    A key-value object stores it in `data_count` equal cells, and an array as any one cell.
+    A key-value object stores it in `data_count` equal cells. An array stores it as a row of small
+    cells, of which the first can belong to any fragment.
     """
-    cell_ends = range(len(value) // data_count, len(value) + 1, len(value) // data_count)
-    cells = [value[end - 64 : end] for end in cell_ends]
-    divisions = [dict(enumerate(cells)), *({index: cells[-1]} for index in range(data_count))]
-    markers = cells.copy()
+
+    def list_cell_ends(cell_bytes: int) -> list[bytes]:
+        return [value[: (index + 1) * cell_bytes][-64:] for index in range(data_count)]
+
+    value_cells = list_cell_ends(len(value) // data_count)
+    row_cells = list_cell_ends(ROW_CELL_BYTES)
+    divisions = [dict(enumerate(value_cells))] + [
+        dict(enumerate(row_cells[index:] + row_cells[:index])) for index in range(data_count)
+    ]
+    markers = value_cells + row_cells
     for fragments, parity_index in product(divisions, (data_count, data_count + 1)):
         terms = [
             [divide_elements(byte, parity_index ^ index) for byte in fragment]

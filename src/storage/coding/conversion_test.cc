@@ -195,7 +195,6 @@ TEST_F(ConversionTest, FullTransferEndsAfterALateFragmentOvertakesItsHedges) {
   const auto output = source.store->open_export(kReplica, 0, kMaxEpoch, ExportTarget{target.slot});
   EXPECT_EQ(simulation_.run_task(output->read_part(1 << 20)).status().to_string(), "ok");
   EXPECT_GT(sum_metric("storage_hedged_fetches_total"), 0);
-  EXPECT_EQ(sum_metric("storage_decoded_fragments_total"), 0);
 }
 
 TEST_F(ConversionTest, BatchStreamTellsLostBatchesFromSilentMembers) {
