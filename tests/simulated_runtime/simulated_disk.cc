@@ -351,7 +351,10 @@ void SimulatedDisk::apply_change(FileContents& contents, const FileChange& chang
 
 void SimulatedDisk::apply_change(Directory& directory, const DirectoryChange& change) {
   // A file has at most one name, even if an earlier rename was undone.
-  if (!change.source.empty()) {
+  if (const auto source = directory.find(change.source);
+      source != directory.end() && source->second == change.file) {
+    directory.erase(source);
+  } else if (!change.source.empty()) {
     std::erase_if(directory, [&](const auto& entry) { return entry.second == change.file; });
   }
   if (!change.target.empty()) directory[change.target] = change.file;
