@@ -84,11 +84,8 @@ Nine model testers ran: three on 0.9.0, and six on the fixes. Their finds have b
 | | Long, nearly empty epochs may end the skipping of a slow server early. A new client skips none under a leader of 0.9.0. |
 | | The certifier repairs both members if two lack batches. A late acknowledgement of a relay is matched by server, not by assignment. |
 | | One silent peer blocks an expansion, and with it the aggregation of all containers. |
-| datasets | `write_dataset` of `temperature.isel(z=0)` replaces the coordinate `z` by a scalar. A Dask block that is smaller than its chunk is broadcast. |
-| | Text with its own `_FillValue` and a `None` gets a new marker, so the old marker's elements become data. |
-| | Categorical, period and interval values raise a `TypeError` that names no variable. A transposed history that is then indexed by scalars twice raised `IndexError`. |
-| tools | An empty `--config` or `--directory` falls back to `EPOCHSTORE_CONFIG`, so `cluster down --directory ""` stops that cluster. |
-| | A parallel clone by processes of both releases mixes the write epochs -1 and 0. |
+| datasets | Categorical, period and interval values raise a `TypeError` that names no variable. |
+| tools | A parallel clone by processes of both releases mixes the write epochs -1 and 0. |
 | | `EpochStoreNoLeader` is pending during `log_unconfirmed`, although a coordinator leads. |
 
 They also checked the arguments for limits that were said to have no fix, mostly by reading.
@@ -113,3 +110,20 @@ They also checked the arguments for limits that were said to have no fix, mostly
 | the rollbacks from Fortran and under a thread limit | They pass `force`. |
 
 The three new runs of the fault harness with slow links allow 120 s between commits, and showed up to 54 s. The limit of `BusyHostTest.NeitherTheHosts...`, 17.5 s, lies within its spread over seeds, 16.5 to 18.7 s.
+
+## Leads from the tests beside the speed work
+
+Three model testers ran on fe1ff957. Twelve histories with 410 faults, 10,732 commits and 7,715 reads had no wrong read or lost commit. They included delayed and reordered packets, new layouts,
+and coded runs that began with a drain, a removal, a hung disk or a killed server. 951 file checkpoints on three hosts restored exactly. Cgroups of version 2, NFS and Lustre were not available.
+
+| Area | Lead |
+|---|---|
+| majority restart | With an old disk, it can lose a `node add` that had succeeded, and bring a deleted container back without its data. A lost publication may free an epoch that the restart then holds. |
+| slow nodes | With one hung disk, each commit takes 5 to 9 s until the disk counts as failed. A server with 250 ms of delay gets `server_too_slow`, and commits of 1 MB take 10 s. |
+| | A commit of 1 MB takes 15 to 28 round trips. |
+| `loss accept` | Beside frequent commits it can fail with `snapshot_released`, and sometimes with "the loss differs". A repetition succeeded each time. It exits with 0 although three full members leave the group unable to commit. |
+| alerts | In Prometheus 2.42, eleven alerts fired when due, and none during routine work. A down server hides `CoordinatorDown` in its rack. `QuotaNearlyUsed` fires with the guide's recommended quota. |
+| files | With `move`, a file whose other hard link the model rewrites aborts every checkpoint. |
+| datasets | `write_dataset` refuses what the engine returns for a masked `bool`, an integer `scale_factor` or two `missing_value`s. `epochs=slice(-1, None)` opens all epochs. |
+| | A text `_Quantize...` attribute makes the export and the mount unreadable, and the attribute `a/source` hides the array `a`. The mount omits text with a non-ASCII marker and the `_Encoding` "UTF-8". |
+| queued reads | Another thread's run can fill a destination directly after `queue_read`, so a program that initializes it afterwards overwrites the result. |
