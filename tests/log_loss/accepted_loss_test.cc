@@ -79,6 +79,12 @@ TEST_F(AcceptedLossTest, ReturningDiskServesNoLaterEpochUntilItHasCopiedTheMarke
   expect_replacement_of_original_disk();
 }
 
+TEST_F(AcceptedLossTest, AcceptanceWithoutItsGroupsIsRefused) {
+  const Response response =
+      call_leader(parse_text("update_container <container: 1 has_accepted_loss: true>"));
+  EXPECT_EQ(response.status().code(), ErrorCode::kVersionMismatch);
+}
+
 TEST_F(AcceptedLossTest, RebuiltLogKeepsTheAcceptance) {
   ASSERT_NO_FATAL_FAILURE(accept_loss());
   replace_logs({});

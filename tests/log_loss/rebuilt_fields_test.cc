@@ -175,8 +175,8 @@ class RebuiltFieldsTest : public testing::Test, public TestCluster {
     ASSERT_TRUE(create_container("ocean").is_ok());
     expect_success(parse_text("create_container <name: 'empty' data_count: 2 group_count: 3>"));
     expect_success(parse_text(
-        "update_container <container: 1 has_accepted_loss: true settings <retain_count: 3 "
-        "quota_bytes: 1000000000 is_replication_deferred: true "
+        "update_container <container: 1 has_accepted_loss: true lost_groups: 0 "
+        "settings <retain_count: 3 quota_bytes: 1000000000 is_replication_deferred: true "
         "retain_by_age <rules <interval_ms: 5000 duration_ms: 3600000>>>>"));
     expect_success(parse_text("issue_credential <container: 1>"));
     expect_success(parse_text("take_over <container: 1 run_id: 'run' pin: 7>"));

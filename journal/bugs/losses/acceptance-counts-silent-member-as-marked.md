@@ -6,4 +6,4 @@ Status: fixed
 - **Symptom:** the command could return while a member still listed the lost keys, so a following `container rollback --omit-lost` could fail with `data_lost`.
 - **Cause:** every answer to the member's verification but `corruption` counted as marked. A failed repair in any container also ended the wait.
 - **Fix:** only a successful verification counts. The command does not wait for a member that is down, or while a repair of this container fails, and then names those servers.
-- **Test:** `test_acceptance_names_a_member_that_is_down` in `tests/system/test_coded_faults.py`.
+- **Test:** `test_acceptance_names_a_member_that_is_down` in `tests/system/test_coded_losses.py`.

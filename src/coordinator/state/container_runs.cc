@@ -67,6 +67,11 @@ Status Container::update_container(const wire::UpdateContainerRequest& request,
       request.expected_generation() != runs_.get_generation()) {
     return {ErrorCode::kConflict, "a launch has taken the container over meanwhile"};
   }
+  // Without the groups' counts, a returning disk would undo the acceptance.
+  if (request.has_accepted_loss() && request.lost_groups().empty() && context.allows_protocol_9()) {
+    return {ErrorCode::kVersionMismatch,
+            "the acceptance has no lost_groups; run `loss accept` of the cluster's release"};
+  }
   if (choice.has_epoch()) RETURN_IF_ERROR(check_epoch_is_retained(choice.epoch()));
   // The new settings may release the chosen epoch.
   if (choice.has_epoch()) retention_.add_reference(choice.epoch());

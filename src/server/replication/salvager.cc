@@ -120,7 +120,10 @@ Task<Result<Salvager::Copy>> Salvager::run_attempt(Attempt& attempt) {
   if (slot) request.mutable_open_transfer()->set_slot(*slot);
   request.mutable_open_transfer()->set_omits_coded_keys(attempt.omits_coded_keys);
   co_await open_streams(attempt, request);
-  CO_RETURN_IF_ERROR(check_loss_counts(attempt));
+  attempt.loss_count = attempt.local_stream->get_range().loss_count;
+  for (const Stream& stream : attempt.streams) {
+    attempt.loss_count = std::max(attempt.loss_count, stream.loss_count);
+  }
 
   TaskScope tasks;
   // The merge does not read a stream with few records for long periods.
@@ -137,18 +140,6 @@ Task<Result<Salvager::Copy>> Salvager::run_attempt(Attempt& attempt) {
 void Salvager::cancel_stream(const Stream& stream) {
   std::ignore = peers_.call_peer(stream.server, make_transfer_cancellation(stream.transfer_id),
                                  FailurePolicy::kFailFast);
-}
-
-// A replica that has missed the acceptance of a loss takes a full copy instead.
-Status Salvager::check_loss_counts(const Attempt& attempt) {
-  const uint64_t own_count = attempt.local_stream->get_range().loss_count;
-  if (std::ranges::none_of(attempt.streams,
-                           [&](const Stream& stream) { return stream.loss_count > own_count; })) {
-    return {};
-  }
-  for (const Stream& stream : attempt.streams) cancel_stream(stream);
-  return make_error(ErrorCode::kUnavailable, "another member of group {} has an accepted loss",
-                    attempt.replica.group);
 }
 
 Task<> Salvager::open_streams(Attempt& attempt, const wire::Message& request) {
@@ -215,21 +206,21 @@ Task<Result<Buffer>> Salvager::admit_part(Attempt& attempt, Task<Result<Buffer>>
 }
 
 storage::SalvageMerger Salvager::make_merger(Attempt& attempt, std::set<std::string> objects) {
-  const uint64_t own_count = attempt.local_stream->get_range().loss_count;
-  const auto make_reader = [&](Stream& stream) {
-    return [this, &attempt, &stream] { return admit_part(attempt, read_part(stream)); };
-  };
   std::vector<storage::SalvageMerger::PartReader> readers;
-  readers.emplace_back([&] {
+  std::vector<storage::SalvageMerger::PartReader> outdated_readers;
+  const auto select_readers = [&](uint64_t loss_count) -> auto& {
+    return loss_count == attempt.loss_count ? readers : outdated_readers;
+  };
+  select_readers(attempt.local_stream->get_range().loss_count).emplace_back([&] {
     return admit_part(attempt, attempt.local_stream->read_part(context_.limits.part_bytes));
   });
   for (Stream& stream : attempt.streams) {
-    if (stream.loss_count == own_count) readers.emplace_back(make_reader(stream));
+    select_readers(stream.loss_count).emplace_back([&] {
+      return admit_part(attempt, read_part(stream));
+    });
   }
   storage::SalvageMerger merger(attempt.replica.group, std::move(readers), std::move(objects));
-  for (Stream& stream : attempt.streams) {
-    if (stream.loss_count < own_count) merger.add_outdated_source(make_reader(stream));
-  }
+  for (auto& reader : outdated_readers) merger.add_outdated_source(std::move(reader));
   return merger;
 }
 
@@ -253,8 +244,12 @@ Task<Result<Salvager::Copy>> Salvager::merge_streams(Attempt& attempt) {
   }
   const storage::SalvageLoss& loss = merger.get_loss();
   storage::TransferRange range = attempt.local_stream->get_range();
-  const uint64_t own_count = range.loss_count;
-  range.loss_count = std::max(own_count, context_.cluster.get_loss_count(replica));
+  // The merger takes the omitted keys from its first stream, which must be this server's.
+  attempt.needs_omitted_key = attempt.omits_coded_keys && range.loss_count < attempt.loss_count;
+  if (attempt.needs_omitted_key) {
+    co_return make_error(ErrorCode::kUnavailable, "group {} has an accepted loss", replica.group);
+  }
+  range.loss_count = std::max(attempt.loss_count, context_.cluster.get_loss_count(replica));
   // A later change of the slot drops the replica, which fails the import.
   if (range.slot != context_.cluster.find_coded_slot(replica.group)) {
     co_return make_error(ErrorCode::kConflict, "server {} has changed its slot in group {}",
@@ -287,7 +282,7 @@ Task<Result<Salvager::Copy>> Salvager::merge_streams(Attempt& attempt) {
     co_return report_loss(attempt, loss);
   }
   CO_RETURN_IF_ERROR(import_status);
-  if (own_count < range.loss_count && !attempt.awaited_servers.empty()) {
+  if (attempt.loss_count < range.loss_count && !attempt.awaited_servers.empty()) {
     co_return make_error(ErrorCode::kUnavailable,
                          "servers {} may have an accepted loss of group {}",
                          attempt.awaited_servers, replica.group);

@@ -34,6 +34,7 @@ class Salvager {
     ReplicaId replica;
     std::unique_ptr<storage::Export> local_stream;
     std::vector<Stream> streams;
+    uint64_t loss_count = 0;  // The highest of all streams. Those with a lower one are outdated.
     std::vector<uint32_t> awaited_servers;
     size_t input_bytes = 0;  // Read since the last part was imported.
     std::optional<Semaphore::Permit> large_input_permit;
@@ -45,7 +46,6 @@ class Salvager {
   Task<Result<Copy>> run_attempt(Attempt& attempt);
   Task<> open_streams(Attempt& attempt, const wire::Message& request);
   void cancel_stream(const Stream& stream);
-  Status check_loss_counts(const Attempt& attempt);
   Task<Result<Buffer>> read_part(Stream& stream);
   // Runs `read`. Only one attempt at a time may hold the copies of a large value.
   Task<Result<Buffer>> admit_part(Attempt& attempt, Task<Result<Buffer>> read);
