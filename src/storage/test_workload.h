@@ -84,6 +84,7 @@ class Workload {
         RETURN_IF_ERROR(check_chunk(view, object, key, chunk, {{0, chunk_bytes_}}));
         RETURN_IF_ERROR(check_chunk(view, object, key, chunk, generate_runs()));
         RETURN_IF_ERROR(check_matching_records(view, object, key, chunk));
+        RETURN_IF_ERROR(check_region_batches(view, object, key, chunk));
       }
     }
     const Result<ViewSummary> summary = simulation_.run_task(view.compute_summary());
@@ -186,13 +187,46 @@ class Workload {
     return {};
   }
 
+  // Reads the regions that the chunk has ever had, a few at a time, beside a row that may cut them.
+  Status check_region_batches(View& view, const ObjectId& object, const std::string& key,
+                              const std::vector<std::optional<char>>& chunk) {
+    constexpr size_t kBatchRegionCount = 4;
+    const uint32_t row_bytes = kChunkLength * element_bytes_;
+    const std::string row = encode_region({{row_bytes, row_bytes}});
+    const std::string fill_value(element_bytes_, '.');
+    std::vector<RegionRequest> requests{{row, row_bytes}};
+    BufferPool pool(0);
+    for (const std::string& region : chunk_regions_[{object, key}]) {
+      requests.push_back({region, get_region_bounds(region)->byte_count});
+      if (requests.size() < kBatchRegionCount) continue;
+      const auto results =
+          simulation_.run_task(view.read_regions(object, key, requests, fill_value, {}));
+      RETURN_IF_ERROR(results);
+      for (size_t index = 0; const RegionRequest& request : requests) {
+        std::string expected;
+        for (const RunList runs = *decode_region(request.region); const Run& run : runs) {
+          for (uint32_t offset = run.offset; offset < run.get_end(); ++offset) {
+            expected.push_back(chunk[offset].value_or('.'));
+          }
+        }
+        const Result<Buffer> bytes = decode_region_data(
+            {request.region, request.byte_count, fill_value, {&(*results)[index++], 1}}, pool);
+        EXPECT_TRUE(bytes.is_ok() && bytes->view() == expected)
+            << "a region in a batch of object " << object.high << " differs";
+      }
+      requests.resize(1);
+    }
+    return {};
+  }
+
   // Tries the shortcut with every region that the chunk has ever had, visible or not.
   Status check_matching_records(View& view, const ObjectId& object, const std::string& key,
                                 const std::vector<std::optional<char>>& chunk) {
     BufferPool pool(0);
     for (const std::string& region : chunk_regions_[{object, key}]) {
+      const RegionRequest request{region, get_region_bounds(region)->byte_count};
       const Result<RegionData> data =
-          simulation_.run_task(view.read_matching_record(object, key, region, {}));
+          simulation_.run_task(view.read_matching_record(object, key, request, {}));
       RETURN_IF_ERROR(data);
       if (data->is_empty()) continue;
       std::vector<std::optional<char>> expected;

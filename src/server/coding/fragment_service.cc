@@ -32,6 +32,13 @@ Result<ReadCost> validate_request(const wire::ReadFragmentsRequest& request) {
   return ReadCost{byte_count, request.fragments().size() * kFragmentOverheadBytes};
 }
 
+Task<Result<RegionData>> read_region(Runtime& runtime, storage::View& view, ChunkQuery query,
+                                     storage::RegionRequest request) {
+  auto results = co_await read_regions(runtime, view, query, {&request, 1});
+  CO_RETURN_IF_ERROR(results);
+  co_return std::move(results->front());
+}
+
 }  // namespace
 
 Task<Result<Reply>> FragmentService::handle_read(InboundConnection& connection,
@@ -136,11 +143,12 @@ Task<Result<storage::FragmentList>> FragmentService::read_plain_data(
   const ObjectId object{read.object_high(), read.object_low()};
   const RegionBounds bounds = *get_region_bounds(read.region());
   // Every requested byte is visible, so any fill value will do.
-  const RegionQuery query{object, read.key(), read.region(), bounds.byte_count, /*fill_value=*/"."};
+  const ChunkQuery query{object, read.key(), /*fill_value=*/"."};
+  const storage::RegionRequest region{read.region(), bounds.byte_count};
   const Result<RegionData> data =
       co_await (read.is_value()
                     ? view->read_value_range(object, read.key(), {bounds.begin, bounds.byte_count})
-                    : read_region(context_.runtime, *view, query));
+                    : read_region(context_.runtime, *view, query, region));
   const ErrorCode code = data.status().code();
   // A lagging member's salvage stream can ask for a value that is now shorter.
   if (code == ErrorCode::kNotFound || code == ErrorCode::kCorruption ||

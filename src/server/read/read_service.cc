@@ -1,9 +1,9 @@
 #include "server/read/read_service.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <numeric>
 #include <optional>
 
 #include "common/lookup.h"
@@ -11,6 +11,7 @@
 #include "epochstore/limits.h"
 #include "protocol/coding/erasure_code.h"
 #include "protocol/data/key_page.h"
+#include "protocol/data/region_slice.h"
 #include "protocol/group_layout.h"
 #include "server/read/region_reader.h"
 
@@ -20,6 +21,10 @@ namespace {
 constexpr size_t kMaxResponseBytes = size_t{128} << 20;
 constexpr size_t kMaxReadItemCount = size_t{1} << 20;
 constexpr int kMaxConcurrentItemCount = 512;
+// Regions of one chunk that share a lookup are assembled in one buffer, and then copied once more.
+// Above this size, that copy costs more than a lookup.
+constexpr size_t kMaxSharedRegionBytes = size_t{128} << 10;
+constexpr int kMaxSharedRegionCount = 32;
 // A request is admitted on the assumption that no value is larger. One that is costs a second
 // lookup.
 constexpr size_t kSmallValueBytes = size_t{16} << 10;
@@ -56,6 +61,12 @@ ObjectId get_object_id(const wire::ReadRequest& request, const wire::ReadRequest
 
 bool is_whole_value(const wire::ReadRequest::Item& item) {
   return item.region().empty() && !item.has_cells();
+}
+
+// `item` has a valid region.
+storage::RegionRequest make_region_request(const wire::ReadRequest::Item& item) {
+  return {item.region(), item.has_cells() ? item.cells().byte_count()
+                                          : get_region_bounds(item.region())->byte_count};
 }
 
 // `region_bytes` is 0 for a value.
@@ -310,22 +321,28 @@ Task<Reply> ReadService::read_items(const wire::ReadRequest& request,
 
 Task<> ReadService::read_window(const wire::ReadRequest& request, int first_index,
                                 const ReadScope& scope, std::vector<Result<RegionData>>& results) {
-  // The values of one object and group form a batch, and each other item is one by itself.
-  std::vector<uint64_t> batch_ids(results.size());
-  for (int index = first_index; uint64_t& id : batch_ids) {
-    const auto& item = request.items(index++);
-    id = is_whole_value(item) ? uint64_t{item.object_index()} << 32 | item.group()
-                              : uint64_t{1} << 63 | static_cast<uint64_t>(index);
-  }
-  const auto get_batch_id = [&](int index) { return batch_ids[index - first_index]; };
-  std::vector<int> indexes(results.size());
-  std::iota(indexes.begin(), indexes.end(), first_index);
-  sort_by_integer_key(indexes, get_batch_id);
+  const int end_index = first_index + static_cast<int>(results.size());
   std::vector<Task<>> reads;
-  for (auto begin = indexes.begin(); begin != indexes.end();) {
-    const auto end =
-        std::ranges::upper_bound(begin, indexes.end(), get_batch_id(*begin), {}, get_batch_id);
-    reads.push_back(read_batch(request, {begin, end}, scope, first_index, results));
+  std::vector<int> value_indexes;
+  for (int index = first_index, item_count = 1; index < end_index; index += item_count) {
+    const auto& item = request.items(index);
+    item_count = item.region().empty() ? 1 : count_chunk_items(request, index, end_index);
+    const auto item_results = std::span(results).subspan(index - first_index, item_count);
+    if (is_whole_value(item)) {
+      value_indexes.push_back(index);
+    } else {
+      reads.push_back(item.region().empty() ? read_value(request, index, scope, item_results[0])
+                                            : read_chunk(request, index, scope, item_results));
+    }
+  }
+  const auto get_batch_id = [&](int index) {
+    return uint64_t{request.items(index).object_index()} << 32 | request.items(index).group();
+  };
+  sort_by_integer_key(value_indexes, get_batch_id);
+  for (auto begin = value_indexes.begin(); begin != value_indexes.end();) {
+    const auto end = std::ranges::upper_bound(begin, value_indexes.end(), get_batch_id(*begin), {},
+                                              get_batch_id);
+    reads.push_back(read_values(request, {begin, end}, scope, first_index, results));
     begin = end;
   }
   co_await wait_for_all(std::move(reads));
@@ -338,9 +355,9 @@ Task<> ReadService::read_window(const wire::ReadRequest& request, int first_inde
   }
 }
 
-Task<> ReadService::read_batch(const wire::ReadRequest& request, std::span<const int> indexes,
-                               const ReadScope& scope, int first_index,
-                               std::vector<Result<RegionData>>& results) {
+Task<> ReadService::read_values(const wire::ReadRequest& request, std::span<const int> indexes,
+                                const ReadScope& scope, int first_index,
+                                std::vector<Result<RegionData>>& results) {
   const auto& first_item = request.items(indexes.front());
   const ViewResult& view = scope.views.at(get_view_key(first_item));
   if (indexes.size() > 1 && view.is_ok()) {
@@ -358,7 +375,7 @@ Task<> ReadService::read_batch(const wire::ReadRequest& request, std::span<const
   }
   // Also after a failure, since one damaged value must not fail the others.
   for (const int index : indexes) {
-    results[index - first_index] = co_await read_item(request, index, scope);
+    co_await read_value(request, index, scope, results[index - first_index]);
   }
 }
 
@@ -393,43 +410,93 @@ Task<> ReadService::read_large_values(const wire::ReadRequest& request, int firs
   }
 }
 
-Task<Result<RegionData>> ReadService::read_item(const wire::ReadRequest& request, int index,
-                                                const ReadScope& scope) {
+Task<> ReadService::read_value(const wire::ReadRequest& request, int index, const ReadScope& scope,
+                               Result<RegionData>& result) {
   const auto& item = request.items(index);
   const ViewResult& view = scope.views.at(get_view_key(item));
-  CO_RETURN_IF_ERROR(view);
   const ObjectId object = get_object_id(request, item);
-  if (is_whole_value(item)) {
-    co_return convert_value(co_await (*view)->get_value(object, item.key(), kSmallValueBytes));
+  if (!view.is_ok()) {
+    result = view.status();
+  } else if (is_whole_value(item)) {
+    result = convert_value(co_await (*view)->get_value(object, item.key(), kSmallValueBytes));
+  } else {
+    const Run cell{item.cells().index() * item.cells().cell_bytes(), item.cells().byte_count()};
+    result = co_await (*view)->read_value_range(object, item.key(), cell);
+    if (!result.is_ok()) result = convert_store_error(result.status());
   }
-  const CellFilter cells = CellFilter::decode(item.cells());
-  if (item.region().empty()) {
-    const Run cell{cells.index * cells.grid.cell_bytes, item.cells().byte_count()};
-    Result<RegionData> data = co_await (*view)->read_value_range(object, item.key(), cell);
-    if (!data.is_ok()) co_return convert_store_error(data.status());
-    co_return data;
+}
+
+int ReadService::count_chunk_items(const wire::ReadRequest& request, int first_index,
+                                   int end_index) {
+  if (request.view().omits_lost_bytes()) return 1;
+  const auto& first_item = request.items(first_index);
+  const CellFilter first_cells = CellFilter::decode(first_item.cells());
+  size_t run_count = 0;
+  int index = first_index;
+  for (; index < std::min(end_index, first_index + kMaxSharedRegionCount); ++index) {
+    const auto& item = request.items(index);
+    const CellFilter cells = CellFilter::decode(item.cells());
+    run_count += estimate_run_count(item.region());
+    if (item.region().empty() || item.object_index() != first_item.object_index() ||
+        item.key() != first_item.key() || get_view_key(item) != get_view_key(first_item) ||
+        cells.grid != first_cells.grid || cells.index != first_cells.index ||
+        run_count > kMaxSliceRunCount ||
+        make_region_request(item).byte_count > kMaxSharedRegionBytes) {
+      break;
+    }
   }
-  const RegionQuery query{
-      .object = object,
-      .key = item.key(),
-      .region = item.region(),
-      .byte_count = item.has_cells() ? item.cells().byte_count()
-                                     : get_region_bounds(item.region())->byte_count,
-      .fill_value = get_object(request, item).fill_value(),
-      .options = {.cells = cells, .should_verify_blocks = request.should_verify_blocks()},
-      .omits_lost_bytes = request.view().omits_lost_bytes()};
-  Result<RegionData> data = co_await read_region(context_.runtime, **view, query);
-  if (!data.is_ok()) co_return convert_store_error(data.status());
-  if (data->is_empty()) co_return Status(ErrorCode::kNotFound, "");
+  return std::max(index - first_index, 1);
+}
+
+Task<> ReadService::read_chunk(const wire::ReadRequest& request, int first_index,
+                               const ReadScope& scope, std::span<Result<RegionData>> results) {
+  const auto& item = request.items(first_index);
+  const ViewResult& view = scope.views.at(get_view_key(item));
+  if (!view.is_ok()) {
+    std::ranges::fill(results, view.status());
+    co_return;
+  }
+  absl::InlinedVector<storage::RegionRequest, 8> regions;
+  for (int index = first_index; regions.size() < results.size(); ++index) {
+    regions.push_back(make_region_request(request.items(index)));
+  }
+  const ChunkQuery query{.object = get_object_id(request, item),
+                         .key = item.key(),
+                         .fill_value = get_object(request, item).fill_value(),
+                         .options = {.cells = CellFilter::decode(item.cells()),
+                                     .should_verify_blocks = request.should_verify_blocks()},
+                         .omits_lost_bytes = request.view().omits_lost_bytes()};
+  Result<std::vector<RegionData>> data =
+      co_await read_regions(context_.runtime, **view, query, {regions.data(), regions.size()});
+  if (!data.is_ok() && results.size() == 1) {
+    results.front() = convert_store_error(data.status());
+    co_return;
+  }
+  // One damaged or lost record must not fail the regions that do not need it.
+  if (!data.is_ok()) {
+    std::vector<Task<>> reads;
+    reads.reserve(results.size());
+    for (int index = first_index; Result<RegionData> & result : results) {
+      reads.push_back(read_chunk(request, index++, scope, {&result, 1}));
+    }
+    co_return co_await wait_for_all(std::move(reads));
+  }
   // Records that the region cuts are decoded. Compressing them again pays only while the link is
   // the limit, and not the processor (journal/design/restart-reads.md).
   const Time now = context_.runtime.get_time();
   if (replies_.get_queued_bytes() != 0) compression_end_time_ = now + kCompressionPeriod;
-  if (now < compression_end_time_) {
-    compress_region_data(*data, item.region(), query.fill_value.size(),
-                         context_.runtime.get_buffer_pool());
+  for (size_t index = 0; index < results.size(); ++index) {
+    RegionData& region_data = (*data)[index];
+    if (region_data.is_empty()) {
+      results[index] = Status(ErrorCode::kNotFound, "");
+      continue;
+    }
+    if (now < compression_end_time_) {
+      compress_region_data(region_data, regions[index].region, query.fill_value.size(),
+                           context_.runtime.get_buffer_pool());
+    }
+    results[index] = std::move(region_data);
   }
-  co_return data;
 }
 
 Task<Result<Reply>> ReadService::handle_list(InboundConnection& connection,

@@ -52,16 +52,22 @@ class ReadService {
   Reply make_empty_reply(bool is_declined) const;
   Task<Reply> read_items(const wire::ReadRequest& request, const std::vector<ReadCost>& costs,
                          ReadScope& scope);
-  // Reads the items from `first_index` on into `results`, with one lookup for a group's values.
+  // Reads the items from `first_index` on into `results`, with one lookup for a group's values, and
+  // one for adjacent regions of a chunk.
   Task<> read_window(const wire::ReadRequest& request, int first_index, const ReadScope& scope,
                      std::vector<Result<RegionData>>& results);
-  // `indexes` are values of one object and group, or one other item. `results` start at item
-  // `first_index`.
-  Task<> read_batch(const wire::ReadRequest& request, std::span<const int> indexes,
-                    const ReadScope& scope, int first_index,
-                    std::vector<Result<RegionData>>& results);
-  Task<Result<RegionData>> read_item(const wire::ReadRequest& request, int index,
-                                     const ReadScope& scope);
+  // `indexes` are values of one object and group. `results` start at item `first_index`.
+  Task<> read_values(const wire::ReadRequest& request, std::span<const int> indexes,
+                     const ReadScope& scope, int first_index,
+                     std::vector<Result<RegionData>>& results);
+  // Reads a value, or one of its cells.
+  Task<> read_value(const wire::ReadRequest& request, int index, const ReadScope& scope,
+                    Result<RegionData>& result);
+  // The items from `first_index` on are regions of one chunk, one for each of `results`.
+  Task<> read_chunk(const wire::ReadRequest& request, int first_index, const ReadScope& scope,
+                    std::span<Result<RegionData>> results);
+  // Returns how many items from `first_index` on, and below `end_index`, read_chunk() can take.
+  static int count_chunk_items(const wire::ReadRequest& request, int first_index, int end_index);
   // Reads the values that `results`, which start at item `first_index`, found too large, or only
   // their sizes. Drops the results that do not fit the budget, but never the first.
   Task<> read_large_values(const wire::ReadRequest& request, int first_index, ReadScope& scope,

@@ -121,6 +121,70 @@ TEST_F(ReadServiceTest, ReadsOnlyTheRequestedCells) {
   EXPECT_EQ(read_cells("key", "", {{2, UINT32_MAX}, 1}, 4), "<invalid_argument>");
 }
 
+class AdjacentRegionsTest : public ServerFixture {
+ protected:
+  void write_record(uint32_t offset, const std::string& payload) {
+    const std::string region = encode_region({{offset, static_cast<uint32_t>(payload.size())}});
+    write_to_servers(
+        kMembers,
+        make_batch({.object = kObject, .key = "chunk", .region = region, .payload = payload},
+                   {kContainer, 1, GroupId(0)}));
+  }
+
+  Response read_regions(const std::vector<RunList>& regions) {
+    wire::Message request = make_get(1, "chunk");
+    wire::ReadRequest& read = *request.mutable_read();
+    read.mutable_objects(0)->set_fill_value(".");
+    wire::ReadRequest::Item item = read.items(0);
+    read.clear_items();
+    for (const RunList& runs : regions) {
+      item.set_region(encode_region(runs));
+      *read.add_items() = item;
+    }
+    return call_server(0, request);
+  }
+};
+
+TEST_F(AdjacentRegionsTest, ShareOneLookup) {
+  write_record(2, "ABCD");
+  write_record(10, "EFGH");
+  commit_put(1, "key", "value");
+  const double initial_probe_count = get_metric(0, "storage_segment_probes_total");
+  const Response response = read_regions({{{3, 2}, {11, 1}}, {{7, 2}}, {{0, 4}}, {{4, 8}}});
+  EXPECT_EQ(get_metric(0, "storage_segment_probes_total") - initial_probe_count, 1);
+  EXPECT_EQ(response->payload.view(), "BCF..ABCD....EF");
+  EXPECT_EQ(decode_error(response->message.read_response().items(1).error()).code(),
+            ErrorCode::kNotFound);
+}
+
+TEST_F(AdjacentRegionsTest, RecordStaysAsStoredOnlyIfOneRegionNeedsIt) {
+  constexpr uint32_t kRecordBytes = 20'000;
+  write_record(1, std::string(kRecordBytes, 'a'));
+  write_record(2 * kRecordBytes, std::string(kRecordBytes, 'b'));
+  commit_put(1, "key", "value");
+  const Response response = read_regions(
+      {{{0, kRecordBytes + 2}}, {{2 * kRecordBytes - 1, kRecordBytes + 1}}, {{2 * kRecordBytes, 1}}});
+  EXPECT_EQ(response->message.read_response().items(0).records_size(), 1);
+  EXPECT_TRUE(response->payload.view() ==
+              std::string(kRecordBytes, 'a') + "." + std::string(kRecordBytes + 1, 'b'));
+}
+
+TEST_F(AdjacentRegionsTest, DamagedRecordFailsOnlyItsOwnRegions) {
+  const std::string damaged_data(100, 'd');
+  const std::string intact_data(100, 'i');
+  write_record(0, damaged_data);
+  write_record(100, intact_data);
+  commit_put(1, "key", "value");
+  for (const uint32_t peer : {1, 2}) crash_server(peer);
+  for (const auto& [name, image] : get_node(0).get_disk().capture_image()) {
+    const size_t offset = image.find(damaged_data);
+    if (offset != std::string::npos) get_node(0).get_disk().flip_bit(name, offset);
+  }
+  const Response response = read_regions({{{0, 100}}, {{100, 100}}});
+  EXPECT_EQ(describe_value(response), "<corruption>");
+  EXPECT_EQ(response->payload.view(), intact_data);
+}
+
 TEST_F(ReadServiceTest, OneRequestReadsSeveralObjects) {
   constexpr ObjectId kOtherObject{8, 8};
   write_to_servers(

@@ -11,25 +11,24 @@ namespace {
 constexpr size_t kRunMemoryBytes = 96;
 // A disk read covers the checksummed pieces at both ends of a run.
 constexpr size_t kMaxRunPaddingBytes = size_t{32} << 10;
-// Fewer runs cost less than the second lookup of a chunk without a matching record.
-constexpr size_t kMinShortcutRunCount = 64;
 
-Status make_size_error(const RegionQuery& query) {
-  return make_error(ErrorCode::kInvalidArgument, "the region's cells do not have byte_count {}",
-                    query.byte_count);
-}
-
-Task<Result<RegionData>> read_slices(Runtime& runtime, storage::View& view, RegionQuery query) {
+Task<Result<std::vector<RegionData>>> read_slices(Runtime& runtime, storage::View& view,
+                                                  ChunkQuery query,
+                                                  storage::RegionRequest request) {
   const std::string key(query.key);
   const std::string fill_value(query.fill_value);
-  const Buffer output = runtime.get_buffer_pool().allocate(query.byte_count);
+  Result<RegionData> record =
+      co_await view.read_matching_record(query.object, key, request, query.options);
+  CO_RETURN_IF_ERROR(record);
+  if (!record->is_empty()) co_return std::vector{*std::move(record)};
+  const Buffer output = runtime.get_buffer_pool().allocate(request.byte_count);
   size_t output_offset = 0;
   bool is_written = false;
   RunList runs;
-  for (RegionCursor cursor(query.region, {0, UINT32_MAX}); cursor.read_slice(runs);) {
+  for (RegionCursor cursor(request.region, {0, UINT32_MAX}); cursor.read_slice(runs);) {
     query.options.cells.filter_runs(runs);
     const size_t slice_bytes = count_bytes(runs);
-    if (slice_bytes > output.size() - output_offset) co_return make_size_error(query);
+    if (slice_bytes > output.size() - output_offset) co_return make_size_error(request);
     const Buffer slice = output.slice(output_offset, slice_bytes);
     output_offset += slice_bytes;
     runtime.get_metrics().increment("read_slices_total");
@@ -42,8 +41,8 @@ Task<Result<RegionData>> read_slices(Runtime& runtime, storage::View& view, Regi
     write_bytes(slice.data(), data->view());
     co_await runtime.sleep_for({});
   }
-  if (output_offset != output.size()) co_return make_size_error(query);
-  co_return RegionData{is_written ? output : Buffer()};
+  if (output_offset != output.size()) co_return make_size_error(request);
+  co_return std::vector{RegionData{is_written ? output : Buffer()}};
 }
 
 }  // namespace
@@ -59,24 +58,14 @@ ReadCost estimate_region_cost(std::string_view region, const RegionBounds& bound
           disk_bytes + (std::min(run_count, kMaxSliceRunCount) + cell_count) * kRunMemoryBytes};
 }
 
-Task<Result<RegionData>> read_region(Runtime& runtime, storage::View& view, RegionQuery query) {
-  if (estimate_run_count(query.region) >= kMinShortcutRunCount ||
-      (!query.options.cells.selects_all() &&
-       query.byte_count / query.options.cells.grid.cell_bytes >= kMinShortcutRunCount)) {
-    Result<RegionData> record = co_await view.read_matching_record(
-        query.object, std::string(query.key), query.region, query.options);
-    CO_RETURN_IF_ERROR(record);
-    if (record->get_decoded_bytes() == query.byte_count) co_return record;
+Task<Result<std::vector<RegionData>>> read_regions(
+    Runtime& runtime, storage::View& view, ChunkQuery query,
+    std::span<const storage::RegionRequest> requests) {
+  if (query.omits_lost_bytes || estimate_run_count(requests.front().region) > kMaxSliceRunCount) {
+    EPOCHSTORE_CHECK(requests.size() == 1);
+    return read_slices(runtime, view, query, requests.front());
   }
-  RunList runs;
-  if (query.omits_lost_bytes || estimate_run_count(query.region) > kMaxSliceRunCount ||
-      !decode_region(query.region, runs)) {
-    co_return co_await read_slices(runtime, view, query);
-  }
-  query.options.cells.filter_runs(runs);
-  if (count_bytes(runs) != query.byte_count) co_return make_size_error(query);
-  co_return co_await view.read_region_data(query.object, std::string(query.key), std::move(runs),
-                                           std::string(query.fill_value), query.options);
+  return view.read_regions(query.object, query.key, requests, query.fill_value, query.options);
 }
 
 }  // namespace epochstore::server

@@ -4,12 +4,10 @@
 
 namespace epochstore::server {
 
-// The views outlive the read.
-struct RegionQuery {
+// What the regions of one read have in common. The views outlive the read.
+struct ChunkQuery {
   ObjectId object;
   std::string_view key;
-  std::string_view region;  // Valid.
-  uint32_t byte_count = 0;  // What the caller has reserved memory for.
   std::string_view fill_value;
   storage::RegionOptions options;
   bool omits_lost_bytes = false;
@@ -19,8 +17,12 @@ struct RegionQuery {
 ReadCost estimate_region_cost(std::string_view region, const RegionBounds& bounds,
                               const CellFilter& cells = {});
 
-// Reads within that cost, in slices if the region has many runs. The result can be empty if nothing
-// is written. Fails with kInvalidArgument unless the selected cells have `query.byte_count` bytes.
-Task<Result<RegionData>> read_region(Runtime& runtime, storage::View& view, RegionQuery query);
+// Reads within the regions' costs, and returns one result for each, which can be empty if nothing is
+// written. A region is read in slices if it has more than kMaxSliceRunCount runs, or with
+// `omits_lost_bytes`; it must then be the only one. Fails with kInvalidArgument unless the selected
+// cells have each `byte_count`, which the caller has reserved memory for.
+Task<Result<std::vector<RegionData>>> read_regions(
+    Runtime& runtime, storage::View& view, ChunkQuery query,
+    std::span<const storage::RegionRequest> requests);
 
 }  // namespace epochstore::server

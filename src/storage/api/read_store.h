@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "common/error.h"
 #include "common/task.h"
 #include "epochstore/limits.h"
 #include "protocol/compression/region_data.h"
@@ -40,6 +41,17 @@ struct RegionOptions {
   bool should_verify_blocks = true;  // Of the records that stay as stored.
 };
 
+// A valid encoded region, and the size of its part in RegionOptions::cells.
+struct RegionRequest {
+  std::string_view region;
+  uint32_t byte_count = 0;
+};
+
+inline Status make_size_error(const RegionRequest& request) {
+  return make_error(ErrorCode::kInvalidArgument, "the region's cells do not have byte_count {}",
+                    request.byte_count);
+}
+
 struct ViewSummary {
   Digest digest;
   uint64_t byte_count = 0;
@@ -66,15 +78,17 @@ class View {
   // The result can be empty if all of it is the fill value.
   virtual Task<Result<Buffer>> read_chunk(ObjectId object, std::string key, RunList runs,
                                           std::string fill_value) = 0;
-  // The same, but wholly visible records stay as stored.
-  virtual Task<Result<RegionData>> read_region_data(ObjectId object, std::string key, RunList runs,
-                                                    std::string fill_value,
-                                                    RegionOptions options = {}) = 0;
-  // A shortcut that expands no run. If exactly one record supplies the encoded `region`, and has
+  // The same for several regions of one chunk, which share the lookup and the disk reads. Wholly
+  // visible records stay as stored. It expands all runs at once, and fails with make_size_error() if
+  // a `byte_count` is wrong. The arguments outlive the task.
+  virtual Task<Result<std::vector<RegionData>>> read_regions(
+      ObjectId object, std::string_view key, std::span<const RegionRequest> requests,
+      std::string_view fill_value, RegionOptions options) = 0;
+  // A shortcut that expands no run. If exactly one record supplies the requested region, and has
   // the same region, returns it as stored, or its fragment with `options.cells`. Otherwise, and in
   // some of those cases too, the result is empty.
   virtual Task<Result<RegionData>> read_matching_record(ObjectId object, std::string key,
-                                                        std::string_view region,
+                                                        RegionRequest request,
                                                         RegionOptions options) = 0;
   // Like read_chunk(), but lost bytes count as unwritten.
   virtual Task<Result<Buffer>> read_remaining_bytes(ObjectId object, std::string key, RunList runs,

@@ -18,14 +18,14 @@ ChunkRead::ChunkRead(SegmentReader& reader, const CodedScope& scope, WorkSlicer 
   if (!object_versions.get_losses().empty()) unsupplied_bytes_.emplace(runs);
 }
 
-Task<Status> ChunkRead::add_parts(ChunkOverlay& overlay, CompressedRecords* compressed) {
+Task<Status> ChunkRead::add_parts(ChunkOverlay& overlay, RegionBatch* batch) {
   while (const VisiblePart* const part = overlay.run_step()) {
     if (!part->runs.empty() && is_chunk_update(*part->entry) &&
         !(omits_lost_bytes_ && part->entry->kind == RecordKind::kLostRegion)) {
       has_lost_region_ = part->entry->kind == RecordKind::kLostRegion;
       if (has_lost_region_) break;
       if (unsupplied_bytes_) unsupplied_bytes_->remove_runs(part->runs);
-      if (compressed == nullptr || !compressed->try_add_part(*part)) assembler_.add_part(*part);
+      if (batch == nullptr || !batch->try_take_part(*part)) assembler_.add_part(*part);
     }
     if (assembler_.is_full()) CO_RETURN_IF_ERROR(co_await copy_parts());
     if (slicer_.add_cost(overlay.get_step_cost())) co_await slicer_.start_next_slice();

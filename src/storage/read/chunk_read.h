@@ -1,7 +1,7 @@
 #pragma once
 
 #include "storage/read/chunk_assembler.h"
-#include "storage/read/compressed_records.h"
+#include "storage/read/region_batch.h"
 
 namespace epochstore::storage {
 
@@ -15,9 +15,9 @@ class ChunkRead {
 
   // Makes lost bytes count as unwritten. Precedes the first part.
   void omit_lost_bytes() { omits_lost_bytes_ = true; }
-  // Runs the steps of `overlay`, up to a visible kLostRegion. `compressed` can be null, and the
-  // records that it takes count as unwritten.
-  Task<Status> add_parts(ChunkOverlay& overlay, CompressedRecords* compressed);
+  // Runs the steps of `overlay`, up to a visible kLostRegion. `batch` can be null, and the
+  // parts that it takes count as unwritten.
+  Task<Status> add_parts(ChunkOverlay& overlay, RegionBatch* batch);
   // Copies the parts so far, after which their entries are not needed.
   Task<Status> copy_parts();
   bool has_lost_region() const { return has_lost_region_; }

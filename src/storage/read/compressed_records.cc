@@ -35,6 +35,13 @@ RegionData make_value_data(const Entry& put, Buffer payload) {
   return {.records = {make_stored_record(put, {}, std::move(payload))}};
 }
 
+void copy_run_data(const RunList& enclosing_runs, std::string_view data, const RunList& runs,
+                   char* output) {
+  visit_data_offsets(enclosing_runs, runs, [&](size_t offset, size_t length) {
+    output = write_bytes(output, data.substr(offset, length));
+  });
+}
+
 bool CompressedRecords::has_selected_fragment(const Entry& entry) const {
   if (entry.fragment_index != options_.cells.index) return false;
   const std::optional<Descriptor> descriptor = Descriptor::decode(entry.descriptor);
@@ -42,13 +49,15 @@ bool CompressedRecords::has_selected_fragment(const Entry& entry) const {
 }
 
 bool CompressedRecords::try_add_matching_record(std::span<const Entry> versions,
-                                                std::string_view region) {
-  const auto entry = std::ranges::find_if(versions, [&](const Entry& version) {
-    return version.kind != RecordKind::kWrite || !are_disjoint_boxes(version.region, region);
-  });
-  if (entry == versions.end() || entry->kind != RecordKind::kWrite || entry->region != region ||
-      !pays_for_header(*entry) ||
-      !(entry->is_coded() ? has_selected_fragment(*entry) : options_.cells.selects_all())) {
+                                                const RegionRequest& request) {
+  const auto entry = std::ranges::find(versions, request.region, &Entry::region);
+  const auto is_disjoint_write = [&](const Entry& version) {
+    return version.kind == RecordKind::kWrite && are_disjoint_boxes(version.region, request.region);
+  };
+  if (entry == versions.end() || entry->kind != RecordKind::kWrite || !pays_for_header(*entry) ||
+      !(entry->is_coded() ? has_selected_fragment(*entry) : options_.cells.selects_all()) ||
+      entry->get_decoded_payload_bytes() != request.byte_count ||
+      !std::all_of(versions.begin(), entry, is_disjoint_write)) {
     return false;
   }
   entries_.push_back(*entry);
@@ -67,25 +76,21 @@ bool CompressedRecords::try_add_part(const VisiblePart& part) {
   return true;
 }
 
-Task<Result<RegionData>> CompressedRecords::read_region_data(SegmentReader& reader,
-                                                             BufferPool& pool, const RunList& runs,
-                                                             std::string_view data) {
+Task<Status> CompressedRecords::add_stored_records(SegmentReader& reader, BufferPool& pool,
+                                                   const RunList& runs, RegionData& data) {
   Result<BufferList> payloads = co_await read_stored_payloads(
       reader, entries_, AccessPattern::kSharedRead, options_.should_verify_blocks);
   CO_RETURN_IF_ERROR(payloads);
-  RegionData result;
   for (auto payload = payloads->begin(); const Entry& entry : entries_) {
-    result.records.push_back(make_stored_record(entry, entry.region, std::move(*payload++)));
+    data.records.push_back(make_stored_record(entry, entry.region, std::move(*payload++)));
   }
-  if (data.empty()) co_return result;
+  if (data.bytes.empty()) co_return Status();
   sort_by_integer_key(runs_, [](const Run& run) { return run.offset; });
   const RunList remaining_runs = subtract_runs(runs, runs_);
-  result.bytes = pool.allocate(count_bytes(remaining_runs));
-  char* output = result.bytes.data();
-  visit_data_offsets(runs, remaining_runs, [&](size_t offset, size_t length) {
-    output = write_bytes(output, data.substr(offset, length));
-  });
-  co_return result;
+  Buffer remaining_bytes = pool.allocate(count_bytes(remaining_runs));
+  copy_run_data(runs, data.bytes.view(), remaining_runs, remaining_bytes.data());
+  data.bytes = std::move(remaining_bytes);
+  co_return Status();
 }
 
 }  // namespace epochstore::storage

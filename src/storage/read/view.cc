@@ -10,7 +10,6 @@
 #include "protocol/data/placement.h"
 #include "storage/read/chunk_read.h"
 #include "storage/read/chunk_summary.h"
-#include "storage/read/compressed_records.h"
 #include "storage/read/key_lookup.h"
 #include "storage/read/overlay_memory.h"
 #include "storage/read/stored_objects.h"
@@ -66,10 +65,11 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   Task<Result<Buffer>> read_chunk(ObjectId object, std::string key, RunList runs,
                                   std::string fill_value) override {
     if (runs.empty()) co_return Buffer();
-    const Result<RegionData> data = co_await read_region_data(object, key, runs, fill_value, {});
-    CO_RETURN_IF_ERROR(data);
-    if (data->records.empty()) co_return data->bytes;
-    co_return decode_region_data({encode_region(runs), count_bytes(runs), fill_value, {&*data, 1}},
+    const auto results =
+        co_await source_.watch_for_damage(read_batch(object, key, RegionBatch(runs), fill_value));
+    CO_RETURN_IF_ERROR(results);
+    if (results->front().records.empty()) co_return results->front().bytes;
+    co_return decode_region_data({encode_region(runs), count_bytes(runs), fill_value, *results},
                                  runtime_.get_buffer_pool());
   }
   Task<Result<Buffer>> read_remaining_bytes(ObjectId object, std::string key, RunList runs,
@@ -91,16 +91,17 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   Task<Result<RegionData>> read_value_range(ObjectId object, std::string key, Run range) override {
     return source_.watch_for_damage(read_range(object, std::move(key), range));
   }
-  Task<Result<RegionData>> read_region_data(ObjectId object, std::string key, RunList runs,
-                                            std::string fill_value,
-                                            RegionOptions options) override {
+  Task<Result<std::vector<RegionData>>> read_regions(ObjectId object, std::string_view key,
+                                                     std::span<const RegionRequest> requests,
+                                                     std::string_view fill_value,
+                                                     RegionOptions options) override {
     return source_.watch_for_damage(
-        read_runs(object, std::move(key), std::move(runs), std::move(fill_value), options));
+        read_batch(object, key, RegionBatch(requests, options), fill_value));
   }
   Task<Result<RegionData>> read_matching_record(ObjectId object, std::string key,
-                                                std::string_view region,
+                                                RegionRequest request,
                                                 RegionOptions options) override {
-    return source_.watch_for_damage(read_record(object, std::move(key), region, options));
+    return source_.watch_for_damage(read_record(object, std::move(key), request, options));
   }
   Task<Result<std::vector<ValueResult>>> get_values(ObjectId object,
                                                     std::span<const std::string_view> keys,
@@ -180,6 +181,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     const uint64_t key_hash = compute_hash64(versions.sort_key);
     const SegmentList segments =
         scope.segments.select_by_keys({&key_hash, 1}, get_chunk_row(versions.get_key()));
+    if (segments.empty()) co_return Status();
     KeyVersions* const key = &versions;
     CO_RETURN_IF_ERROR(co_await find_versions(source_.reader, segments, scope.epochs, {&key, 1},
                                               versions.blocks,
@@ -219,15 +221,11 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   }
 
   // `newest_versions` are those of `newest_scope_`. Returns false if no byte is written. The
-  // records that `compressed` takes count as unwritten.
-  Task<Result<bool>> assemble_runs(const ObjectId& object, const KeyVersions& newest_versions,
-                                   const RunList& runs, std::string_view fill_value,
-                                   const Buffer& output, AccessPattern pattern,
-                                   CompressedRecords* compressed = nullptr) {
-    const Result<SharedRangeTombstones> range_tombstones =
-        co_await find_object_range_tombstones(object);
-    CO_RETURN_IF_ERROR(range_tombstones);
-    const ObjectRangeTombstones& object_versions = **range_tombstones;
+  // parts that `batch` takes count as unwritten.
+  Task<Result<bool>> assemble_runs(const ObjectRangeTombstones& object_versions,
+                                   const KeyVersions& newest_versions, const RunList& runs,
+                                   std::string_view fill_value, const Buffer& output,
+                                   AccessPattern pattern, RegionBatch* batch = nullptr) {
     const std::string& sort_key = newest_versions.sort_key;
     std::vector<Semaphore::Permit> permits;
     ChunkOverlay overlay(sort_key, object_versions, epoch_, runs, &context_.list_positions);
@@ -239,12 +237,12 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       if (stage == 1) {
         older_versions.sort_key = sort_key;
         CO_RETURN_IF_ERROR(co_await add_chunk_versions(older_scope_, older_versions));
-        if (compressed != nullptr) compressed->keep_index_blocks(older_versions.blocks);
+        if (batch != nullptr) batch->keep_index_blocks(older_versions.blocks);
       }
       const KeyVersions& versions = stage == 0 ? newest_versions : older_versions;
       if (versions.is_incomplete) {
         permits.clear();
-        if (compressed != nullptr) compressed->clear();
+        if (batch != nullptr) batch->mark_all_written();
         co_return co_await read_windows(sort_key, object_versions, runs, fill_value, output,
                                         pattern);
       }
@@ -254,11 +252,11 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       }
       overlay.add_versions(versions.entries,
                            stage == 0 ? std::optional(newest_scope_.epochs.first) : std::nullopt);
-      CO_RETURN_IF_ERROR(co_await read.add_parts(overlay, compressed));
+      CO_RETURN_IF_ERROR(co_await read.add_parts(overlay, batch));
     }
     const bool is_lost = co_await read.has_loss(sort_key, epoch_);
     if (is_lost) co_return make_loss_error("part of the selection");
-    co_return co_await read.finish(compressed != nullptr ? compressed->get_decoded_bytes() : 0);
+    co_return co_await read.finish(batch != nullptr ? batch->count_taken_bytes() : 0);
   }
 
   // Like assemble_runs(), for a chunk with too many versions.
@@ -295,6 +293,9 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     co_return co_await read.finish(0);
   }
 
+  // An image of coded records would need the other members' cells.
+  bool uses_images() const { return !source_.replica.state.slot; }
+
   // What a segment holds for a retained epoch never changes, so these inputs determine the image.
   std::string make_image_identity(std::string_view sort_key, std::string_view fill_value) const {
     std::string identity;
@@ -317,8 +318,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     const size_t record_count = newest_versions.is_incomplete
                                     ? source_.reader.get_max_version_count()
                                     : newest_versions.entries.size();
-    // An image of coded records would need the other members' cells.
-    if (record_count < kMinImageRecordCount || source_.replica.state.slot) return 0;
+    if (record_count < kMinImageRecordCount || !uses_images()) return 0;
     uint64_t max_size = std::min(kMaxImageBytes, kMaxImageBytesPerRecord * record_count);
     if (!count_chunk_read(newest_versions.sort_key)) {
       max_size = std::min(max_size, kMaxImageAmplification * count_bytes(runs));
@@ -331,13 +331,14 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     return size <= max_size && source_.reader.can_load(size) ? size : 0;
   }
 
-  static Task<Result<CacheValue>> build_image(std::shared_ptr<ReplicaView> view, ObjectId object,
+  static Task<Result<CacheValue>> build_image(std::shared_ptr<ReplicaView> view,
+                                              SharedRangeTombstones tombstones,
                                               KeyVersions newest_versions, std::string fill_value,
                                               uint32_t size) {
     const RunList runs{{0, size}};
     const Buffer data = view->runtime_.get_buffer_pool().allocate(size);
-    const Result<bool> is_written = co_await view->source_.watch_for_damage(
-        view->assemble_runs(object, newest_versions, runs, fill_value, data, AccessPattern::kScan));
+    const Result<bool> is_written = co_await view->source_.watch_for_damage(view->assemble_runs(
+        *tombstones, newest_versions, runs, fill_value, data, AccessPattern::kScan));
     CO_RETURN_IF_ERROR(is_written);
     if (!*is_written) fill_with_pattern(data, fill_value);
     view->runtime_.get_metrics().increment("storage_chunk_images_total");
@@ -346,56 +347,77 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
             view->make_image_identity(newest_versions.sort_key, fill_value), data)};
   }
 
-  Task<Result<RegionData>> read_runs(ObjectId object, std::string key, RunList runs,
-                                     std::string fill_value, RegionOptions options) {
-    if (runs.empty()) co_return RegionData();
-    const Buffer output = runtime_.get_buffer_pool().allocate(count_bytes(runs));
-    KeyVersions versions = make_versions(object, key);
-    const std::string identity = make_image_identity(versions.sort_key, fill_value);
-    const CacheKey image_key{last_segment_id_, CacheKind::kChunkImage, compute_hash64(identity)};
-    // After a failure the read goes on without the image, since it may not need the damaged part.
-    const auto copy_from_image = [&](const Result<CacheValue>& value) {
-      return value.is_ok() && value->image->get_identity() == identity &&
-             value->image->copy_runs(runs, output.data());
-    };
-    SegmentReader& reader = source_.reader;
-    if (reader.has_value(image_key) &&
-        copy_from_image(co_await reader.load_value(image_key, 0, std::nullopt))) {
-      co_return RegionData{output};
-    }
-    CO_RETURN_IF_ERROR(co_await add_chunk_versions(newest_scope_, versions));
-    if (const uint32_t size = choose_image_bytes(versions, runs); size != 0) {
-      auto builder = build_image(shared_from_this(), object, versions, fill_value, size);
-      if (copy_from_image(co_await reader.load_value(
-              image_key, ChunkImage::get_memory_bytes(size) + identity.size(),
-              std::move(builder)))) {
-        co_return RegionData{output};
-      }
-    }
-    CompressedRecords compressed(options);
-    const Result<bool> is_written = co_await assemble_runs(
-        object, versions, runs, fill_value, output, AccessPattern::kSharedRead, &compressed);
-    CO_RETURN_IF_ERROR(is_written);
-    if (!compressed.is_empty()) {
-      runtime_.get_metrics().increment("storage_compressed_reads_total");
-      co_return co_await compressed.read_region_data(reader, runtime_.get_buffer_pool(), runs,
-                                                     *is_written ? output.view() : "");
-    }
-    if (!*is_written) co_return RegionData();
-    co_return RegionData{output};
+  CacheKey make_image_key(std::string_view identity) const {
+    return {last_segment_id_, CacheKind::kChunkImage, compute_hash64(identity)};
   }
 
-  Task<Result<RegionData>> read_record(ObjectId object, std::string key, std::string_view region,
+  // Returns the data of the batch's runs, or nothing. After a failure the read goes on without the
+  // image, since it may not need the damaged part.
+  Buffer copy_from_image(const Result<CacheValue>& value, std::string_view identity,
+                         RegionBatch& batch) const {
+    if (!value.is_ok() || value->image->get_identity() != identity) return {};
+    Buffer data = runtime_.get_buffer_pool().allocate(count_bytes(batch.get_runs()));
+    if (!value->image->copy_runs(batch.get_runs(), data.data())) return {};
+    batch.mark_all_written();
+    return data;
+  }
+
+  Task<Result<std::vector<RegionData>>> read_batch(ObjectId object, std::string_view key,
+                                                   RegionBatch batch, std::string_view fill_value) {
+    SegmentReader& reader = source_.reader;
+    BufferPool& pool = runtime_.get_buffer_pool();
+    KeyVersions versions = make_versions(object, key);
+    const std::string identity =
+        uses_images() ? make_image_identity(versions.sort_key, fill_value) : "";
+    Buffer data;
+    if (uses_images() && reader.has_value(make_image_key(identity))) {
+      CO_RETURN_IF_ERROR(batch.expand_regions());
+      data = copy_from_image(co_await reader.load_value(make_image_key(identity), 0, std::nullopt),
+                             identity, batch);
+      if (!data.empty()) co_return co_await batch.read_results(reader, pool, std::move(data));
+    }
+    const Result<SharedRangeTombstones> tombstones = co_await find_object_range_tombstones(object);
+    CO_RETURN_IF_ERROR(tombstones);
+    CO_RETURN_IF_ERROR(co_await add_chunk_versions(newest_scope_, versions));
+    if ((*tombstones)->is_empty()) {
+      matching_read_count_ += static_cast<double>(batch.take_matching_records(versions.entries));
+    }
+    CO_RETURN_IF_ERROR(batch.expand_regions());
+    const RunList& runs = batch.get_runs();
+    if (runs.empty()) co_return co_await batch.read_results(reader, pool, {});
+    if (const uint32_t size = choose_image_bytes(versions, runs); size != 0) {
+      auto builder =
+          build_image(shared_from_this(), *tombstones, versions, std::string(fill_value), size);
+      data = copy_from_image(
+          co_await reader.load_value(make_image_key(identity),
+                                     ChunkImage::get_memory_bytes(size) + identity.size(),
+                                     std::move(builder)),
+          identity, batch);
+    }
+    if (data.empty()) {
+      data = pool.allocate(count_bytes(runs));
+      const Result<bool> is_written = co_await assemble_runs(
+          **tombstones, versions, runs, fill_value, data, AccessPattern::kSharedRead, &batch);
+      CO_RETURN_IF_ERROR(is_written);
+      if (!*is_written) data = {};
+      if (batch.count_taken_bytes() != 0) ++compressed_read_count_;
+    }
+    co_return co_await batch.read_results(reader, pool, std::move(data));
+  }
+
+  Task<Result<RegionData>> read_record(ObjectId object, std::string key, RegionRequest request,
                                        RegionOptions options) {
     const Result<SharedRangeTombstones> tombstones = co_await find_object_range_tombstones(object);
     CO_RETURN_IF_ERROR(tombstones);
     if (!(*tombstones)->is_empty()) co_return RegionData();
     KeyVersions versions = make_versions(object, key);
     CO_RETURN_IF_ERROR(co_await add_chunk_versions(newest_scope_, versions));
-    CompressedRecords records(options);
-    if (!records.try_add_matching_record(versions.entries, region)) co_return RegionData();
-    runtime_.get_metrics().increment("storage_matching_reads_total");
-    co_return co_await records.read_region_data(source_.reader, runtime_.get_buffer_pool(), {}, {});
+    RegionBatch batch({&request, 1}, options);
+    if (batch.take_matching_records(versions.entries) == 0) co_return RegionData();
+    ++matching_read_count_;
+    auto results = co_await batch.read_results(source_.reader, runtime_.get_buffer_pool(), {});
+    CO_RETURN_IF_ERROR(results);
+    co_return std::move(results->front());
   }
 
   // Returns each key's visible put, which points into `blocks`, or nothing.
@@ -720,6 +742,9 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
   Runtime& runtime_ = context_.runtime;
   ReplicaReader source_;
   const EpochNumber epoch_;
+  double& matching_read_count_ = runtime_.get_metrics().get_series("storage_matching_reads_total");
+  double& compressed_read_count_ =
+      runtime_.get_metrics().get_series("storage_compressed_reads_total");
   SearchScope newest_scope_ =
       make_scope({find_newest_epoch(source_.replica.segments, epoch_), epoch_});
   // A lookup in a full checkpoint never needs the older epochs.
