@@ -36,7 +36,7 @@ Task<FragmentList> FragmentLookup::read_fragments(ReplicaId replica, std::vector
     return std::tie(request.id->order.epoch, request.sort_key, request.id->order);
   });
   const AccessPattern pattern =
-      traffic_class == TrafficClass::kClient ? AccessPattern::kLookup : AccessPattern::kRepairScan;
+      traffic_class == TrafficClass::kClient ? AccessPattern::kFragmentRead : AccessPattern::kRepairScan;
   std::vector<Task<>> reads;
   for (auto first = requests.begin(); first != requests.end();) {
     const auto end = std::find_if(first, requests.end(), [&](const Request& request) {

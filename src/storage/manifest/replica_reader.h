@@ -21,7 +21,7 @@ struct ReplicaReader {
   template <typename T>
   Task<T> watch_for_damage(Task<T> task) {
     T result = co_await task;
-    table.check_for_damage(id, replica.generation, get_status(result));
+    if (!result.is_ok()) table.check_for_damage(id, replica.generation, get_status(result));
     co_return result;
   }
 

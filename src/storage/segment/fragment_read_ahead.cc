@@ -1,6 +1,7 @@
 #include "storage/segment/fragment_read_ahead.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "common/radix_sort.h"
 #include "protocol/coding/descriptor.h"
@@ -14,6 +15,7 @@ constexpr uint32_t kMaxFragmentBytes = uint32_t{32} << 10;
 constexpr uint64_t kMaxSpanBytes = uint64_t{256} << 10;
 constexpr uint64_t kMaxGapBytes = uint64_t{64} << 10;
 constexpr int kConcurrentBlockCount = 64;
+constexpr uint64_t kBucketBytes = uint64_t{16} << 10;
 
 // Read-ahead starts at a rate of misses that would cover the segment in about a minute, and ends
 // when the first reads of fragments fall below an eighth of that rate.
@@ -78,7 +80,13 @@ struct FragmentReadAhead::SegmentState : std::enable_shared_from_this<SegmentSta
   uint64_t memory_bytes = 0;
   SegmentCache::Reservation reservation;
   std::vector<Fragment> fragments;  // By offset.
+  // For each kBucketBytes of the file, the first of `fragments` that does not start before them. A
+  // binary search of all fragments would miss the processor's cache ten times.
+  std::vector<uint32_t> bucket_indexes;
   std::vector<Span> spans;
+  // Those with a payload and no unread bytes, oldest first. They are freed only for another span:
+  // thousands of free blocks would slow every malloc(), and a member that decodes may need them.
+  std::deque<Fragment*> consumed_fragments;
 };
 
 FragmentReadAhead::FragmentReadAhead(StoreContext& context, SegmentLoader& reader,
@@ -95,6 +103,22 @@ uint64_t FragmentReadAhead::get_free_bytes() const {
                              cache_.get_reserved_bytes() + index_bytes_);
 }
 
+bool FragmentReadAhead::try_free_memory(uint64_t byte_count) {
+  for (const auto& [id, state] : segments_) {
+    for (auto& fragments = state->consumed_fragments;
+         !fragments.empty() && get_free_bytes() < byte_count; fragments.pop_front()) {
+      fragments.front()->payload = {};
+      state->remove_memory(fragments.front()->get_memory_bytes());
+    }
+  }
+  return byte_count <= get_free_bytes();
+}
+
+bool FragmentReadAhead::is_started(const Segment& segment) const {
+  const auto state = segments_.find(segment.info.id());
+  return state != segments_.end() && state->second->is_started;
+}
+
 void FragmentReadAhead::record_miss(const Entry& entry) {
   if (!is_small_fragment(entry)) return;
   const Segment& segment = *entry.segment;
@@ -104,9 +128,10 @@ void FragmentReadAhead::record_miss(const Entry& entry) {
     interval_timer_ = context_.runtime.start_timer(kInterval, [this] { end_interval(); });
   }
   if (state->is_started || ++state->read_count < state->start_count) return;
-  const uint64_t list_bytes = segment.info.entry_count() * sizeof(Fragment);
+  const uint64_t list_bytes = segment.info.entry_count() * sizeof(Fragment) +
+                              segment.get_size() / kBucketBytes * sizeof(uint32_t);
   // The fragments get at least as much memory as finding them takes.
-  if (2 * (list_bytes + segment.get_index_bytes()) > get_free_bytes()) return;
+  if (!try_free_memory(2 * (list_bytes + segment.get_index_bytes()))) return;
   state->is_started = true;
   state->index_bytes = segment.get_index_bytes();
   index_bytes_ += state->index_bytes;
@@ -142,6 +167,7 @@ Task<> FragmentReadAhead::list_fragments(std::shared_ptr<SegmentState> state,
       for (BlockDecoder decoder(block->view(), {}); decoder.read_next();) {
         const Entry& entry = decoder.get_entry();
         if (is_small_fragment(entry) && is_data_fragment(entry) &&
+            entry.payload_offset < segment->get_size() &&
             !is_payload_in_hole(segment->info, entry)) {
           fragments.push_back(
               {entry.payload_offset, entry.payload_bytes, entry.get_decoded_payload_bytes()});
@@ -158,7 +184,8 @@ Task<> FragmentReadAhead::list_fragments(std::shared_ptr<SegmentState> state,
   if (std::ranges::adjacent_find(fragments, overlap) != fragments.end()) co_return;
   state->fragments = std::move(fragments);
   const uint64_t max_span_bytes = std::min(kMaxSpanBytes, context_.options.memory_bytes / 16);
-  for (Fragment& fragment : state->fragments) {
+  for (uint32_t index = 0; Fragment & fragment : state->fragments) {
+    state->bucket_indexes.resize(fragment.offset / kBucketBytes + 1, index++);
     const std::span last =
         state->spans.empty() ? std::span<Fragment>() : state->spans.back().fragments;
     if (last.empty() || fragment.offset - last.back().get_end() > kMaxGapBytes ||
@@ -177,10 +204,13 @@ FragmentReadAhead::find_fragment(const Entry& entry) {
   const auto state = segments_.find(entry.segment->info.id());
   if (state == segments_.end()) return {};
   std::vector<Fragment>& fragments = state->second->fragments;
-  const auto fragment =
-      std::ranges::lower_bound(fragments, entry.payload_offset, {}, &Fragment::offset);
+  const std::vector<uint32_t>& bucket_indexes = state->second->bucket_indexes;
+  if (entry.payload_offset / kBucketBytes >= bucket_indexes.size()) return {};
+  const auto fragment = std::find_if(
+      fragments.begin() + bucket_indexes[entry.payload_offset / kBucketBytes], fragments.end(),
+      [&](const Fragment& candidate) { return candidate.offset >= entry.payload_offset; });
   if (fragment == fragments.end() || fragment->offset != entry.payload_offset ||
-      fragment->stored_bytes != entry.payload_bytes || fragment->unread_bytes == 0) {
+      fragment->stored_bytes != entry.payload_bytes) {
     return {};
   }
   return {state->second.get(), &*fragment};
@@ -190,11 +220,16 @@ bool FragmentReadAhead::start_loads(std::span<const PayloadRange> ranges) {
   bool is_loading = false;
   for (const PayloadRange& range : ranges) {
     const auto [state, fragment] = find_fragment(*range.entry);
-    if (fragment == nullptr) continue;
+    if (fragment == nullptr || fragment->unread_bytes == 0) continue;
+    if (!fragment->payload.empty()) {
+      __builtin_prefetch(fragment->payload.data());
+      continue;
+    }
     Span& span = state->spans[fragment->span_index];
     // The limit on `loading_bytes_` bounds how long other reads wait for the disk.
-    if (span.phase == Span::Phase::kUnloaded && span.get_disk_bytes() <= get_free_bytes() &&
-        loading_bytes_ + span.get_disk_bytes() <= context_.options.memory_bytes / 8) {
+    if (span.phase == Span::Phase::kUnloaded &&
+        loading_bytes_ + span.get_disk_bytes() <= context_.options.memory_bytes / 8 &&
+        try_free_memory(span.get_disk_bytes())) {
       tasks_.spawn(
           load_span(state->shared_from_this(), range.entry->segment->shared_from_this(), span));
     }
@@ -206,7 +241,7 @@ bool FragmentReadAhead::start_loads(std::span<const PayloadRange> ranges) {
 Task<> FragmentReadAhead::wait_for_loads(std::span<const PayloadRange> ranges) {
   for (const PayloadRange& range : ranges) {
     const auto [state, fragment] = find_fragment(*range.entry);
-    if (fragment == nullptr) continue;
+    if (fragment == nullptr || fragment->unread_bytes == 0) continue;
     Span& span = state->spans[fragment->span_index];
     if (span.phase == Span::Phase::kLoading) co_await span.load_end.wait();
   }
@@ -234,16 +269,18 @@ Task<> FragmentReadAhead::load_span(std::shared_ptr<SegmentState> state,
   span.load_end.notify_all();
 }
 
-Buffer FragmentReadAhead::take_payload(const PayloadRange& range) {
-  const auto [state, fragment] = find_fragment(*range.entry);
-  if (fragment == nullptr) return {};
-  ++state->read_count;
-  fragment->unread_bytes -= std::min(fragment->unread_bytes, range.get_used_bytes());
-  if (fragment->payload.empty()) return {};
+const Buffer* FragmentReadAhead::read_payload(const Entry& entry, uint32_t used_bytes) {
+  const auto [state, fragment] = find_fragment(entry);
+  if (fragment == nullptr) return nullptr;
+  const bool is_loaded = !fragment->payload.empty();
+  if (fragment->unread_bytes != 0 && used_bytes != 0) {
+    ++state->read_count;
+    fragment->unread_bytes -= std::min(fragment->unread_bytes, used_bytes);
+    if (is_loaded && fragment->unread_bytes == 0) state->consumed_fragments.push_back(fragment);
+  }
+  if (!is_loaded) return nullptr;
   ++hit_count_;
-  if (fragment->unread_bytes != 0) return fragment->payload;
-  state->remove_memory(fragment->get_memory_bytes());
-  return std::exchange(fragment->payload, {});
+  return &fragment->payload;
 }
 
 }  // namespace epochstore::storage

@@ -25,8 +25,8 @@ class SegmentLoader {
 // A restart reads every data fragment of a coded epoch from its owner, in an order that is
 // unrelated to the file's. If the fragments are small, one disk request for each costs more CPU
 // than the rest of the read. So while a segment is read at a high rate, a miss reads the whole
-// *span* of neighbouring data fragments. Each is kept until clients have read all its bytes.
-// Nothing is evicted: without free memory, a miss reads only its own fragment. See
+// *span* of neighbouring data fragments. Each is kept at least until clients have read all its
+// bytes: without free memory, a miss reads only its own fragment. See
 // journal/design/coded-read-ahead.md.
 class FragmentReadAhead {
  public:
@@ -35,14 +35,15 @@ class FragmentReadAhead {
   ~FragmentReadAhead();
 
   bool is_idle() const { return segments_.empty(); }
+  bool is_started(const Segment& segment) const;
   // Counts a disk read for a client. Enough of them start the read-ahead of the entry's segment.
   void record_miss(const Entry& entry);
   // Starts to load the spans of `ranges`, and returns whether one is still being loaded.
   bool start_loads(std::span<const PayloadRange> ranges);
   Task<> wait_for_loads(std::span<const PayloadRange> ranges);
-  // Counts the bytes of `range` as read. Returns its entry's unverified payload, or an empty
-  // buffer.
-  Buffer take_payload(const PayloadRange& range);
+  // Returns the unverified payload of `entry`, which is valid until the next call of another
+  // method, or null. Clients have now read `used_bytes` more of it.
+  const Buffer* read_payload(const Entry& entry, uint32_t used_bytes);
   void forget_segment(uint64_t segment_id) { segments_.erase(segment_id); }
 
  private:
@@ -50,9 +51,11 @@ class FragmentReadAhead {
   struct Span;
   struct SegmentState;
 
-  // Both are null unless the entry is read ahead.
+  // Both are null unless the entry is listed.
   std::pair<SegmentState*, Fragment*> find_fragment(const Entry& entry);
   uint64_t get_free_bytes() const;
+  // Frees fragments that have been read, until `byte_count` is free. Returns whether it is.
+  bool try_free_memory(uint64_t byte_count);
   Task<> list_fragments(std::shared_ptr<SegmentState> state,
                         std::shared_ptr<const Segment> segment);
   Task<> load_span(std::shared_ptr<SegmentState> state, std::shared_ptr<const Segment> segment,

@@ -17,17 +17,13 @@ constexpr uint64_t kMaxPagedBytesOfLargeSegment = 1024;
 constexpr uint64_t kMaxCopiedExtentBytes = uint64_t{16} << 10;
 
 Extent make_extent(const PayloadRange& range, uint32_t range_index, AccessPattern pattern,
-                   uint64_t cache_bytes) {
+                   uint64_t max_paged_bytes) {
   const Entry& entry = *range.entry;
   const BlockTable blocks = entry.get_blocks();
   const uint64_t decoded_bytes = blocks.get_decoded_bytes();
   uint64_t begin = range.begin / kPieceBytes * kPieceBytes;
   uint64_t end = std::min<uint64_t>(round_up(range.end, kPieceBytes), decoded_bytes);
   bool is_shared = false;
-  const uint64_t max_paged_bytes =
-      pattern == AccessPattern::kSharedRead && entry.segment->get_size() > cache_bytes
-          ? kMaxPagedBytesOfLargeSegment
-          : kMaxSmallExtentBytes;
   if (pattern == AccessPattern::kSharedRead && end - begin > max_paged_bytes) {
     // Boxes that cut one record differ in their first and last piece. Rounding to the whole
     // payload gives them one cache key, and at most doubles the read.
@@ -62,13 +58,21 @@ std::optional<CacheKey> get_page_key(const Extent& extent) {
 }  // namespace
 
 std::vector<Extent> list_extents(std::span<const PayloadRange> ranges, AccessPattern pattern,
-                                 uint64_t cache_bytes) {
+                                 uint64_t cache_bytes,
+                                 absl::FunctionRef<bool(const Segment&)> is_read_ahead) {
+  const auto get_max_paged_bytes = [&](const Entry& entry) -> uint64_t {
+    if (!uses_read_ahead(pattern) || entry.kind != RecordKind::kWrite) return kMaxSmallExtentBytes;
+    // The rest of the page is parity, or arrives with its span.
+    if (entry.is_coded() && is_read_ahead(*entry.segment)) return 0;
+    return entry.segment->get_size() > cache_bytes ? kMaxPagedBytesOfLargeSegment
+                                                   : kMaxSmallExtentBytes;
+  };
   std::vector<Extent> extents;
   extents.reserve(ranges.size());
   for (uint32_t index = 0; index < ranges.size(); ++index) {
     const PayloadRange& range = ranges[index];
     if (range.begin == range.end || !range.entry->inline_payload.empty()) continue;
-    extents.push_back(make_extent(range, index, pattern, cache_bytes));
+    extents.push_back(make_extent(range, index, pattern, get_max_paged_bytes(*range.entry)));
   }
   std::ranges::sort(extents, [](const Extent& left, const Extent& right) {
     if (left.segment != right.segment) return left.segment->info.id() < right.segment->info.id();
@@ -78,8 +82,7 @@ std::vector<Extent> list_extents(std::span<const PayloadRange> ranges, AccessPat
 }
 
 std::vector<DiskRead> coalesce_extents(std::span<const Extent> extents, AccessPattern pattern) {
-  const bool should_cache =
-      pattern == AccessPattern::kLookup || pattern == AccessPattern::kSharedRead;
+  const bool should_cache = !is_scan(pattern);
   std::vector<DiskRead> reads;
   for (const Extent& extent : extents) {
     if (!reads.empty() && can_join(reads.back(), extent)) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <span>
 #include <vector>
@@ -29,12 +31,16 @@ struct PayloadRange {
 enum class AccessPattern : uint8_t {
   kLookup,          // Index blocks and small payloads go through the cache.
   kSharedRead,      // So do larger payloads that are used in part, since neighbours need the rest.
+  kFragmentRead,    // A lookup for a member that decodes. Clients still read those bytes here.
   kScan,            // Reads ahead and leaves the cache to the lookups.
   kRepairScan,      // A scan in IoClass::kRepair.
   kBackgroundScan,  // A scan in IoClass::kBackground.
 };
 
 inline bool is_scan(AccessPattern pattern) { return pattern >= AccessPattern::kScan; }
+inline bool uses_read_ahead(AccessPattern pattern) {
+  return pattern == AccessPattern::kSharedRead || pattern == AccessPattern::kFragmentRead;
+}
 inline IoClass get_io_class(AccessPattern pattern) {
   if (pattern == AccessPattern::kRepairScan) return IoClass::kRepair;
   return pattern == AccessPattern::kBackgroundScan ? IoClass::kBackground : IoClass::kRead;
@@ -59,9 +65,11 @@ struct DiskRead {
 
 inline constexpr uint64_t kMaxSmallExtentBytes = kDiskBlockBytes;
 
-// In file order. Empty and inline ranges have no extent. `cache_bytes` is the cache's capacity.
+// In file order. Empty and inline ranges have no extent. `cache_bytes` is the cache's capacity, and
+// `is_read_ahead` tells whether a segment's small fragments are.
 std::vector<Extent> list_extents(std::span<const PayloadRange> ranges, AccessPattern pattern,
-                                 uint64_t cache_bytes);
+                                 uint64_t cache_bytes,
+                                 absl::FunctionRef<bool(const Segment&)> is_read_ahead);
 // Nearby extents share a read.
 std::vector<DiskRead> coalesce_extents(std::span<const Extent> extents, AccessPattern pattern);
 

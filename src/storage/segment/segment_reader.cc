@@ -267,18 +267,19 @@ Status SegmentReader::visit_read(std::span<const PayloadRange> ranges, const Dis
   return {};
 }
 
-Status SegmentReader::visit_read_ahead(std::span<const PayloadRange> ranges,
+Status SegmentReader::visit_read_ahead(std::span<const PayloadRange> ranges, AccessPattern pattern,
                                        std::vector<Extent>& extents, PayloadVisitor visit) {
   size_t remaining_count = 0;
   for (const Extent& extent : extents) {
     const PayloadRange& range = ranges[extent.range_index];
-    const Buffer payload = read_ahead_.take_payload(range);
-    const std::string_view pieces = payload.empty() ? "" : get_pieces(range, payload.view(), 0);
+    const Buffer* const payload = read_ahead_.read_payload(
+        *range.entry, pattern == AccessPattern::kSharedRead ? range.get_used_bytes() : 0);
+    const std::string_view pieces = payload == nullptr ? "" : get_pieces(range, payload->view(), 0);
     // After a mismatch, a new disk read decides whether the error is permanent.
-    if (payload.empty() || (range.should_verify && !has_valid_checksums(range, pieces))) {
+    if (payload == nullptr || (range.should_verify && !has_valid_checksums(range, pieces))) {
       extents[remaining_count++] = extent;
     } else {
-      RETURN_IF_ERROR(visit_range(range, extent.range_index, pieces, payload, visit));
+      RETURN_IF_ERROR(visit_range(range, extent.range_index, pieces, *payload, visit));
     }
   }
   extents.resize(remaining_count);
@@ -324,10 +325,12 @@ Task<Status> SegmentReader::visit_payloads(std::span<const PayloadRange> ranges,
     }
     ++index;
   }
-  std::vector<Extent> extents = list_extents(ranges, pattern, cache_.get_capacity_bytes());
-  if (pattern == AccessPattern::kSharedRead && !read_ahead_.is_idle()) {
+  std::vector<Extent> extents =
+      list_extents(ranges, pattern, cache_.get_capacity_bytes(),
+                   [this](const Segment& segment) { return read_ahead_.is_started(segment); });
+  if (uses_read_ahead(pattern) && !read_ahead_.is_idle()) {
     if (read_ahead_.start_loads(ranges)) co_await read_ahead_.wait_for_loads(ranges);
-    CO_RETURN_IF_ERROR(visit_read_ahead(ranges, extents, visit));
+    CO_RETURN_IF_ERROR(visit_read_ahead(ranges, pattern, extents, visit));
   }
   std::vector<DiskRead> reads;
   for (const DiskRead& read : coalesce_extents(extents, pattern)) {
