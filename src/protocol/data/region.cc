@@ -23,6 +23,12 @@ constexpr uint8_t kListTag = 1;
 constexpr unsigned kMaxShift = 26;
 static_assert(kMaxChunkBytes == size_t{1} << kMaxShift);
 
+// Most results are short, and growing them step by step would cost more than computing them.
+void reserve_runs(RunList& runs, size_t max_run_count) {
+  constexpr size_t kMaxReservedRunCount = 128;
+  runs.reserve(std::min(max_run_count, kMaxReservedRunCount));
+}
+
 Status make_region_error(std::string_view encoded) {
   return make_error(ErrorCode::kInvalidArgument, "malformed region of {} bytes", encoded.size());
 }
@@ -145,6 +151,7 @@ std::optional<uint32_t> decode_box_slice(std::string_view encoded, Run range, si
   // Within the innermost stride, an addition replaces the divisions of get_offset().
   const Stride row = strides.empty() ? Stride{1, 0} : strides.front();
   uint32_t row_end_index = first_index;
+  reserve_runs(runs, std::min<size_t>(end_index - first_index, max_run_count));
   for (uint32_t index = first_index, offset = 0;
        index < end_index && index - first_index < max_run_count; ++index, offset += row.step) {
     if (index == row_end_index) {
@@ -198,6 +205,7 @@ RunList intersect_runs(const RunList& left, const RunList& right) {
 
 void intersect_runs(const RunList& left, const RunList& right, RunList& result) {
   result.clear();
+  reserve_runs(result, std::min(left.size(), right.size()));
   auto left_run = left.begin();
   auto right_run = right.begin();
   while (left_run != left.end() && right_run != right.end()) {
@@ -216,6 +224,7 @@ RunList subtract_runs(const RunList& left, const RunList& right) {
 
 void subtract_runs(const RunList& left, const RunList& right, RunList& result) {
   result.clear();
+  reserve_runs(result, left.size());
   auto removed = right.begin();
   for (const Run& run : left) {
     uint32_t begin = run.offset;
@@ -275,12 +284,18 @@ bool decode_region(std::string_view encoded, RunList& runs) {
   const auto add_run = [&](Run run) { append_run(runs, run.offset, run.length); };
   const auto repeat_runs = [&](Stride stride) {
     const size_t pattern_size = runs.size();
-    if (runs.back().get_end() - runs.front().offset != stride.step) {
+    if (pattern_size == 1 && runs[0].length != stride.step) {
+      // The most frequent case, in which no run depends on the one that was stored before it.
+      runs.resize(stride.count, runs[0]);
+      for (uint32_t index = 1; index < stride.count; ++index) {
+        runs[index].offset += index * stride.step;
+      }
+    } else if (runs.back().get_end() - runs.front().offset != stride.step) {
       // The repetitions do not touch, so no run merges.
       runs.resize(pattern_size * stride.count);
       for (size_t index = pattern_size; index < runs.size(); ++index) {
-        runs[index] = runs[index - pattern_size];
-        runs[index].offset += stride.step;
+        const auto [offset, length] = runs[index - pattern_size];
+        runs[index] = {offset + stride.step, length};
       }
     } else if (pattern_size == 1) {
       runs[0].length *= stride.count;

@@ -142,7 +142,16 @@ Buffer RestartTable::copy_part(size_t first_index, size_t end_index) const {
 BlockDecoder::BlockDecoder(std::string_view block, std::string_view start_key, bool is_index_copy)
     : is_index_copy_(is_index_copy) {
   const RestartTable restarts(block);
-  reader_ = ByteReader(restarts.get_entries(restarts.find_start(start_key)));
+  const size_t start_index = restarts.find_start(start_key);
+  const std::string_view entries = restarts.get_entries(start_index);
+  // Each entry's size follows from its bytes, so their cache misses would not overlap otherwise.
+  constexpr size_t kCacheLineBytes = 64;
+  const size_t interval_bytes = std::min(
+      subtract_saturating(entries.size(), restarts.get_entries(start_index + 1).size()), kDiskBlockBytes);
+  for (size_t offset = 0; offset < interval_bytes; offset += kCacheLineBytes) {
+    __builtin_prefetch(entries.data() + offset);
+  }
+  reader_ = ByteReader(entries);
   if (restarts.get_count() == 0) reader_.set_failed();
 }
 

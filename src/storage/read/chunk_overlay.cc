@@ -116,7 +116,9 @@ void ChunkOverlay::begin_update(const Entry& update) {
   update_sender_erasures(update.order);
   // A write has at most one run per byte, which is cheaper to count.
   const size_t max_run_count =
-      update.kind == RecordKind::kWrite ? update.get_decoded_bytes() : estimate_run_count(region);
+      update.kind == RecordKind::kWrite && update.get_decoded_bytes() < kMinRememberedRunCount
+          ? update.get_decoded_bytes()
+          : estimate_run_count(region);
   if ((is_box || max_run_count >= kMinRememberedRunCount) &&
       update.region.size() <= kMaxRememberedRegionBytes) {
     RegionSet& regions = is_box ? claimed_boxes_ : claimed_regions_;
@@ -129,8 +131,7 @@ void ChunkOverlay::begin_update(const Entry& update) {
   is_erasure_ = false;
   offset_ = slice_end_ = range.offset;
   part_.payload_offset = 0;
-  part_.is_clipped =
-      max_run_count > kMaxSliceRunCount && estimate_run_count(region) > kMaxSliceRunCount;
+  part_.is_clipped = max_run_count > kMaxSliceRunCount;
   if (part_.is_clipped) {
     cursor_.emplace(
         region, range,
