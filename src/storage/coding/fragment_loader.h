@@ -5,6 +5,7 @@
 
 #include "protocol/coding/descriptor.h"
 #include "storage/api/batch_export.h"
+#include "storage/coding/fragment_cursor.h"
 #include "storage/coding/fragment_request_queue.h"
 #include "storage/manifest/replica_table.h"
 #include "storage/segment/segment_reader.h"
@@ -32,6 +33,7 @@ class FragmentLoader {
       : context_(context), table_(table), reader_(reader) {}
 
   void set_source(FragmentSource* source) { requests_.set_source(source); }
+  FragmentCursor::PositionCache& get_cursor_positions() { return cursor_positions_; }
 
  private:
   friend class RecordLoad;
@@ -47,6 +49,7 @@ class FragmentLoader {
   // By TrafficClass, so that a client's read never waits for a slow rebuild.
   std::array<Semaphore, 3> memory_{make_semaphore(), make_semaphore(), make_semaphore()};
   FragmentRequestQueue requests_{context_.runtime};
+  FragmentCursor::PositionCache cursor_positions_;
 };
 
 // How one view, export or compaction reaches the other members.

@@ -5,6 +5,19 @@
 #include "common/error.h"
 
 namespace epochstore::storage {
+namespace {
+
+bool contains_runs(const RunList& enclosing_runs, const RunList& runs) {
+  auto enclosing_run = enclosing_runs.begin();
+  return std::ranges::all_of(runs, [&](const Run& run) {
+    while (enclosing_run != enclosing_runs.end() && enclosing_run->get_end() < run.get_end()) {
+      ++enclosing_run;
+    }
+    return enclosing_run != enclosing_runs.end() && enclosing_run->offset <= run.offset;
+  });
+}
+
+}  // namespace
 
 void ChunkAssembler::begin_region(const RunList& output_runs, const CodedScope& scope) {
   scope_ = scope;
@@ -32,7 +45,7 @@ uint32_t ChunkAssembler::get_output_offset(uint32_t chunk_offset) {
 
 void ChunkAssembler::add_part(const VisiblePart& part) {
   if (part.entry->kind != RecordKind::kWrite && part.entry->kind != RecordKind::kPut) return;
-  if (part.entry->is_coded() && !part.runs.empty()) return add_coded_runs(*part.entry, part.runs);
+  if (part.entry->is_coded() && !part.runs.empty()) return add_coded_part(part);
   const uint64_t payload_end = part.payload_offset + count_bytes(part.entry_runs);
   const uint64_t payload_bytes = part.entry->get_decoded_bytes();
   if (part.is_clipped ? payload_end > payload_bytes : payload_end != payload_bytes) {
@@ -41,34 +54,72 @@ void ChunkAssembler::add_part(const VisiblePart& part) {
                    part.entry->segment->get_name());
     return;
   }
-  auto entry_run = part.entry_runs.begin();
-  uint32_t entry_run_start = part.payload_offset;
-  for (const Run& run : part.runs) {
-    for (; entry_run->get_end() <= run.offset; ++entry_run) entry_run_start += entry_run->length;
-    copier_.add_copy(*part.entry, entry_run_start + run.offset - entry_run->offset,
+  add_copies(*part.entry, part.entry_runs, part.payload_offset, part.runs);
+}
+
+void ChunkAssembler::add_copies(const Entry& entry, const RunList& payload_runs,
+                                uint32_t payload_offset, const RunList& runs) {
+  auto payload_run = payload_runs.begin();
+  for (const Run& run : runs) {
+    for (; payload_run->get_end() <= run.offset; ++payload_run) {
+      payload_offset += payload_run->length;
+    }
+    copier_.add_copy(entry, payload_offset + run.offset - payload_run->offset,
                      get_output_offset(run.offset), run.length);
     written_bytes_ += run.length;
   }
 }
 
-void ChunkAssembler::add_coded_runs(const Entry& entry, const RunList& runs) {
-  EPOCHSTORE_CHECK(scope_.peers.loader != nullptr);
-  written_bytes_ += count_bytes(runs);
+// The usual read of a small box needs only the own fragment, whose runs cost less than a cursor.
+bool ChunkAssembler::try_add_own_fragment(const VisiblePart& part, const CellGrid& grid) {
+  constexpr size_t kMaxCellsPerRun = 8;
+  const Entry& entry = *part.entry;
+  if (part.is_clipped || entry.fragment_index >= grid.data_count || !uses_own_fragment() ||
+      entry.get_decoded_bytes() / grid.cell_bytes >= kMaxCellsPerRun * part.entry_runs.size()) {
+    return false;
+  }
+  const RunList payload_runs = grid.filter_runs(part.entry_runs, entry.fragment_index);
+  if (count_bytes(payload_runs) != entry.get_decoded_payload_bytes() ||
+      !contains_runs(payload_runs, part.runs)) {
+    return false;
+  }
+  add_copies(entry, payload_runs, 0, part.runs);
+  return true;
+}
+
+FragmentCursor& ChunkAssembler::prepare_cursor(const VisiblePart& part, const CellGrid& grid) {
+  if (std::exchange(cursor_entry_, part.entry) != part.entry || !cursor_ ||
+      part.runs.front().offset < cursor_->get_position()) {
+    EPOCHSTORE_CHECK(scope_.peers.loader != nullptr);
+    cursor_.emplace(scope_.sort_key, *part.entry, grid,
+                    scope_.peers.loader->get_cursor_positions());
+  }
+  return *cursor_;
+}
+
+bool ChunkAssembler::run_seek_step(const VisiblePart& part) {
+  if (!part.is_clipped || !part.entry->is_coded() || part.runs.empty()) return false;
+  const Result<Descriptor> descriptor = decode_descriptor(*part.entry);
+  return descriptor.is_ok() &&
+         prepare_cursor(part, descriptor->grid).run_seek_step(part.runs.front().offset);
+}
+
+void ChunkAssembler::add_coded_part(const VisiblePart& part) {
+  const Entry& entry = *part.entry;
   const Result<Descriptor> descriptor = decode_descriptor(entry);
   if (!descriptor.is_ok()) {
     status_ = descriptor.status();
     return;
   }
-  if (std::exchange(cursor_entry_, &entry) != &entry || !cursor_ ||
-      runs.front().offset < cursor_->get_position()) {
-    cursor_.emplace(entry.kind == RecordKind::kWrite ? entry.region : "", descriptor->grid);
-  }
+  if (try_add_own_fragment(part, descriptor->grid)) return;
+  written_bytes_ += count_bytes(part.runs);
+  FragmentCursor& cursor = prepare_cursor(part, descriptor->grid);
+  while (cursor.run_seek_step(part.runs.front().offset)) continue;
   bool fits_fragments = true;
-  cursor_->visit_cells(runs, [&](uint32_t index, uint32_t fragment_offset, const Run& run) {
+  cursor.visit_cells(part.runs, [&](uint32_t index, uint32_t fragment_offset, const Run& run) {
     fits_fragments &= fragment_offset + run.length <= descriptor->fragments[index].decoded_bytes;
     const uint32_t output_offset = get_output_offset(run.offset);
-    if (index == entry.fragment_index && !scope_.replaces_damaged_fragment &&
-        !scope_.peers.policy.verifies_parity) {
+    if (index == entry.fragment_index && uses_own_fragment()) {
       return copier_.add_copy(entry, fragment_offset, output_offset, run.length);
     }
     if (remote_parts_.empty() || remote_parts_.back().entry != &entry ||

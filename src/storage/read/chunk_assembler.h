@@ -21,6 +21,9 @@ class ChunkAssembler {
   // The visible runs of `part` lie within the last region, and its entry outlives the assembler.
   // A punch has no effect. A value counts as a chunk. A coded part needs no `entry_runs`.
   void add_part(const VisiblePart& part);
+  // A part can lie behind millions of runs of a coded record. Each call does about 1 ms of that work
+  // of add_part(), or returns false.
+  bool run_seek_step(const VisiblePart& part);
   // Whether no write was added, not even an invalid one.
   bool is_empty() const { return written_bytes_ == 0 && status_.is_ok(); }
   uint64_t get_output_bytes() const { return output_bytes_; }
@@ -35,7 +38,15 @@ class ChunkAssembler {
 
  private:
   uint32_t get_output_offset(uint32_t chunk_offset);
-  void add_coded_runs(const Entry& entry, const RunList& runs);
+  // `payload_runs` are those of the entry's payload from `payload_offset` on, and contain `runs`.
+  void add_copies(const Entry& entry, const RunList& payload_runs, uint32_t payload_offset,
+                  const RunList& runs);
+  bool uses_own_fragment() const {
+    return !scope_.replaces_damaged_fragment && !scope_.peers.policy.verifies_parity;
+  }
+  bool try_add_own_fragment(const VisiblePart& part, const CellGrid& grid);
+  FragmentCursor& prepare_cursor(const VisiblePart& part, const CellGrid& grid);
+  void add_coded_part(const VisiblePart& part);
 
   std::span<const Run> output_runs_;
   uint32_t output_bytes_ = 0;

@@ -25,7 +25,10 @@ Task<Status> ChunkRead::add_parts(ChunkOverlay& overlay, RegionBatch* batch) {
       has_lost_region_ = part->entry->kind == RecordKind::kLostRegion;
       if (has_lost_region_) break;
       if (unsupplied_bytes_) unsupplied_bytes_->remove_runs(part->runs);
-      if (batch == nullptr || !batch->try_take_part(*part)) assembler_.add_part(*part);
+      if (batch == nullptr || !batch->try_take_part(*part)) {
+        while (assembler_.run_seek_step(*part)) co_await slicer_.start_next_slice();
+        assembler_.add_part(*part);
+      }
     }
     if (assembler_.is_full()) CO_RETURN_IF_ERROR(co_await copy_parts());
     if (slicer_.add_cost(overlay.get_step_cost())) co_await slicer_.start_next_slice();

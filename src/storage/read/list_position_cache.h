@@ -1,9 +1,7 @@
 #pragma once
 
-#include <map>
-
 #include "protocol/data/region_slice.h"
-#include "storage/format/index_format.h"
+#include "storage/segment/record_position_cache.h"
 
 namespace epochstore::storage {
 
@@ -17,7 +15,7 @@ class ListPositionCache {
   void add_position(std::string_view sort_key, const Entry& entry, const ListPosition& position);
 
  private:
-  std::map<std::pair<std::string /*record*/, uint32_t /*chunk offset*/>, ListPosition> positions_;
+  RecordPositionCache<ListPosition> positions_;
 };
 
 }  // namespace epochstore::storage

@@ -5,6 +5,12 @@
 namespace epochstore::storage {
 
 void PayloadCopier::begin_range(const Entry& entry, uint32_t payload_offset) {
+  // A read of a few small boxes then allocates each list once.
+  constexpr size_t kInitialRangeCount = 8;
+  constexpr size_t kInitialCopyCount = 80;
+  ranges_.reserve(kInitialRangeCount);
+  first_copy_indexes_.reserve(kInitialRangeCount);
+  copies_.reserve(kInitialCopyCount);
   last_entry_ = &entry;
   ranges_.push_back({&entry, payload_offset, payload_offset});
   first_copy_indexes_.push_back(static_cast<uint32_t>(copies_.size()));
