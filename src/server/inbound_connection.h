@@ -29,6 +29,7 @@ struct InboundConnection : std::enable_shared_from_this<InboundConnection> {
   Semaphore read_memory;             // This connection's share of Limits::read_bytes.
   Semaphore large_value_memory;      // The same, for values whose size was unknown at admission.
   Semaphore read_admission;  // Held by the one large read that waits for the server's memory.
+  Time slow_reader_end_time = Time::min();  // Until then, it is a slow reader; see ReadMemory.
   // Of the requests that are not yet answered.
   size_t backlog_bytes = 0;
   std::set<uint64_t> needed_read_ids;  // Of the unanswered reads that are not cancelled.

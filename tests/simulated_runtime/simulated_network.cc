@@ -90,6 +90,10 @@ class SimulatedNetwork::ConnectionHandle final : public Connection {
     const EndpointPointer peer = endpoint_->peer.lock();
     return peer && peer->inbound_flow ? peer->inbound_flow->get_retransmitted_bytes() : 0;
   }
+  uint64_t get_acknowledged_bytes() const override {
+    const EndpointPointer peer = endpoint_->peer.lock();
+    return peer ? peer->received_bytes : 0;
+  }
   uint64_t get_received_bytes() const override { return endpoint_->received_bytes; }
   void set_bulk(bool is_bulk) override {
     const bool was_bulk = std::exchange(endpoint_->is_bulk, is_bulk);

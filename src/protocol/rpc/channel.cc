@@ -293,6 +293,10 @@ uint64_t Channel::get_received_bytes() const {
   return state_->connection ? state_->connection->get_received_bytes() : 0;
 }
 
+uint64_t Channel::get_acknowledged_bytes() const {
+  return state_->connection ? state_->connection->get_acknowledged_bytes() : 0;
+}
+
 const Principal& Channel::get_principal() const { return state_->principal; }
 
 }  // namespace epochstore

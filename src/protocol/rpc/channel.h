@@ -69,6 +69,7 @@ class Channel {
   size_t get_queued_bytes() const;
   // Includes the bytes of an incomplete frame. Zero once closed.
   uint64_t get_received_bytes() const;
+  uint64_t get_acknowledged_bytes() const;  // See Connection. Zero once closed.
   const Principal& get_principal() const;
 
  private:

@@ -63,6 +63,8 @@ class Connection {
   virtual uint64_t get_received_bytes() const = 0;
   // The total of the outbound bytes that were sent again. It costs a system call.
   virtual uint64_t get_retransmitted_bytes() const { return 0; }
+  // The total of the outbound bytes that the peer's host has received. It costs a system call.
+  virtual uint64_t get_acknowledged_bytes() const { return 0; }
   // Bulk input may wait behind that of other connections.
   virtual void set_bulk(bool /*is_bulk*/) {}
   // Whether bytes have arrived that the event loop has not yet read. It costs a system call.

@@ -86,6 +86,12 @@ class TcpSocket::Handle final : public Connection {
         info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, duplicate_count);
     return lost_count * (info.tcpi_bytes_acked / std::max(info.tcpi_data_segs_out, 1U));
   }
+  uint64_t get_acknowledged_bytes() const override {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    getsockopt(socket_->descriptor_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return info.tcpi_bytes_acked;
+  }
   void set_bulk(bool is_bulk) override { socket_->has_bulk_input_ = is_bulk; }
   bool has_unread_input() const override {
     return socket_->thread_turn_ != nullptr || count_readable_bytes(socket_->descriptor_) != 0;

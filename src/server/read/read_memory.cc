@@ -10,6 +10,8 @@ constexpr Duration kMinPollDelay = std::chrono::milliseconds(1);
 constexpr Duration kMaxPollDelay = std::chrono::milliseconds(16);
 // The requests of a restart are larger, and must not fill the queue of the small reads.
 constexpr size_t kMaxSmallReadBytes = size_t{128} << 10;
+// With the default memory, an ordinary response can hold a chunk of the largest automatic size.
+constexpr size_t kOrdinaryResponsesPerBudget = 16;
 
 }  // namespace
 
@@ -18,7 +20,8 @@ ReadMemory::ReadMemory(ServerContext& context, size_t budget_bytes, std::string_
       budget_bytes_(budget_bytes),
       gauge_name_(gauge_name),
       small_reads_(context.runtime, budget_bytes / 2),
-      responses_(context.runtime, budget_bytes),
+      ordinary_pool_(context.runtime, budget_bytes),
+      large_pool_(context.runtime, budget_bytes),
       large_values_(context.runtime, budget_bytes / 2),
       work_(context.runtime, budget_bytes) {}
 
@@ -31,27 +34,32 @@ Task<Result<ReadMemory::Reservation>> ReadMemory::reserve_response(InboundConnec
   const size_t max_small_bytes = std::min(budget_bytes_ / 128, kMaxSmallReadBytes);
   Reservation reservation{.includes_work = cost.response_bytes <= max_small_bytes &&
                                            cost.work_bytes <= budget_bytes_ / 8};
-  std::vector<Semaphore::Permit>& permits = reservation.permits;
-  permits.reserve(2);
-  permits.push_back(co_await connection.read_memory.acquire_permit(cost.response_bytes));
+  reservation.connection_permits.push_back(
+      co_await connection.read_memory.acquire_permit(cost.response_bytes));
+  std::vector<Semaphore::Permit>& permits = reservation.shared_permits;
   if (reservation.includes_work) {
     permits.push_back(co_await small_reads_.acquire_permit(cost.response_bytes + cost.work_bytes));
   } else {
+    const bool is_large = cost.response_bytes > budget_bytes_ / kOrdinaryResponsesPerBudget;
+    Pool& pool = is_large ? large_pool_ : ordinary_pool_;
     const Semaphore::Permit turn = co_await connection.read_admission.acquire_permit();
-    const std::shared_ptr<Semaphore> admission = get_admission(container);
+    if (context_.runtime.get_time() < connection.slow_reader_end_time) {
+      permits.push_back(co_await pool.slow_share.acquire_permit(cost.response_bytes));
+    }
+    const std::shared_ptr<Semaphore> admission = get_admission(pool, container);
     const Semaphore::Permit container_turn = co_await admission->acquire_permit();
     if (connection.is_closed()) co_return make_closed_error();
-    permits.push_back(co_await responses_.acquire_permit(cost.response_bytes));
+    permits.push_back(co_await pool.responses.acquire_permit(cost.response_bytes));
   }
   if (connection.is_closed()) co_return make_closed_error();
   co_return reservation;
 }
 
-std::shared_ptr<Semaphore> ReadMemory::get_admission(ContainerId container) {
-  std::erase_if(admissions_, [](const auto& entry) { return entry.second.expired(); });
-  std::shared_ptr<Semaphore> admission = admissions_[container].lock();
+std::shared_ptr<Semaphore> ReadMemory::get_admission(Pool& pool, ContainerId container) const {
+  std::erase_if(pool.admissions, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<Semaphore> admission = pool.admissions[container].lock();
   if (!admission)
-    admissions_[container] = admission = std::make_shared<Semaphore>(context_.runtime, 1);
+    pool.admissions[container] = admission = std::make_shared<Semaphore>(context_.runtime, 1);
   return admission;
 }
 
@@ -63,28 +71,30 @@ Task<std::optional<Semaphore::Permit>> ReadMemory::reserve_work(const Reservatio
 
 Task<> ReadMemory::reserve_large_values(InboundConnection& connection, Reservation& reservation,
                                         size_t byte_count) {
-  reservation.permits.push_back(co_await connection.large_value_memory.acquire_permit(byte_count));
-  reservation.permits.push_back(co_await large_values_.acquire_permit(byte_count));
+  reservation.connection_permits.push_back(co_await connection.large_value_memory.acquire_permit(byte_count));
+  reservation.shared_permits.push_back(co_await large_values_.acquire_permit(byte_count));
 }
 
 void ReadMemory::hold_until_sent(InboundConnection& connection, Reservation reservation,
                                  const Reply& reply) {
   if (connection.is_closed()) return;
   const size_t byte_count = reply.message.ByteSizeLong() + get_total_size(reply.payload);
-  for (Semaphore::Permit& permit : reservation.permits) {
-    permit.shrink_to(std::max(byte_count, kDiskBlockBytes));
+  for (auto* const permits : {&reservation.connection_permits, &reservation.shared_permits}) {
+    for (Semaphore::Permit& permit : *permits) {
+      permit.shrink_to(std::max(byte_count, kDiskBlockBytes));
+    }
   }
   SendQueue& queue = queues_[connection.id];
   queue.connection = connection.shared_from_this();
   release_sent_responses(queue);
-  queue.responses.push_back({byte_count, std::move(reservation)});
+  queue.responses.push_back({byte_count, std::move(reservation), context_.runtime.get_time()});
   queue.held_bytes += byte_count;
   queue.queued_bytes += byte_count;
   if (!poll_timer_ || poll_delay_ != kMinPollDelay) schedule_poll(kMinPollDelay);
 }
 
 // The connection's other frames count as unsent responses, which only delays a release.
-void ReadMemory::release_sent_responses(SendQueue& queue) const {
+void ReadMemory::release_sent_responses(SendQueue& queue) {
   const size_t queued_bytes =
       queue.connection->is_closed() ? 0 : queue.connection->channel->get_queued_bytes();
   if (queued_bytes < std::exchange(queue.queued_bytes, queued_bytes) || queue.responses.empty()) {
@@ -93,9 +103,40 @@ void ReadMemory::release_sent_responses(SendQueue& queue) const {
   while (!queue.responses.empty() &&
          queue.held_bytes - queue.responses.front().byte_count >= queued_bytes) {
     queue.held_bytes -= queue.responses.front().byte_count;
+    if (queue.responses.front().is_slow) slow_bytes_ -= queue.responses.front().byte_count;
     queue.responses.pop_front();
   }
   EPOCHSTORE_CHECK(!queue.responses.empty() || queue.held_bytes == 0);
+}
+
+// The kernel's send buffer can hold seconds of data, and takes more only once much of it has left.
+void ReadMemory::check_acknowledged_bytes(SendQueue& queue) const {
+  const Time now = context_.runtime.get_time();
+  const Duration interval = context_.settings.heartbeat_interval / 2;
+  if (now - std::max(queue.progress_time, queue.check_time) < interval) return;
+  queue.check_time = now;
+  const uint64_t byte_count = queue.connection->channel->get_acknowledged_bytes();
+  if (byte_count > std::exchange(queue.acknowledged_bytes, byte_count).value_or(byte_count)) {
+    queue.progress_time = now;
+  }
+}
+
+// A reader is slow if it still receives a response one heartbeat_interval after that was queued.
+// The kernel of a paused reader accepts bytes only at first, so its responses do not move.
+void ReadMemory::move_slow_responses(SendQueue& queue) {
+  if (queue.progress_time - queue.responses.front().queue_time <
+      context_.settings.heartbeat_interval) {
+    return;
+  }
+  queue.connection->slow_reader_end_time = queue.progress_time + context_.settings.lag_timeout;
+  for (UnsentResponse& response : queue.responses) {
+    if (response.is_slow) continue;
+    if (slow_bytes_ != 0 && slow_bytes_ + response.byte_count > budget_bytes_) return;
+    context_.increment_metric("slow_read_responses_total");
+    slow_bytes_ += response.byte_count;
+    response.is_slow = true;
+    response.reservation.shared_permits.clear();
+  }
 }
 
 void ReadMemory::schedule_poll(Duration delay) {
@@ -111,6 +152,9 @@ void ReadMemory::poll_queues() {
     release_sent_responses(queue);
     has_progress |= queue.progress_time >= start_time;
     held_bytes += queue.held_bytes;
+    if (queue.responses.empty()) continue;
+    check_acknowledged_bytes(queue);
+    move_slow_responses(queue);
   }
   std::erase_if(queues_, [](const auto& entry) { return entry.second.responses.empty(); });
   context_.runtime.get_metrics().set_gauge(gauge_name_, static_cast<double>(held_bytes));
@@ -122,9 +166,12 @@ void ReadMemory::poll_queues() {
 // On a congested link single connections stall for seconds, and closing them would add load. They
 // are closed early only if reads have stopped because of them.
 void ReadMemory::close_stalled_connections() {
-  const Duration blocked_duration =
-      std::max({small_reads_.get_blocked_duration(), responses_.get_blocked_duration(),
-                large_values_.get_blocked_duration()});
+  Duration blocked_duration{};
+  for (const Semaphore* const semaphore :
+       {&small_reads_, &ordinary_pool_.responses, &ordinary_pool_.slow_share,
+        &large_pool_.responses, &large_pool_.slow_share, &large_values_}) {
+    blocked_duration = std::max(blocked_duration, semaphore->get_blocked_duration());
+  }
   if (blocked_duration == Duration::zero()) return;
   const Settings& settings = context_.settings;
   const Time now = context_.runtime.get_time();

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "server/inbound_connection.h"
@@ -17,13 +18,16 @@ struct ReadCost {
 
 // Keeps the memory of reads within a budget (journal/design/read-memory.md).
 //
-// A response holds its memory until it has left the connection's send queue. Readers that stop
-// receiving would thus block all others, so their connections are closed when a read waits for that
-// memory. A client then repeats its requests; its pins are not affected.
+// A response holds its memory until it has left the connection's send queue, which must not delay
+// other readers. Small, ordinary and large responses therefore have separate budgets. A response
+// that its reader receives slowly moves to a further one, and slow readers together get only half
+// of the others. Connections that stop receiving are closed when a read waits for their memory; a
+// client then repeats its requests, and its pins are not affected.
 class ReadMemory {
  public:
   struct Reservation {
-    std::vector<Semaphore::Permit> permits;
+    std::vector<Semaphore::Permit> connection_permits;
+    std::vector<Semaphore::Permit> shared_permits;
     bool includes_work = false;
   };
 
@@ -47,6 +51,8 @@ class ReadMemory {
   struct UnsentResponse {
     size_t byte_count = 0;
     Reservation reservation;
+    Time queue_time;
+    bool is_slow = false;  // It counts in `slow_bytes_`, and has no shared permit.
   };
   struct SendQueue {
     std::shared_ptr<InboundConnection> connection;
@@ -54,10 +60,24 @@ class ReadMemory {
     size_t held_bytes = 0;    // Of `responses`.
     size_t queued_bytes = 0;  // What the connection has queued at least, unless it made progress.
     Time progress_time;
+    Time check_time;  // Of `acknowledged_bytes`.
+    std::optional<uint64_t> acknowledged_bytes;
+  };
+  // The memory for one size class of responses.
+  struct Pool {
+    Pool(Runtime& runtime, size_t byte_count)
+        : responses(runtime, byte_count), slow_share(runtime, byte_count / 2) {}
+
+    Semaphore responses;
+    Semaphore slow_share;  // A slow reader acquires it first.
+    // Each is held by the container's one read that waits for `responses`.
+    std::map<ContainerId, std::weak_ptr<Semaphore>> admissions;
   };
 
-  std::shared_ptr<Semaphore> get_admission(ContainerId container);
-  void release_sent_responses(SendQueue& queue) const;
+  std::shared_ptr<Semaphore> get_admission(Pool& pool, ContainerId container) const;
+  void release_sent_responses(SendQueue& queue);
+  void check_acknowledged_bytes(SendQueue& queue) const;
+  void move_slow_responses(SendQueue& queue);
   void schedule_poll(Duration delay);
   void poll_queues();
   void close_stalled_connections();
@@ -66,12 +86,12 @@ class ReadMemory {
   const size_t budget_bytes_;
   const std::string_view gauge_name_;
   Semaphore small_reads_;  // Their responses and work.
-  Semaphore responses_;
+  Pool ordinary_pool_;
+  Pool large_pool_;
   // These two are acquired while one of the above is held; a second permit of it could deadlock.
   Semaphore large_values_;
   Semaphore work_;
-  // Each is held by the container's one read that waits for `responses_`.
-  std::map<ContainerId, std::weak_ptr<Semaphore>> admissions_;
+  size_t slow_bytes_ = 0;
   std::map<uint64_t /*connection id*/, SendQueue> queues_;
   Duration poll_delay_{};
   std::unique_ptr<Timer> poll_timer_;

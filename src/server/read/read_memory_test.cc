@@ -42,6 +42,39 @@ class ReadMemoryTest : public ServerFixture {
     for (int index = 0; index < request_count; ++index) std::ignore = start_call(channel, request);
   }
 
+  // Each sends `request` again after each response, which its link needs about 2 s to receive.
+  void add_slow_readers(int reader_count, const wire::Message& request, size_t response_bytes) {
+    for (int index = 0; index < reader_count; ++index) {
+      simulation::SimulatedNode& node = simulation.add_node("slow-client");
+      node.attach_link(std::make_shared<simulation::SimulatedLink>(simulation::LinkOptions{
+          .bytes_per_second = response_bytes / 2, .queue_bytes = 10 * response_bytes}));
+      slow_reads_.spawn(read_repeatedly(
+          std::make_unique<Channel>(node, node.get_network().connect(get_address(0)), settings,
+                                    Channel::Handlers()),
+          request));
+    }
+  }
+
+  Task<> read_repeatedly(std::unique_ptr<Channel> channel, wire::Message request) {
+    while (true) {
+      const Response response = co_await start_call(*channel, request);
+      if (!response.is_ok()) co_return;
+      ++slow_response_count_;
+    }
+  }
+
+  // Returns the longest time of `request` during 10 s.
+  Duration measure_longest_read(const wire::Message& request) {
+    Duration longest_time{};
+    for (int index = 0; index < 40; ++index) {
+      simulation.run_for(250ms);
+      const Duration start_time = simulation.get_elapsed();
+      EXPECT_FALSE(call_server(0, request)->payload.empty());
+      longest_time = std::max(longest_time, simulation.get_elapsed() - start_time);
+    }
+    return longest_time;
+  }
+
   // Checks that stalled readers neither exceed the budget nor block `request` permanently.
   void check_read_beside_stalled_readers(const wire::Message& request,
                                          const std::string& expected) {
@@ -56,8 +89,11 @@ class ReadMemoryTest : public ServerFixture {
     EXPECT_LE(get_metric(0, "server_unsent_read_bytes"), 1.01 * Limits(settings).read_bytes);
   }
 
+  int slow_response_count_ = 0;
+
  private:
   std::vector<std::unique_ptr<Channel>> stalled_readers_;
+  TaskScope slow_reads_;
 };
 
 TEST_F(ReadMemoryTest, UnsentChunksStayWithinTheBudget) {
@@ -83,6 +119,37 @@ TEST_F(ReadMemoryTest, SmallReadDoesNotWaitForLargeOnes) {
   ASSERT_GT(get_metric(0, "client_read_bytes_total") + payload.size(), Limits(settings).read_bytes);
   EXPECT_EQ(describe_value(call_server(0, make_chunk_read(encode_region({{5, 3}})))),
             payload.substr(5, 3));
+  EXPECT_EQ(get_metric(0, "stalled_readers_closed_total"), 0);
+}
+
+TEST_F(ReadMemoryTest, SlowReaderOfTheWholeBudgetDelaysNoOther) {
+  const auto byte_count = static_cast<uint32_t>(Limits(settings).read_bytes);
+  const std::string region = encode_region({{0, byte_count}});
+  commit_chunk(region, generate_incompressible_bytes(byte_count));
+  add_slow_readers(1, make_chunk_read(region), byte_count);
+  EXPECT_LT(measure_longest_read(make_chunk_read(region)) / 1ms, 500);
+  EXPECT_GE(slow_response_count_, 3);
+  EXPECT_EQ(get_metric(0, "stalled_readers_closed_total"), 0);
+}
+
+TEST_F(ReadMemoryTest, SlowReadersOfLargeChunksDelayNoOrdinaryRead) {
+  const auto byte_count = static_cast<uint32_t>(Limits(settings).read_bytes / 2);
+  const std::string region = encode_region({{0, byte_count}});
+  commit_chunk(region, generate_incompressible_bytes(byte_count));
+  add_slow_readers(20, make_chunk_read(region), byte_count);
+  EXPECT_LT(measure_longest_read(make_chunk_read(encode_region({{0, 20'000}}))) / 1ms, 500);
+  EXPECT_EQ(get_metric(0, "stalled_readers_closed_total"), 0);
+  EXPECT_LE(get_metric(0, "server_unsent_read_bytes"), 2.01 * Limits(settings).read_bytes);
+}
+
+TEST_F(ReadMemoryTest, KnownSlowReadersLeaveHalfOfTheBudget) {
+  constexpr uint32_t kChunkBytes = 30'000;
+  const std::string region = encode_region({{0, kChunkBytes}});
+  commit_chunk(region, generate_incompressible_bytes(kChunkBytes));
+  add_slow_readers(60, make_chunk_read(region), kChunkBytes);
+  simulation.run_for(6s);
+  EXPECT_LT(measure_longest_read(make_chunk_read(region)) / 1ms, 500);
+  EXPECT_GE(slow_response_count_, 120);
   EXPECT_EQ(get_metric(0, "stalled_readers_closed_total"), 0);
 }
 
