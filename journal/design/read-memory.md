@@ -24,6 +24,21 @@ its connection set-up, its first read of 128 MiB 1.4 s, and the next 0.07 s.
 Tying the permit to the buffer's lifetime would avoid polling the send queue, but a buffer can outlive its server. It was
 not built.
 
+## Slow readers
+
+A reader that receives slowly holds its response's memory for seconds, and the server cannot know its rate before the first response.
+
+| Option | Verdict |
+|---|---|
+| clients divide large items | It loses the records that are sent as stored, and helps neither values nor jobs of 0.9.0. Sixteen slow readers of 4 MiB chunks would still hold everything. |
+| a separate budget for slow connections only | A reader at 1 Gbit/s is slow too for a response of 64 MiB, and would wait behind one at 25 Mbit/s. |
+| moving slow responses to a further budget, and nothing else | Eight readers of 16 MiB chunks fill both budgets. |
+| **that, a separate budget for responses above 4 MiB, and half of each budget for known slow readers** | Built. |
+
+These options were reasoned about, and only the last was measured. It can hold up to 128 MiB more with the default memory, but only if slow readers, large
+responses and ordinary ones all fill their budgets at once. Two slow readers of 64 MiB chunks still delay other reads above 4 MiB. Only a response that is read from the disk
+as it is sent would end that, which needs another protocol.
+
 ## Waiting requests
 
 Index lists make requests large too. A server cannot stop reading a connection, which also carries pings and writes, so it

@@ -49,7 +49,7 @@ class ReadMemoryTest : public ServerFixture {
       node.attach_link(std::make_shared<simulation::SimulatedLink>(simulation::LinkOptions{
           .bytes_per_second = response_bytes / 2, .queue_bytes = 10 * response_bytes}));
       slow_reads_.spawn(read_repeatedly(
-          std::make_unique<Channel>(node, node.get_network().connect(get_address(0)), settings,
+          std::make_unique<Channel>(node, node.get_network().connect(get_node(0).get_name()), settings,
                                     Channel::Handlers()),
           request));
     }

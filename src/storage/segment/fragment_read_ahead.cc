@@ -74,7 +74,8 @@ struct FragmentReadAhead::SegmentState : std::enable_shared_from_this<SegmentSta
   FragmentReadAhead& owner;
   const uint64_t start_count;
   bool is_started = false;
-  // In this interval: of misses until it is started, and then of reads of unread bytes.
+  // In this interval: of misses until it is started, and then of reads of unread bytes and of
+  // hits for members that decode, which can lag behind the clients.
   uint64_t read_count = 0;
   uint64_t index_bytes = 0;
   uint64_t memory_bytes = 0;
@@ -273,8 +274,8 @@ const Buffer* FragmentReadAhead::read_payload(const Entry& entry, uint32_t used_
   const auto [state, fragment] = find_fragment(entry);
   if (fragment == nullptr) return nullptr;
   const bool is_loaded = !fragment->payload.empty();
+  if (used_bytes == 0 ? is_loaded : fragment->unread_bytes != 0) ++state->read_count;
   if (fragment->unread_bytes != 0 && used_bytes != 0) {
-    ++state->read_count;
     fragment->unread_bytes -= std::min(fragment->unread_bytes, used_bytes);
     if (is_loaded && fragment->unread_bytes == 0) state->consumed_fragments.push_back(fragment);
   }
