@@ -1,6 +1,7 @@
 #include "server/read/read_memory.h"
 
 #include <algorithm>
+#include <array>
 
 namespace epochstore::server {
 namespace {
@@ -43,23 +44,24 @@ Task<Result<ReadMemory::Reservation>> ReadMemory::reserve_response(InboundConnec
     const bool is_large = cost.response_bytes > budget_bytes_ / kOrdinaryResponsesPerBudget;
     Pool& pool = is_large ? large_pool_ : ordinary_pool_;
     const Semaphore::Permit turn = co_await connection.read_admission.acquire_permit();
-    if (context_.runtime.get_time() < connection.slow_reader_end_time) {
-      permits.push_back(co_await pool.slow_share.acquire_permit(cost.response_bytes));
+    const bool is_slow = context_.runtime.get_time() < connection.slow_reader_end_time;
+    for (Budget* const budget : std::array{&pool.slow_share, &pool.responses}) {
+      if (budget == &pool.slow_share && !is_slow) continue;
+      const std::shared_ptr<Semaphore> admission = get_admission(*budget, container);
+      const Semaphore::Permit container_turn = co_await admission->acquire_permit();
+      if (connection.is_closed()) co_return make_closed_error();
+      permits.push_back(co_await budget->memory.acquire_permit(cost.response_bytes));
     }
-    const std::shared_ptr<Semaphore> admission = get_admission(pool, container);
-    const Semaphore::Permit container_turn = co_await admission->acquire_permit();
-    if (connection.is_closed()) co_return make_closed_error();
-    permits.push_back(co_await pool.responses.acquire_permit(cost.response_bytes));
   }
   if (connection.is_closed()) co_return make_closed_error();
   co_return reservation;
 }
 
-std::shared_ptr<Semaphore> ReadMemory::get_admission(Pool& pool, ContainerId container) const {
-  std::erase_if(pool.admissions, [](const auto& entry) { return entry.second.expired(); });
-  std::shared_ptr<Semaphore> admission = pool.admissions[container].lock();
+std::shared_ptr<Semaphore> ReadMemory::get_admission(Budget& budget, ContainerId container) const {
+  std::erase_if(budget.admissions, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<Semaphore> admission = budget.admissions[container].lock();
   if (!admission)
-    pool.admissions[container] = admission = std::make_shared<Semaphore>(context_.runtime, 1);
+    budget.admissions[container] = admission = std::make_shared<Semaphore>(context_.runtime, 1);
   return admission;
 }
 
@@ -71,7 +73,8 @@ Task<std::optional<Semaphore::Permit>> ReadMemory::reserve_work(const Reservatio
 
 Task<> ReadMemory::reserve_large_values(InboundConnection& connection, Reservation& reservation,
                                         size_t byte_count) {
-  reservation.connection_permits.push_back(co_await connection.large_value_memory.acquire_permit(byte_count));
+  reservation.connection_permits.push_back(
+      co_await connection.large_value_memory.acquire_permit(byte_count));
   reservation.shared_permits.push_back(co_await large_values_.acquire_permit(byte_count));
 }
 
@@ -168,8 +171,8 @@ void ReadMemory::poll_queues() {
 void ReadMemory::close_stalled_connections() {
   Duration blocked_duration{};
   for (const Semaphore* const semaphore :
-       {&small_reads_, &ordinary_pool_.responses, &ordinary_pool_.slow_share,
-        &large_pool_.responses, &large_pool_.slow_share, &large_values_}) {
+       {&small_reads_, &ordinary_pool_.responses.memory, &ordinary_pool_.slow_share.memory,
+        &large_pool_.responses.memory, &large_pool_.slow_share.memory, &large_values_}) {
     blocked_duration = std::max(blocked_duration, semaphore->get_blocked_duration());
   }
   if (blocked_duration == Duration::zero()) return;

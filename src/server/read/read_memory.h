@@ -63,18 +63,21 @@ class ReadMemory {
     Time check_time;  // Of `acknowledged_bytes`.
     std::optional<uint64_t> acknowledged_bytes;
   };
+  struct Budget {
+    Semaphore memory;
+    // Each is held by the container's one read that waits for `memory`.
+    std::map<ContainerId, std::weak_ptr<Semaphore>> admissions;
+  };
   // The memory for one size class of responses.
   struct Pool {
     Pool(Runtime& runtime, size_t byte_count)
-        : responses(runtime, byte_count), slow_share(runtime, byte_count / 2) {}
+        : responses{{runtime, byte_count}}, slow_share{{runtime, byte_count / 2}} {}
 
-    Semaphore responses;
-    Semaphore slow_share;  // A slow reader acquires it first.
-    // Each is held by the container's one read that waits for `responses`.
-    std::map<ContainerId, std::weak_ptr<Semaphore>> admissions;
+    Budget responses;
+    Budget slow_share;  // A slow reader acquires it first.
   };
 
-  std::shared_ptr<Semaphore> get_admission(Pool& pool, ContainerId container) const;
+  std::shared_ptr<Semaphore> get_admission(Budget& budget, ContainerId container) const;
   void release_sent_responses(SendQueue& queue);
   void check_acknowledged_bytes(SendQueue& queue) const;
   void move_slow_responses(SendQueue& queue);

@@ -162,8 +162,9 @@ TEST_F(AdjacentRegionsTest, RecordStaysAsStoredOnlyIfOneRegionNeedsIt) {
   write_record(1, std::string(kRecordBytes, 'a'));
   write_record(2 * kRecordBytes, std::string(kRecordBytes, 'b'));
   commit_put(1, "key", "value");
-  const Response response = read_regions(
-      {{{0, kRecordBytes + 2}}, {{2 * kRecordBytes - 1, kRecordBytes + 1}}, {{2 * kRecordBytes, 1}}});
+  const Response response = read_regions({{{0, kRecordBytes + 2}},
+                                          {{2 * kRecordBytes - 1, kRecordBytes + 1}},
+                                          {{2 * kRecordBytes, 1}}});
   EXPECT_EQ(response->message.read_response().items(0).records_size(), 1);
   EXPECT_TRUE(response->payload.view() ==
               std::string(kRecordBytes, 'a') + "." + std::string(kRecordBytes + 1, 'b'));

@@ -17,8 +17,8 @@ struct ChunkQuery {
 ReadCost estimate_region_cost(std::string_view region, const RegionBounds& bounds,
                               const CellFilter& cells = {});
 
-// Reads within the regions' costs, and returns one result for each, which can be empty if nothing is
-// written. A region is read in slices if it has more than kMaxSliceRunCount runs, or with
+// Reads within the regions' costs, and returns one result for each, which can be empty if nothing
+// is written. A region is read in slices if it has more than kMaxSliceRunCount runs, or with
 // `omits_lost_bytes`; it must then be the only one. Fails with kInvalidArgument unless the selected
 // cells have each `byte_count`, which the caller has reserved memory for.
 Task<Result<std::vector<RegionData>>> read_regions(

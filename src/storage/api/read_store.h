@@ -79,8 +79,8 @@ class View {
   virtual Task<Result<Buffer>> read_chunk(ObjectId object, std::string key, RunList runs,
                                           std::string fill_value) = 0;
   // The same for several regions of one chunk, which share the lookup and the disk reads. Wholly
-  // visible records stay as stored. It expands all runs at once, and fails with make_size_error() if
-  // a `byte_count` is wrong. The arguments outlive the task.
+  // visible records stay as stored. It expands all runs at once, and fails with make_size_error()
+  // if a `byte_count` is wrong. The arguments outlive the task.
   virtual Task<Result<std::vector<RegionData>>> read_regions(
       ObjectId object, std::string_view key, std::span<const RegionRequest> requests,
       std::string_view fill_value, RegionOptions options) = 0;

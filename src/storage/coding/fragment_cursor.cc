@@ -82,14 +82,12 @@ void FragmentCursor::skip_box_cells(uint32_t chunk_offset) {
   Position position = position_;
   RunList runs;
   uint32_t counted_bytes = count_bytes_below(entry_.region, get_position(), runs);
-  grid_.visit_cells({{get_position(), chunk_offset - get_position()}},
-                    [&](uint32_t index, const Run& cell) {
-                      const uint32_t byte_count =
-                          count_bytes_below(entry_.region, cell.get_end(), runs);
-                      position.fragment_offsets[index] +=
-                          byte_count - counted_bytes;
-                      counted_bytes = byte_count;
-                    });
+  grid_.visit_cells(
+      {{get_position(), chunk_offset - get_position()}}, [&](uint32_t index, const Run& cell) {
+        const uint32_t byte_count = count_bytes_below(entry_.region, cell.get_end(), runs);
+        position.fragment_offsets[index] += byte_count - counted_bytes;
+        counted_bytes = byte_count;
+      });
   position.chunk_offset = chunk_offset;
   restart_at(position);
 }

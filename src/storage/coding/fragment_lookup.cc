@@ -35,8 +35,9 @@ Task<FragmentList> FragmentLookup::read_fragments(ReplicaId replica, std::vector
   std::ranges::sort(requests, {}, [](const Request& request) {
     return std::tie(request.id->order.epoch, request.sort_key, request.id->order);
   });
-  const AccessPattern pattern =
-      traffic_class == TrafficClass::kClient ? AccessPattern::kFragmentRead : AccessPattern::kRepairScan;
+  const AccessPattern pattern = traffic_class == TrafficClass::kClient
+                                    ? AccessPattern::kFragmentRead
+                                    : AccessPattern::kRepairScan;
   std::vector<Task<>> reads;
   for (auto first = requests.begin(); first != requests.end();) {
     const auto end = std::find_if(first, requests.end(), [&](const Request& request) {

@@ -146,8 +146,9 @@ BlockDecoder::BlockDecoder(std::string_view block, std::string_view start_key, b
   const std::string_view entries = restarts.get_entries(start_index);
   // Each entry's size follows from its bytes, so their cache misses would not overlap otherwise.
   constexpr size_t kCacheLineBytes = 64;
-  const size_t interval_bytes = std::min(
-      subtract_saturating(entries.size(), restarts.get_entries(start_index + 1).size()), kDiskBlockBytes);
+  const size_t interval_bytes =
+      std::min(subtract_saturating(entries.size(), restarts.get_entries(start_index + 1).size()),
+               kDiskBlockBytes);
   for (size_t offset = 0; offset < interval_bytes; offset += kCacheLineBytes) {
     __builtin_prefetch(entries.data() + offset);
   }

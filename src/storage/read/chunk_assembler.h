@@ -21,8 +21,8 @@ class ChunkAssembler {
   // The visible runs of `part` lie within the last region, and its entry outlives the assembler.
   // A punch has no effect. A value counts as a chunk. A coded part needs no `entry_runs`.
   void add_part(const VisiblePart& part);
-  // A part can lie behind millions of runs of a coded record. Each call does about 1 ms of that work
-  // of add_part(), or returns false.
+  // A part can lie behind millions of runs of a coded record. Each call does about 1 ms of that
+  // work of add_part(), or returns false.
   bool run_seek_step(const VisiblePart& part);
   // Whether no write was added, not even an invalid one.
   bool is_empty() const { return written_bytes_ == 0 && status_.is_ok(); }

@@ -97,8 +97,8 @@ class SegmentReader final : public SegmentLoader {
   Status visit_read(std::span<const PayloadRange> ranges, const DiskRead& read, const Buffer& data,
                     PayloadVisitor visit);
   // Visits the extents whose payloads were read ahead, and erases them from `extents`.
-  Status visit_read_ahead(std::span<const PayloadRange> ranges, AccessPattern pattern, std::vector<Extent>& extents,
-                          PayloadVisitor visit);
+  Status visit_read_ahead(std::span<const PayloadRange> ranges, AccessPattern pattern,
+                          std::vector<Extent>& extents, PayloadVisitor visit);
   Task<Status> run_reads(std::span<const PayloadRange> ranges, std::span<const DiskRead>& reads,
                          IoClass io_class, PayloadVisitor visit);
   Status report_corruption(const Segment& segment, uint64_t offset, std::string_view cause) const;
