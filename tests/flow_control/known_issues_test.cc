@@ -9,26 +9,6 @@ namespace {
 using namespace std::chrono_literals;
 using SpeedBugTest = LinkFixture;
 
-TEST_F(SpeedBugTest, KnownIssueReceivingReaderStaysConnected) {
-  constexpr uint64_t kChunkBytes = 64 << 20;
-  LinkShape shape{.server_count = 3,
-                  .writer_count = 1,
-                  .writer_host_count = 1,
-                  .server_mbit = 100'000,
-                  .writer_host_mbit = 50,
-                  .first_host_mbit = 100'000,
-                  .epoch_bytes = kChunkBytes,
-                  .chunk_bytes = kChunkBytes};
-  start_cluster(shape);
-  run_checkpoint();
-  start_large_job(1, kChunkBytes);
-  start_large_restart(kChunkBytes);
-  simulation_.run_for(5s);
-  run_restart();
-  const double closed_count = sum_metric("stalled_readers_closed_total");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(closed_count, 0), "closed_count");
-}
-
 TEST_F(SpeedBugTest, KnownIssueRebuildOfLargeRecordsLeavesTheLinksToACheckpoint) {
   cluster_.settings.rebuild_delay = 2s;
   start_cluster({.server_count = 8,

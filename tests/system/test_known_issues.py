@@ -66,27 +66,6 @@ def start_cluster(output_directory, monkeypatch):
     run_command(EXECUTABLE, "cluster", "down", "--directory", directory)
 
 
-@expect_failure(reason="journal/bugs/storage/long-steps-block-event-loops.md", is_strict=False)
-def test_read_of_a_strided_coded_record_takes_little_cpu_time(start_cluster):
-    container = start_cluster(6).create_container("ocean", code="4+2")
-    shape = (4096, 8192)
-    values = np.random.default_rng(1).integers(0, 256, (4096, 4096), np.uint8)
-    with container.open_epoch(1) as epoch:
-        epoch.require_array("field", shape, "u1", chunk_shape=shape)[:, ::2] = values
-    stat_paths = [Path(f"/proc/{pid}/stat") for pid in list_server_pids()]
-
-    def sum_cpu_seconds():
-        tick_count = sum(int(path.read_text().split()[13]) for path in stat_paths)
-        return tick_count / os.sysconf("SC_CLK_TCK")
-
-    with container.acquire_snapshot() as snapshot:
-        array, start_seconds = snapshot.open_array("field"), sum_cpu_seconds()
-        for row in range(-4, 0):
-            assert np.array_equal(array[row, ::2], values[row])
-        seconds = sum_cpu_seconds() - start_seconds
-    require(seconds < 0.3, seconds)
-
-
 @expect_failure(reason="journal/bugs/replication/coded-rebuild-crawls.md", is_strict=False)
 def test_coded_rebuild_does_not_wait_for_a_silent_member(start_cluster):
     client = start_cluster(7, "rebuild_delay_ms=2000")

@@ -59,13 +59,14 @@ ReadCost estimate_region_cost(std::string_view region, const RegionBounds& bound
 }
 
 Task<Result<std::vector<RegionData>>> read_regions(
-    Runtime& runtime, storage::View& view, ChunkQuery query,
+    Runtime& runtime, storage::View& view, ChunkQuery chunk,
     std::span<const storage::RegionRequest> requests) {
-  if (query.omits_lost_bytes || estimate_run_count(requests.front().region) > kMaxSliceRunCount) {
+  const storage::RegionRequest& query = requests.front();
+  if (estimate_run_count(query.region) > kMaxSliceRunCount || chunk.omits_lost_bytes) {
     EPOCHSTORE_CHECK(requests.size() == 1);
-    return read_slices(runtime, view, query, requests.front());
+    return read_slices(runtime, view, chunk, query);
   }
-  return view.read_regions(query.object, query.key, requests, query.fill_value, query.options);
+  return view.read_regions(chunk.object, chunk.key, requests, chunk.fill_value, chunk.options);
 }
 
 }  // namespace epochstore::server

@@ -22,7 +22,7 @@ ReadCost estimate_region_cost(std::string_view region, const RegionBounds& bound
 // `omits_lost_bytes`; it must then be the only one. Fails with kInvalidArgument unless the selected
 // cells have each `byte_count`, which the caller has reserved memory for.
 Task<Result<std::vector<RegionData>>> read_regions(
-    Runtime& runtime, storage::View& view, ChunkQuery query,
+    Runtime& runtime, storage::View& view, ChunkQuery chunk,
     std::span<const storage::RegionRequest> requests);
 
 }  // namespace epochstore::server
