@@ -6,9 +6,8 @@ Found by the model testers of the codes, the storage and the limits. The causes 
 
 | Symptom | Cause |
 |---|---|
-| Reading 40 rows of a 64 MiB coded chunk that was written with a stride stops other containers' commits for 30 s. | `FragmentCursor::advance_to` visits every earlier run of the record for each read, without yielding. |
 | During a coded rebuild of chunks with thousands of records, commits take up to 61 s. | `EntryConverter` overlays all versions of a chunk for each record, and runs all conversions of a part at once. |
 | Deleting an array that 7,000 segments hold blocks every server for 6 s. | `run_compaction` adds the holes of all segments in one step, and searches each replica's list for each. |
 | With 4,200 retained epochs on 400 servers, a small commit takes 136 ms of the leader's CPU time. | `SpaceMonitor::update_plan` passes over all retained epochs for each server, and each report lists them all. |
 
-**Test.** `test_read_of_a_strided_coded_record_takes_little_cpu_time` in `tests/system/test_known_issues.py` shows the first case.
+The [read of a strided coded record](strided-coded-read-blocks-servers.md) is fixed.
