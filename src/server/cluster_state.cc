@@ -17,6 +17,7 @@ ContainerState decode_container(const wire::ContainerDirective& directive) {
   state.name = directive.info().name();
   state.original_id = ContainerId(directive.info().original_id());
   state.layout = decode_layout(directive.info().layout());
+  state.is_replication_deferred = directive.info().settings().is_replication_deferred();
   state.highest_committed_epoch = directive.highest_committed_epoch();
   if (const auto& epochs = directive.info().open_epochs(); !epochs.empty()) {
     state.first_unpublished_epoch = epochs[0];
@@ -159,6 +160,7 @@ std::vector<ContainerId> ClusterState::apply_directive(const wire::Directive& di
   revoked_.insert(directive.revoked_credentials().begin(), directive.revoked_credentials().end());
   if (!directive.keeps_suspected_servers()) {
     suspected_ = {directive.suspected_servers().begin(), directive.suspected_servers().end()};
+    slow_servers_ = {directive.slow_servers().begin(), directive.slow_servers().end()};
   }
   return changed_containers;
 }

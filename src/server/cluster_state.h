@@ -27,6 +27,7 @@ struct ContainerState {
   std::string name;
   ContainerId original_id;  // See wire::ContainerInfo.
   GroupLayout layout{0, 0};
+  bool is_replication_deferred = false;
   EpochNumber highest_committed_epoch = 0;
   // The log can still lose the commits from this one on, and then reuse their epoch numbers.
   std::optional<EpochNumber> first_unpublished_epoch;
@@ -117,6 +118,7 @@ class ClusterState {
   }
   void revoke_credential(uint64_t credential_id) { revoked_.insert(credential_id); }
   bool is_suspected(ServerId server) const { return suspected_.contains(server.value); }
+  bool is_slow(ServerId server) const { return slow_servers_.contains(server.value); }
   // The data of such a server counts as lost.
   bool is_removed_and_down(ServerId server) const {
     return is_suspected(server) &&
@@ -149,6 +151,7 @@ class ClusterState {
   std::map<uint64_t, wire::CredentialInfo> credentials_;
   std::set<uint64_t> revoked_;
   std::set<uint32_t> suspected_;
+  std::set<uint32_t> slow_servers_;
 };
 
 }  // namespace epochstore::server

@@ -78,6 +78,7 @@ struct ServerContext {
   uint64_t client_write_bytes = 0;  // Since the process started.
   uint64_t fetched_bytes = 0;       // The same, from peers.
   uint64_t fragment_bytes = 0;      // The same, to decode them for a reader or a peer.
+  size_t link_wait_count = 0;  // Unanswered calls for fragments, and replies that wait their turn.
 
   void increment_metric(std::string_view name, size_t amount = 1) const {
     runtime.get_metrics().increment(name, static_cast<double>(amount));
@@ -88,6 +89,10 @@ struct ServerContext {
   void update_inbound_limits() {
     const size_t free_bytes =
         max_unflushed_bytes - std::min(max_unflushed_bytes, store.get_buffered_bytes());
+    // Where writers cannot skip a slow server, it alone sets the duration of a checkpoint.
+    constexpr uint64_t kSlowServerCostFactor = 5;
+    inbound_link.set_background_cost(LinkScheduler::kBackgroundCost *
+                                     (cluster.is_slow(id) ? kSlowServerCostFactor : 1));
     inbound_link.set_transit_limit(TrafficClass::kClient, free_bytes);
     inbound_link.set_transit_limit(TrafficClass::kUrgent, free_bytes);
     inbound_link.set_transit_limit(TrafficClass::kBackground,

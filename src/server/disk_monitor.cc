@@ -53,9 +53,8 @@ void DiskMonitor::record_error(const Status& error) {
   last_error_time_ = time_;
 }
 
-bool DiskMonitor::is_hung() const {
-  return !running_counts_.empty() &&
-         time_ - running_counts_.begin()->first > timeouts_.disk_operation;
+Duration DiskMonitor::get_oldest_operation_age() const {
+  return running_counts_.empty() ? Duration::zero() : time_ - running_counts_.begin()->first;
 }
 
 std::string DiskMonitor::describe_failure() const {

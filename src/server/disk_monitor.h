@@ -24,7 +24,9 @@ class DiskMonitor final : public Disk {
   // Empty unless the disk has failed.
   const std::string& get_failure() const { return failure_; }
   // Whether an operation has been running for longer than Timeouts::disk_operation.
-  bool is_hung() const;
+  bool is_hung() const { return get_oldest_operation_age() > timeouts_.disk_operation; }
+  // Zero if no operation is running.
+  Duration get_oldest_operation_age() const;
   uint64_t get_io_error_count() const { return io_error_count_; }
   // Returns the result of a probe that starts after this call. It tells a bad block from a failure.
   Task<Status> wait_for_probe();

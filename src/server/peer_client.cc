@@ -30,6 +30,9 @@ Completion<Response> PeerClient::call_peer(ServerId server, wire::Message reques
   const uint64_t call_id = next_call_id_++;
   peer.calls[call_id] = {policy, get_deadline(policy), completion.make_callback(),
                          peer.connection->get_received_bytes()};
+  if (request.has_read_transfer()) {
+    peer.calls[call_id].stream_id = request.read_transfer().transfer_id();
+  }
   peer.connection->call(std::move(request), std::move(payload),
                         [this, server, call_id](Response response) {
                           finish_call(server, call_id, std::move(response));
@@ -41,6 +44,14 @@ Time PeerClient::get_deadline(FailurePolicy policy) const {
   return context_.runtime.get_time() + (is_skippable(policy)
                                             ? Duration(context_.settings.lag_timeout)
                                             : context_.timeouts.peer_call);
+}
+
+void PeerClient::extend_deadlines(ServerId server, uint64_t stream_id) {
+  Peer* const peer = find_or_null(peers_, server);
+  if (peer == nullptr) return;
+  for (auto& [id, call] : peer->calls) {
+    if (call.stream_id == stream_id) call.deadline = get_deadline(call.policy);
+  }
 }
 
 // The bytes can belong to other responses. Frames arrive in order, so the answer to a ping proves

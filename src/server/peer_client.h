@@ -28,6 +28,8 @@ class PeerClient {
   // The request is sent even if the result is dropped.
   Completion<Response> call_peer(ServerId server, wire::Message request, FailurePolicy policy,
                                  BufferList payload = {});
+  // Restarts the timeouts of the requests for the parts of one transfer or batch stream.
+  void extend_deadlines(ServerId server, uint64_t stream_id);
   // Called every heartbeat_interval.
   void check_timeouts();
 
@@ -37,6 +39,7 @@ class PeerClient {
     Time deadline;
     Callback<Response> on_response;
     uint64_t received_bytes = 0;  // The connection's count when `deadline` was set.
+    std::optional<uint64_t> stream_id;
     bool was_extended = false;
   };
   struct Peer {

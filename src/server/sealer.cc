@@ -242,6 +242,20 @@ void Sealer::start_repairs(const SealPointer& seal) {
   }
 }
 
+// A coded source fetches k bytes for each one that it sends, so one alone would leave most of this
+// server's link idle. The fetches from single sources then bring what has failed here.
+Task<> Sealer::fetch_shares(const Seal& seal, GroupId group) {
+  const wire::SealOrder* const order = find_order(seal);
+  if (order == nullptr || !context_.cluster.find_coded_slot(group)) co_return;
+  const auto repair = std::ranges::find(order->repairs(), group.value, &wire::RepairOrder::group);
+  if (repair == order->repairs().end()) co_return;
+  std::vector<ServerId> sources(repair->sources().begin(), repair->sources().end());
+  std::erase(sources, context_.id);
+  sources = take_best_sources(context_.cluster, group, sources);
+  if (sources.size() < 2) co_return;
+  std::ignore = co_await fetcher_.fetch_shares(sources, {seal.container, group}, seal.epoch);
+}
+
 Task<BatchFetcher::Outcome> Sealer::fetch_missing_batches(Seal& seal, GroupId group,
                                                           ServerId source) {
   std::vector<EpochNumber> epochs(1, seal.epoch);
@@ -250,7 +264,9 @@ Task<BatchFetcher::Outcome> Sealer::fetch_missing_batches(Seal& seal, GroupId gr
   if (!totals.is_ok() || totals->front().batch_count == 0) {
     co_return {.source_status = totals.status()};
   }
-  const auto lock = co_await get_group_state(seal, group).fetch_mutex.acquire_permit();
+  GroupState& state = get_group_state(seal, group);
+  const auto lock = co_await state.fetch_mutex.acquire_permit();
+  if (!std::exchange(state.has_fetched_shares, true)) co_await fetch_shares(seal, group);
   co_return co_await fetcher_.fetch_batches(source, seal.container, {seal.epoch, group});
 }
 

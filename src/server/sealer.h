@@ -50,6 +50,7 @@ class Sealer {
     // turn, so that no batch is fetched twice.
     Semaphore fetch_mutex;
     uint64_t attempt = 0;  // Of the RepairOrder to which the two sets of sources belong.
+    bool has_fetched_shares = false;
     std::set<ServerId> fetched_sources;  // Their batches were appended.
     std::set<ServerId> flushed_sources;  // Their batches are durable.
     std::set<ServerId> running_sources;
@@ -86,6 +87,7 @@ class Sealer {
 
   void start_repairs(const SealPointer& seal);
   Task<> repair_group(SealPointer seal, GroupId group, ServerId source);
+  Task<> fetch_shares(const Seal& seal, GroupId group);
   Task<BatchFetcher::Outcome> fetch_missing_batches(Seal& seal, GroupId group, ServerId source);
 
   void request_report(const SealPointer& seal);

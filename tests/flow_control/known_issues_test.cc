@@ -9,24 +9,6 @@ namespace {
 using namespace std::chrono_literals;
 using SpeedBugTest = LinkFixture;
 
-TEST_F(SpeedBugTest, KnownIssueRebuildOfLargeRecordsLeavesTheLinksToACheckpoint) {
-  cluster_.settings.rebuild_delay = 2s;
-  start_cluster({.server_count = 8,
-                 .writer_count = 8,
-                 .server_mbit = 20,
-                 .epoch_bytes = 96'000'000,
-                 .chunk_bytes = 1'000'000,
-                 .rack_count = 4});
-  run_checkpoint();
-  const double healthy_seconds = run_checkpoint().seconds;
-  cut_server_power(0);
-  cut_server_power(4);
-  simulation_.run_for(4s);
-  // The six remaining servers receive all three copies.
-  const double slowdown = run_checkpoint().seconds / (healthy_seconds * 8 / 6);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowdown, 1.2), "slowdown");
-}
-
 TEST_F(SpeedBugTest, KnownIssueCodedRestartWaitsForNoSlowServer) {
   container_options_.code = "8+2";
   start_cluster({.server_count = 40,

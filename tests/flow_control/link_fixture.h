@@ -1,6 +1,7 @@
 // Production nodes with default settings on rate-limited links. All durations are simulated.
 #pragma once
 
+#include <google/protobuf/text_format.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -8,6 +9,7 @@
 #include "client/client_core.h"
 #include "common/coding.h"
 #include "coordinator/coordinator.h"
+#include "protocol/rpc/leader_channel.h"
 #include "protocol/schema/message.pb.h"
 #include "server/server.h"
 #include "simulated_runtime/simulation.h"
@@ -42,6 +44,8 @@ struct LinkShape {
   uint32_t servers_per_host = 1;  // They share a link of `server_mbit`.
   uint32_t rack_count = 0;  // Host i is in rack i % rack_count. 0: each host is a failure domain.
   std::vector<uint64_t> host_rate_percents;  // Of `server_mbit`, for the first hosts.
+  // The processors of the first hosts' servers receive or send this percentage of `server_mbit`.
+  std::vector<uint64_t> processor_rate_percents;
 };
 
 struct CheckpointResult {
@@ -169,6 +173,15 @@ class LinkFixture : public testing::Test {
         static_cast<size_t>(quantile * static_cast<double>(read_seconds_.size() - 1)));
   }
 
+  Response call_leader(const std::string& text) {
+    wire::Message request;
+    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &request));
+    LeaderChannel channel(*coordinator_nodes_[0], cluster_);
+    Completion<Response> completion;
+    channel.call(std::move(request), {}, completion.make_callback());
+    return simulation_.run_task(std::move(completion));
+  }
+
   static double convert_to_rate(uint64_t mbit) { return 125'000.0 * static_cast<double>(mbit); }
   uint64_t get_array_bytes() const { return shape_.writer_count * rank_bytes_; }
   double sum_metric(const std::string& name) { return simulation_.sum_metrics()[name]; }
@@ -215,6 +228,10 @@ class LinkFixture : public testing::Test {
     for (uint32_t port = 1; port <= shape_.servers_per_host; ++port) {
       auto& node = simulation_.add_node(fmt::format("server-{}:{}", host, port));
       node.attach_link(link);
+      if (host < shape_.processor_rate_percents.size()) {
+        const uint64_t mbit_percent = shape_.server_mbit * shape_.processor_rate_percents[host];
+        node.limit_processor({.per_copied_byte = std::chrono::nanoseconds(800'000 / mbit_percent)});
+      }
       node.get_disk().get_options().write_bytes_per_second =
           static_cast<uint64_t>(convert_to_rate(shape_.disk_mbit));
       server_nodes_.push_back(&node);

@@ -1,9 +1,7 @@
 // A slow server beside a rack that fails, is rebuilt or returns. Writers must give up only one
 // member of each group, or else the commit waits for repairs.
 #include <gmock/gmock.h>
-#include <google/protobuf/text_format.h>
 
-#include "protocol/rpc/leader_channel.h"
 #include "tests/flow_control/link_fixture.h"
 
 namespace epochstore::client {
@@ -54,15 +52,6 @@ class SkippedMemberTest : public LinkFixture {
     fmt::print("{:.1f} s, commit {:.1f} s; in all {} repaired batches\n", result.seconds,
                result.commit_seconds, sum_metric("repaired_batches_total"));
     return result;
-  }
-
-  Response call_leader(const std::string& text) {
-    wire::Message request;
-    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &request));
-    LeaderChannel channel(*coordinator_nodes_[0], cluster_);
-    Completion<Response> completion;
-    channel.call(std::move(request), {}, completion.make_callback());
-    return simulation_.run_task(std::move(completion));
   }
 
   std::vector<std::string> list_problem_kinds() {

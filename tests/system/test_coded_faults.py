@@ -380,3 +380,27 @@ def test_salvage_needs_space_only_for_a_members_fragments(start_coded_cluster, h
         field = snapshot.open_array("field")
         assert np.array_equal(field[CHUNK_ROW_COUNT:], values[CHUNK_ROW_COUNT:])
         assert dict(snapshot.open_key_value("table")) == cluster.states[1][1]
+
+
+def test_coded_rebuild_does_not_wait_for_a_silent_member(start_coded_cluster):
+    """Three members have expanded each record, so its rebuild asks the silent one first."""
+    cluster = start_coded_cluster("4+2", spare_count=1)
+    values = cluster.random.random((8192, 1024), np.float32)
+    with cluster.container.open_epoch(1) as epoch:
+        array = epoch.require_array("field", values.shape, "f4", chunk_shape=(64, 1024))
+        for index, row in enumerate(values):
+            array[index] = row
+    run_cli("container", "set", "ocean", "--retain-count", 1)
+    with cluster.container.open_epoch(2) as epoch:
+        epoch.open_array("field")[:, :700] = values[:, :700]
+    wait_until(lambda: cluster.sum_counter("storage_expanded_records_total") >= 2.5 * 8192, 1)
+    pid = next(n["pid"] for n in read_report("cluster", "status")["nodes"] if n["role"] == "server")
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        run_command(EXECUTABLE, "node", "remove", 0, "--timeout-seconds", 100)
+        wait_until(lambda: read_report("cluster", "status").get("healthy"))
+        assert cluster.sum_counter("peer_call_timeouts_total") < 150  # One per part would be 380.
+    finally:
+        os.kill(pid, signal.SIGKILL)
+    with cluster.container.acquire_snapshot() as snapshot:
+        assert np.array_equal(snapshot.open_array("field")[...], values)

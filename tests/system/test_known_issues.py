@@ -66,28 +66,6 @@ def start_cluster(output_directory, monkeypatch):
     run_command(EXECUTABLE, "cluster", "down", "--directory", directory)
 
 
-@expect_failure(reason="journal/bugs/replication/coded-rebuild-crawls.md", is_strict=False)
-def test_coded_rebuild_does_not_wait_for_a_silent_member(start_cluster):
-    client = start_cluster(7, "rebuild_delay_ms=2000")
-    container = client.create_container("ocean", code="4+2", retain_count=1, group_count=4)
-    values = np.random.default_rng(1).random((8192, 1024), np.float32)
-    with container.open_epoch(1) as epoch:
-        array = epoch.require_array("field", values.shape, "f4", chunk_shape=(64, 1024))
-        for index, row in enumerate(values):
-            array[index] = row
-    with container.open_epoch(2) as epoch:
-        epoch.open_array("field")[:, :700] = values[:, :700]
-    wait_until(lambda: sum_server_metric("storage_expanded_records_total") >= 2.5 * len(values), 1)
-    pid = list_server_pids()[0]
-    os.kill(pid, signal.SIGSTOP)
-    try:
-        time.sleep(15)
-        kinds = {problem["kind"] for problem in get_status()["problem_details"]}
-    finally:
-        os.kill(pid, signal.SIGKILL)
-    require("groups_degraded" not in kinds, kinds)
-
-
 @expect_failure(reason="journal/bugs/storage/bands-defeat-the-code.md")
 def test_latitude_bands_get_the_gain_of_the_code(start_cluster, output_directory):
     container = start_cluster(10).create_container("ocean", code="8+2")

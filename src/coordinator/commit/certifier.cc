@@ -151,7 +151,7 @@ void Certifier::find_awaited_groups(std::set<ServerId>& ordered_servers) {
 
 // The writers found the server too late to wait for, and a repair is slower than their writes.
 void Certifier::record_skipped_servers() {
-  for (const ServerId server : monitor_.get_slow_server_detector().get_slow_servers()) {
+  for (const ServerId server : monitor_.get_skip_planner().list_skipped_servers()) {
     has_skipped_server_ |= tally_->get_missing_batch_count(server) != 0;
   }
 }
@@ -289,8 +289,8 @@ bool Certifier::can_deliver_in_time(ServerId server) {
   if (!rates.is_slow(server) && monitor_.has_missed_commit(server, {id_.container, base_epoch_})) {
     timeout = std::max<Duration>(timeout, context_.settings.lag_timeout);
   }
-  return rates.estimate_transfer_time(missing_count) <= timeout &&
-         now < third_copy_deadlines_.try_emplace(server, now + timeout).first->second;
+  return now < third_copy_deadlines_.try_emplace(server, now + timeout).first->second &&
+         rates.estimate_transfer_time(missing_count) <= timeout;
 }
 
 // Empty while a repair or a returning server can still supply the missing batches. A server is not

@@ -47,7 +47,7 @@ void ServerMonitor::handle_changes(const Changes& changes) {
   replicas_.handle_changes(changes);
   for (const AppliedCommit& commit : changes.commits) {
     for (const CommitCopies::MissingCopy& copy : commit.copies.missing_copies) {
-      if (copy.is_group_degraded && !slow_server_detector_.is_slow(copy.server)) {
+      if (copy.is_group_degraded && !skip_planner_.may_be_skipped(copy.server)) {
         servers_[copy.server].last_missed_commit = commit.id;
       }
     }

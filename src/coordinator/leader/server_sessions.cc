@@ -348,7 +348,17 @@ void ServerSessions::handle_tick() {
   const bool has_suspicion_changed =
       published_suspected_servers_ != monitor_.get_suspected_servers();
   published_suspected_servers_ = monitor_.get_suspected_servers();
+  const std::vector<ServerId>& slow_servers =
+      monitor_.get_slow_server_detector().get_slow_servers();
   suspicion_change_count_ += has_suspicion_changed;
+  if (published_slow_servers_ != slow_servers) {
+    ++suspicion_change_count_;
+    // A slow server reduces its own background work. The others only choose sources by the set.
+    for (const ServerId server : slow_servers) {
+      if (std::ranges::count(published_slow_servers_, server) == 0) request_directive(server);
+    }
+    published_slow_servers_ = slow_servers;
+  }
   const bool is_page_due = context_.get_time() >= next_page_time_;
   if (!has_suspicion_changed && !is_page_due) return;
   if (is_page_due) next_page_time_ = context_.get_time() + context_.settings.heartbeat_interval;
@@ -444,6 +454,7 @@ std::vector<std::string> ServerSessions::encode_directive(ServerId server, Sessi
     for (const ServerId id : monitor_.get_suspected_servers()) {
       directive.add_suspected_servers(id.value);
     }
+    for (const ServerId id : published_slow_servers_) directive.add_slow_servers(id.value);
   }
   const std::vector<std::string> containers = encode_containers(server, session, directive);
   return encode_directive_pages(std::move(directive), containers);

@@ -137,7 +137,8 @@ class ServerSessions {
   bool is_after_decision_ = false;  // Until `pending_servers_` is empty.
   std::unique_ptr<Timer> timer_;
   std::vector<ServerId> published_suspected_servers_;
-  uint64_t suspicion_change_count_ = 0;
+  std::vector<ServerId> published_slow_servers_;
+  uint64_t suspicion_change_count_ = 0;  // Of either set.
   Duration next_page_time_{};
   EncodedMap encoded_map_;
   EncodedMap encoded_packed_map_;

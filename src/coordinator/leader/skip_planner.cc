@@ -96,6 +96,19 @@ bool SkipPlanner::has_excess_backlog(ServerId server) const {
   return servers_.contains(server) && servers_.at(server).has_excess_backlog;
 }
 
+bool SkipPlanner::may_be_skipped(ServerId server) const {
+  return detector_.is_slow(server) ||
+         (servers_.contains(server) && !servers_.at(server).skip_times.empty());
+}
+
+std::vector<ServerId> SkipPlanner::list_skipped_servers() const {
+  std::vector<ServerId> servers = detector_.get_slow_servers();
+  for (const auto& [id, server] : servers_) {
+    if (!server.skip_times.empty() && !detector_.is_slow(id)) servers.push_back(id);
+  }
+  return servers;
+}
+
 void SkipPlanner::handle_tick(std::span<const ServerId> suspected_servers) {
   const Duration elapsed = get_uptime() - update_time_;
   if (elapsed < kHeartbeatsPerUpdate * context_.settings.heartbeat_interval &&
@@ -221,6 +234,13 @@ ServerId SkipPlanner::choose_omitted_member(GroupId group) const {
   return choice.server;
 }
 
+// The next commit then waits for that catch-up, which the writes of its other groups would delay.
+bool SkipPlanner::has_needed_catch_up(ServerId server) const {
+  return std::ranges::any_of(context_.get_membership().get_groups_of(server), [&](GroupId group) {
+    return is_late(group, server) && choose_omitted_member(group) != server;
+  });
+}
+
 void SkipPlanner::update_plan() {
   const Membership& membership = context_.get_membership();
   plan_.Clear();
@@ -228,9 +248,10 @@ void SkipPlanner::update_plan() {
   for (const ServerId id : slow_servers_) {
     wire::HeartbeatResponse::SlowServer& entry = *plan_.add_slow_server_plans();
     entry.set_server(id.value);
+    const bool may_skip = !has_excess_backlog(id) || has_needed_catch_up(id);
     for (const GroupId group : membership.get_groups_of(id)) {
       const bool is_learner = find_member(membership.get_group(group), id)->is_learner();
-      if (!has_excess_backlog(id) && (is_learner || choose_omitted_member(group) == id)) {
+      if (may_skip && (is_learner || choose_omitted_member(group) == id)) {
         skippable_groups[id].push_back(group);
       } else {
         entry.add_awaited_groups(group.value);

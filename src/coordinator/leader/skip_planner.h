@@ -28,6 +28,10 @@ class SkipPlanner {
 
   // The server is slow, and lacks too many committed writes to be skipped further.
   bool has_excess_backlog(ServerId server) const;
+  // The server is slow, or was skipped as slow in an epoch that may still be open. A skipped server
+  // is idle, so its verdict can end long before the epoch does.
+  bool may_be_skipped(ServerId server) const;
+  std::vector<ServerId> list_skipped_servers() const;  // Those with may_be_skipped().
   // As of the last tick.
   void describe_plan(wire::HeartbeatResponse& response) const { response.MergeFrom(plan_); }
 
@@ -60,6 +64,7 @@ class SkipPlanner {
   // Returns whether the entry is still needed.
   bool update_server(ServerId id, Server& server, Duration elapsed) const;
   ServerId choose_omitted_member(GroupId group) const;
+  bool has_needed_catch_up(ServerId server) const;
   void update_plan();
 
   const LeaderContext& context_;

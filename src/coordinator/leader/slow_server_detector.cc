@@ -16,6 +16,11 @@ constexpr double kFreeVerdictCount = 2;
 constexpr double kVerdictFractionPerDelay = 0.015;
 // While the median is below this fraction of its peak, slow writers set the rates, and unevenly.
 constexpr double kMinPeakFraction = 0.5;
+// Only a server below this fraction of the median's rate is then behind.
+constexpr double kVerySlowRateFraction = 1.0 / 3;
+// The links can also have become slower, so the peak decays over this many saturated samples of
+// each server.
+constexpr double kPeakSampleCount = 512;
 // Servers with this fraction of the evidence get their verdict together with the first one.
 constexpr double kCohortFraction = 0.75;
 // A catch-up takes half of the link while writers wait.
@@ -90,6 +95,10 @@ void SlowServerDetector::record_load(ServerId id, const wire::InboundLoad& load,
   const double host_rate = std::max(host.sample_rate, 0.0) / static_cast<double>(host.server_count);
   host.rate_per_server.add_sample(host_rate, backlog_fraction);
   host.was_saturated |= is_saturated;
+  if (is_saturated) {
+    peak_median_bytes_per_second_ *=
+        1 - 1 / (kPeakSampleCount * static_cast<double>(servers_.size()));
+  }
   if (++new_sample_count_ > servers_.size() / kMedianUpdatesPerInterval) update_median();
 
   // The catch-up of a slow server must not make the next epoch's writers wait for it.
@@ -100,15 +109,18 @@ void SlowServerDetector::record_load(ServerId id, const wire::InboundLoad& load,
   const bool is_only_fetching = fetch_rate != 0 && load.batch_count() == start.batch_count();
   if (backlog_fraction < kMinBacklogTimeFraction || is_only_fetching) {
     server.backlog = server.write_backlog = {};
-  } else if (is_saturated &&
-             median_bytes_per_second_ >= kMinPeakFraction * peak_median_bytes_per_second_) {
+  } else if (is_saturated) {
     server.backlog.add_sample(elapsed, judged_rate, median_bytes_per_second_);
     server.write_backlog.add_sample(elapsed, judged_rate, median_bytes_per_second_);
     if (fetch_rate > kMaxFetchFraction * rate) server.write_backlog = {};
   }
   // Unless the others have been saturated, their rate is that of bursts, and too inexact.
+  const bool is_median_exact =
+      median_bytes_per_second_ >= kMinPeakFraction * peak_median_bytes_per_second_;
   const bool is_behind =
-      is_median_saturated_ && server.backlog.is_behind(kToleratedDelayFraction * timeout_);
+      is_median_saturated_ && server.backlog.is_behind(kToleratedDelayFraction * timeout_) &&
+      (is_median_exact ||
+       server.backlog.byte_count < kVerySlowRateFraction * server.backlog.median_byte_count);
   if (is_slow(id)) {
     update_verdict(id, elapsed, is_saturated && (rate_fraction < kLateRateFraction || is_behind));
   } else if (is_behind && server.backlog.late_duration >= timeout_ && is_worth_skipping(server)) {

@@ -183,6 +183,35 @@ TEST(SlowServerCountTest, ManyLateServersRaiseTheDelayForAVerdict) {
   EXPECT_TRUE(detector.is_slow(ServerId(40)));
 }
 
+TEST(SlowServerCountTest, AnEarlierHigherRatePreventsNoVerdict) {
+  constexpr uint32_t kSlowServerCount = 8;
+  SlowServerDetector detector(4s);
+  std::vector<wire::InboundLoad> loads(80);
+  for (uint32_t server = 0; server < loads.size(); ++server) {
+    detector.start_session(ServerId(server), std::to_string(server));
+  }
+  for (uint32_t report = 0; report <= 80; ++report) {
+    for (uint32_t server = 0; wire::InboundLoad & load : loads) {
+      // One server after the other becomes slow, so that they get no common verdict.
+      const bool is_slow = server < kSlowServerCount && report >= 20 + 4 * server;
+      const uint64_t later_rate = is_slow ? 6 : 30;
+      load.set_time_us(load.time_us() + 500'000);
+      load.set_backlog_time_us(report == 10 ? load.backlog_time_us()
+                                            : load.backlog_time_us() + 500'000);
+      load.set_batch_count(load.batch_count() + (report < 10 ? 100 : later_rate));
+      load.set_byte_count(load.batch_count() * 50'000);
+      detector.record_load(ServerId(server++), load, 0);
+    }
+  }
+  EXPECT_THAT(detector.get_slow_servers(), testing::SizeIs(kSlowServerCount));
+}
+
+TEST_F(SlowServerDetectorTest, PeakRateDecaysAfterTheLinksHaveBecomeSlower) {
+  report_loads(10s, {1000, 100}, {1000, 100});
+  report_loads(10min, {200, 100}, {200, 100});
+  EXPECT_NEAR(detector_.estimate_transfer_time(200) / 1.0s, 1, 0.01);
+}
+
 TEST_F(SlowServerDetectorTest, LightLoadGivesNoEstimate) {
   report_loads(10s, {10, 0}, {10, 0});
   EXPECT_EQ(detector_.estimate_transfer_time(500), 0s);

@@ -37,6 +37,7 @@ class DeliveryWindow {
   void record_unscheduled_bytes(size_t byte_count) { round_bytes_ += byte_count; }
 
   size_t get_bytes() const { return byte_count_; }
+  double get_peak_bytes_per_second() const { return peak_bytes_per_second_; }
   // The part of the window that a full link needs if its peers answer at once.
   size_t get_nominal_bytes() const;
   // A transfer that takes longer is held up by its peer or by a retransmission timeout.

@@ -8,7 +8,6 @@
 namespace epochstore {
 namespace {
 
-constexpr std::array<uint64_t, 3> kWeights = {9, 9, 1};  // By TrafficClass.
 // A flow's weight grows with the bytes by which it is behind, up to these limits. With equal turns,
 // a host with a longer round trip or a lossy link falls behind, and finishes the checkpoint alone.
 // With strict priority, slow senders keep all others waiting.
@@ -24,10 +23,10 @@ constexpr size_t kMaxTimeFactor = 12;
 
 Duration LinkScheduler::Permit::record_delivery(size_t byte_count) {
   LinkScheduler& scheduler = *std::exchange(scheduler_, nullptr);
-  // A fetch can return less than it asked for.
+  // A fetch can return less or more than it asked for.
   uint64_t& class_tag = scheduler.classes_[transfer_->class_index].class_tag;
-  const size_t unused_bytes = transfer_->byte_count - std::min(transfer_->byte_count, byte_count);
-  class_tag -= unused_bytes / kWeights[transfer_->class_index];
+  class_tag += transfer_->byte_cost * byte_count;
+  class_tag -= transfer_->byte_cost * transfer_->byte_count;
   transfer_->byte_count = std::max(transfer_->byte_count, byte_count);
   const Duration latency = scheduler.get_scaled_latency(*transfer_);
   scheduler.window_.record_delivery(scheduler.runtime_.get_time(),
@@ -116,7 +115,9 @@ LinkScheduler::Permit LinkScheduler::start_transfer(size_t class_index, uint64_t
   ClassState& state = classes_[class_index];
   state.admitted_tag = std::max(state.admitted_tag, tag);
   admitted_class_tag_ = std::max(admitted_class_tag_, state.class_tag);
-  state.class_tag += byte_count / kWeights[class_index];
+  const uint64_t byte_cost =
+      class_index == static_cast<size_t>(TrafficClass::kBackground) ? background_cost_ : 1;
+  state.class_tag += byte_cost * byte_count;
   // Transfers above half the window run two at a time, so that their pauses overlap.
   const size_t charged_bytes = std::min(byte_count, (window_.get_bytes() + 1) / 2);
   state.transit_bytes += charged_bytes;
@@ -124,8 +125,8 @@ LinkScheduler::Permit LinkScheduler::start_transfer(size_t class_index, uint64_t
       is_large ? std::min(byte_count / std::max<size_t>(charged_bytes, 1), kMaxTimeFactor) : 1;
   const Time now = runtime_.get_time();
   const Time due_time = now + static_cast<int>(time_factor) * window_.get_overdue_latency();
-  return {*this, transfers_.insert(transfers_.end(),
-                                   {class_index, byte_count, charged_bytes, now, due_time})};
+  return {*this, transfers_.insert(transfers_.end(), {class_index, byte_count, charged_bytes,
+                                                      byte_cost, now, due_time})};
 }
 
 void LinkScheduler::end_transfer(std::list<Transfer>::iterator transfer) {

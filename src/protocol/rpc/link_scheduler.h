@@ -25,6 +25,7 @@ class LinkScheduler {
     size_t class_index = 0;
     size_t byte_count = 0;
     size_t charged_bytes = 0;
+    uint64_t byte_cost = 0;  // That of its class at the start.
     Time start_time;
     Time due_time;
     bool is_overdue = false;
@@ -43,6 +44,9 @@ class LinkScheduler {
   // The same for a client host. Its latencies include the servers' queues, so a lower value would
   // hold its frames back although its link is not the limit.
   static constexpr Duration kClientQueueDelay = 3 * kNodeQueueDelay;
+
+  // While the classes compete, a background byte counts as this many of the others.
+  static constexpr uint64_t kBackgroundCost = 9;
 
   // The state of one peer or stream. It may end before its requests do.
   struct Flow {
@@ -89,15 +93,26 @@ class LinkScheduler {
   void record_retransmissions(size_t byte_count);
   // `traffic_class` gets permits only while it has less than `byte_count` in transit.
   void set_transit_limit(TrafficClass traffic_class, size_t byte_count);
+  void set_background_cost(uint64_t cost) { background_cost_ = cost; }
 
   // The size into which senders should divide their data.
   size_t get_transfer_bytes() const {
     return std::max(kMinTransferBytes, window_.get_nominal_bytes() / kTransfersPerWindow);
   }
   size_t get_window_bytes() const { return window_.get_bytes(); }
+  // What the link carries in `duration` at the highest rate that it has reached.
+  uint64_t estimate_capacity_bytes(std::chrono::duration<double> duration) const {
+    return window_.get_bytes() +
+           static_cast<uint64_t>(window_.get_peak_bytes_per_second() * duration.count());
+  }
   size_t get_queued_bytes() const { return queued_bytes_; }
   bool has_client_transfers() const {
     return classes_[static_cast<size_t>(TrafficClass::kClient)].transit_bytes != 0;
+  }
+  // Whether a transfer of `traffic_class` waits or is in transit.
+  bool is_active(TrafficClass traffic_class) const {
+    const ClassState& state = classes_[static_cast<size_t>(traffic_class)];
+    return state.transit_bytes != 0 || !state.jobs.empty();
   }
   // What all of the last transfers waited, on this link or at all peers alike.
   Duration get_queue_delay() const { return window_.get_queue_delay(); }
@@ -125,7 +140,7 @@ class LinkScheduler {
     std::map<uint64_t, JobQueue> jobs;  // By id. Empty unless one of them has a waiter.
     uint64_t admitted_tag = 0;          // The highest of any job.
     uint64_t admitted_job_tag = 0;
-    uint64_t class_tag = 0;  // The same among the classes, with sizes divided by the weight.
+    uint64_t class_tag = 0;  // The same among the classes, with sizes multiplied by their cost.
     size_t transit_bytes = 0;
     size_t max_transit_bytes = SIZE_MAX;
   };
@@ -144,6 +159,7 @@ class LinkScheduler {
   Runtime& runtime_;
   DeliveryWindow window_;
   std::array<ClassState, kClassCount> classes_;
+  uint64_t background_cost_ = kBackgroundCost;
   uint64_t admitted_class_tag_ = 0;
   uint64_t leading_bytes_ = 0;  // The highest Flow::requested_bytes.
   std::list<Transfer> transfers_;

@@ -12,6 +12,10 @@ namespace {
 constexpr size_t kMaxRequestFragmentCount = 256;
 // Smaller responses would cost more CPU per byte.
 constexpr size_t kMinResponseBytes = size_t{64} << 10;
+// A larger response is overdue on the link before it can arrive. All k of a record would then be
+// admitted together and overflow the link's queue, so such responses take turns.
+constexpr size_t kMinLargeResponseBytes = size_t{1} << 20;
+constexpr size_t kLargeResponseWindowCount = 6;
 // A peer with a call that takes this many times the average is asked last.
 constexpr int kLatenessFactor = 3;
 constexpr int kLatencySampleCount = 16;  // What the average roughly spans.
@@ -181,7 +185,24 @@ Task<Response> FragmentFetcher::call_member(Route route, wire::Message request, 
   body.set_group(route.replica.group.value);
   body.set_traffic_class(static_cast<uint32_t>(route.traffic_class));
   Peer& peer = peers_[route.server];
+  // Each record that only a silent member could supply would wait for another timeout.
+  if (peer.has_timed_out && context_.cluster.is_suspected(route.server)) {
+    if (!std::exchange(peer.is_being_pinged, true)) tasks_.spawn(ping_peer(route.server));
+    co_return make_error(ErrorCode::kUnavailable, "server {} of group {} is silent", route.server,
+                         route.replica.group);
+  }
+  ++context_.link_wait_count;
+  const absl::Cleanup end_wait = [this] { --context_.link_wait_count; };
   LinkScheduler& link = context_.inbound_link;
+  std::optional<Semaphore::Permit> large_response_turn;
+  if (route.traffic_class != TrafficClass::kClient &&
+      byte_count >
+          std::max(kMinLargeResponseBytes, kLargeResponseWindowCount * link.get_window_bytes())) {
+    large_response_turn.emplace(co_await (route.traffic_class == TrafficClass::kUrgent
+                                              ? large_urgent_responses_
+                                              : large_background_responses_)
+                                    .acquire_permit());
+  }
   std::optional<LinkScheduler::Permit> permit;
   if (byte_count > LinkScheduler::kMaxUnscheduledBytes) {
     permit.emplace(co_await link.acquire_permit(peer.flow, route.traffic_class, byte_count));
@@ -193,6 +214,7 @@ Task<Response> FragmentFetcher::call_member(Route route, wire::Message request, 
   // On full links, a live peer can be silent for longer than suspect_timeout.
   Response response = co_await peer_client_.call_peer(route.server, std::move(request),
                                                       PeerClient::FailurePolicy::kTolerateStall);
+  peer.has_timed_out = response.status().code() == ErrorCode::kTimeout;
   if (!response.is_ok()) {
     peer.avoidance_end_time = context_.runtime.get_time() + context_.settings.suspect_timeout;
     context_.increment_metric("failed_fragment_fetches_total");
@@ -206,6 +228,17 @@ Task<Response> FragmentFetcher::call_member(Route route, wire::Message request, 
   context_.fragment_bytes += response->payload.size();
   context_.increment_metric("fetched_fragment_bytes_total", response->payload.size());
   co_return response;
+}
+
+// The leader's suspicion can be outdated, or concern only its own link to the peer.
+Task<> FragmentFetcher::ping_peer(ServerId server) {
+  wire::Message ping;
+  ping.mutable_ping();
+  const Response response = co_await peer_client_.call_peer(server, std::move(ping),
+                                                            PeerClient::FailurePolicy::kFailFast);
+  Peer& peer = peers_.at(server);
+  peer.has_timed_out = response.status().code() == ErrorCode::kTimeout;
+  peer.is_being_pinged = false;
 }
 
 }  // namespace epochstore::server

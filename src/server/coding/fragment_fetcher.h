@@ -4,6 +4,7 @@
 #include <set>
 #include <span>
 
+#include "runtime/semaphore.h"
 #include "server/peer_client.h"
 
 namespace epochstore::server {
@@ -41,6 +42,8 @@ class FragmentFetcher final : public storage::FragmentSource {
     LinkScheduler::Flow flow{.has_large_transfers = true};
     Time avoidance_end_time = Time::min();  // Follows a failed call.
     std::multiset<Time> call_times;         // Of the unanswered calls.
+    bool has_timed_out = false;             // Since its last answer.
+    bool is_being_pinged = false;
   };
 
   bool is_responsive(ServerId server) const;
@@ -49,11 +52,15 @@ class FragmentFetcher final : public storage::FragmentSource {
   Task<Status> request_fragments(Route route, std::span<const Query> queries);
   // `byte_count` is the size of the response if the member has everything.
   Task<Response> call_member(Route route, wire::Message request, size_t byte_count);
+  Task<> ping_peer(ServerId server);
 
   ServerContext& context_;
   PeerClient& peer_client_;
+  Semaphore large_urgent_responses_{context_.runtime, 1};
+  Semaphore large_background_responses_{context_.runtime, 1};
   std::map<ServerId, Peer> peers_;
   Duration average_latency_{};  // Of the recent calls to all peers.
+  TaskScope tasks_;
 };
 
 }  // namespace epochstore::server

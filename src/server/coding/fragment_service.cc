@@ -45,6 +45,8 @@ Task<Result<Reply>> FragmentService::handle_read(InboundConnection& connection,
                                                  const wire::ReadFragmentsRequest& request) {
   const Result<ReadCost> cost = validate_request(request);
   CO_RETURN_IF_ERROR(cost);
+  const auto traffic_class = static_cast<TrafficClass>(request.traffic_class());
+  co_await replies_.wait_for_background_share(traffic_class, cost->response_bytes);
   // The peer would wait for as long as the target of its transfer waits for it, and so never get to
   // use the other members.
   if (context_.disk.is_hung()) {
@@ -86,9 +88,8 @@ Task<Result<Reply>> FragmentService::handle_read(InboundConnection& connection,
     reply.payload.push_back(*std::move(result));
   }
   context_.increment_metric("served_fragment_bytes_total", get_total_size(reply.payload));
-  co_await replies_.wait_for_turn(connection, replica.container, get_total_size(reply.payload),
-                                  /*read_id=*/0,
-                                  static_cast<TrafficClass>(request.traffic_class()));
+  co_await replies_.wait_for_link(connection, replica.container, traffic_class,
+                                  get_total_size(reply.payload));
   memory_.hold_until_sent(connection, *std::move(reservation), reply);
   co_return reply;
 }

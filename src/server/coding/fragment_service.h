@@ -1,7 +1,7 @@
 #pragma once
 
 #include "server/read/read_memory.h"
-#include "server/read/reply_scheduler.h"
+#include "server/replication/peer_reply_scheduler.h"
 
 namespace epochstore::server {
 
@@ -33,7 +33,7 @@ class FragmentService {
 
   ServerContext& context_;
   ReadMemory memory_;
-  ReplyScheduler replies_{context_};
+  PeerReplyScheduler replies_{context_};
 };
 
 }  // namespace epochstore::server

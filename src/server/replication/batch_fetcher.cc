@@ -13,6 +13,25 @@ constexpr size_t kMaxPresentBatchCount = size_t{1} << 18;
 
 }  // namespace
 
+// A source in another slot fetches k bytes for each one that it sends.
+std::vector<ServerId> take_best_sources(const ClusterState& cluster, GroupId group,
+                                        std::vector<ServerId>& candidates) {
+  const auto get_cost = [&](ServerId server) {
+    const auto is_in_own_slot = [&](const wire::Member& member) {
+      return member.server() == server.value && member.slot() == cluster.find_slot(group);
+    };
+    return std::pair(std::ranges::none_of(cluster.get_group(group).members(), is_in_own_slot),
+                     cluster.is_slow(server));
+  };
+  if (candidates.empty()) return {};
+  const auto min_cost = get_cost(std::ranges::min(candidates, {}, get_cost));
+  const auto is_best = [&](ServerId server) { return get_cost(server) == min_cost; };
+  std::vector<ServerId> sources;
+  std::ranges::copy_if(candidates, std::back_inserter(sources), is_best);
+  std::erase_if(candidates, is_best);
+  return sources;
+}
+
 Task<Result<std::vector<storage::BatchTotals>>> BatchFetcher::probe_source(
     ServerId source, ReplicaId replica, std::vector<EpochNumber> epochs) {
   wire::Message message;
@@ -40,41 +59,117 @@ Task<Result<std::vector<storage::BatchTotals>>> BatchFetcher::probe_source(
 Task<BatchFetcher::Outcome> BatchFetcher::fetch_batches(ServerId source, ContainerId container,
                                                         storage::BatchSelection selection,
                                                         uint64_t estimated_bytes) {
-  Completion<Outcome> completion;
-  const auto [queue, is_new_queue] = queues_.try_emplace({source, container});
+  requested_bytes_ += estimated_bytes;
+  while (true) {
+    const Outcome outcome =
+        co_await enqueue_request({source, container}, {selection, estimated_bytes});
+    if (!outcome.is_preempted) co_return outcome;
+  }
+}
+
+Task<std::vector<BatchFetcher::Outcome>> BatchFetcher::fetch_shares(
+    const std::vector<ServerId>& sources, ReplicaId replica, EpochNumber epoch,
+    uint64_t estimated_bytes) {
+  const auto share_count = static_cast<uint32_t>(sources.size());
+  std::vector<Task<Outcome>> shares;
+  shares.reserve(share_count);
+  for (uint32_t index = 0; index < share_count; ++index) {
+    shares.push_back(fetch_batches(sources[index], replica.container,
+                                   {epoch, replica.group, index, share_count},
+                                   estimated_bytes / share_count));
+  }
+  return wait_for_all(std::move(shares));
+}
+
+Completion<BatchFetcher::Outcome> BatchFetcher::enqueue_request(QueueKey key, Request request) {
+  const auto [queue, is_new_queue] = queues_.try_emplace(key);
+  if (is_new_queue) waiting_keys_.push_back(key);
+  const storage::BatchSelection selection = request.selection;
   // A seal order that was withdrawn and repeated can find the request of its predecessor.
-  const auto [request, is_new_request] = queue->second.try_emplace(
-      {selection.epoch, selection.group}, Request{selection, estimated_bytes});
-  request->second.callbacks.emplace_back(completion.make_callback());
-  if (is_new_request) remaining_bytes_ += estimated_bytes;
-  if (is_new_queue) tasks_.spawn(serve_queue(queue->first));
-  co_return co_await completion;
+  const auto [entry, is_new_request] = queue->second.waiting_requests.try_emplace(
+      {selection.epoch, selection.group}, std::move(request));
+  Request& queued = entry->second;
+  if (is_new_request) remaining_bytes_ += queued.remaining_bytes;
+  if (queued.selection.share_index != selection.share_index ||
+      queued.selection.share_count != selection.share_count) {
+    queued.selection = {selection.epoch, selection.group};
+  }
+  // Lets the other calls of this loop iteration join the stream.
+  schedule_start({});
+  Completion<Outcome> completion;
+  queued.callbacks.emplace_back(completion.make_callback());
+  return completion;
 }
 
-Task<> BatchFetcher::serve_queue(QueueKey key) {
-  while (!queues_.at(key).empty()) {
-    // Lets the other calls of this loop iteration join the stream.
-    co_await context_.runtime.sleep_for({});
-    const auto permit = co_await stream_permits_.acquire_permit();
-    Requests requests = take_requests(key);
-    const Outcome outcome = co_await run_stream(key, requests);
-    for (auto& [id, request] : requests) {
-      remaining_bytes_ -= request.remaining_bytes;
-      for (auto& callback : request.callbacks) callback(request.shortage.value_or(outcome));
+size_t BatchFetcher::count_urgent_requests(ContainerId container, const Requests& requests) const {
+  return std::ranges::count_if(requests, [&](const Requests::value_type& entry) {
+    return is_urgent_({container, entry.first.second});
+  });
+}
+
+// A stream delivers its selections together, so an urgent one would wait for all of them.
+bool BatchFetcher::should_preempt(QueueKey key) const {
+  const Queue& queue = queues_.at(key);
+  const size_t urgent_count = count_urgent_requests(key.second, queue.running_requests);
+  return urgent_count != queue.running_requests.size() &&
+         urgent_count + count_urgent_requests(key.second, queue.waiting_requests) != 0;
+}
+
+void BatchFetcher::schedule_start(Duration delay) {
+  start_timer_ = context_.runtime.start_timer(delay, [this] { start_streams(); });
+}
+
+void BatchFetcher::start_streams() {
+  // A request can become urgent while it waits.
+  if (!waiting_keys_.empty()) schedule_start(context_.settings.heartbeat_interval);
+  size_t urgent_count = std::ranges::count_if(running_keys_, [this](QueueKey key) {
+    return count_urgent_requests(key.second, queues_.at(key).running_requests) != 0;
+  });
+  for (auto key = waiting_keys_.begin();
+       key != waiting_keys_.end() && urgent_count < kMaxStreamCount;) {
+    const bool is_urgent =
+        count_urgent_requests(key->second, queues_.at(*key).waiting_requests) != 0;
+    if (!is_urgent && running_keys_.size() >= kMaxStreamCount) {
+      ++key;
+      continue;
     }
+    urgent_count += is_urgent;
+    const QueueKey started_key = *key;
+    key = waiting_keys_.erase(key);
+    tasks_.spawn(serve_queue(started_key, is_urgent));
   }
-  queues_.erase(key);
 }
 
-BatchFetcher::Requests BatchFetcher::take_requests(QueueKey key) {
-  Requests& queue = queues_.at(key);
-  Requests requests;
-  for (size_t batch_count = 0; !queue.empty() && batch_count < kMaxPresentBatchCount;) {
-    const auto [epoch, group] = queue.begin()->first;
-    batch_count += context_.store.count_batches({key.second, group}, epoch);
-    requests.insert(queue.extract(queue.begin()));
+Task<> BatchFetcher::serve_queue(QueueKey key, bool is_urgent) {
+  running_keys_.insert(key);
+  take_requests(key, is_urgent);
+  Queue& queue = queues_.at(key);
+  const Outcome outcome = co_await run_stream(key, queue.running_requests);
+  for (auto& [id, request] : std::exchange(queue.running_requests, {})) {
+    remaining_bytes_ -= request.remaining_bytes;
+    for (auto& callback : request.callbacks) callback(request.shortage.value_or(outcome));
   }
-  return requests;
+  running_keys_.erase(key);
+  if (queue.waiting_requests.empty()) {
+    queues_.erase(key);
+  } else {
+    waiting_keys_.push_back(key);
+  }
+  if (queues_.empty()) requested_bytes_ = 0;
+  schedule_start({});
+}
+
+void BatchFetcher::take_requests(QueueKey key, bool is_urgent) {
+  auto& [waiting_requests, running_requests] = queues_.at(key);
+  size_t batch_count = 0;
+  for (auto next = waiting_requests.begin();
+       next != waiting_requests.end() && batch_count < kMaxPresentBatchCount;) {
+    const auto request = next++;
+    const auto [epoch, group] = request->first;
+    if (is_urgent && !is_urgent_({key.second, group})) continue;
+    batch_count += context_.store.count_batches({key.second, group}, epoch);
+    running_requests.insert(waiting_requests.extract(request));
+  }
 }
 
 Task<BatchFetcher::Outcome> BatchFetcher::run_stream(QueueKey key, Requests& requests) {
@@ -91,13 +186,11 @@ Task<BatchFetcher::Outcome> BatchFetcher::run_stream(QueueKey key, Requests& req
   };
   context_.increment_metric("batch_streams_total");
   const auto is_urgent = [&] {
-    return std::ranges::any_of(requests, [&](const Requests::value_type& entry) {
-      return is_urgent_({key.second, entry.first.second});
-    });
+    return count_urgent_requests(key.second, requests) != 0 || should_preempt(key);
   };
   PartStream stream(scheduler_, {source, stream_id, policy_, is_urgent, make_request});
   const Outcome outcome = co_await receive_parts(key, requests, stream);
-  if (!outcome.is_ok()) {
+  if (!outcome.is_ok() || outcome.is_preempted) {
     std::ignore =
         scheduler_.get_peers().call_peer(source, make_transfer_cancellation(stream_id), policy_);
   }
@@ -155,6 +248,7 @@ Task<BatchFetcher::Outcome> BatchFetcher::receive_parts(QueueKey key, Requests& 
     const Outcome outcome = append_part(container, requests, response->payload);
     context_.update_inbound_limits();
     if (!outcome.is_ok() || response->message.read_transfer_response().is_last()) co_return outcome;
+    if (!response->payload.empty() && should_preempt(key)) co_return {.is_preempted = true};
   }
   co_return {.source_status = {ErrorCode::kEpochClosed, "the batches are no longer needed"}};
 }

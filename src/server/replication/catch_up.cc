@@ -209,22 +209,30 @@ bool CatchUp::is_urgent(ReplicaId replica) const {
          is_blocking_commit(replica);
 }
 
-// A server that was up has missed little, and the next commit can have its copy if it fetches that
-// at once. After an outage it lacks whole epochs, which would halve the rate of a checkpoint.
+// A server that has missed little gives the next commit a third copy if it fetches that at once.
+// A longer urgent fetch would halve the rate of a checkpoint. A deferred copy is the exception,
+// since the next commit needs it.
 bool CatchUp::is_fetch_urgent(ReplicaId replica) const {
   const ContainerState* container = context_.cluster.find_container(replica.container);
   if (container == nullptr || is_urgent(replica)) return true;
-  return !is_transferring(replica) &&
-         context_.is_replica_complete(*container, replica, container->outage_epoch);
+  if (is_transferring(replica) ||
+      !context_.is_replica_complete(*container, replica, container->outage_epoch)) {
+    return false;
+  }
+  if (container->is_replication_deferred) return true;
+  const uint64_t link_bytes = container->layout.data_count * commit_fetcher_.get_requested_bytes();
+  return !context_.cluster.is_slow(context_.id) &&
+         link_bytes <= context_.inbound_link.estimate_capacity_bytes(context_.settings.lag_timeout);
 }
 
-// The leader states it only after suspect_timeout.
+// The leader states it only after suspect_timeout of a seal.
 bool CatchUp::is_blocking_commit(ReplicaId replica) const {
   const ContainerState* container = context_.cluster.find_container(replica.container);
-  if (container == nullptr || container->seals.empty()) return false;
+  if (container == nullptr) return false;
   return count_peer_copies(replica.group) < kMinCopyCount ||
-         std::ranges::binary_search(container->seals.begin()->second.awaited_groups(),
-                                    replica.group.value);
+         (!container->seals.empty() &&
+          std::ranges::binary_search(container->seals.begin()->second.awaited_groups(),
+                                     replica.group.value));
 }
 
 // This only ranks transfers, so each server counts as a failure domain.
@@ -243,15 +251,15 @@ std::vector<ServerId> CatchUp::list_sources(GroupId group) {
   // A source in another slot reads k fragments for each one that it sends. The last two components
   // spread a rebuild over the peers.
   const std::optional<uint32_t> slot = context_.cluster.find_slot(group);
-  std::vector<std::tuple<bool, bool, bool, ptrdiff_t, uint64_t, ServerId>> ranked_sources;
+  std::vector<std::tuple<bool, bool, bool, bool, ptrdiff_t, uint64_t, ServerId>> ranked_sources;
   for (const auto& member : context_.cluster.get_group(group).members()) {
     const ServerId server(member.server());
     if (server == context_.id) continue;
     const ptrdiff_t transfer_count = std::ranges::count_if(
         running_jobs_, [&](const auto& entry) { return jobs_.at(entry.first).source == server; });
     ranked_sources.emplace_back(context_.cluster.is_suspected(server), member.is_learner(),
-                                member.slot() != slot, transfer_count,
-                                context_.runtime.generate_random(), server);
+                                member.slot() != slot, context_.cluster.is_slow(server),
+                                transfer_count, context_.runtime.generate_random(), server);
   }
   std::ranges::sort(ranked_sources);
   std::vector<ServerId> sources;

@@ -40,33 +40,32 @@ Task<bool> CommitFetcher::find_sources(ReplicaId replica, std::vector<MissingEpo
   numbers.reserve(epochs.size());
   for (const MissingEpoch& missing : epochs) numbers.push_back(missing.epoch);
   bool has_all_answers = true;
-  const std::optional<uint32_t> slot = context_.cluster.find_slot(replica.group);
-  std::vector<std::pair<ServerId, uint32_t /*slot*/>> peers;
+  std::vector<ServerId> peers;
   std::vector<Task<Result<std::vector<storage::BatchTotals>>>> probes;
   for (const wire::Member& member : context_.cluster.get_group(replica.group).members()) {
     const ServerId server(member.server());
     has_all_answers &= server == context_.id || !context_.cluster.is_suspected(server);
     if (server == context_.id || context_.cluster.is_suspected(server)) continue;
-    peers.emplace_back(server, member.slot());
+    peers.push_back(server);
     probes.push_back(fetcher_.probe_source(server, replica, numbers));
   }
   const auto answers = co_await wait_for_all(std::move(probes));
   for (size_t peer_index = 0; peer_index < peers.size(); ++peer_index) {
     has_all_answers &= answers[peer_index].is_ok();
     if (!answers[peer_index].is_ok()) continue;
-    const auto [peer, peer_slot] = peers[peer_index];
+    const ServerId peer = peers[peer_index];
     for (size_t index = 0; const storage::BatchTotals& totals : *answers[peer_index]) {
       MissingEpoch& missing = epochs[index++];
       if (totals.batch_count != missing.batch_count) {
         if (totals.batch_count != 0) missing.partial_sources.push_back(peer);
         continue;
       }
-      (peer_slot == slot ? missing.sources : missing.decoding_sources).push_back(peer);
+      missing.spare_sources.push_back(peer);
       missing.estimated_bytes = totals.estimated_bytes / totals.batch_count * missing.missing_count;
     }
   }
   for (MissingEpoch& missing : epochs) {
-    if (missing.sources.empty()) missing.sources.swap(missing.decoding_sources);
+    missing.sources = take_best_sources(context_.cluster, replica.group, missing.spare_sources);
   }
   co_return has_all_answers;
 }
@@ -98,20 +97,13 @@ Task<> CommitFetcher::fetch_partial_commits(ReplicaId replica) {
   }
 }
 
-// Every source sends an equal share. One source per group would load the peers unevenly.
 Task<Status> CommitFetcher::fetch_epoch(ReplicaId replica, MissingEpoch missing) {
-  const auto share_count = static_cast<uint32_t>(missing.sources.size());
-  std::vector<Task<BatchFetcher::Outcome>> shares;
-  shares.reserve(share_count);
-  for (uint32_t index = 0; index < share_count; ++index) {
-    shares.push_back(fetcher_.fetch_batches(missing.sources[index], replica.container,
-                                            {missing.epoch, replica.group, index, share_count},
-                                            missing.estimated_bytes / share_count));
-  }
+  const size_t share_count = missing.sources.size();
+  const std::vector<BatchFetcher::Outcome> outcomes = co_await fetcher_.fetch_shares(
+      missing.sources, replica, missing.epoch, missing.estimated_bytes);
   Status source_error;
   std::vector<ServerId> working_sources;
-  const std::vector<BatchFetcher::Outcome> outcomes = co_await wait_for_all(std::move(shares));
-  for (uint32_t index = 0; index < share_count; ++index) {
+  for (size_t index = 0; index < share_count; ++index) {
     CO_RETURN_IF_ERROR(outcomes[index].store_status);
     if (outcomes[index].is_ok()) {
       working_sources.push_back(missing.sources[index]);
@@ -123,7 +115,8 @@ Task<Status> CommitFetcher::fetch_epoch(ReplicaId replica, MissingEpoch missing)
     co_return co_await context_.store.flush_epoch(replica.container, missing.epoch);
   }
   missing.estimated_bytes -= missing.estimated_bytes / share_count * working_sources.size();
-  if (working_sources.empty()) working_sources.swap(missing.decoding_sources);
+  if (working_sources.empty())
+    working_sources = take_best_sources(context_.cluster, replica.group, missing.spare_sources);
   if (working_sources.empty()) co_return Status(ErrorCode::kUnavailable, source_error.message());
   // Another attempt would give a source that still answers probes the same share again.
   context_.increment_metric("commit_fetch_failovers_total");

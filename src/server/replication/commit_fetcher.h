@@ -20,15 +20,17 @@ class CommitFetcher {
   // Fetches what the peers have of the commits that none of them has whole. Failures are ignored.
   Task<> fetch_partial_commits(ReplicaId replica);
   uint64_t estimate_remaining_bytes() const { return fetcher_.estimate_remaining_bytes(); }
+  uint64_t get_requested_bytes() const { return fetcher_.get_requested_bytes(); }
 
  private:
   struct MissingEpoch {
     EpochNumber epoch = 0;
     uint64_t batch_count = 0;  // Of the commit.
     uint64_t missing_count = 0;
-    // Those that have all batches. The first kind is in this server's slot, and decodes nothing.
+    // Those that have all batches. Spare ones are slower or have to decode, and serve only if the
+    // others fail.
     std::vector<ServerId> sources;
-    std::vector<ServerId> decoding_sources;
+    std::vector<ServerId> spare_sources;
     std::vector<ServerId> partial_sources;
     uint64_t estimated_bytes = 0;  // Of the missing batches.
   };

@@ -1,5 +1,7 @@
 #include "server/replication/replication_service.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "protocol/group_layout.h"
@@ -10,6 +12,10 @@ namespace epochstore::server {
 namespace {
 
 constexpr size_t kMaxOpenStreamCount = 192;
+
+TrafficClass get_traffic_class(const wire::ReadTransferRequest& request) {
+  return request.is_urgent() ? TrafficClass::kUrgent : TrafficClass::kBackground;
+}
 
 // Returns the `slot` of a request, which only those for a coded group have.
 template <typename Request>
@@ -49,6 +55,22 @@ Status select_batches(const ClusterState& cluster, const wire::BatchQuery::Selec
 }
 
 }  // namespace
+
+// A whole record of a megabyte would block both links for so long that writers' grants run out.
+Result<Reply> ReplicationService::Stream::take_response(const wire::ReadTransferRequest& request) {
+  const size_t piece_bytes =
+      std::max<size_t>(request.max_bytes(), LinkScheduler::kMinTransferBytes);
+  // Pieces cost the target a copy, so a part that is only somewhat larger stays whole.
+  if (!request.accepts_pieces() || !prepared_part->is_ok() ||
+      get_total_size((*prepared_part)->payload) / 2 <= piece_bytes) {
+    return *std::exchange(prepared_part, std::nullopt);
+  }
+  BufferList& payload = (*prepared_part)->payload;
+  Reply piece{.payload = slice_buffers(payload, 0, piece_bytes)};
+  piece.message.mutable_read_transfer_response()->set_has_more_pieces(true);
+  payload = slice_buffers(payload, piece_bytes, SIZE_MAX);
+  return piece;
+}
 
 Result<Reply> ReplicationService::handle_count_batches(
     const wire::CountBatchesRequest& request) const {
@@ -150,7 +172,7 @@ Task<Result<Reply>> ReplicationService::handle_open_transfer(
 }
 
 Task<Result<Reply>> ReplicationService::handle_read_transfer(
-    const InboundConnection& connection, const wire::ReadTransferRequest& request) {
+    InboundConnection& connection, const wire::ReadTransferRequest& request) {
   const StreamKey key{connection.id, request.transfer_id()};
   if (!streams_.contains(key)) {
     if (request.part_index() != 0 || !request.has_batch_query()) {
@@ -158,18 +180,28 @@ Task<Result<Reply>> ReplicationService::handle_read_transfer(
     }
     const Result<Stream*> added = add_stream(key);
     CO_RETURN_IF_ERROR(added);
-    (*added)->batches =
-        context_.store.open_batch_export(ContainerId(request.batch_query().container()));
+    (*added)->replica.container = ContainerId(request.batch_query().container());
+    (*added)->batches = context_.store.open_batch_export((*added)->replica.container);
   }
   const std::shared_ptr<Stream> stream = streams_.at(key);
   stream->last_request_time = context_.runtime.get_time();
   if (request.is_cancelled()) streams_.erase(key);
   if (request.is_cancelled() || request.part_index() == kKeepAlivePartIndex) {
     Reply reply;
-    reply.message.mutable_read_transfer_response();
+    reply.message.mutable_read_transfer_response()->set_is_preparing_part(
+        stream->unanswered_request_count != 0 && context_.link_wait_count != 0 &&
+        context_.disk.get_oldest_operation_age() < context_.settings.lag_timeout / 8);
     co_return reply;
   }
+  co_return co_await serve_part(connection, stream, request);
+}
 
+Task<Result<Reply>> ReplicationService::serve_part(InboundConnection& connection,
+                                                   std::shared_ptr<Stream> stream,
+                                                   const wire::ReadTransferRequest& request) {
+  const StreamKey key{connection.id, request.transfer_id()};
+  ++stream->unanswered_request_count;
+  const absl::Cleanup end_request = [&stream] { --stream->unanswered_request_count; };
   const auto lock = co_await stream->mutex.acquire_permit();
   // A duplicate of part 0 can have opened another stream under the key.
   const auto is_open = [&] {
@@ -182,8 +214,14 @@ Task<Result<Reply>> ReplicationService::handle_read_transfer(
   }
   ++stream->next_part_index;
   if (!stream->prepared_part) stream->prepared_part = co_await read_timed_part(*stream, request);
-  Result<Reply> reply = *std::exchange(stream->prepared_part, std::nullopt);
-  if (!is_open()) co_return reply;
+  Result<Reply> reply = stream->take_response(request);
+  const size_t byte_count = reply.is_ok() ? get_total_size(reply->payload) : 0;
+  const TrafficClass traffic_class = get_traffic_class(request);
+  ++context_.link_wait_count;
+  const absl::Cleanup end_wait = [this] { --context_.link_wait_count; };
+  co_await replies_.wait_for_background_share(traffic_class, byte_count);
+  co_await replies_.wait_for_link(connection, stream->replica.container, traffic_class, byte_count);
+  if (!is_open() || stream->prepared_part) co_return reply;
   if (!reply.is_ok() || reply->message.read_transfer_response().is_last()) {
     streams_.erase(key);
   } else if (stream->is_coded && (stream->versions || stream->is_query_complete)) {
@@ -212,7 +250,8 @@ Task<Result<Reply>> ReplicationService::read_timed_part(Stream& stream,
                                                         const wire::ReadTransferRequest& request) {
   constexpr int kMaxShift = 6;
   constexpr int kPartsPerDeadline = 48;
-  const auto permit = co_await transfer_reads_.acquire_permit();
+  const auto permit =
+      co_await (request.is_urgent() ? urgent_reads_ : background_reads_).acquire_permit();
   const Time start_time = context_.runtime.get_time();
   Result<Reply> reply = co_await read_part(stream, request);
   const bool is_late =
@@ -230,8 +269,7 @@ Task<Result<Reply>> ReplicationService::read_part(Stream& stream,
   };
   Reply reply;
   wire::ReadTransferResponse& response = *reply.message.mutable_read_transfer_response();
-  const auto traffic_class =
-      request.is_urgent() ? TrafficClass::kUrgent : TrafficClass::kBackground;
+  const TrafficClass traffic_class = get_traffic_class(request);
   if (stream.versions) {
     stream.versions->set_traffic_class(traffic_class);
     Result<Buffer> part = co_await stream.versions->read_part(get_max_bytes());
