@@ -51,7 +51,8 @@ void ReplicaSelector::update_map(const wire::ClusterMap& map) {
 
 std::optional<ServerId> ReplicaSelector::choose_server(const Query& query, Predicate is_avoided,
                                                        Predicate can_share_request) const {
-  const auto& members = groups_[query.group.value];
+  const std::span<const Member> members = get_members(query.group);
+  if (members.empty()) return std::nullopt;
   const bool has_affinity = query.cells || query.policy == ReplicaPolicy::kAffinity;
   const size_t rotation = has_affinity ? 0 : query.random % members.size();
   std::optional<ServerId> best_server;

@@ -57,7 +57,10 @@ class ReplicaSelector {
   // Counts one read of the chunk or key with `item_hash`. Returns whether it is read repeatedly.
   bool count_access(uint64_t item_hash);
 
-  std::span<const Member> get_members(GroupId group) const { return groups_[group.value]; }
+  // Empty if the group's layout is lost; see ClusterMonitor::get_members().
+  std::span<const Member> get_members(GroupId group) const {
+    return group.value < groups_.size() ? groups_[group.value] : std::span<const Member>();
+  }
   bool has_slot(GroupId group, ServerId server, uint8_t slot) const;
   void add_outstanding_bytes(ServerId server, size_t byte_count);
   void remove_outstanding_bytes(ServerId server, size_t byte_count);

@@ -76,9 +76,13 @@ Status ClusterMonitor::adopt_map(wire::ClusterMap map) {
   const bool is_first = count_all_groups() == 0;
   if (!is_first && map.version() <= map_.version()) return {};
   const uint32_t group_count = map.packed_groups().group_count();
-  if (!is_valid_packed_map(map) || group_count < count_all_groups()) {
+  if (!is_valid_packed_map(map)) {
     return make_error(ErrorCode::kCorruption, "cluster map {} with {} groups is malformed",
                       map.version(), group_count);
+  }
+  // A majority restart can lose the addition of a server, to which links and queues still refer.
+  for (int index = map.servers_size(); index < map_.servers_size(); ++index) {
+    (*map.add_servers() = map_.servers(index)).set_state(wire::ServerEntry::REMOVED);
   }
   map_ = std::move(map);
   unpacked_groups_.clear();
@@ -94,7 +98,7 @@ Status ClusterMonitor::adopt_map(wire::ClusterMap map) {
 const google::protobuf::RepeatedPtrField<wire::Member>& ClusterMonitor::get_members(
     GroupId group) const {
   const auto [entry, is_new] = unpacked_groups_.try_emplace(group.value);
-  if (is_new) entry->second = unpack_group(map_, group.value);
+  if (is_new && group.value < count_all_groups()) entry->second = unpack_group(map_, group.value);
   return entry->second.members();
 }
 
@@ -109,7 +113,11 @@ void ClusterMonitor::observe_map_version(uint64_t version) {
     deferred_map_version_ = std::max(deferred_map_version_, version);
     return;
   }
-  tasks_.spawn(fetch_map(std::nullopt), [this](const Status&) {
+  tasks_.spawn(fetch_map(std::nullopt), [this](const Status& status) {
+    if (!status.is_ok()) {
+      runtime_.log(LogLevel::kWarning, "cannot update cluster map {}: {}", map_.version(),
+                   status.to_string());
+    }
     is_fetching_map_ = false;
     observe_map_version(std::exchange(deferred_map_version_, 0));
   });

@@ -43,7 +43,8 @@ class ClusterMonitor {
   const wire::ClusterMap& get_map() const { return map_; }
   // Of all layouts. A container's records are placed by its own layout.
   uint32_t count_all_groups() const { return count_groups(map_); }
-  // The reference is valid until the map changes.
+  // The reference is valid until the map changes. A group has no members if a majority restart or
+  // a rebuild of the log has lost its layout.
   const google::protobuf::RepeatedPtrField<wire::Member>& get_members(GroupId group) const;
   bool is_suspected(ServerId server) const { return suspected_servers_.contains(server); }
   bool is_slow(ServerId server) const { return awaited_groups_.contains(server); }

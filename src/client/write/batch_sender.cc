@@ -116,9 +116,14 @@ void BatchSender::assign_targets(const PendingPointer& pending) {
       return previous.server == target.server && previous.assignment == target.assignment;
     });
   };
+  // The layout may be lost, and another one may have its groups.
+  if (pending->batch.group.value >= monitor_.count_all_groups()) return;
+  const uint32_t data_count = get_layout(monitor_.get_map(), pending->batch.group).data_count;
   if (previous_targets.empty()) {
-    pending->data_count = get_layout(monitor_.get_map(), pending->batch.group).data_count;
+    pending->data_count = data_count;
     pending->is_bundle = pending->data_count != 1 && is_bundle(pending->batch.bytes);
+  } else if (pending->data_count != data_count) {
+    return;
   }
   pending->targets.reserve(pending->data_count + kParityCount);
   for (const wire::Member& member : monitor_.get_members(pending->batch.group)) {
@@ -530,6 +535,13 @@ bool BatchSender::has_current_map(const PendingBatch& pending) const {
 void BatchSender::evaluate_batch(PendingBatch& pending) {
   if (pending.batch.epoch->is_closed) {
     complete_batch(pending, {ErrorCode::kEpochAborted, {}});
+    return;
+  }
+  if (pending.targets.empty()) {
+    complete_batch(
+        pending, make_error(ErrorCode::kNotFound,
+                            "the coordinators have lost the layout of group {}, and its containers",
+                            pending.batch.group));
     return;
   }
   update_deferral(pending);
