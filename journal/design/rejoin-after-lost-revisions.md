@@ -21,7 +21,6 @@ have freed it, they stay degraded until the operator deletes the snapshot or pin
 
 ## Limits
 
-A server still exits, and is told to keep its data directory, in these cases:
+A server still exits, and is told to keep its data directory, if its record is from before protocol version 9 or the last rebuild of the log, or has none of those two leaderships.
 
-- It joined a group in the lost revisions, and holds a group that the log assigns elsewhere. The log's members may have dropped their copies, and it cannot tell.
-- Its record is from before protocol version 9 or the last rebuild of the log, or has none of those two leaderships.
+At first, a server that had joined a group in the lost revisions exited too. That [lost committed data](removals-count-recorded-members.md).

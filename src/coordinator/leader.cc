@@ -75,7 +75,7 @@ Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMa
       publisher_(context_, witnesses_, catalogs_, continuity),
       pruner_(context_, monitor_, sessions_),
       pins_(context_),
-      membership_(context_, monitor_),
+      membership_(context_, monitor_, witnesses_),
       queries_(context_, monitor_, sessions_, commits_, publisher_, contacts_, pins_, profiler_) {
   context_.proposer.set_annotator(std::bind_front(&ServerProfiler::annotate_command, &profiler_));
   if (map_version_ == 0) propose_format(cluster);

@@ -176,6 +176,8 @@ Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_command
     case Message::kRenewCredential:
     case Message::kRevokeCredential:
       return ResponsePlan{.record_fallback = WitnessTracker::Fallback::kTimeout};
+    // An operator may need a new server to retire the witnesses that are lost.
+    case Message::kAddServer:
     // These free space, so they must not depend on drives that can write.
     case Message::kUnlockNamedSnapshot:
     case Message::kDeleteNamedSnapshot:

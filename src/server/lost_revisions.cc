@@ -1,7 +1,7 @@
-// How a server rejoins after a majority restart has lost its last revisions.
+// How a server rejoins after a majority restart has lost its last revisions. A replica whose
+// assignment is lost is dropped like any unassigned one: no removal has counted it as a copy.
 #include <algorithm>
 
-#include "protocol/packed_map.h"
 #include "server/record_keys.h"
 #include "server/state_recorder.h"
 
@@ -52,9 +52,6 @@ Result<RejoinPlan> StateRecorder::plan_rejoin(const wire::Directive& directive) 
   if (!common_revision || get_cluster_version() < 9) {
     return make_refusal("its record does not show what else is lost");
   }
-  if (has_lost_assignment(directive, *common_revision)) {
-    return make_refusal("a group may have moved to it since");
-  }
   RejoinPlan plan;
   for (const wire::ContainerDirective& container : directive.containers()) {
     const auto stored = load_container(container.container());
@@ -74,20 +71,6 @@ Result<RejoinPlan> StateRecorder::plan_rejoin(const wire::Directive& directive) 
     }
   }
   return plan;
-}
-
-// The server would drop such a replica, although the members in the log may have dropped theirs.
-bool StateRecorder::has_lost_assignment(const wire::Directive& directive,
-                                        uint64_t common_revision) const {
-  wire::LogRevision revision;
-  load_message(store_, kAssignmentRevisionKey, revision);
-  if (revision.number() <= common_revision || !directive.map().has_packed_groups()) return false;
-  return std::ranges::any_of(store_.list_replicas(), [&](ReplicaId replica) {
-    if (replica.group.value >= count_groups(directive.map())) return false;
-    const wire::GroupEntry entry = unpack_group(directive.map(), replica.group.value);
-    return store_.get_replica_state(replica).installed_through != 0 &&
-           std::ranges::count(entry.members(), self_.value, &wire::Member::server) == 0;
-  });
 }
 
 void StateRecorder::forget_lost_commits(const RejoinPlan& plan) {

@@ -17,8 +17,6 @@ namespace epochstore::server {
 inline constexpr char kClusterKey[] = "cluster";
 // The fields of the record that each commit changes.
 inline constexpr char kRevisionKey[] = "revision";
-// The revision at which the server last joined a group.
-inline constexpr char kAssignmentRevisionKey[] = "assignment-revision";
 // These are followed by a container id.
 inline constexpr std::string_view kContainerPrefix = "container/";
 inline constexpr std::string_view kFreedViewsPrefix = "freed-views/";

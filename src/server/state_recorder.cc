@@ -178,10 +178,8 @@ void StateRecorder::record_directive(const wire::Directive& directive) {
   if (has_map_change(directive)) {
     previous_groups = list_groups();
     record_map();
-    if (allows_protocol_9(cluster_.get_map()) &&
-        !std::ranges::includes(*previous_groups, list_groups())) {
-      store_.set_metadata(kAssignmentRevisionKey, get_revision().SerializeAsString());
-    }
+    // A lost removal is undone with the earlier assignment.
+    if (!directive.fork_leaderships().empty()) flushed_assignment_ = 0;
   }
   if (has_map_change(directive) || !directive.leaderships().empty()) {
     store_.set_metadata(kClusterKey, record_.SerializeAsString());

@@ -59,7 +59,6 @@ class StateRecorder {
   // Returns the record of the container if the rebuilt log has not verified it.
   std::optional<wire::ContainerDirective> load_unverified_container(
       const wire::ContainerDirective& container) const;
-  bool has_lost_assignment(const wire::Directive& directive, uint64_t common_revision) const;
   std::set<GroupId> list_groups() const;
   void record_map();
   // `previous_groups` are those of the record before this directive, if it has changed the map.

@@ -118,27 +118,6 @@ TEST_F(MajorityRestartTest, GroupThatHasFreedAnEpochEverywhereKeepsTheOthers) {
   EXPECT_THAT(describe_status(), testing::Not(HasSubstr("problems")));
 }
 
-// The other racks get old disks, since a leader moves nothing while most servers are down.
-TEST_P(RejoinTest, ServerKeepsAGroupThatMovedToItInTheLostEntries) {
-  begin_lost_entries();
-  std::map<uint32_t, simulation::DiskImage> old_disks;
-  for (uint32_t server = 0; server < server_nodes.size(); ++server) {
-    if (server % 4 != 0) old_disks[server] = server_nodes[server]->get_disk().capture_image();
-  }
-  ASSERT_TRUE(
-      call_leader(parse_text("set_server_state <servers: [1, 5, 9] state: DRAINING>")).is_ok());
-  simulation.run_for(20s);
-  set_other_racks_running(false);
-  for (const auto& [server, image] : old_disks)
-    server_nodes[server]->get_disk().restore_image(image);
-  restart_majority();
-  return_rack();
-  std::string errors;
-  for (const uint32_t server : {0, 4, 8})
-    errors += server_nodes[server]->get_stop_error().message();
-  EXPECT_THAT(errors, HasSubstr("a group may have moved to it since: keep its data directory"));
-}
-
 TEST_P(RejoinTest, ServerUndoesALostCommitAndKeepsTheEarlierOnes) {
   const auto first_digests = list_rack_digests(1);
   begin_lost_entries();

@@ -220,8 +220,9 @@ class TestCluster {
   }
 
   static Task<Status> write_epoch(client::ClientCore& client, EpochNumber epoch,
-                                  uint64_t first_chunk, uint64_t chunk_count) {
-    const auto container = co_await client.open_container("ocean");
+                                  uint64_t first_chunk, uint64_t chunk_count,
+                                  std::string container_name = "ocean") {
+    const auto container = co_await client.open_container(container_name);
     CO_RETURN_IF_ERROR(container);
     const EpochOptions options{.run_id = "run", .overwrite = true};
     const auto writer = co_await container->open_epoch(epoch, options);

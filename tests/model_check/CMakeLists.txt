@@ -5,7 +5,7 @@ function(add_model_check name model expected_error_count cost)
 endfunction()
 
 foreach(model_name replication departure publication witnesses majority_restart directives
-                   coded_commit coded_quorum coded_aggregation)
+                   coded_commit coded_quorum coded_aggregation roster lost_entries lost_moves)
   set(model ${PROJECT_SOURCE_DIR}/spec/${model_name}.pml)
   add_model_check(model_check_${model_name} ${model} 0 40)  # A whole search takes longest.
 

@@ -29,8 +29,11 @@ bool has_slot(const Members& members, uint32_t slot) {
 
 class Planner {
  public:
-  Planner(const LeaderContext& context, const ServerMonitor& monitor)
-      : context_(context), monitor_(monitor), membership_(context.get_membership()) {
+  Planner(const LeaderContext& context, const ServerMonitor& monitor, uint64_t recorded_map_version)
+      : context_(context),
+        monitor_(monitor),
+        membership_(context.get_membership()),
+        recorded_map_version_(recorded_map_version) {
     classify_servers();
     for (const auto& [id, container] : context.state.get_containers()) {
       for (const auto& [number, epoch] : container.get_open_epochs()) {
@@ -98,6 +101,9 @@ class Planner {
       }
     }
     for (const auto& [group, kept] : groups.unsettled) {
+      plan_.needs_record |=
+          std::ranges::any_of(membership_.get_group(group).members(),
+                              [this](const wire::Member& member) { return may_be_lost(member); });
       promote_learners(group);
       const bool has_cancelled_departure = update_departures(group, kept);
       if (!add_learner(group, kept, loads) && !has_cancelled_departure) remove_member(group, kept);
@@ -171,6 +177,11 @@ class Planner {
   bool is_caught_up(GroupId group, const wire::Member& member) const {
     return servers_[ServerId(member.server())].is_up &&
            monitor_.get_replicas().get_lag(group, member) == ReplicaTracker::Lag::kNone;
+  }
+
+  // A majority restart can still undo the member's addition, and its server then drops the replica.
+  bool may_be_lost(const wire::Member& member) const {
+    return member.assignment() > recorded_map_version_;
   }
 
   bool is_live(const wire::Member& member) const {
@@ -442,6 +453,8 @@ class Planner {
       if (!is_removed_and_down(ServerId(surplus->server()))) add_departure(group, *surplus, false);
       return;
     }
+    std::erase_if(kept, [this](const wire::Member* member) { return may_be_lost(*member); });
+    if (count_copies(group, kept) < required_count) return;
     if (witnessed_container_count_ >= kMaxWitnessedContainerCount) return;
     witnessed_container_count_ +=
         context_.state.get_containers().size() * get_member_count(group) / kReplicaCount;
@@ -516,6 +529,7 @@ class Planner {
   const LeaderContext& context_;
   const ServerMonitor& monitor_;
   const Membership& membership_;
+  const uint64_t recorded_map_version_;
   IdVector<ServerId, Server> servers_;
   // These two are for the layout that is being planned.
   ServerLoads::Limits forecast_limits_;  // Group counts that leave room for the next checkpoint.
@@ -531,8 +545,8 @@ class Planner {
 }  // namespace
 
 MembershipPlan plan_membership(const LeaderContext& context, const ServerMonitor& monitor,
-                               bool may_rebalance) {
-  return Planner(context, monitor).make_plan(may_rebalance);
+                               uint64_t recorded_map_version, bool may_rebalance) {
+  return Planner(context, monitor, recorded_map_version).make_plan(may_rebalance);
 }
 
 void MembershipDriver::handle_tick() {
@@ -543,13 +557,23 @@ void MembershipDriver::handle_tick() {
   if (may_rebalance) next_rebalance_time_ = now + context_.settings.suspect_timeout;
   next_plan_time_ = now + context_.settings.heartbeat_interval;
 
-  MembershipPlan plan = plan_membership(context_, monitor_, may_rebalance);
+  if (record_request_ && record_request_->revision <= witnesses_.get_recorded_revision()) {
+    recorded_map_version_ = std::exchange(record_request_, std::nullopt)->map_version;
+  }
+  MembershipPlan plan = plan_membership(context_, monitor_, recorded_map_version_, may_rebalance);
+  if (plan.needs_record && !record_request_) request_map_record();
   if (count_changes(plan.changes) == 0) {
     record_delay(plan.has_delayed_removal);
     return;
   }
   next_plan_time_ += kMapDistributionTimePerServer * membership.get_server_count();
   propose_plan(std::move(plan));
+}
+
+void MembershipDriver::request_map_record() {
+  record_request_ = {context_.state.get_revision().number(),
+                     context_.get_membership().get_map().version()};
+  witnesses_.request_record(record_request_->revision);
 }
 
 void MembershipDriver::propose_plan(MembershipPlan plan) {
