@@ -3,7 +3,6 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
-#include <array>
 #include <cerrno>
 #include <ctime>
 
@@ -130,6 +129,7 @@ void EventLoop::set_handler(int descriptor, uint32_t epoll_events, EventHandler&
 
 void EventLoop::remove_handler(int descriptor) {
   Subscription& subscription = subscriptions_[static_cast<size_t>(descriptor)];
+  bulk_subscription_count_ -= subscription.was_bulk;
   subscription = {nullptr, subscription.generation + 1};
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
 }
@@ -141,25 +141,34 @@ void EventLoop::handle_ready_events() {
         timers_.begin()->first - std::chrono::steady_clock::now());
     timeout_ms = static_cast<int>(std::clamp<int64_t>(remaining.count(), 0, 60'000));
   }
-  std::array<epoll_event, kMaxEventCount> events;
-  int count = epoll_wait(epoll_.get(), events.data(), kMaxEventCount, timeout_ms);
+  // The kernel reports ready descriptors in turns, so a poll that the bulk ones fill would delay
+  // the others by whole iterations.
+  const size_t capacity = kMaxEventCount + bulk_subscription_count_;
+  if (events_.size() < capacity) events_.resize(capacity);
+  const std::span events(events_.data(), capacity);
+  const auto poll = [&](int wait_ms) {
+    return epoll_wait(epoll_.get(), events.data(), static_cast<int>(capacity), wait_ms);
+  };
+  int count = poll(timeout_ms);
   // SIGCONT interrupts the wait, and the input that arrived during the pause goes before timers.
-  if (count < 0) count = epoll_wait(epoll_.get(), events.data(), kMaxEventCount, 0);
+  if (count < 0) count = poll(0);
   poll_time_ = std::chrono::steady_clock::now();
 
   is_handling_events_ = true;
   bool is_woken = false;
   size_t bulk_count = 0;
-  for (const epoll_event event : std::span(events.data(), std::max(count, 0))) {
+  for (const epoll_event event : events.first(std::max(count, 0))) {
     if (event.data.u64 == kWakeTag) {
       is_woken = true;
     } else if (EventHandler* const handler = find_handler(event); handler && handler->is_bulk()) {
       events[bulk_count++] = event;
+      Subscription& subscription = subscriptions_[static_cast<uint32_t>(event.data.u64)];
+      bulk_subscription_count_ += !std::exchange(subscription.was_bulk, true);
     } else if (handler != nullptr) {
       handler->handle_events(event.events);
     }
   }
-  handle_bulk_events(std::span(events).first(bulk_count));
+  handle_bulk_events(events.first(bulk_count));
   if (is_woken) run_posted_callbacks();
   is_handling_events_ = false;
 }

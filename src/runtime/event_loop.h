@@ -75,11 +75,14 @@ class EventLoop {
   struct Subscription {
     EventHandler* handler = nullptr;
     uint32_t generation = 0;  // Discards events of an earlier descriptor with the same number.
+    bool was_bulk = false;    // At any of its events.
     uint64_t bulk_turn = 0;   // The value of `bulk_turn_count_` when it last ran.
     std::unique_ptr<Timer> retry_timer;  // Set while epoll lacks the descriptor.
   };
   TimerQueue timers_;                        // Outlives the timers of `subscriptions_`.
   std::vector<Subscription> subscriptions_;  // By descriptor.
+  size_t bulk_subscription_count_ = 0;       // Those with `was_bulk`.
+  std::vector<epoll_event> events_;          // Of the current poll.
   uint64_t bulk_turn_count_ = 0;
   std::optional<Time> bulk_end_time_;  // Of the last slice, if it left events waiting.
   // Timers that are due before this time fire in the current iteration. It is read just after the

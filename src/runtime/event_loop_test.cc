@@ -5,9 +5,11 @@
 #include <sys/eventfd.h>
 
 #include <csignal>
+#include <deque>
 #include <numeric>
 #include <thread>
 
+#include "runtime/process_limits.h"
 #include "runtime/test_support.h"
 
 namespace epochstore {
@@ -112,6 +114,25 @@ TEST_F(EventLoopTest, AlternatesBulkHandlersAndRunsOthersBetweenThem) {
   loop->run();
   EXPECT_THAT(events_,
               AnyOf(ElementsAre(0, 1, 0, 2, 0, 1, 0, 2), ElementsAre(0, 2, 0, 1, 0, 2, 0, 1)));
+}
+
+TEST_F(EventLoopTest, ThousandsOfReadyBulkHandlersDelayNoOtherHandler) {
+  constexpr int kBulkCount = 3200;
+  ASSERT_GT(raise_descriptor_limit(), kBulkCount + 100);
+  const std::unique_ptr<EventLoop> loop = *EventLoop::create();
+  std::deque<ReadyHandler> handlers;
+  for (int index = 0; index < kBulkCount; ++index) handlers.emplace_back(*loop, true, [] {});
+  const ReadyHandler urgent(*loop, false, make_recorder(0));
+  const auto run_iterations = [&](int count) {
+    events_.clear();
+    for (int index = 0; index < count; ++index) {
+      const std::unique_ptr<Timer> timer = loop->start_timer({}, [&] { loop->stop(); });
+      loop->run();
+    }
+  };
+  run_iterations(4);  // The loop learns which handlers are bulk.
+  run_iterations(20);
+  EXPECT_GE(events_.size(), 20);
 }
 
 TEST_F(EventLoopTest, ReturnsTheFirstStopError) {
