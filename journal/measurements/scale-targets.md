@@ -25,7 +25,7 @@ Rows 4 and 10, and the idle memory, were not measured again. ac62ce2b had the [r
 |---|---|
 | 1,000 jobs at once on 1,200 servers, each writing a tenth of the groups; loaded, with about seven cores for the servers | All committed within 402 s, and none aborted. There was **one election**, after 340 s. The next small commit took 7 ms, and 50 containers read back correctly. The longest step took 473 ms; change 5 came later, and this run was not repeated. Full checkpoints were not tried, for lack of memory and time. |
 | 100 jobs on 400 servers, of which 50 are lost; `rebuild_delay` of 10 s; 91a3c818, loaded | All committed and read back, without an election. All copies were restored after 52 s. |
-| 20 jobs with 8+2 on 3,200 servers, quiet | All committed in 13 to 21 s. **One of three runs had an election** without the removed limit. In the three elections whose logs were kept, the leader stepped down by itself, 4 to 6 s after the jobs began. The probable cause: `epoll_wait` returns 1,024 of 3,200 ready connections at a time, so a follower's answer waits several steps. A second epoll set for Raft would remove that; it was not built. |
+| 20 jobs with 8+2 on 3,200 servers, quiet | All committed in 13 to 21 s. **One of three runs had an election** without the removed limit. In the three elections whose logs were kept, the leader stepped down by itself, 4 to 6 s after the jobs began. The probable cause: `epoll_wait` returns 1,024 of 3,200 ready connections at a time, so a follower's answer waits several steps. That delay is [since removed](../bugs/coordinators/reports-delay-raft-messages.md). |
 | 6,000 simulated client hosts with agents, 400 servers, 64 bytes per rank | The launch took 0.44 s, a commit 0.14 s, and one with a killed leader 0.54 s. 24,000 processes with 1,000 bytes each did not finish within the 16 GB and 200 s that they were given. |
 
 ## Where the leader's time goes
@@ -65,5 +65,4 @@ A server has 30 replicas of a layout, which are ten groups' worth with three cop
 
 ## Still open
 
-- Epochs that cannot commit hold their slots for up to 30 s each. Behind 60 of them, a model tester's healthy job waited 66 s.
 - `cluster status` takes about 40 ms of the leader during a rebuild under 100 jobs.

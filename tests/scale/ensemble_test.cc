@@ -115,6 +115,7 @@ TEST_F(EnsembleTest, NewLeaderSendsNoUnchangedHistories) {
       [&](const Host& /*source*/, const Host& /*target*/, std::string_view header) {
         wire::Message message;
         ASSERT_TRUE(message.ParseFromArray(header.data(), static_cast<int>(header.size())));
+        container_count += message.directive().unchanged_containers_size();
         for (const wire::ContainerDirective& container : message.directive().containers()) {
           history_count += container.groups_size();
           ++container_count;
@@ -144,6 +145,24 @@ TEST_F(EnsembleTest, EpochsBehindAnOpenOneDelayNoOtherJob) {
   start_commit(1);
   EXPECT_TRUE(simulation_.run_until([this] { return !committed_jobs_.empty(); }, 1s));
   EXPECT_EQ(sum_metric("queued_seals_total"), 0);
+}
+
+// Some groups have no live member, so no job that has written to all groups can commit.
+TEST_F(EnsembleTest, EpochsThatAwaitDeadServersDelayNoOtherJob) {
+  for (size_t index = 0; index < 4 * kSlotCount; ++index) add_job(/*chunk_count=*/1000);
+  add_job(/*chunk_count=*/1);
+  for (SimulatedNode* node : coordinator_nodes_) node->pause();
+  TaskScope blocked_commits;
+  for (size_t index = 0; index + 1 < jobs_.size(); ++index) {
+    blocked_commits.spawn(jobs_[index].writer->commit(), [](const auto&) { ADD_FAILURE(); });
+  }
+  simulation_.run_for(1s);  // The servers acknowledge all batches.
+  for (SimulatedNode* node : std::span(server_nodes_).last(8)) node->crash(CrashKind::kProcess);
+  for (SimulatedNode* node : coordinator_nodes_) node->resume();
+  simulation_.run_for(1s);
+  ASSERT_GE(sum_metric("queued_seals_total"), 2 * kSlotCount);
+  start_commit(jobs_.size() - 1);
+  EXPECT_TRUE(simulation_.run_until([this] { return !committed_jobs_.empty(); }, 3s));
 }
 
 // A quarter of the servers is stopped at any time, as on hosts that are short of CPU, so some group

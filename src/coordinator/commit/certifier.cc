@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/lookup.h"
 #include "coordinator/leader/replica_problems.h"
@@ -418,6 +419,28 @@ stored::Command Certifier::make_commit() const {
   commit.set_lacks_earlier_copies(allows_protocol_9(context_.get_membership().get_map()) &&
                                   lacks_earlier_copies(commit.digests()));
   return command;
+}
+
+bool Certifier::has_unfinished_repair(ServerId server) const {
+  const auto* repairs = find_or_null(repairs_, server);
+  return repairs && std::ranges::any_of(std::views::keys(*repairs), [&](GroupId id) {
+           const SealTally::Group& group = tally_->get_group(id);
+           const auto replica =
+               std::ranges::find(group.replicas, server, &SealTally::Replica::server);
+           return replica != group.replicas.end() && replica->digest != group.candidate;
+         });
+}
+
+bool Certifier::awaits_only_suspected_servers() const {
+  bool has_suspected_server = false;
+  for (const ServerId server : servers_) {
+    if (monitor_.is_suspected(server)) {
+      has_suspected_server = true;
+    } else if (incarnations_[server] == 0 || has_unfinished_repair(server)) {
+      return false;
+    }
+  }
+  return has_suspected_server;
 }
 
 std::string Certifier::describe_wait() const {

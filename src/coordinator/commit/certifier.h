@@ -32,6 +32,8 @@ class Certifier {
   void add_repair_orders(ServerId server, wire::SealOrder& order) const;
   // Empty while the epoch has to wait.
   std::optional<stored::Command> decide_epoch(bool may_commit);
+  // Some server is suspected, and no other one owes a report or a repair.
+  bool awaits_only_suspected_servers() const;
   std::string describe_wait() const;
   uint64_t sum_data_bytes() const { return tally_->sum_data_bytes(); }
 
@@ -62,6 +64,7 @@ class Certifier {
   // Adds the servers that have a new group to `ordered_servers`.
   void find_awaited_groups(std::set<ServerId>& ordered_servers);
   bool is_usable_source(const SealTally::Replica& replica) const;
+  bool has_unfinished_repair(ServerId server) const;
   bool can_record_commit() const;
   bool is_third_copy_awaited();
   bool can_deliver_in_time(ServerId server);

@@ -275,8 +275,14 @@ size_t CommitDriver::evaluate_container(uint64_t container) {
     deferral_planner_.record_group_bytes(container, epochs_[id].reports);
     propose_decision({container, certifier.get_epoch()}, certifier.get_start_time(),
                      *std::move(command));
-  } else if (context_.get_time() - certifier.get_start_time() >
-             context_.settings.lag_timeout * (int64_t{1} << certification->warning_count)) {
+    return cost;
+  }
+  // During an overload, suspected servers are mostly late, and further seals would keep them so.
+  if (needs_full_check && !monitor_.is_overloaded() && certifier.awaits_only_suspected_servers()) {
+    queue_.end_slot({container, certifier.get_epoch()});
+  }
+  if (context_.get_time() - certifier.get_start_time() >
+      context_.settings.lag_timeout * (int64_t{1} << certification->warning_count)) {
     ++certification->warning_count;
     context_.runtime.log(LogLevel::kWarning, "epoch {} of container {} {}", certifier.get_epoch(),
                          container, certifier.describe_wait());
