@@ -26,4 +26,4 @@ Each pin has the revision of its last change, and is restored only if the log la
 
 - An absent coordinator that is more than 1,000 elections ahead of the old disk, without a revision that the witnesses recorded, may salvage nothing.
 - A pin whose acquisition never committed can be restored. It ends like that of a killed reader.
-- While the pin is missing, it does not prevent the deletion of its container, and a renewal fails with `unavailable`.
+- While the pin is missing, a deletion with `force` ignores it, and a renewal fails with `unavailable`.

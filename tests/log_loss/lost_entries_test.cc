@@ -77,6 +77,19 @@ TEST_F(LostEntriesTest, LostPinSurvivesACrashOfTheReturningCoordinator) {
   EXPECT_EQ(check_snapshot({.epoch = 1}), "epoch 1");
 }
 
+TEST_F(LostEntriesTest, LostPinPreventsTheDeletionOfItsContainer) {
+  lose_request("acquire_pin <container: 1 pin: 7 holder <client_id: 1>>");
+  EXPECT_THAT(send_request("delete_container <container: 1>"), HasSubstr("only coordinators 2"));
+  ASSERT_EQ(create_container("later").to_string(), "ok");
+  const uint64_t id =
+      call_leader(parse_text("get_container <name: 'later'>"))->message.container_info().id();
+  EXPECT_EQ(send_request(fmt::format("delete_container <container: {}>", id)), "ok");
+  start_coordinators();
+  EXPECT_EQ(check_snapshot({.epoch = 1}), "epoch 1");
+  EXPECT_EQ(send_request("release_pin <container: 1 pin: 7>"), "ok");
+  EXPECT_EQ(send_request("delete_container <container: 1>"), "ok");
+}
+
 TEST_F(LostEntriesTest, LostRenewalStillExtendsItsPin) {
   ASSERT_EQ(send_request("acquire_pin <container: 1 pin: 7 holder <client_id: 1> "
                          "time_to_live_ms: 8000>"),

@@ -1,4 +1,6 @@
 // Faults during `coordinator resize` and `coordinator replace`.
+#include <gtest/gtest-spi.h>
+
 #include "coordinator/test_messages.h"
 #include "log_loss/test_cluster.h"
 
@@ -94,6 +96,27 @@ TEST_F(RosterTest, PartitionDuringARemovalLeavesOneLeader) {
   simulation.get_network().unblock_all_links();
   simulation.run_for(5s);
   EXPECT_EQ(commit_epoch(2).to_string(), "ok");
+}
+
+// Of the remaining coordinators, only number 2 has the pin.
+TEST_F(RosterTest, KnownIssuePinSurvivesAnOldDiskDuringARemoval) {
+  request_five_coordinators();
+  start_added_coordinators();
+  const simulation::DiskImage old_disk = copy_logs()[2];
+  block_links({coordinator_nodes.begin() + 2, coordinator_nodes.end()},
+              {coordinator_nodes[0], coordinator_nodes[1]});
+  simulation.run_for(5s);
+  stop_servers();
+  ASSERT_EQ(call_leader(coordinator::make_acquire(7)).status().to_string(), "ok");
+  announce_removal();
+  for (const uint32_t index : {2, 3, 4}) crash_coordinator(index);
+  coordinator_nodes[2]->get_disk().restore_image(old_disk);
+  simulation.get_network().unblock_all_links();
+  start_nodes();
+  simulation.run_for(30s);
+  const Response response = call_leader(parse_text("list_pins <container: 1>"));
+  ASSERT_EQ(response.status().to_string(), "ok");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(response->message.pin_list().pins_size(), 1), "pins_size");
 }
 
 TEST_F(RosterTest, MajorityRestartsAfterAFinishedRemoval) {

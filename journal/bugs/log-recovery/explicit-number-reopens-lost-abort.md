@@ -9,3 +9,5 @@ Status: open
 - **Tried on paper:** reporting an abort only after a record quorum would turn it into a timeout whenever the servers are down, which causes many aborts. Refusing all skipped
   numbers would stop every program that numbers its own epochs, after any power cut from which one coordinator does not return.
 - **Test:** `LostAbortTest.KnownIssueNumberIsClosedWhileACoordinatorIsAbsent`.
+- **Also tried on paper:** reporting an abort once a record quorum or all coordinators have it. That closes the gap, but a power cut of the servers and one coordinator would then turn
+  the abort, which a model survives, into an unknown outcome, which stops it. Any fix has that cost or the refusal's, since the surviving nodes cannot tell this history from one without the abort.

@@ -1,5 +1,7 @@
 #include "coordinator/state/state_machine.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "common/error.h"
@@ -543,6 +545,7 @@ Reply StateMachine::apply_container_request(const Message& request, ApplyContext
       return make_reply(Result(container.describe_container()), &Message::mutable_container_info);
     case Message::kDeleteContainer:
       RETURN_IF_ERROR(container.check_deletion(request.delete_container(), context.unix_ms));
+      if (!request.delete_container().force()) RETURN_IF_ERROR(check_no_lost_pins(container));
       return make_reply(delete_container(container, context));
     case Message::kReplaceOriginal:
       return make_reply(replace_original(container, context));
@@ -623,6 +626,17 @@ Result<wire::TakeOverResponse> StateMachine::take_over(Container& container,
     container.fence_run(runs->back().run_id);
   }
   return response;
+}
+
+// Coordinators are awaited only since protocol version 9.
+Status StateMachine::check_no_lost_pins(const Container& container) const {
+  const auto& coordinators = lineage_.get_awaited_coordinators();
+  if (coordinators.empty() || container.get_retention().get_hold_epochs().empty()) return {};
+  return make_error(ErrorCode::kConflict,
+                    "container {} may have pins that only coordinators {} know, which have been "
+                    "absent since most coordinators restarted; start or replace them, or set force "
+                    "(--force) to give up those pins",
+                    quote_text(container.get_name()), fmt::join(coordinators, ", "));
 }
 
 Status StateMachine::delete_container(const Container& container, ApplyContext& context) {

@@ -114,6 +114,7 @@ class StateMachine {
   Result<wire::TakeOverResponse> take_over(Container& container,
                                            const wire::TakeOverRequest& request,
                                            ApplyContext& context);
+  Status check_no_lost_pins(const Container& container) const;
   Status delete_container(const Container& container, ApplyContext& context);
   Status replace_original(Container& copy, ApplyContext& context);
 
