@@ -23,8 +23,10 @@ bool renews_held_pin(const StateMachine& state, const wire::Message& request) {
 
 // The unit is the description of one container without its groups, or a few microseconds.
 size_t estimate_registration_cost(const StateMachine& state,
-                                  const wire::RegisterServerRequest& request) {
+                                  const wire::RegisterServerRequest& request,
+                                  size_t changed_container_count) {
   constexpr size_t kSessionCost = 8;
+  constexpr size_t kUnchangedContainersPerUnit = 16;
   constexpr size_t kMapGroupsPerUnit = 128;
   constexpr size_t kCredentialsPerUnit = 8;
   const wire::ClusterMap& map = state.get_membership().get_map();
@@ -32,8 +34,10 @@ size_t estimate_registration_cost(const StateMachine& state,
       request.map_version() == map.version() ? 0 : map.groups_size() / kMapGroupsPerUnit;
   const size_t container_count = state.get_containers().size();
   const size_t groups_cost =
-      container_count - std::min<size_t>(container_count, request.groups_tokens_size());
-  return kSessionCost + map_cost + container_count + groups_cost +
+      std::min(changed_container_count,
+               container_count - std::min<size_t>(container_count, request.groups_tokens_size()));
+  return kSessionCost + map_cost + changed_container_count + groups_cost +
+         container_count / kUnchangedContainersPerUnit +
          state.get_credentials().size() / kCredentialsPerUnit;
 }
 
@@ -238,12 +242,15 @@ void Leader::register_server(const Requester& requester, wire::RegisterServerReq
   *registration.mutable_request() = request;
   registration.mutable_request()->clear_token_containers();
   registration.mutable_request()->clear_groups_tokens();
+  registration.mutable_request()->clear_cached_containers();
+  registration.mutable_request()->clear_state_tokens();
   registration.set_allow_takeover(!monitor_.has_reported_incarnation(ServerId(request.server())));
   if (request.server() < context_.get_membership().get_server_count()) {
     registration.set_judged_incarnation(
         context_.get_membership().get_process(ServerId(request.server())).incarnation());
   }
-  const size_t cost = estimate_registration_cost(context_.state, request);
+  const size_t cost = estimate_registration_cost(context_.state, request,
+                                                 sessions_.count_changed_containers(request));
   proposed_registration_cost_ += cost;
   context_.proposer.propose_command(
       std::move(command), [this, requester, cost, request = std::move(request)](Reply reply) {

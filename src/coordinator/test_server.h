@@ -7,6 +7,7 @@
 
 #include "coordinator/state/container.h"
 #include "coordinator/test_messages.h"
+#include "protocol/directive_cache.h"
 #include "protocol/map_delta.h"
 #include "protocol/packed_map.h"
 #include "protocol/rpc/leader_search.h"
@@ -80,7 +81,8 @@ class TestServer {
   }
 
   void apply_directive(const Envelope& envelope) {
-    const wire::Directive& directive = envelope.message.directive();
+    wire::Directive directive = envelope.message.directive();
+    ASSERT_TRUE(cache_.expand_directive(directive));
     if (directive.has_map()) map = unpack_map(directive.map());
     for (const wire::GroupLayout& layout : directive.map_delta().added_layouts()) {
       while (count_groups(map) < decode_layout(layout).get_end_group()) map.add_groups();
@@ -224,6 +226,7 @@ class TestServer {
   const ClusterDefinition& cluster_;
   const uint32_t id_;
   const Servers& peers_;
+  DirectiveCache cache_;
   uint64_t nonce_ = 0;
   uint64_t revision_ = 0;
   bool is_registered_ = false;

@@ -12,6 +12,9 @@ namespace epochstore {
 // A page of a directive, or a server's report, ends with the entry that reaches this size.
 inline constexpr size_t kControlPageBytes = size_t{1} << 20;
 
+// In a server's window of reports. A smaller wire::ContainerReport costs the leader as much time.
+inline constexpr size_t kMinContainerReportBytes = 256;
+
 // `containers` are the directive's, each an encoded wire::ContainerDirective. Returns at least one
 // encoded wire::Message.
 std::vector<std::string> encode_directive_pages(wire::Directive directive,

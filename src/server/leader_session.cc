@@ -108,6 +108,11 @@ void LeaderSession::register_server() {
     request.add_token_containers(id.value);
     request.add_groups_tokens(container.groups_token);
   }
+  const auto get_groups_token = [this](uint64_t id) {
+    const ContainerState* container = context_.cluster.find_container(ContainerId(id));
+    return container ? container->groups_token : 0;
+  };
+  cache_.add_state_tokens(get_groups_token, request);
   leader_.call(std::move(message), [this, time = context_.runtime.get_time()](Response response) {
     if (response.is_ok()) answered_request_time_ = time;
     handle_registration(response);
@@ -124,6 +129,7 @@ void LeaderSession::handle_registration(Response& response) {
 
   wire::Directive& directive = *response->message.mutable_directive();
   if (!assemble_directive(directive)) return;
+  if (!cache_.expand_directive(directive)) return abandon_stale_session();
   // A later directive needs no check, since a finalization requires this process's version.
   if (const Status support = check_cluster_version(get_cluster_version(directive.map()));
       directive.has_map() && !support.is_ok()) {
@@ -195,7 +201,8 @@ void LeaderSession::handle_message(Envelope& envelope) {
   if (!has_session || !envelope.message.has_directive()) return;
   wire::Directive& directive = *envelope.message.mutable_directive();
   if (!assemble_directive(directive) || phase_ != Phase::kRegistered) return;
-  if (has_malformed_map(directive) || directive.log_index() < context_.cluster.get_log_index() ||
+  if (!cache_.expand_directive(directive) || has_malformed_map(directive) ||
+      directive.log_index() < context_.cluster.get_log_index() ||
       directive.incarnation() > incarnation_ ||
       (directive.has_map_delta() &&
        !can_apply_map_delta(directive.map_delta(), context_.cluster.get_map())) ||
@@ -255,7 +262,9 @@ void LeaderSession::send_report(bool is_tick) {
   if (may_add_containers && !report.containers().empty()) {
     container_report_time_ = now + get_container_report_interval();
   }
-  for (const auto& container : report.containers()) unanswered_bytes_ += container.ByteSizeLong();
+  for (const auto& container : report.containers()) {
+    unanswered_bytes_ += std::max(container.ByteSizeLong(), kMinContainerReportBytes);
+  }
   const bool awaits_log = is_tick && context_.cluster.get_log_index() < context_.awaited_log_index;
   report.set_is_heartbeat(
       awaits_log || (is_tick && now - heartbeat_time_ >= context_.timeouts.idle_report_interval));

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "protocol/directive_cache.h"
 #include "protocol/directive_pages.h"
 #include "protocol/rpc/leader_search.h"
 #include "server/context.h"
@@ -61,6 +62,7 @@ class LeaderSession {
   Phase phase_ = Phase::kDisconnected;
   Status registration_status_;
   DirectiveAssembler assembler_;
+  DirectiveCache cache_;
   uint64_t incarnation_ = 0;
   uint64_t refused_log_id_ = 0;
   bool is_first_report_ = true;

@@ -87,6 +87,14 @@ class ServerCore {
   }
 
  private:
+  // The two parts of a wire::ContainerReport, encoded.
+  struct SentReport {
+    std::string other_fields;
+    std::string retained_bytes;
+
+    bool operator==(const SentReport&) const = default;
+  };
+
   // A rebuild changes the map several times a second, mostly in groups of other servers.
   bool has_relevant_map_change(const wire::Directive& directive) const {
     const auto is_relevant = [this](const wire::ClusterMapDelta::Group& group) {
@@ -199,10 +207,20 @@ class ServerCore {
       return 0;
     wire::ContainerReport container = reconciler_.build_report(id);
     context_.recorder.add_blocked_replicas(container);
-    std::string encoded = container.SerializeAsString();
-    if (sent_reports_[id] == encoded) return 0;
-    *report.add_containers() = std::move(container);
-    return (sent_reports_[id] = std::move(encoded)).size();
+    wire::ContainerReport sizes;
+    sizes.mutable_retained_bytes()->Swap(container.mutable_retained_bytes());
+    SentReport& sent = sent_reports_[id];
+    const SentReport previous =
+        std::exchange(sent, {container.SerializeAsString(), sizes.SerializeAsString()});
+    if (sent == previous) return 0;
+    if (!sent.retained_bytes.empty() && sent.retained_bytes == previous.retained_bytes &&
+        allows_protocol_9(context_.cluster.get_map())) {
+      container.set_keeps_retained_bytes(true);
+    } else {
+      container.mutable_retained_bytes()->Swap(sizes.mutable_retained_bytes());
+    }
+    return std::max((*report.add_containers() = std::move(container)).ByteSizeLong(),
+                    kMinContainerReportBytes);
   }
 
   void fill_report(bool is_first, size_t window_bytes, wire::ServerReport& report) {
@@ -308,7 +326,7 @@ class ServerCore {
   uint64_t recorded_revision_ =
       context_.store.is_recovery_durable() ? context_.recorder.get_revision().number() : 0;
   bool has_unreported_revision_ = false;
-  std::map<ContainerId, std::string> sent_reports_;  // Encoded, of the current session.
+  std::map<ContainerId, SentReport> sent_reports_;  // Of the current session.
   std::unique_ptr<Timer> update_timer_;
   Time activity_time_ = context_.runtime.get_time();
   Time outage_end_time_ = Time::min();

@@ -77,14 +77,8 @@ const ReplicaTracker::ContainerProgress& ReplicaTracker::get_progress(uint64_t c
 void ReplicaTracker::handle_changes(const Changes& changes) {
   servers_.resize(state_.get_membership().get_server_count());
   for (const AppliedCommit& commit : changes.commits) record_commit(commit);
-  if (!changes.servers.empty()) {
-    Layouts layouts;
-    for (const auto& [id, container] : state_.get_containers()) {
-      if (container.get_histories().get_entry_count() != 0)
-        layouts.emplace_back(id, container.get_layout());
-    }
-    for (const ServerId server : changes.servers) add_new_assignments(server, layouts);
-  }
+  layouts_.reset();
+  for (const ServerId server : changes.servers) add_new_assignments(server);
   for (const uint64_t id : changes.containers) {
     if (state_.get_containers().contains(id)) continue;
     containers_.erase(id);
@@ -95,7 +89,17 @@ void ReplicaTracker::handle_changes(const Changes& changes) {
   }
 }
 
-void ReplicaTracker::add_new_assignments(ServerId id, const Layouts& layouts) {
+const ReplicaTracker::Layouts& ReplicaTracker::get_layouts() {
+  if (layouts_) return *layouts_;
+  Layouts& layouts = layouts_.emplace();
+  for (const auto& [id, container] : state_.get_containers()) {
+    if (container.get_histories().get_entry_count() != 0)
+      layouts.emplace_back(id, container.get_layout());
+  }
+  return layouts;
+}
+
+void ReplicaTracker::add_new_assignments(ServerId id) {
   ServerProgress& server = servers_[id];
   if (server.session_number == 0) return;
   const Membership& membership = state_.get_membership();
@@ -105,7 +109,7 @@ void ReplicaTracker::add_new_assignments(ServerId id, const Layouts& layouts) {
     server.last_assignment = std::max(server.last_assignment, assignment);
     if (assignment <= previous_assignment) continue;
     std::vector<uint64_t> containers;
-    for (const auto& [container, layout] : layouts) {
+    for (const auto& [container, layout] : get_layouts()) {
       if (layout.contains_group(group)) containers.push_back(container);
     }
     if (!containers.empty()) server.lagging_containers[group] = std::move(containers);
@@ -142,9 +146,8 @@ void ReplicaTracker::start_session(ServerId id) {
   for (const GroupId group : membership.get_groups_of(id)) {
     server.last_assignment = std::max(server.last_assignment, membership.get_assignment(group, id));
   }
-  for (const auto& [container_id, container] : state_.get_containers()) {
-    if (container.get_histories().get_entry_count() != 0) server.backlogs.try_emplace(container_id);
-  }
+  server.backlogs.reserve(get_layouts().size());
+  for (const auto& [container, layout] : get_layouts()) server.backlogs.try_emplace(container);
 }
 
 void ReplicaTracker::end_session(ServerId server) {

@@ -119,7 +119,8 @@ class ReplicaTracker {
   const ContainerProgress& get_progress(uint64_t container) const;
   // Of the containers that have data.
   using Layouts = std::vector<std::pair<uint64_t /*container*/, GroupLayout>>;
-  void add_new_assignments(ServerId server, const Layouts& layouts);
+  const Layouts& get_layouts();
+  void add_new_assignments(ServerId server);
   void record_commit(const AppliedCommit& commit);
   void update_backlog(const Container& container, ServerId server, const Reports::Report& report);
   bool has_certified(const ContainerProgress& progress, EpochNumber epoch, GroupId group,
@@ -133,6 +134,7 @@ class ReplicaTracker {
   std::map<uint64_t, ContainerProgress> containers_;
   IdVector<ServerId, ServerProgress> servers_;
   uint64_t session_count_ = 0;
+  std::optional<Layouts> layouts_;  // Until the next log entry.
 };
 
 }  // namespace epochstore::coordinator

@@ -20,6 +20,9 @@ constexpr size_t kMaxDirectiveBytesPerIteration = size_t{512} << 10;
 constexpr size_t kSnapshotPageBytes = kMaxQueuedBytes / 2;
 // A server that is further behind gets the whole lists in pages.
 constexpr size_t kMaxChangedSnapshotCount = 8192;
+// Among more retained epochs, the oldest holds too little of the space for its release to be
+// urgent.
+constexpr size_t kMaxAnnouncedReleaseCount = 256;
 
 // An unknown field has the same bytes on the wire as the typed one, and lets all recipients share
 // one serialization.
@@ -109,18 +112,28 @@ bool ServerSessions::has_unread_report(ServerId server) const {
   return channel && channel->has_unread_input();
 }
 
+size_t ServerSessions::count_changed_containers(const wire::RegisterServerRequest& request) {
+  return encoder_.compare_tokens(request).changed_ids.size();
+}
+
 std::vector<std::string> ServerSessions::encode_complete_directive(
     const wire::RegisterServerRequest& request) {
   const ServerId server(request.server());
   Session& session = sessions_[server].value();
   session.map_version = request.map_version();
   session.change_count = change_count_;
-  session.groups_tokens.clear();
+  session.sent_containers = {};
   for (int index = 0;
        index < std::min(request.token_containers_size(), request.groups_tokens_size()); ++index) {
-    session.groups_tokens[request.token_containers(index)] = request.groups_tokens(index);
+    session.sent_containers.groups_tokens[request.token_containers(index)] =
+        request.groups_tokens(index);
   }
-  for (const auto& [id, container] : context_.state.get_containers()) {
+  session.changed_containers.clear();
+  session.changed_snapshots.clear();
+  session.snapshot_cursors.clear();
+  session.needs_all_containers = false;
+  const auto [changed_ids, unchanged_ids] = encoder_.compare_tokens(request);
+  for (const uint64_t id : changed_ids) {
     session.changed_containers.insert(session.changed_containers.end(), id);
     session.snapshot_cursors[id].clear();
   }
@@ -130,6 +143,7 @@ std::vector<std::string> ServerSessions::encode_complete_directive(
   }
   wire::Directive directive;
   directive.set_is_complete(true);
+  directive.mutable_unchanged_containers()->Add(unchanged_ids.begin(), unchanged_ids.end());
   const auto leaderships = context_.state.get_lineage().list_fork_leaderships(request);
   directive.mutable_fork_leaderships()->Add(leaderships.begin(), leaderships.end());
   return encode_directive(server, session, std::move(directive));
@@ -186,8 +200,11 @@ void ServerSessions::publish_changes(const Changes& changes, bool has_map_change
   is_after_decision_ |= !changes.decided_epochs.empty() || !changes.trimmed_containers.empty();
   for (const AppliedCommit& commit : changes.commits) {
     const ServerMask& servers = commit.copies.servers;
-    containers_[commit.id.container].overwritten_servers[commit.base_epoch].assign(servers.begin(),
-                                                                                   servers.end());
+    auto& overwritten_servers = containers_[commit.id.container].overwritten_servers;
+    overwritten_servers[commit.base_epoch].assign(servers.begin(), servers.end());
+    if (overwritten_servers.size() > kMaxAnnouncedReleaseCount) {
+      overwritten_servers.erase(overwritten_servers.begin());
+    }
     request_directives(servers);
   }
   // The trimmed containers are among the published ones.
@@ -205,9 +222,10 @@ void ServerSessions::publish_changes(const Changes& changes, bool has_map_change
     }
   }
   for (const ServerId server : changes.servers) {
-    for (const auto& [id, container] : context_.state.get_containers()) {
-      publish_container(id, server);
-    }
+    Session* session = find_session(server);
+    if (!session) continue;
+    session->needs_all_containers = true;
+    request_directive(server);
   }
   if (!has_map_changed && changes.revoked_credentials.empty() && changes.credentials.empty())
     return;
@@ -220,6 +238,7 @@ void ServerSessions::publish_changes(const Changes& changes, bool has_map_change
 }
 
 void ServerSessions::record_change(uint64_t id) {
+  encoder_.record_change(id);
   ContainerChanges& changes = containers_[id];
   changed_containers_.erase(changes.change_number);
   const Container* container = find_or_null(context_.state.get_containers(), id);
@@ -253,7 +272,10 @@ std::set<uint64_t> ServerSessions::record_publications(const Changes& changes) {
 
 // A change goes with the directive of its revision, so a witness that confirms it has recorded it.
 void ServerSessions::record_snapshot_changes(const Changes& changes, Session& session) const {
-  for (const uint64_t id : changes.snapshot_containers) session.snapshot_cursors[id].clear();
+  for (const uint64_t id : changes.snapshot_containers) {
+    session.snapshot_cursors[id].clear();
+    session.sent_containers.retentions.erase(id);  // It has the commit times of its original.
+  }
   session.changed_snapshots.insert(changes.snapshots.begin(), changes.snapshots.end());
   if (session.changed_snapshots.size() <= kMaxChangedSnapshotCount &&
       allows_protocol_9(context_.get_membership().get_map())) {
@@ -377,13 +399,15 @@ void ServerSessions::schedule_directives() {
 // The servers take turns, so that further changes delay none of them indefinitely.
 void ServerSessions::send_directives() {
   timer_.reset();
-  for (const ServerId server : std::exchange(urgent_servers_, {})) {
-    if (pending_servers_.erase(server) != 0) send_directive(server);
+  size_t byte_count = 0;
+  while (!urgent_servers_.empty() && byte_count < kMaxDirectiveBytesPerIteration) {
+    const ServerId server = urgent_servers_.extract(urgent_servers_.begin()).value();
+    if (pending_servers_.erase(server) != 0) byte_count += send_directive(server);
   }
   size_t count =
       std::min(pending_servers_.size(), is_after_decision_ ? kDirectivesPerIterationAfterDecision
                                                            : kMaxDirectivesPerIteration);
-  for (size_t byte_count = 0; count > 0 && byte_count < kMaxDirectiveBytesPerIteration; --count) {
+  for (; count > 0 && byte_count < kMaxDirectiveBytesPerIteration; --count) {
     auto next = pending_servers_.upper_bound(last_served_server_);
     if (next == pending_servers_.end()) next = pending_servers_.begin();
     last_served_server_ = pending_servers_.extract(next).value();
@@ -464,6 +488,9 @@ std::vector<std::string> ServerSessions::encode_containers(ServerId server, Sess
                                                            wire::Directive& directive) {
   auto entries = take_snapshot_pages(session);
   for (const uint64_t id : std::exchange(session.changed_containers, {})) entries.try_emplace(id);
+  if (std::exchange(session.needs_all_containers, false)) {
+    for (const auto& [id, container] : context_.state.get_containers()) entries.try_emplace(id);
+  }
   for (auto change = changed_containers_.upper_bound(session.change_count);
        change != changed_containers_.end(); ++change) {
     entries.try_emplace(change->second);
@@ -483,13 +510,14 @@ std::vector<std::string> ServerSessions::encode_containers(ServerId server, Sess
     const Container* container = find_or_null(context_.state.get_containers(), id);
     if (!container) {
       directive.add_deleted_containers(id);
-      session.groups_tokens.erase(id);
+      session.sent_containers.groups_tokens.erase(id);
+      session.sent_containers.retentions.erase(id);
       continue;
     }
     entry.set_has_later_snapshots(session.snapshot_cursors.contains(id));
     add_seals_(server, *container, entry);
     encoded.push_back(
-        encoder_.encode_container(server, *container, std::move(entry), session.groups_tokens[id]));
+        encoder_.encode_container(server, *container, std::move(entry), session.sent_containers));
   }
   return encoded;
 }

@@ -40,6 +40,8 @@ class ServerSessions {
   // The server has a session.
   bool has_unread_report(ServerId server) const;
 
+  // The number of containers that encode_complete_directive() would describe now.
+  size_t count_changed_containers(const wire::RegisterServerRequest& request);
   // Returns its pages.
   std::vector<std::string> encode_complete_directive(const wire::RegisterServerRequest& request);
   wire::Message make_map_response(const wire::GetClusterMapRequest& request);
@@ -77,8 +79,8 @@ class ServerSessions {
     std::set<SnapshotId> changed_snapshots;
     std::vector<uint64_t> revoked_credentials;
     std::vector<uint64_t> changed_credentials;
-    // By container, the wire::ContainerDirective::groups_token that the server has. Never iterated.
-    boost::unordered_flat_map<uint64_t, uint64_t> groups_tokens;
+    ContainerEncoder::SessionState sent_containers;
+    bool needs_all_containers = false;
     bool needs_report = false;
     bool needs_revision_record = false;
     bool is_deferred = false;  // The last directive was not sent.
@@ -88,7 +90,8 @@ class ServerSessions {
     uint64_t change_number = 0;  // Of its last change.
     bool is_broadcast = false;   // A directive with that change was requested for every server.
     EpochNumber published_epoch = 0;  // As of the last publish_changes().
-    // By retained epoch, the servers that the next commit wrote to. Its release frees space there.
+    // By recent retained epoch, the servers that the next commit wrote to. Its release frees space
+    // there.
     std::map<EpochNumber, std::vector<bool>> overwritten_servers;
   };
 

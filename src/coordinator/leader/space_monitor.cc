@@ -57,7 +57,10 @@ void SpaceMonitor::record_report(ServerId server, const wire::ServerReport& repo
     ContainerSpace& entry = space.containers[container.container()];
     const bool had_bytes = entry.has_bytes();
     if (entry.replica_sizes != container.replica_sizes()) used_bytes_.erase(container.container());
+    if (!container.keeps_retained_bytes()) entry.retained_bytes.clear();
+    auto retained_bytes = std::move(entry.retained_bytes);
     entry = {.layout_index = membership.get_layout_index(GroupId(state->get_layout().first_group)),
+             .retained_bytes = std::move(retained_bytes),
              .checkpoint_bytes = container.checkpoint_bytes(),
              .max_checkpoint_bytes = container.max_checkpoint_bytes(),
              .stored_bytes = container.stored_bytes(),
@@ -205,10 +208,15 @@ double SpaceMonitor::estimate_stored_bytes(const ContainerSpace& space,
   const auto& sizes = space.retained_bytes;
   const EpochNumber analyzed_epoch = sizes.empty() ? 0 : sizes.rbegin()->first;
   uint64_t byte_count = 0;
+  auto next = retained_epochs.begin();
   for (const auto& [epoch, size] : sizes) {
-    if (epoch == analyzed_epoch || std::ranges::binary_search(retained_epochs, epoch)) {
-      byte_count += size;
+    // A server has bytes of few epochs, or of nearly all.
+    if (next != retained_epochs.end() && *next < epoch) {
+      next = std::lower_bound(next, retained_epochs.end(), epoch);
     }
+    const bool is_retained = next != retained_epochs.end() && *next == epoch;
+    next += is_retained;
+    if (is_retained || epoch == analyzed_epoch) byte_count += size;
   }
   auto later_count =
       retained_epochs.end() - std::ranges::lower_bound(retained_epochs, analyzed_epoch);
@@ -282,7 +290,8 @@ void SpaceMonitor::update_next_plans() const {
   round_robin_.visit_entries(holders_, [&](uint64_t id, const std::vector<ServerId>& holders) {
     const size_t count = update_plan(id, holders);
     term_count += count;
-    return kPlanCost + count;
+    const RetentionPlan* plan = find_or_null(plans_, id);
+    return kPlanCost + count + (plan ? plan->retained_epochs.size() : 0);
   });
   record_term_count(term_count);
 }

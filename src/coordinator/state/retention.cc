@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "common/error.h"
 #include "common/lookup.h"
 #include "coordinator/state/age_rules.h"
 #include "protocol/data/catalog.h"
@@ -135,6 +136,7 @@ bool Retention::delete_named_snapshot(const std::string& name) {
 
 std::vector<EpochNumber> Retention::list_retained_epochs() const {
   std::vector<EpochNumber> epochs;
+  epochs.reserve(reference_counts_.size());
   for (const auto& [epoch, count] : reference_counts_) epochs.push_back(epoch);
   return epochs;
 }
@@ -158,8 +160,12 @@ std::vector<EpochNumber> Retention::list_policy_epochs() const {
   return epochs;
 }
 
+const wire::CommitTime* Retention::find_commit_time(EpochNumber epoch) const {
+  return find_or_null(commit_times_, epoch);
+}
+
 uint64_t Retention::get_commit_unix_ms(EpochNumber epoch) const {
-  const wire::CommitTime* time = find_or_null(commit_times_, epoch);
+  const wire::CommitTime* time = find_commit_time(epoch);
   return time ? time->unix_ms() : 0;
 }
 
@@ -208,9 +214,17 @@ void Retention::drop_holder(EpochNumber epoch) {
 }
 
 void Retention::drop_reference(EpochNumber epoch) {
-  if (--reference_counts_.at(epoch) != 0) return;
-  reference_counts_.erase(epoch);
+  const auto entry = reference_counts_.find(epoch);
+  EPOCHSTORE_CHECK(entry != reference_counts_.end());
+  if (--entry->second != 0) return;
+  reference_counts_.erase(entry);
   commit_times_.erase(epoch);
+}
+
+size_t Retention::get_reference_count(EpochNumber epoch) const {
+  const size_t* count = find_or_null(reference_counts_, epoch);
+  EPOCHSTORE_CHECK(count != nullptr);
+  return *count;
 }
 
 }  // namespace epochstore::coordinator

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <deque>
@@ -54,7 +55,7 @@ class Retention {
   // Keeps a retained epoch until drop_reference().
   void add_reference(EpochNumber epoch) { ++reference_counts_[epoch]; }
   void drop_reference(EpochNumber epoch);
-  size_t get_reference_count(EpochNumber epoch) const { return reference_counts_.at(epoch); }
+  size_t get_reference_count(EpochNumber epoch) const;  // It is retained.
 
   // The epoch must be retained, and the pin id unused. A snapshot replaces one of its name.
   void add_pin(stored::Pin pin);
@@ -90,7 +91,7 @@ class Retention {
   std::vector<EpochNumber> list_policy_epochs() const;
   // Returns 0 if the epoch is not retained, or its time is unknown.
   uint64_t get_commit_unix_ms(EpochNumber epoch) const;
-  const std::map<EpochNumber, wire::CommitTime>& get_commit_times() const { return commit_times_; }
+  const wire::CommitTime* find_commit_time(EpochNumber epoch) const;  // Likewise null.
 
   // A committed epoch is held while it has a pin or a name.
   bool is_held(EpochNumber epoch) const { return holder_counts_.contains(epoch); }
@@ -115,7 +116,7 @@ class Retention {
   void add_holder(EpochNumber epoch);
   void drop_holder(EpochNumber epoch);
 
-  std::map<EpochNumber, size_t> reference_counts_;
+  absl::btree_map<EpochNumber, size_t> reference_counts_;  // Each commit iterates it.
   std::deque<EpochNumber> newest_epochs_;
   std::set<EpochNumber> aged_epochs_;
   std::set<EpochNumber> hold_epochs_;

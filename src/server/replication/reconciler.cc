@@ -296,6 +296,8 @@ wire::ContainerReport Reconciler::build_report(ContainerId id) const {
   auto retained_bytes = context_.store.get_retained_bytes(id);
   for (const auto& [epoch, byte_count] : usage.index_bytes) retained_bytes[epoch] += byte_count;
   for (const auto& [epoch, byte_count] : retained_bytes) {
+    // The last entry tells the leader which epoch was analyzed.
+    if (byte_count == 0 && epoch != retained_bytes.rbegin()->first) continue;
     auto& entry = *report.add_retained_bytes();
     entry.set_epoch(epoch);
     entry.set_byte_count(byte_count);
