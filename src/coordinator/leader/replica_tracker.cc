@@ -12,6 +12,7 @@ using MissingCopy = CommitCopies::MissingCopy;
 // A deferred third copy takes half of the epoch's duration on idle links, and 1.5 times it beside
 // the next epoch's writes.
 constexpr uint64_t kLateDurationFactor = 2;
+constexpr size_t kMaxSparseGroupCount = 16;
 
 bool is_impaired(const wire::ContainerReport::Group& replica) {
   return replica.is_damaged() || replica.has_missing_epochs() || !replica.repair_error().empty();
@@ -77,7 +78,7 @@ const ReplicaTracker::ContainerProgress& ReplicaTracker::get_progress(uint64_t c
 void ReplicaTracker::handle_changes(const Changes& changes) {
   servers_.resize(state_.get_membership().get_server_count());
   for (const AppliedCommit& commit : changes.commits) record_commit(commit);
-  layouts_.reset();
+  written_containers_.reset();
   for (const ServerId server : changes.servers) add_new_assignments(server);
   for (const uint64_t id : changes.containers) {
     if (state_.get_containers().contains(id)) continue;
@@ -89,14 +90,34 @@ void ReplicaTracker::handle_changes(const Changes& changes) {
   }
 }
 
-const ReplicaTracker::Layouts& ReplicaTracker::get_layouts() {
-  if (layouts_) return *layouts_;
-  Layouts& layouts = layouts_.emplace();
+const ReplicaTracker::WrittenContainers& ReplicaTracker::get_written_containers() {
+  if (written_containers_) return *written_containers_;
+  WrittenContainers& written = written_containers_.emplace();
   for (const auto& [id, container] : state_.get_containers()) {
-    if (container.get_histories().get_entry_count() != 0)
-      layouts.emplace_back(id, container.get_layout());
+    const GroupHistories& histories = container.get_histories();
+    if (histories.get_entry_count() == 0) continue;
+    written.ids.push_back(id);
+    if (histories.get_entry_count() > kMaxSparseGroupCount) {
+      written.other_layouts.emplace_back(id, container.get_layout());
+      continue;
+    }
+    for (const GroupHistories::Entry& entry : histories.get_entries()) {
+      written.sparse_ids[entry.group.value].push_back(id);
+    }
   }
-  return layouts;
+  return written;
+}
+
+std::vector<uint64_t> ReplicaTracker::WrittenContainers::list_containers_of(GroupId group) const {
+  std::vector<uint64_t> containers;
+  for (const auto& [container, layout] : other_layouts) {
+    if (layout.contains_group(group)) containers.push_back(container);
+  }
+  const auto* sparse_containers = find_or_null(sparse_ids, group.value);
+  if (!sparse_containers) return containers;
+  std::vector<uint64_t> merged;
+  std::ranges::merge(containers, *sparse_containers, std::back_inserter(merged));
+  return merged;
 }
 
 void ReplicaTracker::add_new_assignments(ServerId id) {
@@ -108,10 +129,7 @@ void ReplicaTracker::add_new_assignments(ServerId id) {
     const uint64_t assignment = membership.get_assignment(group, id);
     server.last_assignment = std::max(server.last_assignment, assignment);
     if (assignment <= previous_assignment) continue;
-    std::vector<uint64_t> containers;
-    for (const auto& [container, layout] : get_layouts()) {
-      if (layout.contains_group(group)) containers.push_back(container);
-    }
+    std::vector<uint64_t> containers = get_written_containers().list_containers_of(group);
     if (!containers.empty()) server.lagging_containers[group] = std::move(containers);
   }
 }
@@ -146,8 +164,9 @@ void ReplicaTracker::start_session(ServerId id) {
   for (const GroupId group : membership.get_groups_of(id)) {
     server.last_assignment = std::max(server.last_assignment, membership.get_assignment(group, id));
   }
-  server.backlogs.reserve(get_layouts().size());
-  for (const auto& [container, layout] : get_layouts()) server.backlogs.try_emplace(container);
+  const std::vector<uint64_t>& containers = get_written_containers().ids;
+  server.backlogs.reserve(containers.size());
+  for (const uint64_t container : containers) server.backlogs.try_emplace(container);
 }
 
 void ReplicaTracker::end_session(ServerId server) {

@@ -116,10 +116,19 @@ class ReplicaTracker {
     void set_lagging_groups(uint64_t container, const std::vector<GroupId>& groups);
   };
 
+  // The containers that have data. Each list ascends.
+  struct WrittenContainers {
+    std::vector<uint64_t> ids;
+    // Those with data in few groups, so that a learner's lag is found without visiting all of them.
+    boost::unordered_flat_map<uint32_t /*group*/, std::vector<uint64_t>> sparse_ids;
+    std::vector<std::pair<uint64_t, GroupLayout>> other_layouts;
+
+    // Those that may have data in `group`.
+    std::vector<uint64_t> list_containers_of(GroupId group) const;
+  };
+
   const ContainerProgress& get_progress(uint64_t container) const;
-  // Of the containers that have data.
-  using Layouts = std::vector<std::pair<uint64_t /*container*/, GroupLayout>>;
-  const Layouts& get_layouts();
+  const WrittenContainers& get_written_containers();
   void add_new_assignments(ServerId server);
   void record_commit(const AppliedCommit& commit);
   void update_backlog(const Container& container, ServerId server, const Reports::Report& report);
@@ -134,7 +143,7 @@ class ReplicaTracker {
   std::map<uint64_t, ContainerProgress> containers_;
   IdVector<ServerId, ServerProgress> servers_;
   uint64_t session_count_ = 0;
-  std::optional<Layouts> layouts_;  // Until the next log entry.
+  std::optional<WrittenContainers> written_containers_;  // Until the next log entry.
 };
 
 }  // namespace epochstore::coordinator
