@@ -1,13 +1,10 @@
-# One read, rebuild, deletion or commit blocks an event loop for seconds
+# One read, rebuild, deletion or commit blocked an event loop for seconds
 
-Status: open
+Status: fixed
 
-Found by the model testers of the codes, the storage and the limits. The causes come from reading the code. No fix has been tried.
+Found by the model testers of the codes, the storage and the limits. Each case has its own file, with its cause, fix and test:
 
-| Symptom | Cause |
-|---|---|
-| During a coded rebuild of chunks with thousands of records, commits take up to 61 s. | `EntryConverter` overlays all versions of a chunk for each record, and runs all conversions of a part at once. |
-| Deleting an array that 7,000 segments hold blocks every server for 6 s. | `run_compaction` adds the holes of all segments in one step, and searches each replica's list for each. |
-| With 4,200 retained epochs on 400 servers, a small commit takes 136 ms of the leader's CPU time. | `SpaceMonitor::update_plan` passes over all retained epochs for each server, and each report lists them all. |
-
-The [read of a strided coded record](strided-coded-read-blocks-servers.md) is fixed.
+- the [read of a strided coded record](strided-coded-read-blocks-servers.md);
+- a [coded rebuild](coded-transfer-blocks-sources.md) of chunks with thousands of records;
+- a [deletion in a long history](deletion-in-long-history-blocks-servers.md), of which [shorter steps](long-history-has-long-steps.md) remain;
+- a [commit with thousands of retained epochs](../coordinators/retained-epochs-slow-the-leader.md).
