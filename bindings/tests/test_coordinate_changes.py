@@ -76,11 +76,32 @@ def test_selection_does_not_replace_the_coordinate_of_other_variables(container,
     write_dataset(container, dataset.isel(lat=indexer))
 
 
-@pytest.mark.xfail(
+def test_section_does_not_replace_a_curvilinear_coordinate(container):
+    field = ("y", "x"), [[1, 2], [3, 4]]
+    dataset = xarray.Dataset({"sst": field, "width": ("x", [5, 6])}, {"lat": field})
+    write_dataset(container, dataset)
+    section = dataset[["sst"]].isel(y=0)
+    with pytest.raises(InvalidArgumentError, match="'lat'.*'sst'"):
+        write_dataset(container, section.rename(sst="section"))
+    write_dataset(container, section)
+
+
+UNSEEN_ORDER_BUG = pytest.mark.xfail(
     strict=True,
     raises=pytest.fail.Exception,
     reason="journal/bugs/datasets/order-check-misses-own-epoch.md",
 )
+
+
+@UNSEEN_ORDER_BUG
+def test_order_of_a_later_open_epoch_is_checked(container):
+    first, second, dataset = container.open_epoch(1), container.open_epoch(2), make_dataset()
+    write_dataset(second, dataset[["sst"]].isel(lat=[2, 1, 0]))
+    with pytest.raises(InvalidArgumentError), second, first:
+        write_dataset(first, dataset)
+
+
+@UNSEEN_ORDER_BUG
 def test_order_of_an_array_of_the_same_epoch_is_checked(container):
     epoch = container.open_epoch(1)
     for name in "lat", "depth":

@@ -223,10 +223,11 @@ def test_tree_opens_with_a_nested_grid_of_another_length(container, dimension_na
     assert list_pins(container) == []
 
 
-def test_nested_grid_keeps_its_coordinate(container):
+@pytest.mark.parametrize("root_length", [2, 4])
+def test_nested_grid_keeps_its_coordinate(container, root_length):
     with container.open_epoch(1) as epoch:
-        for path, length in ("x", 4), ("nest/x", 2):
-            epoch.require_array(path, length, dimension_names=[path])[:] = range(length, 2 * length)
+        for path, labels in ("x", range(root_length)), ("nest/x", [2, 3]):
+            epoch.require_array(path, len(labels), dimension_names=[path])[:] = labels
         epoch.require_array("nest/sst", 2, dimension_names=["nest/x"])[:] = [20, 30]
     with xarray.open_datatree(container) as tree:
         assert tree["nest/sst"].sel(x_2=3) == 30

@@ -8,7 +8,7 @@ Found by the model tester of the connectors.
 
 **Cause.** Dimension names were made unique by their full paths and within one group, and shortened afterwards.
 
-**Fix.** A tree renames a dimension, with its coordinate, to `<name>_<length>` if an ancestor has another length. `group=` and `open_groups` keep the names that they had. A shortened name avoids the group's scalars.
+**Fix.** A tree renames a dimension, with its coordinate, to `<name>_<length>` if an ancestor has another length or, as a second model tester showed, other labels. `group=` and `open_groups` keep the names that they had. A shortened name avoids the group's scalars.
 
 **Limit.** xarray's own back ends still refuse such a tree in an export or the mount, as for any NetCDF file; `open_groups` reads it.
 

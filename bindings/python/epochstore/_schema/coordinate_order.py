@@ -69,22 +69,15 @@ def find_misordered_arrays(
 ) -> dict[str, str]:
     """Returns, by array name, the coordinate that `schema` changes without that array."""
     checked = {name: _list_checked_dimensions(schema, coordinates, name) for name in coordinates}
-    auxiliary = {name for name, item in coordinates.items() if not _is_index(name, item.dimensions)}
-    if not auxiliary and not any(checked.values()):
+    if not coordinates:
         return {}
     arrays = [ArrayDescription(*entry) for entry in epoch._handle.list_arrays()]
     other_arrays = [array for array in arrays if array.name not in schema.variables]
-    # A selection such as isel(z=0) keeps the coordinate, but not along its own dimension.
-    replaced_indexes = {
-        stored.dimension_names[0]: stored.name
-        for stored in arrays
-        if stored.name in auxiliary
-        and _is_index(stored.name, stored.dimension_names[: stored.ndim - _has_characters(stored)])
-    }
     result = {
-        array.name: replaced_indexes[dimension]
-        for array in other_arrays
-        for dimension in replaced_indexes.keys() & array.dimension_names
+        array.name: stored.name
+        for stored in arrays
+        if stored.name in coordinates
+        for array in _list_arrays_losing_coordinate(stored, coordinates[stored.name], other_arrays)
     }
     for name in sorted(checked.keys() & {array.name for array in arrays}):
         if not any(checked[name].intersection(array.dimension_names) for array in other_arrays):
@@ -99,6 +92,17 @@ def find_misordered_arrays(
             if reordered.intersection(array.dimension_names):
                 result[array.name] = name
     return result
+
+
+def _list_arrays_losing_coordinate(
+    stored: ArrayDescription, current: _Coordinate, arrays: list[ArrayDescription]
+) -> list[ArrayDescription]:
+    """A selection such as isel(z=0) keeps a coordinate, but without one of its dimensions."""
+    dimensions = set(stored.dimension_names[: stored.ndim - _has_characters(stored)])
+    kept_names = {path.rpartition("/")[2] for path in current.dimensions}
+    if all(path.rpartition("/")[2] in kept_names for path in dimensions):
+        return []
+    return [array for array in arrays if dimensions.issubset(array.dimension_names)]
 
 
 def _list_checked_dimensions(

@@ -3,10 +3,10 @@
 import contextlib
 import multiprocessing
 import os
-import posixpath
 import uuid
 import weakref
 from collections.abc import Hashable, Iterable, Mapping
+from pathlib import PurePosixPath
 from typing import Any
 
 import xarray
@@ -193,22 +193,31 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
 def _rename_conflicting_dimensions(
     datasets: Mapping[str, xarray.Dataset],
 ) -> dict[str, xarray.Dataset]:
-    """A tree needs one length per name along each path. `datasets` lists parents first."""
-    result = {}
-    inherited_sizes: dict[str, dict[Hashable, int]] = {}
+    """A tree needs one length and index per name along each path. `datasets` has parents first."""
+    result: dict[str, xarray.Dataset] = {}
     for path, dataset in datasets.items():
-        sizes = inherited_sizes.get(posixpath.dirname(path), {})
-        used_names = {str(name) for name in (*dataset.variables, *dataset.sizes)}
-        new_names = {}
+        ancestors = [result[str(parent)] for parent in PurePosixPath(path).parents]
+        new_names: dict[Hashable, str] = {}
+        used_names = {name for item in (dataset, *ancestors) for name in item.variables}
         for name, length in dataset.sizes.items():
-            if sizes.get(name, length) != length:
-                other_names = {str(other) for other, size in sizes.items() if size != length}
-                new_names[name] = make_unique_name(f"{name}_{length}", used_names | other_names)
-                used_names.add(new_names[name])
+            if all(_is_aligned(dataset, ancestor, name) for ancestor in ancestors):
+                continue
+            used_names |= {*dataset.sizes, *new_names.values()}
+            used_names |= {
+                key for item in ancestors for key in item.sizes if item.sizes[key] != length
+            }
+            new_names[name] = make_unique_name(f"{name}_{length}", set(map(str, used_names)))
         result[path] = dataset.rename(new_names) if new_names else dataset
         result[path].set_close(dataset._close)
-        inherited_sizes[path] = sizes | dict(result[path].sizes)
     return result
+
+
+def _is_aligned(dataset: xarray.Dataset, ancestor: xarray.Dataset, dimension: Hashable) -> bool:
+    if dimension not in ancestor.sizes:
+        return True
+    if dimension in dataset.coords and dimension in ancestor.coords:
+        return bool(dataset.variables[dimension].equals(ancestor.variables[dimension]))
+    return dataset.sizes[dimension] == ancestor.sizes[dimension]
 
 
 def _open_source(source: Any, config_path: str | os.PathLike[str] | None) -> Container | Snapshot:
