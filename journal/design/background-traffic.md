@@ -35,6 +35,15 @@ Simulated, one run each (`background_traffic_test.cc`). Each row's case depends 
 | all sources share a coded repair | a commit that lacks 12 MB of one group, on links of 4 MB/s | 21.8 s | 3.9 s |
 | the certifier remembers a skipped server whose verdict has ended | three copies; an awaited slow server ends 14 s after two skipped ones | commit 9.0 s | 0.0 s |
 
+All changes together ran on 100 machines with 8+2 and 5 s between checkpoints, on other machines than the run before them:
+
+| Seconds of the checkpoint, and of its commit | Before | After |
+|---|---|---|
+| a rack is rebuilt | 29.5 (10.7), 32 | 22.0 (0.6), 22.9 (2.0), 26.9 (0.7) |
+| a rack is cut off for 20 s | 68 (17.6) | 24.8 (1.3) |
+
+The two longest followed the backlog's bound, which has [since been refined](skipped-members.md#the-backlog). Their tails were one server that received writes at 13 MB/s and 95% CPU.
+
 ## What failed
 
 | Attempt | Result |
@@ -47,10 +56,10 @@ Simulated, one run each (`background_traffic_test.cc`). Each row's case depends 
 ## A slow server still sets the time
 
 Simulated: 40 servers in 20 racks with three copies, four of them at 46 to 90% of the link's rate, and 5 s between checkpoints of 14 s. A rack is cut off in the second one.
-The next three took 19.9, 51.3 and 16.2 s, with a commit of 4.4 s. They now take 30.2, 30.3 and 28.7 s, with commits below 0.1 s: the slowest server needs 27.5 s for its share.
+The next three took 19.9, 51.3 and 16.2 s, with a commit of 4.4 s. With the first form of the backlog's bound they took 30.2, 30.3 and 28.7 s, with commits below 0.1 s: the slowest server needs 27.5 s for its share.
 
 A server that receives r times the link's rate needs 1/r checkpoints' time for its share, and skipping only postpones that. With 15 minutes between checkpoints it catches up unseen.
-With 5 s it reaches [its backlog's bound](skipped-members.md#the-backlog) in the third checkpoint, and writers then wait for it. Only a smaller share can end that:
+With 5 s it reaches [its backlog's bound](skipped-members.md#the-backlog) after a few checkpoints, and writers then wait for it. Only a smaller share can end that:
 
 | Option | Gain | Why it is not built |
 |---|---|---|

@@ -30,8 +30,9 @@ The testers' reproductions ran 8+2 on 20 or 24 servers at 25 Mbit/s, of which on
 
 ## The backlog
 
-A slow server may lack the longest epoch that it has missed since it last caught up, and others of `lag_timeout` in all. Beyond that it is awaited until its verdict ends.
-Skipping it again as soon as it has caught up would only replace writes by repairs, which cost k times as much.
+A slow server may lack the longest epoch that it has missed since it last caught up, and others of `lag_timeout` in all. Beyond that it is awaited, once what it still lacks of the earlier epochs
+is half of a server's share of the longest. That ends with its verdict, or when it has caught up. The last two conditions came with the [smaller share](background-traffic.md) of its catch-up:
+a server that lacked a sixth of each checkpoint was otherwise awaited from the third on.
 
 | Option | Why not |
 |---|---|
@@ -49,11 +50,11 @@ These were reasoned about, and not built.
 | The leader counts every suspicion as a gap, and writers skip any suspected server. | A new leader suspected the slow server for 1 s, since its directive waited on the full link. Writers dropped its queue: a commit of 14.4 s. They now keep a slow server that still responds. |
 | One delay per server, which counts k+1 times after any failure | One writer found the slow server silent for a moment, and all then skipped it: a commit of 7.1 s. A failure now counts only with its own duration. |
 | The delay includes the time in which a server only catches up. | Beside a small job it reached five hours. |
-| A coded catch-up uses the four least loaded sources of a group, since the most loaded ones end the next checkpoint. | `BusyHostTest`'s second checkpoint took 16.8 to 18.0 s over six seeds and builds, against 16.5 to 18.7 s. That is no clear gain, so it was dropped. The test's limit of 17.5 s lies within this noise. |
+| A coded catch-up uses the four least loaded sources of a group, since the most loaded ones end the next checkpoint. | `BusyHostTest`'s second checkpoint took 16.8 to 18.0 s over six seeds and builds, against 16.5 to 18.7 s. That is no clear gain, so it was dropped. With [a smaller share](background-traffic.md) for the catch-up, it takes 14.6 s. |
 
 ## Cost and limits
 
-- Checkpoints without a pause run at the rate of a server that cannot keep up, from the third on.
+- Checkpoints without a pause run at the rate of a server that cannot keep up, from the third on if it has half of the rate.
 - Clients of 0.9.0 know no groups. They skip only the slow servers that no group awaits, and report nothing, so the leader does not know of their gaps in open epochs.
   Until the upgrade is finalized, a leader change forgets the gaps.
 - A heartbeat response has up to two bytes for each awaited group, and a record of the timers ten for each skipped one.

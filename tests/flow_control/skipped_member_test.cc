@@ -151,6 +151,20 @@ TEST_P(SlowBacklogTest, ServerThatCatchesUpIsSkippedInEveryCheckpoint) {
   EXPECT_EQ(sum_metric("slow_server_backlogs_total"), 0);
 }
 
+// It lacks 35% of each checkpoint, and has no idle time in which to fetch that.
+TEST_P(SlowBacklogTest, ServerIsAwaitedOnlyWhileItLacksMuchOfEarlierCheckpoints) {
+  start_racks(65, GetParam(), /*link_seconds=*/8);
+  for (int count = 0; count < 3; ++count) EXPECT_LT(run_and_print_checkpoint().seconds, 10.5);
+  run_and_print_checkpoint();
+  EXPECT_THAT(list_problem_kinds(), testing::Contains("server_too_slow"));
+  const auto is_awaited = [this] {
+    return std::ranges::count(list_problem_kinds(), "server_too_slow") != 0;
+  };
+  for (int count = 0; count < 120 && is_awaited(); ++count) simulation_.run_for(500ms);
+  EXPECT_TRUE(call_leader("get_cluster_status <>")->message.cluster_status().servers(1).is_slow());
+  EXPECT_LT(run_and_print_checkpoint().seconds, 10.5);
+}
+
 INSTANTIATE_TEST_SUITE_P(Codes, SlowBacklogTest, testing::Values("1+2", "8+2"));
 
 }  // namespace

@@ -210,6 +210,7 @@ void ServerMonitor::record_report(ServerId id, const wire::ServerReport& report,
   session.transferred_bytes = report.transferred_bytes();
   session.has_failing_learner = report.has_failing_learner();
   session.remaining_transfer_bytes = report.remaining_transfer_bytes();
+  skip_planner_.record_backlog(id, report.remaining_transfer_bytes());
   for (const auto& container : report.containers()) {
     if (replicas_.record_report(id, container)) on_progress(container.container());
   }

@@ -67,7 +67,12 @@ void SkipPlanner::record_heartbeat(const wire::HeartbeatRequest& heartbeat) {
   }
 }
 
-// A slow server may lack one checkpoint, since it can usually fetch that before the next.
+void SkipPlanner::record_backlog(ServerId server, uint64_t byte_count) {
+  if (Server* const entry = find_or_null(servers_, server)) entry->backlog_bytes = byte_count;
+}
+
+// A slow server may lack one checkpoint, since it can usually fetch that before the next. Its last
+// report precedes this commit, and so has what remains of the earlier ones.
 void SkipPlanner::record_commit(const AppliedCommit& commit) {
   const Container* const container =
       find_or_null(context_.state.get_containers(), commit.id.container);
@@ -83,6 +88,8 @@ void SkipPlanner::record_commit(const AppliedCommit& commit) {
     server.missed_duration += duration;
     server.longest_missed_duration = std::max(server.longest_missed_duration, duration);
     if (server.missed_duration - server.longest_missed_duration >= context_.settings.lag_timeout &&
+        static_cast<double>(server.backlog_bytes) >=
+            detector_.estimate_received_bytes(server.longest_missed_duration / 2) &&
         !std::exchange(server.has_excess_backlog, true)) {
       context_.increment_metric("slow_server_backlogs_total");
       context_.runtime.log(LogLevel::kWarning,
@@ -181,8 +188,8 @@ bool SkipPlanner::update_server(ServerId id, Server& server, Duration elapsed) c
                            [&](GroupId group) { return is_late(group, id); })) {
     server.missed_duration = server.longest_missed_duration = {};
   }
-  // Skipping it again would only replace its writes by repairs, which cost more.
-  server.has_excess_backlog &= is_slow;
+  // It catches up almost only while it is idle, and skipping it again uses that time.
+  server.has_excess_backlog &= is_slow && server.missed_duration != Duration::zero();
   if (!is_slow) server.skippable_groups.clear();
   return is_slow || server.failure_time || !server.skip_times.empty() ||
          server.missed_duration != Duration::zero();

@@ -21,6 +21,8 @@ class SkipPlanner {
               const ReplicaTracker& replicas);
 
   void record_heartbeat(const wire::HeartbeatRequest& heartbeat);
+  // `byte_count` is what the server's catch-up has yet to fetch.
+  void record_backlog(ServerId server, uint64_t byte_count);
   void record_commit(const AppliedCommit& commit);
   // `suspected_servers` ascend.
   void handle_tick(std::span<const ServerId> suspected_servers);
@@ -50,7 +52,8 @@ class SkipPlanner {
     // The durations of the epochs that have committed without it since it last caught up.
     Duration missed_duration{};
     Duration longest_missed_duration{};
-    bool has_excess_backlog = false;  // Lasts as long as the verdict.
+    uint64_t backlog_bytes = UINT64_MAX;  // As last reported.
+    bool has_excess_backlog = false;      // Until its verdict ends, or it has caught up.
   };
   struct OldestEpoch {
     Duration open_time = Duration::max();

@@ -37,6 +37,10 @@ class SlowServerDetector {
   // The time in which the server would receive what it has fallen behind in its current backlog.
   Duration estimate_delay(ServerId server) const;
   const std::vector<ServerId>& get_slow_servers() const { return slow_servers_; }
+  // What a healthy server receives in `duration`. Zero if that is unknown.
+  double estimate_received_bytes(Duration duration) const {
+    return median_bytes_per_second_ * std::chrono::duration<double>(duration).count();
+  }
   // The time in which a healthy server would receive that many batches of the recent mean size.
   // Zero if its rate is unknown, because most servers were never saturated.
   Duration estimate_transfer_time(uint64_t batch_count) const;

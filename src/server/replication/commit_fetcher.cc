@@ -80,9 +80,27 @@ Task<Status> CommitFetcher::fetch_commits(ReplicaId replica, EpochNumber after_e
     if (missing.sources.empty()) break;
     fetches.push_back(fetch_epoch(replica, missing));
   }
-  if (!fetches.empty()) co_return co_await wait_for_success(std::move(fetches));
+  if (!fetches.empty()) {
+    last_fetched_epochs_[replica] = epochs[fetches.size() - 1];
+    const Status status = co_await wait_for_success(std::move(fetches));
+    last_fetched_epochs_.erase(replica);
+    co_return status;
+  }
   co_return make_error(has_all_answers ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
                        "no peer that answered has all batches of epoch {}", epochs.front().epoch);
+}
+
+// A slow server's fetch can outlast several commits, and the leader bounds its backlog by this sum.
+uint64_t CommitFetcher::estimate_remaining_bytes() const {
+  uint64_t byte_count = fetcher_.estimate_remaining_bytes();
+  if (!context_.cluster.is_slow(context_.id)) return byte_count;
+  for (const auto& [replica, fetched] : last_fetched_epochs_) {
+    for (const MissingEpoch& missing : list_missing_epochs(replica)) {
+      if (missing.epoch <= fetched.epoch) continue;
+      byte_count += fetched.estimated_bytes / fetched.missing_count * missing.missing_count;
+    }
+  }
+  return byte_count;
 }
 
 Task<> CommitFetcher::fetch_partial_commits(ReplicaId replica) {

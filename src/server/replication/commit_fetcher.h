@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "server/replication/batch_fetcher.h"
@@ -19,7 +20,7 @@ class CommitFetcher {
   Task<Status> fetch_commits(ReplicaId replica, EpochNumber after_epoch = 0);
   // Fetches what the peers have of the commits that none of them has whole. Failures are ignored.
   Task<> fetch_partial_commits(ReplicaId replica);
-  uint64_t estimate_remaining_bytes() const { return fetcher_.estimate_remaining_bytes(); }
+  uint64_t estimate_remaining_bytes() const;
   uint64_t get_requested_bytes() const { return fetcher_.get_requested_bytes(); }
 
  private:
@@ -43,6 +44,7 @@ class CommitFetcher {
 
   ServerContext& context_;
   BatchFetcher fetcher_;
+  std::map<ReplicaId, MissingEpoch> last_fetched_epochs_;  // Of the calls of fetch_commits().
 };
 
 }  // namespace epochstore::server

@@ -26,7 +26,8 @@ Task<> send_keep_alive(PeerClient& peers, ServerId source, uint64_t stream_id) {
 Task<> keep_stream_open(ServerContext& context, PeerClient& peers, ServerId source,
                         uint64_t stream_id) {
   for (TaskScope calls;;) {
-    co_await context.runtime.sleep_for(context.settings.lag_timeout / 4);
+    co_await context.runtime.sleep_for(
+        std::max(context.settings.lag_timeout, context.settings.suspect_timeout) / 4);
     calls.spawn(send_keep_alive(peers, source, stream_id));
   }
 }
