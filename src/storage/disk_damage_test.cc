@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "storage/salvage/salvage_stream.h"
@@ -181,6 +182,18 @@ TEST_F(DiskDamageTest, StartFailsIfNoManifestIsReadable) {
   disk_.flip_bit(kManifestNames[1], 0);
   EXPECT_EQ(store_.try_restart_node().code(), ErrorCode::kIoError);
   EXPECT_TRUE(disk_.capture_image().contains(kSegmentName));
+}
+
+// See journal/bugs/losses/damage-discards-committed-data.md.
+TEST_F(DiskDamageTest, KnownIssueRewrittenRecordsOutliveDamageToBothManifests) {
+  install_epoch();
+  ASSERT_TRUE(store_.import_replica(store_, kReplica, 0).is_ok());
+  store_.wait_until_idle();
+  ASSERT_EQ(list_salvaged_keys(), "abc");
+  store_.crash_node();
+  for (const char* name : kManifestNames) disk_.flip_bit(name, 0);
+  store_.restart_node();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_salvaged_keys(), "abc"), "list_salvaged_keys");
 }
 
 TEST_F(DiskDamageTest, ScrubberRestoresDamagedAndMissingManifests) {

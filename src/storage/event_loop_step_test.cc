@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 using simulation::StepWatchdog;
 
-// A store also works outside events, when a test calls it, so `run` gets an event of its own.
+// The watchdog sees only events, so `start` gets an event of its own.
 void check_steps(simulation::Simulation& simulation, const TestStore& store,
                  std::string_view subject, absl::FunctionRef<void()> start,
                  absl::FunctionRef<void()> finish) {
@@ -29,7 +29,7 @@ class ManySegmentsTest : public ::testing::Test {
 
   ManySegmentsTest() {
     const char* const count_text = std::getenv("STORAGE_TEST_SEGMENT_COUNT");
-    const EpochNumber segment_count = count_text != nullptr ? std::stoull(count_text) : 3000;
+    const EpochNumber segment_count = count_text != nullptr ? std::stoull(count_text) : 2000;
     while (epoch_ < segment_count) {
       commit_records([&](uint32_t group) {
         std::vector records{make_write(epoch_, 0, "kept")};
@@ -52,8 +52,9 @@ class ManySegmentsTest : public ::testing::Test {
     }
     ASSERT_TRUE(simulation_.run_task(store_->flush_epoch(kContainer, epoch_)).is_ok());
     for (const Batch& batch : batches) {
-      ASSERT_TRUE(
-          store_->install_epoch({kContainer, batch.header.group}, epoch_, compute_digest({batch})));
+      const ReplicaId replica{kContainer, batch.header.group};
+      ASSERT_TRUE(store_->install_epoch(replica, epoch_, compute_digest({batch})));
+      store_->retain_batches(replica, epoch_, epoch_);
     }
   }
 

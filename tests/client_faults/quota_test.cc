@@ -187,5 +187,19 @@ TEST_F(ClientFaultsTest, QuotaStopsAClientThatReportsNoBytes) {
   EXPECT_THAT(commit_elements(2, /*reports_bytes=*/false), testing::HasSubstr("quota_exceeded"));
 }
 
+// See journal/bugs/space/modified-client-bypasses-quota.md.
+TEST_F(ClientFaultsTest, KnownIssueQuotaBoundsTheTombstonesOfAbsentKeys) {
+  start_cluster(3);
+  const ContainerClient container = *run(core_->create_container("small", {.quota_bytes = 1000}));
+  const auto writer = *run(container.open_epoch(1, {"run"}));
+  for (int index = 0; index < 1000; ++index) {
+    const std::string key = fmt::format("{:1000}", index);
+    const Record record{.kind = RecordKind::kDeleteKey, .object = {1, 1}, .key = key};
+    ASSERT_TRUE(run(writer->add_record(GroupId(0), record)).is_ok());
+  }
+  const bool has_committed = run(writer->commit()).is_ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_committed), "has_committed");
+}
+
 }  // namespace
 }  // namespace epochstore::client

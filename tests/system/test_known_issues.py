@@ -7,7 +7,6 @@ import json
 import os
 import re
 import select
-import shutil
 import signal
 import subprocess
 import sys
@@ -24,7 +23,6 @@ from harness import (
     start_process,
     wait_until,
 )
-from test_losses import damage_blocks, lose_blocks, make_block, stop_cluster
 from test_read_limits import sum_server_metric
 
 import epochstore
@@ -172,32 +170,6 @@ def test_scrape_does_not_call_the_leader_per_container(start_cluster):
     request_count = -count_requests() + count_requests()
     assert request_count > 0
     require(request_count < 100, request_count)
-
-
-@expect_failure(reason="journal/bugs/losses/salvage-ignores-earlier-disk.md", is_strict=False)
-def test_salvage_uses_a_disk_from_before_an_accepted_loss(start_cluster, output_directory):
-    container = start_cluster(3).create_container("ocean", group_count=1)
-    for step in 1, 2:
-        with container.open_epoch(step) as epoch:
-            epoch.require_array(str(step), 40_000, "u1")[:] = make_block(step)
-    disk, copy = output_directory / "cluster/data/server-0", output_directory / "original"
-    run_command(EXECUTABLE, "verify", "ocean")
-    stop_cluster()
-    shutil.copytree(disk, copy)
-    run_command(EXECUTABLE, "cluster", "up")
-    lose_blocks(output_directory / "cluster", {2: 2})
-    damage_blocks(output_directory / "cluster", {1: 1})
-    shutil.rmtree(disk)
-    copy.rename(disk)
-    run_command(EXECUTABLE, "cluster", "up", "--no-wait")
-
-    def has_outcome():
-        has_succeeded("verify", "ocean", "--epoch", 1)
-        kinds = {problem["kind"] for problem in get_status()["problem_details"]}
-        require("data_lost" not in kinds, kinds)
-        return not kinds
-
-    wait_until(has_outcome, 0.5)
 
 
 @expect_failure(reason="journal/bugs/client/coded-read-ignores-timeout.md", is_strict=False)

@@ -439,3 +439,27 @@ def test_second_loss_does_not_revive_the_lost_names_of_the_first(ocean, output_d
     assert list(ocean.list_named_snapshots()) == ["before-loss-1"]
     with ocean.start_checkpointer() as checkpointer:
         assert checkpointer.restart_epoch == ocean.get_committed_epoch() == 12
+
+
+def test_salvage_uses_a_disk_from_before_an_accepted_loss(ocean, output_directory):
+    for step in 1, 2:
+        with ocean.open_epoch(step) as epoch:
+            epoch.require_array(str(step), 40_000, "u1")[:] = make_block(step)
+    run_command(EXECUTABLE, "verify", "ocean")
+    with restore_server_disks(output_directory, servers="0"):
+        lose_blocks(output_directory / "cluster", {2: 2})
+        damage_blocks(output_directory / "cluster", {1: 1})
+    run_command(EXECUTABLE, "cluster", "up", "--no-wait")
+
+    def is_repaired():
+        result = subprocess.run(
+            [EXECUTABLE, "verify", "ocean", "--epoch", "1"], capture_output=True
+        )
+        command = [EXECUTABLE, "cluster", "status", "--json"]
+        status = json.loads(subprocess.run(command, capture_output=True).stdout)
+        assert "data_lost" not in {problem["kind"] for problem in status["problem_details"]}
+        return status["healthy"] and result.returncode == 0
+
+    wait_until(is_repaired)
+    with ocean.acquire_snapshot(1) as snapshot:
+        assert np.array_equal(snapshot.open_array("1")[...], make_block(1))

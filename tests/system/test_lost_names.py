@@ -19,6 +19,8 @@ from test_read_limits import sum_server_metric
 
 import epochstore
 
+REMAINING_RECORDS_BUG = "journal/bugs/losses/unnamed-records-remain.md"
+
 
 def get_exit_code(*arguments):
     return subprocess.run([EXECUTABLE, *map(str, arguments)], capture_output=True).returncode
@@ -415,6 +417,15 @@ def test_overlapping_creation_does_not_hide_the_loss_of_an_earlier_one(ocean, ou
         ocean, output_directory, is_overlapping=True, lost_names=TABLE_NAMES
     )
     assert not list_readable_tables(ocean, TABLE_NAMES)
+
+
+@pytest.mark.xfail(reason=REMAINING_RECORDS_BUG, strict=True, raises=pytest.fail.Exception)
+def test_name_that_was_looked_up_before_a_released_lost_epoch_is_not_lost(ocean, output_directory):
+    run_command(EXECUTABLE, "container", "set", "ocean", "--retain-count", 1)
+    ocean.open_epoch(2).commit()
+    create_names_before_the_acceptance(ocean, output_directory, is_overlapping=True)
+    if (tables := list_readable_tables(ocean, TABLE_NAMES)).keys() != set(TABLE_NAMES):
+        pytest.fail(f"only {len(tables)} tables are readable")
 
 
 @pytest.mark.parametrize("replacement", REPLACEMENTS)

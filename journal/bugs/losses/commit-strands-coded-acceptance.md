@@ -10,7 +10,8 @@ Found by the model tester of the [fix for returning disks](returning-disk-undoes
 
 **Fix.** The peer checks the acceptance at the requested epoch, and only the commits through the retained one.
 
-**Remaining.** If a member crashes during the command and epochs commit meanwhile, the intact data stays readable. In one such run, the repeated command failed, and the status reported a further lost epoch until
-the servers restarted, after which no further value was lost. The cause was not examined.
+**An interruption.** If a member crashed during the command and epochs committed meanwhile, the repeated command once failed. Since [an outdated member salvages too](second-coded-loss-is-never-reported.md), it passed in three of three runs.
+
+**Remaining.** A commit that releases an affected epoch moves the loss to the next retained one. The status can then name both for a while, and a running command ends with `conflict` or `snapshot_released`. Its repetition succeeds.
 
 **Test.** `test_loss_is_accepted_while_empty_epochs_commit` in `tests/system/test_coded_faults.py`.

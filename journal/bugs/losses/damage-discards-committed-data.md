@@ -13,8 +13,9 @@ Status: fixed
   reached the disk is fetched again.
 - **Remaining:** damage to both manifests of a server counts as the loss of its disk, and a damaged batch table loses that copy of
   the segment's packed batches. Only the manifest has a replica's holes, tombstone horizon and installed epoch, so its segments alone could restore deleted data. Refusing to start would keep
-  those files, but no tool can use them, and the server would no longer repair itself. Without the table, no digest covers the packed batches; their index could only serve
-  [a salvage that matches records](salvage-withholds-indexed-record.md).
+  those files, but no tool can use them, and the server would no longer repair itself, which the fault harness requires. Nor can a salvage [match their records](../../design/salvage-suppliers.md), since they are rewritten ones.
+  Without the table, no digest covers the packed batches. A rank that was launched again reuses its order keys, so only the digest shows that a record belongs to the commit. Each case costs one copy, like the loss of
+  one disk. `DiskDamageTest.KnownIssueRewrittenRecordsOutliveDamageToBothManifests` shows the first, and is expected to fail.
 - **Tests:** `DamagedCommitTest`, `DiskDamageTest`, `ManifestLogTest.DamageAnywhereLosesNoUpdate`.
 - **Changed tests:** `DamageAnywhereLosesNoUpdate` no longer accepts the previous state. The preallocation test has room for two
   snapshots. `ReadsProbeOneOf1800SegmentsPerEpoch` allowed a commit 16 KiB; it now requires exactly its segment and one block per manifest file, 20 KiB.

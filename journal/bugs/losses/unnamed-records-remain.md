@@ -59,6 +59,7 @@ concurrent epochs that created a discarded name aborted.
 ## Limits
 
 In each case, no surviving record distinguishes the harmless history from one that lost data. The result is an error, never a wrong value.
+`test_name_that_was_looked_up_before_a_released_lost_epoch_is_not_lost` shows the first, and is expected to fail.
 
 | Case | The other history | Result and remedy |
 |---|---|---|

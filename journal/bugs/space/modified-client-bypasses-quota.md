@@ -19,6 +19,8 @@ Status: open
 - A put with `kMaintenanceRegion`, a deletion marker and a declaration without `is_creation` count as deletions, whatever they hold.
   Only a client can tell that such a put copies a stored attribute. `SpaceReserveTest.KnownIssueValueMarkedAsMaintenanceCountsAsData` shows it.
 - Servers accept any amount of tombstones, and of batches of epochs that they do not know, since they are not told of joins.
-  A fix needs a space grant from the leader for each open epoch.
+  A fix needs a space grant from the leader for each open epoch. `ClientFaultsTest.KnownIssueQuotaBoundsTheTombstonesOfAbsentKeys` shows the former.
+- An allowance per epoch would not bound either, since a client can repeat the epoch. A ceiling on the container's usage would stop the deletions of a container
+  whose quota was lowered. Neither was built.
 
 The remedy is `credential revoke`.

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "storage/format/segment_name.h"
@@ -215,6 +216,23 @@ TEST_F(IndexCopierTest, CopyWaitsForSpaceOutsideTheReserve) {
   simulation_.run_for(30s);
   EXPECT_EQ(store_.get_metric("storage_missing_index_copies"), 0);
   EXPECT_EQ(count_known_values(), 20'000);
+}
+
+// See journal/bugs/losses/full-server-lacks-index-copies.md.
+TEST_F(IndexCopierTest, KnownIssueAdmissionLeavesSpaceForTheCopy) {
+  disk_.get_options().capacity_bytes = 2 << 20;
+  edit_files([](DiskImage& /*image*/) {});  // The restart measures the capacity.
+  std::vector<Batch> batches;
+  for (uint32_t rank = 0;; ++rank) {
+    const std::string key = generate_bytes(simulation_.get_random(), 1000);
+    Batch batch = make_put_batch(kReplica, 1, rank, key, std::string(40'000, 'v'));
+    if (!store_->append_batch(batch).is_ok()) break;
+    batches.push_back(std::move(batch));
+  }
+  ASSERT_TRUE(store_.commit_batches(kReplica, 1, batches).is_ok());
+  simulation_.run_for(30s);
+  const double missing_copy_count = store_.get_metric("storage_missing_index_copies");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_copy_count, 0), "missing_copy_count");
 }
 
 class IndexCopierFaultTest : public IndexCopierTest, public ::testing::WithParamInterface<int> {
