@@ -51,4 +51,6 @@ The rest is about 1.8 kB of index entries per record. The new descriptor stores 
 
 - In such a chunk, a box with fewer than about 40 rows in all, and so only some of the levels, can store up to about 1.45.
 - A read of a narrow band or a column now goes to k members instead of one. That balances them, but multiplies its items.
-- A reader of 0.9.0 makes each of the k members fetch the other fragments of a rotated record.
+- A restart of the benchmark's tiles with 100 fields, on ten servers and one build with either grid, took 1% more lookups and 1.6% more disk requests, and read 3% fewer bytes (one run each). The machine was
+  too loaded to compare CPU times.
+- A reader of 0.9.0 makes each of the k members fetch the other fragments of a rotated record. The servers then exchanged 3.1 bytes per byte of four-row bands.

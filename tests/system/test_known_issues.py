@@ -21,7 +21,6 @@ from harness import (
     make_python_command,
     run_command,
     start_process,
-    wait_until,
 )
 from test_read_limits import sum_server_metric
 
