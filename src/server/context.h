@@ -12,6 +12,7 @@
 #include "server/cluster_state.h"
 #include "server/disk_monitor.h"
 #include "server/freed_views.h"
+#include "server/read/peak_send_rate.h"
 #include "server/state_recorder.h"
 #include "storage/store.h"
 
@@ -69,6 +70,7 @@ struct ServerContext {
   // For replies to reads.
   LinkScheduler outbound_link{
       runtime, {.queue_delay = LinkScheduler::kNodeQueueDelay, .max_bytes = limits.read_bytes}};
+  PeakSendRate send_rate{10 * settings.heartbeat_interval};  // Of those replies.
   // Bounds the buffered bytes plus each class's bytes in transit, and thereby the flush at seal.
   // WriteCredit adapts it to the disk's rate.
   size_t max_unflushed_bytes = limits.write_bytes;

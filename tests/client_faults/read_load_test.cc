@@ -141,6 +141,18 @@ TEST_F(ReadLoadTest, IdleMembersDecodeTheCellsOfASlowDisk) {
   EXPECT_LT(read_array(), 2.5);  // The slow disk needs 7.5 s for its share.
 }
 
+// The other servers are busy until the end, since the reader's window refills their queues.
+TEST_F(ReadLoadTest, FasterMembersDecodeTheCellsOfSeveralSlowServers) {
+  container_options_.code = "4+2";
+  start_cluster(24, 5min, 72);
+  commit_data(generate_data(), false);
+  for (size_t index = 0; index < server_nodes_.size(); ++index) {
+    server_nodes_[index]->attach_link(std::make_shared<simulation::SimulatedLink>(
+        simulation::LinkOptions{index < 3 ? 50'000U : 250'000U, 2'000'000}));
+  }
+  EXPECT_LT(read_array(), 36);  // A slow server needs 42 s for its share, and the others 8.4 s.
+}
+
 TEST_F(ReadLoadTest, DeferredReadsDoNotBackOffWhileOthersAreServed) {
   cluster_.settings.server_memory_bytes = 65536;  // One request at a time.
   start_cluster(3);

@@ -1,9 +1,9 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
-#include <boost/container/deque.hpp>
 #include <cstdint>
-#include <iterator>
 #include <map>
 
 namespace epochstore::client {
@@ -14,10 +14,20 @@ namespace epochstore::client {
 template <typename T>
 class CyclicQueue {
  public:
-  // An agent has many, mostly with a few values. A std::deque would allocate 576 bytes for each.
-  using Values =
-      boost::container::deque<T, void,
-                              boost::container::deque_options_t<boost::container::block_size<8>>>;
+  // An agent has up to one per item, so a single value needs no allocation.
+  class Values {
+   public:
+    bool empty() const { return first_index_ == values_.size(); }
+    T& front() { return values_[first_index_]; }
+    T& back() { return values_.back(); }
+    void push_back(T value) { values_.push_back(std::move(value)); }
+    void pop_front() { values_[first_index_++] = T(); }
+    void pop_back() { values_.pop_back(); }
+
+   private:
+    absl::InlinedVector<T, 1> values_;
+    size_t first_index_ = 0;
+  };
 
   bool empty() const { return queues_.empty(); }
   T& front() { return queues_.begin()->second.front(); }
@@ -26,10 +36,10 @@ class CyclicQueue {
     if (empty()) cursor_ = {};
     queues_[{cursor_.round + (key <= cursor_.key), key}].push_back(std::move(value));
   }
-  // Inserts `value` before all others, without moving the cursor.
-  void push_front(T value) {
+  // Inserts `value` before the values of all keys.
+  void push_urgent(T value) {
     if (empty()) cursor_ = {};
-    queues_[Position()].push_front(std::move(value));
+    queues_[Position()].push_back(std::move(value));
   }
   void pop_front() {
     const auto first = queues_.begin();
@@ -43,7 +53,12 @@ class CyclicQueue {
     auto node = queues_.extract(queues_.begin());
     ++node.key().round;
     if (const auto later = queues_.extract(node.key())) {
-      std::ranges::move(later.mapped(), std::back_inserter(node.mapped()));
+      // Rebuilding also frees the removed values' memory.
+      Values merged;
+      for (Values* const values : {&node.mapped(), &later.mapped()}) {
+        for (; !values->empty(); values->pop_front()) merged.push_back(std::move(values->front()));
+      }
+      node.mapped() = std::move(merged);
     }
     queues_.insert(std::move(node));
   }

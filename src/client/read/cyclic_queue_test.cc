@@ -22,7 +22,7 @@ TEST(CyclicQueueTest, AKeyThatTheRoundHasReachedWaitsForTheNextRound) {
   queue.push_back(2, 'f');
   queue.push_back(1, 'e');
   queue.push_back(3, 'c');
-  queue.push_front('!');
+  queue.push_urgent('!');
   EXPECT_EQ(pop_values(queue), "!bcdef");
 }
 

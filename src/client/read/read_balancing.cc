@@ -6,6 +6,7 @@
 
 #include "client/read/scheduled_read.h"
 #include "common/lookup.h"
+#include "protocol/coding/erasure_code.h"
 
 namespace epochstore::client {
 namespace {
@@ -14,9 +15,16 @@ namespace {
 constexpr int kIdleDelayFactor = 2;
 // The same for abandoning a request, after which the members get work although they are busy.
 constexpr int kStuckDelayFactor = 4;
+// A server is slow if its stated rate is below this share of the median.
+constexpr double kSlowRateShare = 0.6;
 // One balancing step shortens the longest backlog by this fraction. Its owner keeps the rest, most
 // of which it may deliver before the decoding members have room again.
 constexpr int kBalancingStepCount = 4;
+// The steps pause for this long per chunk or group that they visit, which is over ten times its
+// cost.
+constexpr Duration kBalancingPause = std::chrono::microseconds(4);
+// A step leaves an owner once this many chunks in a row have found their decoders' windows full.
+constexpr int kMaxBlockedChunkCount = 32;
 
 }  // namespace
 
@@ -40,6 +48,50 @@ bool ReadScheduler::is_prompt(ServerId member, Duration max_delay, Time now) {
 
 bool ReadScheduler::is_idle(ServerId member, Duration max_delay, Time now) {
   return servers_[member.value].queue.queued_bytes == 0 && is_prompt(member, max_delay, now);
+}
+
+bool ReadScheduler::has_stated_rate(ServerId server, Time now) const {
+  const ServerState& state = servers_[server.value];
+  return state.peak_bytes_per_second != 0 &&
+         (now - state.response_time < settings_.lag_timeout || !state.queue.window.is_empty());
+}
+
+// A client's own share of a server varies too much with the other clients, so servers state their
+// total rates. A slow server gets no decoding, which would cost it k times a fragment.
+void ReadScheduler::find_slow_servers() {
+  const Time now = runtime_.get_time();
+  std::vector<std::pair<uint64_t, ServerId>> rates;
+  for (ServerId server(0); server.value < servers_.size(); ++server.value) {
+    if (!has_stated_rate(server, now)) continue;
+    rates.emplace_back(servers_[server.value].peak_bytes_per_second, server);
+  }
+  if (rates.empty()) return;
+  const auto median = rates.begin() + std::ssize(rates) / 2;
+  std::ranges::nth_element(rates, median);
+  for (const auto& [rate, server] : rates) {
+    ServerState& state = servers_[server.value];
+    if (static_cast<double>(rate) >= kSlowRateShare * static_cast<double>(median->first)) {
+      state.slow_end_time = Time::min();
+      continue;
+    }
+    if (!is_slow(server, now) && state.degraded_queue) reassign_queue({server, true});
+    state.slow_end_time = now + settings_.lag_timeout;
+  }
+}
+
+std::optional<uint8_t> ReadScheduler::choose_slow_slot(const Item& item, ServerId decoder) {
+  const Time now = runtime_.get_time();
+  std::optional<std::tuple<bool, bool, Duration, uint8_t>> worst_rank;
+  for (const auto& [server, is_learner, slot] : selector_.get_members(item.get_request().group)) {
+    // The decoder knows the leader's suspicions itself.
+    if (server == decoder || slot == item.cell_slots->owner || monitor_.is_suspected(server)) {
+      continue;
+    }
+    worst_rank = std::max(worst_rank, {{is_silent(server), is_slow(server, now),
+                                        servers_[server.value].queue.get_backlog(now), slot}});
+  }
+  if (!worst_rank) return std::nullopt;
+  return std::get<uint8_t>(*worst_rank);
 }
 
 bool ReadScheduler::has_other_members(const Item& item, ServerId server,
@@ -122,10 +174,7 @@ void ReadScheduler::abandon_request(Request& request) {
   if (!is_silent(request.route.server) && !request.items.front()->cell_slots) {
     selector_.record_late_request(request.route.server, request.send_time, runtime_.get_time());
   }
-  for (const ItemPointer& item : request.items) {
-    item->has_failed_decoding |= request.route.is_degraded;
-    unassigned_items_.push_back(item);
-  }
+  unassigned_items_.insert(unassigned_items_.end(), request.items.begin(), request.items.end());
   reassign_queue(request.route);
 }
 
@@ -193,28 +242,54 @@ void ReadScheduler::delay_next_probe() {
 
 void ReadScheduler::schedule_balancing() {
   if (balancing_timer_ || queued_cell_count_ == 0) return;
-  balancing_timer_ = runtime_.start_timer(timeouts_.max_hedge_delay / 4, [this] {
+  const Duration delay =
+      std::max(timeouts_.max_hedge_delay / 4,
+               kBalancingPause * static_cast<int64_t>(std::exchange(balancing_cost_, 0)));
+  balancing_timer_ = runtime_.start_timer(delay, [this] {
     balancing_timer_.reset();
+    find_slow_servers();
     if (inbound_window_.is_open()) balance_owners();
     schedule_dispatch();
   });
 }
 
-void ReadScheduler::balance_owners() {
+// In most of a restart every server has a long backlog, and an agent has 400,000 items. Only slow
+// servers, and those in a group whose other members have no queues, are worth a visit then.
+std::vector<ReadScheduler::Backlog> ReadScheduler::list_backlogs() {
   const Time now = runtime_.get_time();
-  std::vector<Backlog> backlogs;
-  for (uint32_t server = 0; const ServerState& state : servers_) {
-    const Queue& queue = state.queue;
-    if (queue.queued_bytes != 0 && !queue.window.is_open()) {
-      backlogs.push_back({queue.get_backlog(now), ServerId(server)});
+  std::vector<uint8_t> has_queue;
+  has_queue.reserve(servers_.size());
+  for (const ServerState& state : servers_) has_queue.push_back(state.queue.queued_bytes != 0);
+  std::vector<uint8_t> has_idle_group(servers_.size());
+  for (GroupId group(0); group.value < selector_.get_group_count(); ++group.value) {
+    const auto members = selector_.get_members(group);
+    uint32_t voter_count = 0;
+    uint32_t busy_count = 0;
+    for (const auto& member : members) {
+      voter_count += !member.is_learner;
+      busy_count += !member.is_learner && has_queue[member.server.value];
     }
-    ++server;
+    if (voter_count <= 1 + kParityCount || busy_count > kParityCount) continue;
+    for (const auto& member : members) has_idle_group[member.server.value] = 1;
+  }
+  balancing_cost_ += selector_.get_group_count();
+  std::vector<Backlog> backlogs;
+  for (ServerId server(0); server.value < servers_.size(); ++server.value) {
+    const Queue& queue = servers_[server.value].queue;
+    if (has_queue[server.value] && !queue.window.is_open() &&
+        (has_idle_group[server.value] || is_slow(server, now))) {
+      backlogs.push_back({queue.get_backlog(now), server});
+    }
   }
   std::ranges::sort(backlogs, std::greater(), &Backlog::duration);
+  return backlogs;
+}
+
+void ReadScheduler::balance_owners() {
   const Duration max_delay = get_max_owner_delay();
   std::optional<Duration> target_duration;  // Follows from the longest backlog that can move.
   Hedges hedges;
-  for (const Backlog& backlog : backlogs) {
+  for (const Backlog& backlog : list_backlogs()) {
     const Duration duration = target_duration.value_or(
         std::max(max_delay, backlog.duration - backlog.duration / kBalancingStepCount));
     if (backlog.duration <= duration) break;
@@ -223,7 +298,7 @@ void ReadScheduler::balance_owners() {
   for (auto& [route, hedge] : hedges) {
     runtime_.get_metrics().increment("client_read_stolen_items_total",
                                      static_cast<double>(hedge.items.size()));
-    send_request(route, std::move(hedge.items), RequestKind::kHedge);
+    send_request(route, std::move(hedge.items), hedge.kind);
   }
 }
 
@@ -238,12 +313,23 @@ bool ReadScheduler::move_cells(Backlog backlog, Duration target_duration, Hedges
           (1.0 * target_duration / backlog.duration) -
       static_cast<double>(queue.window.get_transit_bytes());
   const Duration max_delay = queue.get_delay(now) / kIdleDelayFactor;
+  const auto is_faster = [&](ServerId member) {
+    return is_slow(owner.server, now) && has_stated_rate(member, now) && !is_slow(member, now);
+  };
   const auto can_decode = [&](ServerId member) {
-    return member != owner.server && is_idle(member, max_delay, now);
+    if (member == owner.server) return false;
+    if (!is_faster(member)) return is_idle(member, max_delay, now);
+    return is_prompt(member, Duration::max(), now) &&
+           servers_[member.value].queue.get_backlog(now) <= backlog.duration / kIdleDelayFactor;
+  };
+  const auto is_avoided = [&](ServerId member) {
+    return !can_decode(member) || is_slow(member, now);
   };
   boost::unordered_flat_map<uint32_t, bool> is_group_idle;
   bool has_idle_group = false;
+  int blocked_count = 0;
   queue.own_items.visit_backwards([&](CyclicQueue<ItemPointer>::Values& items) {
+    ++balancing_cost_;
     std::optional<Route> decoder;
     for (; !items.empty(); items.pop_back()) {
       const ItemPointer& item = items.back();
@@ -254,7 +340,8 @@ bool ReadScheduler::move_cells(Backlog backlog, Duration target_duration, Hedges
       if (is_new) entry->second = has_other_members(*item, owner.server, can_decode);
       if (!entry->second) break;
       has_idle_group = true;
-      const auto server = choose_replica(*item, item->policy, std::not_fn(can_decode), now);
+      ++blocked_count;
+      const auto server = choose_replica(*item, item->policy, is_avoided, now);
       if (!server || !can_decode(*server)) break;
       const Route route = get_route(*server, *item);
       // A decoder gets one request, which may exceed its size to complete a chunk.
@@ -267,16 +354,20 @@ bool ReadScheduler::move_cells(Backlog backlog, Duration target_duration, Hedges
                                                    : target.window.get_request_bytes())))) {
         break;
       }
-      if (hedge == nullptr && next_probe_time_) {
+      if (hedge == nullptr && is_faster(*server)) {
+        hedges[route].kind = RequestKind::kOrdinary;
+      } else if (hedge == nullptr && next_probe_time_) {
         if (now < next_probe_time_) break;
         delay_next_probe();
       }
       decoder = route;
+      blocked_count = 0;
       dequeue_item(*item);
       hedges[route].byte_count += item->get_window_cost(route);
       hedges[route].items.push_back(item);
     }
-    return static_cast<double>(queue.queued_bytes) > std::max(max_bytes, 0.0);
+    return static_cast<double>(queue.queued_bytes) > std::max(max_bytes, 0.0) &&
+           blocked_count < kMaxBlockedChunkCount;
   });
   return has_idle_group;
 }

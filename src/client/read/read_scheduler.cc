@@ -142,8 +142,9 @@ void ReadScheduler::assign_item(const ItemPointer& item, Time now) {
     const ServerState& state = servers_[server.value];
     return (is_owner ? is_bypassed(server) : is_silent(server)) ||
            state.queue.stuck_request_count != 0 ||
-           (route.is_degraded && state.degraded_queue &&
-            state.degraded_queue->stuck_request_count != 0);
+           (route.is_degraded &&
+            (is_slow(server, now) ||
+             (state.degraded_queue && state.degraded_queue->stuck_request_count != 0)));
   };
   while (const auto server = choose_replica(*item, item->policy, is_avoided, now)) {
     const Route route = get_route(*server, *item);
@@ -165,14 +166,14 @@ void ReadScheduler::assign_item(const ItemPointer& item, Time now) {
 void ReadScheduler::enqueue_item(const ItemPointer& item, Route route, Time now) {
   Queue& queue = get_queue(route);
   if (item->is_urgent()) {
-    queue.own_items.push_front(item);
+    queue.own_items.push_urgent(item);
   } else {
     queue.own_items.push_back(item->queue_key, item);
   }
   item->queue_route = route;
   item->queue_time = now;
   queue.queued_bytes += item->get_window_cost(route);
-  queued_cell_count_ += item->cell_slots && !route.is_degraded;
+  queued_cell_count_ += item->cell_slots.has_value();
   selector_.add_outstanding_bytes(route.server, item->get_cost());
   mark_changed(route.server);
   for (const auto& [server, is_learner, slot] : selector_.get_members(item->get_request().group)) {
@@ -204,7 +205,7 @@ void ReadScheduler::dequeue_item(Item& item) {
   const std::optional<Route> route = std::exchange(item.queue_route, std::nullopt);
   if (!route) return;
   get_queue(*route).queued_bytes -= item.get_window_cost(*route);
-  queued_cell_count_ -= item.cell_slots && !route->is_degraded;
+  queued_cell_count_ -= item.cell_slots.has_value();
   selector_.remove_outstanding_bytes(route->server, item.get_cost());
 }
 
@@ -316,6 +317,7 @@ void ReadScheduler::send_request(Route route, Items items, RequestKind kind) {
     wire::ReadRequest::Item& entry = append_read_item(body, object_index, item->get_request());
     if (route.is_degraded && item->cell_slots) {
       entry.set_avoided_slot(item->cell_slots->owner);
+      if (const auto slot = choose_slow_slot(*item, server)) entry.set_slow_slot(*slot);
       runtime_.get_metrics().increment("client_read_degraded_items_total");
     }
     item->tried_servers.push_back(server);
@@ -386,6 +388,8 @@ void ReadScheduler::handle_response(Request& request, const Response& response) 
     }
   } else {
     servers_[request.route.server.value].response_time = runtime_.get_time();
+    servers_[request.route.server.value].peak_bytes_per_second =
+        response->message.read_response().peak_bytes_per_second();
     if (request.kind == RequestKind::kHedge) next_probe_time_.reset();
     monitor_.observe_map_version(response->message.read_response().map_version());
     const size_t served_count = accept_results(request, *response);
@@ -421,7 +425,7 @@ void ReadScheduler::record_latency(const Request& request) {
   }
   if (request.has_silence) return;
   state.has_lagged = false;
-  inbound_window_.record_response(request.cost);
+  inbound_window_.record_response(state.response_time, request.cost);
 }
 
 size_t ReadScheduler::accept_results(const Request& request, const Envelope& response) {
@@ -523,7 +527,8 @@ bool ReadScheduler::enforce_timeout(Item& item) {
            !(route.is_degraded && item.has_failed_decoding && !is_reachable(route, item));
   };
   const auto is_promising = [&](const Request* request) {
-    return is_reachable(request->route, item) && (request->ticket || !request->route.is_degraded);
+    return is_reachable(request->route, item) &&
+           !(request->route.is_degraded && request->is_stuck && item.has_failed_decoding);
   };
   const GroupId group = item.get_request().group;
   if (!item.timeout_start_time || std::ranges::any_of(selector_.get_members(group), has_progress)) {

@@ -90,6 +90,8 @@ class ReadScheduler {
     // The latest `send_time` of a request that it has answered, and that was not degraded.
     Time answered_send_time;
     std::unique_ptr<Timer> steal_timer;
+    uint64_t peak_bytes_per_second = 0;  // As stated at `response_time`; see wire::ReadResponse.
+    Time slow_end_time = Time::min();    // Before it, that rate is far below the other servers'.
     bool is_changed = false;
     bool has_lagged = false;  // Since its last timely response.
     bool is_blocked = false;  // It is in `blocked_servers_`.
@@ -102,6 +104,7 @@ class ReadScheduler {
   struct Hedge {
     Items items;
     size_t byte_count = 0;  // Their window cost, if they come from a queue.
+    RequestKind kind = RequestKind::kHedge;
   };
   using Hedges = std::map<Route, Hedge>;
 
@@ -140,6 +143,13 @@ class ReadScheduler {
   // Whether `member` is healthy, and answers within `max_delay`.
   bool is_prompt(ServerId member, Duration max_delay, Time now);
   bool is_idle(ServerId member, Duration max_delay, Time now);
+  bool is_slow(ServerId server, Time now) const {
+    return now < servers_[server.value].slow_end_time;
+  }
+  bool has_stated_rate(ServerId server, Time now) const;
+  void find_slow_servers();
+  // Returns the slot that `decoder` should ask last for the fragments of `item`.
+  std::optional<uint8_t> choose_slow_slot(const Item& item, ServerId decoder);
   // Whether `is_usable` holds for as many members other than `server` as `item` needs.
   bool has_other_members(const Item& item, ServerId server, ReplicaSelector::Predicate is_usable);
   Duration get_decoding_latency() const;
@@ -149,6 +159,8 @@ class ReadScheduler {
   void hedge_items(const Request& request);
   void delay_next_probe();
   void schedule_balancing();
+  // Returns the owners whose cells other members might take, the longest backlog first.
+  std::vector<Backlog> list_backlogs();
   void balance_owners();
   // Moves cells into `hedges`, until `backlog` has fallen to `target_duration`. Returns false
   // if no cells have k idle members.
@@ -186,10 +198,11 @@ class ReadScheduler {
   // A fraction of the last call's unreachable_timeout. No request waits longer for a silent server.
   Duration max_wait_{};
 
-  InboundWindow inbound_window_;
+  InboundWindow inbound_window_{timeouts_.max_hedge_delay};
   std::deque<ServerId> blocked_servers_;  // They wait for room in `inbound_window_`.
-  size_t queued_cell_count_ = 0;          // The items that wait for their owners.
+  size_t queued_cell_count_ = 0;          // The queued items with a CellFilter.
   std::unique_ptr<Timer> balancing_timer_;
+  size_t balancing_cost_ = 0;  // The chunks and groups that the last step has visited.
 
   ReadLatency latency_{timeouts_};
   Duration decoding_latency_{};  // An average of the degraded requests.

@@ -57,6 +57,7 @@ class ReplicaSelector {
   // Counts one read of the chunk or key with `item_hash`. Returns whether it is read repeatedly.
   bool count_access(uint64_t item_hash);
 
+  uint32_t get_group_count() const { return static_cast<uint32_t>(groups_.size()); }
   // Empty if the group's layout is lost; see ClusterMonitor::get_members().
   std::span<const Member> get_members(GroupId group) const {
     return group.value < groups_.size() ? groups_[group.value] : std::span<const Member>();

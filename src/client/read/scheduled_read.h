@@ -32,7 +32,7 @@ struct ReadScheduler::Item {
   std::vector<ServerId> failed_servers;        // Each up to kMaxFailureCount times.
   Status last_error;
   bool is_awaiting_retry = false;
-  bool has_failed_decoding = false;  // A degraded request for it has failed, or was abandoned.
+  bool has_failed_decoding = false;  // A degraded request for it has returned an error.
 
   const ReadTarget& get_target() const { return call->request.target; }
   const ReadItem& get_request() const { return call->request.items[index]; }

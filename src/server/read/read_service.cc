@@ -277,6 +277,8 @@ Task<Result<Reply>> ReadService::handle_read(InboundConnection& connection,
     context_.increment_metric("cancelled_reads_total");
     co_return make_empty_reply(/*is_declined=*/true);
   }
+  reply.message.mutable_read_response()->set_peak_bytes_per_second(
+      context_.send_rate.get_bytes_per_second(context_.runtime.get_time()));
   context_.increment_metric("client_read_bytes_total", get_total_size(reply.payload));
   memory_.hold_until_sent(connection, std::move(scope->reservation), reply);
   co_return reply;

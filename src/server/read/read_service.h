@@ -42,6 +42,7 @@ class ReadService {
   static ViewKey get_view_key(const wire::ReadRequest::Item& item) {
     ViewKey key{item.group()};
     if (item.has_avoided_slot()) key.policy.avoided_slot = item.avoided_slot();
+    if (item.has_slow_slot()) key.policy.slow_slot = item.slow_slot();
     return key;
   }
   Task<Result<ReadScope>> admit_request(InboundConnection& connection, const wire::ReadView& view,

@@ -5,12 +5,14 @@ namespace epochstore::server {
 Task<> ReplyScheduler::wait_for_turn(InboundConnection& connection, ContainerId container,
                                      size_t byte_count, uint64_t read_id,
                                      TrafficClass traffic_class) {
-  if (byte_count <= LinkScheduler::kMaxUnscheduledBytes || link_.try_bypass(byte_count)) co_return;
-  connection.reply_flow.set_job(container.value);
-  LinkScheduler::Permit permit =
-      co_await link_.acquire_permit(connection.reply_flow, traffic_class, byte_count);
-  if (connection.is_read_cancelled(read_id)) co_return;
-  tasks_.spawn(confirm_delivery(connection.shared_from_this(), std::move(permit), byte_count));
+  if (byte_count > LinkScheduler::kMaxUnscheduledBytes && !link_.try_bypass(byte_count)) {
+    connection.reply_flow.set_job(container.value);
+    LinkScheduler::Permit permit =
+        co_await link_.acquire_permit(connection.reply_flow, traffic_class, byte_count);
+    if (connection.is_read_cancelled(read_id)) co_return;
+    tasks_.spawn(confirm_delivery(connection.shared_from_this(), std::move(permit), byte_count));
+  }
+  send_rate_.add_bytes(runtime_.get_time(), byte_count);
 }
 
 Task<> ReplyScheduler::confirm_delivery(std::shared_ptr<InboundConnection> connection,

@@ -10,7 +10,7 @@ namespace epochstore::server {
 class ReplyScheduler {
  public:
   explicit ReplyScheduler(ServerContext& context)
-      : runtime_(context.runtime), link_(context.outbound_link) {}
+      : runtime_(context.runtime), link_(context.outbound_link), send_rate_(context.send_rate) {}
 
   // The caller sends its reply of `byte_count` in the loop step in which this returns, unless the
   // read with `read_id` is cancelled by then. The reply counts against the share of `container`.
@@ -25,6 +25,7 @@ class ReplyScheduler {
 
   Runtime& runtime_;
   LinkScheduler& link_;
+  PeakSendRate& send_rate_;
   TaskScope tasks_;
 };
 

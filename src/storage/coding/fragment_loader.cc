@@ -137,6 +137,11 @@ FragmentSet RecordLoad::choose_requests(FragmentSet needed, FragmentSet candidat
   chosen[entry_.fragment_index] = candidates[entry_.fragment_index];
   add_lowest_indexes(candidates & pending_, count, chosen);
   add_lowest_indexes(candidates & missing, count, chosen);
+  FragmentSet fast_candidates = candidates;
+  if (policy_.slow_slot && *policy_.slow_slot < descriptor_.get_fragment_count()) {
+    fast_candidates.reset(rotation_.get_fragment_index(*policy_.slow_slot));
+  }
+  add_lowest_indexes(fast_candidates, count, chosen);
   add_lowest_indexes(candidates, count, chosen);
   return chosen.count() == count ? chosen : FragmentSet();
 }
