@@ -50,5 +50,6 @@ at the approval's replay of the log. The step that aborted the 200 epochs took 7
 
 ## Limits
 
-- A restart aborts a running checkpoint, also if only one coordinator restarted.
+- A restart aborts a running checkpoint, also if only one coordinator restarted. The other one's log proves nothing: the restarted one may have forgotten its vote for the absent one,
+  and an abort that the two then reported. Keeping the epochs would need a record quorum before every abort is reported, so none could be reported while most servers are down.
 - Until it reaches a leader and [rejoins](rejoin-after-lost-revisions.md), a server with a lost revision still answers reads, but [only of published commits](../bugs/log-recovery/cut-off-server-serves-lost-commit.md).

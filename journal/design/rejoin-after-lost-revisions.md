@@ -3,7 +3,7 @@
 **Problem.** A majority restart with an old disk can lose revisions that fewer than a record quorum of the witnesses had. Any number of other servers can have applied them,
 [even all members of a group](../bugs/log-recovery/lost-revision-strands-server.md).
 
-The leader sends such a server the last two leaderships before the restart, and the server finds the last common revision among its own. Each directive lists the unpublished
+The leader sends such a server the last 64 leaderships before the restart, and the server finds the last common revision among its own. Each directive lists the unpublished
 commits with their revisions, so the record states which commits are lost. These alternatives were compared on paper.
 
 | Alternative | Verdict |
@@ -21,6 +21,6 @@ have freed it, they stay degraded until the operator deletes the snapshot or pin
 
 ## Limits
 
-A server still exits, and is told to keep its data directory, if its record is from before protocol version 9 or the last rebuild of the log, or has none of those two leaderships.
+A server still exits, and is told to keep its data directory, if its record is from before protocol version 9 or the last rebuild of the log, or has none of those leaderships.
 
 At first, a server that had joined a group in the lost revisions exited too. That [lost committed data](removals-count-recorded-members.md).

@@ -193,7 +193,9 @@ class ProcessCluster final : public LocalCluster {
     }
     RETURN_IF_ERROR(validate_topology(extended_config));
     RETURN_IF_ERROR(check_host_addresses(extended_config.servers));
-    RETURN_IF_ERROR(check_server_ids(extended_config));
+    const auto status = admin_->get_cluster_status(AdminClient::kCallTimeout);
+    RETURN_IF_ERROR(status);
+    RETURN_IF_ERROR(check_server_ids(extended_config, *status));
     // A server id cannot be taken back, so the local steps that can fail come first.
     RETURN_IF_ERROR(check_config_is_writable());
     look_up_hosts(extended_config);
@@ -202,8 +204,10 @@ class ProcessCluster final : public LocalCluster {
       RETURN_IF_ERROR(check_data_directory_identity(extended_config, node));
       RETURN_IF_ERROR(format_data_directory(extended_config, node));
     }
-    for (const NodeId node : nodes) {
-      RETURN_IF_ERROR(register_server(node, get_node_config(extended_config, node)));
+    // A majority restart may have lost the additions of the config's last servers.
+    for (uint32_t id = std::min<uint32_t>(status->servers_size(), config_.servers.size());
+         id < extended_config.servers.size(); ++id) {
+      RETURN_IF_ERROR(register_server({Role::kServer, id}, extended_config.servers[id]));
     }
     RETURN_IF_ERROR(save_config(extended_config));
     config_ = std::move(extended_config);
@@ -382,11 +386,9 @@ class ProcessCluster final : public LocalCluster {
 
   // Fails if the config lacks servers of the cluster map, except for a retry whose first attempt
   // reached the map but not the file.
-  Status check_server_ids(const Config& extended_config) {
-    const auto status = admin_->get_cluster_status(AdminClient::kCallTimeout);
-    RETURN_IF_ERROR(status);
-    for (size_t id = config_.servers.size(); std::cmp_less(id, status->servers_size()); ++id) {
-      const std::string& address = status->servers(static_cast<int>(id)).entry().address();
+  Status check_server_ids(const Config& extended_config, const wire::ClusterStatus& status) const {
+    for (size_t id = config_.servers.size(); std::cmp_less(id, status.servers_size()); ++id) {
+      const std::string& address = status.servers(static_cast<int>(id)).entry().address();
       if (id >= extended_config.servers.size()) break;
       if (address == extended_config.servers[id].address) continue;
       return make_error(ErrorCode::kConflict,

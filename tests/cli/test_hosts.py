@@ -98,6 +98,13 @@ class HostsTest(CliTestCase):
         self.assertTrue(link.is_symlink())
         self.assertIn(str(data_directory), target.read_text())
 
+    def test_add_first_registers_a_server_that_only_the_config_has(self) -> None:
+        self.start_cluster()
+        with (self.directory / "cluster/cluster.toml").open("a") as config:
+            config.write('[[servers]]\nid = 3\naddress = "127.0.0.1:1"\n')
+            config.write('data_directory = "data/server-3"\nfailure_domain = "server-3"\n')
+        self.assertEqual(self.run_json("node", "add", "--no-wait")["id"], 4)
+
     def test_add_of_a_new_host_needs_its_rack(self) -> None:
         self.start_cluster()
         path = self.directory / "cluster/cluster.toml"

@@ -61,6 +61,17 @@ class LostMapTest : public MajorityRestartTest,
     ASSERT_NE(list_members(), members_);
   }
 
+  void add_server() {
+    ASSERT_THAT(call_leader(parse_text("add_server <address: 'added:1' failure_domain: 'rack4'>")),
+                is_ok());
+    server::ServerOptions options{
+        .cluster = definition, .id = ServerId(server_nodes.size()), .listen_address = "added:1"};
+    options.cluster.initial_servers.push_back({"added:1", "rack4"});
+    added_server_ =
+        *simulation.run_task(server::Server::start(added_node_, added_node_.get_disk(), options));
+    simulation.run_for(3s);
+  }
+
   void restart_majority() {
     const bool keeps_running = std::get<1>(GetParam());
     end_lost_entries();
@@ -85,6 +96,8 @@ class LostMapTest : public MajorityRestartTest,
     return simulation.run_task(write_epoch(client, epoch, 0, kChunkCount));
   }
 
+  simulation::SimulatedNode& added_node_ = simulation.add_node("added:1");
+  std::unique_ptr<server::Server> added_server_;
   EpochNumber next_epoch_ = 200'000;  // Above the numbers that the restart skips.
   uint64_t container_id_ = 0;
   int group_ = 0;
@@ -130,20 +143,30 @@ TEST_P(LostMapTest, LostRemovalsKeepAllCopies) {
   EXPECT_EQ(check_snapshot(), "epoch 1");
 }
 
+TEST_P(LostMapTest, ServerWhoseAdditionIsLostRejoins) {
+  begin_lost_changes();
+  add_server();
+  drain_members();
+  added_node_.pause();
+  restart_majority();
+  ASSERT_EQ(get_map().servers_size(), server_nodes.size());
+  added_node_.resume();
+  simulation.run_for(20s);
+  const Response status = call_leader(parse_text("get_cluster_status <>"));
+  const wire::ClusterStatus::Server& server = *status->message.cluster_status().servers().rbegin();
+  EXPECT_EQ(server.entry().address(), "added:1");
+  EXPECT_TRUE(server.is_up());
+  EXPECT_EQ(check_snapshot(), "epoch 1");
+}
+
 TEST_P(LostMapTest, RunningClientOutlivesALostServer) {
   begin_lost_changes();
-  simulation::SimulatedNode& node = simulation.add_node("added:1");
-  const ServerId id(server_nodes.size());
-  ASSERT_THAT(call_leader(parse_text("add_server <address: 'added:1' failure_domain: 'rack4'>")),
-              is_ok());
-  const auto server = simulation.run_task(server::Server::start(
-      node, node.get_disk(), {.cluster = definition, .id = id, .listen_address = "added:1"}));
-  simulation.run_for(3s);
+  add_server();
   drain_members();
-  ASSERT_THAT(list_members(), testing::Contains(id.value));
+  ASSERT_THAT(list_members(), testing::Contains(server_nodes.size()));
   const auto client = make_client();
   EXPECT_FALSE(simulation.run_task(write_epoch(*client, 2, 0, kChunkCount)).is_ok());
-  node.crash(simulation::CrashKind::kProcess);
+  added_node_.crash(simulation::CrashKind::kProcess);
   restart_majority();
   EXPECT_THAT(write_next_epoch(*client), is_ok());
   EXPECT_EQ(check_snapshot(), "epoch 200000");

@@ -102,8 +102,8 @@ std::vector<wire::Leadership> Lineage::list_fork_leaderships(
   const auto restart =
       std::ranges::upper_bound(revisions, request.revision().majority_restart_count(), {},
                                &wire::LogRevision::majority_restart_count);
-  // The last one may have left only uncommitted entries, which the server's history lacks.
-  return list_leaderships(/*max_count=*/2, static_cast<int>(restart - revisions.begin()));
+  // The last ones may have left only uncommitted entries, which the server's history lacks.
+  return list_leaderships(/*max_count=*/64, static_cast<int>(restart - revisions.begin()));
 }
 
 std::vector<wire::Leadership> Lineage::list_leaderships(int max_count, int end_index) const {

@@ -63,6 +63,19 @@ TEST(LineageTest, RebuiltLogChecksTheLastRevisionThatChangedMoreThanPins) {
   }
 }
 
+TEST(LineageTest, ForkLeadershipsReachPastSeveralUncommittedOnes) {
+  Lineage lost;
+  lost.add_revision(1);
+  Lineage restarted = lost;
+  lost.add_revision(2);
+  for (const uint64_t leadership : {3, 4, 5}) restarted.add_revision(leadership);
+  restarted.add_majority_restart(/*leadership=*/6, /*uptime_ms=*/0);
+  ASSERT_TRUE(restarted.confirm_restart(1));
+  wire::RegisterServerRequest request;
+  *request.mutable_revision() = lost.get_revision();
+  EXPECT_EQ(restarted.list_fork_leaderships(request).at(0).id(), 1);
+}
+
 TEST(LineageTest, ForgetsOldLeadershipsButAdmitsTheirRevisions) {
   Lineage lineage;
   lineage.add_revision(1);

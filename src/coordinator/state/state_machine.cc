@@ -289,10 +289,16 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
 Status StateMachine::register_server(const stored::RegisterServer& command) {
   const ServerId server(command.request().server());
   Status status = lineage_.check_registration(command.request());
-  if (status.is_ok() || (allows_protocol_9(membership_.get_map()) &&
-                         !lineage_.list_fork_leaderships(command.request()).empty())) {
-    status = membership_.register_server(command);
+  const bool is_rejoining = allows_protocol_9(membership_.get_map()) &&
+                            !lineage_.list_fork_leaderships(command.request()).empty();
+  // The lost entries have added this server. Further ones follow in the order of their ids.
+  if (is_rejoining && server.value == membership_.get_server_count()) {
+    wire::AddServerRequest addition;
+    addition.set_address(command.request().address());
+    addition.set_failure_domain(command.request().failure_domain());
+    RETURN_IF_ERROR(membership_.add_server(addition));
   }
+  if (status.is_ok() || is_rejoining) status = membership_.register_server(command);
   // A server that this log cannot register could never end its refusal.
   if (lineage_.proves_later_state(command.request(), status) &&
       server.value < membership_.get_server_count() &&
