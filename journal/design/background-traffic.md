@@ -31,7 +31,7 @@ Simulated, one run each (`background_traffic_test.cc`). Each row's case depends 
 | parts take turns on the outbound link | 8+2, two of 24 servers drain | 1.36 | 1.12 |
 | sent bytes count; slow servers have a fifth of the share | 8+2 rebuild beside a server with half the CPU | 1.61 | 1.11 |
 | only a small catch-up is urgent | a server returns before the commit; three copies and 8+2 | 1.54, 1.80 | 1.01, 1.10 |
-| the same, and none of a slow server | `BusyHostTest`, second checkpoint | 16.5 to 18.7 s | 14.6 s |
+| the same, and none of a slow server | `BusyHostTest`, second checkpoint | 16.5 to 18.7 s | 14.2 to 14.6 s, in three seeds |
 | all sources share a coded repair | a commit that lacks 12 MB of one group, on links of 4 MB/s | 21.8 s | 3.9 s |
 | the certifier remembers a skipped server whose verdict has ended | three copies; an awaited slow server ends 14 s after two skipped ones | commit 9.0 s | 0.0 s |
 

@@ -127,6 +127,20 @@ TEST_F(SkippedMemberTest, DrainOfAServerThatIsTooSlowEndsItsProblem) {
   EXPECT_EQ(run_and_print_checkpoint().min_copy_count, 3);
 }
 
+// In the later checkpoints, writers wait for server 1, and server 2 is idle meanwhile.
+TEST_F(SkippedMemberTest, CommitDoesNotWaitForASkippedServerWhoseVerdictHasEnded) {
+  start_cluster({.server_count = 12,
+                 .writer_count = 12,
+                 .server_mbit = 32,
+                 .epoch_bytes = 128'000'000,
+                 .chunk_bytes = 50'000,
+                 .host_rate_percents = {100, 30, 65}});
+  for (int count = 0; count < 5; ++count) {
+    EXPECT_LT(run_and_print_checkpoint().commit_seconds, 1);
+    simulation_.run_for(5s);
+  }
+}
+
 class SlowBacklogTest : public SkippedMemberTest,
                         public testing::WithParamInterface<const char*> {};
 
