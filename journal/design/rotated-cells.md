@@ -54,3 +54,4 @@ The rest is about 1.8 kB of index entries per record. The new descriptor stores 
 - A restart of the benchmark's tiles with 100 fields, on ten servers and one build with either grid, took 1% more lookups and 1.6% more disk requests, and read 3% fewer bytes (one run each). The machine was
   too loaded to compare CPU times.
 - A reader of 0.9.0 makes each of the k members fetch the other fragments of a rotated record. The servers then exchanged 3.1 bytes per byte of four-row bands.
+  A model tester found that such a read of a strided write to a chunk of 64 MiB took over 40 s. With the [faster cursor](../bugs/storage/strided-coded-read-blocks-servers.md), it takes 2.3 s, against 1.2 s in the record's own grid.

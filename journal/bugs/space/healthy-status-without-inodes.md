@@ -12,7 +12,7 @@ inode quota, and file systems that count no inodes. An abort for missing batches
 **Second fix.** One abort still said that the digests differ. A server measured its space only after it had reported the failed flush, so the leader could decide first; that cause
 is inferred from the code. It now measures before it forgets the batches (`FilledDriveTest`).
 
-**Third fix.** `statvfs()` shows a project's block quota, but not that of a user or group. Servers now read those with `quotactl_fd()`, and the lowest soft or hard limit bounds the capacity. The probe for inodes
+**Third fix.** `statvfs()` shows a project's block quota, but not that of a user or group. Servers now read those with `quotactl_fd()`, and the lowest limit that the kernel enforces bounds the capacity. The first version also counted the others, which a model tester pointed out. The probe for inodes
 creates and unlinks a named file, so it needs no `O_TMPFILE`.
 
 **Limits.** The development kernel has no quota format, so the system call was tested only against a mock. Before Linux 5.14, and on network file systems, a block quota still shows only in aborts.

@@ -8,6 +8,7 @@
 #include <array>
 #include <atomic>
 #include <cerrno>
+#include <ctime>
 #include <list>
 #include <unordered_map>
 
@@ -172,7 +173,9 @@ class SystemDisk final : public Disk {
       if (may_lack_inodes_) space.f_bavail = 0;
       DiskSpace result{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize,
                        (space.f_flag & ST_RDONLY) != 0};
-      for (const dqblk& quota : read_disk_quotas(directory_)) apply_disk_quota(quota, result);
+      for (const dqblk& quota : read_disk_quotas(directory_)) {
+        apply_disk_quota(quota, static_cast<uint64_t>(std::time(nullptr)), result);
+      }
       return result;
     });
   }
