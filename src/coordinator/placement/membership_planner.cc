@@ -453,8 +453,9 @@ class Planner {
       if (!is_removed_and_down(ServerId(surplus->server()))) add_departure(group, *surplus, false);
       return;
     }
-    std::erase_if(kept, [this](const wire::Member* member) { return may_be_lost(*member); });
-    if (count_copies(group, kept) < required_count) return;
+    const size_t unrecorded_count =
+        std::erase_if(kept, [this](const wire::Member* member) { return may_be_lost(*member); });
+    if (unrecorded_count != 0 && count_copies(group, kept) < required_count) return;
     if (witnessed_container_count_ >= kMaxWitnessedContainerCount) return;
     witnessed_container_count_ +=
         context_.state.get_containers().size() * get_member_count(group) / kReplicaCount;
