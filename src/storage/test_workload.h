@@ -84,7 +84,9 @@ class Workload {
         RETURN_IF_ERROR(check_chunk(view, object, key, chunk, {{0, chunk_bytes_}}));
         RETURN_IF_ERROR(check_chunk(view, object, key, chunk, generate_runs()));
         RETURN_IF_ERROR(check_matching_records(view, object, key, chunk));
-        RETURN_IF_ERROR(check_region_batches(view, object, key, chunk));
+        for (const size_t region_count : {1, 4}) {
+          RETURN_IF_ERROR(check_region_batches(view, object, key, chunk, region_count));
+        }
       }
     }
     const Result<ViewSummary> summary = simulation_.run_task(view.compute_summary());
@@ -187,18 +189,19 @@ class Workload {
     return {};
   }
 
-  // Reads the regions that the chunk has ever had, a few at a time, beside a row that may cut them.
+  // Reads the regions that the chunk has ever had, `region_count` at a time. Several include a row,
+  // which may cut the others.
   Status check_region_batches(View& view, const ObjectId& object, const std::string& key,
-                              const std::vector<std::optional<char>>& chunk) {
-    constexpr size_t kBatchRegionCount = 4;
+                              const std::vector<std::optional<char>>& chunk, size_t region_count) {
     const uint32_t row_bytes = kChunkLength * element_bytes_;
     const std::string row = encode_region({{row_bytes, row_bytes}});
     const std::string fill_value(element_bytes_, '.');
-    std::vector<RegionRequest> requests{{row, row_bytes}};
+    std::vector<RegionRequest> requests;
     BufferPool pool(0);
     for (const std::string& region : chunk_regions_[{object, key}]) {
+      if (requests.empty() && region_count > 1) requests.push_back({row, row_bytes});
       requests.push_back({region, get_region_bounds(region)->byte_count});
-      if (requests.size() < kBatchRegionCount) continue;
+      if (requests.size() < region_count) continue;
       const auto results =
           simulation_.run_task(view.read_regions(object, key, requests, fill_value, {}));
       RETURN_IF_ERROR(results);
@@ -214,7 +217,7 @@ class Workload {
         EXPECT_TRUE(bytes.is_ok() && bytes->view() == expected)
             << "a region in a batch of object " << object.high << " differs";
       }
-      requests.resize(1);
+      requests.clear();
     }
     return {};
   }

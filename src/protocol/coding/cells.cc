@@ -13,6 +13,7 @@ namespace {
 
 // Smaller cells cost more to gather than to send.
 constexpr size_t kMinCellBytes = 256;
+constexpr size_t kMaxReservedRunCount = 128;
 
 // A row is the fewest last dimensions that fill a cell, and a plane adds the next dimension above
 // length 1. Parity is as long as the longest fragment, so a record should have many cells.
@@ -72,6 +73,7 @@ RunList CellGrid::filter_runs(const RunList& runs, uint32_t fragment_index) cons
   const uint64_t period_bytes = uint64_t{cell_bytes} * data_count;
   CellLocator locator(*this);
   RunList result;
+  result.reserve(std::min(runs.size(), kMaxReservedRunCount));
   for (const Run& run : runs) {
     for (uint64_t offset = run.offset; offset < run.get_end(); offset = locator.get_row_end()) {
       const CellLocator::Cell first = locator.find_cell(static_cast<uint32_t>(offset));

@@ -6,6 +6,7 @@
 
 #include "common/error.h"
 #include "common/radix_sort.h"
+#include "protocol/data/region_slice.h"
 
 namespace epochstore::storage {
 namespace {
@@ -73,6 +74,22 @@ Status RegionBatch::expand_regions() {
   }
   merge_runs(runs_);
   return {};
+}
+
+void RegionBatch::erase_disjoint_writes(std::vector<Entry>& versions) const {
+  // Comparing two boxes costs about as much as overlaying this many runs.
+  constexpr size_t kRunsPerComparison = 8;
+  constexpr size_t kMaxComparisonCount = 4096;  // This step does not yield.
+  if (get_runs().size() < kRunsPerComparison * members_.size() ||
+      versions.size() * members_.size() > kMaxComparisonCount) {
+    return;
+  }
+  std::erase_if(versions, [&](const Entry& version) {
+    return version.kind == RecordKind::kWrite && is_box_region(version.region) &&
+           std::ranges::all_of(members_, [&](const Member& member) {
+             return are_disjoint_boxes(version.region, member.request.region);
+           });
+  });
 }
 
 bool RegionBatch::try_take_part(const VisiblePart& part) {

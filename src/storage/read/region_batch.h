@@ -24,6 +24,8 @@ class RegionBatch {
   // The union of those runs. It is empty if all regions have a matching record.
   const RunList& get_runs() const { return members_.size() == 1 ? members_[0].runs : runs_; }
 
+  // Erases writes that cannot overlap a region, where that costs less than expanding their runs.
+  void erase_disjoint_writes(std::vector<Entry>& versions) const;
   // Receives each visible part of the union. Returns whether a region takes it as stored.
   bool try_take_part(const VisiblePart& part);
   // For index blocks that the parts point into, and that the caller does not keep.

@@ -20,6 +20,7 @@ namespace {
 
 constexpr size_t kKeysPerYield = 4096;
 constexpr size_t kMaxUnreservedSegmentCount = 16;
+constexpr size_t kUsualVersionCount = 16;  // Of a chunk in a checkpoint of tiles.
 
 // A chunk gets an image if its newest epoch has several records, on average one per
 // kMaxImageBytesPerRecord, and if a read covers at least 1/kMaxImageAmplification of it or is
@@ -182,6 +183,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
     const SegmentList segments =
         scope.segments.select_by_keys({&key_hash, 1}, get_chunk_row(versions.get_key()));
     if (segments.empty()) co_return Status();
+    versions.entries.reserve(kUsualVersionCount);
     KeyVersions* const key = &versions;
     CO_RETURN_IF_ERROR(co_await find_versions(source_.reader, segments, scope.epochs, {&key, 1},
                                               versions.blocks,
@@ -237,7 +239,10 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       if (stage == 1) {
         older_versions.sort_key = sort_key;
         CO_RETURN_IF_ERROR(co_await add_chunk_versions(older_scope_, older_versions));
-        if (batch != nullptr) batch->keep_index_blocks(older_versions.blocks);
+        if (batch != nullptr) {
+          batch->keep_index_blocks(older_versions.blocks);
+          batch->erase_disjoint_writes(older_versions.entries);
+        }
       }
       const KeyVersions& versions = stage == 0 ? newest_versions : older_versions;
       if (versions.is_incomplete) {
@@ -395,6 +400,7 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
           identity, batch);
     }
     if (data.empty()) {
+      batch.erase_disjoint_writes(versions.entries);
       data = pool.allocate(count_bytes(runs));
       const Result<bool> is_written = co_await assemble_runs(
           **tombstones, versions, runs, fill_value, data, AccessPattern::kSharedRead, &batch);

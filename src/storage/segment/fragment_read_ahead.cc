@@ -17,14 +17,14 @@ constexpr uint64_t kMaxGapBytes = uint64_t{64} << 10;
 constexpr int kConcurrentBlockCount = 64;
 constexpr uint64_t kBucketBytes = uint64_t{16} << 10;
 
-// Read-ahead starts at a rate of misses that would cover the segment in about a minute, and ends
-// when the first reads of fragments fall below an eighth of that rate.
+// Read-ahead starts at a rate of misses that would cover the segment in about four minutes, and
+// ends when the first reads of fragments fall below an eighth of that rate.
 constexpr auto kInterval = std::chrono::seconds(2);
 constexpr uint64_t kStopRateDivisor = 8;
 
 // The minimum is lower with little memory, so that simulations reach it.
 uint64_t get_start_count(const Segment& segment, const StoreOptions& options) {
-  return std::max<uint64_t>(segment.info.entry_count() / 32,
+  return std::max<uint64_t>(segment.info.entry_count() / 128,
                             std::min<uint64_t>(options.memory_bytes >> 18, 32));
 }
 
