@@ -72,6 +72,17 @@ TEST_F(ReadAheadTest, RestartReusesTheMemoryOfFragmentsThatWereRead) {
   EXPECT_LT(read_cells(own_cells_), own_cells_.size() / 4);
 }
 
+TEST_F(ReadAheadTest, OtherMembersFetchTheFragmentsThatClientsHaveRead) {
+  write_chunks(/*memory_bytes=*/uint64_t{8} << 20);
+  read_cells(own_cells_);
+  const uint64_t initial_count = get_store().get_disk().get_read_count();
+  for (const Cell& cell : std::span(own_cells_).first(500)) {
+    const RunList runs{{cell.index * kCellBytes, kCellBytes}};
+    EXPECT_EQ(*read_chunk(*members_[1], runs, {}, cell.chunk_index), get_bytes(cell));
+  }
+  EXPECT_LT(get_store().get_disk().get_read_count() - initial_count, 25);
+}
+
 TEST_F(ReadAheadTest, StaysWithinItsMemoryAndFreesItWhenReadsStop) {
   constexpr int64_t kMemoryBytes = 3 << 20;
   write_chunks(kMemoryBytes);
