@@ -24,6 +24,12 @@ class StridedReadTest : public CodedStoreTest {
     for (const auto& member : members_) member->store.wait_until_idle();
   }
 
+  // The watchdog sees only what runs within an event.
+  Task<std::vector<Result<Buffer>>> run_reads(std::vector<Task<Result<Buffer>>> reads) {
+    co_await node_.sleep_for({});
+    co_return co_await wait_for_all(std::move(reads));
+  }
+
   // Reads the cells concurrently from the owner of fragment 0.
   void check_cells(const std::vector<uint32_t>& cell_indexes) {
     const std::shared_ptr<View> view = get_owner(0).store->open_view(kReplica, epoch_);
@@ -34,7 +40,7 @@ class StridedReadTest : public CodedStoreTest {
                                        {{index * kCellBytes, kCellBytes}}, "."));
     }
     auto index = cell_indexes.begin();
-    for (const Result<Buffer>& data : simulation_.run_task(wait_for_all(std::move(reads)))) {
+    for (const Result<Buffer>& data : simulation_.run_task(run_reads(std::move(reads)))) {
       ASSERT_TRUE(data.is_ok()) << data.status().to_string();
       EXPECT_TRUE(data->view() == chunk_.substr(size_t{*index++} * kCellBytes, kCellBytes));
     }
@@ -42,13 +48,16 @@ class StridedReadTest : public CodedStoreTest {
 
   void check_reads() {
     std::vector<uint32_t> last_cells;
-    for (uint32_t count = 40; count != 0; --count) {
+    for (uint32_t count = 100; count != 0; --count) {
       last_cells.push_back(kCellCount - count * kDataCount);
     }
     {
       const StepWatchdog watchdog(simulation_);
       check_cells(last_cells);
       EXPECT_LT(watchdog.get_longest_step_ms(), StepWatchdog::kMaxStepMs);
+      EXPECT_LT(watchdog.get_total_ms(), 10 * StepWatchdog::kMaxStepMs);
+      fmt::print("longest step {:.1f} ms, total {:.0f} ms\n", watchdog.get_longest_step_ms(),
+                 watchdog.get_total_ms());
     }
     // These start at cached positions, and most need other members' fragments.
     for (int count = 0; count < 40; ++count) {
@@ -58,6 +67,7 @@ class StridedReadTest : public CodedStoreTest {
     EXPECT_TRUE(data.is_ok() && *data == chunk_.substr(kChunkBytes / 2, 1 << 20));
   }
 
+  Runtime& node_ = simulation_.add_node("reader");
   std::string chunk_ = std::string(kChunkBytes, '.');
 };
 

@@ -41,6 +41,12 @@ EpochNumber find_newest_epoch(const SegmentList& segments, EpochNumber view_epoc
   return newest_epoch;
 }
 
+// A write has at most one run per byte, which is cheaper to count.
+bool has_many_runs(const Entry& entry) {
+  return entry.get_decoded_bytes() > kMaxSliceRunCount &&
+         estimate_run_count(entry.region) > kMaxSliceRunCount;
+}
+
 using SharedRangeTombstones = std::shared_ptr<const ObjectRangeTombstones>;
 
 // The versions that one lookup searches.
@@ -254,6 +260,10 @@ class ReplicaView final : public View, public std::enable_shared_from_this<Repli
       if (const size_t byte_count =
               estimate_excess_overlay_bytes(versions, object_versions, epoch_, output.size())) {
         permits.push_back(co_await source_.reader.reserve_overlay_memory(stage, byte_count));
+      }
+      // Finding an offset in such a record takes a slice by itself, and a request has many reads.
+      if (std::ranges::any_of(versions.entries, has_many_runs)) {
+        co_await make_slicer().start_next_slice();
       }
       overlay.add_versions(versions.entries,
                            stage == 0 ? std::optional(newest_scope_.epochs.first) : std::nullopt);
