@@ -12,6 +12,7 @@ from subprocess import DEVNULL
 
 import numpy as np
 import pytest
+import xarray
 from copy_support import (
     make_launch_option,
     read_contents,
@@ -36,6 +37,7 @@ from harness import (
 from numpy.testing import assert_array_equal
 
 import epochstore
+from epochstore.dataset import write_dataset
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -159,6 +161,7 @@ def test_run_that_did_not_write_last_cannot_undo_a_rollback(container):
         with pytest.raises(epochstore.FencedError, match="began before a rollback"):
             container.open_epoch(5, **{condition: True})
     container.open_epoch(5, read_epoch=4).commit()
+    write_dataset(container, xarray.Dataset({"salinity": ("x", np.arange(8.0))}))
 
 
 def test_ranks_with_different_plans_commit_nothing(client, container):

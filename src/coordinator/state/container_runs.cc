@@ -23,6 +23,7 @@ Status Container::check_join(const wire::JoinEpochRequest& request) const {
   RETURN_IF_ERROR(validate_join(request));
   RETURN_IF_ERROR(check_rebuild_id(request.rebuild_id()));
   RETURN_IF_ERROR(runs_.check_not_fenced(request));
+  RETURN_IF_ERROR(runs_.check_not_outdated(request, get_open_epochs()));
   RETURN_IF_ERROR(epochs_.check_join(request, info_));
   if (get_open_epochs().contains(request.epoch())) return {};
   return runs_.check_new_epoch(request, get_open_epochs());
@@ -119,6 +120,7 @@ Result<wire::TakeOverResponse> Container::take_over(const wire::TakeOverRequest&
   if (request.replaces_contents()) runs_.fence_earlier_runs(calling_runs);
   runs_.record_takeover(request, get_open_epochs(), std::move(response),
                         context.principal.credential_id);
+  if (context.allows_protocol_9()) runs_.record_recent_run(request);
   while (!get_open_epochs().empty()) {
     wire::EpochInfo info = get_open_epochs().begin()->second.describe_epoch();
     info.set_is_fenced(true);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "common/lookup.h"
 #include "coordinator/state/write_history.h"
 #include "protocol/data/catalog.h"
 #include "protocol/process_liveness.h"
@@ -45,18 +46,22 @@ Status RunTable::check_not_fenced(const wire::JoinEpochRequest& request) const {
   const bool is_fenced =
       generation != 0 ? generation != get_generation() || has_other_owner
                       : std::ranges::count(state_.fenced_runs(), hash_run_id(request.run_id())) > 0;
-  if (!is_fenced) return generation != 0 ? Status() : check_not_outdated(request);
+  if (!is_fenced) return {};
   return make_error(ErrorCode::kFenced,
                     "run {} is fenced: another launch took the container over, and "
                     "owner_generation is now {}",
                     quote_text(request.run_id()), get_generation());
 }
 
-Status RunTable::check_not_outdated(const wire::JoinEpochRequest& request) const {
+Status RunTable::check_not_outdated(const wire::JoinEpochRequest& request,
+                                    const OpenEpochs& open_epochs) const {
+  // The lowest read_epoch of an epoch's ranks applies to all of them.
+  const OpenEpoch* epoch = find_or_null(open_epochs, request.epoch());
+  if (epoch && epoch->get_writes().read_epoch) return {};
   const auto is_unchecked = [](const auto& rank) { return rank.overwrite() || rank.independent(); };
   const auto run = find_recent_run(state_, request.run_id());
   if (run == state_.recent_runs().end() || !run->is_outdated() ||
-      std::ranges::none_of(request.ranks(), is_unchecked)) {
+      !std::ranges::all_of(request.ranks(), is_unchecked)) {
     return {};
   }
   return make_error(ErrorCode::kFenced,
@@ -179,19 +184,19 @@ void RunTable::record_new_epoch(const wire::JoinEpochRequest& request, uint64_t 
   state_.set_active_epoch(request.epoch());
 }
 
-void RunTable::record_recent_run(const wire::JoinEpochRequest& request) {
-  if (request.run().owner_generation() != 0) return;
+stored::Ownership::RecentRun& RunTable::add_recent_run(const std::string& run_id,
+                                                       const wire::ProcessIdentity& opener) {
   auto& runs = *state_.mutable_recent_runs();
   stored::Ownership::RecentRun run;
-  if (const auto previous = find_recent_run(state_, request.run_id()); previous != runs.cend()) {
+  if (const auto previous = find_recent_run(state_, run_id); previous != runs.cend()) {
     run = *previous;
     runs.erase(previous);
   } else if (runs.size() == kMaxRecentRunCount) {
     runs.erase(runs.begin());
   }
-  run.set_run(hash_run_id(request.run_id()));
-  run.set_opener(hash_process(request.process()));
-  runs.Add(std::move(run));
+  run.set_run(hash_run_id(run_id));
+  run.set_opener(hash_process(opener));
+  return *runs.Add() = std::move(run);
 }
 
 std::vector<stored::Ownership::RecentRun> RunTable::list_recent_runs() const {
@@ -265,10 +270,6 @@ void RunTable::record_takeover(const wire::TakeOverRequest& request, const OpenE
   if (!state_.owner_run_id().empty()) fence_run(state_.owner_run_id());
   auto& runs = *state_.mutable_fenced_runs();
   runs.erase(std::remove(runs.begin(), runs.end(), hash_run_id(request.run_id())), runs.end());
-  if (const auto run = find_recent_run(state_, request.run_id());
-      run != state_.recent_runs().end()) {
-    state_.mutable_recent_runs()->erase(run);
-  }
   response.set_owner_generation(get_generation() + 1);
   *state_.mutable_takeover() = response;
   state_.set_takeover_pin(request.pin());

@@ -28,6 +28,9 @@ class RunTable {
   const stored::Ownership& get_state() const { return state_; }
 
   Status check_not_fenced(const wire::JoinEpochRequest& request) const;
+  // Refuses a run that could undo a later rollback, since no read_epoch would apply to its epoch.
+  Status check_not_outdated(const wire::JoinEpochRequest& request,
+                            const OpenEpochs& open_epochs) const;
   // These two fail with kUnavailable if they need a verdict that the request's LivenessCheck lacks.
   Status check_new_epoch(const wire::JoinEpochRequest& request,
                          const OpenEpochs& open_epochs) const;
@@ -39,7 +42,13 @@ class RunTable {
 
   void record_new_epoch(const wire::JoinEpochRequest& request, uint64_t writer_timeout_ms,
                         uint64_t credential);
-  void record_recent_run(const wire::JoinEpochRequest& request);
+  // Since protocol version 9. Follows record_new_epoch() and record_takeover().
+  void record_recent_run(const wire::JoinEpochRequest& request) {
+    add_recent_run(request.run_id(), request.process());
+  }
+  void record_recent_run(const wire::TakeOverRequest& request) {
+    add_recent_run(request.run_id(), request.process()).clear_is_outdated();
+  }
   // All ranks of the run have taken part in `epoch`, so none is still absent from a lower one.
   void record_commit(const std::string& run_id, EpochNumber epoch);
   // A timeout or an operator has aborted the epoch, so its run may be considered dead, and
@@ -79,7 +88,9 @@ class RunTable {
 
   // Most recent first. The active runs are missing from `recent_runs` before protocol version 9.
   std::vector<stored::Ownership::RecentRun> list_recent_runs() const;
-  Status check_not_outdated(const wire::JoinEpochRequest& request) const;
+  // Makes it the most recent one.
+  stored::Ownership::RecentRun& add_recent_run(const std::string& run_id,
+                                               const wire::ProcessIdentity& opener);
   // Returns `code` with `consequence` if the active run is alive.
   Status refuse_if_active(const wire::LivenessCheck& liveness, ErrorCode code,
                           std::string_view consequence) const;

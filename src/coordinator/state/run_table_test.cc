@@ -323,6 +323,24 @@ TEST_F(RunTableTest, NoEarlierRunEvadesTheConflictCheckAfterARollback) {
   EXPECT_THAT(join_with(3, 8, "overwrite: true"), is_ok());
 }
 
+TEST_F(RunTableTest, FormerOwnerNeedsOneRankWithAReadEpochAfterARollback) {
+  const auto join_rank = [this](uint32_t rank, std::string_view condition) {
+    return apply_request(
+        parse_text("join_epoch <container: 1 epoch: 2 run_id: '1' writer_count: 2 "
+                   "process <client_id: 1> ranks <rank: {0} session: 1{0} {1}> run <>>",
+                   rank, condition));
+  };
+  ASSERT_THAT(take_over(1, 0), is_ok());
+  ASSERT_THAT(join_epoch(1, 1, "owner_generation: 1"), is_ok());
+  commit_epoch(1);
+  end_run(1, 1);
+  ASSERT_THAT(take_over(2, 1, "replaces_contents: true"), is_ok());
+  end_run(2, 2);
+  EXPECT_THAT(join_rank(1, "independent: true"), has_code(kFenced));
+  EXPECT_THAT(join_rank(0, "read_epoch: 1"), is_ok());
+  EXPECT_THAT(join_rank(1, "independent: true"), is_ok());
+}
+
 TEST_F(RunTableTest, OnlyARunThatBeganAfterARestartChoiceOpensAnEpoch) {
   for (const int run : {1, 2}) {
     ASSERT_THAT(join_epoch(run, run), is_ok());

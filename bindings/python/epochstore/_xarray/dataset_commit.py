@@ -1,7 +1,7 @@
 """The epoch that write_dataset() opens in a container, and its conflict check.
 
 Datasets of different runs often share coordinates and container attributes. Without `read_epoch` or
-`overwrite`, the epoch may repeat those: it joins with `overwrite`, and has all its other items
+`overwrite`, the epoch may repeat those: it has read the newest epoch, and all its other items are
 checked against the default read_epoch. It writes the shared items too, so that it conflicts with a
 concurrent change of a coordinate, which would relabel its variables. A repeated coordinate always
 keeps its stored specification and attributes, on which its first writer may depend.
@@ -45,16 +45,24 @@ class DatasetCommit:
         number = self.container.get_next_epoch()
         while True:
             try:
-                return self.container._join_epoch(
-                    number,
-                    writer_count=writer_count,
-                    read_epoch=self.read_epoch,
-                    overwrite=self.overwrite or self.read_epoch is None,
-                )
+                return self._join_epoch(number, writer_count)
             except (ConflictError, EpochClosedError):  # Another writer may have taken the number.
                 refused_number, number = number, self.container.get_next_epoch()
                 if number <= refused_number:
                     raise
+
+    def _join_epoch(self, number: int, writer_count: int) -> Epoch:
+        container, read_epoch, run_id = self.container, self.read_epoch, None
+        if read_epoch is None and not self.overwrite:
+            # With a run_id, the epoch stays in the client's run although it has a read_epoch.
+            read_epoch, run_id = container.get_committed_epoch(), container._client._default_run_id
+        return container._join_epoch(
+            number,
+            run_id=run_id,
+            writer_count=writer_count,
+            read_epoch=read_epoch,
+            overwrite=self.overwrite,
+        )
 
     def write_updates(
         self, epoch: Epoch, write_dask_arrays: Callable[[list[DaskWrite]], None] | None = None
