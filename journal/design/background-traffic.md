@@ -71,6 +71,8 @@ With 5 s it reaches [its backlog's bound](skipped-members.md#the-backlog) after 
 ## Costs and limits
 
 - While writers saturate the servers, a rebuild is up to half as fast as before, and groups with a slow member take about ten times as long. A group that cannot commit without it is urgent.
+- A slow server without idle time needs many minutes for the groups that move to it. In the fault harness, the healthy servers ended their rebuild within a minute, while it still had 100 MB
+  to copy after two. The placement does not avoid it.
 - A background reply waits at most 10 s, since a peer whose request times out stores plain data instead. Many waiting peers can therefore exceed the share.
 - A part that becomes urgent at its source still finishes in the background class.
 - A part in pieces costs its target one copy. Fragments are not divided.

@@ -31,14 +31,16 @@ epochstore_add_test(fault_harness_code_8_2 COST 80 COMMAND ${run_faults} --seed 
                     --hosts 11 --servers-per-host 1 --episodes 12 --agent on)
 epochstore_add_test(fault_harness_slow_links COST 80 RELEASE_ONLY
                     COMMAND ${run_faults} --seed 7 --slow-links --episodes 12)
-# The slow server needs 15 to 20 s for its share of an epoch. Two epochs can overlap, and a
-# catch-up can take half of its link, so a gap of 80 s is no fault.
-set(run_slow_rack ${run_faults} --slow-rack-gap-seconds 120 --servers-per-host 1 --readers 1
+# The slow server needs 15 to 20 s for its share of an epoch. Two epochs can overlap, and the
+# rack's failure makes a commit need its catch-up: in half of its groups, or in most with the code.
+set(run_slow_rack ${run_faults} --servers-per-host 1 --readers 1
     --separate-coordinators --writer-timeout-ms 60000 --timeout-seconds 300)
 epochstore_add_test(fault_harness_slow_rack COST 150 RELEASE_ONLY
-                    COMMAND ${run_slow_rack} --seed 8 --max-value-bytes 1200000)
+                    COMMAND ${run_slow_rack} --seed 8 --max-value-bytes 1200000
+                    --slow-rack-gap-seconds 60)
 epochstore_add_test(fault_harness_slow_rack_code_4_2 COST 150 RELEASE_ONLY
-                    COMMAND ${run_slow_rack} --seed 9 --max-value-bytes 3600000 --code 4+2 --hosts 8)
+                    COMMAND ${run_slow_rack} --seed 9 --max-value-bytes 3600000 --code 4+2 --hosts 8
+                    --slow-rack-gap-seconds 90)
 # The variable makes this run encrypted also without root, where all hosts have loopback addresses.
 epochstore_add_test(fault_harness_encryption COST 80 ENVIRONMENT EPOCHSTORE_ENCRYPT_LOOPBACK=1
                     COMMAND ${run_faults} --seed 3 --episodes 9 --key-rotation-interval 3 --agent on)
