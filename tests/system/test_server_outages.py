@@ -261,4 +261,4 @@ def test_add_files_waits_for_absent_coordinators_at_most_once(container, output_
     seconds = time.monotonic() - start_time
     with contextlib.suppress(epochstore.TimeoutError):
         epoch.abort()
-    assert seconds < 8
+    assert seconds < 6
