@@ -83,6 +83,20 @@ TEST_F(ReadAheadTest, OtherMembersFetchTheFragmentsThatClientsHaveRead) {
   EXPECT_LT(get_store().get_disk().get_read_count() - initial_count, 25);
 }
 
+TEST_F(ReadAheadTest, FragmentsThatWereReadLeaveTheCacheToFetchedOnes) {
+  write_chunks(/*memory_bytes=*/uint64_t{5} << 20);
+  read_cells(own_cells_);
+  const auto read_other_cells = [&] {
+    for (uint32_t index = 0; index < 400; ++index) {
+      const Cell cell{index, get_owner(0, index).slot == 0 ? 1U : 0U};
+      EXPECT_EQ(*read_cell(cell), get_bytes(cell));
+    }
+    return sum_metric("storage_fetched_fragments_total");
+  };
+  const double fetched_count = read_other_cells();
+  EXPECT_EQ(read_other_cells(), fetched_count);
+}
+
 TEST_F(ReadAheadTest, StaysWithinItsMemoryAndFreesItWhenReadsStop) {
   constexpr int64_t kMemoryBytes = 3 << 20;
   write_chunks(kMemoryBytes);

@@ -85,7 +85,7 @@ struct FragmentReadAhead::SegmentState : std::enable_shared_from_this<SegmentSta
   // binary search of all fragments would miss the processor's cache ten times.
   std::vector<uint32_t> bucket_indexes;
   std::vector<Span> spans;
-  // Those with a payload and no unread bytes, oldest first. They are freed only for another span:
+  // Those with a payload and no unread bytes, oldest first. They are freed only on demand:
   // thousands of free blocks would slow every malloc(), and a member that decodes may need them.
   std::deque<Fragment*> consumed_fragments;
 };
@@ -113,6 +113,11 @@ bool FragmentReadAhead::try_free_memory(uint64_t byte_count) {
     }
   }
   return byte_count <= get_free_bytes();
+}
+
+void FragmentReadAhead::yield_to_cache(uint64_t memory_bytes) {
+  constexpr uint64_t kCapacityFactor = 3;  // Some kinds of values get a third of the capacity.
+  std::ignore = try_free_memory(get_free_bytes() + kCapacityFactor * memory_bytes);
 }
 
 bool FragmentReadAhead::is_started(const Segment& segment) const {

@@ -44,6 +44,8 @@ class FragmentReadAhead {
   // Returns the unverified payload of `entry`, which is valid until the next call of another
   // method, or null. Clients have now read `used_bytes` more of it.
   const Buffer* read_payload(const Entry& entry, uint32_t used_bytes);
+  // Frees fragments that have been read, so that the cache can keep a value of `memory_bytes` more.
+  void yield_to_cache(uint64_t memory_bytes);
   void forget_segment(uint64_t segment_id) { segments_.erase(segment_id); }
 
  private:

@@ -118,6 +118,7 @@ Task<> SegmentReader::fill_cache(CacheKey key, size_t memory_bytes,
   const Result<CacheValue> value = co_await loader;
   loading_bytes_ -= memory_bytes;
   if (value.is_ok()) {
+    read_ahead_.yield_to_cache(memory_bytes);
     cache_.insert_value(key, *value,
                         value->directory ? value->directory->get_memory_bytes() : memory_bytes);
   }
@@ -176,6 +177,7 @@ const Buffer* SegmentReader::find_cached_bytes(const CacheKey& key) {
 
 void SegmentReader::cache_copy(const CacheKey& key, std::string_view bytes) {
   if (!can_load(bytes.size()) || has_value(key)) return;
+  read_ahead_.yield_to_cache(bytes.size());
   cache_.insert_value(key, {.bytes = Buffer::copy_from(bytes)}, bytes.size());
 }
 
