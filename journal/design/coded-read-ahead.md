@@ -45,5 +45,6 @@ A sampled server was then idle for half of the time. No function has more than 3
 **On 400 machines the restart still misses its target:** with this change and the [limit on degraded reads](coded-reads.md#a-collapse-under-overload), it took 25.3 s, against 11.9 s with three copies.
 
 - **It applies only to data fragments of up to 32 KiB.** Their owner is certain to be asked for them. With three copies a server supplies a third of what it stores, so a span would be two thirds waste.
+- **It has since changed** to start sooner, free lazily and serve other members ([restart-server-cost.md](restart-server-cost.md)).
 - **A background sweep was not built.** Its requests would wait behind the misses that it is meant to prevent.
 - **The gain shrinks as an epoch outgrows `server_memory_bytes`,** of which the fragments get up to a third. Records of the target's size have fragments of 240 kB, and need none of this.

@@ -1,5 +1,7 @@
 #include "server/read/read_memory.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "protocol/data/region_slice.h"
 #include "server_fixture/server_fixture.h"
 
@@ -130,6 +132,16 @@ TEST_F(ReadMemoryTest, SlowReaderOfTheWholeBudgetDelaysNoOther) {
   EXPECT_LT(measure_longest_read(make_chunk_read(region)) / 1ms, 500);
   EXPECT_GE(slow_response_count_, 3);
   EXPECT_EQ(get_metric(0, "stalled_readers_closed_total"), 0);
+}
+
+// See journal/bugs/client/several-slow-readers-delay-large-reads.md.
+TEST_F(ReadMemoryTest, KnownIssueSeveralSlowReadersDelayNoLargeRead) {
+  const auto byte_count = static_cast<uint32_t>(Limits(settings).read_bytes);
+  const std::string region = encode_region({{0, byte_count}});
+  commit_chunk(region, generate_incompressible_bytes(byte_count));
+  add_slow_readers(4, make_chunk_read(region), byte_count);
+  const int64_t longest_ms = measure_longest_read(make_chunk_read(region)) / 1ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest_ms, 500), "longest_ms");
 }
 
 TEST_F(ReadMemoryTest, OrdinaryReadDoesNotWaitForTheMemoryOfLargeOnes) {
