@@ -17,9 +17,9 @@ The same build used 4.4 to 4.8 s in two such runs, and the restart's duration sa
 ## The limit
 
 A server stores 312 MB, and sends the 250 MB of its data fragments. Reading all of it in spans takes 1.25 bytes per byte, in 5 requests per MB. Copying, checksumming and encrypting
-those bytes takes 0.5 s. The rest is the cost of about 50,000 items of 5 kB, each of which needs two fragments. With five fields, an item has about 36 kB, and a server needs 1.6 s.
+those bytes takes 0.5 s. The rest is the cost of about 50,000 items of 5 kB, each of which needs two fragments. With five fields, an item has about 30 kB [calculated], and a server needs 1.6 s.
 
-| Seconds of 4.8, after the first landing | |
+| Seconds of 4.8, in a profile before the last changes | |
 |---|---|
 | kernel: disk requests, sockets, page faults | 0.84 |
 | overlay: runs, cells, descriptors | 0.85 |
@@ -57,7 +57,7 @@ The increase with five fields was not examined.
 
 - **Sharing a lookup among a host's items** rarely applies to the benchmark, which deals its processes to the hosts in turn: 69,000 items took 66,000 lookups. Where neighbours happened
   to share a host, 59,000 took 35,000. It was kept, because MPI places consecutive ranks on one host.
-- **Sorting each host's items by chunk** was expected to end the single disk reads. It removed about a fifth. Hosts differ in their bytes, so they drift apart, and a fragment waits for its last reader.
+- **Sorting each host's items by chunk** was expected to end the single disk reads. Together with the changes to the read-ahead, it removed about a sixth. Hosts differ in their bytes, so they drift apart, and a fragment waits for its last reader.
 - **Huge pages for the heap, and tcmalloc,** gained 4 and 9%, within the noise of those runs. tcmalloc took 40 MB more.
 - **A cache of each chunk's overlay** was not built. It would save about a fifth [calculated], but take a sixth of the read-ahead's memory.
 
