@@ -2,7 +2,7 @@
 
 A coded record is spread over k servers, so a read could cost k requests, an extra round trip, or k times the bytes. The goals were a restart
 within 1.1 times that of three copies, or 1.4 (4+2) and 1.8 times (8+2) with one of 12 servers down, and a read p99 within 1.5 and 2 times.
-[The manual](../../docs/internals/erasure-coding.md#reads) describes the result.
+[The manual](../../docs/internals/erasure-coding.md#reads) describes the result. [Later rules](restart-balancing.md) have replaced the counts of late owners below.
 
 ## One path
 

@@ -48,7 +48,7 @@ struct FetchPolicy {
   bool skips_lagging_members = false;
   // A read gets all data fragments of a record, and checks the parity against them.
   bool verifies_parity = false;
-  // Among the slots that respond, this one is the last choice as a source for decoding.
+  // As a source for decoding, this slot is asked only after another has failed, or stays late.
   std::optional<uint32_t> slow_slot;
 
   auto operator<=>(const FetchPolicy&) const = default;

@@ -151,6 +151,35 @@ TEST_F(CodedReadTest, TimesOutIfTwoMembersAreDeadAndAThirdIsSilent) {
   EXPECT_LT(duration / 1s, 20);
 }
 
+// The client and the leader reach five members, but none of those reaches three others.
+TEST_F(CodedReadTest, TimesOutIfThePeersOfEveryDecoderAreCutOff) {
+  ASSERT_EQ(verify_tiles(kTileSide).to_string(), "ok");
+  server_nodes_[0]->crash(simulation::CrashKind::kProcess);
+  for (const uint32_t left : {1, 2}) {
+    for (const uint32_t right : {3, 4, 5}) {
+      auto& network = simulation_.get_network();
+      network.block_link(server_nodes_[left]->get_host(), server_nodes_[right]->get_host());
+      network.block_link(server_nodes_[right]->get_host(), server_nodes_[left]->get_host());
+    }
+  }
+  const Duration duration =
+      measure_duration([&] { EXPECT_EQ(verify_tiles(77).code(), ErrorCode::kTimeout); });
+  EXPECT_LT(duration / 1s, 60);  // A decoder waits for its silent peers several times.
+}
+
+TEST_F(CodedReadTest, ASlowDecodingDoesNotTimeOut) {
+  const ReadableObject array = *run(snapshot_->open_array("array"));
+  for (const uint32_t server : {0, 1})
+    server_nodes_[server]->crash(simulation::CrashKind::kProcess);
+  for (const uint32_t server : {2, 3, 4, 5}) {
+    auto& options = server_nodes_[server]->get_disk().get_options();
+    options.min_latency = options.max_latency = 25s;
+  }
+  const Duration duration = measure_duration(
+      [&] { EXPECT_EQ(run(verify_box(array, {{256, 0}, {64, 512}})).to_string(), "ok"); });
+  EXPECT_GT(duration / 1s, 10);  // The timeout.
+}
+
 TEST_F(CodedReadTest, AHedgeAvoidsAnOwnerThatOnlyAnswersPings) {
   ASSERT_EQ(verify_tiles(kTileSide).to_string(), "ok");
   server_nodes_[0]->get_disk().get_options().failure = simulation::DiskFailure::kHung;

@@ -141,16 +141,16 @@ TEST_F(ReadLoadTest, IdleMembersDecodeTheCellsOfASlowDisk) {
   EXPECT_LT(read_array(), 2.5);  // The slow disk needs 7.5 s for its share.
 }
 
-// The other servers are busy until the end, since the reader's window refills their queues.
-TEST_F(ReadLoadTest, FasterMembersDecodeTheCellsOfSeveralSlowServers) {
+// The servers answer pings late, and so are often silent.
+TEST_F(ReadLoadTest, EvenlyStarvedServersFetchLessThanTheySend) {
   container_options_.code = "4+2";
-  start_cluster(24, 5min, 72);
+  start_cluster(12, 5min, 36);
   commit_data(generate_data(), false);
-  for (size_t index = 0; index < server_nodes_.size(); ++index) {
-    server_nodes_[index]->attach_link(std::make_shared<simulation::SimulatedLink>(
-        simulation::LinkOptions{index < 3 ? 50'000U : 250'000U, 2'000'000}));
+  for (SimulatedNode* const node : server_nodes_) {
+    node->limit_processor({.per_system_call = 5ms, .per_frame = 5ms, .per_copied_byte = 4us});
   }
-  EXPECT_LT(read_array(), 36);  // A slow server needs 42 s for its share, and the others 8.4 s.
+  run_restart();
+  EXPECT_LT(simulation_.sum_metrics()["fetched_fragment_bytes_total"], kDataBytes);
 }
 
 TEST_F(ReadLoadTest, DeferredReadsDoNotBackOffWhileOthersAreServed) {

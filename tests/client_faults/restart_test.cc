@@ -245,6 +245,17 @@ TEST_P(CodedRestartTest, SlowOwnersKeepServingTheirCells) {
   EXPECT_GT(simulation_.sum_metrics()["client_read_stolen_items_total"], 0);
 }
 
+class FourPlusTwoRestartTest : public RestartTest {
+ protected:
+  FourPlusTwoRestartTest() { container_options_.code = "4+2"; }
+};
+
+// Waiting for the slow servers gives a share of about 0.1.
+TEST_F(FourPlusTwoRestartTest, FasterMembersDecodeTheCellsOfThreeSlowServers) {
+  for (const uint32_t server : {0, 1, 2}) limit_processor(server, 0.1);
+  EXPECT_GT(run_restart(kServerCount - 2.7), 0.15);
+}
+
 // Decoding the cells would take k times the work, from servers that are as busy.
 TEST_P(CodedRestartTest, CellsWaitWhileMostMembersAreSilent) {
   const auto set_links_blocked = [&](bool is_blocked) {

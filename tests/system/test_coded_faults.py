@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import os
+import select
 import shutil
 import signal
 import subprocess
@@ -167,6 +168,33 @@ def test_any_two_domains_can_be_erased_after_a_healthy_commit(start_coded_cluste
         cluster.start_nodes()
         cluster.wait_until_intact()
     assert cluster.sum_counter("detected_losses_total") == 0
+
+
+def test_coded_read_times_out_without_enough_members(start_coded_cluster):
+    cluster = start_coded_cluster("4+2", spare_count=2, group_count=16)
+    values = np.random.default_rng(1).random((512, 4096))
+    with cluster.container.open_epoch(1) as epoch:
+        epoch.require_array("state", values.shape, chunk_shape=(8, 4096))[...] = values
+    source = """
+        reader = epochstore.connect(unreachable_timeout=4).open_container("ocean")
+        array = reader.acquire_snapshot().open_array("state")
+        input("ready\\n")
+        try:
+            array[...]
+        except epochstore.TimeoutError:
+            print("timeout", flush=True)
+    """
+    nodes = {node["name"]: node for node in read_report("cluster", "status")["nodes"]}
+    with start_process(*make_python_command(cluster.container, source)) as process:
+        assert process.stdout.readline() == "ready\n"
+        cluster.kill_servers([0, 1])
+        os.kill(nodes["server-2"]["pid"], signal.SIGSTOP)
+        try:
+            print(file=process.stdin, flush=True)
+            assert select.select([process.stdout], [], [], 25)[0], "the read took over 25 s"
+            assert process.stdout.readline() == "timeout\n"
+        finally:
+            os.kill(nodes["server-2"]["pid"], signal.SIGKILL)
 
 
 def test_server_with_an_old_disk_gets_its_own_fragments(start_coded_cluster):

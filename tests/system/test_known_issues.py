@@ -6,7 +6,6 @@ A test that measures a time or a size may pass by chance, and is not strict.
 import json
 import os
 import re
-import select
 import signal
 import subprocess
 import sys
@@ -20,7 +19,6 @@ from harness import (
     EXECUTABLE,
     make_python_command,
     run_command,
-    start_process,
 )
 from test_read_limits import sum_server_metric
 
@@ -169,36 +167,6 @@ def test_scrape_does_not_call_the_leader_per_container(start_cluster):
     request_count = -count_requests() + count_requests()
     assert request_count > 0
     require(request_count < 100, request_count)
-
-
-@expect_failure(reason="journal/bugs/client/coded-read-ignores-timeout.md", is_strict=False)
-def test_coded_read_times_out_without_enough_members(start_cluster):
-    container = start_cluster(8).create_container("ocean", code="4+2")
-    values = np.random.default_rng(1).random((512, 4096))
-    with container.open_epoch(1) as epoch:
-        epoch.require_array("state", values.shape, chunk_shape=(8, 4096))[...] = values
-    source = """
-        reader = epochstore.connect(unreachable_timeout=4).open_container("ocean")
-        array = reader.acquire_snapshot().open_array("state")
-        input("ready\\n")
-        try:
-            array[...]
-        except epochstore.TimeoutError:
-            print("timeout", flush=True)
-    """
-    pids = list_server_pids()
-    with start_process(*make_python_command(container, source)) as process:
-        assert process.stdout.readline() == "ready\n"
-        for pid, number in zip(
-            pids, [signal.SIGKILL, signal.SIGKILL, signal.SIGSTOP], strict=False
-        ):
-            os.kill(pid, number)
-        try:
-            print(file=process.stdin, flush=True)
-            require(select.select([process.stdout], [], [], 25)[0], "the read took over 25 s")
-            assert process.stdout.readline() == "timeout\n"
-        finally:
-            os.kill(pids[2], signal.SIGKILL)
 
 
 @expect_failure(reason="journal/bugs/files/uncounted-records-are-stored.md")

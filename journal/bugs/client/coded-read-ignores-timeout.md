@@ -11,6 +11,6 @@ With three dead members it timed out.
 Also, since [progress is judged per item](../../design/write-progress.md), any response restarted the timeout, even one with only errors, and errors from a suspected server counted as no failure.
 
 **Fix.** Only a response that completes an item is progress, and every error that a server sends counts as a failure. A degraded route is unreachable while its group has fewer than k members
-that are not bypassed. A request on such a route, or an abandoned degraded one, does not suspend the timeout, which is checked before each further attempt to decode.
+that are not bypassed. A request on such a route, or a degraded one after a failed decoding, does not suspend the timeout, which is checked before each further attempt to decode.
 
 **Test.** `CodedReadTest.TimesOutIfTwoMembersAreDeadAndAThirdIsSilent`, and `test_coded_read_times_out_without_enough_members` with real processes.

@@ -17,6 +17,9 @@ constexpr int kIdleDelayFactor = 2;
 constexpr int kStuckDelayFactor = 4;
 // A server is slow if its stated rate is below this share of the median.
 constexpr double kSlowRateShare = 0.6;
+// Decoding takes k requests between servers, so a smaller item costs them about 20 times as much
+// as at its owner. Such items leave only a slow owner, and only for idle members.
+constexpr size_t kMinEarlyMoveBytes = size_t{32} << 10;
 // One balancing step shortens the longest backlog by this fraction. Its owner keeps the rest, most
 // of which it may deliver before the decoding members have room again.
 constexpr int kBalancingStepCount = 4;
@@ -52,8 +55,7 @@ bool ReadScheduler::is_idle(ServerId member, Duration max_delay, Time now) {
 
 bool ReadScheduler::has_stated_rate(ServerId server, Time now) const {
   const ServerState& state = servers_[server.value];
-  return state.peak_bytes_per_second != 0 &&
-         (now - state.response_time < settings_.lag_timeout || !state.queue.window.is_empty());
+  return state.peak_bytes_per_second != 0 && now - state.response_time < timeouts_.peer_call;
 }
 
 // A client's own share of a server varies too much with the other clients, so servers state their
@@ -75,23 +77,29 @@ void ReadScheduler::find_slow_servers() {
       continue;
     }
     if (!is_slow(server, now) && state.degraded_queue) reassign_queue({server, true});
-    state.slow_end_time = now + settings_.lag_timeout;
+    state.slow_end_time = now + timeouts_.peer_call;
   }
 }
 
 std::optional<uint8_t> ReadScheduler::choose_slow_slot(const Item& item, ServerId decoder) {
   const Time now = runtime_.get_time();
   std::optional<std::tuple<bool, bool, Duration, uint8_t>> worst_rank;
+  uint32_t source_count = 0;  // Besides the decoder.
   for (const auto& [server, is_learner, slot] : selector_.get_members(item.get_request().group)) {
-    // The decoder knows the leader's suspicions itself.
-    if (server == decoder || slot == item.cell_slots->owner || monitor_.is_suspected(server)) {
+    if (server == decoder || is_learner || slot == item.cell_slots->owner || is_bypassed(server)) {
       continue;
     }
+    ++source_count;
     worst_rank = std::max(worst_rank, {{is_silent(server), is_slow(server, now),
                                         servers_[server.value].queue.get_backlog(now), slot}});
   }
-  if (!worst_rank) return std::nullopt;
-  return std::get<uint8_t>(*worst_rank);
+  // Without a spare member, the decoder must ask all of them.
+  if (source_count < item.get_data_count()) return std::nullopt;
+  const auto [is_silent_member, is_slow_member, backlog, slot] = *worst_rank;
+  if (!is_silent_member && !is_slow_member && backlog < settings_.suspect_timeout) {
+    return std::nullopt;
+  }
+  return slot;
 }
 
 bool ReadScheduler::has_other_members(const Item& item, ServerId server,
@@ -143,11 +151,14 @@ bool ReadScheduler::should_abandon(const Request& request, Time now) {
     timeout = std::max(timeout, kStuckDelayFactor * get_decoding_latency()) *
               static_cast<int>(first_item.requests.size());
   }
+  // A starved owner can take longer than lag_timeout, and all of its cells would then be decoded.
+  const bool is_owner = first_item.cell_slots && !request.route.is_degraded;
+  const Duration response_timeout = is_owner ? timeouts_.peer_call : timeout;
   // A server that answers requests does not count as stuck, however long its queue is, unless it
   // answers ones that were sent much later.
   const ServerState& state = servers_[server.value];
   if ((first_item.cell_slots || !is_silent(server)) &&
-      std::min(age, now - state.response_time) < timeout &&
+      std::min(age, now - state.response_time) < response_timeout &&
       state.answered_send_time < request.send_time + timeout) {
     return false;
   }
@@ -205,7 +216,8 @@ void ReadScheduler::hedge_items(const Request& request) {
   const bool is_lookup = request.items.front()->is_lookup();
   if (!is_lookup && (next_probe_time_ > now || !inbound_window_.is_open())) return;
   const auto can_take = [&](ServerId member) {
-    return is_idle(member, (now - request.send_time) / kIdleDelayFactor, now);
+    return is_idle(member, (now - request.send_time) / kIdleDelayFactor, now) &&
+           (request.cost <= Request::kSmallBytes || !is_slow(member, now));
   };
   Hedges hedges;
   for (const ItemPointer& item : request.items) {
@@ -313,17 +325,19 @@ bool ReadScheduler::move_cells(Backlog backlog, Duration target_duration, Hedges
           (1.0 * target_duration / backlog.duration) -
       static_cast<double>(queue.window.get_transit_bytes());
   const Duration max_delay = queue.get_delay(now) / kIdleDelayFactor;
+  const bool has_large_items = queue.average_item_bytes >= kMinEarlyMoveBytes;
+  if (!has_large_items && has_stated_rate(owner.server, now) && !is_slow(owner.server, now)) {
+    return false;
+  }
   const auto is_faster = [&](ServerId member) {
-    return is_slow(owner.server, now) && has_stated_rate(member, now) && !is_slow(member, now);
+    return has_large_items && is_slow(owner.server, now) && has_stated_rate(member, now);
   };
+  // A slow member gains nothing if it supplies a fragment for another one.
   const auto can_decode = [&](ServerId member) {
-    if (member == owner.server) return false;
+    if (member == owner.server || is_slow(member, now)) return false;
     if (!is_faster(member)) return is_idle(member, max_delay, now);
     return is_prompt(member, Duration::max(), now) &&
            servers_[member.value].queue.get_backlog(now) <= backlog.duration / kIdleDelayFactor;
-  };
-  const auto is_avoided = [&](ServerId member) {
-    return !can_decode(member) || is_slow(member, now);
   };
   boost::unordered_flat_map<uint32_t, bool> is_group_idle;
   bool has_idle_group = false;
@@ -341,7 +355,7 @@ bool ReadScheduler::move_cells(Backlog backlog, Duration target_duration, Hedges
       if (!entry->second) break;
       has_idle_group = true;
       ++blocked_count;
-      const auto server = choose_replica(*item, item->policy, is_avoided, now);
+      const auto server = choose_replica(*item, item->policy, std::not_fn(can_decode), now);
       if (!server || !can_decode(*server)) break;
       const Route route = get_route(*server, *item);
       // A decoder gets one request, which may exceed its size to complete a chunk.

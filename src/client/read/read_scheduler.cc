@@ -330,6 +330,7 @@ void ReadScheduler::send_request(Route route, Items items, RequestKind kind) {
     request->cost += item->get_cost();
   }
   Queue& queue = get_queue(route);
+  queue.average_item_bytes = request->cost / request->items.size();
   request->ticket = queue.window.add_request(byte_count);
   request->position = queue.send_times.insert(queue.send_times.end(), request->send_time);
   request->inbound_bytes = request->cost;
@@ -371,7 +372,7 @@ void ReadScheduler::handle_response(Request& request, const Response& response) 
     for (const ItemPointer& item : request.items) {
       item->last_error = error;
       // An outage is no failure of the item.
-      if (!request.was_unreachable) item->record_failure(request.route);
+      if (!request.was_unreachable) item->record_failure(request.route.server);
       if (item->is_pending() && is_final_read_error(error.code())) {
         item->call->fail_items(convert_request_error(item->get_target(), error));
       }
@@ -441,7 +442,8 @@ size_t ReadScheduler::accept_results(const Request& request, const Envelope& res
                                                response.payload.slice(offset, size))) {
         corrupt_items.push_back(item);
       }
-      if (item->is_pending()) item->record_failure(request.route);
+      if (item->is_pending()) item->record_failure(request.route.server);
+      item->has_failed_decoding |= request.route.is_degraded;
       offset += size;
     } else if (index != 0) {
       // The values exceeded the server's response limit.
@@ -528,7 +530,7 @@ bool ReadScheduler::enforce_timeout(Item& item) {
   };
   const auto is_promising = [&](const Request* request) {
     return is_reachable(request->route, item) &&
-           !(request->route.is_degraded && request->is_stuck && item.has_failed_decoding);
+           !(request->route.is_degraded && item.has_failed_decoding);
   };
   const GroupId group = item.get_request().group;
   if (!item.timeout_start_time || std::ranges::any_of(selector_.get_members(group), has_progress)) {

@@ -66,6 +66,7 @@ class ReadScheduler {
     CyclicQueue<ItemPointer> own_items;
     CyclicQueue<ItemPointer> stealable_items;  // Like `own_items`, but the oldest is first.
     size_t queued_bytes = 0;                   // The window cost of `own_items`.
+    size_t average_item_bytes = 0;             // Of the last request.
     ReadWindow window;
     std::list<Time> send_times;   // Of the requests in `window`, oldest first.
     int stuck_request_count = 0;  // See Request::is_stuck.

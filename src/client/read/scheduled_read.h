@@ -32,7 +32,7 @@ struct ReadScheduler::Item {
   std::vector<ServerId> failed_servers;        // Each up to kMaxFailureCount times.
   Status last_error;
   bool is_awaiting_retry = false;
-  bool has_failed_decoding = false;  // A degraded request for it has returned an error.
+  bool has_failed_decoding = false;  // A member has answered that it cannot decode the item.
 
   const ReadTarget& get_target() const { return call->request.target; }
   const ReadItem& get_request() const { return call->request.items[index]; }
@@ -54,9 +54,8 @@ struct ReadScheduler::Item {
   bool is_failing_at(ServerId server) const {
     return std::ranges::count(failed_servers, server) == kMaxFailureCount;
   }
-  void record_failure(Route route) {
-    has_failed_decoding |= route.is_degraded;
-    if (!is_failing_at(route.server)) failed_servers.push_back(route.server);
+  void record_failure(ServerId server) {
+    if (!is_failing_at(server)) failed_servers.push_back(server);
   }
 };
 

@@ -69,6 +69,15 @@ TEST_F(CodedReadTest, DecodesWithoutAnAvoidedOrSuspectedMember) {
   EXPECT_EQ(sum_metric("storage_decoded_fragments_total"), 1);
 }
 
+TEST_F(CodedReadTest, AsksTheSlowSlotOnlyIfTheOthersDoNotSuffice) {
+  const FetchPolicy policy{.avoided_slot = get_owner(1).slot, .slow_slot = get_owner(0).slot};
+  EXPECT_EQ(*read_cell(get_owner(4), 1, policy), get_cell(1));
+  EXPECT_EQ(get_owner(0).received_call_count, 0);
+  get_owner(2).is_silent = get_owner(2).is_suspected = true;
+  EXPECT_EQ(*read_cell(get_owner(5), 1, policy), get_cell(1));
+  EXPECT_EQ(get_owner(0).received_call_count, 1);
+}
+
 TEST_F(CodedReadTest, DecodesOnceTheMemberThatItAskedIsLate) {
   TestMember& reader = get_owner(4);
   Runtime& runtime = reader.store.get_runtime();

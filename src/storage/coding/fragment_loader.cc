@@ -8,6 +8,9 @@ namespace {
 
 // How often a load that waits checks whether the members that it has asked are still responsive.
 constexpr auto kHedgeInterval = std::chrono::milliseconds(50);
+// A load waits this long for late members before it asks the slow slot, whose requests cannot be
+// cancelled, and would pile up there.
+constexpr auto kSlowSlotDelay = std::chrono::seconds(1);
 
 // Adds to `target` the lowest indexes of `source`, until it has `count`.
 void add_lowest_indexes(FragmentSet source, size_t count, FragmentSet& target) {
@@ -189,6 +192,7 @@ Task<Result<bool>> RecordLoad::gather_fragments(FragmentSet needed, bool asks_sl
   const auto notify_after = [&](Duration delay) {
     timer = runtime.start_timer(delay, [&] { progress.notify_all(); });
   };
+  const Time slow_slot_time = runtime.get_time() + kSlowSlotDelay;
   TaskScope requests;
   pending_.reset();  // An earlier call has cancelled the hedges that it did not need.
   while (!can_supply(needed)) {
@@ -200,6 +204,10 @@ Task<Result<bool>> RecordLoad::gather_fragments(FragmentSet needed, bool asks_sl
     if (chosen.none() && pending_.none()) co_return false;
     notify_after(kHedgeInterval);
     chosen &= ~pending_;
+    if (policy_.slow_slot && *policy_.slow_slot < descriptor_.get_fragment_count() &&
+        !asks_slow_members && (failed_ | absent_).none() && runtime.get_time() < slow_slot_time) {
+      chosen.reset(rotation_.get_fragment_index(*policy_.slow_slot));
+    }
     if (chosen.any() && pending_.any())
       loader_.context_.count_event("storage_hedged_fetches_total");
     pending_ |= chosen;
