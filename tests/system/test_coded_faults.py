@@ -413,15 +413,16 @@ def test_salvage_needs_space_only_for_a_members_fragments(start_coded_cluster, h
 def test_coded_rebuild_does_not_wait_for_a_silent_member(start_coded_cluster):
     """Three members have expanded each record, so its rebuild asks the silent one first."""
     cluster = start_coded_cluster("4+2", spare_count=1)
-    values = cluster.random.random((8192, 1024), np.float32)
+    # With this many planes, a row is one cell, so only three of its fragments have any bytes.
+    values = cluster.random.random((16384, 2, 256), np.float32)
     with cluster.container.open_epoch(1) as epoch:
-        array = epoch.require_array("field", values.shape, "f4", chunk_shape=(64, 1024))
-        for index, row in enumerate(values):
-            array[index] = row
+        array = epoch.require_array("field", values.shape, "f4", chunk_shape=(128, 2, 256))
+        for index in np.ndindex(values.shape[:2]):
+            array[index] = values[index]
     run_cli("container", "set", "ocean", "--retain-count", 1)
     with cluster.container.open_epoch(2) as epoch:
-        epoch.open_array("field")[:, :700] = values[:, :700]
-    wait_until(lambda: cluster.sum_counter("storage_expanded_records_total") >= 2.5 * 8192, 1)
+        epoch.open_array("field")[..., :175] = values[..., :175]
+    wait_until(lambda: cluster.sum_counter("storage_expanded_records_total") >= 2.5 * 32768, 1)
     pid = next(n["pid"] for n in read_report("cluster", "status")["nodes"] if n["role"] == "server")
     os.kill(pid, signal.SIGSTOP)
     try:
