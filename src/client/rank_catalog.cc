@@ -130,7 +130,7 @@ Task<Result<ObjectState>> RankCatalog::look_up_object(std::string_view name, boo
   ++session.server_wait_count;
   const absl::Cleanup end_lookup = [&] { --session.server_wait_count; };
   const CatalogVersion version{session.container->id, session.container->layout,
-                               cache.find_catalog_epoch(min_epoch), session.epoch};
+                               session.container->find_lookup_epoch(min_epoch), session.epoch};
   if (!needs_servers) {
     const auto listing = co_await context_.dispatcher.call(context_.catalogs.get_listing(version));
     CO_RETURN_IF_ERROR(listing);
@@ -185,7 +185,7 @@ Task<Status> RankCatalog::check_for_loss_markers(std::string name) {
 Task<Result<std::vector<ObjectInfo>>> RankCatalog::list_objects() {
   const EpochNumber min_epoch = rank_.epoch->container->observed_epoch;
   auto states = co_await list_committed_objects(
-      context_, *rank_.epoch, rank_.epoch->container->catalog.find_catalog_epoch(min_epoch));
+      context_, *rank_.epoch, rank_.epoch->container->find_lookup_epoch(min_epoch));
   CO_RETURN_IF_ERROR(states);
   co_return apply_undecided_changes(*std::move(states), min_epoch);
 }

@@ -35,7 +35,8 @@ bool is_retryable_join(const Status& status) {
 Task<Status> cache_catalog(const client::RankWriter& writer) {
   client::Context& context = writer.get_context();
   const client::ContainerState& container = *writer.get_session()->epoch->container;
-  client::CatalogVersion version{container.id, container.layout, container.get_catalog_epoch(),
+  client::CatalogVersion version{container.id, container.layout,
+                                 container.find_lookup_epoch(container.observed_epoch),
                                  writer.get_epoch()};
   if (container.catalog.has_complete_listing() &&
       container.catalog.find_object("", version.epoch)) {

@@ -57,8 +57,11 @@ struct ContainerState {
     if (info.has_accepted_loss()) has_accepted_loss = true;
     return observe_epoch(info.highest_committed_epoch(), info);
   }
-  // The lower bound of a lookup in the catalog of `observed_epoch`.
-  EpochNumber get_catalog_epoch() const { return catalog.find_catalog_epoch(observed_epoch); }
+  // The lower bound of a lookup in the catalog of `epoch`. An epoch that discards lost names
+  // changes the result without changing the catalog; see cluster/lost_names.h.
+  EpochNumber find_lookup_epoch(EpochNumber epoch) const {
+    return has_accepted_loss ? epoch : catalog.find_catalog_epoch(epoch);
+  }
 };
 
 // Whether `status` says that an epoch has not committed and never will.

@@ -263,8 +263,10 @@ std::set<uint64_t> ServerSessions::record_publications(const Changes& changes) {
     const Container* container = find_or_null(context_.state.get_containers(), id);
     if (!container) continue;
     const EpochNumber epoch = container->get_published_epoch();
-    const EpochNumber needed_epoch = std::max(catalogs_.get_catalog_epoch(id, epoch),
-                                              container->get_retention().get_newest_held_epoch());
+    const EpochNumber lookup_epoch =
+        container->get_info().has_accepted_loss() ? epoch : catalogs_.get_catalog_epoch(id, epoch);
+    const EpochNumber needed_epoch =
+        std::max(lookup_epoch, container->get_retention().get_newest_held_epoch());
     if (needed_epoch > std::exchange(containers_.at(id).published_epoch, epoch)) ids.insert(id);
   }
   return ids;
