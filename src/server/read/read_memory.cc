@@ -41,8 +41,7 @@ Task<Result<ReadMemory::Reservation>> ReadMemory::reserve_response(InboundConnec
   if (reservation.includes_work) {
     permits.push_back(co_await small_reads_.acquire_permit(cost.response_bytes + cost.work_bytes));
   } else {
-    const bool is_large = cost.response_bytes > budget_bytes_ / kOrdinaryResponsesPerBudget;
-    Pool& pool = is_large ? large_pool_ : ordinary_pool_;
+    Pool& pool = is_large(cost.response_bytes) ? large_pool_ : ordinary_pool_;
     const Semaphore::Permit turn = co_await connection.read_admission.acquire_permit();
     const bool is_slow = context_.runtime.get_time() < connection.slow_reader_end_time;
     for (Budget* const budget : std::array{&pool.slow_share, &pool.responses}) {
@@ -101,7 +100,7 @@ void ReadMemory::release_sent_responses(SendQueue& queue) {
   const size_t queued_bytes =
       queue.connection->is_closed() ? 0 : queue.connection->channel->get_queued_bytes();
   if (queued_bytes < std::exchange(queue.queued_bytes, queued_bytes) || queue.responses.empty()) {
-    queue.progress_time = context_.runtime.get_time();
+    queue.progress_time = queue.dequeue_time = context_.runtime.get_time();
   }
   while (!queue.responses.empty() &&
          queue.held_bytes - queue.responses.front().byte_count >= queued_bytes) {
@@ -163,7 +162,35 @@ void ReadMemory::poll_queues() {
   context_.runtime.get_metrics().set_gauge(gauge_name_, static_cast<double>(held_bytes));
   if (queues_.empty()) return poll_timer_.reset();
   close_stalled_connections();
+  close_excess_slow_connections();
   schedule_poll(has_progress ? kMinPollDelay : std::min(2 * poll_delay_, kMaxPollDelay));
+}
+
+bool ReadMemory::is_large(size_t response_bytes) const {
+  return response_bytes > budget_bytes_ / kOrdinaryResponsesPerBudget;
+}
+
+// A large response that finds no room among the slow ones could block all large reads for minutes.
+// Those that have moved stay connected, so some slow reader always advances.
+void ReadMemory::close_excess_slow_connections() {
+  const Duration timeout = context_.settings.suspect_timeout;
+  if (std::max(large_pool_.responses.memory.get_blocked_duration(),
+               large_values_.get_blocked_duration()) < timeout) {
+    return;
+  }
+  for (const auto& [id, queue] : queues_) {
+    const UnsentResponse& response = queue.responses.front();
+    if (response.is_slow || !is_large(response.byte_count) || queue.connection->is_closed() ||
+        context_.runtime.get_time() - queue.dequeue_time < timeout) {
+      continue;
+    }
+    context_.increment_metric("stalled_readers_closed_total");
+    queue.connection->channel->close(
+        make_error(ErrorCode::kUnavailable,
+                   "the reader receives a response of {} bytes too slowly, and other slow readers "
+                   "hold {} bytes",
+                   response.byte_count, slow_bytes_));
+  }
 }
 
 // On a congested link single connections stall for seconds, and closing them would add load. They

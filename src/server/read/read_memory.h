@@ -60,7 +60,8 @@ class ReadMemory {
     size_t held_bytes = 0;    // Of `responses`.
     size_t queued_bytes = 0;  // What the connection has queued at least, unless it made progress.
     Time progress_time;
-    Time check_time;  // Of `acknowledged_bytes`.
+    Time dequeue_time;  // The last progress that was not only in the kernel's buffer.
+    Time check_time;    // Of `acknowledged_bytes`.
     std::optional<uint64_t> acknowledged_bytes;
   };
   struct Budget {
@@ -83,7 +84,9 @@ class ReadMemory {
   void move_slow_responses(SendQueue& queue);
   void schedule_poll(Duration delay);
   void poll_queues();
+  bool is_large(size_t response_bytes) const;
   void close_stalled_connections();
+  void close_excess_slow_connections();
 
   ServerContext& context_;
   const size_t budget_bytes_;

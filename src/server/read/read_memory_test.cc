@@ -134,6 +134,16 @@ TEST_F(ReadMemoryTest, SlowReaderOfTheWholeBudgetDelaysNoOther) {
   EXPECT_EQ(get_metric(0, "stalled_readers_closed_total"), 0);
 }
 
+TEST_F(ReadMemoryTest, SlowReadersBeyondTheirBudgetAreDisconnectedButOneAdvances) {
+  const auto byte_count = static_cast<uint32_t>(Limits(settings).read_bytes);
+  const std::string region = encode_region({{0, byte_count}});
+  commit_chunk(region, generate_incompressible_bytes(byte_count));
+  add_slow_readers(4, make_chunk_read(region), byte_count / 15);  // Each needs 30 s.
+  EXPECT_LT(measure_longest_read(make_chunk_read(region)) / 1ms, 5000);
+  simulation.run_for(30s);
+  EXPECT_GE(slow_response_count_, 1);
+}
+
 // See journal/bugs/client/several-slow-readers-delay-large-reads.md.
 TEST_F(ReadMemoryTest, KnownIssueSeveralSlowReadersDelayNoLargeRead) {
   const auto byte_count = static_cast<uint32_t>(Limits(settings).read_bytes);
@@ -151,7 +161,6 @@ TEST_F(ReadMemoryTest, OrdinaryReadDoesNotWaitForTheMemoryOfLargeOnes) {
   add_slow_readers(20, make_chunk_read(region), byte_count);
   // It still waits for the link's scheduler, whose window two large replies hold for 0.6 s.
   EXPECT_LT(measure_longest_read(make_chunk_read(encode_region({{0, 20'000}}))) / 1ms, 3000);
-  EXPECT_EQ(get_metric(0, "stalled_readers_closed_total"), 0);
   EXPECT_LE(get_metric(0, "server_unsent_read_bytes"), 2.01 * Limits(settings).read_bytes);
 }
 
