@@ -36,7 +36,7 @@ A reader that receives slowly holds its response's memory for seconds, and the s
 | **that, a separate budget for responses above 4 MiB, and half of each budget for known slow readers** | Built. |
 
 These options were reasoned about, and only the last was measured. It can hold up to 128 MiB more with the default memory, but only if slow readers, large
-responses and ordinary ones all fill their budgets at once. Two slow readers of 64 MiB chunks still delay other reads above 4 MiB. Only a response that is read from the disk
+responses and ordinary ones all fill their budgets at once. Two slow readers of 64 MiB chunks still delay other reads above 4 MiB, until the second is disconnected. Only a response that is read from the disk
 as it is sent would end that, which needs another protocol.
 
 ## Waiting requests

@@ -174,8 +174,10 @@ bool ReadMemory::is_large(size_t response_bytes) const {
 // Those that have moved stay connected, so some slow reader always advances.
 void ReadMemory::close_excess_slow_connections() {
   const Duration timeout = context_.settings.suspect_timeout;
-  if (std::max(large_pool_.responses.memory.get_blocked_duration(),
-               large_values_.get_blocked_duration()) < timeout) {
+  // A fast reader too can need longer than heartbeat_interval, and then waits for `slow_share`.
+  if (std::max({large_pool_.responses.memory.get_blocked_duration(),
+                large_pool_.slow_share.memory.get_blocked_duration(),
+                large_values_.get_blocked_duration()}) < timeout) {
     return;
   }
   for (const auto& [id, queue] : queues_) {
