@@ -1,4 +1,6 @@
 // No step of the event loop may take long, at ten times the usual counts of records and segments.
+#include <gtest/gtest-spi.h>
+
 #include "simulated_runtime/step_watchdog.h"
 #include "storage/coding/test_coded_store.h"
 
@@ -98,6 +100,26 @@ TEST_F(ManySegmentsTest, NoStepIsLong) {
       }
     });
   }
+}
+
+// See journal/bugs/storage/long-history-has-long-steps.md.
+TEST_F(ManySegmentsTest, KnownIssueOneStepRemovesABoundedNumberOfSegments) {
+  commit_records([](uint32_t /*group*/) {
+    return std::vector<OwnedRecord>{{RecordKind::kEraseObject, kObject},
+                                    {RecordKind::kEraseObject, kDeletedObject}};
+  });
+  retain_last_epoch();
+  double segment_count = store_.get_metric("storage_segment_count");
+  double max_removed_count = 0;
+  ASSERT_TRUE(simulation_.run_until(
+      [&] {
+        const double count = store_.get_metric("storage_segment_count");
+        max_removed_count =
+            std::max(max_removed_count, std::exchange(segment_count, count) - count);
+        return count <= 1;
+      },
+      1h));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_removed_count, 1024), "max_removed_count");
 }
 
 using ManyRecordsTest = CodedStoreTest;

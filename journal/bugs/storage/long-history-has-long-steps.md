@@ -7,4 +7,4 @@ Status: open
   0.12 to 0.28 s, against 1.3 to 1.5 s before. That is below `suspect_timeout`, but a history of 56,000 segments would exceed it.
 - **Cause:** a cursor opens all of a replica's segments in one step. The end of an analysis checks, and a compaction removes, every replica's reference to each segment in one step.
 - **Why it stays:** the last two decide what may be freed, and rely on a table that does not change meanwhile. A yield there needs a revalidation, for which there was no time.
-- **Test:** that variable shows it. It takes over half a minute and measures real time, so it is no expected failure.
+- **Expected to fail:** `ManySegmentsTest.KnownIssueOneStepRemovesABoundedNumberOfSegments`, which counts the segments that the end of an analysis removes in one step.
