@@ -184,7 +184,7 @@ TEST_F(DiskDamageTest, StartFailsIfNoManifestIsReadable) {
   EXPECT_TRUE(disk_.capture_image().contains(kSegmentName));
 }
 
-// See journal/bugs/losses/damage-discards-committed-data.md.
+// See journal/bugs/losses/damaged-manifests-lose-a-copy.md.
 TEST_F(DiskDamageTest, KnownIssueRewrittenRecordsOutliveDamageToBothManifests) {
   install_epoch();
   ASSERT_TRUE(store_.import_replica(store_, kReplica, 0).is_ok());

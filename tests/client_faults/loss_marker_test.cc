@@ -5,8 +5,8 @@
 namespace epochstore::client {
 namespace {
 
-// See journal/bugs/losses/deletion-leaves-loss-markers.md. The first epoch has the markers of a
-// declaration after a loss, in a container that lacks `has_accepted_loss`.
+// See journal/bugs/losses/earlier-acceptance-leaves-loss-markers.md. The first epoch has the
+// markers of a declaration after a loss, in a container that lacks `has_accepted_loss`.
 TEST_F(ClientFaultsTest, KnownIssueDeletionEndsALossThatAnEarlierReleaseAccepted) {
   start_cluster(3);
   const auto commit_field = [&](EpochNumber epoch, uint64_t length) {
