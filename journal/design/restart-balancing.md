@@ -26,7 +26,7 @@ Slow servers have two to five times those costs. The smallest window and request
 | before | 12.5; 0 | | 28.7; 0.16 | 22.4; 0.42 | 66.8; 0.71 |
 | idle members take chunks from the longest queue, as hedges | 12.0; 0.02 | | 22.4; 0.29 | 21.9; 0.47 | 54.0; 0.85 |
 | and early moves, by the rates that the client measures (dropped) | 14.9; 0.19 | 18.9; 0.45 | 26.6; 0.63 | 24.0; 0.62 | |
-| **early moves by the rates that servers state,** no decoding on slow servers, and `slow_slot` | 12.0; 0.02 | 14.4; 0.18 | 17.2; 0.30 | 22.6; 0.44 | 39.6; 0.65 |
+| early moves by the rates that servers state, no decoding on slow servers, and `slow_slot` | 12.0; 0.02 | 14.4; 0.18 | 17.2; 0.30 | 22.6; 0.44 | 39.6; 0.65 |
 
 The last row's three changes were not measured apart, and it had a threshold of two thirds of the median rate. Three copies with six slow servers took 12.8 s before, and 13.2 s with the second row.
 
@@ -60,7 +60,19 @@ These changes followed together, and cut the first row of the real processes fro
 - A slow member does not count as a source, and a decoder asks `slow_slot` only after 1 s.
 - An owner's request is abandoned after 30 s instead of 5, since that sends its whole queue to decoders.
 
-The simulated table predates them.
+The simulated table predates them. One run each, on the same 400 machines, of which two client hosts were short of CPU:
+
+| Restart, s | 100 fields | 5 fields | Three copies |
+|---|---|---|---|
+| 0.9.0 | 33.0 | | 14.2 |
+| with these changes | 33.9; 21.2 without those two hosts | 19.8 | 14.3 |
+| and small queued items never move | 46.2 | | |
+| **and large items too move only to idle members** | | 17.9, with 15% less server CPU | |
+
+**Early moves are therefore deleted;** commit 963bd3ba has them. Without them, the first row of the real processes takes 18.6 s. The rule that a backlog above `lag_timeout` always moves came after these runs.
+
+**The target of 14 s is missed.** With 100 fields, the links carried 2 to 7 GB/s in the first 4 s, while the servers were cold, and then 8.5 to 9 of their 10 until 12 s. The next 6 s went to the slow servers' last 5 GB,
+for which the others exchanged up to 1.5 GB/s in small requests. A restart with a rack down was not run on these machines.
 
 ## What failed
 

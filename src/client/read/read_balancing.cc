@@ -17,9 +17,6 @@ constexpr int kIdleDelayFactor = 2;
 constexpr int kStuckDelayFactor = 4;
 // A server is slow if its stated rate is below this share of the median.
 constexpr double kSlowRateShare = 0.6;
-// Decoding takes k requests between servers, so a smaller item costs them about 20 times as much
-// as at its owner. Such items leave only a slow owner, and only for idle members.
-constexpr size_t kMinEarlyMoveBytes = size_t{32} << 10;
 // One balancing step shortens the longest backlog by this fraction. Its owner keeps the rest, most
 // of which it may deliver before the decoding members have room again.
 constexpr int kBalancingStepCount = 4;
@@ -265,8 +262,9 @@ void ReadScheduler::schedule_balancing() {
   });
 }
 
-// In most of a restart every server has a long backlog, and an agent has 400,000 items. Only slow
-// servers, and those in a group whose other members have no queues, are worth a visit then.
+// In most of a restart every server has a long backlog, and an agent has 400,000 items. Only owners
+// in a group whose other members have no queues are worth a visit. Decoding a small item costs 20
+// times its read, so an owner that states a normal rate keeps a short backlog.
 std::vector<ReadScheduler::Backlog> ReadScheduler::list_backlogs() {
   const Time now = runtime_.get_time();
   std::vector<uint8_t> has_queue;
@@ -288,9 +286,13 @@ std::vector<ReadScheduler::Backlog> ReadScheduler::list_backlogs() {
   std::vector<Backlog> backlogs;
   for (ServerId server(0); server.value < servers_.size(); ++server.value) {
     const Queue& queue = servers_[server.value].queue;
-    if (has_queue[server.value] && !queue.window.is_open() &&
-        (has_idle_group[server.value] || is_slow(server, now))) {
-      backlogs.push_back({queue.get_backlog(now), server});
+    if (!has_queue[server.value] || !has_idle_group[server.value] || queue.window.is_open()) {
+      continue;
+    }
+    // A slow owner can throttle its readers, and thereby all other servers, to its own rate.
+    const Duration backlog = queue.get_backlog(now);
+    if (is_slow(server, now) || !has_stated_rate(server, now) || backlog > settings_.lag_timeout) {
+      backlogs.push_back({backlog, server});
     }
   }
   std::ranges::sort(backlogs, std::greater(), &Backlog::duration);
@@ -310,7 +312,7 @@ void ReadScheduler::balance_owners() {
   for (auto& [route, hedge] : hedges) {
     runtime_.get_metrics().increment("client_read_stolen_items_total",
                                      static_cast<double>(hedge.items.size()));
-    send_request(route, std::move(hedge.items), hedge.kind);
+    send_request(route, std::move(hedge.items), RequestKind::kHedge);
   }
 }
 
@@ -325,19 +327,9 @@ bool ReadScheduler::move_cells(Backlog backlog, Duration target_duration, Hedges
           (1.0 * target_duration / backlog.duration) -
       static_cast<double>(queue.window.get_transit_bytes());
   const Duration max_delay = queue.get_delay(now) / kIdleDelayFactor;
-  const bool has_large_items = queue.average_item_bytes >= kMinEarlyMoveBytes;
-  if (!has_large_items && has_stated_rate(owner.server, now) && !is_slow(owner.server, now)) {
-    return false;
-  }
-  const auto is_faster = [&](ServerId member) {
-    return has_large_items && is_slow(owner.server, now) && has_stated_rate(member, now);
-  };
   // A slow member gains nothing if it supplies a fragment for another one.
   const auto can_decode = [&](ServerId member) {
-    if (member == owner.server || is_slow(member, now)) return false;
-    if (!is_faster(member)) return is_idle(member, max_delay, now);
-    return is_prompt(member, Duration::max(), now) &&
-           servers_[member.value].queue.get_backlog(now) <= backlog.duration / kIdleDelayFactor;
+    return member != owner.server && !is_slow(member, now) && is_idle(member, max_delay, now);
   };
   boost::unordered_flat_map<uint32_t, bool> is_group_idle;
   bool has_idle_group = false;
@@ -368,9 +360,7 @@ bool ReadScheduler::move_cells(Backlog backlog, Duration target_duration, Hedges
                                                    : target.window.get_request_bytes())))) {
         break;
       }
-      if (hedge == nullptr && is_faster(*server)) {
-        hedges[route].kind = RequestKind::kOrdinary;
-      } else if (hedge == nullptr && next_probe_time_) {
+      if (hedge == nullptr && next_probe_time_) {
         if (now < next_probe_time_) break;
         delay_next_probe();
       }

@@ -330,7 +330,6 @@ void ReadScheduler::send_request(Route route, Items items, RequestKind kind) {
     request->cost += item->get_cost();
   }
   Queue& queue = get_queue(route);
-  queue.average_item_bytes = request->cost / request->items.size();
   request->ticket = queue.window.add_request(byte_count);
   request->position = queue.send_times.insert(queue.send_times.end(), request->send_time);
   request->inbound_bytes = request->cost;

@@ -66,7 +66,6 @@ class ReadScheduler {
     CyclicQueue<ItemPointer> own_items;
     CyclicQueue<ItemPointer> stealable_items;  // Like `own_items`, but the oldest is first.
     size_t queued_bytes = 0;                   // The window cost of `own_items`.
-    size_t average_item_bytes = 0;             // Of the last request.
     ReadWindow window;
     std::list<Time> send_times;   // Of the requests in `window`, oldest first.
     int stuck_request_count = 0;  // See Request::is_stuck.
@@ -105,7 +104,6 @@ class ReadScheduler {
   struct Hedge {
     Items items;
     size_t byte_count = 0;  // Their window cost, if they come from a queue.
-    RequestKind kind = RequestKind::kHedge;
   };
   using Hedges = std::map<Route, Hedge>;
 
