@@ -44,6 +44,21 @@ All changes together ran on 100 machines with 8+2 and 5 s between checkpoints, o
 
 The two longest followed the backlog's bound, which has [since been refined](skipped-members.md#the-backlog). Their tails were one server that received writes at 13 MB/s and 95% CPU.
 
+## At full size
+
+On 400 machines, healthy checkpoints took 15.6 to 16.6 s. The goal with a fault, 22 s and a commit of 2 s, **is met only in part.** The second column adds a rule that was not kept:
+all servers pause their background fetches while a seal is older than 0.3 s, for at most 10 s in a row and half of the time. Each column is one run.
+
+| Seconds of the checkpoint, and of its commit | As built | With the pause |
+|---|---|---|
+| a rack fails | 18.5 (0.9) | 25.7 (8.3), before any rebuild |
+| it is rebuilt | 32.5 (10.5), 37.1 (2.4) | 28.3 (1.4), 39.4 (1.9) |
+| a rack is cut off | 21.7 (5.2) | 38.2 (7.9) |
+
+The commit of 10.5 s probably waited for the catch-up of one server, which was at 100% CPU and yet received nearly nothing. No writer waited for it any more, so nothing limited
+the rebuild's requests for its fragments. The pause was meant for that case, and the rebuild's commits were short with it. But more machines were starved in that run, so it shows no clear gain.
+Servers that received only writes, at 3 to 14 MB/s, set the other tails. In the second run, the leader also reported an excess backlog for a server that was cut off; that was not examined.
+
 ## What failed
 
 | Attempt | Result |
