@@ -57,9 +57,9 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [A coded restart waits for its slowest servers, and repeats its requests under overload](client/coded-restart-waits-for-slow-servers.md) |
+| open | [A coded restart waited for its slowest servers, and repeated its requests under overload](client/coded-restart-waits-for-slow-servers.md) |
 | open | [A failed allocation inside a call aborted the process](client/failed-allocation-aborts-process.md) |
-| open | [A slow reader of large chunks delays other readers, or is disconnected until it fails](client/slow-reader-delays-others.md) |
+| open | [Several slow readers of very large chunks delay other readers](client/several-slow-readers-delay-large-reads.md) |
 | limit | [`require_array` failed in a checkpoint that a server outage had aborted](client/aborted-checkpoint-stops-model.md) |
 | limit | [The backlog can exhaust a hidden cgroup that another container shares](client/backlog-ignores-hidden-sibling.md) |
 | limit | [gfortran copies a component section, which can overflow the stack](client/fortran-copies-component-section.md) |
@@ -68,6 +68,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [An aborted checkpoint waited for `unreachable_timeout` per object](client/aborted-checkpoint-waits-per-object.md) |
 | fixed | [The backlog got a model killed in a Linux container](client/backlog-exceeds-hidden-limit.md) |
 | fixed | [The backlog ignored memory peaks that the job had already reached](client/backlog-ignores-peaks.md) |
+| fixed | [The search for movable cells saturated an agent's thread](client/balancing-saturates-the-agent.md) |
 | fixed | [A signal or a second thread committed part of one call](client/call-commits-in-part.md) |
 | fixed | [In an outage, `open_array` of a client's own array stopped the model](client/catalog-change-hides-own-array.md) |
 | fixed | [A signal handler or a second thread crashed a checkpointer](client/checkpointer-reentrancy-crash.md) |
@@ -98,6 +99,8 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [`copy.copy` of a container failed](client/shallow-copy-of-container-fails.md) |
 | fixed | [A short silence aborted a checkpoint that was older than `unreachable_timeout`](client/short-outage-aborts-long-checkpoint.md) |
 | fixed | [A rollback ignored a signal while its servers were unreachable](client/signal-reaches-one-thread.md) |
+| fixed | [A coded read timed out if one decoding took longer than `unreachable_timeout`](client/slow-decoding-times-out.md) |
+| fixed | [A slow reader of large chunks delayed other readers, or was disconnected until it failed](client/slow-reader-delays-others.md) |
 | fixed | [A reader's own suspension counts toward `unreachable_timeout`](client/suspension-counts-toward-read-timeout.md) |
 | fixed | [`EPOCHSTORE_ENCRYPT_LOOPBACK=true` sends plain text, and an abort reason reaches the terminal unescaped](client/unchecked-setting-and-abort-reason.md) |
 | fixed | [`update(tqdm(iterator))` stored only one pair](client/update-drops-pairs-of-wrapped-iterator.md) |
@@ -147,6 +150,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 |---|---|
 | open | [If most ranks are restarted, a paused one costs `stall_timeout`](coordinators/restarted-majority-hides-paused-rank.md) |
 | limit | [An inherited commit blocked readers while a drive hung](coordinators/inherited-commit-blocks-readers.md) |
+| fixed | [Epochs that could not commit delayed other jobs by a minute](coordinators/blocked-epochs-hold-seal-slots.md) |
 | fixed | [Epochs behind a paused writer delay the commits of other containers](coordinators/blocked-epochs-take-seal-slots.md) |
 | fixed | [A command reported a missing leader while servers were down](coordinators/command-timeout-blames-coordinators.md) |
 | fixed | [A directive or report above the frame limit locked out every server](coordinators/control-messages-exceed-frame-limit.md) |
@@ -154,6 +158,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [An empty epoch blocked readers after unnoticed drive failures](coordinators/empty-commit-on-failed-drives.md) |
 | fixed | [A rollback without force stopped a live run after a resumed owner had ended](coordinators/ended-owner-unprotects-live-run.md) |
 | fixed | [A rename that failed for lack of space lost a coordinator's log](coordinators/failed-rename-loses-coordinator-log.md) |
+| fixed | [A failover took containers times servers](coordinators/failover-describes-every-container.md) |
 | fixed | [A follower that stalls repeatedly suspends all writers' timeouts](coordinators/flapping-follower-suspends-writer-timeout.md) |
 | fixed | [The first version of the roster and of the salvaged pins had six gaps](coordinators/gaps-of-rosters-and-salvaged-pins.md) |
 | fixed | [A paused coordinator aborted an epoch with a short stall_timeout](coordinators/gateway-failover-exceeds-stall-timeout.md) |
@@ -172,9 +177,11 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [A queued epoch counted a copy on a failed drive](coordinators/queued-epoch-counts-failed-drive.md) |
 | fixed | [`node remove` skipped the drain directly after an election](coordinators/removal-after-election-skips-drain.md) |
 | fixed | [A replaced coordinator runs again once its host has the newest config](coordinators/replaced-coordinator-returns-with-new-config.md) |
+| fixed | [Thousands of ready connections delayed Raft's messages by several steps](coordinators/reports-delay-raft-messages.md) |
 | fixed | [A partition during a removal or a replacement of coordinators left two leaders](coordinators/resize-leaves-two-leaders.md) |
 | fixed | [One restarted rank disabled `writer_timeout`](coordinators/restarted-rank-disables-writer-timeout.md) |
 | fixed | [A live owner was fenced without force after a pause](coordinators/resumed-owner-is-fenced.md) |
+| fixed | [Each commit cost the leader retained epochs times servers](coordinators/retained-epochs-slow-the-leader.md) |
 | fixed | [A saturated leader suspects a few live servers](coordinators/saturated-leader-suspects-live-servers.md) |
 | fixed | [Short timeouts aborted the epochs of live ranks](coordinators/short-timeouts-abort-live-ranks.md) |
 | fixed | [A sole coordinator drops a damaged last log entry](coordinators/sole-coordinator-drops-damaged-last-entry.md) |
@@ -297,6 +304,9 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [After a forced `rebuild-log`, servers returned a commit that a restore had lost](log-recovery/forced-rebuild-serves-lost-commit.md) |
 | fixed | [The hold after a restart aborted every checkpoint of a container with a quota](log-recovery/hold-exhausts-quota.md) |
 | fixed | [Two hung drives blocked `snapshot create` although other failure domains worked](log-recovery/hung-witnesses-block-named-snapshot.md) |
+| fixed | [A server whose addition a majority restart had lost could not return](log-recovery/lost-addition-locks-server-out.md) |
+| fixed | [A running client never committed again after the log had lost a layout](log-recovery/lost-layout-stops-running-client.md) |
+| fixed | [A majority restart that lost a replica move stranded committed data](log-recovery/lost-move-strands-committed-data.md) |
 | fixed | [A server with a lost revision was told to discard committed data](log-recovery/lost-revision-strands-server.md) |
 | fixed | [A majority restart gave out the number of an aborted epoch again](log-recovery/majority-restart-reuses-aborted-epoch.md) |
 | fixed | [A new leader held its answers about a commit that had returned](log-recovery/new-leader-forgets-published-commit.md) |
@@ -326,10 +336,10 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [A salvage ignores the only intact copy on a disk from before an accepted loss](losses/salvage-ignores-earlier-disk.md) |
-| open | [A salvage reports a loss although a member has the intact record](losses/salvage-withholds-indexed-record.md) |
+| open | [A full server has segments without an index copy](losses/full-server-lacks-index-copies.md) |
 | limit | [A rollback or discard after a loss left records under names that it did not know](losses/unnamed-records-remain.md) |
 | fixed | [A verification kept reading after its caller had disconnected](losses/abandoned-verification-continues.md) |
+| fixed | [`loss accept` counted a coded member that did not answer as marked](losses/acceptance-counts-silent-member-as-marked.md) |
 | fixed | [`loss accept` failed directly after the status had reported the loss](losses/acceptance-precedes-other-reports.md) |
 | fixed | [`loss accept` left members of a coded group unmarked, and `--omit-lost` failed](losses/accepted-loss-misses-coded-members.md) |
 | fixed | [Damage in different aggregated epochs is declared lost](losses/aggregated-epochs-declared-lost.md) |
@@ -355,16 +365,20 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | fixed | [After `loss accept`, declaring a name marked new data as lost](losses/loss-marker-covers-new-data.md) |
 | fixed | [After two losses, a relaunch loaded step 1 instead of step 19](losses/lost-attributes-skip-checkpoints.md) |
 | fixed | [After `loss accept`, lost data read as zeros or as absent](losses/lost-data-reads-as-absent.md) |
+| fixed | [The `loss accept` of 0.9.0 let a returning disk undo it, also after the finalization](losses/old-command-accepts-loss-without-count.md) |
 | fixed | [A peer's read error marked intact coded replicas as damaged](losses/peer-read-error-flags-intact-replicas.md) |
 | fixed | [A restart discarded intact epochs after `loss accept` of recovered data](losses/recovered-loss-keeps-snapshot.md) |
 | fixed | [A run that started before a restart choice ended it](losses/restart-choice-ended-by-earlier-run.md) |
 | fixed | [After `loss discard`, a restart loaded a checkpoint without the lost objects](losses/restart-loads-epoch-of-discard.md) |
 | fixed | [A disk that returned after `loss accept` put lost objects into later epochs](losses/returning-disk-undoes-accepted-loss.md) |
 | fixed | [A running unmodified model ended a restart choice](losses/running-model-ends-restart-choice.md) |
+| fixed | [A salvage ignored the only intact copy on a disk from before an accepted loss](losses/salvage-ignores-earlier-disk.md) |
 | fixed | [The salvage of a finely written chunk blocked its servers](losses/salvage-of-strided-chunk-blocks-servers.md) |
 | fixed | [The pause after a failed salvage also delayed transfers](losses/salvage-pause-delays-transfer.md) |
 | fixed | [After a salvage, punched elements read as lost again](losses/salvage-restores-punched-loss.md) |
+| fixed | [A salvage reported a loss although a member had the intact record](losses/salvage-withholds-indexed-record.md) |
 | fixed | [An epoch that waited during `loss accept` made lost elements read as zeros](losses/seal-verdict-outlives-loss.md) |
+| fixed | [After one accepted loss, a coded group never reported the loss of three disks](losses/second-coded-loss-is-never-reported.md) |
 | fixed | [After a second loss, tables that a later, intact epoch created read as lost](losses/second-loss-marks-later-names.md) |
 | fixed | [A second loss sent a restart back before the first loss](losses/second-loss-revives-lost-names.md) |
 | fixed | [A run that had lost two epochs was not fenced by its successor](losses/second-lost-epoch-is-not-fenced.md) |
@@ -419,9 +433,11 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
+| open | [An old disk during a removal of coordinators can lose a pin](pins/old-disk-during-removal-loses-pin.md) |
 | fixed | [An outage of the servers released the epochs of an age rule](pins/age-rules-count-server-outage.md) |
 | fixed | [A leader change widened an age rule's interval](pins/age-rules-omit-idle-time.md) |
 | fixed | [A variable of a dataset that a Dask task opened lost its pin](pins/dask-task-variable-loses-pin.md) |
+| fixed | [A container could be deleted while an absent coordinator had the only copy of its pin](pins/deletion-ignores-lost-pin.md) |
 | fixed | [Without coordinators, a Python exit waited 10 s per snapshot](pins/exit-waits-per-snapshot.md) |
 | fixed | [An interrupted acquire_snapshot() left a pin after a normal exit](pins/interrupted-acquisition-leaks-pin.md) |
 | fixed | [An interrupted open kept its caller's variables](pins/interrupted-open-keeps-caller-pin.md) |
@@ -446,11 +462,12 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [Rebuilds, drains and catch-ups take the links from checkpoints](replication/background-traffic-slows-checkpoints.md) |
-| open | [A coded rebuild crawls beside a silent member, or never ends for a large record](replication/coded-rebuild-crawls.md) |
+| fixed | [Rebuilds, drains and catch-ups took the links from checkpoints](replication/background-traffic-slows-checkpoints.md) |
+| fixed | [A coded full transfer waited forever for a cancelled hedge](replication/cancelled-hedge-blocks-transfer.md) |
 | fixed | [A replica stayed behind while its transfers outlasted the digest history](replication/catch-up-outlasts-digest-history.md) |
 | fixed | [A replica certified an epoch before its backlog was durable](replication/certificate-precedes-durable-backlog.md) |
 | fixed | [After a clock jump, a stuck third copy left the cluster "healthy"](replication/clock-jump-hides-missing-copy.md) |
+| fixed | [A coded rebuild crawled beside a silent member, or never ended for a large record](replication/coded-rebuild-crawls.md) |
 | fixed | [An epoch committed with both copies in one failure domain](replication/copies-in-one-failure-domain.md) |
 | fixed | [An incremental checkpoint reported three copies of data that had two](replication/copy-count-ignores-earlier-epochs.md) |
 | fixed | [Holes that preceded the manifest damaged all replicas after a restart](replication/early-holes-damage-replicas.md) |
@@ -476,6 +493,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | open | [Deleting a container freed nothing once the manifest had outgrown its files](space/manifest-blocks-deletion-on-full-disk.md) |
 | open | [A modified client bypasses its quota](space/modified-client-bypasses-quota.md) |
 | open | [Checkpoints that fit abort with `no_space`, and a policy that cannot fit is granted](space/planned-space-does-not-suffice.md) |
+| fixed | [A coded checkpoint of latitude bands stored three bytes per byte](space/coded-bands-store-three-times.md) |
 | fixed | [A coordinator exits on a full drive and cannot start](space/coordinator-exits-on-full-drive.md) |
 | fixed | [Coordinators still exited on full drives](space/coordinator-reserve-is-exhausted.md) |
 | fixed | [Object declarations bypassed the quota](space/declarations-bypass-quota.md) |
@@ -499,14 +517,19 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 |---|---|
 | open | [A coded checkpoint of latitude bands stores up to 3.1 bytes per byte](storage/bands-defeat-the-code.md) |
 | open | [The history of one chunk blocked or crashed all its replicas](storage/chunk-history-blocks-event-loop.md) |
-| open | [One read, rebuild, deletion or commit blocks an event loop for seconds](storage/long-steps-block-event-loops.md) |
+| open | [Steps that are linear in a long history exceed 100 ms](storage/long-history-has-long-steps.md) |
 | open | [Servers take up to 2.7 times their memory budget](storage/servers-exceed-memory-budget.md) |
+| fixed | [A coded rebuild blocked its sources for up to a minute](storage/coded-transfer-blocks-sources.md) |
 | fixed | [`open_array` brought a deleted array back as zeros](storage/deleted-array-reappears.md) |
+| fixed | [Deleting one array of a long history blocked all servers](storage/deletion-in-long-history-blocks-servers.md) |
 | fixed | [Key lookups aborted servers once the segment locator was full](storage/locator-queues-segment-twice.md) |
 | fixed | [A data directory's lock ended before a killed node's writes](storage/lock-ends-before-pending-write.md) |
+| fixed | [One read, rebuild, deletion or commit blocked an event loop for seconds](storage/long-steps-block-event-loops.md) |
 | fixed | [A read through a boolean mask delayed other containers' commits by over 20 s](storage/masked-read-blocks-servers.md) |
 | fixed | [Reading old rows among 56,000 segments exceeded the memory budget](storage/old-rows-exceed-memory-budget.md) |
+| fixed | [The read-ahead made members decode a dead server's fragments twice](storage/read-ahead-kept-cache-small.md) |
 | fixed | [Retained epochs that clear an array blocked all its servers](storage/retained-clears-block-all-servers.md) |
+| fixed | [Reads of a strided coded record blocked the servers](storage/strided-coded-read-blocks-servers.md) |
 | fixed | [Shrinks that do not contain each other made a read cubic](storage/unnested-shrinks-block-reads.md) |
 
 ## upgrades
