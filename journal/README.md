@@ -16,6 +16,7 @@ entry, or a part of it.
 |---|---|---|
 | [commit-protocol](design/commit-protocol.md) | one log entry and a digest proof decide an epoch | |
 | [where-the-time-goes](measurements/where-the-time-goes.md) | the main job on 400 machines, phase by phase, against its limit | |
+| [faults-and-restart](measurements/faults-and-restart.md) | the same under faults and in the restart, for 0.9.0 and 0.10.0 | |
 | [final-comparison](measurements/final-comparison.md) | 0.9.0 against 0.8.0, the first version and Ceph | |
 | [compressed-year](measurements/compressed-year.md) | 35,040 checkpoints through a rack's loss, growth and an upgrade | |
 | [commit-time](measurements/commit-time.md) | where a commit's time goes on one machine | |
@@ -41,6 +42,7 @@ entry, or a part of it.
 |---|---|---|
 | [leader-overload](design/leader-overload.md) | counts instead of scans, bounded steps, and a queue of seals for many jobs | |
 | [commit-cost](design/commit-cost.md) | seals on the written groups only, postponed directives, and reports with exceptions | |
+| [sending-only-changes](design/sending-only-changes.md) | directives and reports omit what has not changed | |
 | [scale-targets](measurements/scale-targets.md) | the ten targets for many jobs, servers, segments and arrays, and what bounds the two misses | |
 | [consensus-library](design/consensus-library.md) | libraft, and its workarounds | the recovery rule, by [coordinator-recovery](design/coordinator-recovery.md) |
 | [coordinator-recovery](design/coordinator-recovery.md) | recovery with a coordinator missing, and replacement | |
@@ -50,6 +52,7 @@ entry, or a part of it.
 | [roster-in-the-log](design/roster-in-the-log.md) | one leader through a resize or a replacement | |
 | [salvaged-pins](design/salvaged-pins.md) | keeping a pin that only an absent coordinator knows | |
 | [rejoin-after-lost-revisions](design/rejoin-after-lost-revisions.md) | a server with lost revisions keeps its data | |
+| [removals-count-recorded-members](design/removals-count-recorded-members.md) | a removal counts only copies that no restart can lose | |
 | [blocked-histories](design/blocked-histories.md) | completing a forced rebuild of the log | |
 | [log-migration](design/log-migration.md) | old log formats in a frozen copy of the state machine | |
 | [coordinator-liveness](design/coordinator-liveness.md) | three ways in which the coordinators stalled | the leader's handover, by [control-plane](design/control-plane.md) |
@@ -81,6 +84,7 @@ entry, or a part of it.
 | [slow-servers](design/slow-servers.md) | the leader decides which server writers skip | verdicts once most servers have finished, by [checkpoint-tail](design/checkpoint-tail.md) |
 | [checkpoint-tail](design/checkpoint-tail.md) | early verdicts, late skipping, and commits without optional repairs | |
 | [skipped-members](design/skipped-members.md) | the leader states the one member that a group gives up | |
+| [background-traffic](design/background-traffic.md) | what rebuilds and catch-ups may take from checkpoints | |
 | [write-progress](design/write-progress.md) | what counts as progress of a write or read | |
 | [relayed-writes](design/relayed-writes.md) | three copies from the client, or one that a server relays | the choice by a setting alone, by [link-scheduler](design/link-scheduler.md) |
 | [own-link-limit](design/own-link-limit.md) | how a host finds out that it should send one copy | |
@@ -106,6 +110,7 @@ entry, or a part of it.
 | [small-records](design/small-records.md) | packing small batches | |
 | [aggregation](design/aggregation.md) | freeing old versions: deletion, holes and compaction | |
 | [coded-storage](design/coded-storage.md) | fragments in segments, the stored slot, and expansion | |
+| [rotated-cells](design/rotated-cells.md) | a cell layout that gives every decomposition the gain of a code | |
 | [coded-repair](design/coded-repair.md) | lost batches, damage, verification and the cost of a rebuild in coded groups | |
 | [erasing-records](design/erasing-records.md) | range tombstones and punches at scale | |
 | [object-ids](design/object-ids.md) | colliding ids, and their migration | |
@@ -115,6 +120,7 @@ entry, or a part of it.
 | [quotas](design/quotas.md) | what a container's quota counts, and where it is checked | |
 | [failed-disks](design/failed-disks.md) | a failed disk under a running server | |
 | [salvage](design/salvage.md) | repair without an intact replica, and lost data | |
+| [salvage-suppliers](design/salvage-suppliers.md) | copies that supply records, but decide nothing | |
 | [name-digest](design/name-digest.md) | proving that a loss hides no name, and spares a later one | |
 | [salvage](design/salvage.md) | repair without an intact replica, and lost data | most gaps, by [index-copies](design/index-copies.md) |
 | [accepted-loss-count](design/accepted-loss-count.md) | replacing a replica that has missed the acceptance of a loss | |
@@ -129,6 +135,8 @@ entry, or a part of it.
 | [restart-reads](design/restart-reads.md) | an even load and compressed replies in a restart | |
 | [restart-copies](design/restart-copies.md) | stored blocks from the disk to the caller, with one hash | |
 | [coded-reads](design/coded-reads.md) | cell reads, and degraded reads that slow no other server | |
+| [restart-balancing](design/restart-balancing.md) | moving a restart's work away from slow servers | |
+| [restart-server-cost](design/restart-server-cost.md) | a server's cost in a coded restart | |
 | [coded-read-ahead](design/coded-read-ahead.md) | a coded restart reads spans of small fragments, and keeps each until it is read | |
 | [read-connections](design/read-connections.md) | the read p99 beside a checkpoint is the handshake of a new connection | |
 | [mount](design/mount.md) | a virtual NetCDF-4 file on FUSE | |

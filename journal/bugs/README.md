@@ -337,6 +337,8 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | Status | Bug |
 |---|---|
 | open | [A full server has segments without an index copy](losses/full-server-lacks-index-copies.md) |
+| limit | [Damage to both manifests, or to a batch table, loses intact records of that server](losses/damaged-manifests-lose-a-copy.md) |
+| limit | [After a loss that an early release accepted, a deletion leaves loss markers](losses/earlier-acceptance-leaves-loss-markers.md) |
 | limit | [A rollback or discard after a loss left records under names that it did not know](losses/unnamed-records-remain.md) |
 | fixed | [A verification kept reading after its caller had disconnected](losses/abandoned-verification-continues.md) |
 | fixed | [`loss accept` counted a coded member that did not answer as marked](losses/acceptance-counts-silent-member-as-marked.md) |
@@ -515,7 +517,6 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 
 | Status | Bug |
 |---|---|
-| open | [A coded checkpoint of latitude bands stores up to 3.1 bytes per byte](storage/bands-defeat-the-code.md) |
 | open | [The history of one chunk blocked or crashed all its replicas](storage/chunk-history-blocks-event-loop.md) |
 | open | [Steps that are linear in a long history exceed 100 ms](storage/long-history-has-long-steps.md) |
 | open | [Servers take up to 2.7 times their memory budget](storage/servers-exceed-memory-budget.md) |
