@@ -294,6 +294,8 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | Status | Bug |
 |---|---|
 | open | [A program can open an aborted number again while the only coordinator with that abort is absent](log-recovery/explicit-number-reopens-lost-abort.md) |
+| open | [A lost `node add` of a server that has not started cannot be repeated](log-recovery/lost-addition-cannot-be-repeated.md) |
+| open | [Servers that still have a lost layout abort an epoch of a new one](log-recovery/lost-layout-aborts-epoch.md) |
 | fixed | [A cut-off server reports a retained epoch as released](log-recovery/cut-off-server-reports-lost-release.md) |
 | fixed | [A cut-off server served a lost commit under a reused epoch number](log-recovery/cut-off-server-serves-lost-commit.md) |
 | fixed | [After `rebuild-log`, a repeated export cannot restore a missing manifest](log-recovery/export-after-rebuild-needs-manifest.md) |

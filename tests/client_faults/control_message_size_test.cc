@@ -60,8 +60,31 @@ TEST_F(ControlMessageSizeTest, RegistrationsWithManyContainersSpreadOverLogEntri
   create_containers(4100, /*name_bytes=*/4);
   coordinator_node_.get_disk().get_options().min_latency = 50ms;
   coordinator_node_.get_disk().get_options().max_latency = 60ms;
-  restart_sessions();
+  // A server that kept running would get only the containers that have changed.
+  for (const auto& node : server_nodes_) node->crash(simulation::CrashKind::kPowerLoss);
+  coordinator_node_.crash(simulation::CrashKind::kPowerLoss);
+  for (uint32_t index = 0; index < server_nodes_.size(); ++index) {
+    servers_[index].reset();
+    server_nodes_[index]->restart();
+    start_server(index);
+  }
+  observe_messages();
+  restart_coordinator();
+  simulation_.run_for(5s);
   EXPECT_THAT(registration_counts_, testing::Each(testing::Pair(testing::_, testing::Le(4))));
+  EXPECT_GE(registration_counts_.size(), 3);
+  EXPECT_EQ(commit_array(1)->min_copy_count, 3);
+}
+
+// Comparing a container's token costs a sixteenth of describing it.
+TEST_F(ControlMessageSizeTest, RegistrationsOfRunningServersSpreadOverLogEntries) {
+  start_cluster(24);
+  create_containers(4100, /*name_bytes=*/4);
+  coordinator_node_.get_disk().get_options().min_latency = 50ms;
+  coordinator_node_.get_disk().get_options().max_latency = 60ms;
+  restart_sessions();
+  EXPECT_THAT(registration_counts_, testing::Each(testing::Pair(testing::_, testing::Le(16))));
+  EXPECT_GE(registration_counts_.size(), 2);
   EXPECT_EQ(commit_array(1)->min_copy_count, 3);
 }
 

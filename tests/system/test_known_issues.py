@@ -20,7 +20,6 @@ from harness import (
     make_python_command,
     run_command,
 )
-from test_read_limits import sum_server_metric
 
 import epochstore
 
@@ -59,19 +58,6 @@ def start_cluster(output_directory, monkeypatch):
 
     yield start_servers
     run_command(EXECUTABLE, "cluster", "down", "--directory", directory)
-
-
-@expect_failure(reason="journal/bugs/storage/bands-defeat-the-code.md")
-def test_latitude_bands_get_the_gain_of_the_code(start_cluster, output_directory):
-    container = start_cluster(10).create_container("ocean", code="8+2")
-    values = np.random.default_rng(1).integers(0, 2**64, (32, 64, 1024), np.uint64)
-    with container.open_epoch(1) as epoch:
-        array = epoch.require_array("temperature", values.shape, "u8")
-        for row in range(values.shape[1]):
-            array[:, row] = values[:, row]
-    ratio = sum_server_metric("client_write_bytes_total") / values.nbytes
-    assert ratio > 1
-    require(ratio <= 1.35, ratio)
 
 
 @expect_failure(reason="journal/bugs/storage/servers-exceed-memory-budget.md", is_strict=False)
@@ -180,3 +166,15 @@ def test_small_uncounted_record_is_refused(container, output_directory):
     """
     run_command(sys.executable, "-c", source, cwd=output_directory)
     require(not has_succeeded("put-files", container.name, output_directory), "it committed")
+
+
+@expect_failure(reason="journal/bugs/log-recovery/lost-addition-cannot-be-repeated.md")
+def test_lost_addition_can_be_repeated(start_cluster):
+    start_cluster(3)
+    with open(os.environ["EPOCHSTORE_CONFIG"], "a") as config:  # The log lacks this server.
+        config.write('[[servers]]\nid = 3\naddress = "127.0.0.9:7402"\n')
+        config.write('data_directory = "data/server-3"\nfailure_domain = "server-3"\n')
+    command = "node", "add", "--address", "127.0.0.9:7402", "--failure-domain", "server-3"
+    result = subprocess.run([EXECUTABLE, *command, "--no-wait"], capture_output=True, text=True)
+    assert result.returncode == 0 or "two nodes have the address" in result.stderr, result.stderr
+    require(result.returncode == 0, result.stderr)

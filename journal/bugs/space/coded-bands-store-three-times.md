@@ -7,3 +7,4 @@ Status: fixed
 - **Cause:** one row belonged to the same fragment on every level, and parity is as long as the longest fragment.
 - **Fix:** new arrays have [rotated cells](../../design/rotated-cells.md). Earlier arrays keep their grid.
 - **Tests:** `RotatedCellsTest`, and `CellGrid.RotatedCellsGiveEveryLargeBoxTheGainOfTheCode`.
+- **Limit:** smaller records pay more for their index entries. The earlier expected failure wrote one row of 32 levels, and its servers still receive 1.41 bytes per byte.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "protocol/coding/test_batches.h"
 #include "protocol/group_layout.h"
 #include "server_fixture/server_fixture.h"
@@ -110,6 +112,11 @@ TEST_F(CodedWriteTest, RefusesTheFragmentsOfAnotherSlotOrCode) {
   EXPECT_EQ(write_batch(0, make_slot_batches(2, GroupId(0))[0]).code(),
             ErrorCode::kInvalidArgument);
   EXPECT_EQ(write_batch(1, batches[1]).to_string(), "ok");
+}
+
+TEST_F(CodedWriteTest, KnownIssueBatchOfAnotherCodeCanBeRetried) {
+  const ErrorCode code = write_batch(1, make_slot_batches(4)[1]).code();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kUnavailable), "kUnavailable");
 }
 
 TEST_F(CodedWriteTest, ForwardsOtherSlotsIfTheCredentialMayWriteThem) {

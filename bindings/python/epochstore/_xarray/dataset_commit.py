@@ -54,8 +54,10 @@ class DatasetCommit:
     def _join_epoch(self, number: int, writer_count: int) -> Epoch:
         container, read_epoch, run_id = self.container, self.read_epoch, None
         if read_epoch is None and not self.overwrite:
+            # If another writer has committed `number` meanwhile, the join reports that.
+            read_epoch = min(container.get_committed_epoch(), number - 1)
             # With a run_id, the epoch stays in the client's run although it has a read_epoch.
-            read_epoch, run_id = container.get_committed_epoch(), container._client._default_run_id
+            run_id = container._client._default_run_id
         return container._join_epoch(
             number,
             run_id=run_id,
