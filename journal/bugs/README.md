@@ -58,6 +58,7 @@ A *limit* has no possible fix, so the product behaves safely and the manual stat
 | Status | Bug |
 |---|---|
 | open | [A coded restart waited for its slowest servers, and repeated its requests under overload](client/coded-restart-waits-for-slow-servers.md) |
+| open | [With a rack down, a coded restart of small records takes six times as long](client/degraded-restart-sends-tiny-messages.md) |
 | open | [A failed allocation inside a call aborted the process](client/failed-allocation-aborts-process.md) |
 | open | [Several slow readers of very large chunks delay other readers](client/several-slow-readers-delay-large-reads.md) |
 | limit | [`require_array` failed in a checkpoint that a server outage had aborted](client/aborted-checkpoint-stops-model.md) |

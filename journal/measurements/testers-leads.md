@@ -127,3 +127,23 @@ and coded runs that began with a drain, a removal, a hung disk or a killed serve
 | datasets | `write_dataset` refuses what the engine returns for a masked `bool`, an integer `scale_factor` or two `missing_value`s. `epochs=slice(-1, None)` opens all epochs. |
 | | A text `_Quantize...` attribute makes the export and the mount unreadable, and the attribute `a/source` hides the array `a`. The mount omits text with a non-ASCII marker and the `_Encoding` "UTF-8". |
 | queued reads | Another thread's run can fill a destination directly after `queue_read`, so a program that initializes it afterwards overwrites the result. |
+
+Four more model testers attacked the fixes that followed. These leads have no test.
+
+| Area | Lead |
+|---|---|
+| Python | A forked child can hang on `commit_lock`. A masked `int64` with an integer `scale_factor` raises `ValueError`. A reversed 2-D coordinate with noise is accepted. |
+| mount | A handled `SIGHUP` gives `EINTR`. |
+| coded reads | Small reads ignored a timeout of 4 s. |
+| rebuilds | With a server at a quarter of its speed, rebuilds had not finished after 75 s. |
+| majority restart | The refusal of 270d2bbf names running coordinators as absent. |
+
+### Tests that became weaker
+
+A model reviewer compared the changed tests with their earlier forms.
+
+- `CellsWaitWhileMostMembersAreSilent` silences 9 of 12 members instead of 4, and the test of decoding by faster members limits CPUs instead of links.
+- The test that an ordinary read does not wait lost its assertion of zero disconnections. 07889deb raised a latency bound from 500 to 3,000 ms.
+- The test of a rebuild with a silent member counts timeouts instead of bounding the time to 15 s.
+- The tests of strided reads and of pipelining run only in the simulator. In the fault harness, the rack no longer returns during its rebuild.
+- The expected-to-fail test of bands was deleted with its fix. Its smaller records take 1.41 bytes per byte.

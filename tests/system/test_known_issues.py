@@ -20,6 +20,7 @@ from harness import (
     make_python_command,
     run_command,
 )
+from test_read_limits import sum_server_metric
 
 import epochstore
 
@@ -178,3 +179,22 @@ def test_lost_addition_can_be_repeated(start_cluster):
     result = subprocess.run([EXECUTABLE, *command, "--no-wait"], capture_output=True, text=True)
     assert result.returncode == 0 or "two nodes have the address" in result.stderr, result.stderr
     require(result.returncode == 0, result.stderr)
+
+
+@expect_failure(reason="journal/bugs/client/degraded-restart-sends-tiny-messages.md")
+def test_degraded_read_fetches_small_fragments_together(start_cluster):
+    container = start_cluster(10).create_container("ocean", code="8+2")
+    values = np.random.default_rng(1).integers(0, 2**64, (32, 128, 128), np.uint64)
+    with container.open_epoch(1) as epoch:
+        array = epoch.require_array("temperature", values.shape, "u8", chunk_shape=(32, 32, 32))
+        for row, column in np.ndindex(8, 8):
+            tile = np.s_[:, 16 * row : 16 * row + 16, 16 * column : 16 * column + 16]
+            array[tile] = values[tile]
+    os.kill(list_server_pids()[0], signal.SIGKILL)
+    with container.acquire_snapshot() as snapshot:
+        frame_count = -sum_server_metric("network_received_frames_total")
+        assert np.array_equal(snapshot.open_array("temperature")[...], values)
+        frame_count += sum_server_metric("network_received_frames_total")
+    fragment_count = sum_server_metric("storage_fetched_fragments_total")
+    assert fragment_count > 0
+    require(frame_count < fragment_count / 2, (frame_count, fragment_count))
