@@ -45,3 +45,24 @@ A cluster of 0.9.0 with 14 servers and three coordinators was upgraded, downgrad
 and restarted with the release of the step, so that the cluster was mixed.
 
 With three copies and with 4+2, one run each, 577 and 567 checkpoints committed. None aborted or read back wrongly, and the slowest took 1.0 s.
+
+## After the changes to repairs and reads
+
+Commit 5ce35022 against f3474d04, with the checkpoint command and the method above. No run had an abort or a violation. The other interfaces were not timed again.
+
+| Workload | Figure | 0.9.0 | 0.10.0 |
+|---|---|---|---|
+| three copies, 2 GB of tiles | checkpoint, ms | 922, 740, 748 | 767, 782, 726 |
+| | commit, ms | 49, 29, 30 | 27, 34, 26 |
+| | read p99, ms | 20, 21, 26 | 22, 24, 24 |
+| | restart, MB/s | 3,245, 3,380, 3,322 | 3,256, 3,348, 3,395 |
+| 8+2, 2 GB of tiles | checkpoint, ms | 473, 474, 477 | **487, 501, 485** |
+| | commit, ms | 58, 53, 51 | **60, 65, 69** |
+| | read p99, ms | 34, 38, 35 | 35, 44, 42 |
+| | restart, MB/s | 1,083, 1,253, 1,204 | 1,266, 1,259, 1,274 |
+| 200 MB of keys | checkpoint, ms | 374, 383, 376 | 377, 383, 388 |
+| | commit, ms | 99, 100, 107 | 97, 99, 96 |
+| | read p99, ms | 97, 101, 113 | 100, 102, 101 |
+| | restart, MB/s | 397, 405, 430 | 462, 457, 446 |
+
+With 8+2, the median commit takes 12 ms longer, which makes the checkpoint 3% slower, and the median read p99 is 7 ms higher. The cause was not examined.
