@@ -120,6 +120,7 @@ class SegmentStore final : public Store {
                 ? GroupBytes(appended_bytes, pending_.count_appended_peer_bytes(id, epoch))
                 : GroupBytes(*segments));
     installed_.add_epoch(id, epoch, expected.batch_count, pending_.list_sources(id, epoch));
+    if (!segments->empty()) aggregator_.record_installation(id.container, epoch);
     table_.set_installed_through(id, epoch);
     table_.add_segments(id, *std::move(segments));
     pending_.discard_epochs(id, 0, epoch);
@@ -242,11 +243,12 @@ class SegmentStore final : public Store {
   }
   std::unique_ptr<Import> open_import(ReplicaId replica, TransferRange range,
                                       CommitDigests own_commits) override {
-    const auto on_install = [this, replica,
+    const auto on_install = [this, replica, first_epoch = range.after_epoch + 1,
                              initial_bytes = GroupBytes(table_.get_replica(replica).segments)] {
       GroupBytes added_bytes;
       added_bytes.add_bytes(GroupBytes(table_.get_replica(replica).segments) - initial_bytes);
       aggregator_.add_group_bytes(replica, added_bytes);
+      aggregator_.record_installation(replica.container, first_epoch);
       aggregator_.schedule_container(replica.container);
     };
     return make_import(context_, table_, pending_, replica, range, std::move(own_commits),

@@ -50,6 +50,13 @@ void Aggregator::schedule_container(ContainerId container) {
   schedule_step(container, position->second);
 }
 
+void Aggregator::record_installation(ContainerId container, EpochNumber first_epoch) {
+  ContainerState* const state = find_or_null(containers_, container);
+  if (state == nullptr) return;
+  std::vector<EpochNumber>& views = state->analyzed_views;
+  views.erase(std::ranges::lower_bound(views, first_epoch), views.end());
+}
+
 void Aggregator::request_analysis(ContainerId container) {
   const auto position = containers_.find(container);
   if (position == containers_.end() || !position->second.needs_analysis) return;

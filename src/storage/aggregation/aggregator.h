@@ -22,6 +22,9 @@ class Aggregator {
                            std::vector<EpochNumber> retained_epochs);
   // Call after the container's replicas changed.
   void schedule_container(ContainerId container);
+  // Call after a replica has installed records of epochs from `first_epoch` on. If it lagged, the
+  // last analysis has judged their intervals without them.
+  void record_installation(ContainerId container, EpochNumber first_epoch);
   // Call after a drop. Forgets the container if that was its last replica.
   void release_container(ContainerId container);
   std::map<EpochNumber, uint64_t> get_retained_bytes(ContainerId container) const;

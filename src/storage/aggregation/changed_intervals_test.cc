@@ -47,6 +47,39 @@ TEST_F(PartialAnalysisTest, KeepsATombstoneWhoseDataIsInAnUnchangedInterval) {
             std::string(kChunkBytes, '.'));
 }
 
+// The parameter says whether the replica catches up by a transfer, or by batches.
+class LaggingReplicaTest : public AggregationTest, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(LaggingReplicaTest, DeletionThatIsInstalledAfterAnAnalysisFreesItsData) {
+  constexpr size_t kArrayBytes = size_t{8} << 20;
+  std::vector<OwnedRecord> keys;
+  for (uint64_t index = 0; index < 200'000; ++index) {
+    keys.emplace_back(make_put(index, "value")).object = {6, 6};
+  }
+  pins_ = {1};
+  commit_epoch(std::move(keys), 1000);
+  simulation_.run_for(5s);
+  commit_epoch(generate_checkpoint(8, kArrayBytes / 8));
+  simulation_.run_for(5s);
+  store_->set_retained_epochs(kContainer, 3, {1, 3});
+  simulation_.run_for(2s);
+  const uint64_t stored_bytes = store_->get_container_usage(kContainer).stored_bytes;
+
+  std::vector<OwnedRecord> deletion{{RecordKind::kEraseObject, kObject}};
+  const Batch batch = make_batch({kContainer, 3, kReplica.group, {0, 1, 0}}, deletion);
+  if (GetParam()) {
+    TestStore peer(simulation_, "peer");
+    ASSERT_TRUE(peer.commit_batches(kReplica, 3, {batch}).is_ok());
+    ASSERT_TRUE(store_.import_replica(peer, kReplica, 2).is_ok());
+  } else {
+    ASSERT_TRUE(store_.commit_batches(kReplica, 3, {batch}).is_ok());
+  }
+  simulation_.run_for(4s);
+  EXPECT_LT(store_->get_container_usage(kContainer).stored_bytes, stored_bytes - kArrayBytes / 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(IsTransfer, LaggingReplicaTest, ::testing::Bool());
+
 TEST_F(PartialAnalysisTest, LiveBytesFollowTheRelease) {
   const uint64_t live_bytes = store_->get_container_usage(kContainer).live_bytes;
   commit_checkpoint();

@@ -31,7 +31,10 @@ SegmentFile::SegmentFile(StoreContext& context, SegmentPosition position, IoClas
       segment_(make_segment(context, position)),
       io_class_(io_class),
       position_(position),
-      write_limit_(std::min<uint64_t>(kMaxWriteBytes, context.options.segment_bytes / 4)) {
+      write_limit_(std::min<uint64_t>(kMaxWriteBytes, context.options.segment_bytes / 4)),
+      preallocation_(context.space, [this] {
+        if (!is_allocating_ && !is_finishing_) tasks_.spawn(release_preallocation());
+      }) {
   tasks_.spawn(create_file());
 }
 
@@ -63,6 +66,7 @@ void SegmentFile::append_bytes(std::string_view bytes) {
     size_ += count;
     if (staged_bytes_ == staging_.size()) submit_whole_blocks();
   }
+  set_allocated_bytes(allocated_bytes_);
   segment_->set_size(round_up(size_, kDiskBlockBytes));
   if (next_write_.size + staged_bytes_ >= kDiskBlockBytes && !staging_timer_) {
     staging_timer_ = context_.runtime.start_timer(kStagingDelay, [this] { submit_whole_blocks(); });
@@ -136,6 +140,7 @@ Task<bool> SegmentFile::reuse_spare_file() {
     co_return false;
   }
   write_limit_ = spare_file_bytes_ = spare->size;
+  set_allocated_bytes(spare->size);
   context_.count_event("storage_reused_files_total");
   co_return true;
 }
@@ -155,7 +160,7 @@ uint64_t SegmentFile::choose_allocation_limit() const {
   if (size_ >= get_target_bytes()) return round_up(size_, kDiskBlockBytes);
   const uint64_t step_bytes =
       std::min({7 * size_, kMaxPreallocationBytes, context_.options.segment_bytes,
-                context_.space.get_available_bytes() / 16});
+                context_.space.get_preallocatable_bytes()});
   // Powers of two give aligned extents.
   return round_up(size_, std::bit_floor(std::max<uint64_t>(step_bytes, kDiskBlockBytes)));
 }
@@ -167,11 +172,31 @@ Task<> SegmentFile::allocate_through(uint64_t end_offset) {
   if (end_offset <= write_limit_) co_return;
   const uint64_t limit = choose_allocation_limit();
   is_allocating_ = is_preallocated_ = true;
+  set_allocated_bytes(limit);
   // After a failure, the writes extend the file or report the error.
-  std::ignore = co_await context_.disk.allocate_file(segment_->get_name(), limit);
+  if (!(co_await context_.disk.allocate_file(segment_->get_name(), limit)).is_ok()) {
+    set_allocated_bytes(0);
+  }
   is_allocating_ = false;
   write_limit_ = limit;
   record_result({});
+}
+
+void SegmentFile::set_allocated_bytes(uint64_t byte_count) {
+  allocated_bytes_ = byte_count;
+  preallocation_.set_bytes(subtract_saturating(byte_count, round_up(size_, kDiskBlockBytes)));
+}
+
+// The writes in flight end below the new limit, and later ones wait for the truncation.
+Task<> SegmentFile::release_preallocation() {
+  is_allocating_ = is_preallocated_ = true;
+  write_limit_ = round_up(size_, kDiskBlockBytes);
+  set_allocated_bytes(0);
+  // After a failure, finish() truncates the file.
+  std::ignore = co_await context_.disk.resize_file(segment_->get_name(), write_limit_);
+  is_allocating_ = false;
+  record_result({});
+  co_await context_.space.measure_file_system();
 }
 
 Task<> SegmentFile::run_writes() {
@@ -203,8 +228,10 @@ Task<Status> SegmentFile::wait_for_capacity() {
 Task<Status> SegmentFile::finish() {
   submit_whole_blocks();
   staging_ = {};
-  while (buffered_bytes_ != 0 || !is_created_) co_await progress_.wait();
+  is_finishing_ = true;
+  while (buffered_bytes_ != 0 || !is_created_ || is_allocating_) co_await progress_.wait();
   if (is_preallocated_ && !has_failed()) {
+    set_allocated_bytes(0);
     record_result(co_await context_.disk.resize_file(segment_->get_name(), size_));
   }
   if (!has_failed()) record_result(co_await context_.disk.sync_file(segment_->get_name()));
@@ -217,6 +244,7 @@ Task<Status> SegmentFile::finish() {
 Task<> SegmentFile::truncate_stale_bytes() {
   Status status;
   if (spare_file_bytes_ > size_) {
+    set_allocated_bytes(0);
     status = co_await context_.disk.resize_file(segment_->get_name(), size_);
   }
   // After a failure, the bytes are freed with the file.

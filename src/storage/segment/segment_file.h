@@ -48,6 +48,8 @@ class SegmentFile {
   Task<> create_file();
   uint64_t choose_allocation_limit() const;
   Task<> allocate_through(uint64_t end_offset);
+  void set_allocated_bytes(uint64_t byte_count);
+  Task<> release_preallocation();
   Task<> run_writes();
 
   StoreContext& context_;
@@ -66,7 +68,10 @@ class SegmentFile {
   size_t worker_count_ = 0;
   // A write that ends beyond this waits for a preallocation.
   uint64_t write_limit_ = 0;
-  bool is_allocating_ = false;
+  uint64_t allocated_bytes_ = 0;  // Ahead of the writes, or by a spare file's previous segment.
+  SpaceAccount::Preallocation preallocation_;
+  bool is_allocating_ = false;  // An allocation or its release is in flight.
+  bool is_finishing_ = false;
   bool is_preallocated_ = false;  // The file may end after the data, at `write_limit_`.
   bool is_created_ = false;
   bool is_name_durable_ = false;

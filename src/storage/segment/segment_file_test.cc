@@ -45,6 +45,68 @@ TEST(SegmentFileTest, FileEqualsTheAppendedBytes) {
   }
 }
 
+// The parameter says whether `capacity_bytes` limits the store, or the size of the drive.
+class PreallocationTest : public ::testing::TestWithParam<bool> {
+ protected:
+  static constexpr uint64_t kCapacityBytes = uint64_t{128} << 20;
+  static constexpr size_t kValueBytes = size_t{256} << 10;
+
+  PreallocationTest() {
+    if (!GetParam()) store_.get_disk().get_options().capacity_bytes = kCapacityBytes;
+    simulation_.run_for(std::chrono::seconds(2));
+  }
+
+  static ReplicaId get_replica(uint64_t index) { return {ContainerId(index + 1), GroupId(0)}; }
+
+  Status append_value(uint64_t index) {
+    const Batch batch =
+        testing::make_put_batch(get_replica(index), 1, batch_count_++, "key",
+                                testing::generate_bytes(simulation_.get_random(), kValueBytes));
+    RETURN_IF_ERROR(store_->append_batch(batch));
+    batches_[index].push_back(batch);
+    simulation_.run_for(std::chrono::milliseconds(20));
+    max_used_bytes_ = std::max(max_used_bytes_, store_.get_disk().get_used_bytes());
+    return {};
+  }
+
+  void expect_full_store_with_intact_batches() {
+    const uint64_t usable_bytes = kCapacityBytes / 8 * 7;
+    EXPECT_GT(batch_count_ * kValueBytes, usable_bytes / 100 * 97);
+    EXPECT_LT(max_used_bytes_, usable_bytes / 100 * 101);
+    ASSERT_EQ(simulation_.run_task(store_->flush_all()).to_string(), "ok");
+    store_.crash_node();
+    store_.restart_node();
+    for (const auto& [index, batches] : batches_) {
+      EXPECT_EQ(store_->get_durable_digest(get_replica(index), 1),
+                testing::compute_digest(batches));
+    }
+  }
+
+  simulation::Simulation simulation_{1};
+  testing::TestStore store_{
+      simulation_,
+      "server",
+      {.segment_bytes = 256 << 20, .capacity_bytes = GetParam() ? kCapacityBytes : 0}};
+  std::map<uint64_t, std::vector<Batch>> batches_;
+  uint32_t batch_count_ = 0;
+  uint64_t max_used_bytes_ = 0;
+};
+
+TEST_P(PreallocationTest, ConcurrentEpochsUseTheWholeCapacity) {
+  while (append_value(batch_count_ % 40).is_ok()) {
+  }
+  expect_full_store_with_intact_batches();
+}
+
+TEST_P(PreallocationTest, IdleEpochsReturnTheirBlocks) {
+  for (int count = 0; count < 20 * 5; ++count) ASSERT_TRUE(append_value(count % 20).is_ok());
+  while (append_value(20).is_ok()) {
+  }
+  expect_full_store_with_intact_batches();
+}
+
+INSTANTIATE_TEST_SUITE_P(HasCapacityLimit, PreallocationTest, ::testing::Bool());
+
 // Storage format 4 reused files without truncating them.
 TEST(SegmentFileTest, RestartTruncatesUnusedBytesAndKeepsPendingBatches) {
   constexpr ReplicaId kReplica{testing::kContainer, GroupId(0)};
