@@ -200,6 +200,35 @@ struct CodedRestart {
 class CodedRestartTest : public RestartTest, public testing::WithParamInterface<CodedRestart> {
  protected:
   CodedRestartTest() { container_options_.code = GetParam().code; }
+
+  double count_degraded_items_during_silence(uint32_t silent_server_count) {
+    const auto set_links_blocked = [&](bool is_blocked) {
+      for (const simulation::AgentHost& host : hosts_) {
+        for (SimulatedNode* server : std::span(server_nodes_).first(silent_server_count)) {
+          const simulation::Host& agent = host.list_agents().front()->get_host();
+          if (is_blocked) {
+            simulation_.get_network().block_link(server->get_host(), agent);
+          } else {
+            simulation_.get_network().unblock_link(server->get_host(), agent);
+          }
+        }
+      }
+    };
+    double degraded_count = 0;
+    const auto count_degraded_items = [&] {
+      return simulation_.sum_metrics()["client_read_degraded_items_total"];
+    };
+    const auto start_timer = client_node_.start_timer(2s, [&] {
+      degraded_count = -count_degraded_items();
+      set_links_blocked(true);
+    });
+    const auto end_timer = client_node_.start_timer(4s, [&] {
+      degraded_count += count_degraded_items();
+      set_links_blocked(false);
+    });
+    run_restart(kServerCount);
+    return degraded_count;
+  }
 };
 
 // Beside a checkpoint, each of a handshake's three round trips waits in the server's queue.
@@ -257,33 +286,12 @@ TEST_F(FourPlusTwoRestartTest, FasterMembersDecodeTheCellsOfThreeSlowServers) {
 }
 
 // Decoding the cells would take k times the work, from servers that are as busy.
+TEST_P(CodedRestartTest, CellsWaitWhileManyOwnersAreSilent) {
+  EXPECT_EQ(count_degraded_items_during_silence(4), 0);
+}
+
 TEST_P(CodedRestartTest, CellsWaitWhileMostMembersAreSilent) {
-  const auto set_links_blocked = [&](bool is_blocked) {
-    for (const simulation::AgentHost& host : hosts_) {
-      for (SimulatedNode* server : std::span(server_nodes_).first(kServerCount - 3)) {
-        const simulation::Host& agent = host.list_agents().front()->get_host();
-        if (is_blocked) {
-          simulation_.get_network().block_link(server->get_host(), agent);
-        } else {
-          simulation_.get_network().unblock_link(server->get_host(), agent);
-        }
-      }
-    }
-  };
-  double degraded_count = 0;
-  const auto count_degraded_items = [&] {
-    return simulation_.sum_metrics()["client_read_degraded_items_total"];
-  };
-  const auto start_timer = client_node_.start_timer(2s, [&] {
-    degraded_count = -count_degraded_items();
-    set_links_blocked(true);
-  });
-  const auto end_timer = client_node_.start_timer(4s, [&] {
-    degraded_count += count_degraded_items();
-    set_links_blocked(false);
-  });
-  run_restart(kServerCount);
-  EXPECT_EQ(degraded_count, 0);
+  EXPECT_EQ(count_degraded_items_during_silence(kServerCount - 3), 0);
 }
 
 // Each degraded item can also wait for such a server, which then has to be avoided too.
