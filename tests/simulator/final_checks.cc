@@ -30,15 +30,7 @@ Task<Status> compare_replicas(TestEnvironment& environment, EpochId id) {
     }
   }
   environment.count_event("replica_comparisons");
-  if (!layout.is_coded()) {
-    co_return co_await environment.prober.probe_replicas(id, std::move(replicas));
-  }
-  // Each probe of a coded group loads all of its members, so the probes run one at a time.
-  for (const ReplicaProber::Replica& replica : replicas) {
-    CO_RETURN_IF_ERROR(co_await environment.prober.probe_replicas(id, {replica}));
-    ++environment.final_check_answer_count;
-  }
-  co_return Status();
+  co_return co_await environment.prober.probe_replicas(id, std::move(replicas));
 }
 
 }  // namespace
