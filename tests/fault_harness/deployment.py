@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import time
 import tomllib
 from argparse import Namespace
@@ -86,6 +87,7 @@ class Deployment:
         self.options = options
         self.directory = directory
         self.config_path = directory / "cluster.toml"
+        self.executable: Path = options.bin_directory / "epochstore"
         self.log_directory = directory / "logs"
         self.log_directory.mkdir()
         self.node_host_count: int = options.hosts
@@ -95,12 +97,12 @@ class Deployment:
         self.processes: list[Process] = []
         self.disk: LoopDisk | None = None  # Holds the nodes' data directories.
 
-    def make_command(self, host: int, executable: str, *arguments: object) -> list[str]:
+    def make_command(self, host: int, executable: str | Path, *arguments: object) -> list[str]:
         path = self.options.bin_directory / executable
         return self.network.get_command_prefix(host) + [str(item) for item in (path, *arguments)]
 
     def run_cli(self, *arguments: object) -> subprocess.CompletedProcess[str]:
-        command = self.make_command(self.driver_host, "epochstore", *arguments)
+        command = self.make_command(self.driver_host, self.executable, *arguments)
         return subprocess.run(command, capture_output=True, text=True, cwd=self.directory)
 
     def query_cluster(self, *arguments: object) -> Any:
@@ -151,7 +153,7 @@ class Deployment:
     def start_node(self, role: str, node: dict[str, Any]) -> None:
         host = self.network.addresses.index(node["address"].split(":")[0])
         flags = [f"--config={self.config_path}", f"--id={node['id']}"]
-        command = self.make_command(host, "epochstore", role, *flags)
+        command = self.make_command(host, self.executable, role, *flags)
         if role == "server":
             library = self.options.bin_directory / "libhang_disk.so"
             asan_options = f"{os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0"
@@ -189,7 +191,7 @@ class Deployment:
         shutil.rmtree(server.data_directory, ignore_errors=True)
 
     def run_until_answered(self, *arguments: object) -> None:
-        """Runs a `node` or `key` command, and repeats it after a timeout, as the manual says."""
+        """Runs an operator's command, and repeats it after a timeout, as the manual says."""
         flags = ["--config", self.config_path]
         if arguments[0] == "node":
             flags += ["--timeout-seconds", self.options.timeout_seconds]
@@ -229,6 +231,12 @@ class Deployment:
         command = self.make_command(host, "epochstore-workload", role, *flags)
         command = ["env", f"EPOCHSTORE_AGENT={options.agent}", *command]
         return self.start_process(Process(role, index, host, self.log_directory, command))
+
+    def start_file_job(self) -> Process:
+        host = self.node_host_count
+        arguments = [Path(__file__).with_name("file_job.py"), self.executable, self.config_path]
+        command = self.make_command(host, sys.executable, *arguments, self.directory / "files")
+        return self.start_process(Process("files", 0, host, self.log_directory, command))
 
     def run_client(self, role: str) -> None:
         self.start_client(role).wait_for_success(self.options.timeout_seconds)

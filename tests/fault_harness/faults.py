@@ -95,12 +95,20 @@ class FaultInjector:
         self.affected_processes: set[Process] = set()  # In the current episode.
         self.final_checks: list[Callable[[], None]] = []  # Of the current episode.
 
-    def run_episodes(self, episode_count: int) -> None:
+    def run_episodes(
+        self, episode_count: int, prepare_episode: Callable[[int, int], None] | None
+    ) -> None:
         """Each fault leads an episode once before any does again; others may accompany it."""
         self.save_initial_images()
-        leading_faults: list[Fault] = []
-        rotation_interval = self.deployment.options.key_rotation_interval
-        for episode in range(episode_count or len(self.faults)):
+        options = self.deployment.options
+        first_faults = [Fault(*name.split(":")) for name in reversed(options.first_faults)]
+        # Without root, some kinds are unavailable.
+        leading_faults = [fault for fault in first_faults if fault in self.faults]
+        rotation_interval = options.key_rotation_interval
+        episode_count = episode_count or len(self.faults)
+        for episode in range(episode_count):
+            if prepare_episode:
+                prepare_episode(episode, episode_count)
             leading_faults = leading_faults or self.random.sample(self.faults, len(self.faults))
             faults = [leading_faults.pop()]
             for fault in self.random.choices(self.faults, k=self.random.choice([0, 0, 1, 2, 3])):
@@ -413,7 +421,8 @@ class FaultInjector:
         """Needs a stopped job, since a commit under load can lack its third copy."""
         deployment = self.deployment
         # Undetected corruption in an older epoch would be a third failure.
-        deployment.wait_until_history_is_intact()
+        if self.corrupted_servers or self.archive_id:
+            deployment.wait_until_history_is_intact()
         deployment.wait_until_healthy()
         hosts = self.random.sample(range(deployment.options.hosts), 2)
         servers = [node for node in deployment.list_processes("server") if node.host in hosts]

@@ -14,6 +14,7 @@ from deployment import Deployment, HarnessError
 from faults import FaultInjector, log_message
 from loop_disk import LoopDisk, can_mount_loop_devices
 from network import can_create_namespaces
+from rolling_upgrade import RollingUpgrade
 from slow_rack import fail_rack_beside_slow_server, limit_links
 
 # Small values make rebuild, log compaction, scrubbing and multi-segment epochs frequent.
@@ -52,7 +53,17 @@ def parse_options() -> argparse.Namespace:
     default_directory = Path(__file__).resolve().parents[2] / "build/release/bin"
     parser.add_argument("--bin-directory", type=Path, default=default_directory)
     parser.add_argument("--set", action="append", default=[], help="a cluster setting, NAME=VALUE")
+    parser.add_argument(
+        "--next-bin-directory", type=Path, help="upgrade the nodes to this release meanwhile"
+    )
+    parser.add_argument(
+        "--first-faults", nargs="+", default=[], help="ACTION:TARGET; they lead the first episodes"
+    )
+    parser.add_argument("--files", action="store_true", help="also run file_job.py")
     parser.add_argument("--slow-links", action="store_true", help="also limit hosts to 1 MB/s")
+    parser.add_argument(
+        "--rack-returns-early", action="store_true", help="in slow_rack.py: during its rebuild"
+    )
     parser.add_argument("--key-rotation", action="store_true", help="also replace the cluster key")
     parser.add_argument("--no-partitions", action="store_true", help="use no network namespaces")
     parser.add_argument(
@@ -73,6 +84,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--code", default="1+2", help="of the container; K+2 needs K+2 hosts")
     options = parser.parse_args()
     options.bin_directory = options.bin_directory.resolve()
+    if options.next_bin_directory:
+        options.next_bin_directory = options.next_bin_directory.resolve()
     settings = DEFAULT_SETTINGS | dict(setting.split("=", 1) for setting in options.set)
     options.settings = [f"{name}={value}" for name, value in settings.items()]
     return options
@@ -101,11 +114,13 @@ def run_job(deployment: Deployment, injector: FaultInjector) -> None:
         deployment.start_client("writer", index) for index in range(options.writer_processes)
     ]
     readers = [deployment.start_client("reader", index) for index in range(options.readers)]
+    file_jobs = [deployment.start_file_job()] if options.files else []
     deployment.wait_for_progress()
     if has_slow_rack:
         fail_rack_beside_slow_server(deployment)
     else:
-        injector.run_episodes(options.episodes)
+        upgrade = RollingUpgrade(deployment) if options.next_bin_directory else None
+        injector.run_episodes(options.episodes, upgrade.prepare_episode if upgrade else None)
     for _ in range(options.power_cuts):
         injector.cut_power()
     injector.cycle_power_without_coordinator()
@@ -120,11 +135,14 @@ def run_job(deployment: Deployment, injector: FaultInjector) -> None:
 
     log_message("stopping the job")
     deployment.record_event("fault", action="stop_job", may_abort=True)
-    for clients in (readers, writers):
+    for clients in (file_jobs, readers, writers):
         for client in clients:
             client.send_signal(signal.SIGTERM)
         for client in clients:
             client.wait_for_success(options.timeout_seconds)
+    for job in file_jobs:
+        lines = (job.log_directory / f"{job.get_name()}.log").read_text().splitlines()
+        log_message(f"file checkpoints by container: {lines[-1]}")
     log_message("auditing, with all hosts, without two, and without one after their rebuild")
     deployment.run_client("audit")
     deployment.wait_until_replicas_agree()

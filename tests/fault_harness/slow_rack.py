@@ -42,10 +42,11 @@ def fail_rack_beside_slow_server(deployment: Deployment) -> None:
         "rebuild", lambda: deployment.query_cluster("cluster", "status").get("moving_group_count")
     )
     deployment.wait_for_progress()
-    log_message("waiting for the rebuild")
-    # The slow server has no idle time in which to copy its own new groups.
-    for host in range(FAILING_HOST + 1, deployment.options.hosts):
-        wait_for_server(host, "end of the rebuild", "incomplete_group_count", 0)
+    if not deployment.options.rack_returns_early:
+        log_message("waiting for the rebuild")
+        # The slow server has no idle time in which to copy its own new groups.
+        for host in range(FAILING_HOST + 1, deployment.options.hosts):
+            wait_for_server(host, "end of the rebuild", "incomplete_group_count", 0)
     log_message(f"host {FAILING_HOST} returns")
     for server in rack:
         server.start()
