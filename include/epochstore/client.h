@@ -82,7 +82,8 @@ class Container {
                                          std::span<const EpochOptions> options) const;
 
   // Fails with kNoSpace, naming the holders, if one more held epoch would leave no room for the
-  // next checkpoint. A container's first pin, and a pin of a pinned or named epoch, always succeed.
+  // next checkpoint. That never applies to a container's first pin, or to a pinned or named epoch.
+  // Coordinators that have used up the reserve on their full drives refuse every new pin.
   Result<Snapshot> acquire_snapshot(const SnapshotOptions& options = {}) const;
   // Like acquire_snapshot() of an epoch, but accepts epoch 0 at any time.
   Result<Snapshot> borrow_snapshot(EpochNumber epoch) const;
@@ -115,7 +116,8 @@ class Container {
 
   // Linearizable. Returns 0 before the first commit.
   Result<EpochNumber> get_committed_epoch() const;
-  // Returns the lowest number above every epoch that was ever opened.
+  // Returns the lowest number above every epoch that was ever opened. It ignores an aborted epoch
+  // that skipped over half of the remaining numbers.
   Result<EpochNumber> get_next_epoch() const;
   // Waits until the highest committed epoch is at least `epoch`, and returns it.
   Result<EpochNumber> wait_for_epoch(EpochNumber epoch,
