@@ -486,3 +486,54 @@ def test_link_and_a_file_below_it_are_refused(container, output_directory):
         container.open_epoch(2) as epoch,
     ):
         epoch.add_files(source, options[1::2])
+
+
+KILLED_WRITER_SOURCE = """
+import netCDF4, os, sys
+cell_count, value, synced_count = map(int, sys.argv[1:])
+file = netCDF4.Dataset("restart.nc", "w", format="NETCDF3_64BIT_OFFSET")
+file.set_fill_off()
+file.createDimension("time", None), file.createDimension("cell", cell_count)
+variable = file.createVariable("state", "f8", ("time", "cell"))
+variable[:synced_count] = value
+file.sync()
+variable[synced_count : synced_count + 3] = value
+os._exit(0)
+"""
+UNCOUNTED_RECORDS_BUG = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/files/uncounted-records-are-stored.md",
+)
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        (100_000, 1, 0),
+        (2500, 1, 0),
+        (100_000, 0, 0),
+        pytest.param((2500, 1, 1), marks=UNCOUNTED_RECORDS_BUG),
+    ],
+)
+def test_classic_netcdf_file_of_a_killed_writer_is_refused(container, output_directory, arguments):
+    run_command(sys.executable, "-c", KILLED_WRITER_SOURCE, *arguments, cwd=output_directory)
+    epoch = container.open_epoch(1)
+    with pytest.raises(epochstore.InvalidArgumentError, match="counts only"), epoch:
+        epoch.add_files(output_directory)
+
+
+@pytest.mark.parametrize(
+    ("record_count", "padding"),
+    [(0, b""), (0, bytes(4000)), (1, b"1" * 10**5)],
+    ids=["exact", "page", "uninitialized"],
+)
+def test_complete_classic_netcdf_file_can_have_padding(
+    container, output_directory, record_count, padding
+):
+    path = output_directory / "restart.nc"
+    with netCDF4.Dataset(path, "w", format="NETCDF3_64BIT_OFFSET") as file:
+        file.createVariable("state", "f8", (file.createDimension("time", None),))[:record_count] = 1
+    path.write_bytes(path.read_bytes() + padding)
+    with container.open_epoch(1) as epoch:
+        epoch.add_files(output_directory)

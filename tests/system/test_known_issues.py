@@ -8,7 +8,6 @@ import os
 import re
 import signal
 import subprocess
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -154,19 +153,6 @@ def test_scrape_does_not_call_the_leader_per_container(start_cluster):
     request_count = -count_requests() + count_requests()
     assert request_count > 0
     require(request_count < 100, request_count)
-
-
-@expect_failure(reason="journal/bugs/files/uncounted-records-are-stored.md")
-def test_small_uncounted_record_is_refused(container, output_directory):
-    source = """if True:
-        import netCDF4, os
-        file = netCDF4.Dataset("restart.nc", "w", format="NETCDF3_64BIT_OFFSET")
-        file.createDimension("time", None), file.createDimension("cell", 6000)
-        file.createVariable("state", "f8", ("time", "cell"))[0] = 1
-        os._exit(0)
-    """
-    run_command(sys.executable, "-c", source, cwd=output_directory)
-    require(not has_succeeded("put-files", container.name, output_directory), "it committed")
 
 
 @expect_failure(reason="journal/bugs/log-recovery/lost-addition-cannot-be-repeated.md")

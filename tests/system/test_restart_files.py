@@ -416,6 +416,18 @@ def test_classic_netcdf_file_with_uncounted_records_is_refused(
     run_cli("put-files", container.name, output_directory)
 
 
+def test_small_uncounted_record_is_refused(container, output_directory):
+    source = """if True:
+        import netCDF4, os
+        file = netCDF4.Dataset("restart.nc", "w", format="NETCDF3_64BIT_OFFSET")
+        file.createDimension("time", None), file.createDimension("cell", 6000)
+        file.createVariable("state", "f8", ("time", "cell"))[0] = 1
+        os._exit(0)
+    """
+    run_command(sys.executable, "-c", source, cwd=output_directory)
+    assert "counts only" in run_cli("put-files", container.name, output_directory, exit_code=2)
+
+
 @pytest.mark.parametrize("kind", ["file", "link"])
 def test_tree_without_content_is_restored(container, output_directory, kind):
     source, target = output_directory / "source", output_directory / "target"

@@ -47,6 +47,7 @@ class HeaderParser {
     read_list(kVariableTag, [&] { read_variable(); });
     RETURN_IF_ERROR(status_);
     if (is_malformed_) return 0;
+    record_count_ = record_count;
     has_counted_records_ = !is_streamed && record_variable_count_ != 0;
     if (record_count == 0 || record_variable_count_ == 0) return std::max(position_, fixed_end_);
     // The records of a single variable have no padding.
@@ -55,13 +56,16 @@ class HeaderParser {
         {position_, fixed_end_, first_record_end_ + multiply_sizes(record_count - 1, stride)});
   }
 
-  // Follows compute_declared_size(). The library counts a record only at a sync or close. A file
-  // with an initial size has zeros after its records.
-  Result<bool> has_uncounted_records(uint64_t declared_size) const {
+  // Follows compute_declared_size(). The library counts a record only at a sync or close. Behind
+  // counted records, a complete file can have the zeros of an initial size, or uninitialized
+  // memory.
+  Result<bool> has_uncounted_records(uint64_t declared_size, bool is_closed_by_writer) const {
     constexpr uint64_t kMaxPaddingBytes = 64 << 10;  // A diskless writer saves whole pages.
-    if (!has_counted_records_) return false;
+    if (!has_counted_records_ || (record_count_ > 0 && is_closed_by_writer)) return false;
+    const uint64_t data_end = std::max(declared_size, records_start_);
+    if (record_count_ == 0 && file_size_ > data_end + kMaxPaddingBytes) return true;
     std::string block(kMaxPaddingBytes, '\0');
-    for (uint64_t offset = std::max(declared_size, records_start_) + kMaxPaddingBytes;
+    for (uint64_t offset = data_end + (record_count_ > 0 ? kMaxPaddingBytes : 0);
          offset < file_size_; offset += block.size()) {
       RETURN_IF_ERROR(read_at(descriptor_, offset, block, path_));
       if (block.find_first_not_of('\0') != std::string::npos) return true;
@@ -155,6 +159,7 @@ class HeaderParser {
   std::vector<uint64_t> dimension_lengths_;  // 0 for the record dimension.
   uint64_t fixed_end_ = 0;
   bool has_counted_records_ = false;
+  uint64_t record_count_ = 0;
   uint64_t records_start_ = 0;
   uint64_t first_record_end_ = 0;
   uint64_t record_variable_count_ = 0;
@@ -176,8 +181,7 @@ Status check_netcdf_size(int descriptor, uint64_t file_size, const fs::path& pat
   HeaderParser parser(descriptor, file_size, path, version);
   const auto size = parser.compute_declared_size();
   RETURN_IF_ERROR(size);
-  const Result<bool> has_uncounted_records =
-      is_closed_by_writer ? Result<bool>(false) : parser.has_uncounted_records(*size);
+  const auto has_uncounted_records = parser.has_uncounted_records(*size, is_closed_by_writer);
   RETURN_IF_ERROR(has_uncounted_records);
   if (*has_uncounted_records) {
     return make_error(ErrorCode::kInvalidArgument,
