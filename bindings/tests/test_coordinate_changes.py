@@ -86,25 +86,105 @@ def test_section_does_not_replace_a_curvilinear_coordinate(container):
     write_dataset(container, section)
 
 
-UNSEEN_ORDER_BUG = pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/datasets/order-check-misses-own-epoch.md",
-)
-
-
-@UNSEEN_ORDER_BUG
-def test_order_of_a_later_open_epoch_is_checked(container):
+@pytest.mark.parametrize("indexer", [[2, 1, 0], [0, 1], 0])
+@pytest.mark.parametrize("is_finished_first", [False, True])
+def test_later_open_epoch_that_was_written_first_is_checked(container, indexer, is_finished_first):
     first, second, dataset = container.open_epoch(1), container.open_epoch(2), make_dataset()
-    write_dataset(second, dataset[["sst"]].isel(lat=[2, 1, 0]))
-    with pytest.raises(InvalidArgumentError), second, first:
+    write_dataset(second, dataset[["sst"]].isel(lat=indexer))
+    if is_finished_first:
+        second.commit_async()
+    write_dataset(first, dataset)
+    with pytest.raises(InvalidArgumentError, match="'lat'.*'depth'"), second, first:
+        pass
+
+
+def test_overlapping_epochs_with_one_order_commit(container):
+    first, second, dataset = container.open_epoch(1), container.open_epoch(2), make_dataset()
+    write_dataset(second, dataset[["sst"]])
+    future = second.commit_async()
+    with first:
         write_dataset(first, dataset)
+    assert future.result().epoch == 2
 
 
-@UNSEEN_ORDER_BUG
-def test_order_of_an_array_of_the_same_epoch_is_checked(container):
+def assign_whole(array):
+    array[:] = [10, 20, 30]
+
+
+def assign_in_parts(array):
+    array[:0:-1] = [30, 99]
+    array[[1, 0]] = [20, 10]
+
+
+def assign_and_resize(array):
+    array[:] = [10, 99, 99]
+    array.resize(1)
+    array.resize(3)
+    array[1:] = [20, 30]
+
+
+def assign_packed(array):
+    array[:] = [1, 2, 3]
+    array.attrs["scale_factor"] = 10.0
+
+
+@pytest.mark.parametrize("is_same_epoch", [True, False])
+@pytest.mark.parametrize(
+    "assign", [assign_whole, assign_in_parts, assign_and_resize, assign_packed]
+)
+def test_order_of_an_uncommitted_array_is_checked(container, assign, is_same_epoch):
+    first = container.open_epoch(1)
+    first.require_array("depth", 3, dimension_names=["lat"])[:] = 1
+    assign(first.require_array("lat", 3, dimension_names=["lat"]))
+    epoch = first if is_same_epoch else container.open_epoch(2)
+    write_dataset(epoch, make_dataset()[["sst"]].isel(lat=[2, 1, 0]))
+    with pytest.raises(InvalidArgumentError, match="reordered.*'lat'.*'depth'"):
+        epoch.commit_async()
+
+
+def test_dataset_can_repeat_a_coordinate_that_its_epoch_has_extended(container):
+    write_dataset(container, make_dataset([10.0, 20.0]))
+    dataset = make_dataset()[["sst"]]
+    epoch = container.open_epoch(2)
+    for name in "lat", "depth":
+        array = epoch.open_array(name)
+        array.resize(3)
+        array[2] = 30
+    write_dataset(epoch, dataset)
+    epoch.commit()
+
+
+@pytest.mark.parametrize(("row_count", "message"), [(2, "reordered"), (3000, "cannot be compared")])
+def test_order_of_an_uncommitted_grid_is_checked(container, row_count, message):
+    labels = np.arange(row_count * 1000.0).reshape(row_count, -1)
     epoch = container.open_epoch(1)
     for name in "lat", "depth":
-        epoch.require_array(name, 3, dimension_names=["lat"])[:] = [10, 20, 30]
-    with pytest.raises(InvalidArgumentError), epoch:
-        write_dataset(epoch, make_dataset()[["sst"]].isel(lat=[2, 1, 0]))
+        epoch.require_array(name, labels.shape, dimension_names=["y", "x"])[:] = labels
+    field = ("y", "x"), labels[::-1]
+    write_dataset(epoch, xarray.Dataset({"sst": field}, {"lat": field}))
+    with pytest.raises(InvalidArgumentError, match=message), epoch:
+        pass
+
+
+def test_labels_of_an_earlier_dataset_do_not_hide_the_stored_order(container):
+    write_dataset(container, make_dataset())
+    reversed_dataset = make_dataset().isel(lat=[2, 1, 0])
+    epoch = container.open_epoch(2)
+    for name in "lat", "sst":
+        write_dataset(epoch, reversed_dataset[[name]])
+    with pytest.raises(InvalidArgumentError, match="'lat'.*'depth'"):
+        epoch.commit()
+    write_dataset(epoch, reversed_dataset[["depth"]])
+    epoch.commit()
+
+
+def test_reversed_curvilinear_grid_with_noise_is_refused(container):
+    def make_grid(seed):
+        noise = np.random.default_rng(seed).normal(0, 1e-6, (20, 30))
+        field = ("y", "x"), np.linspace(-80, 80, 20)[:, None] + noise
+        return xarray.Dataset({"sst": field, "depth": field}, {"lat": field})
+
+    write_dataset(container, make_grid(1))
+    with pytest.raises(InvalidArgumentError, match="'lat'.*'depth'"):
+        write_dataset(container, make_grid(2)[["sst"]].isel(y=slice(None, None, -1)))
+    write_dataset(container, make_grid(2)[["sst"]])

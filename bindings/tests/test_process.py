@@ -156,6 +156,30 @@ def test_pending_future_fails_in_a_forked_child(container):
     run_command(*make_python_command(container, source))
 
 
+def test_dataset_fails_in_a_child_that_was_forked_during_another_write(container):
+    source = """
+        import os, signal, threading, dask.array, numpy as np, pytest, xarray
+        from epochstore.dataset import write_dataset
+        barrier = threading.Barrier(2)
+        def wait_for_fork(block):
+            barrier.wait(), barrier.wait()
+            return block
+        data = dask.array.ones(1).map_blocks(wait_for_fork, meta=np.ones(0))
+        arguments = container, xarray.Dataset({"sst": ("x", data)})
+        thread = threading.Thread(target=write_dataset, args=arguments)
+        thread.start()
+        barrier.wait()
+        if os.fork() == 0:
+            signal.alarm(30)
+            with pytest.raises(epochstore.Error, match="fork"):
+                write_dataset(container, xarray.Dataset())
+            os._exit(0)
+        barrier.wait()
+        assert os.wait()[1] == 0
+    """
+    run_command(*make_python_command(container, source))
+
+
 def test_exit_waits_only_once_for_an_unreachable_cluster(container):
     # The handles' separate timeouts would add up to more than that of this test.
     source = """

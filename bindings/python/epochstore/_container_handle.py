@@ -1,22 +1,34 @@
 """The part of a Container that its snapshots and epochs use."""
 
-import dataclasses
 import threading
 from collections.abc import Callable
 from typing import Any
 
 from . import _core
+from ._array_log import ArrayLog
 from ._lazy_handle import HandleOwner
+from ._lifetime import register_handle
 
 
-@dataclasses.dataclass
 class DatasetState:
     """Shared by a client's handles of one container, whose epochs do not conflict."""
 
-    # The coordinates that datasets have written, by epoch and name; see coordinate_order.py.
-    undecided_coordinates: dict[int, dict[str, Any]] = dataclasses.field(default_factory=dict)
-    # A dataset is checked against the stored variables, so one commits at a time.
-    commit_lock: threading.RLock = dataclasses.field(default_factory=threading.RLock)
+    def __init__(self) -> None:
+        self.array_logs: dict[int, ArrayLog] = {}  # By the number of an undecided epoch.
+        # A dataset is checked against the stored variables, so one commits at a time.
+        self.commit_lock = threading.RLock()
+        # The first dataset sets it to coordinate_order.check_epoch(), which needs xarray.
+        self.check_epoch: Callable[[Any], None] | None = None
+        register_handle(self)
+
+    def _close_at_exit(self) -> None:
+        pass
+
+    def _reset_after_fork(self) -> None:
+        # Another thread of the parent may have held a lock.
+        self.commit_lock = threading.RLock()
+        for log in self.array_logs.values():
+            log.check_lock = threading.RLock()
 
 
 class ContainerHandle(HandleOwner[_core.Container]):

@@ -16,6 +16,7 @@ from numpy.typing import ArrayLike, DTypeLike
 
 from . import _core
 from ._array import ArrayDescription
+from ._array_log import ArrayLog
 from ._casting import cast_scalar, cast_values, is_missing_value_marker
 from ._commit_future import CommitFuture
 from ._commit_future import CommitResult as CommitResult
@@ -32,10 +33,9 @@ from ._conversion import (
     encode_paths,
     encode_shape,
 )
-from ._dimensions import check_dimension_lengths
 from ._indexing import list_parts, parse_index
 from ._lifetime import CLEANUP_TIMEOUT_SECONDS, register_handle, run_cleanup
-from .errors import Error, InvalidArgumentError, TimeoutError
+from .errors import EpochAbortedError, Error, InvalidArgumentError, TimeoutError
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -57,7 +57,11 @@ class AttributeWriter:
         self.update({name: value})
 
     def __delitem__(self, name: str) -> None:
-        self._epoch._apply_update(self._epoch._handle.delete_attribute, self._object_name, name)
+        epoch = self._epoch
+        with epoch._lock:
+            epoch._apply_update(epoch._handle.delete_attribute, self._object_name, name)
+            if log := epoch._array_log:
+                log.update_attributes(self._object_name, {name: None})
 
     def update(self, attributes: Mapping[str, object]) -> None:
         """Sets all of `attributes`, or none if one is refused."""
@@ -68,6 +72,8 @@ class AttributeWriter:
         epoch = self._epoch
         with epoch._lock:
             epoch._apply_updates("attrs.update()", epoch._handle.set_attribute, arguments)
+            if log := epoch._array_log:
+                log.update_attributes(self._object_name, attributes)
 
     def _encode_attribute(self, name: str, value: object) -> tuple[int, bool, bytes]:
         fill_value = self._fill_value
@@ -99,6 +105,9 @@ class ArrayWriter(ArrayDescription):
         self._resize_count = epoch._resize_count
         self._subject = f"array {name!r}"
         self.attrs = AttributeWriter(epoch, name, self.fill_value)
+        self._log = epoch._array_log
+        if self._log:
+            self._log.add_declaration(self)
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -138,7 +147,10 @@ class ArrayWriter(ArrayDescription):
         Those that no rank writes in it read as the fill value. The call erases this rank's earlier
         writes, but not other ranks', so it needs no barrier, and one rank's call suffices.
         """
-        self._epoch._apply_update(self._handle.clear)
+        with self._epoch._lock:
+            self._epoch._apply_update(self._handle.clear)
+            if self._log:
+                self._log.add_clear(self)
 
     def resize(self, shape: ShapeLike) -> None:
         """Every rank that uses the array in this epoch must end with the same shape."""
@@ -147,6 +159,8 @@ class ArrayWriter(ArrayDescription):
                 self._epoch._apply_update(self._handle.resize, encode_shape("shape", shape))
             finally:
                 self._epoch._resize_count += 1
+            if self._log:
+                self._log.add_resize(self)
 
     def _apply_parts(
         self,
@@ -162,6 +176,8 @@ class ArrayWriter(ArrayDescription):
                 raise InvalidArgumentError(f"{self._subject} was resized during {operation}")
             return part
 
+        if self._log and self.name in self._log.copied_names:
+            parts = self._log.add_parts(self, parts)
         self._epoch._apply_updates(operation, update, map(check_shape, parts))
 
 
@@ -267,12 +283,11 @@ class Epoch:
         self._handle = handle
         self._lock = threading.RLock()
         self._resize_count = 0
-        self._dataset_dimensions: set[str] = set()  # Their lengths are checked before the commit.
         self._dataset_attributes: dict[str, dict[str, Any]] = {}  # By variable name.
-        # By array name, the coordinate that a dataset has reordered without it.
-        self._misordered_arrays: dict[str, str] = {}
         # One rank of several cannot know which of the other arrays its peers replace.
-        self._declares_all_arrays = writer_count == 1
+        self._array_log: ArrayLog | None = None
+        if writer_count == 1:
+            self._start_array_log()
         self._is_aborted = False  # By abort(). Leaving the `with` block reports any other abort.
         self._is_finished = False
         # The running operations: a lock that each holds until it ends, and its thread.
@@ -320,13 +335,11 @@ class Epoch:
                 () if dimension_names is None else dimension_names,
                 compression,
             )
-            self._misordered_arrays.pop(name, None)
             return ArrayWriter(self, name, handle)
 
     def open_array(self, name: str) -> ArrayWriter:
         """Opens an existing array with its stored specification."""
         with self._lock:
-            self._misordered_arrays.pop(name, None)  # The caller can reorder it in place.
             return ArrayWriter(self, name, self._apply_update(self._handle.open_array, name))
 
     def require_key_value(self, name: str) -> KeyValueWriter:
@@ -337,8 +350,10 @@ class Epoch:
 
     def delete_object(self, name: str) -> None:
         """Removes what earlier epochs and this rank wrote to the object."""
-        self._apply_update(self._handle.delete_object, name)
-        self._misordered_arrays.pop(name, None)
+        with self._lock:
+            self._apply_update(self._handle.delete_object, name)
+            if self._array_log:
+                self._array_log.add_deletion(name)
 
     def add_files(
         self,
@@ -373,7 +388,12 @@ class Epoch:
         EpochAbortedError is definite. After TimeoutError or KeyboardInterrupt the outcome is
         unknown, and another call waits for it again.
         """
-        result = self._finish_rank(self._handle.commit)
+        try:
+            result = self._finish_rank(self._handle.commit)
+        except EpochAbortedError:
+            self._drop_array_log()
+            raise
+        self._drop_array_log()
         return CommitResult(result.epoch, result.min_copy_count)
 
     def commit_async(self) -> Future[CommitResult]:
@@ -386,7 +406,7 @@ class Epoch:
         with self._lock:
             self._handle.abort(reason, None)
             self._is_aborted = True
-            self._container._dataset_state.undecided_coordinates.pop(self.number, None)
+            self._drop_array_log()
 
     def __enter__(self) -> Self:
         return self
@@ -435,27 +455,25 @@ class Epoch:
         if self._abort_reason is not None and not self._is_finished:
             self._handle.abort(self._abort_reason, None)  # A signal can prevent the first attempt.
         if not self._is_finished:
-            self._check_dimensions()
+            self._check_datasets()
         self._is_finished = True
 
-    def _check_dimensions(self) -> None:
-        if (
-            not (self._dataset_dimensions or self._misordered_arrays)
-            or not self._declares_all_arrays
-        ):
-            return
-        entries = self._read_stored_state(self._handle.list_arrays)
-        if entries is None:
-            return
-        arrays = (ArrayDescription(*entry) for entry in entries)
-        check_dimension_lengths(arrays, self._dataset_dimensions)
-        if self._misordered_arrays:
-            name, coordinate = min(self._misordered_arrays.items())
-            raise InvalidArgumentError(
-                f"a dataset has reordered the coordinate {coordinate!r} or changed its dimensions, "
-                f"which would relabel the elements of variable {name!r}; replace or delete that in "
-                "the same epoch, or drop the coordinate from the dataset"
-            )
+    def _start_array_log(self) -> None:
+        """Requires that this rank declares all arrays of the epoch."""
+        logs = self._container._dataset_state.array_logs
+        for number in logs.copy():
+            if number <= self._container._handle.get_observed_epoch():
+                logs.pop(number, None)
+        self._array_log = logs[self.number] = ArrayLog()
+
+    def _drop_array_log(self) -> None:
+        logs = self._container._dataset_state.array_logs
+        if logs.get(self.number) is self._array_log:
+            logs.pop(self.number, None)
+
+    def _check_datasets(self) -> None:
+        if check_epoch := self._container._dataset_state.check_epoch:
+            self._read_stored_state(partial(check_epoch, self))
 
     def _read_stored_state(self, read: Callable[[], _Result]) -> _Result | None:
         """Returns None in a checkpoint that has aborted, or that a timeout of `read` aborts."""
@@ -522,7 +540,7 @@ class Epoch:
         self.commit()
 
     def _abort_quietly(self, reason: str) -> None:
-        self._container._dataset_state.undecided_coordinates.pop(self.number, None)
+        self._drop_array_log()
         # If the abort is not delivered, the epoch still aborts after writer_timeout.
         if self._lock.acquire(timeout=CLEANUP_TIMEOUT_SECONDS):
             try:

@@ -1,15 +1,19 @@
-# The check of a coordinate's order misses an array that the same epoch has written
+# The check of a coordinate's order missed what undecided epochs had written
 
-Status: open
+Status: fixed
 
 Found by the model tester of the clients and connectors.
 
-**Symptom.** An epoch writes `lat` and `depth` with `require_array`, and then a dataset with a reversed `lat`. It commits, and `depth` has the new labels.
-The same happens with two open epochs, if the later one is written before the earlier one.
+**Symptom.** Each of these committed, and gave another array the wrong labels:
 
-**Cause.** An open epoch cannot be read, and only datasets leave a record of their coordinates. The check runs when a dataset is written, against lower epochs.
+- An epoch wrote `lat` and `depth` with `require_array`, and then a dataset with a reversed `lat`.
+- The later of two open epochs was written first. That also hid another length of a dimension, or a scalar coordinate.
+- An epoch wrote the reversed `lat` alone, and then a variable with it.
+- A two-dimensional coordinate was reversed, and its equal labels differed by rounding errors.
 
-**What a fix needs.** A copy of every one-dimensional array that an epoch writes, or a refusal of each dataset that repeats such a coordinate, which is ordinary use. Neither was built.
-A dataset of only the reversed coordinate has the same effect, but that is the documented way to correct labels.
+**Cause.** An open epoch cannot be read, and only datasets left a record of their coordinates. The check ran when a dataset was written, and only against the newest such record.
+The tolerance was a part of the smallest difference between any two labels, which noise makes tiny.
 
-**Test.** `test_order_of_an_array_of_the_same_epoch_is_checked` and `test_order_of_a_later_open_epoch_is_checked` in `bindings/tests/test_coordinate_changes.py`.
+**Fix.** Each epoch of one writer [logs the changes of its arrays](../../design/coordinate-log.md), and the commit replays them. A second tolerance follows the distance between neighboring cells.
+
+**Tests.** `test_later_open_epoch_that_was_written_first_is_checked` and those after it in `bindings/tests/test_coordinate_changes.py`.

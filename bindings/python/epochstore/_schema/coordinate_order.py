@@ -1,48 +1,84 @@
-"""Finds the stored arrays whose elements a changed coordinate variable would relabel."""
+"""Refuses a commit in which a dataset's coordinate would relabel the elements of another array.
 
-import contextlib
-from typing import Any, NamedTuple
+An array keeps the labels that were current when its epoch last declared it. The client's logs of
+its undecided epochs (see _array_log.py) and the newest snapshot give those labels.
+"""
+
+import itertools
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from .._array import ArrayDescription
+from .._array_log import (
+    MAX_COPIED_BYTES,
+    ArrayLog,
+    ArrayState,
+    Change,
+    is_dimension_coordinate,
+    make_filled_state,
+)
+from .._dimensions import check_dimension_lengths
+from ..errors import InvalidArgumentError
+from ..reader import ArrayReader
 from ..writer import Epoch
+from .label_comparison import has_characters, list_reordered_dimensions
 from .model import Schema, Variable
 from .time_bounds import read_stored_array
-from .time_decoding import decode_like_engine, unify_date_types
-
-# A larger Dask array is computed only for a comparison, and not recorded for later datasets.
-_MAX_COMPUTED_BYTES = 16 << 20
-# Far less than the offset of a staggered grid, which has other labels.
-_MAX_ERROR_PER_SPACING = 0.05
 
 
 class _Coordinate(NamedTuple):
-    dimensions: tuple[str, ...]
-    attributes: dict[str, Any]
-    encoded: Any  # A NumPy or Dask array.
+    state: ArrayState
+    dimensions: tuple[str, ...]  # Without that of the characters.
+    ordered_dimensions: set[str]  # Those along which the dataset depends on its order.
 
 
-def _is_index(name: str, dimensions: tuple[str, ...]) -> bool:
-    return [path.rpartition("/")[2] for path in dimensions] == [name.rpartition("/")[2]]
+class DatasetLabels(NamedTuple):
+    dimensions: set[str]
+    coordinates: dict[str, _Coordinate]
 
 
-def _join_characters(coordinate: _Coordinate) -> _Coordinate:
-    """A NetCDF `char` variable has the characters of each label along its last dimension."""
-    dimensions, attributes, encoded = coordinate
-    characters = np.ascontiguousarray(encoded)
-    return _Coordinate(
-        dimensions[:-1], attributes, characters.view(f"S{encoded.shape[-1]}")[..., 0]
-    )
+def read_dataset_labels(epoch: Epoch, schema: Schema) -> DatasetLabels | None:
+    """Copies the variables that label the elements of others, if `epoch` can check them."""
+    if not (log := epoch._array_log):
+        return None
+    label_dimensions = _find_coordinates(schema)
+    coordinates = {}
+    for name, dimensions in label_dimensions.items():
+        variable = schema.variables[name]
+        ordered, data = _list_ordered_dimensions(schema, label_dimensions, name), variable.data
+        # The source of a Dask array may be closed before the commit compares it.
+        if (
+            not hasattr(data, "dask")
+            or data.nbytes <= MAX_COPIED_BYTES
+            or any(
+                ordered.intersection(array.dimension_names) and array.name not in schema.variables
+                for array in _list_arrays(epoch)
+            )
+        ):
+            data = np.array(data[tuple(slice(0, length) for length in data.shape)])
+            data.flags.writeable = False
+            data = _share_previous_copy(log, name, data)
+        state = ArrayState(variable.dimensions, variable.attributes, data)
+        coordinates[name] = _Coordinate(state, dimensions, ordered)
+    all_dimensions = {name for item in schema.variables.values() for name in item.dimensions}
+    return DatasetLabels(all_dimensions, coordinates)
 
 
-def _has_characters(data: Any) -> bool:
-    return bool(data.dtype == "S1" and len(data.shape) > 1 and data.shape[-1] > 0)
+def _share_previous_copy(log: ArrayLog, name: str, data: np.ndarray) -> np.ndarray:
+    """The datasets of an epoch usually repeat their coordinates."""
+    for dataset in reversed(log.datasets):
+        if name in dataset.coordinates:
+            previous = dataset.coordinates[name].state.encoded
+            if isinstance(previous, np.ndarray) and previous.dtype == data.dtype:
+                is_equal = np.array_equal(previous, data, equal_nan=data.dtype.kind == "f")
+                return previous if is_equal else data
+    return data
 
 
-def read_coordinates(schema: Schema) -> dict[str, _Coordinate]:
-    """Returns copies of the variables that label the elements of others."""
+def _find_coordinates(schema: Schema) -> dict[str, tuple[str, ...]]:
+    """Returns the dimensions of the labels, by variable name."""
     owners: list[Schema | Variable] = [schema, *schema.variables.values()]
     references = {
         reference.rpartition("/")[2]
@@ -51,72 +87,28 @@ def read_coordinates(schema: Schema) -> dict[str, _Coordinate]:
     }
     coordinates = {}
     for name, variable in schema.variables.items():
-        data, dimensions = variable.data, variable.dimensions
-        is_listed = name.rpartition("/")[2] in references or variable.layout.get(
-            "is_global_coordinate"
-        )
-        has_characters = _has_characters(data) and not variable.layout.get("is_single_bytes")
-        if is_listed or _is_index(name, dimensions[:-1] if has_characters else dimensions):
-            if not hasattr(data, "dask") or data.nbytes <= _MAX_COMPUTED_BYTES:
-                data = np.array(data[tuple(slice(0, length) for length in data.shape)])
-            coordinate = _Coordinate(dimensions, variable.attributes, data)
-            coordinates[name] = _join_characters(coordinate) if has_characters else coordinate
+        dimensions = variable.dimensions
+        if has_characters(variable.data) and not variable.layout.get("is_single_bytes"):
+            dimensions = dimensions[:-1]
+        if (
+            name.rpartition("/")[2] in references
+            or variable.layout.get("is_global_coordinate")
+            or is_dimension_coordinate(name, dimensions)
+        ):
+            coordinates[name] = dimensions
     return coordinates
 
 
-def find_misordered_arrays(
-    epoch: Epoch, schema: Schema, coordinates: dict[str, _Coordinate]
-) -> dict[str, str]:
-    """Returns, by array name, the coordinate that `schema` changes without that array."""
-    checked = {name: _list_checked_dimensions(schema, coordinates, name) for name in coordinates}
-    if not coordinates:
-        return {}
-    arrays = [ArrayDescription(*entry) for entry in epoch._handle.list_arrays()]
-    other_arrays = [array for array in arrays if array.name not in schema.variables]
-    result = {
-        array.name: stored.name
-        for stored in arrays
-        if stored.name in coordinates
-        for array in _list_arrays_losing_coordinate(stored, coordinates[stored.name], other_arrays)
-    }
-    for name in sorted(checked.keys() & {array.name for array in arrays}):
-        if not any(checked[name].intersection(array.dimension_names) for array in other_arrays):
-            continue
-        current = coordinates[name]
-        reordered = checked[name] & {
-            current.dimensions[axis]
-            for previous in _list_previous_coordinates(epoch, name)
-            for axis in _list_reordered_axes(name, previous, current)
-        }
-        for array in other_arrays:
-            if reordered.intersection(array.dimension_names):
-                result[array.name] = name
-    return result
-
-
-def _list_arrays_losing_coordinate(
-    stored: ArrayDescription, current: _Coordinate, arrays: list[ArrayDescription]
-) -> list[ArrayDescription]:
-    """A selection such as isel(z=0) keeps a coordinate, but without one of its dimensions."""
-    dimensions = set(stored.dimension_names[: stored.ndim - _has_characters(stored)])
-    kept_names = {path.rpartition("/")[2] for path in current.dimensions}
-    if all(path.rpartition("/")[2] in kept_names for path in dimensions):
-        return []
-    return [array for array in arrays if dimensions.issubset(array.dimension_names)]
-
-
-def _list_checked_dimensions(
-    schema: Schema, coordinates: dict[str, _Coordinate], name: str
+def _list_ordered_dimensions(
+    schema: Schema, coordinates: dict[str, tuple[str, ...]], name: str
 ) -> set[str]:
     """A dataset that has only the labels corrects them on purpose. An index decides alone."""
-    dimensions = set(coordinates[name].dimensions)
+    dimensions = set(coordinates[name])
     label_names = {name}
-    if not _is_index(name, coordinates[name].dimensions):
+    if not is_dimension_coordinate(name, coordinates[name]):
         label_names = set(coordinates)
         dimensions -= {
-            item.dimensions[0]
-            for key, item in coordinates.items()
-            if _is_index(key, item.dimensions)
+            item[0] for key, item in coordinates.items() if is_dimension_coordinate(key, item)
         }
     return dimensions & {
         dimension
@@ -126,85 +118,151 @@ def _list_checked_dimensions(
     }
 
 
-def record_coordinates(epoch: Epoch, coordinates: dict[str, _Coordinate]) -> None:
-    """Later datasets cannot read them from the servers until `epoch` has committed."""
-    by_epoch = epoch._container._dataset_state.undecided_coordinates
-    for number in by_epoch.copy():
-        if number <= epoch._container._handle.get_observed_epoch():
-            by_epoch.pop(number, None)
-    for name, coordinate in coordinates.items():
-        if isinstance(coordinate.encoded, np.ndarray):
-            by_epoch.setdefault(epoch.number, {})[name] = coordinate
+def _list_arrays(epoch: Epoch) -> list[ArrayDescription]:
+    return [ArrayDescription(*entry) for entry in epoch._handle.list_arrays()]
 
 
-def _list_previous_coordinates(epoch: Epoch, name: str) -> list[_Coordinate]:
-    """An undecided epoch may commit or abort, so its order and the stored one both count."""
-    by_epoch = epoch._container._dataset_state.undecided_coordinates.copy()
-    recorded = {number: item[name] for number, item in by_epoch.items() if name in item}
-    if epoch.number in recorded:
-        return [recorded[epoch.number]]
-    committed_epoch = epoch._container._handle.get_committed_epoch() if recorded else 0
-    stored = read_stored_array(
-        epoch, name, lambda array: _Coordinate(array.dimension_names, dict(array.attrs), array[...])
+def check_epoch(epoch: Epoch) -> None:
+    """Checks the datasets of `epoch`, and those of later epochs that finished before it."""
+    if not (log := epoch._array_log):
+        return
+    with log.check_lock:
+        log.final_arrays = None
+        logs = epoch._container._dataset_state.array_logs.copy() | {epoch.number: log}
+        numbers = sorted(key for key, item in logs.items() if key >= epoch.number and item.datasets)
+        arrays = _list_arrays(epoch) if numbers else []
+        for number in numbers:
+            with logs[number].check_lock:
+                later_arrays = arrays if number == epoch.number else logs[number].final_arrays
+            if later_arrays is None:
+                continue
+            changed_names = log.last_steps.keys() - {
+                name
+                for key, item in logs.items()
+                if epoch.number < key <= number
+                for name in item.last_steps.copy()
+            }
+            merged_arrays = [array for array in later_arrays if array.name not in changed_names]
+            merged_arrays += [array for array in arrays if array.name in changed_names]
+            _check_datasets(epoch, logs, number, sorted(merged_arrays, key=lambda item: item.name))
+        if not epoch._handle.is_discarding_updates():
+            log.final_arrays = arrays
+
+
+def _check_datasets(
+    epoch: Epoch, logs: dict[int, ArrayLog], number: int, arrays: list[ArrayDescription]
+) -> None:
+    """`arrays` are those of the epoch `number`."""
+    log = logs[number]
+    if epoch._handle.is_discarding_updates():  # A checkpoint's listing has timed out.
+        return
+    check_dimension_lengths(arrays, set().union(*(item.dimensions for item in log.datasets)))
+    last_steps = {}
+    # The last dataset with a coordinate decides its dimensions, but perhaps not its order.
+    for step, dataset in enumerate(log.datasets):
+        for name, coordinate in dataset.coordinates.items():
+            last_steps[name, False] = last_steps[name, bool(coordinate.ordered_dimensions)] = step
+    for name, step in sorted({(name, step) for (name, _), step in last_steps.items()}):
+        coordinate = log.datasets[step].coordinates[name]
+        if step != last_steps.get((name, True)):
+            coordinate = coordinate._replace(ordered_dimensions=set())
+        earlier_arrays = [
+            array
+            for array in arrays
+            if array.dimension_names and array.name != name
+            if log.last_steps.get(array.name, -1) <= step
+        ]
+        if not earlier_arrays:
+            continue
+        needs_values = bool(_select_arrays(earlier_arrays, coordinate.ordered_dimensions))
+        bases = _list_base_states(epoch, logs, number, name, needs_values)
+        for last_step, state in _replay_changes(log, name, bases, step):
+            affected = [
+                array for array in earlier_arrays if log.last_steps.get(array.name, -1) <= last_step
+            ]
+            _check_labels(name, state, coordinate, affected, number)
+
+
+def _select_arrays(arrays: list[ArrayDescription], dimensions: set[str]) -> list[ArrayDescription]:
+    return [array for array in arrays if dimensions.intersection(array.dimension_names)]
+
+
+def _list_base_states(
+    epoch: Epoch, logs: dict[int, ArrayLog], number: int, name: str, needs_values: bool
+) -> list[ArrayState | None]:
+    """An undecided epoch may commit or abort, so its labels and the stored ones both count."""
+
+    def read_state(array: ArrayReader) -> ArrayState:
+        if needs_values:
+            return ArrayState(array.dimension_names, dict(array.attrs), array[...])
+        return make_filled_state(array)._replace(has_values=False)
+
+    numbers = sorted(key for key, item in logs.items() if key < number and name in item.changes)
+    committed_epoch = epoch._container._handle.get_committed_epoch() if numbers else 0
+    states = [_freeze(read_stored_array(epoch, name, read_state))]
+    for key in numbers:
+        if key > committed_epoch:
+            states.append(_apply_changes(states[-1], logs[key].changes[name].copy()))
+    return states
+
+
+def _replay_changes(
+    log: ArrayLog, name: str, bases: list[ArrayState | None], last_step: int
+) -> Iterator[tuple[int, ArrayState]]:
+    """Yields each version of the array, with the last step in which it was current."""
+    changes = [item for item in log.changes[name] if item[0] <= last_step]
+    steps = [(key, list(group)) for key, group in itertools.groupby(changes, lambda item: item[0])]
+    for state in bases:
+        for step, group in steps:
+            if state:
+                yield step - 1, state
+            state = _apply_changes(state, group)
+        if state:
+            yield last_step, state
+
+
+def _apply_changes(
+    state: ArrayState | None, changes: Iterable[tuple[int, Change]]
+) -> ArrayState | None:
+    for _, change in changes:
+        state = change(state)
+    return _freeze(state)
+
+
+def _freeze(state: ArrayState | None) -> ArrayState | None:
+    if state and isinstance(state.encoded, np.ndarray):
+        state.encoded.flags.writeable = False
+    return state
+
+
+def _check_labels(
+    name: str,
+    previous: ArrayState,
+    current: _Coordinate,
+    arrays: list[ArrayDescription],
+    number: int,
+) -> None:
+    """`arrays` were written for the labels `previous`."""
+    # A selection such as isel(z=0) keeps a coordinate, but without one of its dimensions.
+    dimensions = set(
+        previous.dimensions[: previous.encoded.ndim - has_characters(previous.encoded)]
     )
-    undecided = [
-        item for number, item in recorded.items() if committed_epoch < number < epoch.number
-    ]
-    return undecided if stored is None else [stored, *undecided]
-
-
-def _list_reordered_axes(name: str, first: _Coordinate, second: _Coordinate) -> list[int]:
-    """Equal labels can be stored as different numbers, such as times since another date."""
-    if _has_characters(first.encoded) and len(first.dimensions) > len(second.dimensions):
-        first = _join_characters(first)
-    previous, shape = first.encoded, second.encoded.shape
-    if sorted(first.dimensions) == sorted(set(second.dimensions)):
-        previous = previous.transpose([first.dimensions.index(item) for item in second.dimensions])
-    if previous.shape != shape:
-        return []
-    encoded = previous, np.asarray(second.encoded)
-    # Labels that cannot be decoded or compared are still found if their encoding is unchanged.
-    with contextlib.suppress(ArithmeticError, LookupError, TypeError, ValueError):
-        labels = unify_date_types(
-            decode_like_engine(name, first.attributes, encoded[0].ravel()),
-            decode_like_engine(name, second.attributes, encoded[1].ravel()),
+    kept_names = {path.rpartition("/")[2] for path in current.dimensions}
+    relabelled = []
+    if any(path.rpartition("/")[2] not in kept_names for path in dimensions):
+        relabelled = [array for array in arrays if dimensions.issubset(array.dimension_names)]
+    if not relabelled and (arrays := _select_arrays(arrays, current.ordered_dimensions)):
+        reordered = list_reordered_dimensions(name, previous, current.state, current.dimensions)
+        if reordered is None:
+            raise InvalidArgumentError(
+                f"the coordinate {name!r} of a dataset in epoch {number} cannot be compared with "
+                f"the uncommitted one of variable {arrays[0].name!r}, which is too large to keep; "
+                "commit that first, or drop the coordinate from the dataset"
+            )
+        relabelled = _select_arrays(arrays, reordered & current.ordered_dimensions)
+    if relabelled:
+        raise InvalidArgumentError(
+            f"a dataset in epoch {number} has reordered the coordinate {name!r} or changed its "
+            f"dimensions, which would relabel the elements of variable {relabelled[0].name!r}; "
+            "replace or delete that in the same epoch, or drop the coordinate from the dataset"
         )
-        if _are_equal(labels[0], labels[1]):
-            return []
-        if axes := _list_permuted_axes(labels[0].reshape(shape), labels[1].reshape(shape)):
-            return axes
-    return _list_permuted_axes(encoded[0], encoded[1])
-
-
-def _list_permuted_axes(first: NDArray[Any], second: NDArray[Any]) -> list[int]:
-    """If both have the same values in different orders, returns the axes along which they moved."""
-    if first.dtype.kind == second.dtype.kind == "f":
-        dtype = min(first.dtype, second.dtype, key=lambda item: item.itemsize)
-        first = first.astype(dtype)
-        second = _remove_rounding_errors(second.astype(dtype), first)
-    if _are_equal(first, second) or not _are_equal(np.sort(first, None), np.sort(second, None)):
-        return []
-
-    def sort_slices(array: NDArray[Any], axis: int) -> NDArray[Any]:
-        return np.sort(np.moveaxis(array, axis, 0).reshape(array.shape[axis], -1))
-
-    axes = range(first.ndim)
-    moved = [
-        axis for axis in axes if not _are_equal(sort_slices(first, axis), sort_slices(second, axis))
-    ]
-    return moved or list(axes)
-
-
-def _remove_rounding_errors(labels: NDArray[Any], reference: NDArray[Any]) -> NDArray[Any]:
-    """Returns the values of `reference` in the order of `labels`, if they differ by rounding."""
-    order, values = np.argsort(labels, None), np.sort(reference, None)
-    spacings = np.diff(np.unique(values[np.isfinite(values)]))
-    tolerance = spacings.min() * _MAX_ERROR_PER_SPACING if spacings.size else 0
-    if not np.allclose(labels.ravel()[order], values, rtol=0, atol=tolerance, equal_nan=True):
-        return labels
-    return values[np.argsort(order)].reshape(labels.shape)
-
-
-def _are_equal(first: NDArray[Any], second: NDArray[Any]) -> bool:
-    kinds = {first.dtype.kind, second.dtype.kind}
-    return np.array_equal(first, second, equal_nan=kinds <= set("fc") or kinds in ({"M"}, {"m"}))

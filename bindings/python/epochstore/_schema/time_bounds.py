@@ -70,7 +70,7 @@ def find_inherited_attributes(epoch: Epoch, schema: Schema) -> dict[str, dict[st
         previous = select_time_attributes({**stored[parent][1], **own})
         if are_units_equal(previous, select_time_attributes({**inherited, **own})):
             continue
-        if not epoch._declares_all_arrays:  # Another rank may be replacing the bounds.
+        if not epoch._array_log:  # Another rank may be replacing the bounds.
             raise InvalidArgumentError(
                 f"variable {updated_parents.get(name, parent)!r} would change the stored variable "
                 f"{name!r}, which inherits {previous} from {parent!r}; write both, or keep that "

@@ -9,7 +9,7 @@ from .. import _core
 from .._array import ArrayDescription
 from .._conversion import check_limit, check_name, encode_attribute, encode_dtype
 from ..writer import ArrayWriter, AttributeWriter, Epoch
-from .coordinate_order import find_misordered_arrays, read_coordinates, record_coordinates
+from .coordinate_order import DatasetLabels, check_epoch, read_dataset_labels
 from .model import Schema, Slab, Variable, list_slabs
 from .time_bounds import find_inherited_attributes
 
@@ -36,10 +36,7 @@ def write_schema(
     inherited_attributes = epoch._read_stored_state(
         partial(find_inherited_attributes, epoch, schema)
     )
-    coordinates = read_coordinates(schema) if epoch._declares_all_arrays else {}
-    misordered_arrays = epoch._read_stored_state(
-        partial(find_misordered_arrays, epoch, schema, coordinates)
-    )
+    labels = epoch._read_stored_state(partial(read_dataset_labels, epoch, schema))
 
     def write_objects() -> None:
         if begin_updates:
@@ -47,11 +44,9 @@ def write_schema(
         for name, attributes in (inherited_attributes or {}).items():
             epoch.open_array(name).attrs.update(attributes)
             epoch._dataset_attributes[name] = attributes
-        record_coordinates(epoch, coordinates)
-        epoch._misordered_arrays.update(misordered_arrays or {})
         dask_writes = []
-        for name, variable in schema.variables.items():
-            array, data = _declare_variable(epoch, name, variable), variable.data
+        for array in _declare_variables(epoch, schema, labels):
+            data = schema.variables[array.name].data
             if hasattr(data, "dask"):
                 dask_writes.append((array, data))
                 continue
@@ -107,6 +102,26 @@ def _check_attributes(object_name: str, attributes: Mapping[str, Any]) -> None:
         encode_attribute(object_name, name, value)
 
 
+def _declare_variables(
+    epoch: Epoch, schema: Schema, labels: DatasetLabels | None
+) -> list[ArrayWriter]:
+    log = epoch._array_log
+    with epoch._lock:  # Another thread's dataset must get another step of the log.
+        if log and labels:
+            epoch._container._dataset_state.check_epoch = check_epoch
+            log.datasets.append(labels)
+        arrays = [_declare_variable(epoch, *item) for item in schema.variables.items()]
+        if not (log and labels):
+            return arrays
+        for array in arrays:
+            if array.name in labels.coordinates:
+                log.set_state(array.name, labels.coordinates[array.name].state)
+                array._log = None  # The state already has the values.
+            elif hasattr(schema.variables[array.name].data, "dask"):
+                log.forget_values(array.name)  # Other processes may write them.
+    return arrays
+
+
 def _declare_variable(epoch: Epoch, name: str, variable: Variable) -> ArrayWriter:
     spec = {
         "shape": variable.data.shape,
@@ -115,7 +130,6 @@ def _declare_variable(epoch: Epoch, name: str, variable: Variable) -> ArrayWrite
         "dimension_names": variable.dimensions,
     }
     array = replace_array(epoch, name, **spec | variable.spec)
-    epoch._dataset_dimensions.update(variable.dimensions)
     epoch._dataset_attributes[name] = variable.attributes
     # Unlike array.attrs, this accepts a _FillValue that is not one element of the array's dtype.
     AttributeWriter(epoch, name).update(variable.encode_attributes())

@@ -75,10 +75,10 @@ class _Attempt:
         writer_count = len(self._ranks) + 1
         with commit.open_epoch(writer_count) as epoch:
             number = epoch.number
-            epoch._declares_all_arrays = True
+            epoch._start_array_log()
 
             def write_blocks(writes: list[DaskWrite]) -> None:
-                epoch._check_dimensions()
+                epoch._check_datasets()
                 # Unpickling a container connects, which must not block a worker's event loop.
                 pickled, ranks = pickle.dumps(container), self._get_ranks_by_worker_id()
                 self._run_on_workers(
