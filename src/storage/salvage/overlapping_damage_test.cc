@@ -482,6 +482,61 @@ TEST(OverlappingDamageTest, MemberWithAGapSuppliesAValueThatOthersIndex) {
   }
 }
 
+// The parameter has a bit for each store whose records a transfer has rewritten.
+class RewrittenSupplierTest : public ::testing::TestWithParam<int> {};
+
+TEST_P(RewrittenSupplierTest, MemberWithAGapSuppliesARecordThatOthersIndex) {
+  for (const bool is_value : {false, true}) {
+    for (const bool has_earlier_epoch : {false, true}) {
+      SCOPED_TRACE(fmt::format("is_value {}, has_earlier_epoch {}", is_value, has_earlier_epoch));
+      Group group(/*seed=*/1, /*segment_bytes=*/16 << 10);
+      const std::array values = {std::string(20'000, 'a'), std::string(20'000, 'b')};
+      if (has_earlier_epoch) group.commit_records({make_write(50'000, "c")});
+      group.commit_records(
+          is_value ? std::vector<OwnedRecord>{{RecordKind::kPut, kPutObject, "a", {}, values[0]},
+                                              {RecordKind::kPut, kPutObject, "b", {}, values[1]}}
+                   : std::vector{make_write(0, values[0]), make_write(20'000, values[1])});
+      group.retained_epochs = {group.epoch};
+      for (const size_t index : {0, 1, 2}) {
+        TestStore& store = group.stores[index];
+        if ((GetParam() >> index & 1) != 0) {
+          ASSERT_TRUE(store.import_replica(store, kReplica, 0).is_ok());
+        }
+        lose_payload(group, index, values[index != 0], /*has_gap=*/index == 0);
+      }
+      ASSERT_TRUE(group.salvage_stores().extents.empty());
+      EXPECT_TRUE((is_value ? group.read_value("a") + group.read_value("b")
+                            : group.read_array(group.epoch, {0, 40'000})) == values[0] + values[1]);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Stores, RewrittenSupplierTest, ::testing::Values(0b001, 0b110, 0b111));
+
+// A salvage gives the visible write the order key of the hidden one, which only the first store
+// has.
+TEST(OverlappingDamageTest, MemberWithAGapSuppliesNoRecordThatASalvageHasRenumbered) {
+  Group group(/*seed=*/1, /*segment_bytes=*/16 << 10);
+  const std::array values = {std::string(18'000, 'a'), std::string(20'000, 'b')};
+  std::vector<Batch> batches;
+  for (const uint32_t index : {0, 1}) {
+    std::vector records{make_write(0, values[index])};
+    batches.push_back(
+        make_batch({kContainer, 1, kReplica.group, {0, 1, index}}, records, 3 + index));
+  }
+  for (TestStore& store : group.stores)
+    ASSERT_TRUE(store.commit_batches(kReplica, 1, batches).is_ok());
+  group.epoch = 1;
+  group.retained_epochs = {1};
+  TestStore original(group.simulation, "original");
+  ASSERT_TRUE(original.commit_batches(kReplica, 1, batches).is_ok());
+  ASSERT_TRUE(group.salvage_stores().extents.empty());
+  ASSERT_TRUE(group.stores[0].import_replica(original, kReplica, 0).is_ok());
+  for (const size_t index : {0, 1, 2}) lose_payload(group, index, values[1], index == 0);
+  EXPECT_FALSE(group.salvage_stores().extents.empty());
+  EXPECT_EQ(group.read_array(1, {0, 1}), "data_lost");
+}
+
 // Every store lacks one of two versions from one epoch, and only the first still has the other.
 TEST(OverlappingDamageTest, MemberWithAGapSuppliesNoOverwrittenRecord) {
   const std::array values = {std::string(20'000, 'a'), std::string(20'000, 'b')};

@@ -256,14 +256,29 @@ class SalvageExport final : public Export {
     part_.add_record(versions_.sort_key, record, layout);
   }
 
+  // Whether a record that this copy lacks may hide `entry` within its own epoch.
+  bool has_gap_in_own_epoch(const Entry& entry, EpochRange epochs) const {
+    return entry.order.epoch <= find_last_unknown_epoch(epochs) &&
+           is_incomplete_epoch(entry.order.epoch);
+  }
+
   bool has_origin(const Entry& entry) const {
-    return sends_origins_ && entry.segment->info.batch_epoch() != 0 && !entry.is_coded() &&
+    return sends_origins_ && !entry.is_coded() &&
            (entry.kind == RecordKind::kWrite || entry.kind == RecordKind::kPut);
+  }
+
+  // Whether every record with the order key of `entry` has its data wherever it is visible here. A
+  // salvage renumbers records, and a merge can fill bytes that a dropped tombstone had erased. Both
+  // raise the tombstone horizon.
+  bool is_identified_by_origin(const Entry& entry, EpochRange epochs) const {
+    return !has_gap_in_own_epoch(entry, epochs) &&
+           (entry.segment->info.batch_epoch() != 0 ||
+            entry.order.epoch > source_.replica.tombstone_horizon);
   }
 
   // `runs` is empty for a value.
   void add_origin(const Entry& entry, const RunList& runs, EpochRange epochs) {
-    if (!has_origin(entry)) return;
+    if (!has_origin(entry) || !(is_withholding_ || is_identified_by_origin(entry, epochs))) return;
     add_record({.kind = runs.empty() ? RecordKind::kLostValue : RecordKind::kLostRegion,
                 .order = entry.order,
                 .region = runs.empty() ? "" : encode_region(runs),
@@ -310,7 +325,7 @@ class SalvageExport final : public Export {
     if (entry == nullptr) co_return add_key_erasure(epochs);
     const OrderKey& order = entry->order;
     if (order.epoch < epochs.first) co_return;
-    if (order.epoch <= find_last_unknown_epoch(epochs) && is_incomplete_epoch(order.epoch)) {
+    if (has_gap_in_own_epoch(*entry, epochs)) {
       if (!has_origin(*entry) || entry->segment->is_index_copy()) co_return;
       is_withholding_ = true;
       add_origin(*entry, {}, epochs);
@@ -436,8 +451,7 @@ class SalvageExport final : public Export {
     const EpochNumber stored_epoch = entry.order.epoch;
     const bool may_have_earlier_bytes =
         stored_epoch > epochs.first && entry.segment->info.batch_epoch() == 0;
-    return may_have_earlier_bytes || stored_epoch > find_last_unknown_epoch(epochs) ||
-           !is_incomplete_epoch(stored_epoch);
+    return may_have_earlier_bytes || !has_gap_in_own_epoch(entry, epochs);
   }
 
   // The receiver's work grows with the square of a chunk's records, so those of a kind are united.
@@ -464,10 +478,11 @@ class SalvageExport final : public Export {
       if (slicer_.add_cost(overlay.get_step_cost())) co_await slicer_.start_next_slice();
       const Entry& entry = *part->entry;
       if (part->runs.empty() || !is_chunk_update(entry)) continue;
-      if (!is_sent_update(entry, epochs)) {
-        if (has_origin(entry) && !entry.segment->is_index_copy()) withheld_writes.push_back(*part);
-        continue;
+      if (has_origin(entry) && !entry.segment->is_index_copy() &&
+          has_gap_in_own_epoch(entry, epochs)) {
+        withheld_writes.push_back(*part);
       }
+      if (!is_sent_update(entry, epochs)) continue;
       const EpochNumber epoch = get_tentative_epoch(*part, epochs);
       if (entry.kind == RecordKind::kWrite &&
           (entry.is_coded() ? !undecodable_records_.contains(entry.order)

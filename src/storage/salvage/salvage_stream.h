@@ -42,8 +42,9 @@ enum class SalvageTag : uint8_t {
   kUnknownErasure = 4,
   // A kLostValue in place of all records of a key; see SalvageRequest::omits_coded_keys.
   kOmittedKey = 5,
-  // A kLostRegion or kLostValue that gives the order key of an unreadable or withheld record. Only
-  // a record that is still in its batch has one, since merges and salvages reuse order keys.
+  // A kLostRegion or kLostValue that gives the order key of an unreadable or withheld record. An
+  // unreadable one has it only if that identifies its data; see
+  // journal/design/salvage-suppliers.md.
   kOrigin = 6,
 };
 
