@@ -32,6 +32,9 @@ byte confirmed_revision;
 byte pin_revision; /* Confirmed without a quorum; 0 if there is none. */
 byte abort_revision; /* Of an epoch that is undecided at revision 0. */
 
+/* All coordinators have stored it, so the one with an intact disk brings it into the restart. */
+byte stored_revision;
+
 /* An earlier leader has proposed to commit that epoch, in an entry that follows revision 0. */
 bool has_earlier_proposal;
 
@@ -72,16 +75,10 @@ bool holds_epochs; /* Until the absent witnesses have accepted the restarted log
 #define SERVING_REVISION RESTART_REVISION
 #endif
 
-#ifdef WITHOUT_RECORD_OF_CONTESTED_ABORT
-#define IS_ABORT_CONTESTED false
+#ifdef WITHOUT_CONFIRMATION_OF_ABORT
+#define CAN_REPORT_ABORT true
 #else
-#define IS_ABORT_CONTESTED has_earlier_proposal
-#endif
-
-#ifdef WITHOUT_ABORT_OF_UNDECIDED_EPOCHS
-#define CAN_COMMIT_UNDECIDED_EPOCH (abort_revision == 0 || base_revision < abort_revision)
-#else
-#define CAN_COMMIT_UNDECIDED_EPOCH false
+#define CAN_REPORT_ABORT CAN_CONFIRM(choice)
 #endif
 
 #ifdef WITHOUT_HOLD_AFTER_RESTART
@@ -162,10 +159,14 @@ end:
                       add_revision(OLD_SET, NEW_SET);
                       record_revision(old_revision);
                       confirmed_revision = old_revision }
-          :: d_step { abort_revision == 0 && (CAN_CONFIRM(choice) || !IS_ABORT_CONTESTED) ->
+          :: d_step { abort_revision == 0 && CAN_REPORT_ABORT ->
                       add_revision(OLD_SET, NEW_SET);
                       record_revision(old_revision);
                       abort_revision = old_revision }
+          :: d_step { abort_revision == 0 && !has_restarted && choice == 0 ->
+                      add_revision(OLD_SET, NEW_SET);
+                      abort_revision = old_revision;
+                      stored_revision = old_revision }
           :: d_step { pin_revision == 0 && COUNT((choice & OLD_SET)) == 1 &&
                       COUNT((choice & NEW_SET)) == 1 ->
                       add_revision(OLD_SET, NEW_SET);
@@ -183,8 +184,8 @@ end:
        :: !has_restarted ->
           has_restarted = true;
           if
-          :: select(base_revision : 0 .. old_revision)
-          :: has_earlier_proposal -> keeps_proposal = true
+          :: select(base_revision : stored_revision .. old_revision)
+          :: has_earlier_proposal && stored_revision == 0 -> keeps_proposal = true
           fi
        :: has_restarted && !is_serving ->
           choose_servers(base_revision);
@@ -194,7 +195,8 @@ end:
                       record_revision(SERVING_REVISION);
                       is_serving = true;
                       holds_epochs = ABSENT_WITNESSES != 0;
-                      has_committed_epoch = keeps_proposal || CAN_COMMIT_UNDECIDED_EPOCH }
+                      has_committed_epoch = keeps_proposal || abort_revision == 0 ||
+                                            base_revision < abort_revision }
           :: else
           fi
 

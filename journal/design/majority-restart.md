@@ -30,7 +30,7 @@ The comparison with the servers' revisions before the election also serves avail
 
 ## Aborts
 
-An abort waits for no witness, so the restart aborts all undecided epochs. But B may hold an earlier leader's uncommitted proposal to commit an epoch that C has aborted.
+At first an abort waited for no witness, so the restart aborted all undecided epochs; [that has changed](results-without-witnesses.md). But B may hold an earlier leader's uncommitted proposal to commit an epoch that C has aborted.
 
 | Option | Verdict |
 |---|---|
@@ -50,6 +50,5 @@ at the approval's replay of the log. The step that aborted the 200 epochs took 7
 
 ## Limits
 
-- A restart aborts a running checkpoint, also if only one coordinator restarted. The other one's log proves nothing: the restarted one may have forgotten its vote for the absent one,
-  and an abort that the two then reported. Keeping the epochs would need a record quorum before every abort is reported, so none could be reported while most servers are down.
+- A restart aborts an epoch that [a rank has yet to join](results-without-witnesses.md#open-epochs).
 - Until it reaches a leader and [rejoins](rejoin-after-lost-revisions.md), a server with a lost revision still answers reads, but [only of published commits](../bugs/log-recovery/cut-off-server-serves-lost-commit.md).

@@ -23,4 +23,4 @@ The earlier inference, that most servers answer and no leader does, is deleted.
 ## Limit
 
 An entry on the two removed voters and one remaining voter is lost if that one gets an old disk before the removal ends. The command refuses lagging coordinators,
-so this takes a partition right after its check too. The witnesses refuse the log if the entry was a confirmed change, but a pin that none recorded is lost.
+so this takes a partition right after its check too. The witnesses refuse the log if the entry was a confirmed change, and a pin without a record quorum [needs two remaining voters](results-without-witnesses.md#pins-and-removals).

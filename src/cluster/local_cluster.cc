@@ -184,27 +184,34 @@ class ProcessCluster final : public LocalCluster {
   Result<std::vector<NodeId>> add_servers(std::vector<NodeConfig> servers) override {
     const auto lock = lock_and_reload_config();
     RETURN_IF_ERROR(lock);
+    const auto status = admin_->get_cluster_status(AdminClient::kCallTimeout);
+    RETURN_IF_ERROR(status);
     Config extended_config = config_;
     std::vector<NodeId> nodes;
     for (NodeConfig& server : servers) {
+      if (const std::optional<NodeId> node = find_unregistered_server(server, *status)) {
+        nodes.push_back(*node);
+        continue;
+      }
       nodes.push_back({Role::kServer, static_cast<uint32_t>(extended_config.servers.size())});
       RETURN_IF_ERROR(fill_server_defaults(nodes.back(), server));
       extended_config.servers.push_back(server);
     }
     RETURN_IF_ERROR(validate_topology(extended_config));
     RETURN_IF_ERROR(check_host_addresses(extended_config.servers));
-    const auto status = admin_->get_cluster_status(AdminClient::kCallTimeout);
-    RETURN_IF_ERROR(status);
     RETURN_IF_ERROR(check_server_ids(extended_config, *status));
     // A server id cannot be taken back, so the local steps that can fail come first.
     RETURN_IF_ERROR(check_config_is_writable());
     look_up_hosts(extended_config);
     for (const NodeId node : nodes) {
-      if (!is_local_address(get_node_config(extended_config, node).address)) continue;
+      if (node.index < config_.servers.size() ||
+          !is_local_address(get_node_config(extended_config, node).address)) {
+        continue;
+      }
       RETURN_IF_ERROR(check_data_directory_identity(extended_config, node));
       RETURN_IF_ERROR(format_data_directory(extended_config, node));
     }
-    // A majority restart may have lost the additions of the config's last servers.
+    // A restored log can lack the config's last servers.
     for (uint32_t id = std::min<uint32_t>(status->servers_size(), config_.servers.size());
          id < extended_config.servers.size(); ++id) {
       RETURN_IF_ERROR(register_server({Role::kServer, id}, extended_config.servers[id]));
@@ -382,6 +389,19 @@ class ProcessCluster final : public LocalCluster {
     server.address = format_loopback_address(ports->front());
     if (server.failure_domain.empty()) server.failure_domain = get_node_name(node);
     return {};
+  }
+
+  // Returns the config's entry for `server`, if the cluster map lacks it.
+  std::optional<NodeId> find_unregistered_server(const NodeConfig& server,
+                                                 const wire::ClusterStatus& status) const {
+    for (uint32_t id = status.servers_size(); id < config_.servers.size(); ++id) {
+      const NodeConfig& entry = config_.servers[id];
+      if (entry.address == server.address &&
+          (server.failure_domain.empty() || server.failure_domain == entry.failure_domain)) {
+        return NodeId{Role::kServer, id};
+      }
+    }
+    return std::nullopt;
   }
 
   // Fails if the config lacks servers of the cluster map, except for a retry whose first attempt

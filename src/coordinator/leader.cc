@@ -74,6 +74,7 @@ Leader::Leader(Runtime& runtime, const ClusterDefinition& cluster, const StateMa
             commits_.add_seal_orders(server, container, directive);
             directive.set_requests_analysis(quotas_.is_awaiting_analysis(container));
           }),
+      witnesses_(context_, monitor_, sessions_, log, roster.coordinator_count()),
       verifier_(context_, witnesses_, continuity, std::move(roster), has_no_predecessor),
       commits_(context_, verifier_, monitor_, sessions_, quotas_),
       publisher_(context_, witnesses_, catalogs_, continuity),

@@ -86,7 +86,7 @@ class Leader {
   ServerSessions sessions_;
   ServerProber prober_{context_, monitor_, sessions_};
   QuotaMonitor quotas_{context_, monitor_, sessions_};
-  WitnessTracker witnesses_{context_, monitor_, sessions_};
+  WitnessTracker witnesses_;
   LogVerifier verifier_;
   CommitDriver commits_;
   WitnessPlanner witness_planner_{context_, monitor_, witnesses_};

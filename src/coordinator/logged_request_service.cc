@@ -99,7 +99,7 @@ void LoggedRequestService::propose_admitted_request(const Requester& requester,
   }
   if (!components_.verifier.is_log_current()) {
     request.set_is_log_unconfirmed(true);
-    plan->record_fallback.reset();
+    plan->makes_revision = !request.message().has_renew_pin();
   }
   request.set_has_full_manifests(components_.space.has_full_manifests());
   plan->manifest_bytes = manifest_bytes;
@@ -123,20 +123,28 @@ void LoggedRequestService::send_response(const Requester& requester, uint64_t co
   } else if (reply.status().code() == ErrorCode::kNoSpace) {
     context_.increment_metric("no_space_refusals_total");
   }
-  // An earlier call that timed out may have created the name, and this reply confirms it.
-  const bool has_effect = reply.is_ok() || reply.status().code() == ErrorCode::kAlreadyExists;
+  // An earlier call that timed out may have created or deleted the name, and this reply confirms
+  // it.
+  const ErrorCode code = reply.status().code();
+  const bool has_effect = reply.is_ok() || code == ErrorCode::kAlreadyExists ||
+                          (code == ErrorCode::kNotFound &&
+                           plan.record_fallback == WitnessTracker::Fallback::kRecoveryQuorum);
   if (!plan.record_fallback || !has_effect) {
     release_manifest_bytes(plan.manifest_bytes);
     return components_.publisher.send_responses(container, {requester}, std::move(reply),
                                                 plan.publication_fallback);
   }
-  components_.witnesses.wait_for_record(
-      *plan.record_fallback, [this, requester, container, reply = std::move(reply),
-                              manifest_bytes = plan.manifest_bytes](const Status& status) {
-        release_manifest_bytes(manifest_bytes);
-        components_.publisher.send_responses(container, {requester},
-                                             status.is_ok() ? reply : Reply(status));
-      });
+  auto on_done = [this, requester, container, reply = std::move(reply),
+                  manifest_bytes = plan.manifest_bytes](const Status& status) {
+    release_manifest_bytes(manifest_bytes);
+    components_.publisher.send_responses(container, {requester},
+                                         status.is_ok() ? reply : Reply(status));
+  };
+  if (plan.makes_revision) {
+    components_.witnesses.wait_for_record(*plan.record_fallback, std::move(on_done));
+  } else {
+    components_.witnesses.wait_for_coordinators(*plan.record_fallback, std::move(on_done));
+  }
 }
 
 Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_command(
@@ -152,7 +160,7 @@ Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_command
     case Message::kAcquirePin:
       return prepare_acquire_pin(request);
     case Message::kRenewPin:
-      return ResponsePlan{.record_fallback = WitnessTracker::Fallback::kSuccess,
+      return ResponsePlan{.record_fallback = WitnessTracker::Fallback::kMajority,
                           .publication_fallback = CommitPublisher::Fallback::kPublishedState};
     case Message::kCreateNamedSnapshot:
       return prepare_create_named_snapshot(request);
@@ -161,7 +169,7 @@ Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_command
     case Message::kSetServerState:
       RETURN_IF_ERROR(check_remaining_domains(context_.get_membership(), components_.monitor,
                                               request.message().set_server_state()));
-      return ResponsePlan{};
+      return ResponsePlan{.record_fallback = WitnessTracker::Fallback::kRecoveryQuorum};
     case Message::kSetMaintenance:
       RETURN_IF_ERROR(check_maintenance(context_, components_.monitor, components_.witnesses,
                                         request.message().set_maintenance()));
@@ -175,14 +183,15 @@ Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_command
     case Message::kIssueCredential:
     case Message::kRenewCredential:
     case Message::kRevokeCredential:
-      return ResponsePlan{.record_fallback = WitnessTracker::Fallback::kTimeout};
+      return ResponsePlan{.record_fallback = WitnessTracker::Fallback::kNone};
     // An operator may need a new server to retire the witnesses that are lost.
     case Message::kAddServer:
+    case Message::kSetPlacement:
     // These free space, so they must not depend on drives that can write.
     case Message::kUnlockNamedSnapshot:
     case Message::kDeleteNamedSnapshot:
     case Message::kDeleteContainer:
-      return ResponsePlan{.record_fallback = WitnessTracker::Fallback::kSuccess};
+      return ResponsePlan{.record_fallback = WitnessTracker::Fallback::kRecoveryQuorum};
     default:
       return ResponsePlan{};
   }
@@ -234,7 +243,7 @@ Result<LoggedRequestService::ResponsePlan> LoggedRequestService::prepare_take_ov
                             components_.contacts.record_contact(principal, client);
                             if (pin != 0) components_.pins.record_pin(container, pin);
                           },
-                      .record_fallback = WitnessTracker::Fallback::kTimeout};
+                      .record_fallback = WitnessTracker::Fallback::kNone};
 }
 
 LoggedRequestService::ResponsePlan LoggedRequestService::prepare_acquire_pin(
@@ -247,14 +256,14 @@ LoggedRequestService::ResponsePlan LoggedRequestService::prepare_acquire_pin(
               },
           // The epoch of an existing name does not depend on a publication.
           .selects_newest_epoch = !acquire.has_name(),
-          .record_fallback = WitnessTracker::Fallback::kSuccess,
+          .record_fallback = WitnessTracker::Fallback::kMajority,
           .publication_fallback = CommitPublisher::Fallback::kPublishedState};
 }
 
 LoggedRequestService::ResponsePlan LoggedRequestService::prepare_create_named_snapshot(
     stored::Request& request) {
   set_space_limit(request);
-  return {.selects_newest_epoch = true, .record_fallback = WitnessTracker::Fallback::kTimeout};
+  return {.selects_newest_epoch = true, .record_fallback = WitnessTracker::Fallback::kNone};
 }
 
 LoggedRequestService::ResponsePlan LoggedRequestService::prepare_update_container(
@@ -262,7 +271,7 @@ LoggedRequestService::ResponsePlan LoggedRequestService::prepare_update_containe
   const wire::UpdateContainerRequest& update = request.message().update_container();
   if (update.has_accepted_loss()) components_.catalogs.record_accepted_loss(update.container());
   set_space_limit(request);
-  return {.record_fallback = WitnessTracker::Fallback::kTimeout};
+  return {.record_fallback = WitnessTracker::Fallback::kNone};
 }
 
 void LoggedRequestService::set_space_limit(stored::Request& request) const {

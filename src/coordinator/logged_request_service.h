@@ -51,6 +51,7 @@ class LoggedRequestService {
     bool selects_newest_epoch = false;
     // Set if the client relies on the effect, and no commit follows that would record it.
     std::optional<WitnessTracker::Fallback> record_fallback;
+    bool makes_revision = true;  // See stored::Request::is_log_unconfirmed.
     CommitPublisher::Fallback publication_fallback = CommitPublisher::Fallback::kNone;
     size_t manifest_bytes = 0;  // What the request takes of the window for manifest growth.
   };

@@ -24,16 +24,9 @@ std::string salvage_pins(const consensus::LogState& log) {
       entry.set_remaining_ms(pin.expiry_uptime_ms() -
                              std::min(pin.expiry_uptime_ms(), state.get_uptime_ms()));
     }
-    // Those after the last commit, which is never lost once it is published.
-    for (const EpochNumber epoch : container.get_outcomes().list_recent_epochs(SIZE_MAX)) {
-      if (epoch <= container.get_visible_epoch() ||
-          container.get_outcomes().get_state(epoch) != wire::EpochInfo::ABORTED) {
-        continue;
-      }
-      stored::SalvagedPins::Abort& abort = *salvage.add_aborts();
-      abort.set_container(id);
-      abort.set_epoch(epoch);
-    }
+    stored::SalvagedPins::Releases& releases = *salvage.add_releases();
+    releases.set_container(id);
+    *releases.mutable_pins() = container.get_retention().save_state().released_pins();
   }
   return salvage.SerializeAsString();
 }
@@ -60,10 +53,15 @@ std::optional<stored::RestorePins> report_lost_pins(uint32_t coordinator, const 
     if (lineage.has_revision(entry.pin().revision(), entry.pin().leadership())) continue;
     *report.mutable_lost()->add_entries() = entry;
   }
-  for (const stored::SalvagedPins::Abort& abort : salvage.aborts()) {
-    const Container* container = find_or_null(state.get_containers(), abort.container());
-    if (container && container->is_unused(abort.epoch()))
-      *report.mutable_lost()->add_aborts() = abort;
+  for (stored::SalvagedPins::Releases& releases : *salvage.mutable_releases()) {
+    const Container* container = find_or_null(state.get_containers(), releases.container());
+    if (!container) continue;
+    auto& pins = *releases.mutable_pins();
+    const auto has_ended = [&](uint64_t pin) {
+      return !container->get_retention().get_pins().contains(pin);
+    };
+    pins.erase(std::remove_if(pins.begin(), pins.end(), has_ended), pins.end());
+    if (!pins.empty()) *report.mutable_lost()->add_releases() = releases;
   }
   return report;
 }

@@ -1,6 +1,6 @@
 // A pin is confirmed even if no witness can record it. A majority restart with an old disk can then
 // lose it, but an absent coordinator has it. The restart therefore holds all retained epochs, until
-// each coordinator has sent the leader the pins, and the aborts, that only its earlier log had.
+// each coordinator has sent the leader the pins, and the releases, that only its earlier log had.
 #pragma once
 
 #include <optional>

@@ -98,12 +98,23 @@ class HostsTest(CliTestCase):
         self.assertTrue(link.is_symlink())
         self.assertIn(str(data_directory), target.read_text())
 
-    def test_add_first_registers_a_server_that_only_the_config_has(self) -> None:
+    def start_cluster_without_its_last_server(self) -> None:
         self.start_cluster()
         with (self.directory / "cluster/cluster.toml").open("a") as config:
             config.write('[[servers]]\nid = 3\naddress = "127.0.0.1:1"\n')
             config.write('data_directory = "data/server-3"\nfailure_domain = "server-3"\n')
+
+    def test_add_first_registers_a_server_that_only_the_config_has(self) -> None:
+        self.start_cluster_without_its_last_server()
         self.assertEqual(self.run_json("node", "add", "--no-wait")["id"], 4)
+
+    def test_add_repeats_the_addition_of_a_server_that_only_the_config_has(self) -> None:
+        self.start_cluster_without_its_last_server()
+        arguments = ["node", "add", "--address", "127.0.0.1:1", "--no-wait"]
+        error = self.run_command(*arguments, "--rack", "other", exit_code=None)
+        self.assertIn("two nodes have the address", error)
+        self.assertEqual(self.run_json(*arguments, "--rack", "server-3")["id"], 3)
+        self.assertIn("two nodes have the address", self.run_command(*arguments, exit_code=None))
 
     def test_add_of_a_new_host_needs_its_rack(self) -> None:
         self.start_cluster()

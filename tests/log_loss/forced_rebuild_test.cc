@@ -154,11 +154,11 @@ TEST(EmptyMembersRebuildTest, OriginalDisksKeepTheirReplicasForAFurtherRebuild) 
     const Response map = cluster.call_leader(parse_text("get_cluster_map <>"));
     return map->message.cluster_map().groups(0).members();
   };
+  wire::Message drain = parse_text("set_server_state <state: DRAINING>");
   for (const wire::Member& member : list_members()) {
-    ASSERT_THAT(cluster.call_leader(
-                    parse_text("set_server_state <servers: {} state: DRAINING>", member.server())),
-                is_ok());
+    drain.mutable_set_server_state()->add_servers(member.server());
   }
+  ASSERT_THAT(cluster.call_leader(drain), is_ok());
   cluster.simulation.run_for(60s);
   const auto members = list_members();
   cut_power(cluster);
@@ -219,8 +219,7 @@ TEST(UnverifiedServerRebuildTest, RebuildRefusesToDropTheOnlyCopy) {
 }
 
 // Only server 2 records the deletion, and the first rebuild lacks it.
-TEST(MissedReleaseRebuildTest, FurtherRebuildAdmitsTheServerThatHasFreedAnEpoch) {
-  TestCluster cluster;
+void rebuild_without_release(TestCluster& cluster) {
   ASSERT_THAT(cluster.create_container("ocean"), is_ok());
   for (EpochNumber epoch = 1; epoch <= 2; ++epoch)
     ASSERT_THAT(cluster.commit_epoch(epoch), is_ok());
@@ -235,10 +234,26 @@ TEST(MissedReleaseRebuildTest, FurtherRebuildAdmitsTheServerThatHasFreedAnEpoch)
   for (const uint32_t server : {0, 1}) cluster.start_server(server);
   force_rebuild(cluster);
   ASSERT_EQ(cluster.check_snapshot({.name = "recovered-1"}), "epoch 1");
+}
+
+TEST(MissedReleaseRebuildTest, FurtherRebuildAdmitsTheServerThatHasFreedAnEpoch) {
+  TestCluster cluster;
+  ASSERT_NO_FATAL_FAILURE(rebuild_without_release(cluster));
   cluster.start_nodes();
   EXPECT_THAT(force_rebuild(cluster), IsEmpty());
   EXPECT_EQ(cluster.check_snapshot(), "epoch 3");
   EXPECT_THAT(cluster.check_snapshot({.epoch = 1}), StartsWith("snapshot_released"));
+}
+
+// The operator's own snapshot has a name like those of a rebuild.
+TEST(MissedReleaseRebuildTest, FurtherRebuildDropsNoSnapshotOfAnOperator) {
+  TestCluster cluster;
+  ASSERT_NO_FATAL_FAILURE(rebuild_without_release(cluster));
+  ASSERT_THAT(cluster.call_leader(parse_text(
+                  "create_named_snapshot <container: 1 name: 'recovered-spinup' epoch: 1>")),
+              is_ok());
+  cluster.start_nodes();
+  EXPECT_THAT(force_rebuild(cluster), Contains(HasSubstr("it retains epoch 1")));
 }
 
 // The leader keeps the first digests that server 0 has missed, which show that it has epoch 2.

@@ -1,6 +1,4 @@
 // What survives the entries that a majority restart with an old disk loses.
-#include <gtest/gtest-spi.h>
-
 #include "log_loss/majority_restart_fixture.h"
 
 namespace epochstore::log_loss {
@@ -126,35 +124,36 @@ TEST_F(LostEntriesTest, LostPinThatItsReaderHasReleasedDoesNotReturn) {
   EXPECT_THAT(check_snapshot({.epoch = 1}), StartsWith("snapshot_released"));
 }
 
-class LostAbortTest : public LostEntriesTest {
- protected:
-  LostAbortTest() {
-    begin_lost_entries();
-    stop_servers();
-    EXPECT_TRUE(call_leader(coordinator::make_join(2)).is_ok());
-    EXPECT_EQ(send_request("abort_epoch <container: 1 epoch: 2>"), "ok");
-    end_lost_entries();
-    start_servers();
-    start_majority();
-  }
-
-  ErrorCode join_again() { return call_leader(coordinator::make_join(2)).status().code(); }
-};
-
-TEST_F(LostAbortTest, NumberIsClosedOnceTheAbsentCoordinatorReturns) {
+TEST_F(LostEntriesTest, LostReleaseAppliesOnceTheAbsentCoordinatorReturns) {
+  ASSERT_EQ(send_request("acquire_pin <container: 1 pin: 7 holder <client_id: 1>>"), "ok");
+  lose_request("release_pin <container: 1 pin: 7>");
+  ASSERT_EQ(send_request("acquire_pin <container: 1 pin: 8 holder <client_id: 1>>"), "ok");
   start_coordinators();
-  EXPECT_EQ(join_again(), ErrorCode::kEpochAborted);
+  const Response pins = call_leader(parse_text("list_pins <container: 1>"));
+  EXPECT_THAT(pins->message.pin_list().pins(),
+              testing::ElementsAre(testing::Property(&wire::PinInfo::pin, 8)));
 }
 
-TEST_F(LostAbortTest, KnownIssueNumberIsClosedWhileACoordinatorIsAbsent) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(join_again(), ErrorCode::kEpochAborted), "kEpochAborted");
-}
-
-TEST_F(LostAbortTest, NextEpochIsHigher) {
+TEST_F(LostEntriesTest, NextEpochExceedsALostJoin) {
+  begin_lost_entries();
+  ASSERT_TRUE(call_leader(coordinator::make_join(2)).is_ok());
+  end_lost_entries();
+  start_majority();
   EXPECT_GT(call_leader(parse_text("get_container <container: 1>"))
                 ->message.container_info()
                 .next_epoch(),
             2);
+}
+
+TEST_F(LostEntriesTest, ReportedAbortClosesItsNumberWhileACoordinatorIsAbsent) {
+  old_log_ = copy_logs()[0];
+  stop_servers();
+  ASSERT_TRUE(call_leader(coordinator::make_join(2)).is_ok());
+  ASSERT_EQ(send_request("abort_epoch <container: 1 epoch: 2>"), "ok");
+  end_lost_entries();
+  start_servers();
+  start_majority();
+  EXPECT_EQ(call_leader(coordinator::make_join(2)).status().code(), ErrorCode::kEpochAborted);
 }
 
 // Each registration makes an entry, so more servers would soon reach the lost index.

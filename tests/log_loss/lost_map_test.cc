@@ -54,16 +54,16 @@ class LostMapTest : public MajorityRestartTest,
   }
 
   void drain_members() {
-    ASSERT_THAT(call_leader(parse_text("set_server_state <servers: [{}] state: DRAINING>",
-                                       fmt::format("{}", fmt::join(members_, ",")))),
-                is_ok());
+    ASSERT_THAT(
+        call_leader(parse_text("set_server_state <servers: [{}] state: DRAINING>",
+                               fmt::format("{}", fmt::join(members_, ",")))),
+        coordinator::has_code(absent_witnesses_.empty() ? ErrorCode::kOk : ErrorCode::kTimeout));
     simulation.run_for(20s);
     ASSERT_NE(list_members(), members_);
   }
 
   void add_server() {
-    ASSERT_THAT(call_leader(parse_text("add_server <address: 'added:1' failure_domain: 'rack4'>")),
-                is_ok());
+    send_unconfirmed_request(parse_text("add_server <address: 'added:1' failure_domain: 'rack4'>"));
     server::ServerOptions options{
         .cluster = definition, .id = ServerId(server_nodes.size()), .listen_address = "added:1"};
     options.cluster.initial_servers.push_back({"added:1", "rack4"});
@@ -134,8 +134,7 @@ TEST_P(LostMapTest, LostRemovalsKeepAllCopies) {
   drain_members();
   begin_lost_changes();
   ASSERT_THAT(list_members(), testing::IsSupersetOf(members_));
-  ASSERT_THAT(call_leader(parse_text("abort_epoch <container: {} epoch: 2>", container_id_)),
-              is_ok());
+  send_unconfirmed_request(parse_text("abort_epoch <container: {} epoch: 2>", container_id_));
   simulation.run_for(20s);
   ASSERT_THAT(list_members(), testing::Not(testing::IsSupersetOf(members_)));
   restart_majority();
@@ -164,11 +163,17 @@ TEST_P(LostMapTest, RunningClientOutlivesALostServer) {
   add_server();
   drain_members();
   ASSERT_THAT(list_members(), testing::Contains(server_nodes.size()));
-  const auto client = make_client();
-  EXPECT_FALSE(simulation.run_task(write_epoch(*client, 2, 0, kChunkCount)).is_ok());
+  client::ClientCore client(simulation.add_node("running"), definition,
+                            {.unreachable_timeout = 1h});
+  Status outcome;
+  TaskScope tasks;
+  tasks.spawn(write_epoch(client, 2, 0, kChunkCount),
+              [&](const Status& status) { outcome = status; });
+  simulation.run_for(10s);
   added_node_.crash(simulation::CrashKind::kProcess);
   restart_majority();
-  EXPECT_THAT(write_next_epoch(*client), is_ok());
+  EXPECT_THAT(outcome, coordinator::has_code(ErrorCode::kEpochAborted));
+  EXPECT_THAT(write_next_epoch(client), is_ok());
   EXPECT_EQ(check_snapshot(), "epoch 200000");
 }
 

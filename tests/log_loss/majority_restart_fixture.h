@@ -38,6 +38,11 @@ class MajorityRestartTest : public testing::Test, public TestCluster {
     coordinator_nodes[0]->get_disk().restore_image(old_log_);
   }
 
+  // The request takes effect, but neither a record quorum nor coordinator 1 stores it.
+  void send_unconfirmed_request(wire::Message request) {
+    ASSERT_THAT(call_leader(std::move(request)), coordinator::has_code(ErrorCode::kTimeout));
+  }
+
   void set_rack_running(uint32_t rack, bool is_running) {
     for (uint32_t server = rack; server < server_nodes.size(); server += 4) {
       is_running ? start_server(server) : stop_server(server);

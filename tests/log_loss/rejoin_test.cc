@@ -59,8 +59,7 @@ TEST_P(RejoinTest, ServerServesAFreedEpochOnlyAfterItHasFetchedIt) {
   ASSERT_FALSE(named_digests.empty());
   begin_lost_entries();
   set_other_racks_running(false);
-  ASSERT_TRUE(
-      call_leader(parse_text("delete_named_snapshot <container: 1 name: 'spinup'>")).is_ok());
+  send_unconfirmed_request(parse_text("delete_named_snapshot <container: 1 name: 'spinup'>"));
   simulation.run_for(30s);
   restart_majority();
 
@@ -95,7 +94,7 @@ TEST_F(MajorityRestartTest, GroupThatHasFreedAnEpochEverywhereKeepsTheOthers) {
   };
   begin_lost_entries();
   select_servers(/*are_members=*/true);
-  ASSERT_TRUE(call_leader(deletion).is_ok());
+  send_unconfirmed_request(deletion);
   simulation.run_for(30s);
   end_lost_entries();
   select_servers(/*are_members=*/false);
@@ -155,7 +154,7 @@ TEST_P(RejoinTest, ServerFetchesAContainerWhoseDeletionWasLost) {
   const auto digests = list_rack_digests(1);
   begin_lost_entries();
   set_other_racks_running(false);
-  ASSERT_TRUE(call_leader(parse_text("delete_container <container: 1>")).is_ok());
+  send_unconfirmed_request(parse_text("delete_container <container: 1>"));
   simulation.run_for(3s);
   restart_majority();
   return_rack();

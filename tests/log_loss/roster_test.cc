@@ -1,6 +1,4 @@
 // Faults during `coordinator resize` and `coordinator replace`.
-#include <gtest/gtest-spi.h>
-
 #include "coordinator/test_messages.h"
 #include "log_loss/test_cluster.h"
 
@@ -98,16 +96,20 @@ TEST_F(RosterTest, PartitionDuringARemovalLeavesOneLeader) {
   EXPECT_EQ(commit_epoch(2).to_string(), "ok");
 }
 
-// Of the remaining coordinators, only number 2 has the pin.
-TEST_F(RosterTest, KnownIssuePinSurvivesAnOldDiskDuringARemoval) {
+// The parameter is the number of remaining coordinators that miss the pin.
+class RemovalTest : public RosterTest, public testing::WithParamInterface<uint32_t> {};
+
+INSTANTIATE_TEST_SUITE_P(IsolatedCount, RemovalTest, testing::Values(1, 2));
+
+TEST_P(RemovalTest, ConfirmedPinSurvivesAnOldDisk) {
   request_five_coordinators();
   start_added_coordinators();
   const simulation::DiskImage old_disk = copy_logs()[2];
-  block_links({coordinator_nodes.begin() + 2, coordinator_nodes.end()},
-              {coordinator_nodes[0], coordinator_nodes[1]});
+  const auto middle = coordinator_nodes.begin() + GetParam();
+  block_links({middle, coordinator_nodes.end()}, {coordinator_nodes.begin(), middle});
   simulation.run_for(5s);
   stop_servers();
-  ASSERT_EQ(call_leader(coordinator::make_acquire(7)).status().to_string(), "ok");
+  const Status status = call_leader(coordinator::make_acquire(7)).status();
   announce_removal();
   for (const uint32_t index : {2, 3, 4}) crash_coordinator(index);
   coordinator_nodes[2]->get_disk().restore_image(old_disk);
@@ -116,7 +118,18 @@ TEST_F(RosterTest, KnownIssuePinSurvivesAnOldDiskDuringARemoval) {
   simulation.run_for(30s);
   const Response response = call_leader(parse_text("list_pins <container: 1>"));
   ASSERT_EQ(response.status().to_string(), "ok");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(response->message.pin_list().pins_size(), 1), "pins_size");
+  EXPECT_EQ(status.code(), GetParam() == 1 ? ErrorCode::kOk : ErrorCode::kTimeout);
+  if (status.is_ok()) EXPECT_EQ(response->message.pin_list().pins_size(), 1);
+}
+
+TEST_P(RemovalTest, RenewalOnAnUnconfirmedLogNeedsTwoRemainingCoordinators) {
+  ASSERT_TRUE(call_leader(coordinator::make_acquire(7, "time_to_live_ms: 600000")).is_ok());
+  stop_servers();
+  request_five_coordinators();
+  start_added_coordinators();
+  for (uint32_t index = 0; index < GetParam(); ++index) stop_coordinator(index);
+  EXPECT_EQ(call_leader(parse_text("renew_pin <container: 1 pin: 7>")).status().code(),
+            GetParam() == 1 ? ErrorCode::kOk : ErrorCode::kTimeout);
 }
 
 TEST_F(RosterTest, MajorityRestartsAfterAFinishedRemoval) {

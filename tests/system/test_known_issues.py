@@ -155,18 +155,6 @@ def test_scrape_does_not_call_the_leader_per_container(start_cluster):
     require(request_count < 100, request_count)
 
 
-@expect_failure(reason="journal/bugs/log-recovery/lost-addition-cannot-be-repeated.md")
-def test_lost_addition_can_be_repeated(start_cluster):
-    start_cluster(3)
-    with open(os.environ["EPOCHSTORE_CONFIG"], "a") as config:  # The log lacks this server.
-        config.write('[[servers]]\nid = 3\naddress = "127.0.0.9:7402"\n')
-        config.write('data_directory = "data/server-3"\nfailure_domain = "server-3"\n')
-    command = "node", "add", "--address", "127.0.0.9:7402", "--failure-domain", "server-3"
-    result = subprocess.run([EXECUTABLE, *command, "--no-wait"], capture_output=True, text=True)
-    assert result.returncode == 0 or "two nodes have the address" in result.stderr, result.stderr
-    require(result.returncode == 0, result.stderr)
-
-
 @expect_failure(reason="journal/bugs/client/degraded-restart-sends-tiny-messages.md")
 def test_degraded_read_fetches_small_fragments_together(start_cluster):
     container = start_cluster(10).create_container("ocean", code="8+2")

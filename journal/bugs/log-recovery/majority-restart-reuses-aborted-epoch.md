@@ -7,6 +7,6 @@ Status: fixed
   aborted because the servers still had the earlier batches.
 - **Cause:** joins and aborts wait for no witness, and the restart kept the old log's next number.
 - **Fix:** the restart raises each container's next number by 100,000, as a rebuild does. It does so on intact disks too, which it cannot tell from old ones.
-  A returning coordinator also restores the aborts that only it had. Until then, [an explicit number can open](explicit-number-reopens-lost-abort.md).
+  [An explicit number](explicit-number-reopens-lost-abort.md) needed a further fix.
 - **Cost:** the first commit with such a number closes all lower ones. That stops a program which numbers its own epochs in the same container, as after a rebuild.
-- **Tests:** `LostAbortTest`.
+- **Test:** `LostEntriesTest.NextEpochExceedsALostJoin`.

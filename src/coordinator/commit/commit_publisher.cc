@@ -26,6 +26,16 @@ bool reveals_abort(const Reply& reply) {
   return reply->has_epoch_list() || reply->epoch_info().state() == wire::EpochInfo::ABORTED;
 }
 
+// A published commit has closed all lower numbers, whatever the log loses.
+bool reveals_only_closed_aborts(const Container& container, const Reply& reply) {
+  const auto is_closed = [&](const wire::EpochInfo& info) {
+    return info.state() != wire::EpochInfo::ABORTED ||
+           info.epoch() < container.get_published_epoch();
+  };
+  return reply.is_ok() && is_closed(reply->epoch_info()) &&
+         std::ranges::all_of(reply->epoch_list().epochs(), is_closed);
+}
+
 bool reveals_lost_epoch(const Container& container, const Reply& reply) {
   return reply.is_ok() && reply->epoch_info().state() == wire::EpochInfo::ABORTED &&
          container.get_outcomes().get_state(reply->epoch_info().epoch()) !=
@@ -112,12 +122,25 @@ void CommitPublisher::send_responses(uint64_t container, std::vector<Requester> 
       };
     };
     if (state->get_contested_abort_revision() > witnesses_.get_recorded_revision()) {
-      return witnesses_.wait_for_record(WitnessTracker::Fallback::kTimeout, make_callback());
+      return witnesses_.wait_for_record(WitnessTracker::Fallback::kNone, make_callback());
     }
     if (!has_recorded_lost_epochs_ && reveals_lost_epoch(*state, reply)) {
       return record_lost_epochs(container, make_callback());
     }
+    if (abort_revision_ > witnesses_.get_recorded_revision() &&
+        !reveals_only_closed_aborts(*state, reply)) {
+      return witnesses_.wait_for_record(
+          WitnessTracker::Fallback::kRecoveryQuorum, [=, this](const Status& status) {
+            send_after_publication(container, requesters, status.is_ok() ? reply : Reply(status),
+                                   fallback);
+          });
+    }
   }
+  send_after_publication(container, std::move(requesters), std::move(reply), fallback);
+}
+
+void CommitPublisher::send_after_publication(uint64_t container, std::vector<Requester> requesters,
+                                             Reply reply, Fallback fallback) {
   if (reply.is_ok()) catalogs_.add_catalog_epoch(container, *reply);
   const std::vector<const Container*> awaited = list_awaited_containers(container, reply);
   if (awaited.empty()) return context_.connections.send_responses(requesters, reply);
@@ -150,7 +173,7 @@ void CommitPublisher::record_lost_epochs(uint64_t container, Callback<Status> on
   context_.proposer.propose_command(std::move(command), [this, on_done = std::move(on_done)](
                                                             const Reply& reply) mutable {
     if (!reply.is_ok()) return on_done(reply.status());
-    witnesses_.wait_for_record(WitnessTracker::Fallback::kTimeout,
+    witnesses_.wait_for_record(WitnessTracker::Fallback::kNone,
                                [this, on_done = std::move(on_done)](const Status& status) mutable {
                                  has_recorded_lost_epochs_ |= status.is_ok();
                                  on_done(status);
@@ -202,6 +225,12 @@ void CommitPublisher::release_responses(uint64_t container, EpochNumber publishe
 }
 
 void CommitPublisher::handle_changes(const Changes& changes) {
+  for (const EpochId& id : changes.decided_epochs) {
+    const Container* container = find_or_null(context_.state.get_containers(), id.container);
+    if (container && container->get_outcomes().get_state(id.epoch) == wire::EpochInfo::ABORTED) {
+      abort_revision_ = context_.state.get_revision().number();
+    }
+  }
   for (const uint64_t id : changes.published_containers) {
     const Container* container = find_or_null(context_.state.get_containers(), id);
     if (!container) continue;

@@ -16,7 +16,7 @@ namespace epochstore::coordinator {
 // responses that would reveal it earlier. A log that is rebuilt or restored then has every commit
 // that a client knows of, and any leader may answer as of the last logged publication.
 // A contested abort (see stored::Container), or that of an epoch that the log has lost, also waits
-// for a record quorum.
+// for a record quorum. Any other abort waits until no majority restart can lose it.
 class CommitPublisher {
  public:
   // What a client gets if a publication takes longer than suspect_timeout.
@@ -53,6 +53,9 @@ class CommitPublisher {
     std::shared_ptr<PendingResponse> pending;
   };
 
+  // Continues send_responses() once the aborts that `reply` reveals are confirmed.
+  void send_after_publication(uint64_t container, std::vector<Requester> requesters, Reply reply,
+                              Fallback fallback);
   std::vector<const Container*> list_awaited_containers(uint64_t container,
                                                         const Reply& reply) const;
   Reply hide_unpublished_commits(uint64_t container, Reply reply) const;
@@ -67,6 +70,8 @@ class CommitPublisher {
   const CatalogMonitor& catalogs_;
   const LogContinuity& continuity_;
   bool has_recorded_lost_epochs_ = false;
+  // No abort has a later revision.
+  uint64_t abort_revision_ = context_.state.get_revision().number();
   // The rest is by container.
   std::map<uint64_t, std::deque<HeldResponse>> held_responses_;  // None is empty.
   // Of those with an unpublished commit: the last epoch whose publication this leader proposed.

@@ -7,6 +7,7 @@
 #include "common/error.h"
 #include "common/lookup.h"
 #include "protocol/problem.h"
+#include "protocol/quorum.h"
 
 namespace epochstore::coordinator {
 
@@ -31,9 +32,16 @@ void WitnessTracker::send_request(ServerId server) {
 
 void WitnessTracker::wait_for_record(Fallback fallback, Callback<Status> on_done) {
   const uint64_t revision = context_.state.get_revision().number();
-  waits_[fallback].push_back({revision, context_.get_time(), std::move(on_done)});
+  waits_[fallback].push_back(
+      {revision, context_.applied_index, context_.get_time(), std::move(on_done)});
   request_record(revision);
   complete_waits();
+}
+
+void WitnessTracker::wait_for_coordinators(Fallback fallback, Callback<Status> on_done) {
+  if (is_stored(fallback, context_.applied_index)) return on_done(Status());
+  waits_[fallback].push_back(
+      {std::nullopt, context_.applied_index, context_.get_time(), std::move(on_done)});
 }
 
 bool WitnessTracker::has_recorded(ServerId server, uint64_t revision) const {
@@ -117,15 +125,35 @@ void WitnessTracker::update_recorded_revision() {
   complete_waits();
 }
 
+bool WitnessTracker::is_stored(Fallback fallback, uint64_t log_index) const {
+  const auto count_copies = [&](uint32_t coordinator_count) {
+    size_t count = 0;
+    for (uint32_t index = 0; index < coordinator_count; ++index) {
+      count += log_.get_stored_index(index) >= log_index;
+    }
+    return count;
+  };
+  if (fallback == Fallback::kMajority) {
+    // A removal takes the last two coordinators without a log entry, and leaves at least three.
+    const uint32_t remaining_count = coordinator_count_ - 2;
+    return coordinator_count_ <= 3 || count_copies(remaining_count) > remaining_count / 2;
+  }
+  return fallback == Fallback::kRecoveryQuorum &&
+         count_copies(coordinator_count_) > get_recovery_quorum(coordinator_count_);
+}
+
 std::optional<Status> WitnessTracker::find_result(Fallback fallback, const Wait& wait) const {
-  if (wait.revision <= recorded_revision_) return Status();
+  if (wait.revision && *wait.revision <= recorded_revision_) return Status();
   const Duration age = context_.get_time() - wait.start_time;
-  if (fallback == Fallback::kTimeout) {
-    if (age >= context_.settings.lag_timeout) return make_unrecorded_error();
-    return std::nullopt;
+  if (!is_stored(fallback, wait.log_index)) {
+    if (age < context_.settings.lag_timeout) return std::nullopt;
+    if (fallback == Fallback::kNone) return make_unrecorded_error();
+    return Status(ErrorCode::kTimeout,
+                  "too few witnesses and too few coordinators have stored the newest decision or "
+                  "change, so a restart could undo it; see `epochstore cluster status`");
   }
   const auto is_awaited = [&](ServerId server) {
-    return monitor_.is_up(server) && !has_recorded(server, wait.revision);
+    return wait.revision && monitor_.is_up(server) && !has_recorded(server, *wait.revision);
   };
   if (age < context_.settings.suspect_timeout && std::ranges::any_of(witnesses_, is_awaited)) {
     return std::nullopt;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "consensus/replicated_log.h"
 #include "coordinator/leader/server_sessions.h"
 #include "coordinator/state/witness_set.h"
 
@@ -15,18 +16,30 @@ namespace epochstore::coordinator {
 // See witness_set.h.
 class WitnessTracker {
  public:
-  // What a wait yields without a record quorum.
+  // What confirms the applied entries without a record quorum. A wait times out after lag_timeout.
+  // The first two apply once all witnesses that are up have the revision, or after suspect_timeout.
   enum class Fallback : uint8_t {
-    kSuccess,  // Once all witnesses that are up have the revision, or after suspect_timeout.
-    kTimeout,  // After lag_timeout.
+    // A majority of the coordinators that a removal would leave has them. That suffices for a pin,
+    // which is salvaged if a majority restart loses it.
+    kMajority,
+    // So many coordinators have them that every majority has two, one of which may get an old disk.
+    kRecoveryQuorum,
+    kNone,
   };
 
-  WitnessTracker(LeaderContext& context, const ServerMonitor& monitor, ServerSessions& sessions)
-      : context_(context), monitor_(monitor), sessions_(sessions) {}
+  WitnessTracker(LeaderContext& context, const ServerMonitor& monitor, ServerSessions& sessions,
+                 const consensus::ReplicatedLog& log, uint32_t coordinator_count)
+      : context_(context),
+        monitor_(monitor),
+        sessions_(sessions),
+        log_(log),
+        coordinator_count_(coordinator_count) {}
 
   void request_record(uint64_t revision);
   // Requests the current revision.
   void wait_for_record(Fallback fallback, Callback<Status> on_done);
+  // For entries that make no revision, so that only `fallback` can confirm them.
+  void wait_for_coordinators(Fallback fallback, Callback<Status> on_done);
   // Never decreases.
   uint64_t get_recorded_revision() const { return recorded_revision_; }
   // Whether the witnesses have proved that no earlier leader had a record quorum for `revision`.
@@ -58,7 +71,8 @@ class WitnessTracker {
     bool is_pending() const { return recorded_revision < requested_revision; }
   };
   struct Wait {
-    uint64_t revision = 0;
+    std::optional<uint64_t> revision;
+    uint64_t log_index = 0;
     Duration start_time{};
     Callback<Status> on_done;
   };
@@ -66,6 +80,7 @@ class WitnessTracker {
   const wire::ClusterMap& get_map() const { return context_.get_membership().get_map(); }
   void send_request(ServerId server);
   void update_recorded_revision();
+  bool is_stored(Fallback fallback, uint64_t log_index) const;
   // Returns nothing while `wait` continues.
   std::optional<Status> find_result(Fallback fallback, const Wait& wait) const;
   void complete_waits();
@@ -73,6 +88,8 @@ class WitnessTracker {
   LeaderContext& context_;
   const ServerMonitor& monitor_;
   ServerSessions& sessions_;
+  const consensus::ReplicatedLog& log_;
+  const uint32_t coordinator_count_;
   std::set<ServerId> witnesses_ = list_witnesses(get_map());
   std::map<ServerId, Progress> progress_;  // Also of former witnesses with a pending request.
   uint64_t required_revision_ = 0;

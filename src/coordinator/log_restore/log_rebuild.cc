@@ -41,12 +41,14 @@ Result<Inventories> sort_inventories(const std::vector<wire::Inventory>& invento
   return sorted;
 }
 
-// Whether an operator has chosen to keep `epoch`.
+// Whether an operator has chosen to keep `epoch`. A rebuild before protocol version 9 does not flag
+// its own snapshots, so their exact name counts too.
 bool is_chosen_epoch(const wire::ContainerDirective& container, EpochNumber epoch) {
   const wire::RestartChoice& choice = container.info().restart_choice();
   return (choice.has_epoch() && choice.epoch() == epoch) ||
          std::ranges::any_of(container.named_snapshots().pins(), [epoch](const auto& snapshot) {
-           return snapshot.epoch() == epoch && !snapshot.name().starts_with("recovered-");
+           return snapshot.epoch() == epoch && !snapshot.is_recovered() &&
+                  snapshot.name() != fmt::format("recovered-{}", epoch);
          });
 }
 

@@ -263,19 +263,6 @@ Status Container::abort_epoch(const stored::AbortEpoch& command, ApplyContext& c
   return {};
 }
 
-bool Container::is_unused(EpochNumber epoch) const {
-  return epoch > get_committed_epoch() && describe_epoch(epoch).state() == wire::EpochInfo::UNKNOWN;
-}
-
-void Container::restore_abort(EpochNumber epoch, ApplyContext& context) {
-  if (!is_unused(epoch)) return;
-  wire::EpochInfo info;
-  info.set_epoch(epoch);
-  info.set_detail("it was aborted before a bare majority of the coordinators restarted");
-  epochs_.close_epoch(std::move(info), wire::EpochInfo::ABORTED, context);
-  if (epoch == info_.next_epoch()) info_.set_next_epoch(epochs_.find_next_epoch(epoch, info_));
-}
-
 Status Container::commit_epoch(const stored::CommitEpoch& command, ApplyContext& context) {
   if (get_open_epochs().empty() || get_open_epochs().begin()->first != command.epoch()) {
     return make_error(ErrorCode::kConflict, "epoch {} is not the lowest undecided epoch",

@@ -54,13 +54,7 @@ class Container {
   Result<wire::EpochInfo> abort_epoch(const wire::AbortEpochRequest& request,
                                       ApplyContext& context);
   Status abort_epoch(const stored::AbortEpoch& command, ApplyContext& context);
-  void abort_open_epochs(std::string_view reason, ApplyContext& context) {
-    epochs_.abort_open_epochs(reason, context);
-  }
-  // Whether `epoch` is above the highest committed one, and was never opened.
-  bool is_unused(EpochNumber epoch) const;
-  // See coordinator/pin_salvage.h. It has no effect unless is_unused().
-  void restore_abort(EpochNumber epoch, ApplyContext& context);
+  void abort_restarted_epochs(ApplyContext& context) { epochs_.abort_restarted_epochs(context); }
   void skip_epoch_numbers(uint64_t count) {
     if (info_.next_epoch() >= kMaxEpoch - count) return;
     info_.set_next_epoch(epochs_.find_next_epoch(info_.next_epoch() + count - 1, info_));
@@ -78,10 +72,11 @@ class Container {
 
   Result<wire::PinInfo> acquire_pin(const wire::AcquirePinRequest& request, ApplyContext& context,
                                     bool may_refuse_for_space = false);
-  // See coordinator/pin_salvage.h for `may_lack_pins` and restore_pin().
+  // See coordinator/pin_salvage.h for `may_lack_pins`, restore_pin() and restore_release().
   Status renew_pin(const wire::RenewPinRequest& request, const ApplyContext& context,
                    bool may_lack_pins);
   void restore_pin(stored::Pin pin, uint64_t remaining_ms, ApplyContext& context);
+  void restore_release(uint64_t pin, ApplyContext& context);
   Status prune_pins(const wire::PrunePinsRequest& request, ApplyContext& context);
   Status expire_pin(const stored::ExpirePin& command, ApplyContext& context);
   Status release_pin(const wire::ReleasePinRequest& request, ApplyContext& context);

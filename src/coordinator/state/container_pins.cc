@@ -101,6 +101,12 @@ void Container::restore_pin(stored::Pin pin, uint64_t remaining_ms, ApplyContext
   }
 }
 
+// A pin with a time_to_live may only have expired in the lost entries, and been renewed since.
+void Container::restore_release(uint64_t pin, ApplyContext& context) {
+  const stored::Pin* held = find_or_null(retention_.get_pins(), pin);
+  if (held && held->expiry_uptime_ms() == 0) remove_pin(pin, context);
+}
+
 void Container::remove_pin(uint64_t pin, ApplyContext& context) {
   const Retention::Summary previous = retention_.get_summary();
   retention_.release_pin(pin);

@@ -164,9 +164,10 @@ void StateMachine::restore_pins(const stored::RestorePins& command, ApplyContext
     Container* container = find_or_null(containers_, entry.container());
     if (container) container->restore_pin(entry.pin(), entry.remaining_ms(), context);
   }
-  for (const stored::SalvagedPins::Abort& abort : command.lost().aborts()) {
-    Container* container = find_or_null(containers_, abort.container());
-    if (container) container->restore_abort(abort.epoch(), context);
+  for (const stored::SalvagedPins::Releases& releases : command.lost().releases()) {
+    Container* container = find_or_null(containers_, releases.container());
+    if (!container) continue;
+    for (const uint64_t pin : releases.pins()) container->restore_release(pin, context);
   }
   lineage_.end_coordinator_hold(command.coordinator());
   release_held_epochs_if_due(context);
@@ -218,10 +219,7 @@ Status StateMachine::apply_leader_command(const stored::Command& command, ApplyC
       return {};
     case stored::Command::kConfirmRestart:
       if (!lineage_.confirm_restart(command.confirm_restart())) return {};
-      // A lost entry may have aborted any of these epochs.
-      for (auto& [id, container] : containers_) {
-        container.abort_open_epochs("a bare majority of the coordinators restarted", context);
-      }
+      for (auto& [id, container] : containers_) container.abort_restarted_epochs(context);
       return {};
     case stored::Command::kRecordRoster:
       // A rebuild needs this revision as little as that of a pin.

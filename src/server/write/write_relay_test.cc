@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "protocol/coding/test_batches.h"
 #include "protocol/group_layout.h"
@@ -108,15 +107,9 @@ class CodedWriteTest : public WriteRelayTest {
 TEST_F(CodedWriteTest, RefusesTheFragmentsOfAnotherSlotOrCode) {
   const std::vector<Batch> batches = make_slot_batches();
   EXPECT_EQ(write_batch(1, batches[2]).code(), ErrorCode::kUnavailable);
-  EXPECT_EQ(write_batch(1, make_slot_batches(4)[1]).code(), ErrorCode::kInvalidArgument);
-  EXPECT_EQ(write_batch(0, make_slot_batches(2, GroupId(0))[0]).code(),
-            ErrorCode::kInvalidArgument);
+  EXPECT_EQ(write_batch(1, make_slot_batches(4)[1]).code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(write_batch(0, make_slot_batches(2, GroupId(0))[0]).code(), ErrorCode::kUnavailable);
   EXPECT_EQ(write_batch(1, batches[1]).to_string(), "ok");
-}
-
-TEST_F(CodedWriteTest, KnownIssueBatchOfAnotherCodeCanBeRetried) {
-  const ErrorCode code = write_batch(1, make_slot_batches(4)[1]).code();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::kUnavailable), "kUnavailable");
 }
 
 TEST_F(CodedWriteTest, ForwardsOtherSlotsIfTheCredentialMayWriteThem) {

@@ -94,13 +94,14 @@ Result<std::vector<Batch>> WriteService::append_batches(const Principal& princip
 
 // All slots have the same digest, so the seal would not notice the fragments of another one. They
 // arrive if this server has rejoined the group in another slot, and either side's map is outdated.
+// The code differs if either side still has a layout that a majority restart has lost.
 Status WriteService::check_slot(const Batch& batch) const {
   if (!batch.is_coded()) return {};
   const wire::ClusterMap& map = context_.cluster.get_map();
   const GroupId group = batch.header.group;
   if (const uint32_t data_count = get_layout(map, group).data_count;
       batch.data_count != data_count) {
-    return make_error(ErrorCode::kInvalidArgument, "the batch has the code {}, but group {} has {}",
+    return make_error(ErrorCode::kUnavailable, "the batch has the code {}, but group {} has {}",
                       format_code(batch.data_count), group, format_code(data_count));
   }
   const uint32_t slot = context_.cluster.find_slot(group).value();

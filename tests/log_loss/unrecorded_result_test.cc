@@ -1,0 +1,158 @@
+// Without a record quorum, a result is confirmed only if no majority restart can lose it.
+#include "log_loss/majority_restart_fixture.h"
+
+namespace epochstore::log_loss {
+namespace {
+
+using coordinator::has_code;
+using coordinator::is_ok;
+
+// The parameter is a request in text format.
+class UnrecordedResultTest : public MajorityRestartTest,
+                             public testing::WithParamInterface<const char*> {
+ protected:
+  UnrecordedResultTest() {
+    EXPECT_THAT(name_snapshot("spinup"), is_ok());
+    EXPECT_THAT(call_leader(coordinator::make_join(2)), is_ok());
+  }
+
+  Response send_request() { return call_leader(parse_text("{}", GetParam())); }
+};
+
+INSTANTIATE_TEST_SUITE_P(Requests, UnrecordedResultTest,
+                         testing::Values("abort_epoch <container: 1 epoch: 2>",
+                                         "add_server <address: 'added:1' failure_domain: 'rack4'>",
+                                         "set_server_state <servers: 3 state: DRAINING>",
+                                         "delete_named_snapshot <container: 1 name: 'spinup'>",
+                                         "delete_container <container: 1 force: true>"));
+
+TEST_P(UnrecordedResultTest, AllCoordinatorsSuffice) {
+  stop_servers();
+  EXPECT_THAT(send_request(), is_ok());
+}
+
+TEST_P(UnrecordedResultTest, RecordQuorumSuffices) {
+  stop_coordinator(1);
+  set_rack_running(0, false);
+  EXPECT_THAT(send_request(), is_ok());
+}
+
+TEST_P(UnrecordedResultTest, BareMajorityDoesNotSuffice) {
+  begin_lost_entries();
+  stop_servers();
+  EXPECT_THAT(send_request(), has_code(ErrorCode::kTimeout));
+}
+
+TEST_P(UnrecordedResultTest, RequestSucceedsOnceTheNodesReturn) {
+  begin_lost_entries();
+  stop_servers();
+  LeaderChannel channel(simulation.add_node("operator"), definition);
+  Completion<Response> completion;
+  channel.call(parse_text("{}", GetParam()), 1min, completion.make_callback());
+  simulation.run_for(1s);
+  start_coordinator(1);
+  for (const uint32_t rack : {0, 1, 2}) set_rack_running(rack, true);  // For the next election.
+  EXPECT_THAT(simulation.run_task(std::move(completion)), is_ok());
+}
+
+TEST_F(MajorityRestartTest, NoResponseRevealsAnAbortThatARestartCanLose) {
+  ASSERT_THAT(call_leader(coordinator::make_join(2)), is_ok());
+  ASSERT_THAT(call_leader(coordinator::make_abort(2)), is_ok());
+  ASSERT_THAT(commit_epoch(3), is_ok());
+  begin_lost_entries();
+  stop_servers();
+  ASSERT_THAT(call_leader(coordinator::make_join(4)), is_ok());
+  for (const wire::Message& request : {coordinator::make_abort(4), coordinator::make_join(4),
+                                       parse_text("get_epoch <container: 1 epoch: 4>"),
+                                       parse_text("list_epochs <container: 1>")}) {
+    EXPECT_THAT(call_leader(request), has_code(ErrorCode::kTimeout)) << request.ShortDebugString();
+  }
+  EXPECT_THAT(get_epoch(2), is_ok());  // The commit of epoch 3 has closed that number.
+}
+
+class RunningEpochTest : public MajorityRestartTest {
+ protected:
+  RunningEpochTest() {
+    expected_contents[2] = std::string(kChunkCount * kChunkBytes, '\2');
+    tasks_.spawn(write_rank(), [this](const Status& status) { outcome_ = status; });
+    simulation.run_for(2s);
+  }
+
+  // Epoch 2 has one further rank, which writes nothing.
+  Task<Status> write_rank() {
+    const auto container = co_await client_.open_container("ocean");
+    CO_RETURN_IF_ERROR(container);
+    const EpochOptions options{.run_id = "run", .rank = 0, .writer_count = 2, .overwrite = true};
+    const auto writer = co_await container->open_epoch(2, options);
+    CO_RETURN_IF_ERROR(writer);
+    const auto array = co_await (*writer)->open_array("temperature");
+    CO_RETURN_IF_ERROR(array);
+    const std::string& bytes = expected_contents[2];
+    const Selection selection = Hyperslab{{0}, {bytes.size()}};
+    const MemoryView source{bytes.data(), bytes.size()};
+    CO_RETURN_IF_ERROR(co_await (*writer)->write(**array, selection, source));
+    co_return (co_await (*writer)->commit()).status();
+  }
+
+  void restart_majority() {
+    end_lost_entries();
+    for (const uint32_t rack : {0, 1, 2, 3}) set_rack_running(rack, true);
+    start_majority();
+    ASSERT_EQ(sum_metric("majority_restarts_total"), 1);
+  }
+
+  Status wait_for_outcome() {
+    for (int count = 0; count < 120 && !outcome_; ++count) simulation.run_for(1s);
+    return outcome_.value_or(Status(ErrorCode::kTimeout, "the commit has not returned"));
+  }
+
+  client::ClientCore client_{simulation.add_node("job"), definition, {}};
+  std::optional<Status> outcome_;
+  TaskScope tasks_;
+};
+
+TEST_F(RunningEpochTest, CommitsIfAllRanksHadJoined) {
+  ASSERT_THAT(call_leader(coordinator::make_join(2, /*rank=*/1, /*writer_count=*/2)), is_ok());
+  begin_lost_entries();
+  restart_majority();
+  ASSERT_THAT(call_leader(coordinator::make_finish(2, /*rank=*/1)), is_ok());
+  EXPECT_THAT(wait_for_outcome(), is_ok());
+  EXPECT_EQ(check_snapshot(), "epoch 2");
+}
+
+// Another process could claim the rank of a lost join, and the first would report its commit.
+TEST_F(RunningEpochTest, AbortsIfARankHadNotJoined) {
+  begin_lost_entries();
+  restart_majority();
+  EXPECT_THAT(wait_for_outcome(), has_code(ErrorCode::kEpochAborted));
+}
+
+TEST_F(RunningEpochTest, AbortsIfAFinishIsLost) {
+  ASSERT_THAT(call_leader(coordinator::make_join(2, /*rank=*/1, /*writer_count=*/2)), is_ok());
+  begin_lost_entries();
+  stop_servers();
+  ASSERT_THAT(call_leader(coordinator::make_finish(2, /*rank=*/1)), is_ok());
+  restart_majority();
+  EXPECT_THAT(wait_for_outcome(), has_code(ErrorCode::kEpochAborted));
+}
+
+// Only rack 0 applies the abort, and discards its batches.
+TEST_F(RunningEpochTest, UnconfirmedAbortLeavesWholeEpochs) {
+  ASSERT_THAT(call_leader(coordinator::make_join(2, /*rank=*/1, /*writer_count=*/2)), is_ok());
+  begin_lost_entries();
+  for (const uint32_t rack : {1, 2, 3}) set_rack_running(rack, false);
+  send_unconfirmed_request(coordinator::make_abort(2));
+  ASSERT_FALSE(outcome_);
+  for (const uint32_t server : {0, 4, 8}) server_nodes[server]->pause();
+  restart_majority();
+  for (const uint32_t server : {0, 4, 8}) server_nodes[server]->resume();
+  ASSERT_THAT(call_leader(coordinator::make_finish(2, /*rank=*/1)), is_ok());
+  const Status outcome = wait_for_outcome();
+  ASSERT_THAT(outcome, testing::AnyOf(is_ok(), has_code(ErrorCode::kEpochAborted)));
+  simulation.run_for(10s);
+  for (const uint32_t rack : {1, 2}) set_rack_running(rack, false);
+  EXPECT_EQ(check_snapshot(), outcome.is_ok() ? "epoch 2" : "epoch 1");
+}
+
+}  // namespace
+}  // namespace epochstore::log_loss
