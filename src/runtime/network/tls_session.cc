@@ -9,7 +9,6 @@
 
 #include "common/error.h"
 #include "common/memory_reserve.h"
-#include "runtime/fork_guard.h"
 
 namespace epochstore {
 namespace {
@@ -86,6 +85,14 @@ struct TlsCallbacks {
     return find_session(ssl, *identity, *size, session);
   }
 
+  // OpenSSL calls this before it processes a message. That of a key update fetches an algorithm.
+  static void observe_message(int /*is_sent*/, int /*version*/, int type, const void* /*data*/,
+                              size_t /*size*/, SSL* ssl, void* /*argument*/) {
+    if (type != SSL3_RT_HANDSHAKE) return;
+    auto* const guard = static_cast<TlsSession*>(SSL_get_app_data(ssl))->decryption_guard_;
+    if (guard && !*guard) guard->emplace();
+  }
+
   // These two live as long as the process, and are null if their creation has failed.
   static BIO_METHOD* create_bio_method() {
     BIO_METHOD* method = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "memory views");
@@ -114,12 +121,13 @@ struct TlsCallbacks {
     SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
     SSL_CTX_set_psk_find_session_callback(context, find_session);
     SSL_CTX_set_psk_use_session_callback(context, use_session);
+    SSL_CTX_set_msg_callback(context, observe_message);
     return context;
   }
 };
 
-// OpenSSL takes process-wide locks in handshakes, after errors and at a thread's exit, and has no
-// fork handlers. Each of those therefore has a ForkGuard.
+// OpenSSL takes process-wide locks in handshakes, key updates, after errors and at a thread's exit,
+// and has no fork handlers. Each of those therefore has a ForkGuard.
 Result<std::unique_ptr<TlsSession>> TlsSession::create_client(std::string identity,
                                                               const Secret& key) {
   auto session = create_server([key](std::string_view) { return key; });
@@ -204,11 +212,14 @@ Status TlsSession::encrypt_record(std::string_view plaintext, std::span<char>& o
 Result<size_t> TlsSession::decrypt_record(std::string_view& input, std::span<char> output) {
   if (input.empty() && SSL_pending(ssl_) == 0) return 0;
   size_t byte_count = 0;
+  std::optional<ForkGuard> guard;
   input_ = &input;
+  decryption_guard_ = &guard;
   const int result = SSL_read_ex(ssl_, output.data(), output.size(), &byte_count);
   input_ = nullptr;
+  decryption_guard_ = nullptr;
   if (!has_failed(result)) return byte_count;
-  const ForkGuard guard;
+  if (!guard) guard.emplace();
   return make_tls_error("decryption");
 }
 

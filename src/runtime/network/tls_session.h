@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "epochstore/status.h"
+#include "runtime/fork_guard.h"
 #include "runtime/network/credentials.h"
 
 struct ssl_st;
@@ -62,6 +63,7 @@ class TlsSession {
   // What the current call reads and writes.
   std::string_view* input_ = nullptr;
   std::span<char>* output_ = nullptr;
+  std::optional<ForkGuard>* decryption_guard_ = nullptr;
 };
 
 }  // namespace epochstore

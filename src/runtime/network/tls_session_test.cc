@@ -1,9 +1,15 @@
 #include "runtime/network/tls_session.h"
 
 #include <gtest/gtest.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <future>
+#include <thread>
+
+#include "runtime/fork_guard.h"
 
 namespace epochstore {
 namespace {
@@ -47,6 +53,34 @@ TEST_F(TlsSessionTest, UpdatesItsKeyWithinTheOverheadLimit) {
     EXPECT_TRUE(decrypt_record(ciphertext) == plaintext);
   }
   EXPECT_EQ(std::ranges::count(sizes, sizes[0]), 5);
+}
+
+TEST_F(TlsSessionTest, ReceivedKeyUpdateWaitsForAFork) {
+  client_->record_count_per_key = 2;
+  const std::string ordinary = encrypt_record("first");
+  const std::string with_update = encrypt_record("second");
+  constexpr std::chrono::milliseconds kBlockedDuration{500};
+  std::optional<ForkGuard> guard(std::in_place);
+  // While fork() waits for `guard`, no further one can be created.
+  static std::atomic<bool> has_fork_begun;
+  has_fork_begun = false;
+  ::pthread_atfork([] { has_fork_begun = true; }, nullptr, nullptr);
+  std::jthread forking_thread([] {
+    const pid_t pid = ::fork();
+    if (pid == 0) ::_exit(0);
+    ::waitpid(pid, nullptr, 0);
+  });
+  while (!has_fork_begun) std::this_thread::yield();
+  std::future<void> probe;
+  do {
+    probe = std::async(std::launch::async, [] { const ForkGuard second_guard; });
+  } while (probe.wait_for(kBlockedDuration) == std::future_status::ready);
+
+  EXPECT_EQ(decrypt_record(ordinary), "first");
+  auto plaintext = std::async(std::launch::async, [&] { return decrypt_record(with_update); });
+  EXPECT_EQ(plaintext.wait_for(kBlockedDuration), std::future_status::timeout);
+  guard.reset();
+  EXPECT_EQ(plaintext.get(), "second");
 }
 
 TEST_F(TlsSessionTest, RefusesAReplayedRecord) {
