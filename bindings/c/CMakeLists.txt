@@ -1,3 +1,10 @@
+include(CheckCXXCompilerFlag)
+check_cxx_compiler_flag(-mtls-dialect=gnu2 EPOCHSTORE_HAS_TLS_DESCRIPTORS)
+add_library(epochstore_static_tls OBJECT static_tls.cc)
+if(EPOCHSTORE_HAS_TLS_DESCRIPTORS)
+  target_compile_options(epochstore_static_tls PRIVATE -mtls-dialect=gnu2)
+endif()
+
 # libepochstore.so: the C API and the C++ client.
 add_library(epochstore_shared SHARED client_api.cc conversion.cc files_api.cc read_queue.cc
             reader_api.cc retention_api.cc run_api.cc writer_api.cc)
@@ -25,5 +32,6 @@ target_link_options(epochstore_shared PRIVATE
 epochstore_link_static_runtime(epochstore_shared)
 if(NOT EPOCHSTORE_SANITIZERS)
   target_sources(epochstore_shared PRIVATE allocation.cc)
+  target_link_libraries(epochstore_shared PRIVATE epochstore_static_tls)
   target_link_options(epochstore_shared PRIVATE LINKER:--no-undefined)
 endif()

@@ -10,7 +10,8 @@
 namespace epochstore::c_api {
 namespace {
 
-thread_local std::string last_error_message;
+// It has no destructor, since glibc ends the process if it lacks the memory to register one.
+thread_local const char* last_error_message = "";
 
 static_assert(EPOCHSTORE_INTERRUPTED == static_cast<int>(ErrorCode::kInterrupted));
 static_assert(EPOCHSTORE_DATA_LOST == static_cast<int>(ErrorCode::kDataLost));
@@ -36,7 +37,11 @@ Status make_null_error(std::string_view parameter) {
 }
 
 epochstore_status report_status(const Status& status) {
-  if (!status.is_ok()) last_error_message = status.message();
+  if (!status.is_ok()) {
+    thread_local std::string text;  // If necessary, `status` has already freed the memory reserve.
+    text = status.message();
+    last_error_message = text.c_str();
+  }
   return static_cast<epochstore_status>(status.code());
 }
 
@@ -138,7 +143,7 @@ epochstore_array_spec make_spec_view(const ArraySpec& spec,
 
 }  // namespace epochstore::c_api
 
-const char* epochstore_get_error_message() { return epochstore::c_api::last_error_message.c_str(); }
+const char* epochstore_get_error_message() { return epochstore::c_api::last_error_message; }
 
 void epochstore_free(void* data) { std::free(data); }
 

@@ -26,7 +26,7 @@ nanobind_add_module(python_core NB_SUPPRESS_WARNINGS NOMINSIZE ${abi_option}
 target_include_directories(python_core PRIVATE ${PROJECT_SOURCE_DIR}/src)
 set_property(SOURCE native/module.cc PROPERTY
              COMPILE_DEFINITIONS EPOCHSTORE_VERSION="${PROJECT_VERSION}")
-target_link_libraries(python_core PRIVATE epochstore_shared)
+target_link_libraries(python_core PRIVATE epochstore_shared epochstore_static_tls)
 # Loading the system's libstdc++ would break packages imported later that need a newer one.
 epochstore_link_static_runtime(python_core)
 target_link_options(python_core PRIVATE

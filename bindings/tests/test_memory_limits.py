@@ -1,10 +1,11 @@
 """A call whose data exceeds the process's address space limit fails, and the process continues."""
 
 import subprocess
+from pathlib import Path
 
 import numpy as np
 import pytest
-from harness import TIMEOUT_SECONDS, make_python_command, run_command
+from harness import BUILD_DIRECTORY, REPOSITORY, TIMEOUT_SECONDS, make_python_command, run_command
 
 PREAMBLE = """
 import resource
@@ -162,6 +163,16 @@ resource.setrlimit(*unlimited_arguments)
 epoch.commit()
 """
     run_script(container, source)
+
+
+def test_first_call_of_a_thread_succeeds_with_an_exhausted_heap(
+    client, output_directory, monkeypatch
+):
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.arena_max=1")
+    program, source = output_directory / "check", Path(__file__).with_name("exhausted_heap_check.c")
+    run_command("gcc", "-pthread", "-I", REPOSITORY / "include", source, "-ldl", "-o", program)
+    output = run_command(program, BUILD_DIRECTORY / "lib/libepochstore.so")
+    assert output == "1 snapshot is NULL\n"
 
 
 def test_library_thread_without_an_arena_outlives_a_large_record(container, monkeypatch):
