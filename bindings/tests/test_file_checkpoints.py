@@ -427,6 +427,16 @@ def test_move_takes_hard_links_and_no_file_that_only_resembles_a_name(container,
     assert restore_files(container, output_directory, "a[1]") == {"a[1]": b"1"}
 
 
+def test_moved_file_is_stored_although_its_other_link_is_rewritten(container, output_directory):
+    source = write_files(output_directory / "source", {"restart": b"first"})
+    (source / "latest").hardlink_to(source / "restart")
+    with container.start_checkpointer() as checkpointer, checkpointer.open_checkpoint() as epoch:
+        epoch.add_files(source, "restart", mode="move")
+        (source / "latest").write_bytes(b"second")
+    assert read_files(source) == {"latest": b"second"}
+    assert restore_files(container, output_directory) == {"restart": b"first"}
+
+
 def test_signal_ends_an_upload_that_waits_for_servers(container, output_directory):
     write_files(output_directory, {"state": random.randbytes(2**25)})
     small_client = epochstore.connect(write_buffer_bytes=2**20)

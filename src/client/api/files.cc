@@ -61,6 +61,11 @@ class FileAdder {
         *std::move(scan), files::hash_container(rank_.object->get_container_identity()),
         session_.epoch->epoch);
     CO_RETURN_IF_ERROR(staged_files);
+    // Through another hard link, the program could change a file before a later upload.
+    if (DirectoryScan& staged_scan = (*staged_files)->get_scan();
+        std::ranges::any_of(staged_scan.states, &files::FileState::has_other_links)) {
+      co_return upload_files(rank_, staged_scan);
+    }
     rank_.deferred_updates.emplace_back(
         [&rank = rank_, staged = *staged_files] { return upload_files(rank, staged->get_scan()); });
     co_return Status();

@@ -257,6 +257,7 @@ class DirectoryScanner {
       const auto lease = check_complete(path, status, options_.closed_by);
       RETURN_IF_ERROR(lease);
       entry.size = static_cast<uint64_t>(status.st_size);
+      state.has_other_links = status.st_nlink > 1;
       if (*lease == LeaseResult::kInconclusive && options_.closed_by != ClosedBy::kWriter) {
         writer_search_.add_file(path, status);
       }

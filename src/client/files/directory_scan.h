@@ -30,6 +30,7 @@ struct FileState {
   uint64_t version = 0;
   // Every later write changes `version`. Otherwise only a second read of the file detects one.
   bool is_version_reliable = false;
+  bool has_other_links = false;
   uint64_t local_device = 0;  // st_dev, if the file system is known to be local.
 };
 
