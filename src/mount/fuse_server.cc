@@ -51,21 +51,29 @@ void allow_direct_io_mappings(std::span<iovec> init_reply) {
   reply.flags2 |= kAllowMmapFlag;
 }
 
+uint64_t make_signal_mask(std::initializer_list<int> numbers) {
+  uint64_t mask = 0;
+  for (const int number : numbers) mask |= uint64_t{1} << (number - 1);
+  return mask;
+}
+
 // The kernel interrupts a request for any signal, and never restarts the call. Most programs do not
-// expect EINTR from a file, so a suspension or a timer must not end a read.
+// expect EINTR from a file, so a suspension, a timer or a reload must not end a read.
 bool has_pending_termination(pid_t thread_id) {
   const auto status = read_whole_file(fmt::format("/proc/{}/status", thread_id), 1 << 20);
-  if (!status.is_ok()) return true;  // The thread is in another process namespace.
-  uint64_t pending_signals = 0;
-  for (const std::string_view field : {"\nSigPnd:", "\nShdPnd:"}) {
+  // The thread may be in another process namespace.
+  if (!status.is_ok() || status->find("\nSigCgt:") == std::string::npos) return true;
+  const auto get_mask = [&](std::string_view field) -> uint64_t {
     const size_t position = status->find(field);
-    if (position == std::string::npos) return true;
-    pending_signals |= std::strtoull(&(*status)[position + field.size()], nullptr, 16);
-  }
-  // The kernel turns any fatal signal without a core dump into SIGKILL.
-  return std::ranges::any_of(
-      std::array{SIGKILL, SIGINT, SIGQUIT, SIGTERM, SIGHUP, SIGABRT},
-      [&](int number) { return (pending_signals >> (number - 1) & 1) != 0; });
+    if (position == std::string::npos) return 0;
+    return std::strtoull(&(*status)[position + field.size()], nullptr, 16);
+  };
+  const uint64_t pending = (get_mask("\nSigPnd:") | get_mask("\nShdPnd:")) & ~get_mask("\nSigBlk:");
+  // The kernel turns any other fatal signal into SIGKILL.
+  const uint64_t fatal_by_default = make_signal_mask(
+      {SIGHUP, SIGILL, SIGTRAP, SIGBUS, SIGFPE, SIGSEGV, SIGXCPU, SIGXFSZ, SIGSYS});
+  const uint64_t terminating = make_signal_mask({SIGKILL, SIGINT, SIGQUIT, SIGTERM, SIGABRT});
+  return (pending & (terminating | (fatal_by_default & ~get_mask("\nSigCgt:")))) != 0;
 }
 
 class SessionServer final : public FuseServer {

@@ -235,6 +235,34 @@ def test_only_a_terminating_signal_ends_a_stalled_read(ocean, directory):
         assert output == run_command("sha256sum", path), error
 
 
+def test_handled_or_blocked_signal_does_not_end_a_stalled_read(ocean, directory):
+    commit_fields(ocean)
+    source = """if True:
+        import ctypes, os, resource, signal, sys
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        signal.signal(signal.SIGHUP, lambda *_: None)
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+        descriptor, buffer = os.open(sys.argv[1], os.O_RDONLY), ctypes.create_string_buffer(4096)
+        print(flush=True)
+        while (size := ctypes.CDLL(None).read(descriptor, buffer, 4096)) > 0:  # No retry.
+            pass
+        sys.exit(size)
+    """
+    with mount_snapshot("ocean", directory) as mount, contextlib.ExitStack() as stack:
+        command = sys.executable, "-c", source, mount.path / "arrays.nc"
+        with pause_nodes("server"):
+            handling, exceeding = (stack.enter_context(start_process(*command)) for _ in range(2))
+            assert handling.stdout.readline() == exceeding.stdout.readline() == "\n"
+            time.sleep(1)
+            handling.send_signal(signal.SIGTERM)
+            handling.send_signal(signal.SIGHUP)
+            time.sleep(3)
+            assert handling.poll() is None
+            exceeding.send_signal(signal.SIGXCPU)
+            assert exceeding.wait(20) == -signal.SIGXCPU
+        assert handling.wait(TIMEOUT_SECONDS) == 0
+
+
 def test_failed_release_keeps_the_exit_code_of_the_command(ocean, directory, output_directory):
     commit_fields(ocean)
     credential = output_directory / "reader.toml"
