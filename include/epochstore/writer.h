@@ -21,6 +21,9 @@ namespace epochstore {
 class ArrayWriter {
  public:
   const ArraySpec& get_spec() const;
+  // Whether get_spec() has defaults for the fields that require_array() omitted, because no server
+  // answered an aborted Checkpoint. Epoch::open_array() then waits for the stored ones.
+  bool is_spec_assumed() const;
   Status write(const Selection& selection, const MemoryView& source);
   // Resets the selected elements to the fill value.
   Status punch(const Selection& selection);
@@ -87,7 +90,8 @@ class Epoch {
   Result<std::vector<ObjectInfo>> list_objects();
   // Whether this is an aborted Checkpoint, whose updates succeed without effect. If no server
   // answers, require_array() then assumes the defaults for an array that the client does not know,
-  // and open_array() and list_objects() return the client's last known state.
+  // and open_array() and list_objects() return the client's last known state. For an unknown array,
+  // open_array() waits while the coordinators answer.
   bool is_discarding_updates() const;
   // Aborts a Checkpoint without ending this rank's updates, and returns true. Any other epoch, or a
   // finished rank, is left unchanged.

@@ -134,7 +134,8 @@ Task<Result<ObjectState>> RankCatalog::look_up_object(std::string_view name, boo
   if (!needs_servers) {
     const auto listing = co_await context_.dispatcher.call(context_.catalogs.get_listing(version));
     CO_RETURN_IF_ERROR(listing);
-    co_return find_listed_object(*listing, name).value_or(ObjectState());
+    if (auto listed = find_listed_object(*listing, name)) co_return *std::move(listed);
+    co_return Status(ErrorCode::kUnavailable, "the first page of the catalog lacks the name");
   }
   co_return co_await session.catalog_reader.find_object(context_, context_.dispatcher, cache,
                                                         version, name, rank_.writer_count);

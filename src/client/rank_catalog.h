@@ -26,6 +26,7 @@ struct WritableObject {
   EpochNumber absent_at = 0;       // See wire::CatalogValue.
   bool has_rotated_cells = false;  // Likewise.
   bool is_deleted = false;
+  bool is_spec_assumed = false;  // See ArrayWriter::is_spec_assumed().
   bool has_records = false;
   bool is_declared = false;  // The rank has required or updated it, and not only opened it.
   // The write epoch that the rank declares. Empty for the rank's own epoch.
@@ -70,13 +71,14 @@ class RankCatalog {
   // Without `was_found`, the deletion applies to whatever an undecided epoch creates.
   void record_deletion(WritableObject& object, bool was_found);
   Absence get_absence(std::string_view name) const;
+  bool is_known_absent(std::string_view name) const { return absences_.contains(name); }
   void record_absence(std::string_view name, Absence absence);
   // Adds the objects that the rank has created to `writes`.
   std::vector<Declaration> list_declarations(RankWrites& writes);
 
   // Returns the object's state before this epoch, assuming that the rank's dependencies commit.
-  // Unless `needs_servers`, an unknown object counts as absent unless the first page of the catalog
-  // has it, and arrives within its short timeout.
+  // Unless `needs_servers`, it fails unless the first page of the catalog covers `name`, and
+  // arrives within its short timeout.
   Task<Result<ObjectState>> look_up_object(std::string_view name, bool needs_servers);
   // Whether the committed catalog still has `name`, with or without its definition.
   Task<Result<bool>> is_name_known(std::string name);

@@ -115,9 +115,13 @@ class RankWriter {
   // checkpoint aborts as it does for an undeliverable batch, and the result is OK.
   Task<Status> discard_updates_on_timeout(Status status);
 
-  // Returns the object as this rank sees it, or null. Declares nothing. Unless `needs_spec`, an
-  // object may count as absent if is_discarding_updates().
-  Task<Result<Object>> find_object(std::string_view name, bool needs_spec = false);
+  // Returns the object as this rank sees it, or null. Declares nothing. An unknown object counts as
+  // absent if is_discarding_updates().
+  Task<Result<Object>> find_object(std::string_view name);
+  // Ignores the rank's own updates. With `needs_spec`, an unknown object is an error.
+  Task<Result<Object>> find_stored_object(std::string_view name, bool needs_spec);
+  // An aborted checkpoint waits for the servers while the coordinators answer.
+  Task<Result<Object>> wait_for_stored_object(std::string_view name);
   Task<Status> redefine_lost_object(const Object& object);
   // Erases what a loss has left under `name`, which does not exist and is about to be created.
   Task<Status> erase_remaining_records(std::string_view name);

@@ -7,6 +7,7 @@
 #include "client/context.h"
 #include "client/epoch/rank_buffer.h"
 #include "client/rank_writer.h"
+#include "client/session/active_run.h"
 #include "protocol/data/catalog.h"
 #include "protocol/data/placement.h"
 
@@ -28,6 +29,12 @@ void adopt_requested_options(const ArraySpec& requested, ArraySpec& spec) {
   if (requested.compression) spec.compression = requested.compression;
 }
 
+void adopt_stored_options(std::optional<ArraySpec> stored, ArraySpec& spec) {
+  if (!stored || stored->shape.size() != spec.shape.size()) return;
+  stored->shape = spec.shape;  // The rank may have resized the array.
+  adopt_requested_options(*stored, spec);
+}
+
 Status make_missing_object_error(std::string_view name, EpochNumber epoch) {
   return make_error(ErrorCode::kNotFound, "object {} does not exist in epoch {}", quote_text(name),
                     epoch);
@@ -35,10 +42,29 @@ Status make_missing_object_error(std::string_view name, EpochNumber epoch) {
 
 }  // namespace
 
-Task<Result<RankWriter::Object>> RankWriter::find_object(std::string_view name, bool needs_spec) {
+Task<Result<RankWriter::Object>> RankWriter::find_object(std::string_view name) {
   if (!is_writable()) co_return co_await get_closed_error();
   CO_RETURN_IF_ERROR(validate_name("object name", name));
   if (const RankCatalog::Entry* entry = catalog_.find_entry(name)) co_return entry->object;
+  co_return co_await find_stored_object(name, /*needs_spec=*/false);
+}
+
+// The timeout would end the model, and with it all work since its last checkpoint.
+Task<Result<RankWriter::Object>> RankWriter::wait_for_stored_object(std::string_view name) {
+  while (true) {
+    Result<Object> object = co_await find_stored_object(name, /*needs_spec=*/true);
+    if (object.status().code() != ErrorCode::kTimeout || !is_discarding_updates()) co_return object;
+    const Response info = co_await context_.dispatcher.call(
+        fetch_container_info(context_.monitor, session_->epoch->container->id));
+    if (!info.is_ok()) co_return info.status();
+    context_.runtime.log(LogLevel::kWarning,
+                         "array {} of the aborted checkpoint {} waits for its specification: {}",
+                         quote_text(name), get_epoch(), object.status().to_string());
+  }
+}
+
+Task<Result<RankWriter::Object>> RankWriter::find_stored_object(std::string_view name,
+                                                                bool needs_spec) {
   CO_RETURN_IF_ERROR(check_memory_reserve());
   // An outdated specification would make a request conflict, so only open_array() uses one.
   const auto find_last_known = [&]() -> Object {
@@ -139,6 +165,8 @@ Task<Result<RankWriter::Object>> RankWriter::require_object(std::string_view nam
     if (!catalog_.find_entry(name)) CO_RETURN_IF_ERROR(co_await erase_remaining_records(name));
     *object = make_object(name, std::move(completed), catalog_.get_absence(name).absent_at,
                           should_rotate_cells);
+    (*object)->is_spec_assumed = requested && is_discarding_updates() &&
+                                 !catalog_.find_entry(name) && !catalog_.is_known_absent(name);
   }
   RankCatalog::Entry& entry = catalog_.add_entry(*object);
   entry.is_required = true;
@@ -158,8 +186,18 @@ Task<Result<RankWriter::Object>> RankWriter::require_key_value(std::string_view 
 }
 
 Task<Result<RankWriter::Object>> RankWriter::open_array(std::string_view name) {
-  Result<Object> object = co_await find_object(name, /*needs_spec=*/true);
+  if (!is_writable()) co_return co_await get_closed_error();
+  CO_RETURN_IF_ERROR(validate_name("object name", name));
+  const RankCatalog::Entry* const entry = catalog_.find_entry(name);
+  Result<Object> object = entry ? entry->object : nullptr;
+  if (!entry) object = co_await wait_for_stored_object(name);
   CO_RETURN_IF_ERROR(object);
+  if (*object && (*object)->is_spec_assumed) {
+    const Result<Object> stored = co_await wait_for_stored_object(name);
+    CO_RETURN_IF_ERROR(stored);
+    if (*stored) adopt_stored_options((*stored)->array, (*object)->array.value());
+    (*object)->is_spec_assumed = false;
+  }
   if (!*object) co_return make_missing_object_error(name, get_epoch());
   if (!(*object)->array) {
     co_return make_error(ErrorCode::kConflict, "object {} is a key-value object, not an array",

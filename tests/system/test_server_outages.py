@@ -5,6 +5,7 @@ import re
 import signal
 import time
 import tomllib
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 import pytest
@@ -147,21 +148,53 @@ def test_checkpoint_lists_its_objects_without_servers(ocean, stored_names):
         assert checkpointer.wait_for_checkpoint().is_aborted
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=epochstore.TimeoutError,
-    reason="journal/bugs/client/aborted-checkpoint-stops-model.md",
-)
+def call_during_outage(function):
+    """Resumes the servers only after several timeouts of `function`."""
+    with ThreadPoolExecutor(1) as executor:
+        with pause_nodes("server"):
+            future = executor.submit(function)
+            wait([future], timeout=12)
+        return future.result()
+
+
 def test_first_checkpoint_opens_an_array_if_the_outage_precedes_its_listing(ocean):
     with ocean.open_epoch(ocean.get_next_epoch()) as epoch:
         epoch.require_array("unknown", 4)
-    container = epochstore.connect(unreachable_timeout=5).open_container(ocean.name)
+    container = epochstore.connect(unreachable_timeout=3).open_container(ocean.name)
     with container.start_checkpointer() as checkpointer:
-        try:
-            with pause_nodes("server"), checkpointer.open_checkpoint() as epoch:
-                assert epoch.open_array("unknown").shape == (4,)
-        finally:
-            checkpointer.wait_for_checkpoint()
+
+        def get_shape():
+            with checkpointer.open_checkpoint() as epoch:
+                return epoch.open_array("unknown").shape
+
+        assert call_during_outage(get_shape) == (4,)
+        assert checkpointer.wait_for_checkpoint().is_aborted
+
+
+def test_wait_for_an_unknown_array_ends_without_coordinators(ocean):
+    with ocean.open_epoch(ocean.get_next_epoch()) as epoch:
+        epoch.require_array("unknown", 4)
+    container = epochstore.connect(unreachable_timeout=3).open_container(ocean.name)
+    with container.start_checkpointer() as checkpointer, pause_nodes("server"):
+        epoch = checkpointer.open_checkpoint()
+        with epoch, pause_nodes("coordinator"), pytest.raises(epochstore.TimeoutError):
+            epoch.open_array("unknown")
+        assert checkpointer.wait_for_checkpoint().is_aborted
+
+
+def test_aborted_checkpoint_reports_no_guessed_spec(ocean):
+    with ocean.open_epoch(ocean.get_next_epoch()) as epoch:
+        epoch.require_array("masked", 100, chunk_shape=(10,), fill_value=-999.0)
+    container = epochstore.connect(unreachable_timeout=3).open_container(ocean.name)
+    with container.start_checkpointer() as checkpointer:
+
+        def get_spec():
+            with checkpointer.open_checkpoint() as epoch:
+                array = epoch.require_array("masked", 100)
+                return array.chunk_shape, array.fill_value
+
+        assert call_during_outage(get_spec) == ((10,), -999)
+        assert checkpointer.wait_for_checkpoint().is_aborted
 
 
 @pytest.mark.parametrize("has_outage", [False, True])

@@ -119,7 +119,7 @@ class ArrayWriter(ArrayDescription):
         return self._shape
 
     def __setitem__(self, key: Any, value: ArrayLike) -> None:
-        fill_value = self.fill_value
+        fill_value = self.attrs._fill_value  # It may be assumed, so that a write does not wait.
         if type(value) is not np.ndarray and self._epoch._handle.is_discarding_updates():
             fill_value = np.ones((), self.dtype)[()]  # The stored one may be unknown.
         values = cast_values(self._subject, value, self.dtype, fill_value)
@@ -179,6 +179,26 @@ class ArrayWriter(ArrayDescription):
         if self._log and self.name in self._log.copied_names:
             parts = self._log.add_parts(self, parts)
         self._epoch._apply_updates(operation, update, map(check_shape, parts))
+
+
+class _AssumedArrayWriter(ArrayWriter):
+    """An array of an aborted checkpoint, whose stored specification no server has returned."""
+
+    def __init__(
+        self, epoch: "Epoch", name: str, handle: _core.ArrayWriter, omitted_fields: Iterable[str]
+    ) -> None:
+        super().__init__(epoch, name, handle)
+        self._log = None
+        self._omitted_fields = set(omitted_fields)
+        for field in self._omitted_fields:
+            delattr(self, field)
+
+    def __getattr__(self, name: str) -> Any:
+        """Only reading an omitted field waits for the servers."""
+        if name not in vars(self).get("_omitted_fields", ()):
+            raise AttributeError(name)
+        setattr(self, name, getattr(self._epoch.open_array(self.name), name))
+        return getattr(self, name)
 
 
 def _broadcast_values(values: np.ndarray, shape: tuple[int, ...]) -> np.ndarray:
@@ -335,7 +355,16 @@ class Epoch:
                 () if dimension_names is None else dimension_names,
                 compression,
             )
-            return ArrayWriter(self, name, handle)
+            if not handle.is_spec_assumed():
+                return ArrayWriter(self, name, handle)
+            fields = {
+                "chunk_shape": chunk_shape,
+                "fill_value": fill_value,
+                "dimension_names": dimension_names,
+                "compression": compression,
+            }
+            omitted_fields = [key for key, value in fields.items() if value is None]
+            return _AssumedArrayWriter(self, name, handle, omitted_fields)
 
     def open_array(self, name: str) -> ArrayWriter:
         """Opens an existing array with its stored specification."""

@@ -147,6 +147,7 @@ void bind_index(nb::module_& module) {
 void bind_writers(nb::module_& module) {
   nb::class_<ArrayWriter>(module, "ArrayWriter")
       .def("get_spec", [](const ArrayWriter& self) { return to_tuple(self.get_spec()); })
+      .def("is_spec_assumed", &ArrayWriter::is_spec_assumed)
       .def("write",
            [](ArrayWriter& self, nb::handle index, nb::handle source) {
              const BufferLease lease(source, PyBUF_STRIDES);

@@ -9,7 +9,9 @@ Status: fixed
 - **Fix:** the container keeps the cleared entries, and each aborted epoch gets a copy.
 - **Second fix:** an array that the client had not cached still got the defaults. Its lookup now waits for one catalog listing, which has a short
   timeout. If that fails, a later `require_array` sets the fields that it names, and a masked assignment needs no `fill_value`.
-- **Limit:** while no server answers, such an array reports the default `chunk_shape` and `fill_value` unless a call has named them. Nothing is stored with them.
-  Failing the call instead would [stop the model](aborted-checkpoint-stops-model.md), and `get_spec` cannot fail: C++ returns a reference, and each Fortran write calls it.
+- **Third fix:** while no server answered, such an array still reported the default `chunk_shape` and `fill_value`. The rank now records that they are assumed.
+  `open_array` waits for the stored ones, and so does Python when a program reads such a field. Writes do not wait.
+- **Limit:** in C and C++, the specification of the writer that `require_array` returned still has the defaults; `ArrayWriter::is_spec_assumed()` says so. Nothing is stored with them.
+  `get_spec` cannot fail, since C++ returns a reference. Waiting there would [stop](aborted-checkpoint-stops-model.md) each model that only asks for the shape, as every Fortran write does.
 - **Cost:** one copy of the cache per abort. During an outage, an aborted checkpoint with an unknown object waits once for two `suspect_timeout`s.
-- **Test:** `test_consecutive_aborted_checkpoints_accept_the_stored_spec` in `tests/system/test_server_outages.py`.
+- **Tests:** `test_consecutive_aborted_checkpoints_accept_the_stored_spec` and `test_aborted_checkpoint_reports_no_guessed_spec` in `tests/system/test_server_outages.py`.

@@ -62,6 +62,8 @@ struct KeyValueWriter::State : ObjectHandle {};
 
 const ArraySpec& ArrayWriter::get_spec() const { return state_->object->array.value(); }
 
+bool ArrayWriter::is_spec_assumed() const { return state_->object->is_spec_assumed; }
+
 Status ArrayWriter::write(const Selection& selection, const MemoryView& source) {
   return state_->run(state_->get_rank().write(*state_->object, selection, source));
 }
