@@ -236,17 +236,80 @@ def test_integer_product_is_exact_or_refused(
             load_with_reader(container, output_directory, reader)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/datasets/exports-decoded-differently.md",
+@pytest.mark.parametrize(
+    ("dtype", "markers", "packing"),
+    [
+        *((dtype, (np.inf, -np.inf), {}) for dtype in ("f2", "f4", "f8", "c8")),
+        ("f8", (np.inf, -np.inf), {"scale_factor": 0.1, "add_offset": 3.0}),
+        ("c16", (1j, 2j), {}),
+    ],
 )
-def test_two_infinite_markers_are_masked_in_zarr(container, output_directory):
+def test_two_infinite_markers_are_masked_in_zarr(
+    client, container, output_directory, dtype, markers, packing
+):
+    stored = np.array([1, *markers], dtype)
     with container.open_epoch(1) as epoch:
-        array = epoch.require_array("depth", 3, "f8")
-        array.attrs.update({"_FillValue": np.inf, "missing_value": -np.inf})
-        array[:] = [1, np.inf, -np.inf]
-    assert_array_equal(load_export(container, output_directory)["depth"], [1, np.nan, np.nan])
+        array = epoch.require_array("depth", 7, dtype, chunk_shape=(2,))
+        array.attrs.update(packing | {"_FillValue": stored[1], "missing_value": stored[2]})
+        array[:3] = stored
+    actual = load_export(container, output_directory)["depth"]
+    assert actual.isnull().values.tolist() == [False] + [True] * 6
+    assert actual[0] == xarray.load_dataset(container)["depth"][0]
+    run_cli("import", f"{container.name}-restored", output_directory)
+    with client.open_container(f"{container.name}-restored").acquire_snapshot() as snapshot:
+        assert_array_equal(snapshot.open_array("depth")[:3], stored)
+
+
+@pytest.mark.parametrize("dtype", ["i8", "u8"])
+@pytest.mark.parametrize("reader", ["engine", "netcdf", "zarr"])
+def test_masked_64_bit_integers_with_an_integer_scale_factor(
+    container, output_directory, dtype, reader
+):
+    with container.open_epoch(1) as epoch:
+        array = epoch.require_array("count", 3, dtype, fill_value=7)
+        array.attrs["scale_factor"] = 3
+        array[:2] = [2, 3]
+    actual = load_with_reader(container, output_directory, reader)["count"]
+    assert_array_equal(actual, [6, 9, np.nan])
+    with container.open_epoch(2) as epoch:
+        epoch.open_array("count")[0] = 2**52 + 1  # Only its product is rounded in float64.
+    if reader == "zarr":
+        actual = load_export(container, output_directory / "large")["count"]
+        assert actual.values[0] == 3 * (2**52 + 1) and actual.isnull()[2]
+        return
+    with pytest.raises(InvalidArgumentError, match="count"):
+        load_with_reader(container, output_directory, reader)
+
+
+@pytest.mark.parametrize(
+    ("dtype", "attributes"),
+    [
+        ("?", {"_FillValue": False}),
+        ("i2", {"scale_factor": 10}),
+        ("i2", {"scale_factor": np.int16(10)}),
+        ("u1", {"scale_factor": np.int8(-3)}),
+        ("i2", {"missing_value": [0, 2]}),
+        ("f4", {"missing_value": [0, 2]}),
+        ("f4", {"_FillValue": 0, "missing_value": 2}),
+        ("i2", {"_FillValue": 0, "missing_value": [2, 3], "scale_factor": 0.5}),
+    ],
+)
+@pytest.mark.parametrize("chunks", [None, {}])
+def test_dataset_of_the_engine_can_be_written_again(container, dtype, attributes, chunks):
+    with container.open_epoch(1) as epoch:
+        array = epoch.require_array("field", 3, dtype)
+        array.attrs.update(attributes)
+        array[:] = np.arange(3).astype(dtype)
+    expected = xarray.load_dataset(container)
+    with xarray.open_dataset(container, chunks=chunks) as dataset:
+        write_dataset(container, dataset)
+    assert xarray.load_dataset(container).equals(expected)
+
+
+def test_categorical_variable_is_refused_by_name(container):
+    means = xarray.Dataset({"sst": ("x", [1.0, 2.0])}, {"x": [1, 2]}).groupby_bins("x", 2).mean()
+    with pytest.raises(InvalidArgumentError, match="'x_bins'"):
+        write_dataset(container, means)
 
 
 @pytest.mark.parametrize(

@@ -295,3 +295,10 @@ def test_veros_example_is_a_tree_with_coordinates_and_units(container, output_di
         assert temperature.dims == ("epoch", "zt", "yt", "xt")
         assert (temperature.units, temperature["xt"].units) == ("degC", "degrees_east")
         assert all(temperature.indexes[name].is_monotonic_increasing for name in temperature.dims)
+
+
+@pytest.mark.parametrize("epochs", [slice(-1, None), slice(None, -1)])
+def test_negative_epoch_is_refused(container, epochs):
+    container.open_epoch(1).commit()
+    with pytest.raises(epochstore.InvalidArgumentError, match="epochs.*-1"):
+        xarray.open_dataset(container, epochs=epochs)

@@ -262,6 +262,11 @@ FACTOR = {"scale_factor": np.float32(1e-4)}
         ([b"ok", b"NA"], "S2", {"missing_value": ["--", "NA"]}),
         ([b"ok", b"\xe9"], "S2", {"_FillValue": b"--", "missing_value": b"\xe9"}),
         ([b"ok", b"NA"], "S2", {"_FillValue": "NA", "_Encoding": "latin-1"}),
+        ([b"ok", "é".encode()], "S2", {"_FillValue": "é", "_Encoding": "UTF-8"}),
+        ([b"ok", b"\xe9"], "S2", {"_FillValue": b"\xe9", "_Encoding": "latin_1"}),
+        ([b"ok", b"\x80"], "S2", {"missing_value": b"\x80", "_Encoding": "cp1252"}),
+        ([b"ok", b"\xc1"], "S2", {"_FillValue": b"\xc1", "_Encoding": "koi8_r"}),
+        ([b"ok", b"\x82\xa0"], "S2", {"_FillValue": b"\x82\xa0", "_Encoding": "shift_jis"}),
     ],
 )
 def test_marked_element_stays_missing(container, output_directory, values, dtype, attributes):
@@ -304,3 +309,36 @@ def test_zarr_export_masks_a_latin1_marker(container, output_directory):
     run_cli("export", container.name, output_directory / "export.zarr")
     variable = xarray.load_dataset(output_directory / "export.zarr", engine="zarr")["v"]
     assert variable.isnull().values.tolist() == [False, True]
+
+
+def test_marker_under_an_imported_float32_factor_is_masked(container, output_directory):
+    with netCDF4.Dataset(output_directory / "input.nc", "w") as file:
+        file.createDimension("x", 2)
+        file.createVariable("v", "i4", "x", fill_value=1 - 2**31)[:] = [5000, 6000]
+        file["v"].setncatts(FACTOR)
+    import_file(container, output_directory / "input.nc")
+    with container.open_epoch(container.get_next_epoch()) as epoch:
+        epoch.open_array("v").punch(1)
+    for variable in read_converted_values(container, output_directory):
+        assert variable.isnull().values.tolist() == [False, True]
+
+
+@pytest.mark.parametrize("value", ["three", [1, 2, 3]])
+def test_malformed_quantization_attribute_is_refused_or_omitted(container, output_directory, value):
+    name = "_QuantizeBitRoundNumberOfSignificantBits"
+    write_marked_array(container, [1, 2], "f4", {name: value})
+    with pytest.raises(epochstore.InvalidArgumentError, match=name):
+        export_file(container, output_directory / "export.nc")
+    with mount_snapshot(container.name, output_directory / "mount") as mount:
+        assert_array_equal(xarray.load_dataset(mount.path / "arrays.nc")["v"], [1, 2])
+        assert name in mount.stop()
+
+
+@pytest.mark.parametrize("name", ["v/source", "v/input/source"])
+def test_container_attribute_hides_no_array(container, output_directory, name):
+    write_marked_array(container, [1, 2], "f4", {})
+    with container.open_epoch(2) as epoch:
+        epoch.attrs[name] = "model"
+    with mount_snapshot(container.name, output_directory / "mount") as mount:
+        assert_array_equal(xarray.load_dataset(mount.path / "arrays.nc")["v"], [1, 2])
+        assert f'omitting the attribute "{name}"' in mount.stop()

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <map>
 #include <set>
 #include <tuple>
@@ -227,9 +228,12 @@ bool needs_float_scale_factor(const ArraySpec& spec, const Attributes& attribute
       attributes.contains("add_offset")) {
     return false;
   }
-  return is_float(spec.data_type) ||
-         (is_integer(spec.data_type) && get_data_type_info(spec.data_type).element_bytes < 8 &&
-          find_missing_values(spec, attributes).marker.has_value());
+  if (is_float(spec.data_type)) return true;
+  if (!is_integer(spec.data_type) || !find_missing_values(spec, attributes).marker) return false;
+  const Number number = find_scalar_number(attributes, "scale_factor").value_or(0);
+  return get_data_type_info(spec.data_type).element_bytes < 8 ||
+         (std::abs(number.real()) <= 0x1p53 && !has_date_units(attributes) &&
+          !attributes.contains("dtype") && !attributes.contains("_Unsigned"));
 }
 
 std::optional<Number> find_scalar_number(const Attributes& attributes, const std::string& name) {

@@ -71,8 +71,8 @@ MissingValues find_missing_values(const ArraySpec& spec, const Attributes& attri
 bool needs_unit_scale_factor(const ArraySpec& spec, const Attributes& attributes);
 
 // Whether readers must get an integer `scale_factor` as float64. xarray unpacks in its type, which
-// has neither fractions nor NaN. Masked 64-bit integers keep xarray's error, since float64 would
-// round them.
+// has neither fractions nor NaN. For 64-bit integers, the caller must check that float64 rounds no
+// product. Those that it cannot check, such as times, keep xarray's error.
 bool needs_float_scale_factor(const ArraySpec& spec, const Attributes& attributes);
 
 // With `_Unsigned`, signed elements stand for the unsigned numbers with the same bits, or the

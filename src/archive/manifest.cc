@@ -14,7 +14,7 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr uint64_t kFormatVersion = 3;
+constexpr uint64_t kFormatVersion = 4;
 constexpr int kMaxDepth = 32;
 constexpr size_t kMaxManifestBytes = size_t{16} << 30;
 
@@ -130,6 +130,7 @@ Result<Manifest> decode_manifest(const std::string& text) try {
   // The checksum covers these flags, but not `format_version`.
   if (snapshot.contains("has_unpacked_arrays")) manifest.format_version = 2;
   if (snapshot.contains("has_unpacked_complex_arrays")) manifest.format_version = 3;
+  if (snapshot.contains("has_replaced_markers")) manifest.format_version = 4;
   manifest.outdated_objects = snapshot.value("write_epochs", manifest.outdated_objects);
   for (const std::string& name : snapshot.value("outdated_objects", std::vector<std::string>())) {
     manifest.outdated_objects.try_emplace(name, 0);
@@ -164,6 +165,7 @@ std::string encode_manifest(Manifest& manifest) {
   }
   if (manifest.format_version >= 2) snapshot["has_unpacked_arrays"] = true;
   if (manifest.format_version >= 3) snapshot["has_unpacked_complex_arrays"] = true;
+  if (manifest.format_version >= 4) snapshot["has_replaced_markers"] = true;
   for (const auto& object : manifest.plan.objects) {
     snapshot["objects"].push_back(encode_object(object));
   }

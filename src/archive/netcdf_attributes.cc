@@ -212,6 +212,18 @@ void prevent_masking(const MissingValues& markers, DataType type, Attributes& at
   }
 }
 
+Status check_quantization_attribute(std::string_view name, const Attribute& value) {
+  const DataType type = value.data_type.value_or(DataType::kBytes);
+  const bool is_quantization = name == "_QuantizeBitGroomNumberOfSignificantDigits" ||
+                               name == "_QuantizeGranularBitRoundNumberOfSignificantDigits" ||
+                               name == "_QuantizeBitRoundNumberOfSignificantBits";
+  if (!is_quantization ||
+      ((is_integer(type) || is_float(type)) && split_attribute(value).size() == 1)) {
+    return {};
+  }
+  return {ErrorCode::kInvalidArgument, "NetCDF requires one number in " + std::string(name)};
+}
+
 std::string get_default_fill_value(DataType type) {
   constexpr double kFloatFillValue = 9.9692099683868690e+36;
   const uint32_t size = std::max(1U, get_data_type_info(type).element_bytes);

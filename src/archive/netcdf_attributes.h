@@ -32,6 +32,10 @@ void prevent_time_decoding(const Attributes& time_attributes, Attributes& attrib
 // xarray masks 64-bit integers in float64, which rounds them.
 void prevent_masking(const MissingValues& markers, DataType type, Attributes& attributes);
 
+// The NetCDF library reads a variable's `_Quantize...` attribute into one `int`, and cannot open a
+// file in which that fails.
+Status check_quantization_attribute(std::string_view name, const Attribute& value);
+
 // Returns the element that NetCDF readers mask in a variable without a `_FillValue`.
 std::string get_default_fill_value(DataType type);
 

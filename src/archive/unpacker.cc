@@ -4,9 +4,11 @@
 #include <cmath>
 #include <cstring>
 #include <limits>
+#include <set>
 
 #include "archive/dataset_rules.h"
 #include "archive/elements.h"
+#include "common/coding.h"
 
 namespace epochstore::archive {
 namespace {
@@ -103,13 +105,8 @@ auto select_mask_function(DataType type) {
   }
 }
 
-}  // namespace
-
-bool is_unpackable(DataType type) { return type >= DataType::kInt8 && type <= DataType::kFloat64; }
-
-std::optional<uint64_t> find_unpacking_version(const client::PlannedObject& object) {
-  if (!object.array) return std::nullopt;
-  const DataType type = object.array->data_type;
+std::optional<uint64_t> find_scaling_version(const client::PlannedObject& object) {
+  const DataType type = object.array.value().data_type;
   if (is_complex(type)) {
     const bool is_packed = find_number(object, "scale_factor").value_or(1) != 1.0 ||
                            find_number(object, "add_offset").value_or(0) != 0.0;
@@ -122,9 +119,35 @@ std::optional<uint64_t> find_unpacking_version(const client::PlannedObject& obje
   return std::nullopt;
 }
 
+bool has_inexpressible_markers(const client::PlannedObject& array) {
+  const DataType type = array.array.value().data_type;
+  if (!is_float(type) && !is_complex(type)) return false;
+  const MissingValues markers = find_missing_values(array.array.value(), array.attributes);
+  std::set<std::string> elements;
+  for (const auto* list : {&markers.fill_values, &markers.missing_values}) {
+    for (const std::string& element : *list) {
+      const Number number = decode_number(type, element);
+      if (std::isinf(number.real()) || std::abs(number.imag()) > 0) elements.insert(element);
+    }
+  }
+  return elements.size() > 1;
+}
+
+}  // namespace
+
+bool is_unpackable(DataType type) { return type >= DataType::kInt8 && type <= DataType::kFloat64; }
+
+std::optional<uint64_t> find_unpacking_version(const client::PlannedObject& object) {
+  if (!object.array) return std::nullopt;
+  if (const auto version = find_scaling_version(object)) return version;
+  return has_inexpressible_markers(object) ? std::optional<uint64_t>(4) : std::nullopt;
+}
+
 Unpacker::Unpacker(const client::PlannedObject& array)
     : data_type_(apply_unsigned_attribute(array.array.value().data_type, array.attributes)),
-      unpacked_type_(choose_unpacked_type(array)),
+      keeps_packing_(!find_scaling_version(array)),
+      unpacked_type_(keeps_packing_ ? data_type_ : choose_unpacked_type(array)),
+      has_integer_factor_(needs_float_scale_factor(array.array.value(), array.attributes)),
       scale_factor_(find_number(array, "scale_factor")),
       add_offset_(find_number(array, "add_offset")),
       markers_(
@@ -150,7 +173,7 @@ template std::vector<double> Unpacker::unpack_elements(std::string_view) const;
 
 bool Unpacker::may_round_elements() const {
   return (data_type_ == DataType::kInt64 || data_type_ == DataType::kUint64) && has_markers() &&
-         !scale_factor_ && !add_offset_;
+         (!scale_factor_ || has_integer_factor_) && !add_offset_;
 }
 
 bool Unpacker::has_rounded_element(std::string_view elements) const {
@@ -162,11 +185,14 @@ bool Unpacker::has_rounded_element(std::string_view elements) const {
   for (size_t index = 0; index < values.size(); ++index) {
     const double value = values[index];
     if (std::isnan(value) || std::abs(value) < 0x1p53) continue;
+    const long double element =
+        decode_integer(elements.substr(index * sizeof(int64_t), sizeof(int64_t)));
+    const auto rounded = static_cast<double>(element);
     const auto is_equal_in_float64 = [&](const std::string& marker) {
-      return static_cast<double>(decode_integer(marker)) == value;
+      return static_cast<double>(decode_integer(marker)) == rounded;
     };
-    if (decode_integer(elements.substr(index * sizeof(int64_t), sizeof(int64_t))) !=
-            static_cast<long double>(value) ||
+    if (element != static_cast<long double>(rounded) ||
+        std::fma(rounded, scale_factor_.value_or(1).real(), -value) != 0 ||
         std::ranges::any_of(markers_, is_equal_in_float64)) {
       return true;
     }
@@ -193,7 +219,22 @@ std::vector<std::complex<Float>> Unpacker::unpack_complex(std::string_view eleme
   return values;
 }
 
+std::string Unpacker::replace_markers(std::string_view elements) const {
+  std::string float64_nan;
+  append_fixed(float64_nan, std::numeric_limits<double>::quiet_NaN());
+  const std::string nan = cast_element(DataType::kFloat64, float64_nan, data_type_).value();
+  std::vector<Number> markers;
+  for (const std::string& marker : markers_) markers.push_back(decode_number(data_type_, marker));
+  std::string result(elements);
+  for (size_t offset = 0; offset < result.size(); offset += nan.size()) {
+    const Number number = decode_number(data_type_, elements.substr(offset, nan.size()));
+    if (std::ranges::count(markers, number) > 0) result.replace(offset, nan.size(), nan);
+  }
+  return result;
+}
+
 std::string Unpacker::encode_unpacked(std::string_view elements) const {
+  if (keeps_packing_) return replace_markers(elements);
   if (!is_complex(data_type_)) return encode_values(unpack_elements<float>(elements));
   if (unpacked_type_ == DataType::kComplex64) {
     return encode_values(unpack_complex<float, float>(elements));

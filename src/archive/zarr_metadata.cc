@@ -12,6 +12,7 @@
 
 #include "archive/dataset_rules.h"
 #include "archive/elements.h"
+#include "archive/text_encoding.h"
 #include "archive/unpacker.h"
 #include "common/coding.h"
 #include "protocol/data/catalog.h"
@@ -145,8 +146,7 @@ void set_missing_value(const Json& values, Json& attributes) {
 // is JSON text, which matches only decoded strings, so byte strings are declared as Latin-1.
 void add_text_markers(const Attributes& stored, Json& attributes) {
   const bool is_text = stored.contains("_Encoding");
-  const std::set<std::string_view> latin1_names{"latin-1", "latin1", "iso-8859-1", "ISO-8859-1"};
-  const bool is_latin1 = !is_text || latin1_names.contains(get_text(stored, "_Encoding"));
+  const std::string_view encoding = is_text ? get_text(stored, "_Encoding") : "latin-1";
   Json values = Json::array();
   for (const char* name : {kFillValueAttribute, kMissingValueAttribute}) {
     const auto position = stored.find(name);
@@ -155,7 +155,7 @@ void add_text_markers(const Attributes& stored, Json& attributes) {
     if (attribute.data_type.value_or(DataType::kBytes) != DataType::kBytes) continue;
     for (std::string value : split_attribute(attribute)) {
       value.erase(value.find_last_not_of('\0') + 1);
-      const Json text = is_latin1 ? convert_latin1_to_utf8(value) : value;
+      const Json text = convert_to_utf8(value, encoding).value_or(value);
       if (std::count(values.begin(), values.end(), text) == 0) values.push_back(text);
     }
   }
@@ -281,9 +281,11 @@ Json describe_unpacked_array(const PlannedObject& packed, const DimensionNames& 
   spec.data_type = unpacker.get_unpacked_type();
   spec.element_bytes = static_cast<uint32_t>(fill_value.size());
   spec.fill_value.assign(fill_value.size(), '\0');
-  for (const char* name :
-       {"scale_factor", "add_offset", "_Unsigned", kFillValueAttribute, kMissingValueAttribute}) {
+  for (const char* name : {"_Unsigned", kFillValueAttribute, kMissingValueAttribute}) {
     array.attributes.erase(name);
+  }
+  if (!unpacker.keeps_packing()) {
+    for (const char* name : {"scale_factor", "add_offset"}) array.attributes.erase(name);
   }
   Json document = describe_array(array, dimension_names, node_names);
   document["fill_value"] = quote_non_finite(decode_element(spec.data_type, fill_value));
@@ -314,9 +316,11 @@ std::map<std::string, Attributes> make_time_overrides(
 
 // Without markers, xarray keeps the integer type. Otherwise it masks in the Python type of
 // `scale_factor`, and that of a list gives an array of exact Python integers and NaN.
-void prevent_rounding(bool has_missing_element, Json& attributes) {
-  if (has_missing_element) {
-    attributes["scale_factor"] = Json::array({1});
+void prevent_rounding(const Attributes& stored, bool has_missing_element, Json& attributes) {
+  const auto factor = stored.find("scale_factor");
+  if (has_missing_element || factor != stored.end()) {
+    attributes["scale_factor"] =
+        Json::array({factor != stored.end() ? convert_attribute_to_json(factor->second) : Json(1)});
     return;
   }
   for (const char* name : {"scale_factor", kFillValueAttribute, kMissingValueAttribute}) {
@@ -393,7 +397,7 @@ ZarrMetadata make_zarr_metadata(const client::CopyPlan& plan, const Layout& layo
     }
     if (const auto rounded = defects.rounded_integers.find(object.name);
         rounded != defects.rounded_integers.end()) {
-      prevent_rounding(rounded->second, document["attributes"]);
+      prevent_rounding(object.attributes, rounded->second, document["attributes"]);
     }
     // As in prevent_rounding(), a list makes xarray compute in Python integers.
     if (defects.wrapped_products.contains(object.name)) {

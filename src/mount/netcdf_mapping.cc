@@ -14,6 +14,7 @@
 #include "archive/decoding_defects.h"
 #include "archive/elements.h"
 #include "archive/netcdf_attributes.h"
+#include "archive/text_encoding.h"
 #include "common/coding.h"
 #include "common/error.h"
 #include "epochstore/limits.h"
@@ -99,16 +100,17 @@ double count_elements(const Shape& shape) {
 }
 
 // Readers compare markers with decoded text, and decode every attribute as UTF-8.
-Status check_marker_encoding(const PlannedObject& array) {
-  const std::string_view encoding = archive::get_text(array.attributes, "_Encoding");
-  if (array.array.value().data_type != DataType::kBytes || encoding.empty() ||
-      encoding == "utf-8") {
-    return {};
-  }
+Status convert_text_markers(std::string_view encoding, const archive::ImportedVariable& imported,
+                            Attributes& attributes) {
   for (const char* name : {archive::kFillValueAttribute, archive::kMissingValueAttribute}) {
-    const std::string_view marker = archive::get_text(array.attributes, name);
-    if (std::ranges::all_of(marker, [](unsigned char byte) { return byte < 0x80; })) continue;
-    return make_refusal("its {} is not ASCII, and its _Encoding {:?} is not utf-8", name, encoding);
+    const auto marker = attributes.find(name);
+    if (marker == attributes.end()) continue;
+    std::string& bytes = marker->second.bytes;
+    const std::optional<std::string> text = archive::convert_to_utf8(bytes, encoding);
+    if (!text || (*text != bytes && imported.attribute_names.contains(name))) {
+      return make_refusal("its {} cannot be converted from its _Encoding {:?}", name, encoding);
+    }
+    bytes = *text;
   }
   return {};
 }
@@ -258,6 +260,7 @@ class Mapper {
   Result<NetcdfAttribute> map_attribute(const std::string& name, const Attribute& value,
                                         const Json& layout) {
     RETURN_IF_ERROR(check_attribute_name(name));
+    RETURN_IF_ERROR(archive::check_quantization_attribute(name, value));
     const NetcdfType string_type{.is_string = true};
     const bool is_string = layout.value("is_string", false);
     const DataType type = value.data_type.value_or(DataType::kBytes);
@@ -330,6 +333,10 @@ class Mapper {
       std::ignore = try_definition(fmt::format("the attribute {:?}", path), [&]() -> Status {
         const auto [group, name] = split_path(path);
         RETURN_IF_ERROR(check_path(path));
+        for (std::string parent = group; !parent.empty(); parent = split_path(parent).first) {
+          if (!variable_layouts_.contains(parent)) continue;
+          return make_refusal("its NetCDF group would hide the array {:?}", parent);
+        }
         RETURN_IF_ERROR(ensure_group(group));
         group_attributes[group][name] = value;
         return {};
@@ -390,12 +397,13 @@ class Mapper {
     archive::DecodingDefects defects;
     scan->add_defects(array.name, defects);
     const bool is_rounded = !defects.rounded_integers.empty();
+    const bool has_factor = array.attributes.contains("scale_factor");
     const archive::MissingValues markers = archive::find_missing_values(spec, array.attributes);
     std::array<uint8_t, crypto_hash_sha256_BYTES> digest{};
     crypto_hash_sha256_final(&hash, digest.data());
     // An unchanged variable reads as in its file, without the marker that the import added.
     if (import_digest == fmt::format("{:02x}", fmt::join(digest, ""))) {
-      if (is_rounded && layout.value("has_implicit_marker", false) &&
+      if (is_rounded && !has_factor && layout.value("has_implicit_marker", false) &&
           markers.fill_values == std::vector{default_marker} && markers.missing_values.empty()) {
         archive::prevent_masking(markers, spec.data_type, attributes);
       }
@@ -410,7 +418,7 @@ class Mapper {
       archive::prevent_time_decoding(time_attributes_.at(array.name), attributes);
     }
     if (!is_rounded) return {};
-    if (defects.rounded_integers.at(array.name) || has_default_marker) {
+    if (defects.rounded_integers.at(array.name) || has_default_marker || has_factor) {
       return make_refusal(
           "xarray would round its 64-bit integers to mask the missing ones; to "
           "accept that, set its attribute scale_factor to 1.0");
@@ -444,7 +452,6 @@ class Mapper {
   Status define_variable(const PlannedObject& array, const archive::DimensionNames& dimensions) {
     const ArraySpec& spec = array.array.value();
     RETURN_IF_ERROR(check_path(array.name));
-    RETURN_IF_ERROR(check_marker_encoding(array));
     for (const std::string& path : dimensions) {
       RETURN_IF_ERROR(check_path(path));
       if (!array.name.starts_with(path.substr(0, path.rfind('/') + 1))) {
@@ -460,6 +467,12 @@ class Mapper {
     Json attribute_layouts = get_member(layout, "attributes");
     archive::ImportedVariable imported;
     for (const auto& item : attribute_layouts.items()) imported.attribute_names.insert(item.key());
+    // Unlike the export, this file need not reproduce a factor under which xarray misses a marker.
+    if (const auto factor = array.attributes.find("scale_factor");
+        factor != array.attributes.end() && factor->second.data_type == DataType::kFloat32 &&
+        !archive::is_complex(spec.data_type)) {
+      imported.attribute_names.erase(factor->first);
+    }
     imported.has_fill_value_of_other_type =
         get_member(attribute_layouts, archive::kFillValueAttribute).value("has_other_type", false);
 
@@ -487,6 +500,10 @@ class Mapper {
     auto attributes =
         archive::convert_variable_attributes(spec, stored, imported, variable.type.is_string);
     RETURN_IF_ERROR(attributes);
+    if (const auto encoding = archive::get_text(stored, "_Encoding");
+        spec.data_type == DataType::kBytes && !encoding.empty()) {
+      RETURN_IF_ERROR(convert_text_markers(encoding, imported, *attributes));
+    }
     variable.read_error = avoid_decoding_defects(array, layout, *attributes);
     if (!is_loss(variable.read_error)) RETURN_IF_ERROR(variable.read_error);
     // In fill mode, netCDF4 masks the bytes that equal the default fill value.

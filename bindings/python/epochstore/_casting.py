@@ -61,8 +61,13 @@ def cast_scalar(subject: str, value: Any, dtype: np.dtype[Any]) -> NDArray[Any]:
     return values.reshape(())
 
 
-def check_exact_masking(subject: str, values: NDArray[Any], markers: Sequence[Any]) -> None:
-    """xarray masks integers in float64, which must neither round a value nor make it a marker."""
+def check_exact_masking(
+    subject: str, values: NDArray[Any], markers: Sequence[Any], factor: int = 1
+) -> None:
+    """xarray masks integers in float64, which must neither round a value nor make it a marker.
+
+    Nor may it round the product with an integer scale_factor.
+    """
     valid = values[np.isin(values, markers, invert=True)]
     numbers = cast_values(subject, valid, np.dtype("float64"))
     is_marker = np.isin(numbers, np.array(markers, "float64"))
@@ -71,6 +76,12 @@ def check_exact_masking(subject: str, values: NDArray[Any], markers: Sequence[An
             f"{subject} has dtype float64, in which the value {valid[is_marker][0]} equals its "
             "marker of missing values"
         )
+    for value in map(int, valid[np.abs(numbers * factor) >= 2**53] if factor != 1 else ()):
+        if float(value * factor) != value * factor:
+            raise InvalidArgumentError(
+                f"{subject} has the value {value}, whose product with scale_factor {factor} is "
+                "rounded in float64"
+            )
 
 
 def check_exact_products(

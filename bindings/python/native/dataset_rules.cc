@@ -87,6 +87,13 @@ AttributeTuples convert_netcdf_attributes(uint8_t data_type, uint32_t element_by
   return converted;
 }
 
+void check_quantization_attributes(const AttributeTuples& tuples) {
+  for (const auto& [name, value] : convert_attributes(tuples)) {
+    const Status status = archive::check_quantization_attribute(name, value);
+    if (!status.is_ok()) throw nb::value_error(status.message().c_str());
+  }
+}
+
 }  // namespace
 
 void bind_dataset_rules(nb::module_& module) {
@@ -95,6 +102,7 @@ void bind_dataset_rules(nb::module_& module) {
   module.attr("RENAMED_DIMENSIONS_ATTRIBUTE") = archive::kRenamedDimensionsAttribute;
   module.def("link_time_bounds", link_time_bounds);
   module.def("convert_netcdf_attributes", convert_netcdf_attributes);
+  module.def("check_quantization_attributes", check_quantization_attributes);
   module.def("find_missing_values", find_missing_values);
 }
 

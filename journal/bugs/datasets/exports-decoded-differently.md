@@ -64,10 +64,16 @@ encoding, and its encoder divides by it in floating point. The `TypeError` thus 
 | `scale_factor = 1` | `ValueError` | |
 | decimal strings with a `missing_value` | text, not numbers | text; NetCDF loses the mask |
 
-**Two infinite markers** need the unpacked representation of the third attempt for `float64`, and so a new archive format. The JSON number `1e999` is infinite to Python,
-but nlohmann's parser, which this project uses too, refuses the whole document. Neither was built.
+**The fifth attempt** covers three markers that stayed unmasked:
+
+- With two markers that are infinite or not real, the Zarr array has NaN in their place, and the stored elements go to private files. Such an archive has format version 4.
+  The JSON number `1e999` is infinite to Python, but nlohmann's parser, which this project uses too, refuses the whole document.
+- The Zarr export and the mount convert a marker of text with `iconv`. The mount had omitted such an array. A name of a codec that only Python knows, such as `mac_roman`, remains.
+- An imported `float32` factor under which xarray misses a marker is widened in the mount, and in the export once the variable has changed. An import of 0.9.0 has no digest, and counts as changed.
+
+**Cost.** An array with two such markers takes twice its size, and 0.9.0 refuses its archive. The import and the export read a variable with such a factor once more.
 
 **Limit.** xarray misreads an unchanged imported variable as it misread the imported file.
 
 **Tests.** `bindings/tests/test_dataset_round_trips.py`, `bindings/tests/test_decoding_defects.py` and `bindings/tests/test_zarr_decoding.py`.
-`test_dates_beside_a_missing_cftime_element_are_decoded` and `test_two_infinite_markers_are_masked_in_zarr` are expected to fail, as is `test_masked_integers_of_zarr_are_saved_exactly` with masking.
+`test_dates_beside_a_missing_cftime_element_are_decoded` is expected to fail, as is `test_masked_integers_of_zarr_are_saved_exactly` with masking.

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .. import _core
-from .._conversion import describe_attribute, encode_key
+from .._conversion import describe_attribute, encode_attribute, encode_key
 from .._dimensions import make_unique_name
 from .._schema.decoding_defects import find_attribute_overrides
 from .._schema.model import (
@@ -324,6 +324,8 @@ class _FileWriter:
             subject = describe_attribute(owner_name, name)
             with nc.translate_errors(f"cannot export {subject}"):
                 _check_name(subject, name)
+                if self._is_hdf5 and ids[1] != nc.NC_GLOBAL:
+                    _check_quantization_attribute(subject, name, attributes[name])
                 type_id, data = self._encode_attribute(attributes[name], layouts.get(name, {}))
                 if name == "_FillValue" and type_id == nc.NC_CHAR:
                     data = data or b"\0"
@@ -382,6 +384,15 @@ def _check_name(subject: str, name: str) -> None:
         or name.startswith(nc.NON_COORDINATE_PREFIX)
     ):
         raise InvalidArgumentError(f"cannot export {subject}: {name!r} is not a valid NetCDF name")
+
+
+def _check_quantization_attribute(subject: str, name: str, value: Any) -> None:
+    """See src/archive/netcdf_attributes.h."""
+    try:
+        if name.startswith("_Quantize"):
+            _core.check_quantization_attributes({name: encode_attribute("", name, value)})
+    except ValueError as error:
+        raise InvalidArgumentError(f"cannot export {subject}: {error}") from None
 
 
 def _is_valid_fill_value(ids: tuple[int, int], type_id: int, length: int) -> bool:

@@ -6,6 +6,7 @@ meaning in the CF conventions, or refuses them.
 """
 
 import contextlib
+import dataclasses
 from collections.abc import Iterator, Mapping
 from typing import Any
 
@@ -39,6 +40,7 @@ def find_attribute_overrides(schema: Schema, slab_bytes: int) -> dict[str, dict[
         digest = variable.layout.get("import_digest")
         if digest is not None and digest == variable.compute_digest(slab_bytes):
             is_implicit = variable.layout.get("has_implicit_marker")
+            is_implicit = is_implicit and "scale_factor" not in variable.attributes
             if is_implicit and _list_markers(variable) == [_get_default_marker(variable)]:
                 result[name] = _omit_markers(variable) if isinstance(overrides, str) else overrides
             continue
@@ -127,19 +129,44 @@ def _list_defects(schema: Schema, slab_bytes: int) -> Iterator[tuple[str, dict[s
         inherited = schema.variables[parents[name]].attributes if name in parents else {}
         attributes = inherited | variable.attributes
         time_attributes = {key: attributes[key] for key in TIME_KEYS if key in attributes}
-        overrides = {}
+        overrides = _widen_imported_factor(variable, slab_bytes)
         if is_date_unit(time_attributes.get("units")):
             if not _has_missing_cftime(name, variable, time_attributes, slab_bytes):
+                yield from [(name, overrides)] if overrides else []
                 continue
             flags = [_UPPER_CASE_FLAG, *sorted(time_attributes.keys() - variable.attributes.keys())]
             # xarray decodes only lower case, whereas cftime and UDUNITS accept any.
             units = time_attributes["units"].replace("since", "SINCE")
-            overrides = time_attributes | {"units": units, _OVERRIDE_ATTRIBUTE: " ".join(flags)}
+            overrides |= time_attributes | {"units": units, _OVERRIDE_ATTRIBUTE: " ".join(flags)}
         masking = _find_masking_overrides(name, variable, slab_bytes)
         if masking is None:
             yield name, _ROUNDING_REFUSAL
         elif overrides or masking:
             yield name, overrides | masking
+
+
+def _widen_imported_factor(variable: Variable, slab_bytes: int) -> dict[str, Any]:
+    """xarray rounds the elements to a float32 `scale_factor` before it masks them."""
+    if (
+        not isinstance(variable.attributes.get("scale_factor"), np.float32)
+        or "scale_factor" not in variable.layout.get("attributes", {})
+        or variable.data.dtype.kind not in "iuf"
+    ):
+        return {}
+    try:
+        attributes = dataclasses.replace(variable, layout={}).convert_netcdf_attributes(
+            False, set()
+        )
+    except ValueError:
+        return {}
+    if attributes["scale_factor"].dtype == np.float32:
+        return {}
+    markers = _list_markers(variable)
+    for values in variable.read_slabs(slab_bytes):
+        with np.errstate(over="ignore"):
+            if (np.isin(values.astype("f4"), markers) != np.isin(values, markers)).any():
+                return {"scale_factor": attributes["scale_factor"]}
+    return {}
 
 
 def _describe_wrapped_product(variable: Variable, slab_bytes: int) -> str | None:
@@ -197,9 +224,10 @@ def _find_masking_overrides(
     name: str, variable: Variable, slab_bytes: int
 ) -> dict[str, Any] | None:
     attributes, dtype = variable.attributes, variable.data.dtype
+    factor = variable.find_masked_factor()
     if (
         dtype not in ("int64", "uint64")
-        or attributes.keys() & _PACKING_KEYS
+        or (attributes.keys() & _PACKING_KEYS and factor is None)
         or str(attributes.get("dtype")).startswith("timedelta64")
     ):
         return {}
@@ -208,9 +236,10 @@ def _find_masking_overrides(
         return {}
     try:
         for values in variable.read_slabs(slab_bytes):
-            check_exact_masking(name, values, markers)
+            check_exact_masking(name, values, markers, factor or 1)
     except InvalidArgumentError:
-        if _has_element(variable, [*markers, _get_default_marker(variable)], slab_bytes):
+        candidates = [*markers, _get_default_marker(variable)]
+        if factor is not None or _has_element(variable, candidates, slab_bytes):
             return None
         return _omit_markers(variable)
     return {}

@@ -186,6 +186,11 @@ class Variable:
         wide_type = np.uint64 if min(products) >= 0 and max(products) >= 2**63 else np.int64
         return {"scale_factor": factor.astype(wide_type)}
 
+    def find_masked_factor(self) -> int | None:
+        """Returns an integer `scale_factor` that readers get as float64."""
+        needs_float = self.find_missing_values().needs_float_scale_factor
+        return int(self.attributes["scale_factor"]) if needs_float else None
+
     def read_slabs(self, slab_bytes: int) -> Iterator[NDArray[Any]]:
         for slab in list_slabs(self.data.shape, self.data.dtype.itemsize, slab_bytes):
             yield np.asarray(self.data[slab], self.data.dtype)

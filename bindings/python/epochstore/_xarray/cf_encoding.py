@@ -14,7 +14,14 @@ from xarray.core.common import contains_cftime_datetimes
 from .._casting import cast_scalar
 from .._conversion import check_name, describe_attribute, encode_text
 from .._dimensions import make_unique_name
-from .._schema.model import MASK_AND_SCALE_ATTRIBUTES, Schema, Variable, VariableLayout, list_slabs
+from .._schema.model import (
+    MASK_AND_SCALE_ATTRIBUTES,
+    MISSING_VALUE_ATTRIBUTES,
+    Schema,
+    Variable,
+    VariableLayout,
+    list_slabs,
+)
 from .._schema.time_bounds import (
     are_units_equal,
     check_undecoded_bounds,
@@ -124,6 +131,8 @@ def _is_date(variable: xarray.Variable) -> bool:
 def _is_time(variable: xarray.Variable) -> bool:
     if variable.dtype.kind != "O":
         return variable.dtype.kind in "mM"
+    if not isinstance(variable.dtype, np.dtype):
+        return False
     # xarray examines only the first element.
     return contains_cftime_datetimes(xarray.Variable("index", _select_valid_values(variable)))
 
@@ -173,6 +182,7 @@ def _encode_variable(name: str, variable: xarray.Variable, slab_bytes: int) -> V
         return _encode_missing_cftimes(name, variable.compute(), slab_bytes)
     if variable.dtype.kind == "b":
         variable = _remove_value_encoding(variable)
+    variable = _simplify_decoded_encoding(variable)
     if _is_time(variable) and (variable.chunks is None or variable.nbytes <= slab_bytes):
         variable = variable.compute()
         try:
@@ -233,6 +243,27 @@ def _remove_value_encoding(variable: xarray.Variable) -> xarray.Variable:
     result = variable.copy(deep=False)
     for key in _VALUE_ENCODING_KEYS:
         result.encoding.pop(key, None)
+    return result
+
+
+def _simplify_decoded_encoding(variable: xarray.Variable) -> xarray.Variable:
+    """xarray's decoder leaves encodings that its encoder cannot apply."""
+    encoding = variable.encoding
+    is_masked_bool = encoding.get("dtype") in (bool, np.dtype(bool), "bool")
+    factor = encoding.get("scale_factor")
+    has_integer_packing = isinstance(factor, int | np.integer) and "add_offset" not in encoding
+    if (is_masked_bool and variable.dtype.kind == "f") or (
+        has_integer_packing and variable.dtype.kind in "iu"
+    ):
+        return _remove_value_encoding(variable)
+    keys = [key for key in MISSING_VALUE_ATTRIBUTES if encoding.get(key) is not None]
+    markers = [marker for key in keys for marker in np.ravel(encoding[key])]
+    if np.unique(markers).size <= 1:
+        return variable
+    # A decoded value does not tell which of the markers it had.
+    result = variable.copy(deep=False)
+    result.encoding = {key: value for key, value in encoding.items() if key not in keys}
+    result.encoding[keys[0]] = markers[0]
     return result
 
 

@@ -43,11 +43,13 @@ class _LazyArray(BackendArray):
         self.dtype = reader.dtype
         self._reader = reader
         self._masked_integers: list[Any] = []
+        self._masked_factor = 1
         self._integer_packing: tuple[Mapping[str, Any], np.dtype[Any]] | None = None
 
-    def require_exact_masking(self, missing_values: Iterable[Any]) -> None:
+    def require_exact_masking(self, missing_values: Iterable[Any], factor: int) -> None:
         """xarray masks integers in float64, so reads must refuse those that it would round."""
         self._masked_integers = [item for value in missing_values for item in np.ravel(value)]
+        self._masked_factor = factor
 
     def require_exact_products(self, encoding: Mapping[str, Any], dtype: np.dtype[Any]) -> None:
         """xarray multiplies by an integer scale_factor in `dtype`, which can wrap around."""
@@ -59,7 +61,7 @@ class _LazyArray(BackendArray):
         if self._integer_packing:
             check_exact_products(subject, values, *self._integer_packing)
         if self._masked_integers:
-            check_exact_masking(subject, values, self._masked_integers)
+            check_exact_masking(subject, values, self._masked_integers, self._masked_factor)
         return values
 
     async def async_getitem(self, key: indexing.ExplicitIndexer) -> Any:
@@ -240,7 +242,8 @@ def decode_schema(
             decoded.data = lazy_elemwise_func(stored._data, unpack, dtype)
         elif array.dtype in ("int64", "uint64") and decoded.dtype.kind == "f":
             missing_values = schema.variables[name].find_missing_values()
-            array.require_exact_masking(missing_values.attributes.values())
+            factor = schema.variables[name].find_masked_factor() or 1
+            array.require_exact_masking(missing_values.attributes.values(), factor)
         elif {array.dtype.kind, decoded.dtype.kind} <= set(
             "iu"
         ) and "scale_factor" in decoded.encoding:

@@ -68,6 +68,10 @@ def pin_epochs(
     }
     if isinstance(epochs, slice):
         first, last = epochs.start or 0, np.inf if epochs.stop is None else epochs.stop
+        if first < 0 or last < 0:
+            raise InvalidArgumentError(
+                f"epochs is {epochs!r}; expected epoch numbers, which are not negative indexes"
+            )
         numbers = [epoch for epoch in commit_times if first <= epoch <= last][:: epochs.step]
     else:
         numbers = list(map(operator.index, epochs))
