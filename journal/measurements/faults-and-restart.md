@@ -28,6 +28,7 @@ One machine has neither the unequal processors nor the tunnels' cost per packet,
 1. On 100 servers, the smallest size that has several slow machines and 20 racks: what remains of a rack's cost after the [stated choice of skipped members](../design/skipped-members.md), and where does a server's core go in a coded restart?
 2. At full size: do the changes to background traffic and reads meet their targets, and are three copies and the healthy checkpoint no slower than in 0.9.0 on the same machines?
 3. Does a checkpoint on 3,200 servers still abort?
+4. On 100 servers: does the restart with a silent rack collapse there too, and does it stop doing so if fragment requests wait for the unanswered call to their member?
 
 ## 100 servers
 
