@@ -3,9 +3,13 @@
 #include "common/coding.h"
 #include "common/error.h"
 #include "common/hash.h"
+#include "common/lookup.h"
 
 namespace epochstore::storage {
 namespace {
+
+// Above this size, a call's bytes cost more than its messages.
+constexpr size_t kMinConcurrentCallBytes = size_t{64} << 10;
 
 Status make_missing_source_error() {
   return {ErrorCode::kUnavailable, "the server has no connection to the group's other members"};
@@ -26,7 +30,8 @@ uint64_t compute_id_hash(const FragmentId& id) {
 void FragmentRequestQueue::set_source(FragmentSource* source) {
   source_ = source;
   source_tasks_ = source != nullptr ? std::make_unique<TaskScope>() : nullptr;
-  unsent_ids_.clear();
+  outboxes_.clear();
+  ready_destinations_.clear();
   // The caller can be a destructor, so the waiters resume from the event loop.
   for (auto& [key, waiters] : std::exchange(waiters_, {})) {
     std::ranges::move(waiters, std::back_inserter(cancelled_waiters_));
@@ -44,8 +49,10 @@ Completion<FragmentRequestQueue::BytesResult> FragmentRequestQueue::fetch_fragme
   const auto [waiters, is_first] = waiters_.try_emplace({destination, false, compute_id_hash(id)});
   waiters->second.emplace_back(completion.make_callback());
   if (is_first) {
-    unsent_ids_[destination].push_back(std::move(id));
-    schedule_sends();
+    Outbox& outbox = outboxes_[destination];
+    outbox.byte_count += id.byte_count;
+    outbox.ids.push_back(std::move(id));
+    schedule_outbox(destination, outbox);
   }
   return completion;
 }
@@ -63,13 +70,24 @@ Completion<FragmentRequestQueue::BytesResult> FragmentRequestQueue::fetch_plain_
   return completion;
 }
 
+void FragmentRequestQueue::schedule_outbox(const Destination& destination, const Outbox& outbox) {
+  if (outbox.call_count != 0 && outbox.byte_count < kMinConcurrentCallBytes) return;
+  ready_destinations_.insert(destination);
+  schedule_sends();
+}
+
 void FragmentRequestQueue::schedule_sends() {
   if (send_timer_) return;
   send_timer_ = runtime_.start_timer({}, [this] {
     send_timer_.reset();
     for (auto& waiter : std::exchange(cancelled_waiters_, {})) waiter(make_missing_source_error());
-    for (auto& [destination, ids] : std::exchange(unsent_ids_, {})) {
-      source_tasks_->spawn(send_fragment_requests(destination, std::move(ids)));
+    for (const Destination& destination : std::exchange(ready_destinations_, {})) {
+      Outbox* const outbox = find_or_null(outboxes_, destination);
+      // A waiter of a call that fails at once can add ids, which the previous step then took.
+      if (outbox == nullptr || outbox->ids.empty()) continue;
+      outbox->byte_count = 0;
+      ++outbox->call_count;
+      source_tasks_->spawn(send_fragment_requests(destination, std::exchange(outbox->ids, {})));
     }
   });
 }
@@ -81,6 +99,13 @@ Task<> FragmentRequestQueue::send_fragment_requests(Destination destination,
   for (const FragmentId& id : ids) id_hashes.push_back(compute_id_hash(id));
   Result<FragmentList> fragments = co_await source_->fetch_fragments(
       destination.replica, destination.slot, std::move(ids), destination.traffic_class);
+  Outbox& outbox = outboxes_.at(destination);
+  --outbox.call_count;
+  if (!outbox.ids.empty()) {
+    schedule_outbox(destination, outbox);
+  } else if (outbox.call_count == 0) {
+    outboxes_.erase(destination);
+  }
   if (fragments.is_ok() && fragments->size() != id_hashes.size()) {
     fragments = make_error(ErrorCode::kUnavailable, "slot {} returned {} of {} fragments",
                            destination.slot, fragments->size(), id_hashes.size());

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <tuple>
 
 #include "runtime/runtime.h"
@@ -10,7 +11,9 @@
 namespace epochstore::storage {
 
 // The store's only caller of the FragmentSource. The requests of one loop step to one slot share a
-// call, and concurrent requests for one fragment share its transfer.
+// call, and concurrent requests for one fragment share its transfer. While a slot has an unanswered
+// call, small requests wait for its end, so that the calls grow with the load instead of their
+// count.
 class FragmentRequestQueue {
  public:
   using BytesResult = Result<std::optional<Buffer>>;  // Empty if the member lacks the bytes.
@@ -38,7 +41,14 @@ class FragmentRequestQueue {
   // The number is the hash of a FragmentId, or the ordinal of a PlainRead.
   using RequestKey = std::tuple<Destination, bool /*is_plain*/, uint64_t>;
 
+  struct Outbox {
+    std::vector<FragmentId> ids;
+    size_t byte_count = 0;
+    uint32_t call_count = 0;  // Those that are unanswered.
+  };
+
   void schedule_sends();
+  void schedule_outbox(const Destination& destination, const Outbox& outbox);
   Task<> send_fragment_requests(Destination destination, std::vector<FragmentId> ids);
   Task<> send_plain_read(RequestKey key, PlainRead read);
   void finish_request(const RequestKey& key, const BytesResult& result);
@@ -46,7 +56,8 @@ class FragmentRequestQueue {
   Runtime& runtime_;
   FragmentSource* source_ = nullptr;
   std::map<RequestKey, std::vector<Callback<BytesResult>>> waiters_;
-  std::map<Destination, std::vector<FragmentId>> unsent_ids_;
+  std::map<Destination, Outbox> outboxes_;
+  std::set<Destination> ready_destinations_;  // Their outboxes are sent in the next step.
   std::vector<Callback<BytesResult>> cancelled_waiters_;
   uint64_t plain_read_count_ = 0;
   std::unique_ptr<Timer> send_timer_;
