@@ -16,15 +16,29 @@ namespace {
 
 using Problems = std::vector<wire::Problem>;
 
-std::string describe_down_node_remedy(const NodeHealth& node) {
+bool has_no_majority_with_logs(const ClusterHealth& health) {
+  size_t coordinator_count = 0;
+  size_t log_count = 0;
+  for (const NodeHealth& node : health.nodes) {
+    if (node.id.role != Role::kCoordinator) continue;
+    ++coordinator_count;
+    log_count += node.status.is_ok() && !node.status->has_no_log();
+  }
+  return log_count <= coordinator_count / 2;
+}
+
+std::string describe_down_node_remedy(const ClusterHealth& health, const NodeHealth& node) {
   const std::string name = get_node_name(node.id);
   if (is_handshake_refusal(node.status.status())) {
     return fmt::format("restart {} with the key file, config and version of the other nodes", name);
   }
+  // The silent coordinators may then still serve behind a partition.
+  const bool needs_hosts_off = has_no_majority_with_logs(health);
   return fmt::format(
-      "start {0}, or if its host or disk is lost, run `epochstore coordinator replace {0} "
-      "--address HOST:PORT`",
-      name);
+      "start {0}, or if its host or disk is lost, {1}run `epochstore coordinator replace {0} "
+      "--address HOST:PORT{2}`",
+      name, needs_hosts_off ? "switch off the hosts of all silent coordinators and " : "",
+      needs_hosts_off ? " --lost-hosts-are-off" : "");
 }
 
 std::string describe_missing_leader(const ClusterHealth& health) {
@@ -59,7 +73,7 @@ std::string describe_leader_remedy(const ClusterHealth& health) {
       return node.status->problems(0).remedy();
     }
     if (node.id.role == Role::kCoordinator && !node.status.is_ok()) {
-      remedies.push_back(describe_down_node_remedy(node));
+      remedies.push_back(describe_down_node_remedy(health, node));
     }
   }
   if (remedies.empty()) return "if it persists, check the links to and between the coordinators";
@@ -72,7 +86,7 @@ void add_node_problems(const ClusterHealth& health, const NodeHealth& node, Prob
   if (!node.status.is_ok()) {
     problems.push_back(make_problem(
         "node_down", fmt::format("{} is down: {}", name, node.status.status().message()),
-        describe_down_node_remedy(node)));
+        describe_down_node_remedy(health, node)));
     return;
   }
   bool is_explained = false;

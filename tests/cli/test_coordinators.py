@@ -95,7 +95,8 @@ class CoordinatorTest(CliTestCase):
         lost_names = ("coordinator-0", "coordinator-1")
         self.kill_nodes(*(nodes[name] for name in lost_names))
         for name in lost_names:
-            self.assertIn(f"coordinator replace {name} --address", self.get_status_text())
+            remedy = f"coordinator replace {name} --address HOST:PORT --lost-hosts-are-off"
+            self.assertIn(remedy, self.get_status_text())
             location = ["--address", make_other_address(nodes[name]), "--data-directory", name]
             replace = ["coordinator", "replace", name, *location]
             self.assertIn("--lost-hosts-are-off", self.run_command(*replace, exit_code=4))
