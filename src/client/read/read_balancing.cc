@@ -50,6 +50,12 @@ bool ReadScheduler::is_idle(ServerId member, Duration max_delay, Time now) {
   return servers_[member.value].queue.queued_bytes == 0 && is_prompt(member, max_delay, now);
 }
 
+// A slow member gains nothing if it supplies a fragment for another one. But a server with little
+// to send states a low rate too, and an idle one is faster than any that delays for lag_timeout.
+bool ReadScheduler::is_faster(ServerId idle_member, Duration delay, Time now) const {
+  return !is_slow(idle_member, now) || delay >= settings_.lag_timeout;
+}
+
 bool ReadScheduler::has_stated_rate(ServerId server, Time now) const {
   const ServerState& state = servers_[server.value];
   return state.peak_bytes_per_second != 0 && now - state.response_time < timeouts_.peer_call;
@@ -145,6 +151,8 @@ bool ReadScheduler::should_abandon(const Request& request, Time now) {
   Duration timeout = settings_.lag_timeout;
   // Another member would wait for the same peers, and fetch the same fragments again.
   if (request.route.is_degraded) {
+    // Unless one has already decoded all of its items.
+    if (age >= timeout && std::ranges::none_of(request.items, &Item::is_pending)) return true;
     timeout = std::max(timeout, kStuckDelayFactor * get_decoding_latency()) *
               static_cast<int>(first_item.requests.size());
   }
@@ -212,17 +220,21 @@ void ReadScheduler::hedge_items(const Request& request) {
   const Time now = runtime_.get_time();
   const bool is_lookup = request.items.front()->is_lookup();
   if (!is_lookup && (next_probe_time_ > now || !inbound_window_.is_open())) return;
+  const Duration age = now - request.send_time;
   const auto can_take = [&](ServerId member) {
-    return is_idle(member, (now - request.send_time) / kIdleDelayFactor, now) &&
-           (request.cost <= Request::kSmallBytes || !is_slow(member, now));
+    return is_idle(member, age / kIdleDelayFactor, now) &&
+           (request.cost <= Request::kSmallBytes || is_faster(member, age, now));
   };
+  // Moving the owner's queued cells instead wastes none of its work. A second decoder would
+  // usually wait for the same peers as the first.
+  const bool is_decoding_due = request.route.is_degraded
+                                   ? age >= settings_.lag_timeout
+                                   : get_queue(request.route).queued_bytes == 0;
   Hedges hedges;
   for (const ItemPointer& item : request.items) {
     // If a hedge is late itself, its own request hedges again.
     if (!item->is_pending() || item->queue_route || item->requests.back() != &request) continue;
-    // Moving the owner's queued cells instead wastes none of its work.
-    const bool may_decode = item->cell_slots && !request.route.is_degraded &&
-                            get_queue(request.route).queued_bytes == 0 &&
+    const bool may_decode = item->cell_slots && is_decoding_due &&
                             has_other_members(*item, request.route.server, can_take);
     const auto is_busy = [&](ServerId server) {
       const Route route = get_route(server, *item);
@@ -326,10 +338,10 @@ bool ReadScheduler::move_cells(Backlog backlog, Duration target_duration, Hedges
       static_cast<double>(queue.queued_bytes + queue.window.get_transit_bytes()) *
           (1.0 * target_duration / backlog.duration) -
       static_cast<double>(queue.window.get_transit_bytes());
-  const Duration max_delay = queue.get_delay(now) / kIdleDelayFactor;
-  // A slow member gains nothing if it supplies a fragment for another one.
+  const Duration delay = queue.get_delay(now);
   const auto can_decode = [&](ServerId member) {
-    return member != owner.server && !is_slow(member, now) && is_idle(member, max_delay, now);
+    return member != owner.server && is_faster(member, delay, now) &&
+           is_idle(member, delay / kIdleDelayFactor, now);
   };
   boost::unordered_flat_map<uint32_t, bool> is_group_idle;
   bool has_idle_group = false;

@@ -145,6 +145,8 @@ class ReadScheduler {
   bool is_slow(ServerId server, Time now) const {
     return now < servers_[server.value].slow_end_time;
   }
+  // Than a server whose request has been outstanding for `delay`.
+  bool is_faster(ServerId idle_member, Duration delay, Time now) const;
   bool has_stated_rate(ServerId server, Time now) const;
   void find_slow_servers();
   // Returns the slot that `decoder` should ask last for the fragments of `item`.
