@@ -5,7 +5,7 @@ from pathlib import Path
 from subprocess import DEVNULL
 
 import pytest
-from harness import make_python_command, pause_nodes, start_process
+from harness import make_python_command, pause_nodes, run_command, start_process
 
 # Ranks that are out of step never end.
 JOB_TIMEOUT_SECONDS = 120
@@ -59,3 +59,53 @@ def test_last_checkpoint_follows_an_interrupted_one(container, output_directory,
         assert job.wait() == 0, job.stderr.read()
     with container.acquire_snapshot() as snapshot:
         assert snapshot.open_array("step")[:].tolist() == [snapshot.epoch] * 2 != [1, 1]
+
+
+@pytest.mark.parametrize("rank_count", [2, 5])
+def test_job_exits_if_only_some_ranks_are_interrupted_in_the_call(container, rank_count):
+    source = """
+        import os, signal, time
+        from mpi4py import MPI
+
+        world = MPI.COMM_WORLD
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        with container.start_checkpointer(world) as checkpointer:
+            with checkpointer.open_checkpoint():
+                world.Barrier()
+                signal.alarm(4 if world.rank == 1 else 2)
+                time.sleep(600 if world.rank == 1 else 0)
+            checkpointer.open_checkpoint()
+    """
+    mpiexec = Path(sys.executable).with_name("mpiexec")
+    command = "timeout", 60, mpiexec, "-n", rank_count, *make_python_command(container, source)
+    with start_process(*command, stdin=DEVNULL) as job:
+        error = job.communicate()[1]
+    assert job.returncode != 124 and "KeyboardInterrupt" in error, error
+
+
+def test_late_rank_learns_of_an_interrupt_that_no_longer_waits(container):
+    source = """
+        import signal, time, pytest
+        from mpi4py import MPI
+
+        world = MPI.COMM_WORLD
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        with container.start_checkpointer(world) as checkpointer:
+            with checkpointer.open_checkpoint():
+                world.Barrier()
+                if world.rank == 1:
+                    world.recv(source=0)
+            if world.rank != 1:
+                signal.alarm(2)
+            with pytest.raises((KeyboardInterrupt, epochstore.Error)):
+                checkpointer.open_checkpoint()
+            signal.signal(signal.SIGALRM, signal.SIG_IGN)
+            if world.rank == 0:
+                world.send(None, dest=1)
+            with checkpointer.open_checkpoint() as epoch:
+                epoch.require_array("step", 3)[world.rank] = 7
+    """
+    mpiexec = Path(sys.executable).with_name("mpiexec")
+    python, *arguments = make_python_command(container, source)
+    run_command("timeout", 60, mpiexec, "-n", 3, python, "-m", "mpi4py", *arguments, stdin=DEVNULL)
+    assert container.acquire_snapshot().open_array("step")[:].tolist() == [7] * 3

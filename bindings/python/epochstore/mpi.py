@@ -60,4 +60,7 @@ def make_max_reduction(communicator: Communicator) -> Callable[[Any], None]:
     """The result runs no Python code of its own, in which a signal handler could raise."""
     from mpi4py import MPI
 
-    return functools.partial(_core.reduce_in_place, communicator.Allreduce, MPI.IN_PLACE, MPI.MAX)
+    # An interrupted rank can leave only a nonblocking reduction. The program's own method stays.
+    is_standard = getattr(type(communicator), "Allreduce", None) is MPI.Comm.Allreduce
+    allreduce = getattr(communicator, "Iallreduce" if is_standard else "Allreduce")
+    return functools.partial(_core.reduce_in_place, allreduce, MPI.IN_PLACE, MPI.MAX)
