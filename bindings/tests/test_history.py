@@ -233,6 +233,21 @@ def test_nested_grid_keeps_its_coordinate(container, root_length):
         assert tree["nest/sst"].sel(x_2=3) == 30
 
 
+@pytest.mark.parametrize("epochs", [None, slice(None)])
+@pytest.mark.parametrize("root_length", [2, 4])
+def test_subgroup_has_the_coordinate_of_its_stored_dimension(container, root_length, epochs):
+    labels = {"x": np.arange(root_length), "nest/x": np.array([7, 8])}
+    dimensions = {"x": "x", "nest/x": "nest/x", "nest/ice/own": "nest/x", "nest/land/root": "x"}
+    with container.open_epoch(1) as epoch:
+        for path, dimension in dimensions.items():
+            values = labels[dimension]
+            epoch.require_array(path, len(values), dimension_names=[dimension])[:] = values
+    with xarray.open_datatree(container, epochs=epochs) as tree:
+        for path in "nest/ice/own", "nest/land/root":
+            array = tree[path]
+            assert array[array.dims[-1]].values.tolist() == array.values.ravel().tolist()
+
+
 def test_group_opens_with_a_scalar_that_has_the_name_of_a_dimension(container):
     with container.open_epoch(1) as epoch:
         epoch.require_array("nest/sst", 2, dimension_names=["time"])

@@ -83,6 +83,8 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
     description = "Open a snapshot of an EpochStore container"
     # While an instance opens the groups of one tree: their decoders, by path.
     _tree_decoders: dict[str, EpochDecoder] | None = None
+    # Likewise, the stored path of each dimension, by group and name.
+    _tree_dimensions: dict[str, dict[Hashable, str]] | None = None
 
     def guess_can_open(self, filename_or_obj: Any) -> bool:
         return isinstance(filename_or_obj, Snapshot | Container)
@@ -128,6 +130,14 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
             path = None if group is None else group.strip("/")
             schema = read_snapshot_schema(snapshots[-1], drop_variables, True, path)
             arrays = describe_arrays(snapshots[-1], schema)
+            if self._tree_dimensions is not None:
+                self._tree_dimensions[schema.group] = {
+                    name: stored_path
+                    for item in schema.variables.values()
+                    for name, stored_path in zip(
+                        item.dimensions, item.data.dimension_names, strict=False
+                    )
+                }
             if epochs is None:
                 dataset = decode_schema(schema, arrays, **decoders)
             else:
@@ -157,10 +167,17 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
         self, filename_or_obj: Any, **options: Any
     ) -> dict[str, xarray.Dataset]:
         """Takes the options of open_dataset(). Each group has its own pins of the same epochs."""
+        return self._open_groups(filename_or_obj, options)[0]
+
+    def _open_groups(
+        self, filename_or_obj: Any, options: dict[str, Any]
+    ) -> tuple[dict[str, xarray.Dataset], dict[str, dict[Hashable, str]]]:
+        """Also returns the stored paths of each dataset's dimensions."""
         source = _open_source(filename_or_obj, options.pop("config_path", None))
         root = (options.pop("group", None) or "").strip("/")
         opener = EpochStoreBackendEntrypoint()  # xarray shares `self` among all calls.
-        opener._tree_decoders = {}
+        dimensions: dict[str, dict[Hashable, str]] = {}
+        opener._tree_decoders, opener._tree_dimensions = {}, dimensions
         with contextlib.ExitStack() as close_on_failure:
 
             def open_group(path: str) -> xarray.Dataset:
@@ -183,23 +200,35 @@ class EpochStoreBackendEntrypoint(BackendEntrypoint):
                 if path != root and path.startswith(prefix):
                     datasets["/" + path.removeprefix(prefix)] = open_group(path)
             close_on_failure.pop_all()
-        return datasets
+        return datasets, {key: dimensions[(root + key).strip("/")] for key in datasets}
 
     def open_datatree(self, filename_or_obj: Any, **options: Any) -> xarray.DataTree:
-        datasets = self.open_groups_as_dict(filename_or_obj, **options)
-        return datatree_from_dict_with_io_cleanup(_rename_conflicting_dimensions(datasets))
+        groups = self._open_groups(filename_or_obj, options)
+        return datatree_from_dict_with_io_cleanup(_rename_conflicting_dimensions(*groups))
 
 
 def _rename_conflicting_dimensions(
-    datasets: Mapping[str, xarray.Dataset],
+    datasets: Mapping[str, xarray.Dataset], stored_paths: Mapping[str, Mapping[Hashable, str]]
 ) -> dict[str, xarray.Dataset]:
     """A tree needs one length and index per name along each path. `datasets` has parents first."""
     result: dict[str, xarray.Dataset] = {}
+    renamings: dict[str, dict[Hashable, str]] = {}
     for path, dataset in datasets.items():
-        ancestors = [result[str(parent)] for parent in PurePosixPath(path).parents]
-        new_names: dict[Hashable, str] = {}
+        parents = list(map(str, PurePosixPath(path).parents))
+        ancestors = [result[parent] for parent in parents]
+        new_names = renamings[path] = {}
         used_names = {name for item in (dataset, *ancestors) for name in item.variables}
         for name, length in dataset.sizes.items():
+            # The nearest ancestor with the same stored dimension has already named it.
+            owners = (
+                parent
+                for parent in parents
+                if stored_paths[parent].get(name, "") == stored_paths[path].get(name)
+                and _is_aligned(dataset, datasets[parent], name)
+            )
+            if inherited_name := renamings.get(next(owners, ""), {}).get(name):
+                new_names[name] = inherited_name
+                continue
             if all(_is_aligned(dataset, ancestor, name) for ancestor in ancestors):
                 continue
             used_names |= {*dataset.sizes, *new_names.values()}
